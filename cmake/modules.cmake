@@ -1,0 +1,40 @@
+# add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...])
+#
+# Builds the .cc and .proto files of src/NAME as the library roundtrip::NAME, and the files of
+# tests/unit/NAME as the program NAME_tests, which also links the TEST libraries.
+function(add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "PUBLIC;PRIVATE;TEST")
+  set(target roundtrip_${name})
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(${target} STATIC ${sources})
+  add_library(roundtrip::${name} ALIAS ${target})
+  set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(${target} PUBLIC ${module_PUBLIC} PRIVATE ${module_PRIVATE})
+
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  foreach(proto IN LISTS protos)
+    cmake_path(GET proto STEM stem)
+    set(outputs ${generated_directory}/${name}/${stem}.pb.cc ${generated_directory}/${name}/${stem}.pb.h)
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${proto}
+      DEPENDS ${proto})
+    target_sources(${target} PRIVATE ${outputs})
+    set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w)
+    target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
+  endforeach()
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  if(test_sources)
+    add_executable(${name}_tests ${test_sources})
+    target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_tests PRIVATE ${target} ${module_TEST} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name} COMMAND ${name}_tests)
+  endif()
+endfunction()

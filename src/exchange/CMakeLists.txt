@@ -1,0 +1,1 @@
+add_module(exchange PUBLIC roundtrip::base roundtrip::storage)

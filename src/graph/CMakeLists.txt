@@ -1,0 +1,1 @@
+add_module(graph PUBLIC roundtrip::base roundtrip::storage)

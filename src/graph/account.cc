@@ -1,0 +1,98 @@
+#include "graph/account.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace roundtrip {
+
+AccountView AccountView::parse_text(std::string_view text) {
+  constexpr size_t kDigitCountMax = 19;
+  if (text.empty() || text.size() > kDigitCountMax || (text.size() > 1 && text[0] == '0')) {
+    return from_non_integer(text);
+  }
+  uint64_t value = 0;
+  for (const char character : text) {
+    const unsigned digit = static_cast<unsigned char>(character) - unsigned{'0'};
+    if (digit > 9) return from_non_integer(text);
+    value = value * 10 + digit;
+  }
+  return value <= INT64_MAX ? from_integer(value) : from_non_integer(text);
+}
+
+std::string_view AccountView::get_text(DigitBuffer& digits) const {
+  if (!is_integer()) return get_non_integer();
+  return {digits.data(), std::to_chars(digits.data(), digits.data() + digits.size(), value_).ptr};
+}
+
+std::string AccountView::to_string() const {
+  DigitBuffer digits;
+  return std::string(get_text(digits));
+}
+
+std::strong_ordering AccountView::compare_text(const AccountView& other) const {
+  DigitBuffer digits;
+  DigitBuffer other_digits;
+  const std::string_view text = get_text(digits);
+  const std::string_view other_text = other.get_text(other_digits);
+  return text.size() != other_text.size() ? text.size() <=> other_text.size() : text <=> other_text;
+}
+
+void AccountList::push_text(AccountView account) {
+  AccountView::DigitBuffer unused_digits;
+  const std::string_view text = account.get_text(unused_digits);
+  if (text.empty() || text.size() > kAccountIdBytesMax) {
+    throw Error(ErrorCode::kCorrupt, "account ID has {} bytes; the limits are 1 and {}", text.size(),
+                kAccountIdBytesMax);
+  }
+  keys_.push_back(kTextFlag | text_.size() << 16 | text.size());
+  text_.append(text);
+}
+
+// Layout: varint count, then one byte: the width of each offset, or 0 if the accounts are encoded one by one.
+void AccountList::append_encoded(Buffer& buffer) const {
+  append_varint(buffer, size());
+  if (keys_.empty() || !text_.empty()) {
+    buffer.push_back(0);
+    for (size_t i = 0; i < size(); ++i) (*this)[i].append_encoded(buffer);
+    return;
+  }
+  const auto [min_key, max_key] = std::ranges::minmax(keys_);
+  const unsigned width = get_byte_width(max_key - min_key);
+  buffer.push_back(static_cast<uint8_t>(width));
+  append_varint(buffer, min_key);
+  uint8_t* target = buffer.extend(size() * width);
+  for (const uint64_t key : keys_) {
+    store_unaligned(target, key - min_key);
+    target += width;
+  }
+}
+
+AccountList AccountList::read_encoded(ByteReader& reader) {
+  const uint64_t count = reader.read_varint();
+  const unsigned width = reader.read_value<uint8_t>();
+  if (count > reader.get_remaining_size() || width > sizeof(uint64_t)) {
+    throw Error(ErrorCode::kCorrupt, "account list has count {} and width {} in {} bytes", count, width,
+                reader.get_remaining_size());
+  }
+  AccountList accounts;
+  accounts.keys_.reserve(count);
+  if (width == 0) {
+    for (uint64_t i = 0; i < count; ++i) accounts.push_back(AccountView::read_encoded(reader));
+    return accounts;
+  }
+  const uint64_t min_key = reader.read_varint();
+  const ByteSpan offsets = reader.read_bytes(count * width);
+  const uint64_t mask = UINT64_MAX >> (64 - 8 * width);
+  for (size_t position = 0; position < offsets.size(); position += width) {
+    uint64_t offset = 0;
+    if (position + sizeof(offset) <= offsets.size()) {
+      offset = load_unaligned<uint64_t>(&offsets[position]) & mask;
+    } else {
+      std::memcpy(&offset, &offsets[position], width);
+    }
+    accounts.keys_.push_back((min_key + offset) % kTextFlag);
+  }
+  return accounts;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,1 @@
+add_module(results PUBLIC roundtrip::graph)

@@ -1,0 +1,1 @@
+add_module(search PUBLIC roundtrip::exchange roundtrip::graph roundtrip::results)

@@ -1,0 +1,34 @@
+// The search phase: what a node calls, and what it supplies.
+#pragma once
+
+#include <span>
+
+#include "exchange/worker_context.h"
+#include "graph/graph_piece.h"
+#include "search/search.pb.h"
+
+namespace roundtrip {
+
+// Reaches the replicas of every partition. Queries are read-only, so any replica may answer, more than once.
+class PartitionClient {
+ public:
+  virtual ~PartitionClient() = default;
+  // The partition if this node has it in memory, or null. The result is the same throughout an attempt.
+  virtual const GraphPartition* find_local_partition(uint32_t partition_index) = 0;
+  // Sends each non-empty queries[p] to a replica of partition p, calls `while_waiting`, and returns when
+  // each has its answer in answers[p]. Fails over to other replicas; throws kUnavailable if a partition has
+  // none, or kAborted.
+  virtual void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+                                const std::function<void()>& while_waiting) = 0;
+};
+
+// Answers one query of a PartitionClient without blocking. Thread-safe. Throws kCorrupt.
+Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query);
+
+// A worker needs at least this much WorkerContext::memory_bytes, and gains little from more than the maximum.
+inline constexpr size_t kSearchMemoryBytesMin = size_t{16} << 20;
+inline constexpr size_t kSearchMemoryBytesMax = size_t{512} << 20;
+
+SearchResult run_search(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request);
+
+}  // namespace roundtrip
