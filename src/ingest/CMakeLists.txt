@@ -1,0 +1,3 @@
+add_module(ingest
+  PUBLIC roundtrip::exchange roundtrip::graph
+  PRIVATE Arrow::arrow_shared Parquet::parquet_shared PkgConfig::xxhash)

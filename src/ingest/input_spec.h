@@ -1,0 +1,19 @@
+// Checks of a job's input options that need no access to the input.
+#pragma once
+
+#include <string_view>
+
+#include "ingest/ingest.pb.h"
+
+namespace roundtrip {
+
+// Throws kInvalidInput, naming the option, if a value is malformed or a required option is missing.
+void validate_input_spec(const InputSpec& spec);
+
+// Adds to `spec` the entries of a manifest file: one line per distinct file, either NAME or SIZE NAME.
+void parse_manifest(std::string_view text, InputSpec& spec);
+
+// Adds to `spec` the accounts of an exclusion file: one ID per line.
+void parse_excluded_accounts(std::string_view text, InputSpec& spec);
+
+}  // namespace roundtrip

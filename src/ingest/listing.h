@@ -1,0 +1,17 @@
+// Finds the input files that one node can read.
+#pragma once
+
+#include <filesystem>
+
+#include "ingest/ingest.pb.h"
+
+namespace roundtrip {
+
+// Expands the files, directories (recursively), globs and s3:// URIs of the request's specification, in path
+// order. Expansion skips names that start with "." or "_". Relative paths start at `base_directory`.
+//
+// Throws kInvalidInput if a path is unreadable or, unless the input is node-local, matches no file. Blocks
+// for as long as it takes to read the files of `hash_paths`, so it must not run on a network thread.
+InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory);
+
+}  // namespace roundtrip
