@@ -1,0 +1,35 @@
+// Splits segment bytes into blocks. Concatenated segments are a valid segment, so a server can send raw
+// blocks and leave the decoding to its client.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+// Returns false to stop. `block` is valid only during the call.
+using BlockVisitor = std::function<bool(ByteSpan block)>;
+
+// Reassembles blocks from a byte stream that arrives in arbitrary parts.
+class BlockSplitter {
+ public:
+  // Visits every block that `bytes` completes. Returns false if `visit` did. Throws kCorrupt.
+  bool append(ByteSpan bytes, const BlockVisitor& visit);
+  // Throws kCorrupt if the stream ended inside a block.
+  void finish() const;
+
+ private:
+  Buffer pending_;
+};
+
+// Visits the blocks of `segment` in order, holding about one block and 2 MiB. Returns false if `visit` did.
+bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit);
+
+// Whether `account` is among the accounts of `block`. If not, none of the block's cycles passes through it.
+// Decodes no cycles, so a node can filter its own segments and send only the matching blocks.
+bool has_block_account(ByteSpan block, std::string_view account);
+
+}  // namespace roundtrip

@@ -1,0 +1,79 @@
+// The component table maps every account to its strongly connected component. It has one blob per shard; an
+// account's shard is select_bucket(compute_hash(), shard_count). Each blob is a hash table, so a lookup takes
+// two small range reads. Readers throw kUnavailable if a blob is unreachable, and kCorrupt if it is
+// malformed.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "graph/account.h"
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+// In place of a component index: the account is alone in its component, and so is its own label.
+inline constexpr uint32_t kSingletonComponent = UINT32_MAX;
+inline constexpr size_t kLargestComponentCountMax = 1000;
+
+// Writes one shard. Account i is in the component with label `labels[component_indexes[i]]` and size
+// `sizes[component_indexes[i]]`. `labels` lists each of the shard's components once, in any order. Needs
+// about 4 bytes of memory per account and 4 per label. The caller finishes `writer`.
+void write_component_table(const AccountList& accounts, std::span<const uint32_t> component_indexes,
+                           const AccountList& labels, std::span<const uint64_t> sizes, BlobWriter& writer);
+
+// The views are valid only during the visit.
+struct ComponentRow {
+  AccountView account;
+  AccountView label;
+  uint64_t component_size;
+};
+using ComponentRowVisitor = std::function<void(std::span<const ComponentRow> rows)>;
+
+// Visits all rows of one shard in batches, in a fixed order, in about 2 MiB of memory.
+void visit_component_rows(BlobSource& blobs, const BlobRef& shard, const ComponentRowVisitor& visit);
+
+struct Component {
+  std::string label;
+  uint64_t size = 0;
+
+  bool operator==(const Component&) const = default;
+};
+
+struct MemberPage {
+  std::vector<std::string> accounts;
+  std::string next_cursor;  // empty after the last page
+};
+
+// Queries over all shards. Thread-safe. Keep one per job: it caches each shard's header, which otherwise
+// costs a third read per lookup.
+class ComponentTable {
+ public:
+  // `shards` is in shard order. `blobs` must outlive the table.
+  ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards);
+
+  // Returns nothing for an unknown account, an empty or overlong `account` included.
+  std::optional<Component> find_component(std::string_view account) const;
+  // One result per element of `accounts`. Nearby buckets share reads.
+  std::vector<std::optional<Component>> find_components(std::span<const std::string> accounts) const;
+
+  // Up to `count` <= kLargestComponentCountMax components, by descending size and then ascending label.
+  std::vector<Component> list_largest_components(size_t count) const;
+
+  // Up to `count` members of `component`, a result of find_component, in a fixed order. `cursor` is empty or
+  // the `next_cursor` of the previous page; any other value may throw kInvalidInput.
+  MemberPage list_members(const Component& component, std::string_view cursor, size_t count) const;
+
+ private:
+  uint32_t get_bucket_count(size_t shard_index) const;
+
+  BlobSource& blobs_;
+  std::vector<BlobRef> shards_;
+  mutable std::vector<std::atomic<uint32_t>> bucket_counts_;  // 0 until the shard's header is read
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,29 @@
+// Recomputes counts and digests from stored results. Every function throws kCorrupt, naming the blob or file,
+// if a checksum or an encoding is wrong.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "results/segment.pb.h"
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+// Decodes every cycle.
+CycleTotals compute_segment_totals(BlobSource& blobs, const BlobRef& segment);
+// Needs no cluster. `path` holds raw blocks, or is a segment's file from a node's data directory.
+CycleTotals compute_segment_file_totals(const std::filesystem::path& path);
+
+// Throws kCorrupt with `subject` and both values unless the totals are equal.
+void check_totals(std::string_view subject, const CycleTotals& computed, const CycleTotals& recorded);
+
+// Those of the shards add up.
+struct ComponentTotals {
+  uint64_t account_count = 0;
+  uint64_t component_count = 0;  // components whose label is in the shard
+  uint64_t digest = 0;
+};
+ComponentTotals compute_component_totals(BlobSource& blobs, const BlobRef& shard);
+
+}  // namespace roundtrip

@@ -1,0 +1,65 @@
+// One node's part of the replicated blob store: its own copies, the RPC handlers that serve them, and the
+// client that writes to and reads from other nodes. Thread-safe.
+//
+// A blob ID is "JOB_ID/ATTEMPT_ID/NAME". Each part has 1 to 80 characters of [A-Za-z0-9_.-] and does not
+// start with a dot; any other ID throws kInvalidInput. A prefix is "JOB_ID" or "JOB_ID/ATTEMPT_ID".
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/blob_access.h"
+#include "storage/local_store.h"
+
+namespace roundtrip {
+
+class Transport;
+
+struct BlobStoreOptions {
+  // Distinct nodes that sync a blob before BlobWriter::finish returns.
+  unsigned copy_count = 2;
+  // A hint from the failure detector. A node for which it returns false is tried last, and a transfer that
+  // waits for it moves to another node. Called often, from any thread.
+  std::function<bool(const std::string& node)> is_node_live = [](const std::string&) { return true; };
+  // A write adds the next candidate, and a read asks the next replica, after this long without progress.
+  std::chrono::milliseconds write_hedge_delay{2000};
+  std::chrono::milliseconds read_hedge_delay{100};
+  // An operation fails with kUnavailable after this long without progress from any node.
+  std::chrono::milliseconds stall_timeout{60000};
+  unsigned disk_thread_count_max = 8;  // started on demand
+};
+
+// The view of the store that one attempt's workers on this node share.
+class AttemptBlobs : public BlobAccess {
+ public:
+  // Makes every blocked and later call throw kAborted.
+  virtual void abort() = 0;
+};
+
+class BlobStore : public BlobSource {
+ public:
+  // Registers the RPC handlers. `transport` and `local_store` must outlive the store, and `transport` must be
+  // stopped before the store is destroyed.
+  BlobStore(Transport& transport, LocalStore& local_store, BlobStoreOptions options);
+  ~BlobStore() override;
+
+  // `prefix` is "JOB_ID/ATTEMPT_ID". `placement` lists the candidates for a copy in order of preference: this
+  // node holds one only if it is listed early enough. List a few more than `copy_count`, as spares for nodes
+  // that are dead, slow or full.
+  std::unique_ptr<AttemptBlobs> open_attempt(std::string prefix, std::vector<std::string> placement);
+
+  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override;
+
+  // Repair: returns when this node has a synced copy of `blob`, fetched from `blob.replicas()` unless it had
+  // one. Throws kUnavailable, kDiskFull, or kAborted if the blob's attempt is fenced here.
+  void copy_blob(const BlobRef& blob);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace roundtrip
