@@ -1,1 +1,1 @@
-add_module(exchange PUBLIC roundtrip::base roundtrip::storage)
+add_module(exchange PUBLIC roundtrip::base roundtrip::net roundtrip::storage)

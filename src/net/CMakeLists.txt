@@ -1,0 +1,1 @@
+add_module(net PUBLIC roundtrip::base OpenSSL::SSL OpenSSL::Crypto)
