@@ -1,0 +1,56 @@
+#include "graph/block_stream.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kMagicBytes = 8;
+constexpr size_t kReadAheadBytes = size_t{1} << 20;
+
+}  // namespace
+
+BlockWriter::BlockWriter(BlobWriter& writer, std::string_view magic) : writer_(writer) {
+  check_invariant(magic.size() == kMagicBytes, "a magic has eight bytes");
+  writer_.append(as_bytes(magic));
+}
+
+void BlockWriter::write_block(ByteSpan payload) {
+  check_invariant(payload.size() <= UINT32_MAX, "a block's size fits 32 bits");
+  uint8_t header[sizeof(uint32_t)];
+  store_unaligned(header, static_cast<uint32_t>(payload.size()));
+  writer_.append(header);
+  writer_.append(payload);
+}
+
+BlockReader::BlockReader(BlobSource& blobs, BlobRef blob, std::string_view magic)
+    : blobs_(blobs), blob_(std::move(blob)) {
+  if (as_text(read_bytes(kMagicBytes)) != magic) {
+    throw Error(ErrorCode::kCorrupt, "blob {} does not start with the magic {}", blob_.id(), magic);
+  }
+}
+
+ByteSpan BlockReader::read_block() {
+  return read_bytes(load_unaligned<uint32_t>(read_bytes(sizeof(uint32_t)).data()));
+}
+
+ByteSpan BlockReader::read_bytes(size_t size) {
+  const size_t buffered_size = buffer_.size() - position_;
+  if (size > buffered_size) {
+    const size_t missing_size = size - buffered_size;
+    if (missing_size > blob_.size() - next_offset_) {
+      throw Error(ErrorCode::kCorrupt, "blob {} ends {} bytes inside a block", blob_.id(),
+                  missing_size - (blob_.size() - next_offset_));
+    }
+    // Aligned reads let the blob store verify each of its chunks once.
+    const size_t aligned_size = (missing_size + kReadAheadBytes - 1) / kReadAheadBytes * kReadAheadBytes;
+    const size_t read_size = std::min<uint64_t>(aligned_size, blob_.size() - next_offset_);
+    if (buffered_size > 0) std::memmove(buffer_.data(), buffer_.data() + position_, buffered_size);
+    buffer_.resize(buffered_size + read_size);
+    blobs_.read_range(blob_, next_offset_, {buffer_.data() + buffered_size, read_size});
+    next_offset_ += read_size;
+    position_ = 0;
+  }
+  position_ += size;
+  return {buffer_.data() + position_ - size, size};
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,133 @@
+// An account block is one encoded AccountList. An edge block is
+//
+//   varint edge count, varint largest source, the sources in the VertexCodec of that bound,
+//   then per target: varint difference from the previous target in the block (or from 0), varint edge count.
+#include "graph/shard.h"
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+constexpr std::string_view kAccountMagic = "RTSHACC1";
+constexpr std::string_view kEdgeMagic = "RTSHEDG1";
+constexpr size_t kAccountBlockBytes = size_t{128} << 10;
+
+void decode_edge_block(ByteSpan block, uint64_t account_count, Array<uint32_t>& targets,
+                       Array<Vertex>& sources) {
+  ByteReader reader(block);
+  const uint64_t edge_count = reader.read_varint();
+  const uint64_t source_max = reader.read_varint();
+  if (edge_count > block.size() || source_max >= kNoVertex) {
+    throw Error(ErrorCode::kCorrupt, "edge block of {} bytes has {} edges and largest source {}",
+                block.size(), edge_count, source_max);
+  }
+  const VertexCodec codec(source_max + 1);
+  const uint8_t* packed = reader.read_bytes(edge_count * codec.get_width()).data();
+  sources.resize(edge_count);
+  for (size_t i = 0; i < edge_count; ++i) sources[i] = codec.load_vertex(packed, i);
+
+  // Short runs are filled with fixed-length stores, which the array's padding allows.
+  constexpr size_t kFillCount = kArrayPaddingBytes / sizeof(uint32_t);
+  targets.resize(edge_count);
+  uint64_t target = 0;
+  for (size_t position = 0; position < edge_count;) {
+    target += reader.read_varint();
+    const uint64_t run_length = reader.read_varint();
+    if (target >= account_count || run_length > edge_count - position) {
+      throw Error(ErrorCode::kCorrupt, "edge block has {} edges to target {} of {} accounts", run_length,
+                  target, account_count);
+    }
+    for (size_t offset = 0; offset < run_length; offset += kFillCount) {
+      std::fill_n(targets.data() + position + offset, kFillCount, static_cast<uint32_t>(target));
+    }
+    position += run_length;
+  }
+}
+
+}  // namespace
+
+ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index)
+    : account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
+      edge_blob_(blobs.create_blob(fmt::format("in-edges-{}", shard_index))),
+      account_writer_(*account_blob_, kAccountMagic),
+      edge_writer_(*edge_blob_, kEdgeMagic) {}
+
+void ShardWriter::append_account(AccountView account) {
+  accounts_.push_back(account);
+  if (accounts_.get_memory_bytes() >= kAccountBlockBytes) flush_accounts();
+}
+
+void ShardWriter::flush_accounts() {
+  if (accounts_.size() == 0) return;
+  block_.clear();
+  accounts_.append_encoded(block_);
+  account_writer_.write_block(block_);
+  shard_.set_account_count(shard_.account_count() + accounts_.size());
+  accounts_.clear();
+}
+
+void ShardWriter::flush_edges() {
+  if (sources_.empty()) return;
+  const Vertex source_max = std::ranges::max(sources_);
+  const VertexCodec codec(uint64_t{source_max} + 1);
+  block_.clear();
+  append_varint(block_, sources_.size());
+  append_varint(block_, source_max);
+  uint8_t* packed = block_.extend(sources_.size() * codec.get_width());
+  for (const Vertex source : sources_) packed = codec.store_vertex(packed, source);
+
+  for (size_t begin = 0, end = 0; begin < targets_.size(); begin = end) {
+    const uint32_t target = targets_[begin];
+    check_invariant(target >= last_target_, "in-edges are appended in ascending order of target");
+    while (end < targets_.size() && targets_[end] == target) ++end;
+    append_varint(block_, begin == 0 ? target : target - last_target_);
+    append_varint(block_, end - begin);
+    last_target_ = target;
+  }
+  edge_writer_.write_block(block_);
+  shard_.set_edge_count(shard_.edge_count() + sources_.size());
+  targets_.clear();
+  sources_.clear();
+}
+
+GraphShard ShardWriter::finish() {
+  flush_accounts();
+  flush_edges();
+  check_invariant(shard_.edge_count() == 0 || last_target_ < shard_.account_count(),
+                  "every target has an account");
+  *shard_.mutable_accounts() = account_blob_->finish();
+  *shard_.mutable_in_edges() = edge_blob_->finish();
+  return shard_;
+}
+
+void scan_accounts(BlobSource& blobs, const GraphShard& shard,
+                   const std::function<void(uint32_t first_index, const AccountList& accounts)>& visit) {
+  BlockReader reader(blobs, shard.accounts(), kAccountMagic);
+  for (uint64_t first_index = 0; first_index < shard.account_count();) {
+    ByteReader block(reader.read_block());
+    const AccountList accounts = AccountList::read_encoded(block);
+    if (accounts.size() > shard.account_count() - first_index) {
+      throw Error(ErrorCode::kCorrupt, "blob {} has more than {} accounts", shard.accounts().id(),
+                  shard.account_count());
+    }
+    visit(static_cast<uint32_t>(first_index), accounts);
+    first_index += accounts.size();
+  }
+}
+
+void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit) {
+  BlockReader reader(blobs, shard.in_edges(), kEdgeMagic);
+  Array<uint32_t> targets;
+  Array<Vertex> sources;
+  for (uint64_t edge_count = 0; edge_count < shard.edge_count(); edge_count += sources.size()) {
+    decode_edge_block(reader.read_block(), shard.account_count(), targets, sources);
+    if (sources.size() > shard.edge_count() - edge_count) {
+      throw Error(ErrorCode::kCorrupt, "blob {} has more than {} edges", shard.in_edges().id(),
+                  shard.edge_count());
+    }
+    visit(targets, sources);
+  }
+}
+
+}  // namespace roundtrip

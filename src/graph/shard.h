@@ -1,0 +1,78 @@
+// The ingested graph. Each of W workers has one shard: its accounts, and the in-edges of those accounts. The
+// account at local index i of shard s is the vertex i * W + s, which must be below kNoVertex. Both blobs of
+// a shard are block streams (graph/block_stream.h).
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/divider.h"
+#include "graph/account.h"
+#include "graph/block_stream.h"
+#include "graph/graph.pb.h"
+#include "graph/vertex.h"
+
+namespace roundtrip {
+
+class VertexNumbering {
+ public:
+  explicit VertexNumbering(uint32_t shard_count) : divider_(shard_count) {}
+
+  uint32_t get_shard_count() const { return divider_.get_divisor(); }
+  Vertex make_vertex(uint32_t local_index, uint32_t shard) const {
+    return local_index * get_shard_count() + shard;
+  }
+  uint32_t get_shard(Vertex vertex) const { return divider_.get_remainder(vertex); }
+  uint32_t get_local_index(Vertex vertex) const { return divider_.get_quotient(vertex); }
+
+ private:
+  Divider divider_;
+};
+
+// Writes one shard and buffers under a megabyte. Accounts and edges may be appended in any interleaving.
+class ShardWriter {
+ public:
+  ShardWriter(BlobAccess& blobs, uint32_t shard_index);
+
+  // Appends the account with the next local index.
+  void append_account(AccountView account);
+  // `target_index` is a local index and never decreases. The sources of one target are distinct and in any
+  // order; a self-loop is an ordinary edge.
+  void append_in_edge(uint32_t target_index, Vertex source) {
+    targets_.push_back(target_index);
+    sources_.push_back(source);
+    if (sources_.size() == kBlockEdgeCount) flush_edges();
+  }
+  GraphShard finish();
+
+ private:
+  static constexpr size_t kBlockEdgeCount = size_t{1} << 15;
+
+  void flush_accounts();
+  void flush_edges();
+
+  std::unique_ptr<BlobWriter> account_blob_;
+  std::unique_ptr<BlobWriter> edge_blob_;
+  BlockWriter account_writer_;
+  BlockWriter edge_writer_;
+  AccountList accounts_;
+  Array<uint32_t> targets_;
+  Array<Vertex> sources_;
+  Buffer block_;
+  uint32_t last_target_ = 0;
+  GraphShard shard_;
+};
+
+// The readers stream the blob through about two megabytes, and throw kCorrupt or what `blobs` throws.
+
+// Calls `visit` with consecutive runs of accounts; `first_index` is the local index of accounts[0].
+void scan_accounts(BlobSource& blobs, const GraphShard& shard,
+                   const std::function<void(uint32_t first_index, const AccountList& accounts)>& visit);
+
+// Edge i is sources[i] -> the vertex with local index targets[i].
+using InEdgeVisitor = std::function<void(std::span<const uint32_t> targets, std::span<const Vertex> sources)>;
+// Calls `visit` with consecutive runs of edges, ascending by target. A target's edges may span runs.
+void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit);
+
+}  // namespace roundtrip
