@@ -1,0 +1,1 @@
+add_module(partition PUBLIC roundtrip::exchange roundtrip::graph roundtrip::scc)

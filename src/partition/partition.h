@@ -1,0 +1,44 @@
+// The partition phase: drops the edges between components, ranks the vertices that can lie on a cycle, builds
+// the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/scc.md.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "exchange/worker_context.h"
+#include "partition/partition.pb.h"
+#include "scc/scc.pb.h"
+
+namespace roundtrip {
+
+struct PartitionOptions {
+  uint32_t partition_count = 1;
+  // Where the pieces of each partition are stored, by partition index. Empty for the default placement.
+  std::vector<std::vector<std::string>> preferred_nodes;
+  // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
+  uint32_t range_count = 1;
+  uint32_t max_length = 6;
+  // The smallest WorkerContext::memory_bytes in the group. It bounds the size of a piece.
+  uint64_t worker_memory_bytes = 0;
+};
+
+// `shards` and `components` are in shard order, as is the result. Request i is for worker i.
+std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard> shards,
+                                                      std::span<const SccResult> components,
+                                                      const PartitionOptions& options);
+
+// Ranks and ranges depend only on the shards and on the options `range_count` and `max_length`. Throws
+// kOutOfMemory before any work if the budget is below estimate_partition_memory_bytes.
+PartitionResult run_partition(WorkerContext& context, const PartitionRequest& request);
+
+PartitionResult merge_partition_results(std::span<const PartitionResult> results);
+
+// The smallest WorkerContext::memory_bytes for the worker of `shard`. More memory makes it faster.
+uint64_t estimate_partition_memory_bytes(const GraphShard& shard);
+
+// An upper estimate of the memory of all pieces together, for choosing the partition count G. A partition
+// takes about 1/G of it, plus at most the rows of one hub; PieceRecord::memory_bytes has the exact figure.
+uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals);
+
+}  // namespace roundtrip

@@ -1,0 +1,1 @@
+add_module(scc PUBLIC roundtrip::exchange roundtrip::graph PRIVATE roundtrip::results spdlog::spdlog)
