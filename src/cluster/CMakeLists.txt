@@ -1,0 +1,1 @@
+add_module(cluster PUBLIC roundtrip::ingest roundtrip::net roundtrip::results roundtrip::search)

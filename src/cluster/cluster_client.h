@@ -1,0 +1,67 @@
+// The operations that the HTTP API of any node offers. Each is forwarded to the coordinator, which answers
+// from committed state after it has confirmed its epoch.
+//
+// Every method blocks and is thread-safe. It retries through a coordinator failover, and throws kUnavailable
+// after kCoordinatorCallTimeout. `job` is a name, or kLatestJobName for the newest complete job; an unknown
+// one throws kNotFound.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+
+#include "cluster/status.pb.h"
+#include "results/component_table.h"
+
+namespace roundtrip {
+
+class CoordinatorLink;
+
+inline constexpr std::string_view kLatestJobName = "latest";
+inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
+inline constexpr std::chrono::seconds kStatusWaitMax{30};
+
+// The component table of one job, which never changes.
+struct JobComponents {
+  std::string job_id;
+  std::vector<BlobRef> shards;
+  ComponentTable table;
+};
+
+class ClusterClient {
+ public:
+  ClusterClient(CoordinatorLink& link, BlobSource& blobs);
+  ~ClusterClient();
+
+  // Returns the existing job if it has the same name and specification. Throws kConflict if only the name is
+  // the same, or kInvalidInput.
+  JobStatus submit_job(const JobSpec& spec);
+  // With a positive `wait`, returns as soon as the job is complete, failed or cancelled, or else after `wait`
+  // (at most kStatusWaitMax).
+  JobStatus get_job_status(const std::string& job, std::chrono::milliseconds wait = {});
+  JobList list_jobs();
+  // Keeps what is committed. Does nothing to a job that is complete, failed or cancelled.
+  JobStatus cancel_job(const std::string& job);
+  // Queues a cancelled or failed job again, from its last commit. Does nothing to any other.
+  JobStatus resume_job(const std::string& job);
+  // Stops the job if it runs, and removes its records and blobs.
+  void delete_job(const std::string& job);
+  ResultSnapshot get_results(const std::string& job);
+
+  // Returns null until the SCC phase has committed. The result is cached, so a call is cheap and works
+  // without a coordinator; heartbeats invalidate it when the job is deleted or its copies move. If a lookup
+  // throws kUnavailable, pass the result as `stale` to fetch the current replicas, and try once more.
+  std::shared_ptr<const JobComponents> find_components(const std::string& job,
+                                                       const JobComponents* stale = nullptr);
+
+  ClusterStatus get_cluster_status();
+  // Starts moving the node's blobs to other nodes; its state tells when that is done. Throws kNotFound, or
+  // kConflict if too few nodes would remain or the node supervises a metadata member.
+  NodeStatus decommission_node(const std::string& address);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace roundtrip

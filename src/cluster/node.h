@@ -1,0 +1,47 @@
+// One member of a cluster: its blob store, its workers and, on a seed, metadata members and a candidate for
+// coordinator.
+#pragma once
+
+#include <memory>
+
+#include "base/compute_pool.h"
+#include "cluster/cluster_client.h"
+#include "cluster/node_options.h"
+#include "net/transport.h"
+
+namespace roundtrip {
+
+// Of NodeOptions::memory_bytes, this much is left for the API's connections, streams and exports.
+inline constexpr uint64_t kApiMemoryBytes = uint64_t{16} << 20;
+
+class Node {
+ public:
+  // Returns once the peer port is bound; the node then joins the cluster in the background. It also tunes the
+  // process's allocator and raises its file limit. Throws kInvalidInput, kUnavailable if the port is taken,
+  // or kConflict if the data directory is in use or belongs to another cluster.
+  explicit Node(NodeOptions options);
+  ~Node();
+
+  // Stops the workers, the metadata members and the transport. Blocked and later calls fail. Call it before
+  // destroying what handlers registered with get_transport() use.
+  void stop();
+
+  ClusterClient& get_client();
+  BlobSource& get_blobs();
+  Transport& get_transport();
+  ComputePool& get_compute_pool();
+  // With a certificate for the advertised host if the node uses TLS.
+  const Credentials& get_credentials() const;
+
+  // These do not block.
+  const NodeInfo& get_info() const;
+  NodeLoad get_load() const;
+  // Whether a coordinator has answered a recent heartbeat and counts this node as up.
+  bool is_ready() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace roundtrip

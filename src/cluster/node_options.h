@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/credentials.h"
+
+namespace roundtrip {
+
+inline constexpr uint64_t kNodeMemoryBytesMin = uint64_t{128} << 20;
+
+struct NodeOptions {
+  std::filesystem::path data_directory;
+  // The peer addresses of the nodes that supervise the metadata members, equal on all nodes. A node that is
+  // listed more than once supervises several members.
+  std::vector<std::string> seeds;
+  Address listen_address;
+  // Defaults to `listen_address`. If that is a wildcard, it defaults to the seed that names this machine, or
+  // else to the local address of the route to the first seed.
+  std::optional<Address> advertised_address;
+  // Peers and metadata members use mutual TLS unless `listen_address` is a loopback address.
+  Credentials credentials;
+  // The port and scheme of the HTTP API, from which NodeInfo::api_endpoint is built with the advertised host.
+  uint16_t api_port = 0;
+  std::string api_scheme = "http";
+  unsigned thread_count = 1;
+  // Bounds the peak resident size of the process.
+  uint64_t memory_bytes = uint64_t{512} << 20;
+  // Bounds the bytes in the blob store, beside the free space of its file system.
+  uint64_t disk_bytes = UINT64_MAX;
+  std::filesystem::path etcd_path = "etcd";
+  // Synced copies of a blob before its commit. 1 is only for a cluster of one node, and saves nothing safely.
+  unsigned copy_count = 2;
+  // The failure domain. Defaults to the host name and the boot ID.
+  std::string machine;
+};
+
+}  // namespace roundtrip
