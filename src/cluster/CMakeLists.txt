@@ -1,1 +1,2 @@
-add_module(cluster PUBLIC roundtrip::ingest roundtrip::net roundtrip::results roundtrip::search)
+add_module(cluster PUBLIC roundtrip::ingest roundtrip::net roundtrip::partition roundtrip::results
+                          roundtrip::scc roundtrip::search)
