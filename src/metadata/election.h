@@ -1,0 +1,44 @@
+// Elects one coordinator among the candidates that share a KeyValueStore. Timing decides only when an
+// election is tried; safety comes from the epoch comparison in FencedStore.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+
+#include "metadata/fenced_store.h"
+
+namespace roundtrip {
+
+struct ElectionOptions {
+  // This candidate's peer address.
+  std::string node;
+  std::chrono::milliseconds heartbeat_interval{200};
+  // A candidate takes over after this many of its own requests in a row succeeded, one per
+  // heartbeat_interval, without a heartbeat between them. A store that is slow for everyone therefore causes
+  // no election.
+  unsigned missed_heartbeat_limit = 6;
+};
+
+// Campaigns on its own thread from construction on, and again after every loss of the epoch.
+class Election {
+ public:
+  // `store` must outlive this object and every FencedStore that it returns.
+  Election(KeyValueStore& store, ElectionOptions options);
+  // Deposes this node's FencedStore, and lets another candidate take over at once.
+  ~Election();
+
+  // Returns when this node is the coordinator, or null when a stop is requested. The caller then coordinates
+  // until the handle is deposed, and calls this again.
+  std::shared_ptr<FencedStore> wait_until_elected(const std::stop_token& stop_token);
+
+  // The latest term that this candidate has seen, at most about one heartbeat_interval old while the store is
+  // reachable. It tells where the coordinator probably is. Does not block.
+  std::optional<CoordinatorTerm> get_observed_term() const;
+};
+
+}  // namespace roundtrip

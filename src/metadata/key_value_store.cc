@@ -1,0 +1,92 @@
+#include "metadata/key_value_store.h"
+
+#include <set>
+
+#include "base/error.h"
+
+namespace roundtrip {
+namespace {
+
+// etcd's default limits are 128 operations and 1.5 MiB, which includes the encoding.
+constexpr size_t kEtcdOperationsMax = 128;
+constexpr size_t kEtcdPayloadBytesMax = kTransactionBytesMax + (size_t{64} << 10);
+
+using OperationKind = Transaction::Operation::Kind;
+
+void validate_no_overlap(const Transaction& transaction) {
+  std::set<std::string_view> put_keys;
+  for (const auto& operation : transaction.operations) {
+    if (operation.key.empty()) throw Error(ErrorCode::kInvalidInput, "a transaction has an empty key");
+    if (operation.kind == OperationKind::kPut && !put_keys.insert(operation.key).second) {
+      throw Error(ErrorCode::kInvalidInput, "a transaction puts the key '{}' twice", operation.key);
+    }
+  }
+  for (const auto& operation : transaction.operations) {
+    const auto next = put_keys.lower_bound(operation.key);
+    if (operation.kind == OperationKind::kPut || next == put_keys.end()) continue;
+    if (operation.kind == OperationKind::kDelete ? *next == operation.key
+                                                 : next->starts_with(operation.key)) {
+      throw Error(ErrorCode::kInvalidInput, "a transaction both puts and deletes the key '{}'", *next);
+    }
+  }
+}
+
+}  // namespace
+
+Transaction& Transaction::require_revision(std::string key, int64_t revision) {
+  conditions.push_back({Condition::Kind::kRevisionEquals, std::move(key), revision, {}});
+  return *this;
+}
+
+Transaction& Transaction::require_value(std::string key, std::string value) {
+  conditions.push_back({Condition::Kind::kValueEquals, std::move(key), 0, std::move(value)});
+  return *this;
+}
+
+Transaction& Transaction::put_value(std::string key, std::string value) {
+  operations.push_back({OperationKind::kPut, std::move(key), std::move(value)});
+  return *this;
+}
+
+Transaction& Transaction::delete_key(std::string key) {
+  operations.push_back({OperationKind::kDelete, std::move(key), {}});
+  return *this;
+}
+
+Transaction& Transaction::delete_prefix(std::string prefix) {
+  operations.push_back({OperationKind::kDeletePrefix, std::move(prefix), {}});
+  return *this;
+}
+
+size_t Transaction::get_size_bytes() const {
+  size_t size = 0;
+  for (const auto& condition : conditions) size += condition.key.size() + condition.value.size();
+  for (const auto& operation : operations) size += operation.key.size() + operation.value.size();
+  return size;
+}
+
+void validate_transaction(const Transaction& transaction) {
+  if (transaction.operations.empty()) throw Error(ErrorCode::kInvalidInput, "a transaction has no operation");
+  if (transaction.operations.size() > kEtcdOperationsMax ||
+      transaction.conditions.size() > kEtcdOperationsMax ||
+      transaction.get_size_bytes() > kEtcdPayloadBytesMax) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "a transaction of {} conditions, {} operations and {} bytes exceeds the limits of {}, {} and {}",
+        transaction.conditions.size(), transaction.operations.size(), transaction.get_size_bytes(),
+        kEtcdOperationsMax, kEtcdOperationsMax, kEtcdPayloadBytesMax);
+  }
+  validate_no_overlap(transaction);
+}
+
+std::string get_prefix_end(std::string_view prefix) {
+  const size_t last = prefix.find_last_not_of('\xFF');
+  if (last == std::string_view::npos) {
+    throw Error(ErrorCode::kInvalidInput, "a key prefix must have a byte other than 0xFF");
+  }
+  std::string end(prefix.substr(0, last + 1));
+  end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return end;
+}
+
+}  // namespace roundtrip

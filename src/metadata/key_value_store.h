@@ -1,0 +1,107 @@
+// A replicated, multi-version key-value store for small records. Keys and values are arbitrary bytes. Every
+// transaction that changes a key advances the store's revision by one.
+//
+// The coordinator uses it only through FencedStore. Every method blocks and is thread-safe.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace roundtrip {
+
+// A transaction has at most this many conditions and this many operations, and this many bytes in its keys
+// and values. The limits leave room within etcd's for what FencedStore adds.
+inline constexpr size_t kTransactionOperationsMax = 120;
+inline constexpr size_t kTransactionBytesMax = size_t{1} << 20;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  int64_t revision = 0;  // of the last put
+
+  bool operator==(const KeyValue&) const = default;
+};
+
+struct Transaction {
+  struct Condition {
+    enum class Kind : uint8_t { kRevisionEquals, kValueEquals };
+    Kind kind;
+    std::string key;
+    int64_t revision = 0;  // an absent key has revision 0
+    std::string value;
+  };
+  struct Operation {
+    enum class Kind : uint8_t { kPut, kDelete, kDeletePrefix };
+    Kind kind;
+    std::string key;
+    std::string value;
+  };
+
+  Transaction& require_absent(std::string key) { return require_revision(std::move(key), 0); }
+  Transaction& require_revision(std::string key, int64_t revision);
+  // Fails if `key` is absent.
+  Transaction& require_value(std::string key, std::string value);
+  // A key may be put only once in a transaction, and not be both put and deleted.
+  Transaction& put_value(std::string key, std::string value);
+  Transaction& delete_key(std::string key);
+  Transaction& delete_prefix(std::string prefix);
+
+  // The bytes that count toward kTransactionBytesMax.
+  size_t get_size_bytes() const;
+
+  std::vector<Condition> conditions;
+  // At least one, so that the transaction is ordered through the replicated log even if a condition fails.
+  std::vector<Operation> operations;
+  // Read in the same atomic step if a condition fails.
+  std::vector<std::string> keys_to_read_on_failure;
+};
+
+// Throws kInvalidInput if `transaction` breaks a rule above or etcd's size limits.
+void validate_transaction(const Transaction& transaction);
+
+enum class TransactionOutcome : uint8_t {
+  kCommitted,
+  kConditionFailed,
+  kUnknown,  // it may have committed, or may still commit at any later time
+};
+
+struct TransactionResult {
+  TransactionOutcome outcome = TransactionOutcome::kUnknown;
+  // The store's revision just after the transaction, unless the outcome is unknown.
+  int64_t revision = 0;
+  // Those of keys_to_read_on_failure that exist.
+  std::vector<KeyValue> values;
+};
+
+struct RangeRequest {
+  std::string begin_key;
+  std::string end_key;  // exclusive
+  // 0 reads the newest revision that one member knows, which may be stale: use that only as a hint.
+  int64_t revision = 0;
+  size_t entry_count_max = 1;
+};
+
+struct RangePage {
+  std::vector<KeyValue> entries;  // in key order; possibly fewer than requested, but not none if has_more
+  bool has_more = false;
+};
+
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Submits `transaction` at most once. Throws kInvalidInput, or kDiskFull if the store's quota is exhausted.
+  virtual TransactionResult commit_transaction(const Transaction& transaction,
+                                               std::chrono::milliseconds timeout) = 0;
+  // Throws kUnavailable, also if the revision has been compacted.
+  virtual RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) = 0;
+};
+
+// The smallest key after every key that starts with `prefix`, which must have a byte other than 0xFF.
+std::string get_prefix_end(std::string_view prefix);
+
+}  // namespace roundtrip

@@ -1,0 +1,70 @@
+// What a seed node runs: its supervised etcd members, a client for all members, and a candidacy in the
+// coordinator election. Other nodes do not construct one; they ask the seeds where the coordinator is.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "metadata/election.h"
+#include "net/credentials.h"
+
+namespace roundtrip {
+
+class Transport;
+
+struct MetadataOptions {
+  // Peer addresses, in the same order on every node: three or five entries, one per etcd member. A node that
+  // appears several times supervises several members.
+  std::vector<std::string> seeds;
+  // Holds one `member-INDEX` directory per local member, with its data and its etcd.log.
+  std::filesystem::path directory;
+  // The host of the node's listen address, which etcd binds too.
+  std::string listen_host = "127.0.0.1";
+  // Turns on mutual TLS for all etcd traffic. Required off loopback; on loopback it keeps other users out.
+  // The certificate must name the seed's host (see issue_host_certificate).
+  std::optional<Credentials> credentials;
+  // Empty searches beside this program, in ../libexec, and on PATH.
+  std::filesystem::path etcd_program;
+  // `http://HOST:PORT` or `https://HOST:PORT` client URLs of an etcd cluster that someone else operates. No
+  // member is supervised then, and `seeds` may have any length.
+  std::vector<std::string> external_endpoints;
+  // For https external endpoints; defaults to `credentials`. Only the CA, certificate and key paths are used.
+  std::optional<Credentials> external_credentials;
+  // Prepended to every key, so that clusters can share an external etcd.
+  std::string key_prefix = "roundtrip/";
+};
+
+// A seed with peer port P gives its n-th member (from 0) the client port P + 2 + 2n and the etcd peer port
+// P + 3 + 2n. So a local cluster's node needs at most the ports P to P + 7; P + 1 is free for the HTTP API.
+inline constexpr uint16_t kFirstMemberPortOffset = 2;
+inline constexpr uint16_t kPortsPerMember = 2;
+
+struct MemberStatus {
+  unsigned member_index = 0;  // in MetadataOptions::seeds
+  int process_id = 0;         // 0 while etcd is not running
+  // Why the member does not take part in a quorum, as a sentence for the operator; empty if it does.
+  std::string wait_reason;
+};
+
+class MetadataService {
+ public:
+  // Does not wait for a quorum. Registers RPC handlers, which stay safe to call after destruction. Throws
+  // kInvalidInput if the options are malformed or etcd is not found.
+  MetadataService(const MetadataOptions& options, Transport& transport);
+  // Resigns, then stops the members. Join the threads that use a FencedStore first.
+  ~MetadataService();
+
+  Election& get_election();
+  // The members that this node supervises. Does not block.
+  std::vector<MemberStatus> get_member_statuses() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace roundtrip
