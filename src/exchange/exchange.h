@@ -5,7 +5,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/array.h"
@@ -15,8 +17,16 @@ namespace roundtrip {
 
 enum class Reduction : uint8_t { kSum, kMin, kMax };
 
+class Endpoint;
+
+// Up to this many workers, each sends its part of a collective operation to every other: one network hop, but
+// a quadratic number of packets. Larger groups combine the parts in a tree.
+inline constexpr uint32_t kDirectWorkerCountMax = 32;
+
 class Exchange {
  public:
+  explicit Exchange(Endpoint& endpoint) : endpoint_(endpoint) {}
+
   uint32_t get_worker_index() const;
   uint32_t get_worker_count() const;
 
@@ -25,6 +35,16 @@ class Exchange {
   uint64_t reduce_all(uint64_t value, Reduction reduction);
   // Returns every worker's `bytes`, by worker index. For small values only.
   std::vector<Buffer> gather_all(ByteSpan bytes);
+
+  // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
+  void propagate_abort(std::string_view reason);
+
+ private:
+  friend class Round;
+
+  Endpoint& endpoint_;
+  // Round's batch memory by channel and destination, kept so that a nearly empty round allocates little.
+  std::vector<Buffer> batch_buffers_;
 };
 
 // Receives whole records, in the order in which `sender` wrote them to that channel. `batch` is valid during
@@ -33,22 +53,34 @@ using BatchHandler = std::function<void(uint32_t sender, ByteSpan batch)>;
 
 // One all-to-all round. Records are batched per channel and destination, and sent against credit. Handlers
 // run on the worker's own thread, inside reserve, send, poll and finish, so a worker that waits for credit
-// keeps consuming and waits cannot form a cycle. One round is open at a time.
+// keeps consuming and waits cannot form a cycle. One round is open at a time, from its construction until
+// finish returns; handlers also run inside the reductions made meanwhile.
 class Round {
  public:
   // One handler per channel.
   Round(Exchange& exchange, std::vector<BatchHandler> handlers);
+  Round(const Round&) = delete;
+  ~Round();
 
   // Returns space for one record of at most `max_size` bytes, followed by kArrayPaddingBytes writable ones.
-  uint8_t* reserve(uint32_t destination, size_t max_size, uint32_t channel = 0);
+  uint8_t* reserve(uint32_t destination, size_t max_size, uint32_t channel = 0) {
+    const Cursor& cursor = cursors_[get_slot(destination, channel)];
+    if (static_cast<size_t>(cursor.limit - cursor.position) <= max_size) [[unlikely]] {
+      start_batch(destination, max_size, channel);
+    }
+    return cursor.position;
+  }
   // Completes the record of the last reserve; `end` is the address after its last byte.
-  void commit(uint32_t destination, uint8_t* end, uint32_t channel = 0);
+  void commit(uint32_t destination, uint8_t* end, uint32_t channel = 0) {
+    cursors_[get_slot(destination, channel)].position = end;
+  }
 
   template <class Record>
   void send(uint32_t destination, const Record& record, uint32_t channel = 0) {
     uint8_t* target = reserve(destination, sizeof(Record), channel);
-    store_unaligned(target, record);
+    // Committing first saves a reload of the cursor, which the record's bytes could alias.
     commit(destination, target + sizeof(Record), channel);
+    store_unaligned(target, record);
   }
 
   // Handles the batches that have arrived, without blocking.
@@ -56,6 +88,30 @@ class Round {
   // Returns when this worker has handled every record that any worker sent to it in this round. The result is
   // the sum of `contribution` over all workers, which saves a separate reduction.
   uint64_t finish(uint64_t contribution = 0);
+
+ private:
+  // The free part of an open batch; null if there is none.
+  struct Cursor {
+    uint8_t* position = nullptr;
+    uint8_t* limit = nullptr;
+  };
+
+  size_t get_slot(uint32_t destination, uint32_t channel) const {
+    return channel * worker_count_ + destination;
+  }
+  void start_batch(uint32_t destination, size_t max_size, uint32_t channel);
+  size_t get_batch_size(size_t slot) const;
+  void flush_batch(uint32_t destination, uint32_t channel, std::optional<uint64_t> contribution);
+  void flush_destination(uint32_t destination, std::optional<uint64_t> contribution);
+  uint64_t wait_for_end_markers(uint64_t contribution);
+  uint64_t wait_for_counted_batches(uint64_t contribution);
+
+  Exchange& exchange_;
+  size_t worker_count_;
+  uint32_t channel_count_;
+  size_t batch_bytes_;
+  std::vector<Cursor> cursors_;
+  bool is_open_ = true;
 };
 
 // Adapts `visit(const Record&)` to a channel of fixed-size records.

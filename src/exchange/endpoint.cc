@@ -1,0 +1,188 @@
+#include "exchange/endpoint.h"
+
+#include <algorithm>
+
+#include "base/compute_pool.h"
+
+namespace roundtrip {
+namespace {
+
+// A budget that leaves less per pair of workers is exceeded rather than obeyed.
+constexpr size_t kWindowBytesMin = 2048;
+constexpr size_t kBatchBytesMin = 256;
+// Larger batches save no system calls worth having, and fall out of the cache before they are sent.
+constexpr size_t kBatchBytesMax = size_t{256} << 10;
+// A receiver reports its consumed bytes when this fraction of the window is unreported.
+constexpr size_t kReportsPerWindow = 4;
+constexpr size_t kAbortReasonBytesMax = 512;
+
+[[noreturn]] void throw_protocol_error(const PacketHeader& header, std::string_view problem) {
+  throw Error(ErrorCode::kAborted, "exchange packet {} from worker {} to worker {}: {}", header.sequence,
+              header.sender, header.destination, problem);
+}
+
+}  // namespace
+
+Endpoint::Endpoint(const EndpointOptions& options, Mailbox& mailbox, PacketSender sender)
+    : options_(options), mailbox_(mailbox), sender_(std::move(sender)), links_(options.worker_count) {
+  check_invariant(options.worker_index < options.worker_count, "worker_index is below worker_count");
+  window_bytes_ = std::max(options.buffer_bytes / 3 / options.worker_count, kWindowBytesMin);
+}
+
+size_t Endpoint::get_batch_bytes(size_t channel_count) const {
+  return std::clamp(window_bytes_ / std::max<size_t>(channel_count, 2), kBatchBytesMin, kBatchBytesMax);
+}
+
+template <class Function>
+void Endpoint::wait_until_complete(Function get_missing_count) {
+  poll();
+  while (const size_t missing_count = get_missing_count()) {
+    if (!mailbox_.wait_for_packets(missing_count, options_.probe_delay)) send_probes();
+    poll();
+  }
+}
+
+void Endpoint::open_round(std::vector<BatchHandler> handlers) {
+  check_invariant(!handlers_, "one round is open at a time");
+  handlers_ = std::move(handlers);
+  handled_batch_count_ = 0;
+  for (Link& link : links_) link.round_batch_count = 0;
+}
+
+void Endpoint::close_round() {
+  handlers_.reset();
+  is_in_handler_ = false;
+  ++round_index_;
+}
+
+void Endpoint::send_batch(uint32_t destination, uint32_t channel, Buffer batch,
+                          std::optional<uint64_t> contribution) {
+  Link& link = links_[destination];
+  if (!batch.empty()) {
+    wait_until_complete([&]() -> size_t {
+      // The second case admits an oversized batch once no further report can be expected.
+      const uint64_t in_flight_bytes = link.sent_bytes - link.acknowledged_bytes;
+      const bool has_credit = in_flight_bytes + batch.size() <= window_bytes_ ||
+                              in_flight_bytes < window_bytes_ / kReportsPerWindow;
+      return has_credit ? 0 : 1;
+    });
+    link.sent_bytes += batch.size();
+    ++link.round_batch_count;
+  }
+  send_packet({.kind = contribution ? PacketKind::kLastBatch : PacketKind::kBatch,
+               .channel = static_cast<uint16_t>(channel),
+               .destination = destination,
+               .contribution = contribution.value_or(0)},
+              std::move(batch));
+}
+
+void Endpoint::handle_own_batch(uint32_t channel, ByteSpan batch) {
+  poll();
+  call_handler(options_.worker_index, channel, batch);
+}
+
+std::vector<uint64_t> Endpoint::get_sent_batch_counts() const {
+  std::vector<uint64_t> counts(links_.size());
+  std::ranges::transform(links_, counts.begin(), &Link::round_batch_count);
+  return counts;
+}
+
+void Endpoint::wait_for_batches(uint64_t batch_count) {
+  wait_until_complete([&] { return batch_count - std::min(batch_count, handled_batch_count_); });
+  if (handled_batch_count_ != batch_count) {
+    throw Error(ErrorCode::kAborted, "worker {} received {} batches in round {}, but {} were sent",
+                options_.worker_index, handled_batch_count_, round_index_, batch_count);
+  }
+}
+
+void Endpoint::send_step_packet(uint32_t destination, ByteSpan body) {
+  send_packet({.kind = PacketKind::kStep, .destination = destination}, Buffer(body));
+}
+
+std::vector<Packet> Endpoint::receive_step_packets(size_t packet_count) {
+  std::vector<Packet>& packets = step_packets_[step_index_ % 2];
+  wait_until_complete([&] { return packet_count - std::min(packet_count, packets.size()); });
+  if (packets.size() > packet_count) throw_protocol_error(packets.back().header, "surplus step packet");
+  return std::exchange(packets, {});
+}
+
+void Endpoint::poll() {
+  check_invariant(!is_in_handler_, "a batch handler does not use the exchange");
+  ComputePool::run_pending_jobs();
+  arrived_packets_.clear();
+  mailbox_.take_packets(arrived_packets_);
+  for (Packet& packet : arrived_packets_) accept_packet(std::move(packet));
+  if (!handlers_) return;
+  for (std::deque<Packet>& batches = batches_[round_index_ % 2]; !batches.empty(); batches.pop_front()) {
+    handle_batch(batches.front());
+    ComputePool::run_pending_jobs();
+  }
+}
+
+void Endpoint::send_probes() {
+  for (uint32_t peer = 0; peer < links_.size(); ++peer) {
+    if (!links_[peer].needs_probe) continue;
+    send_packet({.kind = PacketKind::kCredit, .destination = peer}, {});
+    links_[peer].needs_probe = false;
+  }
+}
+
+void Endpoint::send_abort(uint32_t destination, std::string_view reason) {
+  send_packet({.kind = PacketKind::kAbort, .destination = destination},
+              Buffer(as_bytes(reason.substr(0, kAbortReasonBytesMax))));
+}
+
+void Endpoint::send_packet(PacketHeader header, Buffer body) {
+  Link& link = links_[header.destination];
+  header.sender = options_.worker_index;
+  header.sequence = link.sent_packet_count++;
+  header.round_index = round_index_;
+  header.step_index = step_index_;
+  header.consumed_bytes = link.reported_bytes = link.consumed_bytes;
+  link.needs_probe = true;
+  sender_({header, std::move(body)});
+}
+
+void Endpoint::accept_packet(Packet packet) {
+  const PacketHeader header = packet.header;
+  if (header.sender >= links_.size() || header.sender == options_.worker_index) {
+    throw_protocol_error(header, "invalid sender");
+  }
+  Link& link = links_[header.sender];
+  if (header.sequence != link.received_packet_count) {
+    throw_protocol_error(header, fmt::format("expected sequence number {}", link.received_packet_count));
+  }
+  ++link.received_packet_count;
+  if (header.consumed_bytes > link.sent_bytes) throw_protocol_error(header, "credit for bytes never sent");
+  link.acknowledged_bytes = header.consumed_bytes;
+
+  const bool is_last_batch = header.kind == PacketKind::kLastBatch;
+  if (header.kind == PacketKind::kBatch || (is_last_batch && !packet.body.empty())) {
+    if (header.round_index - round_index_ > 1) throw_protocol_error(header, "batch of another round");
+    batches_[header.round_index % 2].push_back({header, std::exchange(packet.body, {})});
+  }
+  if (header.kind == PacketKind::kStep || is_last_batch) {
+    if (header.step_index - step_index_ > 1) throw_protocol_error(header, "packet of another step");
+    step_packets_[header.step_index % 2].push_back(std::move(packet));
+  }
+}
+
+void Endpoint::handle_batch(const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.channel >= handlers_->size()) throw_protocol_error(header, "invalid channel");
+  call_handler(header.sender, header.channel, packet.body);
+  ++handled_batch_count_;
+  Link& link = links_[header.sender];
+  link.consumed_bytes += packet.body.size();
+  if (link.consumed_bytes - link.reported_bytes >= window_bytes_ / kReportsPerWindow) {
+    send_packet({.kind = PacketKind::kCredit, .destination = header.sender}, {});
+  }
+}
+
+void Endpoint::call_handler(uint32_t sender, uint32_t channel, ByteSpan batch) {
+  is_in_handler_ = true;
+  (*handlers_)[channel](sender, batch);
+  is_in_handler_ = false;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,215 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/hash.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/worker_group.h"
+
+namespace roundtrip {
+namespace {
+
+WorkerGroupTotals run_group(const WorkerGroupOptions& options,
+                            const std::function<void(Exchange&)>& program) {
+  MemoryBlobs blobs;
+  return run_worker_group(options, blobs, [&](WorkerContext& context) { program(context.exchange); });
+}
+
+std::optional<ErrorCode> get_group_error(const WorkerGroupOptions& options,
+                                         const std::function<void(Exchange&)>& program) {
+  try {
+    run_group(options, program);
+  } catch (const Error& error) {
+    return error.get_code();
+  }
+  return std::nullopt;
+}
+
+// Most pairs exchange nothing, some a few records, and a few several batches.
+uint32_t get_record_count(uint32_t round, uint32_t sender, uint32_t destination, uint32_t channel) {
+  const uint64_t hash = mix_bits(mix_bits(round * 4 + channel) + (uint64_t{sender} << 32 | destination));
+  if (sender == 0 && destination < 3) return 3000;
+  return hash % 4 == 0 ? hash / 4 % 20 : 0;
+}
+
+class GroupSizeTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Exchange, GroupSizeTest, testing::Values(1, 2, 3, 32, 33, 34, 200));
+
+TEST_P(GroupSizeTest, RoundsDeliverEveryRecordOnceInOrder) {
+  static constexpr uint32_t kChannelCount = 3;
+  const uint32_t worker_count = GetParam();
+  run_group({.worker_count = worker_count, .buffer_bytes = 16384}, [&](Exchange& exchange) {
+    const uint32_t self = exchange.get_worker_index();
+    for (uint32_t round_index = 0; round_index < 4; ++round_index) {
+      std::vector<uint32_t> received_counts(worker_count * kChannelCount);
+      std::vector<BatchHandler> handlers;
+      for (uint32_t channel = 0; channel < kChannelCount; ++channel) {
+        handlers.emplace_back([&, channel](uint32_t sender, ByteSpan batch) {
+          for (ByteReader reader(batch); !reader.is_at_end();) {
+            ASSERT_EQ(reader.read_varint(), received_counts[sender * kChannelCount + channel]++);
+            ASSERT_EQ(reader.read_varint(), round_index);
+          }
+        });
+      }
+      Round round(exchange, handlers);
+      for (uint32_t slot = 0; slot < worker_count * kChannelCount; ++slot) {
+        const uint32_t peer = slot / kChannelCount, channel = slot % kChannelCount;
+        for (uint32_t i = 0; i < get_record_count(round_index, self, peer, channel); ++i) {
+          uint8_t* target = round.reserve(peer, 2 * kVarintBytesMax, channel);
+          round.commit(peer, write_varint(write_varint(target, i), round_index), channel);
+        }
+      }
+      EXPECT_EQ(round.finish(self + round_index), worker_count * (worker_count - 1 + 2 * round_index) / 2);
+      for (uint32_t slot = 0; slot < worker_count * kChannelCount; ++slot) {
+        EXPECT_EQ(received_counts[slot],
+                  get_record_count(round_index, slot / kChannelCount, self, slot % kChannelCount));
+      }
+    }
+  });
+}
+
+TEST_P(GroupSizeTest, ReducesShortAndLongVectors) {
+  const uint64_t worker_count = GetParam();
+  run_group({.worker_count = GetParam()}, [&](Exchange& exchange) {
+    const uint64_t self = exchange.get_worker_index();
+    EXPECT_EQ(exchange.reduce_all(UINT64_MAX - self, Reduction::kMin), UINT64_MAX - (worker_count - 1));
+    EXPECT_EQ(exchange.reduce_all(self, Reduction::kMax), worker_count - 1);
+    for (const size_t size : {0, 3, 1000, 5000}) {
+      std::vector<uint64_t> values(size), expected(size);
+      std::iota(values.begin(), values.end(), self);
+      for (size_t i = 0; i < size; ++i) expected[i] = worker_count * (worker_count - 1 + 2 * i) / 2;
+      exchange.reduce_all(values, Reduction::kSum);
+      EXPECT_EQ(values, expected);
+    }
+  });
+}
+
+TEST_P(GroupSizeTest, GathersByWorkerIndex) {
+  run_group({.worker_count = GetParam()}, [](Exchange& exchange) {
+    const auto make_value = [](uint32_t index) { return std::string(index % 5, static_cast<char>(index)); };
+    const std::vector<Buffer> values = exchange.gather_all(as_bytes(make_value(exchange.get_worker_index())));
+    ASSERT_EQ(values.size(), exchange.get_worker_count());
+    for (uint32_t index = 0; index < values.size(); ++index)
+      EXPECT_EQ(as_text(values[index]), make_value(index));
+  });
+}
+
+TEST(Exchange, CarriesRecordsLargerThanTheBudget) {
+  static constexpr size_t kRecordBytes = 100000;
+  run_group({.worker_count = 3, .buffer_bytes = 16384}, [](Exchange& exchange) {
+    size_t byte_sum = 0;
+    Round round(exchange, {[&](uint32_t, ByteSpan batch) {
+                  byte_sum = std::accumulate(batch.begin(), batch.end(), byte_sum);
+                }});
+    for (uint32_t i = 0; i < 12; ++i) {
+      round.send(i % 3, uint8_t{1});
+      round.commit(i % 3, std::fill_n(round.reserve(i % 3, kRecordBytes), kRecordBytes, 1));
+    }
+    round.finish();
+    EXPECT_EQ(byte_sum, 12 * (kRecordBytes + 1));
+  });
+}
+
+TEST(Exchange, ReducesWhileAPeerWaitsForCredit) {
+  run_group({.worker_count = 2, .buffer_bytes = 16384}, [](Exchange& exchange) {
+    const uint32_t self = exchange.get_worker_index();
+    uint64_t record_count = 0;
+    Round round(exchange, {handle_records<uint64_t>([&](uint64_t) { ++record_count; })});
+    for (uint64_t i = 0; i < self * 10000; ++i) round.send(0, i);
+    EXPECT_EQ(exchange.reduce_all(1, Reduction::kSum), 2);
+    round.finish();
+    EXPECT_EQ(record_count, (1 - self) * 10000);
+  });
+}
+
+TEST(Exchange, SlowConsumerBoundsTheBytesInFlight) {
+  static constexpr size_t kBufferBytes = 256 << 10;
+  static constexpr uint64_t kRecordCount = 50000;
+  std::atomic<size_t> in_flight_bytes = 0;
+  const auto count_bytes = [&](Packet packet, const PacketSender& deliver) {
+    EXPECT_LE(in_flight_bytes += packet.body.size(), kBufferBytes / 3);
+    deliver(std::move(packet));
+  };
+  const WorkerGroupTotals totals =
+      run_group({.worker_count = 8, .buffer_bytes = kBufferBytes, .intercept_packet = count_bytes},
+                [&](Exchange& exchange) {
+                  Round round(exchange, {[&](uint32_t, ByteSpan batch) {
+                                std::this_thread::sleep_for(std::chrono::microseconds(100));
+                                in_flight_bytes -= batch.size();
+                              }});
+                  for (uint64_t i = 0; exchange.get_worker_index() > 0 && i < kRecordCount; ++i)
+                    round.send(0, i);
+                  round.finish();
+                });
+  EXPECT_EQ(totals.packet_bytes, 7 * kRecordCount * sizeof(uint64_t));
+}
+
+TEST(Exchange, SparseRoundOfALargeGroupSendsFewPackets) {
+  static constexpr uint32_t kWorkerCount = 200, kRoundCount = 20;
+  const WorkerGroupTotals totals = run_group({.worker_count = kWorkerCount}, [](Exchange& exchange) {
+    for (uint32_t i = 0; i < kRoundCount; ++i) {
+      Round round(exchange, {[](uint32_t, ByteSpan) {}});
+      round.send((exchange.get_worker_index() + 1) % kWorkerCount, i);
+      round.finish();
+    }
+  });
+  // One batch and two tree packets per worker and round, and at most one probe after each.
+  EXPECT_LE(totals.packet_count, 2 * 3 * kWorkerCount * kRoundCount);
+}
+
+struct DeliveryFault {
+  uint32_t worker_count;
+  uint32_t sequence;  // of the affected packet from worker 2 to worker 1, which sends three batches
+  uint32_t delivery_count;
+};
+
+TEST(Exchange, DroppedOrDuplicatedBatchAborts) {
+  for (const DeliveryFault fault : std::initializer_list<DeliveryFault>{
+           {3, 0, 0}, {3, 2, 0}, {3, 0, 2}, {3, 2, 2}, {40, 0, 0}, {40, 2, 0}, {40, 0, 2}, {40, 2, 2}}) {
+    const auto inject_fault = [&](Packet packet, const PacketSender& deliver) {
+      const PacketHeader& header = packet.header;
+      const bool is_affected =
+          header.sender == 2 && header.destination == 1 && header.sequence == fault.sequence;
+      for (uint32_t i = 0; i < (is_affected ? fault.delivery_count : 1); ++i) {
+        deliver({header, Buffer(ByteSpan(packet.body))});
+      }
+    };
+    const WorkerGroupOptions options{.worker_count = fault.worker_count,
+                                     .probe_delay = std::chrono::milliseconds(20),
+                                     .intercept_packet = inject_fault};
+    const auto program = [](Exchange& exchange) {
+      uint32_t record_count = 0;
+      Round round(exchange, std::vector(3, handle_records<uint32_t>([&](uint32_t) { ++record_count; })));
+      for (uint32_t channel = 0; channel < 3; ++channel) {
+        if (exchange.get_worker_index() == 2) round.send(1, channel, channel);
+      }
+      round.finish();
+      EXPECT_EQ(record_count, exchange.get_worker_index() == 1 ? 3 : 0);
+      exchange.reduce_all(0, Reduction::kSum);
+    };
+    EXPECT_EQ(get_group_error(options, program), ErrorCode::kAborted)
+        << fault.worker_count << " " << fault.sequence << " " << fault.delivery_count;
+  }
+}
+
+TEST(Exchange, FailureOfOneWorkerUnblocksTheOthers) {
+  const auto program = [](Exchange& exchange) {
+    if (exchange.get_worker_index() == 2) throw Error(ErrorCode::kDiskFull, "injected");
+    Round round(exchange, {[](uint32_t, ByteSpan) {}});
+    while (exchange.get_worker_index() == 1) round.send(2, uint64_t{0});
+    round.finish();
+  };
+  EXPECT_EQ(get_group_error({.worker_count = 4}, program), ErrorCode::kDiskFull);
+}
+
+TEST(Exchange, CancellationStopsASingleWorker) {
+  std::stop_source stop_source;
+  const auto program = [&](Exchange& exchange) {
+    Round round(exchange, {[&](uint32_t, ByteSpan) { stop_source.request_stop(); }});
+    while (true) round.send(0, uint64_t{0});
+  };
+  EXPECT_EQ(get_group_error({.stop_token = stop_source.get_token()}, program), ErrorCode::kAborted);
+}
+
+}  // namespace
+}  // namespace roundtrip
