@@ -35,12 +35,16 @@ dependencies:
   - python=3.13
   - pytest=9.1
   - pytest-xdist=3.8
+  - psutil=7.2
+  - pyyaml=6.0
+  - jsonschema=4.26
   - networkx=3.7
   - python-igraph=1.0
   - pyarrow=25.0
   - python-duckdb=1.5
   - ruff=0.16
   - mypy=1.20
+  - shellcheck=0.11
   - clang-tools=22
   - clang-22
   - seaweedfs=4.18
