@@ -1,0 +1,1 @@
+"""Benchmarks on a local cluster. `./dev bench --help` lists the options."""

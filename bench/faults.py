@@ -1,0 +1,68 @@
+"""Injects a scenario's faults as the search progresses."""
+
+import signal
+import threading
+from collections.abc import Sequence
+from typing import Self
+
+from bench.scenarios import Fault
+from tests.harness import processes
+from tests.harness.cluster import LocalCluster, Node
+from tests.harness.program import JsonObject
+
+PAUSE_SECONDS = 30.0
+# A slow node runs for one tenth of each period.
+SLOW_PERIOD_SECONDS = 0.05
+SLOW_RUNNING_SHARE = 0.1
+
+
+class FaultInjector:
+    """The end of its `with` statement resumes every paused or slow node."""
+
+    def __init__(self, cluster: LocalCluster, faults: Sequence[Fault], expected_cycle_count: int) -> None:
+        self._expected_cycle_count = expected_cycle_count
+        self._is_finished = threading.Event()
+        self._threads: list[threading.Thread] = []
+        # The targets are chosen before the job starts, so that injecting a fault takes no time.
+        workers = cluster.list_workers()
+        self._pending = [
+            (fault, cluster.find_coordinator() if fault.kind == "kill-coordinator" else workers.pop())
+            for fault in faults
+        ]
+        self.target_ids = {node.id for _, node in self._pending}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: object, *exception: object) -> None:
+        self._is_finished.set()
+        for thread in self._threads:
+            thread.join()
+        if self._pending and not exception_type:
+            raise AssertionError(f"the job completed before {self._pending[0][0]}; use a larger workload")
+
+    def inject_due_fault(self, status: JsonObject) -> None:
+        if not self._pending or status["phase"] != "search":
+            return
+        fault, node = self._pending[0]
+        if status["cycle_count"] < fault.cycle_share * self._expected_cycle_count:
+            return
+        del self._pending[0]
+        if fault.kind in ("kill-worker", "kill-coordinator"):
+            node.kill()
+        else:
+            action = self._pause_node if fault.kind == "pause-worker" else self._slow_node
+            self._threads.append(threading.Thread(target=action, args=[node]))
+            self._threads[-1].start()
+
+    def _pause_node(self, node: Node) -> None:
+        node.send_signal(signal.SIGSTOP)
+        self._is_finished.wait(PAUSE_SECONDS)
+        node.send_signal(signal.SIGCONT)
+
+    def _slow_node(self, node: Node) -> None:
+        tree = processes.get_process_tree(node.pid)
+        while not self._is_finished.wait(SLOW_PERIOD_SECONDS * SLOW_RUNNING_SHARE):
+            processes.send_signal(tree, signal.SIGSTOP)
+            self._is_finished.wait(SLOW_PERIOD_SECONDS * (1 - SLOW_RUNNING_SHARE))
+            processes.send_signal(tree, signal.SIGCONT)

@@ -1,0 +1,130 @@
+"""Times one job from submit to complete, and checks its answer."""
+
+import contextlib
+import json
+import statistics
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import psutil
+
+from bench.faults import FaultInjector
+from bench.scenarios import Scenario
+from bench.workloads import Workload
+from tests.harness import processes
+from tests.harness.api import REQUEST_ERRORS, ApiClient
+from tests.harness.cluster import LocalCluster, Node
+from tests.harness.oracle import check_figures
+from tests.harness.program import JsonObject
+
+JOB = "bench"
+# A status request returns at once when the job completes, so this bounds only the detection of a phase.
+POLL_SECONDS = 0.1
+FINAL_STATES = ("complete", "failed", "cancelled")
+
+
+def read_node_values[T](nodes: list[Node], read_value: Callable[[int], T]) -> dict[str, T]:
+    """Apply `read_value` to the process ID of each node that is still running."""
+    values = {}
+    for node in nodes:
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+            if processes.is_running(psutil.Process(node.pid)):
+                values[node.id] = read_value(node.pid)
+    return values
+
+
+def read_cpu_seconds_since(nodes: list[Node], start: dict[str, float]) -> list[float]:
+    end = read_node_values(nodes, processes.read_cpu_seconds)
+    return [round(seconds - start[node_id], 2) for node_id, seconds in end.items()]
+
+
+def submit_job(cluster: LocalCluster, job: str, scenario: Scenario, workload: Workload) -> None:
+    cluster.client.submit_job(
+        job,
+        workload.path,
+        max_length=scenario.max_length,
+        strategy=scenario.strategy,
+        partitions=scenario.partitions,
+    )
+
+
+def follow_job(
+    api: ApiClient, job: str, timeout_seconds: float, on_status: Callable[[JsonObject], object]
+) -> JsonObject:
+    """Pass each status to `on_status` until the job ends, and return the last."""
+    deadline = time.monotonic() + timeout_seconds
+    last_reply: object = None
+    while time.monotonic() < deadline:
+        try:
+            last_reply = status = api.get_status(job, POLL_SECONDS)
+        except REQUEST_ERRORS as error:  # expected during a coordinator election
+            last_reply = error
+            time.sleep(POLL_SECONDS)
+            continue
+        if status["state"] in FINAL_STATES:
+            return status
+        on_status(status)
+    raise TimeoutError(f"job {job} did not end in {timeout_seconds} s; last reply: {last_reply}")
+
+
+def check_status(status: JsonObject, workload: Workload) -> None:
+    assert status["state"] == "complete", f"the job is {status['state']}: {status['reason']}"
+    check_figures(status, workload.expected)
+
+
+def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -> JsonObject:
+    nodes = cluster.list_nodes()
+    cpu_at_search: dict[str, float] = {}
+    with FaultInjector(cluster, scenario.faults, workload.expected["cycle_count"]) as injector:
+
+        def on_status(status: JsonObject) -> None:
+            if status["phase"] == "search" and not cpu_at_search:
+                cpu_at_search.update(read_node_values(nodes, processes.read_cpu_seconds))
+            injector.inject_due_fault(status)
+
+        with cluster.connect_api(next(node for node in nodes if node.id not in injector.target_ids)) as api:
+            cpu_at_submit = read_node_values(nodes, processes.read_cpu_seconds)
+            start = time.monotonic()
+            submit_job(cluster, JOB, scenario, workload)
+            status = follow_job(api, JOB, cluster.program.timeout_seconds, on_status)
+            seconds = time.monotonic() - start
+        node_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_submit)
+        search_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_search) if cpu_at_search else []
+        peak_rss = read_node_values(nodes, processes.read_peak_rss_bytes)
+    check_status(status, workload)
+    exited_ids = {node.id for node in nodes} - set(peak_rss) - injector.target_ids
+    assert not exited_ids, f"nodes {sorted(exited_ids)} exited during the job"
+
+    node_peak_rss_mib = [round(size / 2**20) for size in peak_rss.values()]
+    figures = {
+        "seconds": seconds,
+        **{f"{phase}_seconds": value for phase, value in status["phase_seconds"].items()},
+        **{
+            key: status[key] for key in ("partition_count", "network_bytes", "spilled_bytes", "segment_bytes")
+        },
+        "segment_bytes_per_cycle": status["segment_bytes"] / max(status["cycle_count"], 1),
+        "cpu_seconds": sum(node_cpu_seconds),
+        "peak_rss_mib": max(node_peak_rss_mib),
+        "node_cpu_seconds": node_cpu_seconds,
+        "node_peak_rss_mib": node_peak_rss_mib,
+        "status": status,
+    }
+    if any(search_cpu_seconds):
+        mean_seconds = statistics.mean(search_cpu_seconds)
+        figures["search_cpu_max_over_mean"] = max(search_cpu_seconds) / mean_seconds
+        figures["search_busy_share"] = mean_seconds / scenario.threads / status["phase_seconds"]["search"]
+    return figures
+
+
+def check_streamed_output(cluster: LocalCluster, workload: Workload, checker: Path) -> None:
+    """Pipe `roundtrip cycles` and `roundtrip components` through the independent `checker`."""
+    figures: JsonObject = {}
+    for command in ("cycles", "components"):
+        with subprocess.Popen(cluster.client.get_command(command, JOB), stdout=subprocess.PIPE) as reader:
+            figures |= json.loads(subprocess.check_output([checker, command], stdin=reader.stdout))
+        assert reader.returncode == 0, f"`roundtrip {command}` exited with {reader.returncode}"
+    counts = figures["cycle_count_by_length"]
+    counts += [0] * (workload.expected["max_length"] - len(counts))
+    check_figures(figures, {key: value for key, value in workload.expected.items() if key in figures})

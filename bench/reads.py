@@ -1,0 +1,150 @@
+"""Measures reading the results of a complete job."""
+
+import itertools
+import random
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from multiprocessing import get_context
+
+import pyarrow.dataset
+
+from bench.job import JOB, check_status, follow_job, read_cpu_seconds_since, read_node_values, submit_job
+from bench.scenarios import Scenario
+from bench.workloads import Workload
+from tests.harness import processes
+from tests.harness.api import ApiClient
+from tests.harness.client import parse_csv, parse_cycles
+from tests.harness.cluster import LocalCluster
+from tests.harness.program import JsonObject
+
+LOOKUP_ACCOUNT_COUNT = 20_000
+LOOKUP_CLIENT_COUNT = 16
+LOOKUP_SECONDS = 5.0
+ACCOUNT_QUERY_COUNT = 10
+ACCOUNT_PAGE_SIZE = 100
+
+
+@dataclass(frozen=True)
+class CompleteJob:
+    cluster: LocalCluster
+    scenario: Scenario
+    workload: Workload
+
+    def sample_components(self, count: int) -> list[JsonObject]:
+        """About `count` evenly spaced rows of `roundtrip components`, as the API returns them."""
+        stride = max(self.workload.expected["account_count"] // count, 1)
+        command = self.cluster.client.get_command("components", JOB)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+            rows = parse_csv("".join(itertools.islice(reader.stdout or (), 1, None, stride)))
+        assert reader.returncode == 0, f"`roundtrip components` exited with {reader.returncode}"
+        return [{"account": row[0], "component": row[1], "component_size": int(row[2])} for row in rows]
+
+
+def measure_stream(job: CompleteJob) -> JsonObject:
+    start = time.monotonic()
+    with subprocess.Popen(job.cluster.client.get_command("cycles", JOB), stdout=subprocess.PIPE) as reader:
+        row_count = int(subprocess.check_output(["wc", "-l"], stdin=reader.stdout)) - 1
+    seconds = time.monotonic() - start
+    assert (reader.returncode, row_count) == (0, job.workload.expected["cycle_count"]), f"{row_count} rows"
+    return {"stream_seconds": seconds, "stream_cycles_per_second": row_count / seconds}
+
+
+def measure_account_query(job: CompleteJob) -> JsonObject:
+    latencies = []
+    for row in job.sample_components(ACCOUNT_QUERY_COUNT):
+        start = time.monotonic()
+        page = job.cluster.client.run(
+            "cycles", JOB, "--account", row["account"], "--limit", ACCOUNT_PAGE_SIZE
+        )
+        latencies.append(time.monotonic() - start)
+        assert all(row["account"] in cycle for cycle in parse_cycles(page.stdout)), row
+    return {"account_page_worst_seconds": max(latencies)}
+
+
+def measure_export(job: CompleteJob) -> JsonObject:
+    directory = job.cluster.data_directory.with_name("export")
+    nodes = job.cluster.list_nodes()
+    cpu_at_start = read_node_values(nodes, processes.read_cpu_seconds)
+    start = time.monotonic()
+    job.cluster.client.run("export", JOB, directory, "--format", "parquet")
+    seconds = time.monotonic() - start
+    cpu_seconds = sum(read_cpu_seconds_since(nodes, cpu_at_start))
+    row_count = pyarrow.dataset.dataset(directory / "cycles", format="parquet").count_rows()
+    assert row_count == job.workload.expected["cycle_count"], f"the export has {row_count} cycles"
+    size = sum(path.stat().st_size for path in directory.rglob("*.parquet"))
+    shutil.rmtree(directory)
+    return {
+        "export_seconds": seconds,
+        "export_bytes": size,
+        "export_cycles_per_cpu_second": row_count / max(cpu_seconds, 0.01),
+    }
+
+
+def run_lookup_client(endpoint: str, token: str, rows: list[JsonObject], seed: int) -> list[float]:
+    """Look up Zipf-distributed accounts, one at a time, and return the latencies in seconds."""
+    weights = [1 / rank for rank in range(1, len(rows) + 1)]
+    requests = itertools.cycle(random.Random(seed).choices(rows, weights, k=5 * len(rows)))
+    latencies = []
+    with ApiClient(endpoint, token) as api:
+        deadline = time.monotonic() + LOOKUP_SECONDS
+        while (start := time.monotonic()) < deadline:
+            row = next(requests)
+            reply = api.get_components(JOB, row["account"])
+            latencies.append(time.monotonic() - start)
+            assert reply == [row], f"lookup returned {reply}, expected {row}"
+    return latencies
+
+
+def run_lookup_clients(job: CompleteJob, rows: list[JsonObject], prefix: str) -> JsonObject:
+    nodes, token = job.cluster.list_nodes(), job.cluster.read_token("reader")
+    random.Random(0).shuffle(rows)
+    with ProcessPoolExecutor(LOOKUP_CLIENT_COUNT, get_context("spawn")) as pool:
+        futures = [
+            pool.submit(run_lookup_client, nodes[index % len(nodes)].endpoint, token, rows, index)
+            for index in range(LOOKUP_CLIENT_COUNT)
+        ]
+        latencies = sorted(latency for future in futures for latency in future.result())
+    return {
+        f"{prefix}_per_second": len(latencies) / LOOKUP_SECONDS,
+        f"{prefix}_p50_ms": latencies[len(latencies) // 2] * 1000,
+        f"{prefix}_p99_ms": latencies[len(latencies) * 99 // 100] * 1000,
+        f"{prefix}_worst_ms": latencies[-1] * 1000,
+    }
+
+
+def measure_lookups(job: CompleteJob) -> JsonObject:
+    return run_lookup_clients(job, job.sample_components(LOOKUP_ACCOUNT_COUNT), "lookup")
+
+
+def measure_lookups_in_search(job: CompleteJob) -> JsonObject:
+    """Look up the complete job while a second job searches. A short search covers only part of the time."""
+    rows = job.sample_components(LOOKUP_ACCOUNT_COUNT)
+    figures: JsonObject = {}
+    clients = threading.Thread(target=lambda: figures.update(run_lookup_clients(job, rows, "search_lookup")))
+
+    def on_status(status: JsonObject) -> None:
+        if status["phase"] == "search" and clients.ident is None:
+            clients.start()
+
+    submit_job(job.cluster, "second", job.scenario, job.workload)
+    with job.cluster.connect_api(job.cluster.list_nodes()[0]) as api:
+        status = follow_job(api, "second", job.cluster.program.timeout_seconds, on_status)
+    check_status(status, job.workload)
+    assert clients.ident is not None, "the search ended before the lookups began; use a larger workload"
+    clients.join()
+    assert figures, "a lookup client failed"
+    return figures | {"search_lookup_search_seconds": status["phase_seconds"]["search"]}
+
+
+MEASUREMENTS: dict[str, Callable[[CompleteJob], JsonObject]] = {
+    "stream": measure_stream,
+    "account": measure_account_query,
+    "export": measure_export,
+    "lookup": measure_lookups,
+    "lookup-in-search": measure_lookups_in_search,
+}

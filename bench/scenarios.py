@@ -1,0 +1,63 @@
+"""The named benchmark scenarios."""
+
+from dataclasses import dataclass, replace
+from typing import Literal
+
+type FaultKind = Literal["kill-worker", "kill-coordinator", "pause-worker", "slow-worker"]
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: FaultKind
+    # The fault starts in the search, once this share of the expected cycles is committed.
+    cycle_share: float
+
+
+@dataclass(frozen=True)
+class Scenario:
+    workload: str
+    nodes: int = 32
+    threads: int = 1
+    node_memory: str = "512MiB"
+    max_length: int = 6
+    # None leaves the choice to the program.
+    strategy: str | None = None
+    partitions: int | None = None
+    # Confines the cluster and the peers to this many cores.
+    cores: int | None = None
+    # Each run with faults follows one without, and reports the slowdown.
+    faults: tuple[Fault, ...] = ()
+    # Names from bench.reads.MEASUREMENTS and bench.peers.PEERS.
+    reads: tuple[str, ...] = ()
+    peers: tuple[str, ...] = ()
+
+
+NIGHTLY = Scenario("powerlaw-300m", partitions=8)
+SMALL = Scenario("powerlaw-10m", nodes=8, partitions=8)
+
+SCENARIOS = {
+    "quick": Scenario("powerlaw-1m", nodes=4, partitions=2),
+    "small": SMALL,
+    "nightly": NIGHTLY,
+    "nightly-dfs": replace(NIGHTLY, strategy="dfs"),
+    "nightly-256mib": replace(NIGHTLY, node_memory="256MiB", partitions=None),
+    "two-nodes": Scenario("powerlaw-300m", nodes=2, threads=16, node_memory="32GiB"),
+    "four-nodes": Scenario("powerlaw-300m", nodes=4, threads=8, node_memory="4GiB"),
+    "explosive": replace(NIGHTLY, workload="explosive-300m"),
+    "hub": replace(NIGHTLY, workload="hub-50m"),
+    "chains": replace(NIGHTLY, workload="chains-20m"),
+    "cell-16": Scenario("powerlaw-30m", partitions=16),
+    "cell-256": Scenario("powerlaw-30m", nodes=512, partitions=256),
+    "tiny": Scenario("generated-1k", nodes=8),
+    "integer-csv": replace(NIGHTLY, workload="generated-30m"),
+    "iban-csv": replace(NIGHTLY, workload="generated-30m-iban"),
+    "integer-parquet": replace(NIGHTLY, workload="generated-30m-parquet"),
+    "peers-100k": replace(SMALL, workload="powerlaw-100k", cores=8, peers=("duckdb", "igraph", "networkx")),
+    "peers-10m": replace(SMALL, cores=8, peers=("duckdb",)),
+    "reads": replace(NIGHTLY, reads=("stream", "account", "export", "lookup", "lookup-in-search")),
+    "kill-worker": replace(NIGHTLY, faults=(Fault("kill-worker", 0.17),)),
+    "pause-worker": replace(NIGHTLY, faults=(Fault("pause-worker", 0.17),)),
+    "kill-coordinator": replace(NIGHTLY, faults=(Fault("kill-coordinator", 0.17),)),
+    "kill-three": replace(NIGHTLY, faults=tuple(Fault("kill-worker", share) for share in (0.1, 0.2, 0.3))),
+    "slow-worker": replace(NIGHTLY, workload="hub-50m", faults=(Fault("slow-worker", 0),)),
+}

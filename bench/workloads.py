@@ -1,0 +1,134 @@
+"""Finds or generates a workload's input files and its expected answer."""
+
+import json
+import re
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program, format_options
+
+TOOL_DIRECTORY = REPOSITORY_ROOT / "build/bench/tools"
+# The answers for GENERATED_GRAPHS, by graph and maximum length.
+RECORDED_ANSWERS_PATH = Path(__file__).with_name("expected.json")
+
+# Options of `roundtrip generate`. A name may end in one of GENERATED_VARIANTS.
+GENERATED_GRAPHS: dict[str, JsonObject] = {
+    "generated-1k": {"vertices": 300, "edges": 1_000, "parts": 1},
+    "generated-100k": {"vertices": 25_000, "edges": 100_000, "parts": 4},
+    "generated-1m": {"vertices": 100_000, "edges": 1_000_000, "parts": 8},
+    "generated-10m": {"vertices": 560_000, "edges": 10_000_000, "parts": 32},
+    "generated-30m": {"vertices": 1_670_000, "edges": 30_000_000, "parts": 64},
+    "generated-300m": {"vertices": 16_700_000, "edges": 300_000_000, "parts": 256},
+    "generated-hub-50m": {
+        "vertices": 5_000_000,
+        "edges": 46_000_000,
+        "parts": 64,
+        "correlation": 0,
+        "exponent": 3.5,
+        "hub_out_degree": 4_000_000,
+        "hub_in_degree": 100_000,
+    },
+}
+GENERATED_DEFAULTS = {"seed": 1, "exponent": 2.5, "correlation": 0.02}
+GENERATED_VARIANTS: dict[str, JsonObject] = {
+    "-iban": {"id_format": "iban"},
+    "-parquet": {"format": "parquet"},
+}
+
+
+class UsageError(Exception):
+    """The options ask for something that cannot be run."""
+
+
+@dataclass(frozen=True)
+class Workload:
+    name: str
+    path: Path
+    expected: JsonObject
+
+
+@dataclass(frozen=True)
+class WorkloadSource:
+    program: Program
+    cache_directory: Path
+    # Holds generate.cc, reference.cc, check_output.cc and expected.json.
+    workloads_directory: Path | None
+    # Holds input files, and an expected.json with their answers by file name.
+    files_directory: Path | None
+
+    def prepare_workload(self, name: str, max_length: int) -> Workload:
+        if self.files_directory and (self.files_directory / name).exists():
+            path = self.files_directory / name
+            expected = read_answers(self.files_directory / "expected.json").get(name)
+        elif self.workloads_directory and not name.startswith("generated-"):
+            expected = read_answers(self.workloads_directory / "expected.json").get(name)
+            if not expected:
+                raise UsageError(f"{self.workloads_directory}/expected.json has no workload {name}")
+            path = self._fill_cache(name, lambda path: self._run_tool("generate", name, path))
+        else:
+            return self._prepare_generated_workload(name, max_length)
+        if not expected or expected["max_length"] != max_length:
+            expected, _ = self.run_reference(path, max_length)
+        return Workload(name, path.resolve(), expected)
+
+    def run_reference(self, path: Path, max_length: int) -> tuple[JsonObject, float]:
+        """Return the reference program's answer and the CPU seconds of its search."""
+        print(f"running the reference on {path}, max_length={max_length}", file=sys.stderr)
+        result = self._run_tool("reference", path, max_length)
+        match = re.search(r"search_cpu_seconds\W+([\d.]+)", result.stderr)
+        assert match, f"no search_cpu_seconds in {result.stderr!r}"
+        return json.loads(result.stdout), float(match[1])
+
+    def build_tool(self, name: str) -> Path:
+        if not self.workloads_directory:
+            raise UsageError(f"this run needs the program `{name}`: pass --workloads")
+        source, tool = self.workloads_directory / f"{name}.cc", TOOL_DIRECTORY / name
+        if not tool.exists() or tool.stat().st_mtime < source.stat().st_mtime:
+            TOOL_DIRECTORY.mkdir(parents=True, exist_ok=True)
+            compiler = shutil.which("g++") or "x86_64-conda-linux-gnu-g++"
+            flags = ["-std=c++20", "-O3", "-march=x86-64-v3", "-fopenmp"]
+            subprocess.run([compiler, *flags, source, "-o", tool], check=True)
+        return tool
+
+    def _run_tool(self, name: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+        command = [str(self.build_tool(name)), *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, text=True, check=True)
+
+    def _prepare_generated_workload(self, name: str, max_length: int) -> Workload:
+        """Without a workloads directory, `powerlaw-10m` means the generated graph of that size."""
+        name = "generated-" + name.removeprefix("generated-").removeprefix("powerlaw-")
+        variant = next((suffix for suffix in GENERATED_VARIANTS if name.endswith(suffix)), "")
+        graph = name.removesuffix(variant)
+        if graph not in GENERATED_GRAPHS:
+            raise UsageError(f"no graph {graph}: pass --workloads, or use one of {list(GENERATED_GRAPHS)}")
+        expected = read_answers(RECORDED_ANSWERS_PATH).get(f"{graph}/{max_length}")
+        if not expected:
+            expected, _ = self.run_reference(self._generate_graph(graph, ""), max_length)
+        if variant == "-iban":  # The same graph under other IDs: only the digests differ.
+            expected = {key: value for key, value in expected.items() if not key.endswith("_digest")}
+        return Workload(name, self._generate_graph(graph, variant), expected)
+
+    def _generate_graph(self, graph: str, variant: str) -> Path:
+        options = GENERATED_DEFAULTS | GENERATED_GRAPHS[graph] | GENERATED_VARIANTS.get(variant, {})
+        return self._fill_cache(
+            graph + variant, lambda path: self.program.run("generate", path, *format_options(**options))
+        )
+
+    def _fill_cache(self, name: str, write_files: Callable[[Path], object]) -> Path:
+        path = self.cache_directory.resolve() / name
+        if not path.exists():
+            print(f"generating {path}", file=sys.stderr)
+            temporary_path = path.with_name(f"{name}.partial")
+            temporary_path.mkdir(parents=True, exist_ok=True)
+            write_files(temporary_path)
+            temporary_path.rename(path)
+        return path
+
+
+def read_answers(path: Path) -> dict[str, JsonObject]:
+    answers: dict[str, JsonObject] = json.loads(path.read_text())
+    return answers

@@ -1,0 +1,86 @@
+"""Runs commands of the `roundtrip` program."""
+
+import json
+import os
+import re
+import shlex
+import subprocess
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from tests.harness.waiting import TIMEOUT_SECONDS
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING|FATAL): \w+Sanitizer|: runtime error: ")
+REPORT_CHARACTERS_MAX = 8000
+
+type Argument = str | int | Path
+type JsonObject = dict[str, Any]
+
+
+def get_default_program_path() -> Path:
+    return Path(os.environ.get("ROUNDTRIP_PROGRAM", REPOSITORY_ROOT / "build/release/bin/roundtrip"))
+
+
+def format_options(**options: object) -> list[str]:
+    """Turn `max_length=6, wait=True, partitions=None` into `--max-length 6 --wait`."""
+    arguments = []
+    for name, value in options.items():
+        if value is not None and value is not False:
+            arguments.append("--" + name.replace("_", "-"))
+            if value is not True:
+                arguments.append(str(value))
+    return arguments
+
+
+def check_no_sanitizer_report(text: str, origin: object) -> None:
+    if match := SANITIZER_REPORT.search(text):
+        start = text.rfind("\n", 0, match.start()) + 1
+        raise AssertionError(f"sanitizer report in {origin}:\n{text[start : start + REPORT_CHARACTERS_MAX]}")
+
+
+@dataclass(frozen=True)
+class CommandResult:
+    exit_code: int
+    stdout: str
+    stderr: str
+
+    def parse_json(self) -> Any:
+        return json.loads(self.stdout)
+
+
+@dataclass(frozen=True)
+class Program:
+    path: Path = field(default_factory=get_default_program_path)
+    extra_environment: Mapping[str, str] = field(default_factory=dict)
+    timeout_seconds: float = TIMEOUT_SECONDS
+
+    def get_environment(self) -> dict[str, str]:
+        return {**os.environ, "AWS_EC2_METADATA_DISABLED": "true", **self.extra_environment}
+
+    def get_command(self, *arguments: Argument) -> list[str]:
+        return [str(self.path), *map(str, arguments)]
+
+    def run(self, *arguments: Argument, expected_exit_code: int | None = 0) -> CommandResult:
+        """Run one command to its end. An `expected_exit_code` of None accepts every exit code."""
+        command = self.get_command(*arguments)
+        process = subprocess.run(
+            command,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            env=self.get_environment(),
+            timeout=self.timeout_seconds,
+            check=False,
+        )
+        result = CommandResult(
+            process.returncode, process.stdout.decode(), process.stderr.decode(errors="replace")
+        )
+        check_no_sanitizer_report(result.stderr, shlex.join(command))
+        if expected_exit_code not in (None, result.exit_code):
+            raise AssertionError(
+                f"exit code {result.exit_code}, expected {expected_exit_code}: {shlex.join(command)}\n"
+                f"{result.stdout[-REPORT_CHARACTERS_MAX:]}{result.stderr[-REPORT_CHARACTERS_MAX:]}"
+            )
+        return result
