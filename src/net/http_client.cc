@@ -1,0 +1,166 @@
+#include "net/http_client.h"
+
+#include <poll.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <limits>
+#include <optional>
+
+#include "base/error.h"
+
+namespace roundtrip {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = boost::beast::http;
+
+constexpr size_t kReadBufferBytes = size_t{64} << 10;
+constexpr uint32_t kHeaderBytesMax = uint32_t{1} << 20;
+
+asio::ssl::context share_context(ssl_ctx_st* context) {
+  SSL_CTX_up_ref(context);
+  return asio::ssl::context(context);
+}
+
+}  // namespace
+
+// Asio's synchronous calls have no timeout, so each step is an asynchronous call that is run to completion.
+class HttpClient::Connection {
+ public:
+  explicit Connection(const HttpClientOptions& options)
+      : server_(format_address(options.address)), timeout_(options.connect_timeout) {
+    buffer_.reserve(kReadBufferBytes);
+    beast::error_code error;
+    const auto endpoints = asio::ip::tcp::resolver(io_context_)
+                               .resolve(options.address.host, std::to_string(options.address.port), error);
+    check_step("resolve", error);
+    run_step("connect to", [&](auto done) { tcp_.async_connect(endpoints, done); });
+    tcp_.socket().set_option(asio::ip::tcp::no_delay(true), error);
+    if (!options.tls_context) return;
+    auto context = share_context(options.tls_context.get());
+    tls_.emplace(tcp_, context);
+    run_step("start TLS with",
+             [&](auto done) { tls_->async_handshake(asio::ssl::stream_base::client, done); });
+  }
+
+  bool is_reusable() {
+    if (has_failed_ || (parser_ && !(parser_->is_done() && parser_->keep_alive()))) return false;
+    pollfd descriptor{tcp_.socket().native_handle(), POLLRDHUP, 0};
+    return poll(&descriptor, 1, 0) == 0;
+  }
+
+  HttpResponseHeader send_request(const HttpClientRequest& request) {
+    http::request<http::span_body<const char>> message;
+    message.method_string(request.method);
+    message.target(request.target);
+    message.set(http::field::host, server_);
+    for (const auto& [name, value] : request.headers) message.set(name, value);
+    message.body() = {request.body.data(), request.body.size()};
+    message.prepare_payload();
+    timeout_ = request.timeout;
+    run_stream_step("send to", [&](auto& stream, auto done) { http::async_write(stream, message, done); });
+
+    parser_.emplace();
+    parser_->header_limit(kHeaderBytesMax);
+    parser_->body_limit(std::numeric_limits<uint64_t>::max());
+    parser_->skip(message.method() == http::verb::head);
+    run_stream_step("read a response from", [&](auto& stream, auto done) {
+      http::async_read_header(stream, buffer_, *parser_, done);
+    });
+    HttpResponseHeader header{parser_->get().result_int()};
+    for (const auto& field : parser_->get()) header.headers.emplace_back(field.name_string(), field.value());
+    return header;
+  }
+
+  size_t read_body_part(std::span<char> output) {
+    check_invariant(parser_ && !output.empty(), "read_body_part needs a response and an output buffer");
+    auto& body = parser_->get().body();
+    body.data = output.data();
+    body.size = output.size();
+    while (body.size == output.size() && !parser_->is_done()) {
+      run_stream_step("read the response body from", [&](auto& stream, auto done) {
+        http::async_read_some(stream, buffer_, *parser_, done);
+      });
+    }
+    return output.size() - body.size;
+  }
+
+ private:
+  template <class Start>
+  void run_step(const char* action, Start start) {
+    beast::error_code result;
+    tcp_.expires_after(timeout_);
+    start([&result](beast::error_code error, auto&&...) { result = error; });
+    io_context_.restart();
+    io_context_.run();
+    if (result != http::error::need_buffer) check_step(action, result);
+  }
+
+  template <class Start>
+  void run_stream_step(const char* action, Start start) {
+    run_step(action, [&](auto done) { tls_ ? start(*tls_, done) : start(tcp_, done); });
+  }
+
+  void check_step(const char* action, beast::error_code error) {
+    if (!error) return;
+    has_failed_ = true;
+    const bool is_untrusted = tls_ && SSL_get_verify_result(tls_->native_handle()) != X509_V_OK;
+    throw Error(is_untrusted ? ErrorCode::kUnauthorized : ErrorCode::kUnavailable, "cannot {} {}: {}", action,
+                server_, error.message());
+  }
+
+  const std::string server_;
+  std::chrono::milliseconds timeout_;
+  asio::io_context io_context_{1};
+  beast::tcp_stream tcp_{io_context_};
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
+  beast::flat_buffer buffer_;
+  std::optional<http::response_parser<http::buffer_body>> parser_;
+  bool has_failed_ = false;
+};
+
+std::string HttpResponseHeader::find_header(std::string_view name) const {
+  for (const auto& [header_name, value] : headers) {
+    if (beast::iequals(header_name, name)) return value;
+  }
+  return {};
+}
+
+HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {}
+
+HttpClient::~HttpClient() = default;
+
+void HttpClient::ensure_connected() {
+  if (connection_ && connection_->is_reusable()) return;
+  connection_.reset();
+  connection_ = std::make_unique<Connection>(options_);
+}
+
+HttpResponseHeader HttpClient::send_request(const HttpClientRequest& request) {
+  ensure_connected();
+  return connection_->send_request(request);
+}
+
+size_t HttpClient::read_body_part(std::span<char> output) {
+  check_invariant(connection_ != nullptr, "read_body_part follows a successful send_request");
+  return connection_->read_body_part(output);
+}
+
+std::string HttpClient::read_body(size_t bytes_max) {
+  std::string body;
+  char part[16 << 10];
+  while (const size_t size = read_body_part(part)) {
+    if (body.size() + size > bytes_max) {
+      throw Error(ErrorCode::kCorrupt, "the response body from {} exceeds {} bytes",
+                  format_address(options_.address), bytes_max);
+    }
+    body.append(part, size);
+  }
+  return body;
+}
+
+}  // namespace roundtrip
