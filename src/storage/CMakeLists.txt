@@ -1,1 +1,1 @@
-add_module(storage PUBLIC roundtrip::base)
+add_module(storage PUBLIC roundtrip::base roundtrip::net)

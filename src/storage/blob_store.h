@@ -1,8 +1,8 @@
 // One node's part of the replicated blob store: its own copies, the RPC handlers that serve them, and the
 // client that writes to and reads from other nodes. Thread-safe.
 //
-// A blob ID is "JOB_ID/ATTEMPT_ID/NAME". Each part has 1 to 80 characters of [A-Za-z0-9_.-] and does not
-// start with a dot; any other ID throws kInvalidInput. A prefix is "JOB_ID" or "JOB_ID/ATTEMPT_ID".
+// blob_id.h defines blob IDs and prefixes. Memory: 2 MiB per open writer, 4 MiB per large read in progress,
+// and at most 25 MiB of received parts that wait for the disk.
 #pragma once
 
 #include <chrono>

@@ -1,15 +1,25 @@
-// The copies of blobs on one node's disk. A copy is listed only once it is durable, and is dropped when a
-// read or the scrubber finds it corrupt. Thread-safe; methods block on the disk.
+// The copies of blobs on one node's disk. A copy is listed in the inventory only once it is durable. When a
+// read or the scrubber finds it corrupt it is dropped from the inventory, but its file stays until it is
+// replaced or deleted, and its intact chunks still serve reads: copies damaged at different offsets lose no
+// data. Thread-safe; methods block on the disk.
 #pragma once
 
+#include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <stop_token>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
-#include "storage/blob_access.h"
+#include "storage/blob.pb.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {
@@ -35,19 +45,28 @@ struct LocalStoreStatus {
   uint64_t inventory_version = 0;  // grows with every change of the inventory; restarts with the process
 };
 
+// Writes one local copy. Destroying it before finish returns discards the copy; so does any exception.
+class CopyWriter {
+ public:
+  virtual ~CopyWriter() = default;
+  virtual void append(ByteSpan bytes) = 0;
+  virtual uint64_t get_size() const = 0;
+  // Makes the copy durable and lists it. Throws kCorrupt unless the bytes have the checksum of their BlobRef.
+  virtual void finish(uint64_t expected_checksum) = 0;
+};
+
 class LocalStore {
  public:
   // Locks the directory, removes unfinished files and loads the inventory. Throws kConflict if it is locked.
   explicit LocalStore(LocalStoreOptions options, FileSystem& file_system = get_posix_file_system());
-  ~LocalStore();
 
-  // Writes the local copy only; the BlobRef that finish returns has no replicas. The writer throws kAborted
-  // once the blob is fenced.
-  std::unique_ptr<BlobWriter> create_copy(const std::string& blob_id);
-  // Throws kNotFound if there is no copy, or kCorrupt after dropping a corrupt one.
-  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output);
+  // The writer throws kAborted once the blob is fenced, and must not outlive the store.
+  std::unique_ptr<CopyWriter> create_copy(const std::string& blob_id);
+  // Returns false if there is no copy with the blob's ID and checksum. Throws kCorrupt after dropping the
+  // copy.
+  bool try_read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output);
 
-  bool has_copy(const std::string& blob_id) const;
+  bool has_copy(const std::string& blob_id, std::optional<uint64_t> checksum = {}) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
   std::vector<std::string> list_blobs(std::string_view prefix = {}) const;
   LocalStoreStatus get_status() const;
@@ -58,13 +77,50 @@ class LocalStore {
   // copy under a fenced prefix appears, not even by repair: use delete_blob if some of its blobs are
   // committed.
   void fence_and_delete(const std::string& prefix);
+  bool is_fenced(std::string_view blob_id) const;
 
   // Verifies one copy from the device at full speed. Returns false if it is absent or was dropped.
   bool scrub_blob(const std::string& blob_id);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  class BlobClaim;
+  class Writer;
+  struct Copy {
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+    uint64_t generation = 0;  // tells a copy from the one that replaced it
+    bool is_listed = true;
+  };
+
+  void load_file(const std::string& file_name);
+  std::filesystem::path get_path(std::string blob_id, bool is_listed) const;
+  uint64_t get_available_bytes() const;
+  std::optional<Copy> find_copy(const std::string& blob_id) const;
+  void publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path);
+  // Runs `read` on the file of `copy`, and drops the copy if the file is corrupt or missing.
+  void read_file(const std::string& blob_id, const Copy& copy, const std::function<void(File&)>& read);
+  void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
+  // `pace` is called with the size of each part read, and returns false to stop early.
+  bool verify_copy(const std::string& blob_id, const std::function<bool(size_t)>& pace);
+  void run_scrubber(const std::stop_token& stop_token);
+
+  // Requires `mutex_`.
+  void set_copy(const std::string& blob_id, std::optional<Copy> copy);
+
+  const LocalStoreOptions options_;
+  FileSystem& file_system_;
+  std::unique_ptr<File> lock_file_;
+  bool is_loaded_ = false;
+  std::atomic<uint64_t> temporary_file_count_ = 0;
+  std::atomic<uint64_t> stored_bytes_ = 0;  // unfinished and dropped copies included
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Copy, std::less<>> copies_;
+  std::set<std::string, std::less<>> fenced_prefixes_;
+  std::set<std::string, std::less<>> claimed_ids_;
+  std::condition_variable claim_released_;
+  LocalStoreStatus status_;
+  std::jthread scrubber_;
 };
 
 }  // namespace roundtrip

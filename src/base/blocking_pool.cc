@@ -1,0 +1,39 @@
+#include "base/blocking_pool.h"
+
+namespace roundtrip {
+
+BlockingPool::~BlockingPool() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  job_queued_.notify_all();
+}
+
+void BlockingPool::submit_job(std::function<void()> job) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) return;
+    jobs_.push_back(std::move(job));
+    if (jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_) {
+      threads_.emplace_back([this] { serve_jobs(); });
+    }
+  }
+  job_queued_.notify_one();
+}
+
+void BlockingPool::serve_jobs() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_thread_count_;
+    job_queued_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    --idle_thread_count_;
+    if (is_stopping_) return;
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+  }
+}
+
+}  // namespace roundtrip

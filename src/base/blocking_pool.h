@@ -1,0 +1,35 @@
+// Threads for jobs that block on the disk or the network. A thread starts only when no other is idle, so an
+// idle node has few.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace roundtrip {
+
+class BlockingPool {
+ public:
+  explicit BlockingPool(unsigned thread_count_max) : thread_count_max_(thread_count_max) {}
+  // Discards the jobs that have not started, and waits for the others.
+  ~BlockingPool();
+
+  // `job` must not throw. The caller bounds the number of queued jobs.
+  void submit_job(std::function<void()> job);
+
+ private:
+  void serve_jobs();
+
+  const unsigned thread_count_max_;
+  std::mutex mutex_;
+  std::condition_variable job_queued_;
+  std::deque<std::function<void()>> jobs_;
+  size_t idle_thread_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,16 @@
+// A blob ID is "JOB_ID/ATTEMPT_ID/NAME". Each part has 1 to kBlobIdPartBytesMax characters of [A-Za-z0-9_.-]
+// and does not start with a dot. A prefix is "JOB_ID" or "JOB_ID/ATTEMPT_ID".
+#pragma once
+
+#include <string_view>
+
+namespace roundtrip {
+
+// Three parts and an extension fit the 255 bytes of a file name.
+inline constexpr size_t kBlobIdPartBytesMax = 80;
+
+// Both throw kInvalidInput.
+void validate_blob_id(std::string_view blob_id);
+void validate_blob_prefix(std::string_view prefix);
+
+}  // namespace roundtrip

@@ -1,0 +1,145 @@
+#include "storage/blob_service.h"
+
+#include "base/crash_point.h"
+#include "base/hash.h"
+#include "net/rpc.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kQueuedWriteBytesMax = 24 << 20;
+constexpr unsigned kCopyThreadCountMax = 4;
+// Frees the unfinished copy of a writer that died, if nobody fences its attempt.
+constexpr std::chrono::minutes kUploadIdleTimeout{30};
+
+std::optional<Error> capture_error(const std::function<void()>& operation) {
+  try {
+    operation();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  } catch (const std::exception& error) {
+    return Error(ErrorCode::kInternal, "{}", error.what());
+  }
+}
+
+// A request handler that runs `handle`, which is `OutgoingMessage(const Request&)`, in `pool`.
+template <class Request>
+RequestHandler make_blocking_handler(BlockingPool& pool, auto handle) {
+  return [&pool, handle](const Message& message, const Responder& responder) {
+    pool.submit_job([handle, request = decode_header<Request>(message), responder] {
+      if (const auto error = capture_error([&] { responder.send_reply(handle(request)); })) {
+        responder.send_error(*error);
+      }
+    });
+  };
+}
+
+}  // namespace
+
+BlobService::BlobService(Transport& transport, LocalStore& local_store, unsigned disk_thread_count_max,
+                         CopyFunction copy_blob)
+    : local_store_(local_store),
+      copy_blob_(std::move(copy_blob)),
+      write_pool_(disk_thread_count_max),
+      read_pool_((disk_thread_count_max + 1) / 2),
+      copy_pool_(kCopyThreadCountMax) {
+  transport.register_handler(kWriteBlobPart, [this](Message message, const Responder& responder) {
+    auto request = decode_header<WriteBlobPartRequest>(message);
+    write_part(std::move(request), std::move(message.body), [responder](const CallResult& result) {
+      result.error ? responder.send_error(*result.error) : responder.send_reply();
+    });
+  });
+  transport.register_handler(kDiscardBlob, [this](Message message, const Responder& responder) {
+    discard_upload(std::move(message.header));
+    responder.send_reply();
+  });
+  transport.register_handler(kCopyBlob,
+                             make_blocking_handler<BlobRef>(copy_pool_, [this](const BlobRef& blob) {
+                               copy_blob_(blob);
+                               return OutgoingMessage();
+                             }));
+  const RequestHandler read_handler = make_blocking_handler<ReadBlobPartRequest>(
+      read_pool_, [this](const ReadBlobPartRequest& request) { return read_part(request); });
+  transport.register_handler(kReadBlobPart, read_handler);
+  transport.register_handler(kReadSmallBlobPart, read_handler);
+}
+
+void BlobService::write_part(WriteBlobPartRequest request, Payload bytes, CallCallback on_result) {
+  const size_t size = bytes.get_bytes().size();
+  if (queued_write_bytes_.fetch_add(size) > kQueuedWriteBytesMax) {
+    queued_write_bytes_ -= size;
+    return on_result(
+        {Error(ErrorCode::kOutOfMemory, "over {} bytes wait for the disk", kQueuedWriteBytesMax)});
+  }
+  write_pool_.submit_job([this, size, request = std::move(request), bytes = std::move(bytes),
+                          on_result = std::move(on_result)]() mutable {
+    CallResult result{capture_error([&] { store_part(request, bytes.get_bytes()); })};
+    if (result.error || request.is_last()) close_upload(request.blob_id());
+    bytes = {};
+    queued_write_bytes_ -= size;
+    on_result(std::move(result));
+  });
+}
+
+void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes) {
+  const std::shared_ptr<Upload> upload = open_upload(request);
+  const std::lock_guard lock(upload->mutex);
+  // The reply to the last part may have been lost.
+  if (request.is_last() && local_store_.has_copy(request.blob_id(), request.checksum())) return;
+  if (!upload->writer) upload->writer = local_store_.create_copy(request.blob_id());
+  const uint64_t stored_size = upload->writer->get_size();
+  if (request.offset() > stored_size) {
+    throw Error(ErrorCode::kNotFound, "a part of blob {} starts at offset {}, but {} bytes were received",
+                request.blob_id(), request.offset(), stored_size);
+  }
+  if (request.offset() == stored_size) upload->writer->append(bytes);
+  if (!request.is_last()) return;
+  upload->writer->finish(request.checksum());
+  hit_crash_point("storage.before_write_reply");
+}
+
+std::shared_ptr<BlobService::Upload> BlobService::open_upload(const WriteBlobPartRequest& request) {
+  const Clock::time_point now = Clock::now();
+  std::vector<std::shared_ptr<Upload>> expired;  // destroyed after the lock, since that removes files
+  const std::lock_guard lock(mutex_);
+  if (request.offset() == 0) {
+    std::erase_if(uploads_, [&](const auto& entry) {
+      const bool is_expired =
+          now - entry.second->last_part_time > kUploadIdleTimeout || local_store_.is_fenced(entry.first);
+      if (is_expired) expired.push_back(entry.second);
+      return is_expired;
+    });
+  }
+  std::shared_ptr<Upload>& upload = uploads_[request.blob_id()];
+  if (!upload) upload = std::make_shared<Upload>();
+  upload->last_part_time = now;
+  return upload;
+}
+
+void BlobService::close_upload(const std::string& blob_id) {
+  decltype(uploads_)::node_type upload;  // destroyed after the lock
+  const std::lock_guard lock(mutex_);
+  upload = uploads_.extract(blob_id);
+}
+
+void BlobService::discard_upload(std::string blob_id) {
+  write_pool_.submit_job([this, blob_id = std::move(blob_id)] { close_upload(blob_id); });
+}
+
+OutgoingMessage BlobService::read_part(const ReadBlobPartRequest& request) {
+  if (request.size() > kBlobPartBytesMax) {
+    throw Error(ErrorCode::kInvalidInput, "a read of {} bytes exceeds the limit of {}", request.size(),
+                kBlobPartBytesMax);
+  }
+  Buffer bytes(request.size());
+  if (!local_store_.try_read_range(request.blob(), request.offset(), bytes)) {
+    throw Error(ErrorCode::kNotFound, "the node has no copy with checksum {:016x}",
+                request.blob().checksum());
+  }
+  ReadBlobPartReply reply;
+  reply.set_body_checksum(compute_checksum(bytes));
+  return encode_message(reply, std::move(bytes));
+}
+
+}  // namespace roundtrip

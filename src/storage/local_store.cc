@@ -1,0 +1,396 @@
+// All files are in one directory, so that a new attempt costs no mkdir and no further fsync:
+//
+//   JOB+ATTEMPT+NAME.blob     a listed copy
+//   JOB+ATTEMPT+NAME.corrupt  a dropped copy
+//   N.tmp                     an unfinished copy
+#include "storage/local_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <random>
+
+#include "base/crash_point.h"
+#include "base/error.h"
+#include "storage/blob_file.h"
+#include "storage/blob_id.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::string_view kListedExtension = ".blob";
+constexpr std::string_view kDroppedExtension = ".corrupt";
+constexpr std::string_view kTemporaryExtension = ".tmp";
+constexpr char kFileNameSeparator = '+';
+constexpr uint64_t kWriteBackBytes = 4 << 20;
+constexpr size_t kScrubReadBytes = 256 << 10;
+
+// The entries of a sorted container whose keys lie under `prefix`. '0' is the character after '/'.
+auto find_prefix_range(auto& entries, std::string_view prefix) {
+  if (prefix.empty()) return std::ranges::subrange(entries.begin(), entries.end());
+  return std::ranges::subrange(entries.lower_bound(std::string(prefix) + '/'),
+                               entries.lower_bound(std::string(prefix) + '0'));
+}
+
+// For clean-up whose failure must not hide the original error. A restart removes what remains.
+void try_remove_file(FileSystem& file_system, const std::filesystem::path& path) {
+  try {
+    file_system.remove_file(path);
+  } catch (const Error& error) {
+    spdlog::warn("blob_file_not_removed error={:?}", std::string_view(error.what()));
+  }
+}
+
+}  // namespace
+
+// The exclusive right to rename or remove one blob's files. A lock per blob lets the directory syncs of
+// different blobs share a journal commit.
+class LocalStore::BlobClaim {
+ public:
+  BlobClaim(LocalStore& store, const std::string& blob_id) : store_(store), blob_id_(blob_id) {
+    std::unique_lock lock(store_.mutex_);
+    store_.claim_released_.wait(lock, [&] { return store_.claimed_ids_.insert(blob_id_).second; });
+  }
+  BlobClaim(const BlobClaim&) = delete;
+  ~BlobClaim() {
+    const std::lock_guard lock(store_.mutex_);
+    store_.claimed_ids_.erase(blob_id_);
+    store_.claim_released_.notify_all();
+  }
+
+ private:
+  LocalStore& store_;
+  const std::string& blob_id_;
+};
+
+class LocalStore::Writer : public CopyWriter {
+ public:
+  Writer(LocalStore& store, const std::string& blob_id)
+      : store_(store),
+        blob_id_(blob_id),
+        path_(store.options_.directory /
+              fmt::format("{}{}", ++store.temporary_file_count_, kTemporaryExtension)),
+        checksummer_(blob_id) {
+    check_writable(1);
+    file_ = store_.file_system_.create_file(path_);
+  }
+  ~Writer() override {
+    store_.stored_bytes_ -= checksummer_.get_size();
+    if (!is_published_) try_remove_file(store_.file_system_, path_);
+  }
+
+  void append(ByteSpan bytes) override {
+    std::unique_ptr<File> file = take_file();
+    check_writable(bytes.size());
+    store_.stored_bytes_ += bytes.size();
+    checksummer_.append(bytes);
+    file->append(bytes);
+    if (const uint64_t dirty_bytes = get_size() - write_back_offset_; dirty_bytes >= kWriteBackBytes) {
+      file->start_write_back(write_back_offset_, dirty_bytes);
+      write_back_offset_ += dirty_bytes;
+    }
+    hit_crash_point("storage.after_append");
+    file_ = std::move(file);
+  }
+
+  uint64_t get_size() const override { return checksummer_.get_size(); }
+
+  void finish(uint64_t expected_checksum) override {
+    const std::unique_ptr<File> file = take_file();
+    const BlobRef blob = checksummer_.finish();
+    if (blob.checksum() != expected_checksum) {
+      throw Error(ErrorCode::kCorrupt,
+                  "the {} bytes received for blob {} have checksum {:016x}; expected {:016x}", blob.size(),
+                  blob_id_, blob.checksum(), expected_checksum);
+    }
+    file->append(checksummer_.encode_trailer(blob));
+    hit_crash_point("storage.before_file_sync");
+    file->sync();
+    hit_crash_point("storage.before_rename");
+    store_.publish_copy(blob, path_);
+    is_published_ = true;
+  }
+
+ private:
+  // A step returns the file only if it succeeds, so nothing continues after a failed write or sync.
+  std::unique_ptr<File> take_file() {
+    if (!file_)
+      throw Error(ErrorCode::kUnavailable, "the copy of blob {} is finished or has failed", blob_id_);
+    return std::move(file_);
+  }
+
+  void check_writable(uint64_t size) const {
+    if (store_.is_fenced(blob_id_)) throw Error(ErrorCode::kAborted, "blob {} is fenced", blob_id_);
+    if (const uint64_t available_bytes = store_.get_available_bytes(); available_bytes < size) {
+      throw Error(
+          ErrorCode::kDiskFull, "{} has {} bytes available above its reserve of {}; blob {} needs {} more",
+          store_.options_.directory.string(), available_bytes, store_.options_.reserve_bytes, blob_id_, size);
+    }
+  }
+
+  LocalStore& store_;
+  const std::string blob_id_;
+  const std::filesystem::path path_;
+  BlobChecksummer checksummer_;
+  std::unique_ptr<File> file_;
+  uint64_t write_back_offset_ = 0;
+  bool is_published_ = false;
+};
+
+LocalStore::LocalStore(LocalStoreOptions options, FileSystem& file_system)
+    : options_(std::move(options)), file_system_(file_system) {
+  file_system_.create_directories(options_.directory);
+  lock_file_ = file_system_.create_file(options_.directory / "lock");
+  if (!lock_file_->try_lock()) {
+    throw Error(ErrorCode::kConflict, "{} is in use by another process", options_.directory.string());
+  }
+  for (const std::string& file_name : file_system_.list_directory(options_.directory)) load_file(file_name);
+  // The previous process may have died between a rename and the directory's sync.
+  if (!copies_.empty()) file_system_.sync_directory(options_.directory);
+  is_loaded_ = true;
+  if (options_.scrub_bytes_per_second > 0) {
+    scrubber_ = std::jthread([this](const std::stop_token& stop_token) { run_scrubber(stop_token); });
+  }
+}
+
+void LocalStore::load_file(const std::string& file_name) {
+  const std::filesystem::path path = options_.directory / file_name;
+  if (file_name.ends_with(kTemporaryExtension)) return file_system_.remove_file(path);
+  const bool is_listed = file_name.ends_with(kListedExtension);
+  if (!is_listed && !file_name.ends_with(kDroppedExtension)) return;
+  std::string blob_id = path.stem();
+  std::ranges::replace(blob_id, kFileNameSeparator, '/');
+
+  Copy copy{.is_listed = is_listed};
+  std::string corruption;
+  try {
+    const std::optional<BlobRef> blob = read_blob_trailer(*file_system_.open_file(path));
+    if (!blob || blob->id() != blob_id)
+      throw Error(ErrorCode::kCorrupt, "the file has no trailer with this ID");
+    copy.size = blob->size();
+    copy.checksum = blob->checksum();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCorrupt) throw;
+    corruption = error.what();
+  }
+  if (const std::optional<Copy> other = find_copy(blob_id)) {  // a crash interrupted a repair
+    file_system_.remove_file(get_path(blob_id, false));
+    if (other->is_listed) return;
+  }
+  set_copy(blob_id, copy);
+  if (!corruption.empty()) drop_copy(blob_id, *find_copy(blob_id), corruption);
+}
+
+std::filesystem::path LocalStore::get_path(std::string blob_id, bool is_listed) const {
+  std::ranges::replace(blob_id, '/', kFileNameSeparator);
+  return options_.directory / blob_id.append(is_listed ? kListedExtension : kDroppedExtension);
+}
+
+uint64_t LocalStore::get_available_bytes() const {
+  const uint64_t free_bytes = file_system_.get_free_bytes(options_.directory);
+  return std::min(free_bytes - std::min(free_bytes, options_.reserve_bytes),
+                  options_.stored_bytes_max - std::min(options_.stored_bytes_max, stored_bytes_.load()));
+}
+
+std::optional<LocalStore::Copy> LocalStore::find_copy(const std::string& blob_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = copies_.find(blob_id);
+  return entry == copies_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void LocalStore::set_copy(const std::string& blob_id, std::optional<Copy> copy) {
+  ++status_.inventory_version;
+  if (const auto previous = copies_.extract(blob_id)) {
+    stored_bytes_ -= previous.mapped().size;
+    status_.blob_count -= previous.mapped().is_listed;
+  }
+  if (!copy) return;
+  copy->generation = status_.inventory_version;
+  stored_bytes_ += copy->size;
+  status_.blob_count += copy->is_listed;
+  copies_.emplace(blob_id, *copy);
+}
+
+std::unique_ptr<CopyWriter> LocalStore::create_copy(const std::string& blob_id) {
+  validate_blob_id(blob_id);
+  return std::make_unique<Writer>(*this, blob_id);
+}
+
+void LocalStore::publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path) {
+  const BlobClaim claim(*this, blob.id());
+  if (is_fenced(blob.id())) throw Error(ErrorCode::kAborted, "blob {} is fenced", blob.id());
+  const std::optional<Copy> previous = find_copy(blob.id());
+  if (previous && previous->is_listed) {
+    if (previous->checksum == blob.checksum()) return file_system_.remove_file(temporary_path);
+    throw Error(ErrorCode::kConflict, "blob {} already exists with other contents", blob.id());
+  }
+  const std::filesystem::path path = get_path(blob.id(), true);
+  file_system_.rename_file(temporary_path, path);
+  hit_crash_point("storage.before_directory_sync");
+  try {
+    file_system_.sync_directory(options_.directory);
+  } catch (const Error&) {
+    try_remove_file(file_system_, path);
+    throw;
+  }
+  hit_crash_point("storage.after_directory_sync");
+  {
+    const std::lock_guard lock(mutex_);
+    set_copy(blob.id(), Copy{.size = blob.size(), .checksum = blob.checksum()});
+  }
+  if (previous) try_remove_file(file_system_, get_path(blob.id(), false));
+}
+
+bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) {
+  check_blob_range(blob, offset, output.size());
+  const std::optional<Copy> copy = find_copy(blob.id());
+  if (!copy || copy->size != blob.size() || copy->checksum != blob.checksum()) return false;
+  read_file(blob.id(), *copy, [&](File& file) { read_verified_range(file, blob, offset, output); });
+  return true;
+}
+
+void LocalStore::read_file(const std::string& blob_id, const Copy& copy,
+                           const std::function<void(File&)>& read) {
+  try {
+    read(*file_system_.open_file(get_path(blob_id, copy.is_listed)));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound) {
+      drop_copy(blob_id, copy, error.what());
+    }
+    throw;
+  }
+}
+
+void LocalStore::drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason) {
+  if (!copy.is_listed) return;
+  {
+    const BlobClaim claim(*this, blob_id);
+    const std::optional<Copy> current = find_copy(blob_id);
+    if (!current || current->generation != copy.generation) return;
+    spdlog::error("blob_copy_dropped blob={} reason={:?}", blob_id, reason);
+    try {
+      file_system_.rename_file(get_path(blob_id, true), get_path(blob_id, false));
+    } catch (const Error&) {
+      try_remove_file(file_system_, get_path(blob_id, true));
+    }
+    const std::lock_guard lock(mutex_);
+    set_copy(blob_id, Copy{.size = copy.size, .checksum = copy.checksum, .is_listed = false});
+    ++status_.dropped_copy_count;
+  }
+  // The constructor's findings show in the first inventory, and the callback's owner may not exist yet.
+  if (is_loaded_) options_.on_copy_dropped(blob_id);
+}
+
+bool LocalStore::has_copy(const std::string& blob_id, std::optional<uint64_t> checksum) const {
+  const std::optional<Copy> copy = find_copy(blob_id);
+  return copy && copy->is_listed && (!checksum || checksum == copy->checksum);
+}
+
+std::vector<std::string> LocalStore::list_blobs(std::string_view prefix) const {
+  std::vector<std::string> blob_ids;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [blob_id, copy] : find_prefix_range(copies_, prefix)) {
+    if (copy.is_listed) blob_ids.push_back(blob_id);
+  }
+  return blob_ids;
+}
+
+LocalStoreStatus LocalStore::get_status() const {
+  std::unique_lock lock(mutex_);
+  LocalStoreStatus status = status_;
+  lock.unlock();
+  status.stored_bytes = stored_bytes_;
+  try {
+    status.available_bytes = get_available_bytes();
+  } catch (const Error&) {
+    status.available_bytes = 0;  // a missing or failed directory accepts no writes
+  }
+  return status;
+}
+
+void LocalStore::delete_blob(const std::string& blob_id) {
+  const BlobClaim claim(*this, blob_id);
+  const std::optional<Copy> copy = find_copy(blob_id);
+  if (!copy) return;
+  {
+    const std::lock_guard lock(mutex_);
+    set_copy(blob_id, std::nullopt);
+  }
+  hit_crash_point("storage.before_delete");
+  file_system_.remove_file(get_path(blob_id, copy->is_listed));
+}
+
+void LocalStore::fence_and_delete(const std::string& prefix) {
+  validate_blob_prefix(prefix);
+  std::vector<std::string> blob_ids;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto subsumed = find_prefix_range(fenced_prefixes_, prefix);
+    fenced_prefixes_.erase(subsumed.begin(), subsumed.end());
+    fenced_prefixes_.insert(prefix);
+    for (const auto& entry : find_prefix_range(copies_, prefix)) blob_ids.push_back(entry.first);
+    // These may have passed the fence check. delete_blob waits for their claims.
+    std::ranges::copy(find_prefix_range(claimed_ids_, prefix), std::back_inserter(blob_ids));
+  }
+  for (const std::string& blob_id : blob_ids) delete_blob(blob_id);
+}
+
+bool LocalStore::is_fenced(std::string_view blob_id) const {
+  const std::lock_guard lock(mutex_);
+  return fenced_prefixes_.contains(blob_id.substr(0, blob_id.find('/'))) ||
+         fenced_prefixes_.contains(blob_id.substr(0, blob_id.rfind('/')));
+}
+
+bool LocalStore::scrub_blob(const std::string& blob_id) {
+  return verify_copy(blob_id, [](size_t) { return true; });
+}
+
+bool LocalStore::verify_copy(const std::string& blob_id, const std::function<bool(size_t)>& pace) {
+  const std::optional<Copy> copy = find_copy(blob_id);
+  if (!copy || !copy->is_listed) return false;
+  try {
+    read_file(blob_id, *copy, [&](File& file) {
+      file.drop_cache();
+      const std::optional<BlobRef> blob = read_blob_trailer(file);
+      if (!blob || blob->id() != blob_id || blob->checksum() != copy->checksum) {
+        throw Error(ErrorCode::kCorrupt, "the file has no trailer with this ID and checksum");
+      }
+      Buffer bytes;
+      for (uint64_t offset = 0; offset < blob->size() && pace(bytes.size()); offset += bytes.size()) {
+        bytes.resize(std::min<uint64_t>(kScrubReadBytes, blob->size() - offset));
+        read_verified_range(file, *blob, offset, bytes);
+      }
+    });
+  } catch (const Error& error) {
+    spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
+  }
+  return has_copy(blob_id);
+}
+
+void LocalStore::run_scrubber(const std::stop_token& stop_token) {
+  using Seconds = std::chrono::duration<double>;
+  std::mutex mutex;
+  std::condition_variable_any stop_requested;
+  const auto sleep = [&](Seconds duration) {
+    std::unique_lock lock(mutex);
+    stop_requested.wait_for(lock, stop_token, duration, [] { return false; });
+    return !stop_token.stop_requested();
+  };
+  const auto pace = [&](size_t size) {
+    return sleep(Seconds(static_cast<double>(std::max(size, kChunkBytes)) / options_.scrub_bytes_per_second));
+  };
+  // A random first delay keeps the nodes of a cluster from scrubbing at the same time.
+  std::random_device random;
+  Seconds delay = options_.scrub_period * std::uniform_real_distribution(0.5, 1.0)(random);
+  while (sleep(delay)) {
+    const auto deadline = std::chrono::steady_clock::now() + options_.scrub_period;
+    for (const std::string& blob_id : list_blobs()) {
+      if (stop_token.stop_requested()) return;
+      verify_copy(blob_id, pace);
+    }
+    delay = deadline - std::chrono::steady_clock::now();
+  }
+}
+
+}  // namespace roundtrip

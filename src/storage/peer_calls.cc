@@ -1,0 +1,65 @@
+#include "storage/peer_calls.h"
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+constexpr std::chrono::seconds kSlowNodePenalty{10};
+constexpr std::chrono::milliseconds kPollInterval{10};
+constexpr uint64_t kSlowBytesPerMicrosecond = 8;
+
+}  // namespace
+
+void NodeSelector::report_slow_node(const std::string& node) {
+  const BlobClock::time_point now = BlobClock::now();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(slow_until_, [&](const auto& entry) { return entry.second < now; });
+  slow_until_[node] = now + kSlowNodePenalty;
+}
+
+void NodeSelector::sort_nodes(std::vector<std::string>& nodes) const {
+  const auto dead_nodes = std::ranges::stable_partition(nodes, std::cref(options_.is_node_live));
+  const BlobClock::time_point now = BlobClock::now();
+  const std::lock_guard lock(mutex_);
+  std::stable_partition(nodes.begin(), dead_nodes.begin(), [&](const std::string& node) {
+    const auto entry = slow_until_.find(node);
+    return entry == slow_until_.end() || entry->second < now;
+  });
+}
+
+CallSet::CallSet(Transport& transport, std::stop_token stop_token)
+    : transport_(transport), stop_token_(std::move(stop_token)) {}
+
+void CallSet::start_call(uint64_t tag, const std::string& node, const Method& method, OutgoingMessage request,
+                         BlobClock::duration timeout) {
+  const CallOptions options{std::chrono::ceil<std::chrono::milliseconds>(timeout), cancellation_.get_token()};
+  transport_.start_call(node, method, std::move(request), options, make_callback(tag));
+}
+
+CallCallback CallSet::make_callback(uint64_t tag) const {
+  return [tag, queue = queue_](CallResult result) {
+    {
+      const std::lock_guard lock(queue->mutex);
+      queue->completions.push_back({tag, BlobClock::now(), std::move(result)});
+    }
+    queue->completed.notify_one();
+  };
+}
+
+std::vector<CallCompletion> CallSet::poll_completions() {
+  std::unique_lock lock(queue_->mutex);
+  queue_->completed.wait_for(lock, kPollInterval, [this] { return !queue_->completions.empty(); });
+  check_not_stopped(stop_token_);
+  return std::exchange(queue_->completions, {});
+}
+
+void check_not_stopped(const std::stop_token& stop_token) {
+  if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the blob operation was aborted");
+}
+
+BlobClock::duration get_transfer_allowance(uint64_t size) {
+  return std::chrono::microseconds(size / kSlowBytesPerMicrosecond);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "storage/peer_calls.h"
+
+namespace roundtrip {
+
+// Reads from the local copy if it can, and otherwise from the other replicas: several parts at a time, each
+// of which fails over on an error and is hedged when its replica is slow. Thread-safe.
+class ReplicaReader {
+ public:
+  ReplicaReader(Transport& transport, LocalStore& local_store, const BlobStoreOptions& options)
+      : transport_(transport), local_store_(local_store), options_(options), selector_(options) {}
+
+  // See BlobSource::read_range.
+  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output,
+                  const std::stop_token& stop_token);
+
+ private:
+  class RemoteRead;
+
+  Transport& transport_;
+  LocalStore& local_store_;
+  const BlobStoreOptions& options_;
+  NodeSelector selector_;
+};
+
+}  // namespace roundtrip

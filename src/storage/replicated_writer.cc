@@ -1,0 +1,230 @@
+#include "storage/replicated_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/compute_pool.h"
+#include "base/crash_point.h"
+#include "net/rpc.h"
+
+namespace roundtrip {
+namespace {
+
+// A node that refuses a part with kUnavailable gets it again this many times, each after a longer delay.
+constexpr unsigned kRetryCountMax = 3;
+constexpr std::chrono::milliseconds kRetryDelay{25};
+constexpr size_t kFailureTextBytesMax = 2048;
+
+}  // namespace
+
+ReplicatedWriter::ReplicatedWriter(Context context, const std::string& blob_id,
+                                   std::vector<std::string> candidates, std::stop_token stop_token)
+    : context_(context),
+      stop_token_(std::move(stop_token)),
+      candidates_(std::move(candidates)),
+      first_choice_count_(candidates_.size()),
+      checksummer_(blob_id),
+      calls_(context.transport, stop_token_) {
+  request_.set_blob_id(blob_id);
+}
+
+ReplicatedWriter::~ReplicatedWriter() {
+  for (const Holder& holder : holders_) discard_copy(holder.node);
+}
+
+void ReplicatedWriter::append(ByteSpan bytes) {
+  check_not_stopped(stop_token_);
+  while (!bytes.empty()) {
+    if (next_part_.size() == kBlobPartBytesMax) {
+      {
+        const ComputePool::BlockingScope blocking;
+        wait_for_part();
+      }
+      send_part(false);
+      next_part_.reserve(kBlobPartBytesMax);
+    }
+    const ByteSpan prefix = bytes.first(std::min(bytes.size(), kBlobPartBytesMax - next_part_.size()));
+    if (const size_t size = next_part_.size() + prefix.size(); size > next_part_.capacity()) {
+      next_part_.reserve(std::min(2 * size, kBlobPartBytesMax));
+    }
+    next_part_.append(prefix);
+    bytes = bytes.subspan(prefix.size());
+  }
+}
+
+BlobRef ReplicatedWriter::finish() {
+  check_not_stopped(stop_token_);
+  const ComputePool::BlockingScope blocking;
+  wait_for_part();
+  hit_crash_point("storage.before_last_part");
+  send_part(true);
+  wait_for_part();
+  hit_crash_point("storage.after_replication");
+  BlobRef blob = get_blob();
+  holders_.clear();
+  return blob;
+}
+
+// Lists the holders that have the part in flight.
+BlobRef ReplicatedWriter::get_blob() const {
+  BlobRef blob;
+  blob.set_id(request_.blob_id());
+  blob.set_size(checksummer_.get_size());
+  blob.set_checksum(request_.checksum());
+  for (const Holder& holder : holders_) {
+    if (holder.has_part) blob.add_replicas(holder.node);
+  }
+  return blob;
+}
+
+void ReplicatedWriter::send_part(bool is_last) {
+  check_invariant(!request_.is_last(), "a blob writer is not used after finish");
+  request_.set_offset(checksummer_.get_size());
+  request_.set_is_last(is_last);
+  checksummer_.append(next_part_);
+  if (is_last) request_.set_checksum(checksummer_.finish().checksum());
+  part_ = std::move(next_part_);
+  is_part_in_flight_ = true;
+  part_start_time_ = BlobClock::now();
+  first_reply_time_.reset();
+
+  for (Holder& holder : holders_) {
+    holder.has_part = false;
+    holder.failure_count = 0;
+    holder.start_time = part_start_time_;
+    send_request(holder);
+  }
+  if (request_.offset() > 0) return;
+  context_.selector.sort_nodes(candidates_);
+  advance_part();
+}
+
+void ReplicatedWriter::wait_for_part() {
+  if (!is_part_in_flight_) return;
+  do {
+    for (const CallCompletion& completion : calls_.poll_completions()) handle_completion(completion);
+  } while (!advance_part());
+
+  for (size_t index = holders_.size(); index-- > 0;) {
+    if (holders_[index].has_part) continue;
+    remove_holder(index, Error(ErrorCode::kUnavailable, "no reply at offset {}", request_.offset()));
+  }
+  is_part_in_flight_ = false;
+  part_ = {};
+}
+
+// Starts the retries and replacements that are due. Returns whether the part needs no more waiting.
+bool ReplicatedWriter::advance_part() {
+  const size_t copy_count = context_.options.copy_count;
+  const auto stored_count = static_cast<size_t>(std::ranges::count(holders_, true, &Holder::has_part));
+  if (stored_count >= copy_count) return true;
+
+  const BlobClock::time_point now = BlobClock::now();
+  size_t timely_count = 0;
+  for (Holder& holder : holders_) {
+    if (holder.retry_time && *holder.retry_time <= now) send_request(holder);
+    timely_count += holder.has_part || !is_overdue(holder, now);
+  }
+  const bool is_first = request_.offset() == 0;
+  if (is_first || (request_.is_last() && stored_count > 0)) {
+    for (; timely_count < copy_count && next_candidate_ < candidates_.size(); ++timely_count) add_holder();
+  }
+
+  const bool is_waiting = stored_count < holders_.size();
+  if (!is_first && !request_.is_last() && stored_count > 0) {
+    const bool has_spare = next_candidate_ < first_choice_count_;
+    return !is_waiting || (timely_count == stored_count && has_spare);
+  }
+  if (is_waiting) return false;
+  throw Error(is_disk_full_ ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
+              "blob {} reached {} of the {} required nodes, out of {} candidates{}", request_.blob_id(),
+              stored_count, copy_count, first_choice_count_, failures_);
+}
+
+// When all holders are slow, as on a saturated disk, another copy would only add load. So the deadline grows
+// with the time that the fastest holder needed.
+bool ReplicatedWriter::is_overdue(const Holder& holder, BlobClock::time_point now) const {
+  if (holder.was_live && !context_.options.is_node_live(holder.node)) return true;
+  // In mid-stream a replacement costs a whole copy, so the retries come first.
+  if (holder.failure_count > 0 && request_.offset() == 0) return true;
+  BlobClock::time_point start = holder.start_time;
+  if (first_reply_time_)
+    start = std::max(start, *first_reply_time_ + (*first_reply_time_ - part_start_time_));
+  const uint64_t size = holder.is_fetching ? checksummer_.get_size() : part_.get_bytes().size();
+  return now - start + holder.lag > context_.options.write_hedge_delay + get_transfer_allowance(size);
+}
+
+BlobClock::duration ReplicatedWriter::get_timeout(const Holder& holder) const {
+  return context_.options.stall_timeout +
+         get_transfer_allowance(holder.is_fetching ? checksummer_.get_size() : 0);
+}
+
+void ReplicatedWriter::handle_completion(const CallCompletion& completion) {
+  const auto holder = std::ranges::find(holders_, completion.tag, &Holder::tag);
+  if (holder == holders_.end()) return;
+  const std::optional<Error>& error = completion.result.error;
+  if (!error) {
+    holder->has_part = true;
+    if (!first_reply_time_) first_reply_time_ = completion.time;
+    const BlobClock::duration delay = completion.time - std::max(*first_reply_time_, holder->start_time);
+    holder->lag = std::max(holder->lag + delay - get_transfer_allowance(kBlobPartBytesMax), {});
+    return;
+  }
+  const ErrorCode code = error->get_code();
+  if (code == ErrorCode::kAborted) throw *error;  // the attempt is fenced
+  const bool is_retryable = code == ErrorCode::kOutOfMemory ||
+                            (code == ErrorCode::kUnavailable && ++holder->failure_count <= kRetryCountMax);
+  if (is_retryable && completion.time - holder->start_time < get_timeout(*holder)) {
+    holder->retry_time = completion.time + kRetryDelay * (1 << holder->failure_count);
+  } else {
+    remove_holder(holder - holders_.begin(), *error);
+  }
+}
+
+void ReplicatedWriter::add_holder() {
+  const std::string& node = candidates_[next_candidate_];
+  holders_.push_back({.node = node,
+                      .tag = next_candidate_++,
+                      .was_live = context_.options.is_node_live(node),
+                      .is_fetching = request_.offset() > 0,
+                      .start_time = BlobClock::now()});
+  send_request(holders_.back());
+}
+
+void ReplicatedWriter::send_request(Holder& holder) {
+  holder.retry_time.reset();
+  if (holder.is_fetching) {
+    calls_.start_call(holder.tag, holder.node, kCopyBlob, encode_message(get_blob()), get_timeout(holder));
+  } else if (holder.node == context_.transport.get_address()) {
+    context_.local_service.write_part(request_, part_, calls_.make_callback(holder.tag));
+  } else {
+    calls_.start_call(holder.tag, holder.node, kWriteBlobPart, encode_message(request_, part_),
+                      get_timeout(holder));
+  }
+}
+
+void ReplicatedWriter::remove_holder(size_t index, const Error& reason) {
+  const Holder holder = std::move(holders_[index]);
+  holders_.erase(holders_.begin() + index);
+  spdlog::warn("blob_holder_replaced blob={} node={} reason={:?}", request_.blob_id(), holder.node,
+               std::string_view(reason.what()));
+  if (failures_.size() < kFailureTextBytesMax)
+    failures_ += fmt::format("; {}: {}", holder.node, reason.what());
+  discard_copy(holder.node);
+  if (reason.get_code() == ErrorCode::kDiskFull) {
+    is_disk_full_ = true;
+    return;
+  }
+  if (is_overdue(holder, BlobClock::now())) context_.selector.report_slow_node(holder.node);
+  // It may have restarted or recovered by the time the blob is complete.
+  if (!holder.is_fetching && request_.offset() > 0) candidates_.push_back(holder.node);
+}
+
+void ReplicatedWriter::discard_copy(const std::string& node) {
+  if (node == context_.transport.get_address())
+    return context_.local_service.discard_upload(request_.blob_id());
+  context_.transport.start_call(node, kDiscardBlob, {request_.blob_id()}, {}, [](const CallResult&) {});
+}
+
+}  // namespace roundtrip

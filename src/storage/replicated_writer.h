@@ -1,0 +1,83 @@
+// Streams a blob to its holders in parts. One part is in flight while the caller fills the next, and no older
+// part is kept. A holder that fails or falls behind is replaced in one of two ways:
+//
+//   - During the first part, the next candidate gets that part. This covers every small blob.
+//   - Later, the stream continues to the remaining holders. Once one of them has synced the whole blob, the
+//   next
+//     candidate fetches it from there.
+//
+// If every holder fails after the first part, the blob is lost and the attempt must be repeated.
+#pragma once
+
+#include <optional>
+
+#include "storage/blob_access.h"
+#include "storage/blob_file.h"
+#include "storage/blob_service.h"
+#include "storage/peer_calls.h"
+
+namespace roundtrip {
+
+class ReplicatedWriter : public BlobWriter {
+ public:
+  struct Context {
+    Transport& transport;
+    BlobService& local_service;
+    NodeSelector& selector;
+    const BlobStoreOptions& options;
+  };
+
+  // `candidates` are distinct, in order of preference.
+  ReplicatedWriter(Context context, const std::string& blob_id, std::vector<std::string> candidates,
+                   std::stop_token stop_token);
+  ~ReplicatedWriter() override;
+
+  void append(ByteSpan bytes) override;
+  BlobRef finish() override;
+
+ private:
+  struct Holder {
+    std::string node;
+    uint64_t tag;
+    bool was_live;              // when it was chosen; otherwise the liveness hint says nothing new
+    bool is_fetching = false;   // it fetches the finished blob instead of receiving parts
+    BlobClock::duration lag{};  // how far it has recently trailed the fastest holder, beyond the allowance
+    // These describe the part in flight.
+    bool has_part = false;
+    unsigned failure_count = 0;
+    BlobClock::time_point start_time;
+    std::optional<BlobClock::time_point> retry_time;
+  };
+
+  void send_part(bool is_last);
+  void wait_for_part();
+  bool advance_part();
+  void handle_completion(const CallCompletion& completion);
+  void add_holder();
+  void send_request(Holder& holder);
+  void remove_holder(size_t index, const Error& reason);
+  void discard_copy(const std::string& node);
+  bool is_overdue(const Holder& holder, BlobClock::time_point now) const;
+  BlobClock::duration get_timeout(const Holder& holder) const;
+  BlobRef get_blob() const;
+
+  const Context context_;
+  const std::stop_token stop_token_;
+  std::vector<std::string> candidates_;
+  size_t next_candidate_ = 0;
+  size_t first_choice_count_;  // candidates past these were holders before
+  std::vector<Holder> holders_;
+  std::string failures_;
+  bool is_disk_full_ = false;
+
+  BlobChecksummer checksummer_;
+  Buffer next_part_;
+  WriteBlobPartRequest request_;
+  Payload part_;
+  bool is_part_in_flight_ = false;
+  BlobClock::time_point part_start_time_;
+  std::optional<BlobClock::time_point> first_reply_time_;
+  CallSet calls_;
+};
+
+}  // namespace roundtrip
