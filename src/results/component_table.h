@@ -22,7 +22,7 @@ inline constexpr size_t kLargestComponentCountMax = 1000;
 
 // Writes one shard. Account i is in the component with label `labels[component_indexes[i]]` and size
 // `sizes[component_indexes[i]]`. `labels` lists each of the shard's components once, in any order. Needs
-// about 4 bytes of memory per account and 4 per label. The caller finishes `writer`.
+// about 4 bytes of memory per account. The caller finishes `writer`.
 void write_component_table(const AccountList& accounts, std::span<const uint32_t> component_indexes,
                            const AccountList& labels, std::span<const uint64_t> sizes, BlobWriter& writer);
 
@@ -58,7 +58,7 @@ class ComponentTable {
 
   // Returns nothing for an unknown account, an empty or overlong `account` included.
   std::optional<Component> find_component(std::string_view account) const;
-  // One result per element of `accounts`. Nearby buckets share reads.
+  // One result per element of `accounts`. The reads of different accounts overlap.
   std::vector<std::optional<Component>> find_components(std::span<const std::string> accounts) const;
 
   // Up to `count` <= kLargestComponentCountMax components, by descending size and then ascending label.
@@ -69,7 +69,9 @@ class ComponentTable {
   MemberPage list_members(const Component& component, std::string_view cursor, size_t count) const;
 
  private:
-  uint32_t get_bucket_count(size_t shard_index) const;
+  void load_bucket_counts(std::span<const size_t> shard_indexes) const;
+  void find_batch(std::span<const AccountView> accounts,
+                  std::vector<std::optional<Component>>& results) const;
 
   BlobSource& blobs_;
   std::vector<BlobRef> shards_;

@@ -22,6 +22,12 @@ class BlobWriter {
   virtual BlobRef finish() = 0;
 };
 
+struct RangeRead {
+  const BlobRef* blob;
+  uint64_t offset;
+  std::span<uint8_t> output;
+};
+
 class BlobSource {
  public:
   virtual ~BlobSource() = default;
@@ -29,6 +35,10 @@ class BlobSource {
   // otherwise from any replica. Throws kUnavailable, naming the blob and its replicas, if none can supply
   // them. Thread-safe.
   virtual void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) = 0;
+  // The same for several ranges, whose round trips may overlap.
+  virtual void read_ranges(std::span<const RangeRead> reads) {
+    for (const RangeRead& read : reads) read_range(*read.blob, read.offset, read.output);
+  }
 
   Buffer read_blob(const BlobRef& blob) {
     Buffer bytes(blob.size());

@@ -52,6 +52,7 @@ class BlobStore : public BlobSource {
   std::unique_ptr<AttemptBlobs> open_attempt(std::string prefix, std::vector<std::string> placement);
 
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override;
+  void read_ranges(std::span<const RangeRead> reads) override;
 
   // Repair: returns when this node has a synced copy of `blob`, fetched from `blob.replicas()` unless it had
   // one. Throws kUnavailable, kDiskFull, or kAborted if the blob's attempt is fenced here.

@@ -14,7 +14,8 @@
 namespace roundtrip {
 namespace {
 
-constexpr size_t kPartsInFlightMax = 4;
+constexpr size_t kPartsInFlightMax = 64;
+constexpr size_t kBytesInFlightMax = 4 * kBlobPartBytesMax;
 constexpr size_t kSmallPartBytesMax = 16 << 10;
 // How often a part asks all replicas if some were unavailable, as they are for a moment after a connection
 // reset.
@@ -25,43 +26,32 @@ constexpr std::chrono::milliseconds kRoundDelay{25};
 
 class ReplicaReader::RemoteRead {
  public:
-  // `local_error` is why the local copy could not supply the range.
-  RemoteRead(ReplicaReader& reader, const BlobRef& blob, const Error& local_error,
-             const std::stop_token& stop_token)
-      : reader_(reader),
-        blob_(blob),
-        stop_token_(stop_token),
-        is_local_corrupt_(local_error.get_code() == ErrorCode::kCorrupt),
-        last_error_(local_error.what()),
-        calls_(reader.transport_, stop_token) {
-    const std::string& self = reader.transport_.get_address();
-    std::ranges::remove_copy(blob.replicas(), std::back_inserter(replicas_), self);
-    // Different readers start at different replicas.
-    const uint64_t hash = compute_checksum(as_bytes(self), blob.checksum());
-    std::ranges::rotate(replicas_, replicas_.begin() + select_bucket(hash, replicas_.size()));
-    *request_.mutable_blob() = blob;
-    request_.mutable_blob()->clear_replicas();
+  RemoteRead(ReplicaReader& reader, const std::stop_token& stop_token)
+      : reader_(reader), stop_token_(stop_token), calls_(reader.transport_, stop_token) {}
+
+  // `local_error` is why the local copy could not supply the range, if there is a copy.
+  void add_range(RangeRead read, const std::optional<Error>& local_error) {
+    while (!read.output.empty()) {
+      const size_t size = std::min(read.output.size(), kBlobPartBytesMax - read.offset % kChunkBytes);
+      while (parts_.size() == kPartsInFlightMax || bytes_in_flight_ + size > kBytesInFlightMax) poll_parts();
+      Part& part = parts_[++part_count_];
+      part.read = {read.blob, read.offset, read.output.first(size)};
+      if (local_error) record_error(part, reader_.transport_.get_address(), *local_error);
+      bytes_in_flight_ += size;
+      advance_part(part_count_);
+      read.offset += size;
+      read.output = read.output.subspan(size);
+    }
   }
 
-  void read_range(uint64_t offset, std::span<uint8_t> output) {
-    while (!output.empty() || !parts_.empty()) {
-      while (!output.empty() && parts_.size() < kPartsInFlightMax) {
-        const size_t size = std::min(output.size(), kBlobPartBytesMax - offset % kChunkBytes);
-        parts_.emplace(offset, Part{.output = output.first(size), .has_corrupt_copy = is_local_corrupt_});
-        offset += size;
-        output = output.subspan(size);
-      }
-      for (auto entry = parts_.begin(); entry != parts_.end();) {
-        entry = advance_part(entry->first, entry->second) ? parts_.erase(entry) : std::next(entry);
-      }
-      if (parts_.empty()) continue;
-      for (CallCompletion& completion : calls_.poll_completions()) handle_completion(completion);
-    }
+  void finish() {
+    while (!parts_.empty()) poll_parts();
   }
 
  private:
   struct Part {
-    std::span<uint8_t> output;
+    RangeRead read;
+    std::string last_error = "no other node holds a copy";
     bool has_corrupt_copy = false;
     bool has_unavailable_copy = false;
     unsigned round_count = 0;
@@ -71,82 +61,107 @@ class ReplicaReader::RemoteRead {
     BlobClock::time_point last_call_time;
   };
   struct Call {
-    uint64_t offset;
+    uint64_t part_id;
     size_t replica_index;
   };
 
-  // Asks the next replica if that is due. Returns whether the part is complete.
-  bool advance_part(uint64_t offset, Part& part) {
+  void poll_parts() {
+    for (const CallCompletion& completion : calls_.poll_completions()) handle_completion(completion);
+    for (auto entry = parts_.begin(); entry != parts_.end();) advance_part((entry++)->first);
+  }
+
+  void complete_part(uint64_t part_id) {
+    bytes_in_flight_ -= parts_.extract(part_id).mapped().read.output.size();
+  }
+
+  // Asks the next replica if that is due.
+  void advance_part(uint64_t part_id) {
+    Part& part = parts_.at(part_id);
     const BlobClock::time_point now = BlobClock::now();
     if (part.pending_count == 0 && part.asked_count == part.replicas.size()) {
       const bool may_retry = part.has_unavailable_copy && part.round_count < kRoundCountMax &&
                              now - last_progress_time_ < reader_.options_.stall_timeout;
-      if (replicas_.empty() || (part.round_count > 0 && !may_retry)) {
-        read_halves(offset, part);
-        return true;
+      if (part.round_count > 0 && !may_retry) {
+        read_halves(part);
+        return complete_part(part_id);
       }
-      if (now < part.last_call_time + kRoundDelay * part.round_count) return false;
-      ++part.round_count;
-      part.asked_count = 0;
-      part.replicas = replicas_;
-      reader_.selector_.sort_nodes(part.replicas);
+      if (now < part.last_call_time + kRoundDelay * part.round_count) return;
+      start_round(part);
     }
-    if (part.asked_count < part.replicas.size() && (part.pending_count == 0 || is_overdue(part, now))) {
-      request_.set_offset(offset);
-      request_.set_size(part.output.size());
-      calls_in_flight_[++call_count_] = {offset, part.asked_count};
-      calls_.start_call(call_count_, part.replicas[part.asked_count++],
-                        part.output.size() <= kSmallPartBytesMax ? kReadSmallBlobPart : kReadBlobPart,
-                        encode_message(request_), reader_.options_.stall_timeout);
-      ++part.pending_count;
-      part.last_call_time = now;
-    }
-    return false;
+    if (part.asked_count == part.replicas.size() || (part.pending_count > 0 && !is_overdue(part, now)))
+      return;
+    ReadBlobPartRequest request;
+    *request.mutable_blob() = *part.read.blob;
+    request.mutable_blob()->clear_replicas();
+    request.set_offset(part.read.offset);
+    request.set_size(part.read.output.size());
+    calls_in_flight_[++call_count_] = {part_id, part.asked_count};
+    calls_.start_call(call_count_, part.replicas[part.asked_count++],
+                      request.size() <= kSmallPartBytesMax ? kReadSmallBlobPart : kReadBlobPart,
+                      encode_message(request), reader_.options_.stall_timeout);
+    ++part.pending_count;
+    part.last_call_time = now;
+  }
+
+  void start_round(Part& part) {
+    ++part.round_count;
+    part.asked_count = 0;
+    part.replicas.clear();
+    const std::string& self = reader_.transport_.get_address();
+    std::ranges::remove_copy(part.read.blob->replicas(), std::back_inserter(part.replicas), self);
+    // Different readers start at different replicas.
+    const uint64_t hash = compute_checksum(as_bytes(self), part.read.blob->checksum());
+    std::ranges::rotate(part.replicas, part.replicas.begin() + select_bucket(hash, part.replicas.size()));
+    reader_.selector_.sort_nodes(part.replicas);
   }
 
   // The parts share one link, so a part is not late while the others arrive.
   bool is_overdue(const Part& part, BlobClock::time_point now) const {
     return now - std::max(part.last_call_time, last_progress_time_) >
-           reader_.options_.read_hedge_delay + get_transfer_allowance(part.output.size());
+           reader_.options_.read_hedge_delay + get_transfer_allowance(part.read.output.size());
   }
 
   // No replica supplied the whole part. If copies are corrupt, each chunk may still be intact in one of them.
-  void read_halves(uint64_t offset, const Part& part) {
+  void read_halves(const Part& part) {
+    const auto& [blob, offset, output] = part.read;
     const uint64_t first_chunk = offset / kChunkBytes;
-    const uint64_t last_chunk = (offset + part.output.size() - 1) / kChunkBytes;
+    const uint64_t last_chunk = (offset + output.size() - 1) / kChunkBytes;
     if (!part.has_corrupt_copy || first_chunk == last_chunk) {
       throw Error(ErrorCode::kUnavailable, "cannot read blob {} at offset {} from replicas [{}]: {}",
-                  blob_.id(), offset, fmt::join(blob_.replicas(), ", "), last_error_);
+                  blob->id(), offset, fmt::join(blob->replicas(), ", "), part.last_error);
     }
     const size_t first_size = (first_chunk + last_chunk + 1) / 2 * kChunkBytes - offset;
-    reader_.read_range(blob_, offset, part.output.first(first_size), stop_token_);
-    reader_.read_range(blob_, offset + first_size, part.output.subspan(first_size), stop_token_);
+    reader_.read_range({blob, offset, output.first(first_size)}, stop_token_);
+    reader_.read_range({blob, offset + first_size, output.subspan(first_size)}, stop_token_);
   }
 
-  void handle_completion(CallCompletion& completion) {
+  void handle_completion(const CallCompletion& completion) {
     const Call call = calls_in_flight_.extract(completion.tag).mapped();
-    const auto entry = parts_.find(call.offset);
+    const auto entry = parts_.find(call.part_id);
     if (entry == parts_.end()) return;  // another replica was faster
     Part& part = entry->second;
     --part.pending_count;
-    const std::string& node = part.replicas[call.replica_index];
     try {
-      copy_reply(completion.result, part.output);
+      copy_reply(completion.result, part.read.output);
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kAborted) throw;
-      last_error_ = fmt::format("{}: {}", node, error.what());
-      part.has_corrupt_copy |= error.get_code() == ErrorCode::kCorrupt;
-      part.has_unavailable_copy |= error.get_code() == ErrorCode::kUnavailable;
-      if (error.get_code() == ErrorCode::kUnavailable) reader_.selector_.report_slow_node(node);
-      return;
+      return record_error(part, part.replicas[call.replica_index], error);
     }
     for (const auto& [tag, other] : calls_in_flight_) {
-      if (other.offset == call.offset && other.replica_index < call.replica_index) {
+      if (other.part_id == call.part_id && other.replica_index < call.replica_index) {
         reader_.selector_.report_slow_node(part.replicas[other.replica_index]);
       }
     }
     last_progress_time_ = completion.time;
-    parts_.erase(entry);
+    complete_part(call.part_id);
+  }
+
+  void record_error(Part& part, const std::string& node, const Error& error) {
+    part.last_error = fmt::format("{}: {}", node, error.what());
+    part.has_corrupt_copy |= error.get_code() == ErrorCode::kCorrupt;
+    if (error.get_code() != ErrorCode::kUnavailable) return;
+    part.has_unavailable_copy = true;
+    reader_.selector_.report_slow_node(node);
   }
 
   static void copy_reply(const CallResult& result, std::span<uint8_t> output) {
@@ -160,32 +175,31 @@ class ReplicaReader::RemoteRead {
   }
 
   ReplicaReader& reader_;
-  const BlobRef& blob_;
   const std::stop_token& stop_token_;
-  const bool is_local_corrupt_;
-  std::string last_error_;
-  std::vector<std::string> replicas_;
-  ReadBlobPartRequest request_;
-  std::map<uint64_t, Part> parts_;            // by offset
+  std::map<uint64_t, Part> parts_;            // by ID
   std::map<uint64_t, Call> calls_in_flight_;  // by tag
+  uint64_t part_count_ = 0;
   uint64_t call_count_ = 0;
+  size_t bytes_in_flight_ = 0;
   BlobClock::time_point last_progress_time_ = BlobClock::now();
   CallSet calls_;
 };
 
-void ReplicaReader::read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output,
-                               const std::stop_token& stop_token) {
+void ReplicaReader::read_ranges(std::span<const RangeRead> reads, const std::stop_token& stop_token) {
   check_not_stopped(stop_token);
-  check_blob_range(blob, offset, output.size());
-  if (output.empty()) return;
   const ComputePool::BlockingScope blocking;
-  Error local_error(ErrorCode::kNotFound, "this node has no copy");
-  try {
-    if (local_store_.try_read_range(blob, offset, output)) return;
-  } catch (const Error& error) {
-    local_error = error;
+  RemoteRead remote(*this, stop_token);
+  for (const RangeRead& read : reads) {
+    check_blob_range(*read.blob, read.offset, read.output.size());
+    std::optional<Error> local_error;
+    try {
+      if (local_store_.try_read_range(*read.blob, read.offset, read.output)) continue;
+    } catch (const Error& error) {
+      local_error = error;
+    }
+    remote.add_range(read, local_error);
   }
-  RemoteRead(*this, blob, local_error, stop_token).read_range(offset, output);
+  remote.finish();
 }
 
 }  // namespace roundtrip

@@ -12,8 +12,10 @@ class ReplicaReader {
       : transport_(transport), local_store_(local_store), options_(options), selector_(options) {}
 
   // See BlobSource::read_range.
-  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output,
-                  const std::stop_token& stop_token);
+  void read_ranges(std::span<const RangeRead> reads, const std::stop_token& stop_token);
+  void read_range(const RangeRead& read, const std::stop_token& stop_token) {
+    read_ranges({&read, 1}, stop_token);
+  }
 
  private:
   class RemoteRead;

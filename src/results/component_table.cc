@@ -1,0 +1,255 @@
+#include "results/component_table.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/compute_pool.h"
+#include "results/component_format.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kLookupBatchSize = 256;
+constexpr size_t kShardBatchSize = 32;
+constexpr size_t kScanBucketCountMax = 4096;
+constexpr size_t kScanBytes = 1 << 20;
+constexpr size_t kRowBatchSize = 2048;
+
+template <class T>
+std::span<uint8_t> as_output(T* values, size_t count = 1) {
+  return {reinterpret_cast<uint8_t*>(values), count * sizeof(T)};
+}
+
+uint64_t get_directory_offset(const BlobRef& shard, uint32_t bucket_count, uint32_t bucket = 0) {
+  return shard.size() - (uint64_t{bucket_count} + 1 - bucket) * sizeof(uint64_t);
+}
+
+void check_header(const BlobRef& shard, const ComponentShardHeader& header) {
+  if (header.magic != ComponentShardHeader::kMagic || header.version != ComponentShardHeader::kVersion) {
+    throw Error(ErrorCode::kCorrupt,
+                "blob {} has magic {:08x} and version {}; expected a component table of version {}",
+                shard.id(), header.magic, header.version, ComponentShardHeader::kVersion);
+  }
+  const uint64_t size_min = sizeof(header) + header.largest_components_bytes +
+                            (header.bucket_count + uint64_t{1}) * sizeof(uint64_t);
+  if (header.bucket_count == 0 || shard.size() < size_min) {
+    throw Error(ErrorCode::kCorrupt, "component table {} has {} buckets in {} bytes", shard.id(),
+                header.bucket_count, shard.size());
+  }
+}
+
+std::vector<ComponentShardHeader> read_headers(BlobSource& blobs, std::span<const BlobRef* const> shards) {
+  std::vector<ComponentShardHeader> headers(shards.size());
+  std::vector<RangeRead> reads;
+  for (size_t i = 0; i < shards.size(); ++i) reads.push_back({shards[i], 0, as_output(&headers[i])});
+  blobs.read_ranges(reads);
+  for (size_t i = 0; i < shards.size(); ++i) check_header(*shards[i], headers[i]);
+  return headers;
+}
+
+// Sizes `bytes` for the range from `start` to `end`, two offsets from the shard's directory.
+RangeRead prepare_read(const BlobRef& shard, uint64_t start, uint64_t end, Buffer& bytes) {
+  if (start > end || end > shard.size()) {
+    throw Error(ErrorCode::kCorrupt, "component table {} of {} bytes has a bucket from offset {} to {}",
+                shard.id(), shard.size(), start, end);
+  }
+  bytes.resize(end - start);
+  return {&shard, start, bytes};
+}
+
+// Calls `visit(bucket, bytes)` for the buckets from `first_bucket` until it returns false. The bytes stay
+// valid until the next call of `end_batch`.
+bool scan_buckets(BlobSource& blobs, const BlobRef& shard, uint32_t first_bucket, auto visit,
+                  auto end_batch) {
+  const uint32_t bucket_count = read_headers(blobs, std::array{&shard})[0].bucket_count;
+  Array<uint64_t> offsets;
+  Buffer bytes;
+  for (uint32_t bucket = first_bucket; bucket < bucket_count;) {
+    offsets.resize(std::min<size_t>(kScanBucketCountMax, bucket_count - bucket) + 1);
+    blobs.read_range(shard, get_directory_offset(shard, bucket_count, bucket),
+                     as_output(offsets.data(), offsets.size()));
+    if (!std::ranges::is_sorted(offsets)) {
+      throw Error(ErrorCode::kCorrupt, "component table {} has descending offsets after bucket {}",
+                  shard.id(), bucket);
+    }
+    const size_t count = std::upper_bound(&offsets[2], offsets.end(), offsets[0] + kScanBytes) - &offsets[1];
+    blobs.read_range(shard, offsets[0], prepare_read(shard, offsets[0], offsets[count], bytes).output);
+    for (size_t i = 0; i < count; ++i, ++bucket) {
+      if (!visit(bucket, ByteSpan(bytes).subspan(offsets[i] - offsets[0], offsets[i + 1] - offsets[i])))
+        return false;
+    }
+    end_batch();
+    ComputePool::run_pending_jobs();
+  }
+  return true;
+}
+
+// The position of the next member.
+struct MemberCursor {
+  uint64_t shard = 0;
+  uint32_t bucket = 0;
+  uint64_t member = 0;        // among the component's rows in the bucket
+  uint64_t listed_count = 0;  // on earlier pages, so that the scan ends at the last member
+
+  std::string format() const { return fmt::format("{}_{}_{}_{}", shard, bucket, member, listed_count); }
+};
+
+MemberCursor parse_cursor(std::string_view text, size_t shard_count, uint64_t component_size) {
+  MemberCursor cursor;
+  if (text.empty()) return cursor;
+  char separator = 0;
+  std::istringstream(std::string(text)) >> cursor.shard >> separator >> cursor.bucket >> separator >>
+      cursor.member >> separator >> cursor.listed_count;
+  if (cursor.format() != text || cursor.shard >= shard_count || cursor.listed_count >= component_size) {
+    throw Error(ErrorCode::kInvalidInput, "cursor {:?} is not from a page of this component",
+                text.substr(0, 100));
+  }
+  return cursor;
+}
+
+}  // namespace
+
+void visit_component_rows(BlobSource& blobs, const BlobRef& shard, const ComponentRowVisitor& visit) {
+  std::vector<ComponentRow> rows;
+  const auto flush_rows = [&] {
+    if (!rows.empty()) visit(rows);
+    rows.clear();
+  };
+  const auto decode_bucket = [&](uint32_t, ByteSpan bytes) {
+    decode_component_rows(bytes, [&](const ComponentRow& row) { rows.push_back(row); });
+    if (rows.size() >= kRowBatchSize) flush_rows();
+    return true;
+  };
+  scan_buckets(blobs, shard, 0, decode_bucket, flush_rows);
+}
+
+ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards)
+    : blobs_(blobs), shards_(std::move(shards)), bucket_counts_(shards_.size()) {}
+
+void ComponentTable::load_bucket_counts(std::span<const size_t> shard_indexes) const {
+  std::vector<const BlobRef*> unread_shards;
+  for (const size_t index : shard_indexes) {
+    if (bucket_counts_[index] == 0 && std::ranges::count(unread_shards, &shards_[index]) == 0) {
+      unread_shards.push_back(&shards_[index]);
+    }
+  }
+  if (unread_shards.empty()) return;
+  const std::vector<ComponentShardHeader> headers = read_headers(blobs_, unread_shards);
+  for (size_t i = 0; i < headers.size(); ++i)
+    bucket_counts_[unread_shards[i] - shards_.data()] = headers[i].bucket_count;
+}
+
+void ComponentTable::find_batch(std::span<const AccountView> accounts,
+                                std::vector<std::optional<Component>>& results) const {
+  std::vector<size_t> shard_indexes;
+  for (const AccountView account : accounts)
+    shard_indexes.push_back(select_bucket(account.compute_hash(), shards_.size()));
+  load_bucket_counts(shard_indexes);
+
+  std::vector<std::array<uint64_t, 2>> offsets(accounts.size());
+  std::vector<RangeRead> reads;
+  for (size_t i = 0; i < accounts.size(); ++i) {
+    const BlobRef& shard = shards_[shard_indexes[i]];
+    const uint32_t bucket_count = bucket_counts_[shard_indexes[i]];
+    const uint32_t bucket = select_component_bucket(accounts[i], bucket_count);
+    reads.push_back({&shard, get_directory_offset(shard, bucket_count, bucket), as_output(&offsets[i])});
+  }
+  blobs_.read_ranges(reads);
+
+  std::vector<Buffer> buckets(accounts.size());
+  for (size_t i = 0; i < accounts.size(); ++i)
+    reads[i] = prepare_read(*reads[i].blob, offsets[i][0], offsets[i][1], buckets[i]);
+  blobs_.read_ranges(reads);
+
+  for (size_t i = 0; i < accounts.size(); ++i) {
+    std::optional<Component>& result = results.emplace_back();
+    decode_component_rows(buckets[i], [&](const ComponentRow& row) {
+      if (row.account == accounts[i]) result = Component{row.label.to_string(), row.component_size};
+    });
+  }
+}
+
+std::optional<Component> ComponentTable::find_component(std::string_view account) const {
+  return find_components(std::array{std::string(account)})[0];
+}
+
+std::vector<std::optional<Component>> ComponentTable::find_components(
+    std::span<const std::string> accounts) const {
+  if (shards_.empty()) return std::vector<std::optional<Component>>(accounts.size());
+  std::vector<std::optional<Component>> results;
+  std::vector<AccountView> batch;
+  for (const std::string& account : accounts) {
+    batch.push_back(AccountView::parse_text(account));
+    if (batch.size() < kLookupBatchSize && &account != &accounts.back()) continue;
+    find_batch(batch, results);
+    batch.clear();
+  }
+  return results;
+}
+
+std::vector<Component> ComponentTable::list_largest_components(size_t count) const {
+  if (count > kLargestComponentCountMax) {
+    throw Error(ErrorCode::kInvalidInput, "count {} exceeds the limit of {} largest components", count,
+                kLargestComponentCountMax);
+  }
+  std::vector<Component> largest;
+  for (size_t first = 0; first < shards_.size(); first += kShardBatchSize) {
+    std::vector<const BlobRef*> shards;
+    for (size_t i = first; i < std::min(first + kShardBatchSize, shards_.size()); ++i)
+      shards.push_back(&shards_[i]);
+    const std::vector<ComponentShardHeader> headers = read_headers(blobs_, shards);
+    std::vector<Buffer> lists(shards.size());
+    std::vector<RangeRead> reads;
+    for (size_t i = 0; i < shards.size(); ++i) {
+      constexpr uint64_t kStart = sizeof(ComponentShardHeader);
+      reads.push_back(
+          prepare_read(*shards[i], kStart, kStart + headers[i].largest_components_bytes, lists[i]));
+    }
+    blobs_.read_ranges(reads);
+
+    for (const Buffer& list : lists) {
+      ByteReader reader(list);
+      for (size_t i = 0; i < count && !reader.is_at_end(); ++i) {
+        const uint64_t size = reader.read_varint();
+        largest.push_back({AccountView::read_encoded(reader).to_string(), size});
+      }
+    }
+    std::ranges::sort(largest, std::less(), [](const Component& component) {
+      return SizedLabel{component.size, AccountView::parse_text(component.label)};
+    });
+    largest.resize(std::min(count, largest.size()));
+  }
+  return largest;
+}
+
+MemberPage ComponentTable::list_members(const Component& component, std::string_view cursor,
+                                        size_t count) const {
+  if (count == 0) throw Error(ErrorCode::kInvalidInput, "a page needs a count of at least 1");
+  MemberCursor position = parse_cursor(cursor, shards_.size(), component.size);
+  if (component.size == 1) return {{component.label}, ""};
+  const AccountView label = AccountView::parse_text(component.label);
+  count = std::min<uint64_t>(count, component.size - position.listed_count);
+
+  MemberPage page;
+  const auto collect_members = [&](uint32_t bucket, ByteSpan bytes) {
+    if (bucket != std::exchange(position.bucket, bucket)) position.member = 0;
+    uint64_t member = 0;
+    decode_component_rows(bytes, [&](const ComponentRow& row) {
+      if (row.label != label || member++ < position.member || page.accounts.size() == count) return;
+      page.accounts.push_back(row.account.to_string());
+      position.member = member;
+    });
+    return page.accounts.size() < count;
+  };
+  while (position.shard < shards_.size()) {
+    if (!scan_buckets(blobs_, shards_[position.shard], position.bucket, collect_members, [] {})) {
+      position.listed_count += count;
+      if (position.listed_count < component.size) page.next_cursor = position.format();
+      break;
+    }
+    position = {.shard = position.shard + 1, .listed_count = position.listed_count};
+  }
+  return page;
+}
+
+}  // namespace roundtrip
