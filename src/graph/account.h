@@ -28,6 +28,7 @@ class AccountView {
 
   bool is_integer() const { return text_ == nullptr; }
   uint64_t get_integer() const { return value_; }
+  std::string_view get_non_integer() const { return {text_, value_}; }
   // The result points into `digits` if the account is an integer.
   std::string_view get_text(DigitBuffer& digits) const;
   std::string to_string() const;
@@ -64,7 +65,6 @@ class AccountView {
 
  private:
   AccountView(const char* text, uint64_t value) : text_(text), value_(value) {}
-  std::string_view get_non_integer() const { return {text_, value_}; }
   std::strong_ordering compare_text(const AccountView& other) const;
 
   const char* text_;

@@ -1,0 +1,164 @@
+#include "ingest/columns.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <vector>
+
+#include "base/error.h"
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+using Words = std::vector<std::string_view>;
+
+// A usual name is a stem, alone or with an affix on either side.
+struct NamePattern {
+  Words stems;
+  Words affixes;
+};
+
+const NamePattern& get_name_pattern(ColumnRole role) {
+  static const Words account_affixes{"id",      "account", "accountid", "accountnumber", "accountno",
+                                     "acct",    "acctid",  "node",      "nodeid",        "vertex",
+                                     "address", "iban",    "name"};
+  static const std::array<NamePattern, kColumnRoles.size()> patterns{{
+      {{"src", "source", "from", "sender", "payer", "origin", "orig", "originator", "debtor"},
+       account_affixes},
+      {{"dst", "target", "to", "dest", "destination", "receiver", "recipient", "payee", "beneficiary", "bene",
+        "creditor"},
+       account_affixes},
+      {{"amount", "amt", "value"}, {"transaction", "transfer", "tx", "base"}},
+      {{"time", "timestamp", "date", "datetime", "ts", "createdat"},
+       {"transaction", "transfer", "tx", "tran", "block", "booking", "create"}},
+  }};
+  return patterns[role];
+}
+
+bool is_usual_name(ColumnRole role, std::string_view name) {
+  std::string word;  // lower case, without ASCII punctuation
+  for (const unsigned char character : name) {
+    if (std::isalnum(character) || character >= 0x80) word += static_cast<char>(std::tolower(character));
+  }
+  const NamePattern& pattern = get_name_pattern(role);
+  return std::ranges::any_of(pattern.stems, [&](std::string_view stem) {
+    return word == stem ||
+           (word.starts_with(stem) && std::ranges::count(pattern.affixes, word.substr(stem.size())) > 0) ||
+           (word.ends_with(stem) &&
+            std::ranges::count(pattern.affixes, word.substr(0, word.size() - stem.size())) > 0);
+  });
+}
+
+const std::string& get_column_option(const InputSpec& spec, ColumnRole role) {
+  const std::array options{&spec.source_column(), &spec.target_column(), &spec.amount_column(),
+                           &spec.time_column()};
+  return *options[role];
+}
+
+bool is_column_read(const InputSpec& spec, ColumnRole role) {
+  if (role == kAmountColumn) return !spec.min_amount().empty();
+  return role != kTimeColumn || !spec.since().empty() || !spec.until().empty();
+}
+
+// The indices of the columns called `name`, or with a usual name if `name` is empty. Letter case decides only
+// between names that differ in nothing else.
+std::vector<uint32_t> find_columns(ColumnRole role, std::string_view name,
+                                   std::span<const std::string> names) {
+  std::vector<uint32_t> matches;
+  std::vector<uint32_t> exact_matches;
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    const std::string_view candidate = trim_spaces(names[index]);
+    if (name.empty() ? is_usual_name(role, candidate) : boost::iequals(candidate, name))
+      matches.push_back(index);
+    if (!name.empty() && candidate == name) exact_matches.push_back(index);
+  }
+  return exact_matches.empty() ? matches : exact_matches;
+}
+
+uint32_t select_named_column(ColumnRole role, std::string_view name, std::span<const std::string> names) {
+  const std::vector<uint32_t> matches = find_columns(role, name, names);
+  if (matches.size() == 1) return matches[0];
+  if (matches.empty()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "no {0} column{1} among {2}; pass --{0}-column with a name or a position",
+                kColumnRoleNames[role], name.empty() ? "" : " named " + quote_excerpt(name),
+                quote_excerpt(fmt::to_string(fmt::join(names, ", "))));
+  }
+  throw Error(ErrorCode::kInvalidInput,
+              "ambiguous header: both {1} and {2} could be the {0} column; pass --{0}-column with a name or "
+              "a position",
+              kColumnRoleNames[role], quote_excerpt(names[matches[0]]), quote_excerpt(names[matches[1]]));
+}
+
+// Applies the options that are positions, and `select_column(role, option)` to the others.
+template <class Selector>
+ColumnIndices select_columns(const InputSpec& spec, size_t column_count, Selector select_column) {
+  ColumnIndices indices;
+  for (const ColumnRole role : kColumnRoles) {
+    if (!is_column_read(spec, role)) continue;
+    const std::string& option = get_column_option(spec, role);
+    const auto position = try_parse_unsigned(option);
+    const uint64_t index = position ? *position - 1 : select_column(role, option);
+    if (index >= column_count) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the {0} column is at position {1}, but the column count is {2}; check --delimiter and "
+                  "--{0}-column",
+                  kColumnRoleNames[role], index + 1, column_count);
+    }
+    indices[role] = index;
+  }
+  if (indices[kSourceColumn] == indices[kTargetColumn]) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "column {} is both the source and the target; pass different --source-column and --target-column",
+        *indices[kSourceColumn] + 1);
+  }
+  return indices;
+}
+
+}  // namespace
+
+void validate_column_options(const InputSpec& spec) {
+  for (const ColumnRole role : kColumnRoles) {
+    if (try_parse_unsigned(get_column_option(spec, role)) == 0) {
+      throw Error(ErrorCode::kInvalidInput, "--{}-column is 0, but positions start at 1",
+                  kColumnRoleNames[role]);
+    }
+  }
+}
+
+bool has_endpoint_names(const InputSpec& spec, std::span<const std::string> fields) {
+  bool has_option_name = false;
+  size_t found_count = 0;
+  for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+    const std::string& option = get_column_option(spec, role);
+    const std::string_view name = try_parse_unsigned(option) ? std::string_view() : option;
+    if (find_columns(role, name, fields).empty()) continue;
+    ++found_count;
+    has_option_name |= !name.empty();
+  }
+  return found_count == 2 || (has_option_name && fields.size() > 1);
+}
+
+ColumnIndices select_named_columns(const InputSpec& spec, std::span<const std::string> names) {
+  // Two columns can only be the endpoints; they are in the usual order unless a name says otherwise.
+  const bool is_plain_pair = names.size() == 2 && find_columns(kSourceColumn, "", names.last(1)).empty() &&
+                             find_columns(kTargetColumn, "", names.first(1)).empty();
+  return select_columns(spec, names.size(), [&](ColumnRole role, const std::string& name) -> uint32_t {
+    if (is_plain_pair && name.empty() && role <= kTargetColumn && find_columns(role, "", names).empty())
+      return role;
+    return select_named_column(role, name, names);
+  });
+}
+
+ColumnIndices select_unnamed_columns(const InputSpec& spec, size_t column_count) {
+  return select_columns(spec, column_count, [](ColumnRole role, const std::string& name) -> uint32_t {
+    if (name.empty() && role <= kTargetColumn) return role;
+    throw Error(ErrorCode::kInvalidInput,
+                "no header names the {0} column{1}; pass --{0}-column with a position",
+                kColumnRoleNames[role], name.empty() ? "" : " " + quote_excerpt(name));
+  });
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,35 @@
+// Interpretation of the text of one field or option value.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace roundtrip {
+
+inline std::string_view trim_spaces(std::string_view text) {
+  while (!text.empty() && text.front() == ' ') text.remove_prefix(1);
+  while (!text.empty() && text.back() == ' ') text.remove_suffix(1);
+  return text;
+}
+
+std::string_view remove_byte_order_mark(std::string_view text);
+
+// The start of `text`, quoted and escaped, so that a message stays short and valid UTF-8.
+std::string quote_excerpt(std::string_view text);
+
+// Decimal digits only.
+std::optional<uint64_t> try_parse_unsigned(std::string_view text);
+
+// A finite decimal number with an optional sign, point and exponent, and no grouping or unit.
+std::optional<double> try_parse_number(std::string_view text);
+
+// Only values of the same kind are comparable, because the unit of a number is unknown.
+struct TimeValue {
+  bool is_iso_8601;
+  long double value;  // nanoseconds since 1970 in UTC, or the number; exact for 64-bit integers
+};
+std::optional<TimeValue> try_parse_time(std::string_view text);
+
+}  // namespace roundtrip

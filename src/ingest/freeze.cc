@@ -1,0 +1,114 @@
+#include "ingest/freeze.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <tuple>
+
+#include "base/error.h"
+
+namespace roundtrip {
+namespace {
+
+using Listings = std::map<std::string, InputListing>;
+
+// The files that lack a content hash although another file has the same size and sample hash.
+std::map<std::string, std::vector<std::string>> find_paths_to_hash(const Listings& listings) {
+  std::map<std::pair<uint64_t, uint64_t>, size_t> candidate_counts;
+  for (const auto& [node, listing] : listings) {
+    for (const ListedFile& file : listing.files()) ++candidate_counts[{file.size(), file.sample_hash()}];
+  }
+  std::map<std::string, std::vector<std::string>> hash_paths;
+  for (const auto& [node, listing] : listings) {
+    std::vector<std::string> paths;
+    bool is_complete = true;
+    for (const ListedFile& file : listing.files()) {
+      if (candidate_counts[{file.size(), file.sample_hash()}] == 1) continue;
+      // The next listing replaces this one, so it must repeat the hashes that this one has.
+      paths.push_back(file.path());
+      is_complete &= !file.content_hash().empty();
+    }
+    if (!is_complete) hash_paths[node] = std::move(paths);
+  }
+  return hash_paths;
+}
+
+FrozenInput merge_copies(const Listings& listings, bool is_node_local) {
+  FrozenInput input;
+  std::map<std::tuple<uint64_t, uint64_t, std::string>, FrozenFile*> distinct_files;
+  for (const auto& [node, listing] : listings) {
+    for (const ListedFile& file : listing.files()) {
+      FrozenFile*& frozen = distinct_files[{file.size(), file.sample_hash(),
+                                            is_node_local ? file.content_hash() : file.path()}];
+      if (frozen == nullptr) frozen = input.add_files();
+      frozen->set_size(file.size());
+      FileCopy& copy = *frozen->add_copies();
+      if (is_node_local) copy.set_node(node);
+      copy.set_path(file.path());
+      copy.set_modified_ns(file.modified_ns());
+    }
+    if (!is_node_local) break;
+  }
+  return input;
+}
+
+// Pairs each entry with a different file. Returns an entry that is left without one, or null.
+const ManifestEntry* find_missing_entry(const InputSpec& spec, const FrozenInput& input) {
+  std::multimap<std::string, int> file_indices;  // by name
+  for (int index = 0; index < input.files_size(); ++index) {
+    for (const FileCopy& copy : input.files(index).copies()) {
+      file_indices.emplace(std::filesystem::path(copy.path()).filename(), index);
+    }
+  }
+  std::vector<bool> is_paired(input.files_size());
+  for (const bool has_size : {true, false}) {
+    for (const ManifestEntry& entry : spec.manifest()) {
+      if (entry.has_size() != has_size) continue;
+      const auto [first, last] = file_indices.equal_range(entry.name());
+      const auto match = std::find_if(first, last, [&](const auto& candidate) {
+        return !is_paired[candidate.second] &&
+               (!has_size || input.files(candidate.second).size() == entry.size());
+      });
+      if (match == last) return &entry;
+      is_paired[match->second] = true;
+      file_indices.erase(match);
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+FreezeOutcome freeze_input(const InputSpec& spec, const Listings& listings) {
+  if (listings.empty()) return {.wait_reason = "no node has listed the input"};
+  if (spec.node_local()) {
+    if (auto hash_paths = find_paths_to_hash(listings); !hash_paths.empty()) {
+      return {.hash_paths = std::move(hash_paths)};
+    }
+  }
+  FrozenInput input = merge_copies(listings, spec.node_local());
+  const uint64_t file_count = input.files_size();
+  const uint64_t expected_count = spec.manifest().empty() ? spec.expect_files() : spec.manifest_size();
+  if (expected_count == 0) return {.input = std::move(input)};
+  if (file_count > expected_count) {
+    throw Error(ErrorCode::kInvalidInput, "the input has {} distinct files, but {} states {}", file_count,
+                spec.manifest().empty() ? "--expect-files" : "--manifest", expected_count);
+  }
+  const ManifestEntry* missing_entry = find_missing_entry(spec, input);
+  if (file_count == expected_count && missing_entry == nullptr) return {.input = std::move(input)};
+
+  std::string reason = fmt::format("waiting for input: found {} of {} distinct files on {} nodes", file_count,
+                                   expected_count, listings.size());
+  uint64_t duplicate_count = 0;
+  for (const FrozenFile& file : input.files()) duplicate_count += file.copies_size() - 1;
+  if (duplicate_count > 0) reason += fmt::format("; {} more are identical copies", duplicate_count);
+  if (missing_entry != nullptr) {
+    reason +=
+        fmt::format("; manifest entry {:?}{} is missing", missing_entry->name(),
+                    missing_entry->has_size() ? fmt::format(" of {} bytes", missing_entry->size()) : "");
+  }
+  return {.wait_reason = std::move(reason)};
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,150 @@
+#include "ingest/input_file.h"
+
+#include <arrow/filesystem/localfs.h>
+#include <arrow/filesystem/s3fs.h>
+#include <arrow/io/buffered.h>
+#include <arrow/io/compressed.h>
+#include <arrow/util/io_util.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <optional>
+
+#include "base/compute_pool.h"
+#include "base/error.h"
+#include "ingest/file_format.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::string_view kS3Scheme = "s3://";
+// Each read of an S3 object is one request.
+constexpr int64_t kS3ReadBytes = int64_t{8} << 20;
+
+bool is_transient_failure(const arrow::Status& status) {
+  const int error_number = arrow::internal::ErrnoFromStatus(status);
+  if (error_number == EIO || error_number == ESTALE || error_number == EMFILE || error_number == ENFILE) {
+    return true;
+  }
+  return std::ranges::any_of(std::array{"NETWORK_CONNECTION", "REQUEST_TIMEOUT", "SLOW_DOWN", "THROTTLING",
+                                        "SERVICE_UNAVAILABLE", "INTERNAL_FAILURE"},
+                             [&](const char* name) {
+                               return status.message().find(std::string("AWS Error ") + name) !=
+                                      std::string::npos;
+                             });
+}
+
+// The path as the file system of get_file_system names it.
+std::string remove_scheme(std::string_view path) {
+  return std::string(path.substr(is_s3_path(path) ? kS3Scheme.size() : 0));
+}
+
+PathInfo make_path_info(const std::string& path, const arrow::fs::FileInfo& info) {
+  PathInfo result{info.type(), {}};
+  result.file.set_path(path);
+  if (info.IsFile()) {
+    result.file.set_size(info.size());
+    result.file.set_modified_ns(info.mtime().time_since_epoch().count());
+  }
+  return result;
+}
+
+}  // namespace
+
+void check_read_status(const arrow::Status& status, std::string_view path) {
+  if (status.ok()) return;
+  throw Error(is_transient_failure(status) ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
+              "{}: cannot read the file: {}", path, status.ToString());
+}
+
+bool is_s3_path(std::string_view path) { return path.starts_with(kS3Scheme); }
+
+arrow::fs::FileSystem& InputFileSystem::get_file_system(std::string_view path) {
+  const std::string root(is_s3_path(path) ? path.substr(0, path.find('/', kS3Scheme.size())) : "");
+  auto& file_system = file_systems_[root];
+  if (file_system == nullptr) {
+    const arrow::io::IOContext io_context(arrow::system_memory_pool());
+    file_system = root.empty() ? std::make_shared<arrow::fs::LocalFileSystem>(io_context)
+                               : get_read_result(arrow::fs::FileSystemFromUri(root, io_context), path);
+  }
+  return *file_system;
+}
+
+PathInfo InputFileSystem::get_info(const std::string& path) {
+  return make_path_info(path, get_read_result(get_file_system(path).GetFileInfo(remove_scheme(path)), path));
+}
+
+std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path) {
+  std::vector<PathInfo> entries;
+  if (is_s3_path(path)) {
+    arrow::fs::FileSelector selector;
+    selector.base_dir = remove_scheme(path);
+    for (const auto& info : get_read_result(get_file_system(path).GetFileInfo(selector), path)) {
+      entries.push_back(make_path_info(std::string(kS3Scheme) + info.path(), info));
+    }
+    return entries;
+  }
+  // Arrow's local listing omits dangling symbolic links, which would shrink the input silently.
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(path))
+      entries.push_back(get_info(entry.path()));
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw Error(ErrorCode::kInvalidInput, "{}: cannot list the directory: {}", path, error.code().message());
+  }
+  return entries;
+}
+
+std::shared_ptr<arrow::io::RandomAccessFile> InputFileSystem::open_file(const ListedFile& file) {
+  return get_read_result(get_file_system(file.path()).OpenInputFile(remove_scheme(file.path())), file.path());
+}
+
+void InputFileSystem::check_unchanged(const ListedFile& file) {
+  const PathInfo current = get_info(file.path());
+  if (current.type != arrow::fs::FileType::File) {
+    throw Error(ErrorCode::kInvalidInput, "{}: the file was removed during the job", file.path());
+  }
+  if (current.file.size() != file.size() || current.file.modified_ns() != file.modified_ns()) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{}: the file changed during the job: size {} became {}, modification time {} ns became {} ns",
+        file.path(), file.size(), current.file.size(), file.modified_ns(), current.file.modified_ns());
+  }
+}
+
+InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path,
+                         uint64_t begin, uint64_t end)
+    : path_(std::move(path)), range_bytes_(end - begin) {
+  arrow::MemoryPool* pool = arrow::system_memory_pool();
+  stream_ = range_ =
+      get_read_result(arrow::io::RandomAccessFile::GetStream(file, begin, range_bytes_), path_);
+  if (is_s3_path(path_)) {
+    const int64_t buffer_bytes = std::clamp<int64_t>(range_bytes_, 1, kS3ReadBytes);
+    stream_ = get_read_result(arrow::io::BufferedInputStream::Create(buffer_bytes, pool, stream_), path_);
+  }
+  const FileFormat format = get_file_format(path_);
+  if (!is_compressed_text(format)) return;
+  if (range_bytes_ == 0) throw Error(ErrorCode::kInvalidInput, "{}: the compressed file has 0 bytes", path_);
+  const auto compression =
+      format == FileFormat::kGzipText ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
+  codec_ = get_read_result(arrow::util::Codec::Create(compression), path_);
+  stream_ = get_read_result(arrow::io::CompressedInputStream::Make(codec_.get(), stream_, pool), path_);
+}
+
+bool InputStream::try_append(Buffer& buffer, size_t size) {
+  std::optional<ComputePool::BlockingScope> blocking;
+  if (is_s3_path(path_)) blocking.emplace();
+  while (size > 0) {
+    const size_t old_size = buffer.size();
+    const size_t read_size = get_read_result(stream_->Read(size, buffer.extend(size)), path_);
+    buffer.resize(old_size + read_size);
+    if (read_size == 0) return false;
+    size -= read_size;
+  }
+  return true;
+}
+
+double InputStream::get_fraction_read() const {
+  return range_bytes_ == 0 ? 1 : static_cast<double>(range_->Tell().ValueOr(0)) / range_bytes_;
+}
+
+}  // namespace roundtrip

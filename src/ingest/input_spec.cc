@@ -1,0 +1,90 @@
+#include "ingest/input_spec.h"
+
+#include <arrow/util/utf8.h>
+
+#include <filesystem>
+
+#include "base/error.h"
+#include "ingest/columns.h"
+#include "ingest/field_text.h"
+#include "ingest/text_layout.h"
+#include "ingest/text_rows.h"
+
+namespace roundtrip {
+namespace {
+
+// The lines of `text` that are not blank, without surrounding spaces.
+std::vector<std::string_view> split_lines(std::string_view text, std::string_view option) {
+  arrow::util::InitializeUTF8();
+  if (!arrow::util::ValidateUTF8(text) || text.find('\0') != std::string_view::npos) {
+    throw Error(ErrorCode::kInvalidInput, "the file of {} is not UTF-8 text", option);
+  }
+  std::vector<std::string_view> lines;
+  for (text = remove_byte_order_mark(text); !text.empty(); text.remove_prefix(find_next_line(text))) {
+    if (const auto line = trim_spaces(get_first_line(text)); !line.empty()) lines.push_back(line);
+  }
+  return lines;
+}
+
+std::optional<TimeValue> parse_time_option(std::string_view option, const std::string& text) {
+  const auto time = try_parse_time(text);
+  if (!time && !text.empty()) {
+    throw Error(ErrorCode::kInvalidInput, "{} {} is neither an ISO 8601 time from 1678 to 2261 nor a number",
+                option, quote_excerpt(text));
+  }
+  return time;
+}
+
+void validate_filters(const InputSpec& spec) {
+  if (!spec.min_amount().empty() && !try_parse_number(spec.min_amount())) {
+    throw Error(ErrorCode::kInvalidInput, "--min-amount {} is not a decimal number",
+                quote_excerpt(spec.min_amount()));
+  }
+  const auto since = parse_time_option("--since", spec.since());
+  const auto until = parse_time_option("--until", spec.until());
+  if (since && until && (since->is_iso_8601 != until->is_iso_8601 || since->value >= until->value)) {
+    throw Error(ErrorCode::kInvalidInput, "--since {} must be earlier than --until {}, and of the same form",
+                spec.since(), spec.until());
+  }
+}
+
+}  // namespace
+
+void validate_input_spec(const InputSpec& spec) {
+  if (spec.paths().empty() || std::ranges::count(spec.paths(), "") > 0) {
+    throw Error(ErrorCode::kInvalidInput, "an input path is missing or empty");
+  }
+  if (spec.node_local() && spec.expect_files() == 0 && spec.manifest().empty()) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "--node-local requires --expect-files or --manifest, so that a missing node cannot shrink the input");
+  }
+  if (spec.expect_files() > 0 && !spec.manifest().empty() &&
+      std::cmp_not_equal(spec.expect_files(), spec.manifest_size())) {
+    throw Error(ErrorCode::kInvalidInput, "--expect-files is {}, but --manifest lists {} files",
+                spec.expect_files(), spec.manifest_size());
+  }
+  validate_column_options(spec);
+  get_delimiter_candidates(spec);
+  validate_filters(spec);
+}
+
+void parse_manifest(std::string_view text, InputSpec& spec) {
+  for (std::string_view line : split_lines(text, "--manifest")) {
+    ManifestEntry& entry = *spec.add_manifest();
+    const size_t space_index = line.find_first_of(" \t");
+    if (const auto size = try_parse_unsigned(line.substr(0, space_index)); size && space_index != line.npos) {
+      entry.set_size(*size);
+      line = trim_spaces(line.substr(space_index + 1));
+    }
+    entry.set_name(std::filesystem::path(line).filename().string());
+  }
+  if (spec.manifest().empty()) throw Error(ErrorCode::kInvalidInput, "--manifest lists no file");
+}
+
+void parse_excluded_accounts(std::string_view text, InputSpec& spec) {
+  for (const std::string_view line : split_lines(text, "--exclude-accounts"))
+    spec.add_excluded_accounts(line);
+}
+
+}  // namespace roundtrip

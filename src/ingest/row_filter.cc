@@ -1,0 +1,114 @@
+#include "ingest/row_filter.h"
+
+#include <arrow/util/utf8.h>
+#include <fmt/format.h>
+
+namespace roundtrip {
+namespace {
+
+bool is_valid_utf8(std::string_view text) {
+  uint64_t bits = 0;
+  if (text.size() >= sizeof(bits)) {
+    const uint8_t* last_word = as_bytes(text).data() + text.size() - sizeof(bits);
+    for (const uint8_t* word = as_bytes(text).data(); word < last_word; word += sizeof(bits)) {
+      bits |= load_unaligned<uint64_t>(word);
+    }
+    if (((bits | load_unaligned<uint64_t>(last_word)) & 0x8080808080808080) == 0) return true;
+  }
+  return arrow::util::ValidateUTF8(text);
+}
+
+[[gnu::always_inline]] inline bool try_parse_account(const ColumnValues& values, size_t index,
+                                                     AccountView& account) {
+  if (!values.integers.empty()) {
+    account = AccountView::from_integer(values.integers[index]);
+    return true;
+  }
+  const std::string_view text = trim_spaces(values.texts[index]);
+  if (text.empty() || text.size() > kAccountIdBytesMax) return false;
+  account = AccountView::parse_text(text);
+  return account.is_integer() || is_valid_utf8(text);
+}
+
+std::string describe_bad_account(const RowBatch& batch, size_t index, ColumnRole role) {
+  const std::string_view text = trim_spaces(batch.columns[role].texts[index]);
+  if (text.empty()) return fmt::format("the {} account is empty", kColumnRoleNames[role]);
+  return fmt::format("the {} account {} {}", kColumnRoleNames[role], quote_excerpt(text),
+                     text.size() > kAccountIdBytesMax
+                         ? fmt::format("has {} bytes; the limit is {}", text.size(), kAccountIdBytesMax)
+                         : "is not valid UTF-8");
+}
+
+}  // namespace
+
+RowFilter::RowFilter(const InputSpec& spec)
+    : min_amount_(try_parse_number(spec.min_amount())),
+      since_(try_parse_time(spec.since())),
+      until_(try_parse_time(spec.until())) {
+  arrow::util::InitializeUTF8();
+  for (const std::string& account : spec.excluded_accounts()) {
+    if (const auto text = trim_spaces(account); !text.empty())
+      excluded_accounts_.insert(AccountView::parse_text(text));
+  }
+}
+
+const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {
+  result_.edges.clear();
+  result_.filtered_count = 0;
+  result_.rejected_rows.clear();
+  size_t begin = 0;
+  for (const uint32_t ignored_index : batch.ignored_rows) {
+    filter_rows(batch, begin, ignored_index);
+    begin = ignored_index + 1;
+  }
+  filter_rows(batch, begin, batch.size);
+  return result_;
+}
+
+void RowFilter::filter_rows(const RowBatch& batch, size_t begin, size_t end) {
+  const bool has_filters = min_amount_ || since_ || until_ || !excluded_accounts_.empty();
+  AccountEdge* edge = result_.edges.extend(end - begin);
+  for (size_t index = begin; index < end; ++index) {
+    if (!try_parse_account(batch.columns[kSourceColumn], index, edge->source)) [[unlikely]] {
+      result_.rejected_rows.push_back({index, describe_bad_account(batch, index, kSourceColumn)});
+    } else if (!try_parse_account(batch.columns[kTargetColumn], index, edge->target)) [[unlikely]] {
+      result_.rejected_rows.push_back({index, describe_bad_account(batch, index, kTargetColumn)});
+    } else if (!has_filters || apply_filters(batch, index, *edge)) {
+      ++edge;
+    }
+  }
+  result_.edges.resize(edge - result_.edges.data());
+}
+
+bool RowFilter::apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge) {
+  const auto reject_row = [&](ColumnRole role, std::string_view cause) {
+    result_.rejected_rows.push_back(
+        {index, fmt::format("the {} {} {}", kColumnRoleNames[role],
+                            quote_excerpt(batch.columns[role].texts[index]), cause)});
+    return false;
+  };
+  bool is_kept = !excluded_accounts_.contains(edge.source) && !excluded_accounts_.contains(edge.target);
+  if (min_amount_) {
+    const auto amount = try_parse_number(trim_spaces(batch.columns[kAmountColumn].texts[index]));
+    if (!amount)
+      return reject_row(kAmountColumn,
+                        "is not a decimal number such as 1234.50, which --min-amount requires");
+    is_kept &= *amount >= *min_amount_;
+  }
+  if (since_ || until_) {
+    const auto time = try_parse_time(trim_spaces(batch.columns[kTimeColumn].texts[index]));
+    if (!time)
+      return reject_row(kTimeColumn, "is neither an ISO 8601 time such as 2024-01-31T09:30:00Z nor a number");
+    if (time->is_iso_8601 != (since_ ? since_ : until_)->is_iso_8601) {
+      return reject_row(kTimeColumn,
+                        time->is_iso_8601
+                            ? "is an ISO 8601 time; pass --since and --until in that form"
+                            : "is a number; pass --since and --until as numbers in the same unit");
+    }
+    is_kept &= (!since_ || time->value >= since_->value) && (!until_ || time->value < until_->value);
+  }
+  result_.filtered_count += !is_kept;
+  return is_kept;
+}
+
+}  // namespace roundtrip

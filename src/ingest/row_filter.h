@@ -1,0 +1,54 @@
+// Decides whether a row is kept, filtered or rejected, and turns the kept ones into edges.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <string>
+
+#include "graph/account.h"
+#include "ingest/field_text.h"
+#include "ingest/row_reader.h"
+
+namespace roundtrip {
+
+struct AccountEdge {
+  AccountView source;
+  AccountView target;
+};
+
+struct RejectedRow {
+  size_t index;  // in the batch
+  std::string cause;
+};
+
+struct FilteredBatch {
+  Array<AccountEdge> edges;  // point into the RowBatch
+  uint64_t filtered_count = 0;
+  std::vector<RejectedRow> rejected_rows;
+};
+
+class RowFilter {
+ public:
+  // `spec` is valid and outlives the filter.
+  explicit RowFilter(const InputSpec& spec);
+
+  // The result is valid until the next call.
+  const FilteredBatch& filter_batch(const RowBatch& batch);
+
+ private:
+  struct AccountHash {
+    size_t operator()(AccountView account) const { return account.compute_hash(); }
+  };
+
+  void filter_rows(const RowBatch& batch, size_t begin, size_t end);
+  // Counts the row as filtered or rejected if it returns false.
+  bool apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge);
+
+  std::optional<double> min_amount_;
+  std::optional<TimeValue> since_;
+  std::optional<TimeValue> until_;
+  boost::unordered_flat_set<AccountView, AccountHash> excluded_accounts_;
+  FilteredBatch result_;
+};
+
+}  // namespace roundtrip

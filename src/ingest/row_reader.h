@@ -1,0 +1,69 @@
+// Reads the selected columns of one split, a batch of rows at a time, in bounded memory on the calling
+// thread.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/array.h"
+#include "ingest/columns.h"
+
+namespace roundtrip {
+
+class InputFileSystem;
+
+inline constexpr size_t kBadRowExampleCountMax = 5;
+
+struct BadRow {
+  uint64_t line_index;  // from the start of the split; in a Parquet file, the row index
+  std::string cause;
+};
+
+// The values of one column: `integers`, all of them non-negative, unless that is empty. A null is empty text.
+struct ColumnValues {
+  Array<std::string_view> texts;
+  std::span<const int64_t> integers;
+};
+
+struct RowBatch {
+  size_t size = 0;
+  std::array<ColumnValues, kColumnRoles.size()> columns;  // by role
+  // Ascending indices of the comments, blank rows and repeated headers among the `size` rows.
+  std::vector<uint32_t> ignored_rows;
+  // Rows that are not among the `size` rows because they have the wrong number of fields.
+  std::vector<BadRow> malformed_rows;
+};
+
+// Why a reader stopped before the end of its split.
+struct ReadFailure {
+  BadRow row;
+  // The split's end is inside a quoted field, so the next split starts in the middle of a row.
+  bool is_misaligned = false;
+};
+
+// The factories and read_batch throw what check_read_status throws.
+class RowReader {
+ public:
+  virtual ~RowReader() = default;
+
+  // Returns null at the end. The batch is valid until the next call.
+  virtual const RowBatch* read_batch() = 0;
+  // For row `index` of the current batch. Slow.
+  virtual uint64_t find_line_index(size_t index) const = 0;
+  virtual double get_fraction_read() const = 0;
+
+  // These two are valid once read_batch has returned null.
+  virtual uint64_t get_line_count() const = 0;
+  virtual std::optional<ReadFailure> get_failure() const { return std::nullopt; }
+};
+
+std::unique_ptr<RowReader> open_text_reader(InputFileSystem& file_system, const InputSpec& spec,
+                                            const InputSplit& split);
+std::unique_ptr<RowReader> open_parquet_reader(InputFileSystem& file_system, const InputSpec& spec,
+                                               const InputSplit& split);
+
+}  // namespace roundtrip

@@ -1,0 +1,33 @@
+// Selects the delimiter, header and columns of a text file from its first lines. Pure.
+//
+// The header is the first row that names both endpoint columns; the lines above it are a title. A file
+// without such a row is read as headerless only if its first row resembles data. Anything else is refused.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ingest/columns.h"
+
+namespace roundtrip {
+
+struct TextLayout {
+  char delimiter;
+  size_t column_count;
+  ColumnIndices columns;
+  std::vector<std::string> header;  // empty if the file has none
+  size_t data_offset;               // of the line after the header, or of the first row
+};
+
+// The delimiter that `spec` states, or all the usual ones. Throws kInvalidInput if the option is malformed.
+std::string get_delimiter_candidates(const InputSpec& spec);
+
+// `sample` is the start of the file at `path`, or all of it, with a final line end, if `is_whole_file`.
+// Returns nothing for a file without rows. Throws kInvalidInput, naming the line, the cause and the resolving
+// option.
+std::optional<TextLayout> select_text_layout(const InputSpec& spec, std::string_view path,
+                                             std::string_view sample, bool is_whole_file);
+
+}  // namespace roundtrip
