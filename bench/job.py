@@ -30,7 +30,7 @@ def read_node_values[T](nodes: list[Node], read_value: Callable[[int], T]) -> di
     values = {}
     for node in nodes:
         with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
-            if processes.is_running(psutil.Process(node.pid)):
+            if node.is_running():
                 values[node.id] = read_value(node.pid)
     return values
 

@@ -101,7 +101,7 @@ def run_lookup_client(endpoint: str, token: str, rows: list[JsonObject], seed: i
 
 
 def run_lookup_clients(job: CompleteJob, rows: list[JsonObject], prefix: str) -> JsonObject:
-    nodes, token = job.cluster.list_nodes(), job.cluster.read_token("reader")
+    nodes, token = job.cluster.list_nodes(), job.cluster.read_token("read-only")
     random.Random(0).shuffle(rows)
     with ProcessPoolExecutor(LOOKUP_CLIENT_COUNT, get_context("spawn")) as pool:
         futures = [

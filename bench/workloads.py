@@ -9,31 +9,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program, format_options
+from tests.harness.generated import GENERATED_GRAPHS, find_recorded_answer, generate_graph
+from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program
 
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build/bench/tools"
-# The answers for GENERATED_GRAPHS, by graph and maximum length.
-RECORDED_ANSWERS_PATH = Path(__file__).with_name("expected.json")
-
-# Options of `roundtrip generate`. A name may end in one of GENERATED_VARIANTS.
-GENERATED_GRAPHS: dict[str, JsonObject] = {
-    "generated-1k": {"vertices": 300, "edges": 1_000, "parts": 1},
-    "generated-100k": {"vertices": 25_000, "edges": 100_000, "parts": 4},
-    "generated-1m": {"vertices": 100_000, "edges": 1_000_000, "parts": 8},
-    "generated-10m": {"vertices": 560_000, "edges": 10_000_000, "parts": 32},
-    "generated-30m": {"vertices": 1_670_000, "edges": 30_000_000, "parts": 64},
-    "generated-300m": {"vertices": 16_700_000, "edges": 300_000_000, "parts": 256},
-    "generated-hub-50m": {
-        "vertices": 5_000_000,
-        "edges": 46_000_000,
-        "parts": 64,
-        "correlation": 0,
-        "exponent": 3.5,
-        "hub_out_degree": 4_000_000,
-        "hub_in_degree": 100_000,
-    },
-}
-GENERATED_DEFAULTS = {"seed": 1, "exponent": 2.5, "correlation": 0.02}
+# A suffix of a generated graph's name selects further options of `roundtrip generate`.
 GENERATED_VARIANTS: dict[str, JsonObject] = {
     "-iban": {"id_format": "iban"},
     "-parquet": {"format": "parquet"},
@@ -105,7 +85,7 @@ class WorkloadSource:
         graph = name.removesuffix(variant)
         if graph not in GENERATED_GRAPHS:
             raise UsageError(f"no graph {graph}: pass --workloads, or use one of {list(GENERATED_GRAPHS)}")
-        expected = read_answers(RECORDED_ANSWERS_PATH).get(f"{graph}/{max_length}")
+        expected = find_recorded_answer(graph, max_length)
         if not expected:
             expected, _ = self.run_reference(self._generate_graph(graph, ""), max_length)
         if variant == "-iban":  # The same graph under other IDs: only the digests differ.
@@ -113,9 +93,9 @@ class WorkloadSource:
         return Workload(name, self._generate_graph(graph, variant), expected)
 
     def _generate_graph(self, graph: str, variant: str) -> Path:
-        options = GENERATED_DEFAULTS | GENERATED_GRAPHS[graph] | GENERATED_VARIANTS.get(variant, {})
+        options = GENERATED_VARIANTS.get(variant, {})
         return self._fill_cache(
-            graph + variant, lambda path: self.program.run("generate", path, *format_options(**options))
+            graph + variant, lambda path: generate_graph(self.program, graph, path, **options)
         )
 
     def _fill_cache(self, name: str, write_files: Callable[[Path], object]) -> Path:

@@ -28,6 +28,9 @@ class Node:
     is_metadata_member: bool
     is_coordinator: bool
 
+    def is_running(self) -> bool:
+        return processes.is_pid_running(self.pid)
+
     def send_signal(self, signal_number: signal.Signals) -> None:
         """Signal the node and its etcd member, as when the whole machine pauses or resumes."""
         processes.send_signal(processes.get_process_tree(self.pid), signal_number)
@@ -105,9 +108,7 @@ class LocalCluster:
         self.client.run("cluster", "stop")
 
     def kill_all_nodes(self) -> None:
-        # A node may start an etcd member between the listing and the signal.
-        while remaining := processes.find_cluster_processes(self.data_directory):
-            processes.kill_processes(remaining)
+        processes.kill_cluster_processes(self.data_directory)
 
     def list_nodes(self) -> list[Node]:
         return list_nodes(self.client)
@@ -126,7 +127,7 @@ class LocalCluster:
         return Client(self.program, [*self.client.connection_options, "--endpoint", node.endpoint])
 
     def read_token(self, role: str = "operator") -> str:
-        return (self.data_directory / "credentials" / f"{role}.token").read_text().strip()
+        return (self.data_directory / "credentials" / f"{role}-token").read_text().strip()
 
     def connect_api(self, node: Node, timeout_seconds: float = TIMEOUT_SECONDS) -> ApiClient:
         return ApiClient(node.endpoint, self.read_token(), timeout_seconds=timeout_seconds)

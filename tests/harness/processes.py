@@ -21,6 +21,13 @@ def is_running(process: psutil.Process) -> bool:
         return False
 
 
+def is_pid_running(pid: int) -> bool:
+    try:
+        return is_running(psutil.Process(pid))
+    except psutil.NoSuchProcess:
+        return False
+
+
 def get_process_tree(pid: int) -> list[psutil.Process]:
     process = psutil.Process(pid)
     return [process, *process.children(recursive=True)]
@@ -47,6 +54,12 @@ def find_cluster_processes(data_directory: Path) -> list[psutil.Process]:
         if process.info["name"] in ("roundtrip", "etcd")
         and any(f"{data_directory}/" in argument for argument in process.info["cmdline"] or ())
     ]
+
+
+def kill_cluster_processes(data_directory: Path) -> None:
+    # A node may start an etcd member between the listing and the signal.
+    while remaining := find_cluster_processes(data_directory):
+        kill_processes(remaining)
 
 
 def read_cpu_seconds(pid: int) -> float:

@@ -57,6 +57,9 @@ class Program:
     extra_environment: Mapping[str, str] = field(default_factory=dict)
     timeout_seconds: float = TIMEOUT_SECONDS
 
+    def is_sanitized(self) -> bool:
+        return re.search(r"lib[at]san", subprocess.check_output(["ldd", self.path], text=True)) is not None
+
     def get_environment(self) -> dict[str, str]:
         return {**os.environ, "AWS_EC2_METADATA_DISABLED": "true", **self.extra_environment}
 

@@ -1,0 +1,79 @@
+"""A job's life cycle through the command line."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.cluster.jobs import check_complete, create_job_name, draw_sample_edges
+from tests.harness import processes
+from tests.harness.client import parse_cycles
+from tests.harness.graphs import write_edges
+from tests.harness.oracle import check_figures, check_same_items, solve_by_brute_force
+
+pytestmark = pytest.mark.sanitized
+
+
+def test_submit_is_idempotent(jobs, cluster, tmp_path):
+    edges, job = draw_sample_edges(), create_job_name()
+    path = write_edges(tmp_path / "edges.csv", edges)
+    clients = [cluster.get_node_client(node) for node in cluster.list_nodes()[:4]]
+    with ThreadPoolExecutor() as pool:
+        statuses = list(pool.map(lambda client: client.submit_job(job, path, wait=True), clients))
+    repeated = cluster.client.submit_job(job, path)
+    check_complete(repeated)
+    assert all(status["phase_seconds"] == repeated["phase_seconds"] for status in statuses)
+    assert [status["job"] for status in cluster.client.run_json("jobs")["jobs"]].count(job) == 1
+
+    conflict = cluster.client.run("submit", path, "--job", job, "--max-length", 3, expected_exit_code=None)
+    assert conflict.exit_code in (1, 2) and job in conflict.stderr
+    jobs.check_result(cluster.client.get_status(job), edges)
+
+
+def test_queued_jobs_keep_their_results_apart(jobs, tmp_path):
+    graphs = {create_job_name(): draw_sample_edges(seed=seed) for seed in range(4)}
+    for job, edges in graphs.items():
+        jobs.client.submit_job(job, write_edges(tmp_path / f"{job}.csv", edges))
+    for job, edges in reversed(graphs.items()):
+        jobs.check_result(jobs.client.wait_for_job(job), edges)
+
+
+def test_cycle_queries_and_verify(jobs):
+    edges = draw_sample_edges("string")
+    expected = solve_by_brute_force(edges, 6)
+    status = jobs.check_graph(edges, expected)
+    job = status["job"]
+
+    lines = jobs.client.run("cycles", job, "--format", "jsonl").stdout.splitlines()
+    check_same_items("jsonl", (tuple(json.loads(line)["accounts"]) for line in lines), expected.cycles)
+    limited = parse_cycles(jobs.client.run("cycles", job, "--limit", 7).stdout)
+    assert len(limited) == len(set(limited) & set(expected.cycles)) == 7
+    account = max(expected.cycles, key=len)[3]
+    through_account = parse_cycles(jobs.client.run("cycles", job, "--account", account).stdout)
+    check_same_items(account, through_account, (cycle for cycle in expected.cycles if account in cycle))
+
+    figures = {key: status[key] for key in ("cycle_count", "cycle_digest")}
+    check_figures(jobs.client.run_json("verify", job), figures | {"verified": True, "partial": False})
+
+
+def test_deleted_job_is_unknown(jobs):
+    job = jobs.check_graph(draw_sample_edges())["job"]
+    jobs.client.run("delete", job)
+    for command in ("status", "wait", "cycles", "components", "verify"):
+        jobs.client.run(command, job, expected_exit_code=4)
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_run_starts_and_stops_its_own_cluster(program, tmp_path, node_count):
+    edges = draw_sample_edges()
+    path = write_edges(tmp_path / "edges.csv", edges)
+    options = ["--data-dir", tmp_path / "cluster", "--nodes", node_count, "--output", tmp_path / "output"]
+    try:
+        status = program.run("run", path, *options, "--json").parse_json()
+    finally:
+        remaining = processes.find_cluster_processes(tmp_path)
+        processes.kill_processes(remaining)
+    assert not remaining
+    check_complete(status)
+    check_figures(status, solve_by_brute_force(edges, 6).summarize(6))
+    assert (tmp_path / "output/_SUCCESS").exists()

@@ -1,0 +1,127 @@
+"""A job survives the loss of a node, and results survive a restart."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from tests.cluster.jobs import STRATEGIES, JobRunner, check_complete, draw_sample_edges
+from tests.harness import processes
+from tests.harness.api import REQUEST_ERRORS
+from tests.harness.cluster import LocalCluster
+from tests.harness.generated import find_recorded_answer, generate_graph
+from tests.harness.graphs import write_edges
+from tests.harness.oracle import check_figures
+from tests.harness.waiting import wait_until
+
+JOB = "recovery"
+
+
+@pytest.fixture(scope="session")
+def long_search(program, tmp_path_factory):
+    """The input and the answer of a job whose search takes seconds."""
+    name = "generated-1m" if program.is_sanitized() else "generated-10m"
+    return generate_graph(program, name, tmp_path_factory.mktemp(name)), find_recorded_answer(name, 6)
+
+
+@pytest.fixture
+def own_cluster(program, tmp_path):
+    with LocalCluster(program, tmp_path / "cluster", nodes=6, threads=1) as cluster:
+        yield cluster
+
+
+class StatusRecorder:
+    def __init__(self, api):
+        self.api = api
+        self.history = []
+
+    def wait_for_status(self, is_expected, description):
+        def probe():
+            with contextlib.suppress(*REQUEST_ERRORS):
+                self.history.append(status := self.api.get_status(JOB))
+                return status if is_expected(status) or status["state"] in ("complete", "failed") else None
+
+        return wait_until(probe, description, interval_seconds=0.01)
+
+    def wait_for_committed_cycles(self):
+        status = self.wait_for_status(lambda status: status["cycle_count"] > 0, "cycles are committed")
+        check_in_search(status)
+
+    def list_segments(self):
+        segments = self.api.get_json(f"/v1/jobs/{JOB}/segments")["segments"]
+        return {(segment["id"], segment["size"], segment["checksum"]) for segment in segments}
+
+
+def check_in_search(status):
+    assert status["phase"] == "search" and status["finished_range_count"] < status["range_count"], status
+
+
+def check_recovered_job(cluster, recorder, earlier_segments, expected):
+    status = recorder.wait_for_status(lambda _: False, "the job ends")
+    check_complete(status)
+    check_figures(status, expected)
+    progress = [status["finished_range_count"] for status in recorder.history]
+    assert all(earlier <= later for earlier, later in itertools.pairwise(progress))
+    assert earlier_segments and earlier_segments <= recorder.list_segments()
+    verified = cluster.client.run_json("verify", JOB)
+    check_figures(verified, {key: expected[key] for key in ("cycle_count", "cycle_digest")})
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_kill_in_mid_search(own_cluster, long_search, strategy, role):
+    directory, expected = long_search
+    coordinator, workers = own_cluster.find_coordinator(), own_cluster.list_workers()
+    observer = next(node for node in own_cluster.list_nodes() if node not in (coordinator, *workers))
+    own_cluster.client.submit_job(JOB, directory, strategy=strategy, partitions=2)
+    with own_cluster.connect_api(observer) as api:
+        recorder = StatusRecorder(api)
+        recorder.wait_for_committed_cycles()
+        segments = recorder.list_segments()
+        busiest_worker = max(workers, key=lambda node: processes.read_cpu_seconds(node.pid))
+        (coordinator if role == "coordinator" else busiest_worker).kill()
+        # Progress never goes backward, so an unfinished search now proves that the kill came before its end.
+        check_in_search(recorder.wait_for_status(lambda _: True, "a coordinator answers"))
+        check_recovered_job(own_cluster, recorder, segments, expected)
+
+
+def test_every_node_killed_in_mid_search(own_cluster, long_search):
+    directory, expected = long_search
+    node = own_cluster.list_nodes()[0]
+    own_cluster.client.submit_job(JOB, directory, partitions=2)
+    with own_cluster.connect_api(node) as api:
+        recorder = StatusRecorder(api)
+        recorder.wait_for_committed_cycles()
+        segments = recorder.list_segments()
+        own_cluster.kill_all_nodes()
+        own_cluster.start()
+        check_recovered_job(own_cluster, recorder, segments, expected)
+
+
+@pytest.mark.sanitized
+def test_restart_keeps_results(own_cluster, tmp_path):
+    jobs, edges = JobRunner(own_cluster.client, tmp_path), draw_sample_edges()
+    path = write_edges(tmp_path / "edges.csv", edges)
+    job = jobs.run_job(path, partitions=2)["job"]
+    path.unlink()
+    own_cluster.stop()
+    assert not processes.find_cluster_processes(own_cluster.data_directory)
+    assert {node.state for node in own_cluster.list_nodes()} == {"down"}
+    jobs.client.run("status", job, expected_exit_code=5)
+
+    own_cluster.start()
+    jobs.check_result(jobs.client.get_status(job), edges)
+    jobs.check_graph(draw_sample_edges(seed=2))
+
+
+def test_start_restarts_only_the_nodes_that_are_down(own_cluster, tmp_path):
+    nodes = own_cluster.list_nodes()
+    killed_nodes = [own_cluster.find_coordinator(), own_cluster.list_workers()[0]]
+    for node in killed_nodes:
+        node.kill()
+    own_cluster.start()
+    for before, after in zip(nodes, own_cluster.list_nodes(), strict=True):
+        assert (after.id, after.state) == (before.id, "up")
+        assert (after.pid != before.pid) == (before in killed_nodes)
+    JobRunner(own_cluster.client, tmp_path).check_graph(draw_sample_edges(), partitions=3)
