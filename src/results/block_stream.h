@@ -28,8 +28,11 @@ class BlockSplitter {
 // Visits the blocks of `segment` in order, holding about one block and 2 MiB. Returns false if `visit` did.
 bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit);
 
-// Whether `account` is among the accounts of `block`. If not, none of the block's cycles passes through it.
-// Decodes no cycles, so a node can filter its own segments and send only the matching blocks.
-bool has_block_account(ByteSpan block, std::string_view account);
+// The index of `account` among the accounts of `block`. If it has none, no cycle of the block passes through
+// it. Decodes no cycles, so a node can filter its own segments and send only the matching blocks.
+std::optional<uint32_t> find_block_account(ByteSpan block, std::string_view account);
+inline bool has_block_account(ByteSpan block, std::string_view account) {
+  return find_block_account(block, account).has_value();
+}
 
 }  // namespace roundtrip

@@ -5,6 +5,7 @@
 // it is complete. Failures to write throw kInvalidInput for a malformed location, kDiskFull or kUnavailable.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,7 +33,13 @@ ExportedFile export_components(BlobSource& blobs, std::span<const BlobRef> shard
 // For manifest.json and _SUCCESS.
 void export_text(std::string_view text, const std::string& location);
 
-// Whether `location` is absent or an empty directory. An export into any other would mix with older files.
-bool is_export_directory_empty(const std::string& location);
+// The size of every file below `directory`, temporary ones included, by relative path. Empty if it is absent.
+std::map<std::string, uint64_t> list_export_files(const std::string& directory);
+
+// A missing file is not an error.
+void remove_export_file(const std::string& location);
+
+// Call it before the process exits: the S3 client cannot shut down in a static destructor.
+void finalize_s3();
 
 }  // namespace roundtrip

@@ -1,0 +1,64 @@
+#include "results/block_stream.h"
+
+#include <algorithm>
+
+#include "results/segment_reader.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kReadBytes = 2 << 20;
+
+// How many bytes are known to belong to the block that `bytes` starts.
+size_t get_expected_size(ByteSpan bytes) {
+  return bytes.size() < kBlockHeaderBytes ? kBlockHeaderBytes
+                                          : get_block_size(bytes.first(kBlockHeaderBytes));
+}
+
+}  // namespace
+
+bool BlockSplitter::append(ByteSpan bytes, const BlockVisitor& visit) {
+  while (!bytes.empty()) {
+    if (const size_t size = pending_.empty() ? get_expected_size(bytes) : SIZE_MAX; size <= bytes.size()) {
+      if (!visit(bytes.first(size))) return false;
+      bytes = bytes.subspan(size);
+      continue;
+    }
+    const size_t size = std::min(bytes.size(), get_expected_size(pending_) - pending_.size());
+    pending_.append(bytes.first(size));
+    bytes = bytes.subspan(size);
+    if (pending_.size() < get_expected_size(pending_)) continue;
+    if (!visit(pending_)) return false;
+    pending_.clear();
+  }
+  return true;
+}
+
+void BlockSplitter::finish() const {
+  if (pending_.empty()) return;
+  throw Error(ErrorCode::kCorrupt, "the segment ends after {} bytes of a block of {}", pending_.size(),
+              get_expected_size(pending_));
+}
+
+bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit) {
+  BlockSplitter splitter;
+  Buffer bytes;
+  for (uint64_t offset = 0; offset < segment.size(); offset += bytes.size()) {
+    bytes.resize(std::min<uint64_t>(kReadBytes, segment.size() - offset));
+    blobs.read_range(segment, offset, bytes);
+    if (!splitter.append(bytes, visit)) return false;
+  }
+  splitter.finish();
+  return true;
+}
+
+std::optional<uint32_t> find_block_account(ByteSpan block, std::string_view account) {
+  const AccountView expected = AccountView::parse_text(account);
+  const AccountList accounts = read_block_accounts(block);
+  for (size_t index = 0; index < accounts.size(); ++index) {
+    if (accounts[index] == expected) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace roundtrip

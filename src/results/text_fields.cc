@@ -1,0 +1,51 @@
+#include "results/text_fields.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace roundtrip {
+
+void append_decimal(Text& text, uint64_t value) {
+  const fmt::format_int digits(value);
+  text.append({digits.data(), digits.size()});
+}
+
+void append_csv_field(Text& text, AccountView account) {
+  if (account.is_integer()) return append_decimal(text, account.get_integer());
+  AccountView::DigitBuffer unused_digits;
+  const std::string_view id = account.get_text(unused_digits);
+  const auto needs_quotes = [](char character) {
+    return character == ',' || character == '"' || character == '\n' || character == '\r';
+  };
+  if (std::ranges::none_of(id, needs_quotes)) return append_text(text, id);
+  text.push_back('"');
+  for (const char character : id) {
+    if (character == '"') text.push_back('"');
+    text.push_back(character);
+  }
+  text.push_back('"');
+}
+
+void append_json_string(Text& text, AccountView account) {
+  AccountView::DigitBuffer digits;
+  const std::string_view id = account.get_text(digits);
+  const auto needs_escape = [](uint8_t byte) { return byte < 0x20 || byte == '"' || byte == '\\'; };
+  text.push_back('"');
+  for (auto start = id.begin(); start != id.end();) {
+    const auto special = std::find_if(start, id.end(), needs_escape);
+    append_text(text, {start, special});
+    if (special == id.end()) break;
+    append_text(text,
+                *special < 0x20 ? fmt::format("\\u{:04x}", int{*special}) : std::string{'\\', *special});
+    start = special + 1;
+  }
+  text.push_back('"');
+}
+
+void check_cycle_length(unsigned length, unsigned max_length) {
+  if (length <= max_length) return;
+  throw Error(ErrorCode::kCorrupt, "a block has a cycle of length {}; max_length is {}", length, max_length);
+}
+
+}  // namespace roundtrip
