@@ -13,7 +13,7 @@ run_step() {
 }
 
 run_step "Generate 1,000,000 transfers between 100,000 accounts." \
-  roundtrip generate transfers --vertices 100000 --edges 1000000 --correlation 0.02
+  roundtrip generate transfers --vertices 100000 --edges 1000000
 
 trap 'roundtrip cluster stop --data-dir cluster > /dev/null' EXIT
 run_step "Start four node processes and a three-member etcd." \

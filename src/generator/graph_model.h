@@ -17,7 +17,7 @@ struct GraphModelOptions {
   double exponent = 2.5;
   // The share of edges whose target is drawn from the same ranking as the sources, in [0, 1]. At 1 the
   // largest senders are the largest receivers, which multiplies the cycle count.
-  double correlation = 0.1;
+  double correlation = 0.02;
   // The share of edges whose reverse is an edge too, in [0, 1].
   double reciprocity = 0.0;
   // Edges between uniformly drawn vertices and one more vertex, whose number is vertex_count.
