@@ -22,7 +22,7 @@ struct NodeOptions {
   // Defaults to `listen_address`. If that is a wildcard, it defaults to the seed that names this machine, or
   // else to the local address of the route to the first seed.
   std::optional<Address> advertised_address;
-  // Peers and metadata members use mutual TLS unless `listen_address` is a loopback address.
+  // Peers use mutual TLS unless `listen_address` is a loopback address; metadata members always do.
   Credentials credentials;
   // The port and scheme of the HTTP API, from which NodeInfo::api_endpoint is built with the advertised host.
   uint16_t api_port = 0;
@@ -32,10 +32,13 @@ struct NodeOptions {
   uint64_t memory_bytes = uint64_t{512} << 20;
   // Bounds the bytes in the blob store, beside the free space of its file system.
   uint64_t disk_bytes = UINT64_MAX;
-  std::filesystem::path etcd_path = "etcd";
+  // Empty searches beside this program and on PATH.
+  std::filesystem::path etcd_path;
+  // Client URLs of an etcd cluster that someone else operates. The seeds then supervise no member.
+  std::vector<std::string> etcd_endpoints;
   // Synced copies of a blob before its commit. 1 is only for a cluster of one node, and saves nothing safely.
   unsigned copy_count = 2;
-  // The failure domain. Defaults to the host name and the boot ID.
+  // The failure domain. Defaults to the advertised host; all loopback addresses are one machine.
   std::string machine;
 };
 
