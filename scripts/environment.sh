@@ -38,17 +38,14 @@ install_environment() {
   {
     flock 9
     is_environment_current && return
-    local manager subcommand
+    local manager subcommand packages
     manager=$(find_package_manager)
     echo "installing environment.yml into $ROUNDTRIP_ENVIRONMENT (3 GB)" >&2
-    if [ ! -d "$ROUNDTRIP_ENVIRONMENT/conda-meta" ]; then
-      subcommand=(env create --yes)
-    elif [[ $manager == */micromamba ]]; then
-      subcommand=(install --yes)
-    else
-      subcommand=(env update)
-    fi
-    "$manager" "${subcommand[@]}" --quiet --prefix "$ROUNDTRIP_ENVIRONMENT" --file environment.yml >&2
+    [ -d "$ROUNDTRIP_ENVIRONMENT/conda-meta" ] && subcommand=install || subcommand=create
+    # The three managers disagree about environment files, but accept the same command line.
+    mapfile -t packages < <(sed -n '/^dependencies:/,$s/^ *- //p' environment.yml)
+    "$manager" "$subcommand" --yes --quiet --prefix "$ROUNDTRIP_ENVIRONMENT" \
+      --override-channels --channel conda-forge "${packages[@]}" >&2
     cp environment.yml "$ROUNDTRIP_ENVIRONMENT/installed.yml"
   } 9> "$ROUNDTRIP_ENVIRONMENT.lock"
 }
