@@ -4,6 +4,23 @@
 #include <charconv>
 
 namespace roundtrip {
+namespace {
+
+constexpr uint64_t kEightZeros = 0x3030303030303030;
+
+// Each byte of `digits` is a character XOR '0', the most significant digit in the lowest byte.
+bool are_eight_digits(uint64_t digits) {
+  return (((digits + 0x7676767676767676) | digits) & 0x8080808080808080) == 0;
+}
+
+// Combines neighboring digits, then pairs, then groups of four.
+uint64_t combine_eight_digits(uint64_t digits) {
+  digits = (digits * 10 + (digits >> 8)) & 0x00FF00FF00FF00FF;
+  digits = (digits * 100 + (digits >> 16)) & 0x0000FFFF0000FFFF;
+  return (digits * 10000 + (digits >> 32)) & 0xFFFFFFFF;
+}
+
+}  // namespace
 
 AccountView AccountView::parse_text(std::string_view text) {
   constexpr size_t kDigitCountMax = 19;
@@ -11,10 +28,23 @@ AccountView AccountView::parse_text(std::string_view text) {
     return from_non_integer(text);
   }
   uint64_t value = 0;
-  for (const char character : text) {
-    const unsigned digit = static_cast<unsigned char>(character) - unsigned{'0'};
-    if (digit > 9) return from_non_integer(text);
-    value = value * 10 + digit;
+  if (text.size() < 8) {
+    for (const char character : text) {
+      const unsigned digit = static_cast<unsigned char>(character) - unsigned{'0'};
+      if (digit > 9) return from_non_integer(text);
+      value = value * 10 + digit;
+    }
+    return from_integer(value);
+  }
+  // The first group has 1 to 8 digits, and is padded with leading zeros.
+  const uint8_t* bytes = as_bytes(text).data();
+  size_t offset = (text.size() - 1) % 8 + 1;
+  uint64_t digits = (load_unaligned<uint64_t>(bytes) ^ kEightZeros) << (64 - 8 * offset);
+  for (;; offset += 8) {
+    if (!are_eight_digits(digits)) return from_non_integer(text);
+    value = value * 100'000'000 + combine_eight_digits(digits);
+    if (offset == text.size()) break;
+    digits = load_unaligned<uint64_t>(bytes + offset) ^ kEightZeros;
   }
   return value <= INT64_MAX ? from_integer(value) : from_non_integer(text);
 }

@@ -10,7 +10,6 @@
 // in order of arrival.
 #include "ingest/ingest.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "base/compute_pool.h"
@@ -33,8 +32,12 @@ constexpr double kBufferMemoryShare = 0.04;  // of the file readers and the shar
 constexpr double kReadProgressShare = 0.6;
 constexpr double kForwardProgressShare = 0.25;
 
-constexpr size_t kQueueBatchBytes = 64 << 10;
-constexpr size_t kTrimIntervalBytes = 8 << 20;
+// An Array of this size has its own mapping, so the queue's memory is free for the sorter as soon as it is
+// popped.
+constexpr size_t kQueueBatchBytesMax = (6 << 20) - kArrayPaddingBytes;
+constexpr size_t kQueueBatchCountMin = 8;
+// Edges forwarded between two checks for cancellation and for received batches.
+constexpr size_t kForwardCount = 2048;
 constexpr size_t kChunkSize = AccountDictionary::kBatchSizeMax;
 
 // The state of one pass over the input.
@@ -44,11 +47,11 @@ class ShardBuilder {
       : context_(context),
         worker_count_(context.exchange.get_worker_count()),
         numbering_(worker_count_),
-        queue_memory_bytes_(context.memory_bytes * kQueueMemoryShare),
+        queue_batch_bytes_(std::min<size_t>(context.memory_bytes * kQueueMemoryShare / kQueueBatchCountMin,
+                                            kQueueBatchBytesMax)),
+        queue_memory_bytes_(context.memory_bytes * kQueueMemoryShare - queue_batch_bytes_),
         queue_(context, queue_memory_bytes_),
-        sorter_(context),
-        accounts_(kChunkSize),
-        targets_(kChunkSize) {}
+        sorter_(context) {}
 
   // Returns whether the scan of any worker has problems.
   bool shuffle_by_source(InputScan& scan) {
@@ -84,26 +87,20 @@ class ShardBuilder {
                 {[this](uint32_t sender, ByteSpan batch) { receive_edges(sender, batch); }});
 
     const uint64_t queued_bytes = queue_.get_size_bytes();
-    resident_queue_bytes_ = std::min<uint64_t>(queued_bytes, queue_memory_bytes_);
     AccountStream queue_input;
-    for (Buffer batch; queue_.try_pop_batch(batch);) {
-      context_.throw_if_cancelled();
-      ComputePool::run_pending_jobs();
-      for (const uint8_t* input = batch.begin(); input != batch.end();) {
-        const uint32_t source_index = source_indices[load_unaligned<uint32_t>(input)];
-        input += sizeof(uint32_t);
-        const AccountView target = queue_input.read_account(input, batch.end());
-        const uint32_t owner = get_owner(target);
-        uint8_t* output = round.reserve(owner, sizeof(Vertex) + AccountStream::get_encoded_size_max(target));
-        round.commit(owner,
-                     outputs[owner].write_account(index_codec_.store_vertex(output, source_index), target));
+    while (queue_.try_pop_batch(queue_batch_)) {
+      const uint8_t* input = queue_batch_.begin();
+      while (input != queue_batch_.end()) {
+        forward_edges(input, queue_input, source_indices, outputs, round);
+        context_.throw_if_cancelled();
+        ComputePool::run_pending_jobs();
+        round.poll();
       }
-      release_queue_memory(batch.size());
-      round.poll();
       context_.counters.progress = kReadProgressShare + kForwardProgressShare *
                                                             (queued_bytes - queue_.get_size_bytes()) /
                                                             queued_bytes;
     }
+    queue_batch_ = {};
     round.finish();
   }
 
@@ -139,6 +136,7 @@ class ShardBuilder {
       intern_chunk(count);
       const size_t size_max =
           (input - chunk_begin) + count * (sizeof(uint32_t) + AccountStream::kTokenBytesMax);
+      if (queue_batch_.size() + size_max > queue_batch_bytes_) flush_queue_batch();
       uint8_t* output = queue_batch_.extend(size_max);
       AccountStream queue_output = queue_output_;
       for (size_t i = 0; i < count; ++i) {
@@ -147,9 +145,34 @@ class ShardBuilder {
       }
       queue_output_ = queue_output;
       queue_batch_.resize(output - queue_batch_.data());
-      if (queue_batch_.size() >= kQueueBatchBytes) flush_queue_batch();
     }
     inputs_[sender] = stream;
+  }
+
+  // Sends the next records of `queue_batch_`, from `input` on, to the owners of their targets.
+  void forward_edges(const uint8_t*& input, AccountStream& queue_input, const Array<uint32_t>& source_indices,
+                     std::span<AccountStream> outputs, Round& round) {
+    const uint8_t* position = input;
+    const uint8_t* end = queue_batch_.end();
+    AccountStream stream = queue_input;
+    size_t count = 0;
+    for (; count < kForwardCount && position != end; ++count) {
+      forwarded_sources_[count] = load_unaligned<uint32_t>(position);
+      position += sizeof(uint32_t);
+      forwarded_targets_[count] = stream.read_account(position, end);
+    }
+    input = position;
+    queue_input = stream;
+    // In a loop of their own, the cache misses of these lookups overlap.
+    for (size_t i = 0; i < count; ++i) forwarded_sources_[i] = source_indices[forwarded_sources_[i]];
+    const VertexCodec codec = index_codec_;
+    for (size_t i = 0; i < count; ++i) {
+      const AccountView target = forwarded_targets_[i];
+      const uint32_t owner = get_owner(target);
+      uint8_t* output = round.reserve(owner, sizeof(Vertex) + AccountStream::get_encoded_size_max(target));
+      round.commit(owner,
+                   outputs[owner].write_account(codec.store_vertex(output, forwarded_sources_[i]), target));
+    }
   }
 
   void receive_edges(uint32_t sender, ByteSpan batch) {
@@ -201,19 +224,11 @@ class ShardBuilder {
     queue_batch_.clear();
   }
 
-  // The allocator keeps the batches that the queue frees, whereas the sorter needs fresh pages.
-  void release_queue_memory(size_t popped_bytes) {
-    untrimmed_bytes_ += popped_bytes;
-    if (resident_queue_bytes_ < kTrimIntervalBytes || untrimmed_bytes_ < kTrimIntervalBytes) return;
-    malloc_trim(0);
-    resident_queue_bytes_ -= kTrimIntervalBytes;
-    untrimmed_bytes_ -= kTrimIntervalBytes;
-  }
-
   size_t get_sorter_memory_bytes() const {
-    return static_cast<size_t>(context_.memory_bytes * (1 - kBufferMemoryShare)) - resident_queue_bytes_ -
-           std::min<size_t>(dictionary_.get_peak_memory_bytes(kChunkSize),
-                            context_.memory_bytes * kDictionaryMemoryShare);
+    const size_t used_bytes = context_.memory_bytes * kBufferMemoryShare + queue_batch_.capacity() +
+                              std::min<uint64_t>(queue_.get_size_bytes(), queue_memory_bytes_) +
+                              dictionary_.get_peak_memory_bytes(0);
+    return context_.memory_bytes - std::min(used_bytes, context_.memory_bytes);
   }
 
   WorkerContext& context_;
@@ -224,17 +239,18 @@ class ShardBuilder {
   double fraction_read_ = 0;
   AccountDictionary dictionary_;
 
+  size_t queue_batch_bytes_;
   size_t queue_memory_bytes_;
   SpillQueue queue_;  // of a 32-bit source index and a target account per edge
   AccountStream queue_output_;
   Buffer queue_batch_;
-  size_t resident_queue_bytes_ = 0;
-  size_t untrimmed_bytes_ = 0;
+  Array<uint32_t> forwarded_sources_{kForwardCount};
+  Array<AccountView> forwarded_targets_{kForwardCount};
   DistinctSorter sorter_;
 
   // The chunk of records that a handler is working on.
-  Array<AccountView> accounts_;
-  Array<AccountView> targets_;
+  Array<AccountView> accounts_{kChunkSize};
+  Array<AccountView> targets_{kChunkSize};
   std::array<uint32_t, kChunkSize> indices_;
 };
 
