@@ -76,8 +76,8 @@ void check_totals(std::string_view subject, const CycleTotals& computed, const C
               format_totals(recorded));
 }
 
-ComponentTotals compute_component_totals(BlobSource& blobs, const BlobRef& shard) {
-  ComponentTotals totals;
+ComponentTableTotals compute_component_totals(BlobSource& blobs, const BlobRef& shard) {
+  ComponentTableTotals totals;
   const auto add_rows = [&](std::span<const ComponentRow> rows) {
     totals.account_count += rows.size();
     for (const ComponentRow& row : rows) {

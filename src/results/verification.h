@@ -19,11 +19,11 @@ CycleTotals compute_segment_file_totals(const std::filesystem::path& path);
 void check_totals(std::string_view subject, const CycleTotals& computed, const CycleTotals& recorded);
 
 // Those of the shards add up.
-struct ComponentTotals {
+struct ComponentTableTotals {
   uint64_t account_count = 0;
   uint64_t component_count = 0;  // components whose label is in the shard
   uint64_t digest = 0;
 };
-ComponentTotals compute_component_totals(BlobSource& blobs, const BlobRef& shard);
+ComponentTableTotals compute_component_totals(BlobSource& blobs, const BlobRef& shard);
 
 }  // namespace roundtrip
