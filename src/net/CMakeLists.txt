@@ -1,1 +1,1 @@
-add_module(net PUBLIC roundtrip::base OpenSSL::SSL OpenSSL::Crypto)
+add_module(net PUBLIC roundtrip::base OpenSSL::SSL OpenSSL::Crypto TEST protobuf::libprotobuf)

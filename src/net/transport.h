@@ -1,6 +1,7 @@
 // RPC between the nodes of one cluster, over TCP or mutual TLS 1.3. A peer is named by its advertised
 // address, `host:port`; a node may call itself. Connections open on first use, and again on the first use
-// after a failure. The transport never retries, so a request is delivered at most once.
+// after a failure. The transport never retries, so a request is delivered at most once. Without TLS, a peer
+// answers only under the address that it advertises.
 //
 // Handlers and callbacks run on an I/O thread, possibly on several at once. They must not block or compute
 // for long, and never run inside the call that registered them. Every method here is thread-safe.
@@ -106,6 +107,8 @@ class Transport {
 
   // The advertised address.
   const std::string& get_address() const;
+  // Differs from the advertised port behind a proxy or address translation.
+  uint16_t get_listen_port() const;
 
   // A request for a method without a handler fails with kUnavailable, since the node may be starting.
   // Registering an ID twice is an invariant failure.

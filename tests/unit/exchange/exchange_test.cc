@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "unit/support/error_code.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
 
@@ -17,12 +18,7 @@ WorkerGroupTotals run_group(const WorkerGroupOptions& options,
 
 std::optional<ErrorCode> get_group_error(const WorkerGroupOptions& options,
                                          const std::function<void(Exchange&)>& program) {
-  try {
-    run_group(options, program);
-  } catch (const Error& error) {
-    return error.get_code();
-  }
-  return std::nullopt;
+  return catch_error_code([&] { run_group(options, program); });
 }
 
 // Most pairs exchange nothing, some a few records, and a few several batches.

@@ -1,8 +1,6 @@
 // Runs a phase's program on a group of worker threads in this process.
 #pragma once
 
-#include <unistd.h>
-
 #include <atomic>
 #include <deque>
 #include <exception>
@@ -14,6 +12,7 @@
 
 #include "exchange/endpoint.h"
 #include "exchange/worker_context.h"
+#include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
 
@@ -38,9 +37,7 @@ struct WorkerGroupTotals {
 // others are cancelled and the first exception is rethrown.
 inline WorkerGroupTotals run_worker_group(const WorkerGroupOptions& options, BlobAccess& blobs,
                                           const std::function<void(WorkerContext&)>& program) {
-  static std::atomic<uint64_t> group_count = 0;
-  const std::filesystem::path directory =
-      std::filesystem::temp_directory_path() / fmt::format("roundtrip-group-{}-{}", getpid(), group_count++);
+  const TemporaryDirectory directory;
   std::deque<Mailbox> mailboxes(options.worker_count);
   WorkerCounters counters;
   std::atomic<uint64_t> packet_count = 0;
@@ -69,7 +66,7 @@ inline WorkerGroupTotals run_worker_group(const WorkerGroupOptions& options, Blo
       WorkerContext context{.exchange = exchange,
                             .blobs = blobs,
                             .memory_bytes = options.memory_bytes,
-                            .spill_directory = directory / std::to_string(index),
+                            .spill_directory = directory.get_path() / std::to_string(index),
                             .stop_token = stop_source.get_token(),
                             .counters = counters};
       std::filesystem::create_directories(context.spill_directory);
@@ -84,7 +81,6 @@ inline WorkerGroupTotals run_worker_group(const WorkerGroupOptions& options, Blo
     std::vector<std::jthread> threads;
     for (uint32_t index = 0; index < options.worker_count; ++index) threads.emplace_back(run_worker, index);
   }
-  std::filesystem::remove_all(directory);
   if (first_error) std::rethrow_exception(first_error);
   return {counters.spilled_bytes, packet_count, packet_bytes};
 }

@@ -1,0 +1,224 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include "base/bytes.h"
+
+namespace roundtrip {
+namespace {
+
+// After this many bytes in one direction, the thread's other connections get a turn.
+constexpr size_t kTurnBytesMax = size_t{1} << 20;
+constexpr size_t kGatheredPartCountMax = 128;
+// The kernel's keep-alive removes an idle connection whose other end has vanished.
+constexpr int kKernelKeepAliveSeconds = 120;
+
+size_t get_call_bytes(const FrameHeader& header) {
+  return header.kind == FrameKind::kStreamMessage ? 0 : header.get_frame_size();
+}
+
+}  // namespace
+
+Connection::Connection(IoThread& thread, std::string peer)
+    : thread_(thread),
+      peer_(std::move(peer)),
+      socket_(thread.get_context()),
+      decoder_(
+          [this](const FrameHeader& header, Message message) { accept_frame(header, std::move(message)); }) {}
+
+void Connection::start_protocol(const Address& server_address) {
+  socket_.set_option(asio::ip::tcp::no_delay(true));
+  socket_.set_option(asio::socket_base::keep_alive(true));
+  const int descriptor = socket_.native_handle();
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKernelKeepAliveSeconds, sizeof(int));
+
+  const TransportState& transport = get_transport();
+  if (transport.tls_context) {
+    // TLS already excludes a relay, and a machine may have several names.
+    stream_ = create_tls_stream(descriptor, transport.tls_context, is_client());
+    handshake_.emplace(transport.identity, "");
+  } else {
+    stream_ = create_plain_stream(descriptor);
+    const std::string host = server_address.host == "localhost" ? "127.0.0.1" : server_address.host;
+    handshake_.emplace(transport.identity, format_address({host, server_address.port}));
+  }
+  if (is_client()) send_handshake_message(handshake_->start());
+  write_frames();
+  wait_until_readable();
+}
+
+void Connection::handle_tick() {
+  run_guarded([this] {
+    silent_tick_count_ = !is_established() || is_waiting_for_peer() ? silent_tick_count_ + 1 : 0;
+    unanswered_tick_count_ = has_unanswered_bytes_ ? unanswered_tick_count_ + 1 : 0;
+    if (silent_tick_count_ > kTicksPerSilenceTimeout) {
+      // A reset, so that the kernel does not deliver stale requests when the network heals.
+      boost::system::error_code ignored;
+      socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+      spdlog::info("connection_silent peer={} is_client={}", peer_, is_client());
+      throw Error(ErrorCode::kUnavailable, "no response for {} ms",
+                  get_transport().options.silence_timeout.count());
+    }
+    if (is_established()) check_liveness();
+  });
+}
+
+void Connection::shut_down() {
+  run_guarded([this] {
+    if (is_established()) write_frames();
+    close(Error(ErrorCode::kAborted, "the transport was stopped"));
+  });
+}
+
+void Connection::close(const Error& error) {
+  if (is_closed_) return;
+  is_closed_ = true;
+  const std::shared_ptr<Connection> self = shared_from_this();
+  thread_.remove_connection(self);
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+  frames_.clear();
+
+  ErrorCode code = error.get_code();
+  const bool is_routine = code == ErrorCode::kUnavailable || code == ErrorCode::kAborted;
+  spdlog::log(is_routine ? spdlog::level::debug : spdlog::level::warn,
+              "connection_closed peer={} is_client={} reason=\"{}\"", peer_, is_client(), error.what());
+  // Damage in transit says nothing about the request, so a retry may succeed.
+  if (code == ErrorCode::kCorrupt || (code == ErrorCode::kUnauthorized && is_established())) {
+    code = ErrorCode::kUnavailable;
+  }
+  handle_close(Error(code, "connection to {}: {}", peer_, error.what()));
+}
+
+// A server takes no further requests from a client that does not read its replies. A client always reads, so
+// this cannot deadlock.
+bool Connection::is_reading_suspended() const { return !is_client() && is_queue_full(); }
+
+void Connection::wait_until_readable() {
+  if (is_read_scheduled_ || is_reading_suspended()) return;
+  is_read_scheduled_ = true;
+  socket_.async_wait(asio::socket_base::wait_read, [self = shared_from_this()](boost::system::error_code) {
+    self->is_read_scheduled_ = false;
+    self->run_guarded([&] { self->read_frames(); });
+  });
+}
+
+void Connection::read_frames() {
+  size_t turn_size = 0;
+  for (bool may_have_more = true; may_have_more && turn_size < kTurnBytesMax;) {
+    turn_size += stream_->receive_bytes(decoder_, may_have_more);
+  }
+  if (!is_established()) {
+    schedule_write();  // TLS may have a handshake message to send
+  } else if (turn_size > 0) {
+    silent_tick_count_ = 0;
+    has_unanswered_bytes_ = true;
+  }
+  wait_until_readable();
+}
+
+void Connection::accept_frame(const FrameHeader& header, Message message) {
+  if (header.kind == FrameKind::kHandshake) {
+    if (auto response = handshake_->accept_message(message.header))
+      send_handshake_message(std::move(*response));
+    if (!is_established()) return;
+    if (!is_client()) peer_ = handshake_->get_client_address();
+    decoder_.allow_large_frames();
+    return;
+  }
+  if (!is_established()) throw Error(ErrorCode::kUnauthorized, "the peer sent a frame before the handshake");
+  if (peer_ != get_transport().identity.own_address) get_transport().methods.count_received_frame(header);
+  handle_frame(header, std::move(message));
+}
+
+void Connection::send_handshake_message(std::string message) {
+  if (front_sent_size_ > 0) throw Error(ErrorCode::kCorrupt, "the peer answered an unsent handshake message");
+  frames_.emplace_front(FrameHeader{FrameKind::kHandshake}, OutgoingMessage{std::move(message)});
+  queued_call_bytes_ += get_call_bytes(frames_.front().header);
+  schedule_write();
+}
+
+void Connection::send_frame(OutgoingFrame frame) {
+  if (is_closed_) return;
+  queued_call_bytes_ += get_call_bytes(frame.header);
+  frames_.push_back(std::move(frame));
+  has_unanswered_bytes_ = false;
+  unanswered_tick_count_ = 0;
+  if (is_established()) schedule_write();
+}
+
+void Connection::drop_request(uint32_t call_id) {
+  const auto frame = std::find_if(
+      frames_.begin() + (front_sent_size_ > 0 ? 1 : 0), frames_.end(), [&](const OutgoingFrame& queued) {
+        return queued.header.kind == FrameKind::kRequest && queued.header.call_id == call_id;
+      });
+  if (frame == frames_.end()) return;
+  queued_call_bytes_ -= get_call_bytes(frame->header);
+  frames_.erase(frame);
+}
+
+void Connection::schedule_write() {
+  if (is_write_scheduled_ || is_write_blocked_) return;
+  is_write_scheduled_ = true;
+  asio::post(thread_.get_context(), [self = shared_from_this()] {
+    self->is_write_scheduled_ = false;
+    self->run_guarded([&] { self->write_frames(); });
+  });
+}
+
+void Connection::write_frames() {
+  if (is_write_blocked_) return;
+  std::array<iovec, kGatheredPartCountMax> parts;
+  SocketStream::SendResult result;
+  size_t turn_size = 0;
+  do {
+    result = stream_->send_bytes(std::span(parts).first(gather_parts(parts)));
+    release_sent_bytes(result.consumed_size);
+    turn_size += result.written_size;
+  } while (result.written_size > 0 && !result.is_blocked && !frames_.empty() && turn_size < kTurnBytesMax);
+
+  // A client that accepts a large reply is alive, although it sends nothing.
+  if (!is_client() && is_established() && turn_size > 0) silent_tick_count_ = 0;
+  if (result.is_blocked) {
+    is_write_blocked_ = true;
+    socket_.async_wait(asio::socket_base::wait_write, [self = shared_from_this()](boost::system::error_code) {
+      self->is_write_blocked_ = false;
+      self->run_guarded([&] { self->write_frames(); });
+    });
+  } else if (turn_size >= kTurnBytesMax) {
+    schedule_write();
+  }
+  wait_until_readable();
+}
+
+size_t Connection::gather_parts(std::span<iovec> parts) const {
+  size_t part_count = 0;
+  size_t skipped_size = front_sent_size_;
+  size_t free_size = kTurnBytesMax;
+  for (const OutgoingFrame& frame : frames_) {
+    if (part_count + 2 > parts.size() || free_size == 0) break;
+    if (!is_established() && frame.header.kind != FrameKind::kHandshake) break;
+    for (ByteSpan bytes : {as_bytes(frame.prefix), frame.body.get_bytes()}) {
+      const size_t offset = std::min(skipped_size, bytes.size());
+      skipped_size -= offset;
+      bytes = bytes.subspan(offset, std::min(bytes.size() - offset, free_size));
+      free_size -= bytes.size();
+      if (!bytes.empty()) parts[part_count++] = {const_cast<uint8_t*>(bytes.data()), bytes.size()};
+    }
+  }
+  return part_count;
+}
+
+void Connection::release_sent_bytes(size_t size) {
+  front_sent_size_ += size;
+  while (!frames_.empty() && front_sent_size_ >= frames_.front().header.get_frame_size()) {
+    const FrameHeader& header = frames_.front().header;
+    front_sent_size_ -= header.get_frame_size();
+    queued_call_bytes_ -= get_call_bytes(header);
+    if (peer_ != get_transport().identity.own_address) get_transport().methods.count_sent_frame(header);
+    frames_.pop_front();
+  }
+}
+
+}  // namespace roundtrip

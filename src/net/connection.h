@@ -1,0 +1,106 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "net/io_thread.h"
+#include "net/socket_stream.h"
+
+namespace roundtrip {
+
+// What the two ends of a connection have in common: the handshake, the frame queue, the read and write loops
+// and the count of silent ticks. A connection carries the calls of the end that opened it, and their answers.
+// Every method runs on the connection's IoThread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(const Connection&) = delete;
+  virtual ~Connection() = default;
+
+  bool is_closed() const { return is_closed_; }
+  void handle_tick();
+  // Writes what the socket accepts at once, then closes.
+  void shut_down();
+
+ protected:
+  Connection(IoThread& thread, std::string peer);
+
+  // Any exception closes the connection.
+  virtual void handle_frame(const FrameHeader& header, Message message) = 0;
+  // Whether silence from the peer counts toward the timeout.
+  virtual bool is_waiting_for_peer() const = 0;
+  virtual void check_liveness() = 0;
+  virtual void handle_close(const Error& error) = 0;
+  virtual bool is_client() const = 0;
+
+  // Begins the handshake on the connected socket_.
+  void start_protocol(const Address& server_address);
+  // The frame is sent after the handshake. Frames queued in one turn of the event loop share a system call.
+  void send_frame(OutgoingFrame frame);
+  // Removes a request unless its transmission has begun.
+  void drop_request(uint32_t call_id);
+  void close(const Error& error);
+
+  // Runs `step` unless the connection is closed, and closes it if `step` throws.
+  template <class Step>
+  void run_guarded(Step step) {
+    if (is_closed_) return;
+    try {
+      step();
+    } catch (const Error& error) {
+      close(error);
+    } catch (const std::exception& exception) {
+      close(Error(ErrorCode::kUnavailable, "{}", exception.what()));
+    }
+  }
+
+  template <class Derived>
+  std::shared_ptr<Derived> share_as() {
+    return std::static_pointer_cast<Derived>(shared_from_this());
+  }
+
+  IoThread& get_thread() const { return thread_; }
+  TransportState& get_transport() const { return thread_.get_transport(); }
+  asio::ip::tcp::socket& get_socket() { return socket_; }
+  const std::string& get_peer() const { return peer_; }
+  // Of requests and replies, not of stream messages, which their sender bounds.
+  bool is_queue_full() const { return queued_call_bytes_ > get_transport().options.queued_bytes_max; }
+  bool is_transfer_incomplete() const { return is_write_blocked_ || decoder_.is_inside_frame(); }
+  unsigned get_silent_tick_count() const { return silent_tick_count_; }
+  // The ticks since the first byte that was received after the last frame was sent.
+  unsigned get_unanswered_tick_count() const { return unanswered_tick_count_; }
+
+ private:
+  bool is_established() const { return handshake_ && handshake_->is_complete(); }
+  bool is_reading_suspended() const;
+  void wait_until_readable();
+  void read_frames();
+  void accept_frame(const FrameHeader& header, Message message);
+  void send_handshake_message(std::string message);
+  void schedule_write();
+  void write_frames();
+  size_t gather_parts(std::span<iovec> parts) const;
+  void release_sent_bytes(size_t size);
+
+  IoThread& thread_;
+  std::string peer_;  // empty on the server until the handshake is complete
+  asio::ip::tcp::socket socket_;
+  std::unique_ptr<SocketStream> stream_;
+  std::optional<Handshake> handshake_;
+  FrameDecoder decoder_;
+  bool is_closed_ = false;
+  bool is_read_scheduled_ = false;
+
+  std::deque<OutgoingFrame> frames_;
+  size_t front_sent_size_ = 0;
+  size_t queued_call_bytes_ = 0;
+  bool is_write_scheduled_ = false;
+  bool is_write_blocked_ = false;
+
+  unsigned silent_tick_count_ = 0;
+  bool has_unanswered_bytes_ = false;
+  unsigned unanswered_tick_count_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,97 @@
+#include "net/handshake.h"
+
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "net/credentials.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr uint32_t kMagic = 0x50525452;  // "RTRP"
+
+// The layout is the same in every protocol version.
+struct Greeting {
+  uint32_t magic;
+  uint32_t protocol_version;
+  std::array<uint8_t, 16> nonce;
+};
+static_assert(sizeof(Greeting) == 24);
+
+uint32_t read_protocol_version(std::string_view message) {
+  const auto greeting = ByteReader(as_bytes(message)).read_value<Greeting>();
+  if (greeting.magic != kMagic)
+    throw Error(ErrorCode::kCorrupt, "invalid handshake magic {:#x}", greeting.magic);
+  return greeting.protocol_version;
+}
+
+}  // namespace
+
+std::string Handshake::start() {
+  state_ = State::kAwaitingServerGreeting;
+  return client_greeting_ = create_greeting() + identity_.own_address;
+}
+
+std::optional<std::string> Handshake::accept_message(std::string_view message) {
+  switch (state_) {
+    case State::kAwaitingClientGreeting:
+      // A client of another version gets an answer too, so that it can name the cause. Its proof then fails.
+      read_protocol_version(message);
+      client_greeting_ = message;
+      server_greeting_ = create_greeting();
+      state_ = State::kAwaitingProof;
+      return server_greeting_ + compute_proof("server");
+    case State::kAwaitingServerGreeting:
+      if (const uint32_t version = read_protocol_version(message); version != identity_.protocol_version) {
+        throw Error(ErrorCode::kUnauthorized, "the peer has protocol version {}, and this node has {}",
+                    version, identity_.protocol_version);
+      }
+      server_greeting_ = message.substr(0, sizeof(Greeting));
+      verify_proof("server", message.substr(sizeof(Greeting)));
+      state_ = State::kComplete;
+      return compute_proof("client");
+    case State::kAwaitingProof:
+      verify_proof("client", message);
+      state_ = State::kComplete;
+      return std::nullopt;
+    case State::kComplete:
+      break;
+  }
+  throw Error(ErrorCode::kCorrupt, "handshake message after the end of the handshake");
+}
+
+std::string Handshake::get_client_address() const { return client_greeting_.substr(sizeof(Greeting)); }
+
+std::string Handshake::create_greeting() const {
+  Greeting greeting{kMagic, identity_.protocol_version};
+  check_invariant(RAND_bytes(greeting.nonce.data(), greeting.nonce.size()) == 1, "RAND_bytes succeeds");
+  return {reinterpret_cast<const char*>(&greeting), sizeof(greeting)};
+}
+
+std::string Handshake::compute_proof(std::string_view role) const {
+  Buffer transcript;
+  append_value(transcript, identity_.protocol_version);
+  for (const std::string_view field : std::initializer_list<std::string_view>{
+           role, identity_.cluster_id, server_name_, client_greeting_, server_greeting_}) {
+    append_varint(transcript, field.size());
+    transcript.append(as_bytes(field));
+  }
+  std::array<uint8_t, 32> proof;
+  const std::string& key = identity_.cluster_secret;
+  check_invariant(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), transcript.data(),
+                       transcript.size(), proof.data(), nullptr) != nullptr,
+                  "HMAC succeeds");
+  return std::string(as_text(proof));
+}
+
+void Handshake::verify_proof(std::string_view role, std::string_view proof) const {
+  if (is_same_secret(proof, compute_proof(role))) return;
+  throw Error(ErrorCode::kUnauthorized,
+              "the peer has another cluster ID or cluster secret, or advertises another address");
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,71 @@
+#include "net/io_thread.h"
+
+#include <pthread.h>
+
+#include "net/client_connection.h"
+#include "net/server_connection.h"
+
+namespace roundtrip {
+
+IoThread::IoThread(TransportState& transport) : transport_(transport) {
+  schedule_tick();
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "net-io");
+    context_.run();
+  });
+}
+
+void IoThread::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    asio::post(context_, [this] {
+      tick_timer_.cancel();
+      for (const auto& connection : copy_connections()) connection->shut_down();
+    });
+    work_guard_.reset();
+  }
+  thread_.join();
+}
+
+std::shared_ptr<ClientConnection> IoThread::get_client_connection(const std::string& peer,
+                                                                  TrafficClass traffic_class) {
+  std::weak_ptr<ClientConnection>& entry = client_connections_[static_cast<size_t>(traffic_class)][peer];
+  std::shared_ptr<ClientConnection> connection = entry.lock();
+  if (connection == nullptr || connection->is_closed()) {
+    entry = connection = std::make_shared<ClientConnection>(*this, peer);
+    connections_.insert(connection);
+    connection->start_connecting();
+  }
+  return connection;
+}
+
+void IoThread::add_server_connection(int descriptor) {
+  const auto connection = std::make_shared<ServerConnection>(*this);
+  connections_.insert(connection);
+  connection->start_serving(descriptor);
+  if (is_stopping_) connection->shut_down();
+}
+
+void IoThread::remove_connection(const std::shared_ptr<Connection>& connection) {
+  connections_.erase(connection);
+}
+
+void IoThread::schedule_tick() {
+  tick_timer_.expires_after(transport_.options.silence_timeout / kTicksPerSilenceTimeout);
+  tick_timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    for (const auto& connection : copy_connections()) connection->handle_tick();
+    for (auto& by_peer : client_connections_) {
+      std::erase_if(by_peer, [](const auto& entry) { return entry.second.expired(); });
+    }
+    if (!is_stopping_) schedule_tick();
+  });
+}
+
+// A connection may remove itself while the caller iterates.
+std::vector<std::shared_ptr<Connection>> IoThread::copy_connections() const {
+  return {connections_.begin(), connections_.end()};
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "net/handshake.h"
+#include "net/method_table.h"
+
+namespace roundtrip {
+
+namespace asio = boost::asio;
+
+class ClientConnection;
+class Connection;
+
+// What all connections of a transport share.
+struct TransportState {
+  TransportOptions options;
+  HandshakeIdentity identity;
+  TlsContext tls_context;  // null if TLS is off
+  asio::ip::address listen_ip;
+  MethodTable methods;
+};
+
+// Connections measure time in ticks of their thread, not on a clock, so that a node that was itself paused
+// does not blame its peers for the silence.
+inline constexpr unsigned kTicksPerSilenceTimeout = 10;
+
+// An event loop and the connections that it owns. Their state is touched on this thread alone, so they need
+// no locks. Responders and streams keep the object alive after stop, when it refuses their tasks.
+class IoThread : public std::enable_shared_from_this<IoThread> {
+ public:
+  // `transport` must stay valid until stop returns.
+  explicit IoThread(TransportState& transport);
+  // Closes the connections and joins the thread.
+  void stop();
+
+  // Thread-safe. Returns false, and leaves `task` intact, once stop has been called.
+  template <class Task>
+  bool try_post(Task&& task) {
+    const std::scoped_lock lock(mutex_);
+    if (is_stopping_) return false;
+    asio::post(context_, std::forward<Task>(task));
+    return true;
+  }
+  bool is_stopping() const { return is_stopping_; }
+  asio::io_context& get_context() { return context_; }
+
+  // The rest is for the thread itself.
+  TransportState& get_transport() { return transport_; }
+  // Opens a connection if there is none. Must not be called once is_stopping.
+  std::shared_ptr<ClientConnection> get_client_connection(const std::string& peer,
+                                                          TrafficClass traffic_class);
+  // Takes ownership of an accepted socket.
+  void add_server_connection(int descriptor);
+  void remove_connection(const std::shared_ptr<Connection>& connection);
+
+ private:
+  void schedule_tick();
+  std::vector<std::shared_ptr<Connection>> copy_connections() const;
+
+  TransportState& transport_;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
+  asio::steady_timer tick_timer_{context_};
+  std::mutex mutex_;
+  std::atomic<bool> is_stopping_ = false;
+  std::unordered_set<std::shared_ptr<Connection>> connections_;
+  // By traffic class, then by peer.
+  std::array<std::unordered_map<std::string, std::weak_ptr<ClientConnection>>, 2> client_connections_;
+  std::thread thread_;
+};
+
+}  // namespace roundtrip
