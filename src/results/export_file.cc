@@ -4,6 +4,7 @@
 #include <arrow/filesystem/s3fs.h>
 #include <arrow/memory_pool.h>
 #include <arrow/util/io_util.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -22,6 +23,10 @@ template <class T>
 T get_export_result(arrow::Result<T> result, std::string_view location) {
   check_export_status(result.status(), location);
   return std::move(result).ValueUnsafe();
+}
+
+void log_failure(const arrow::Status& status) {
+  if (!status.ok()) spdlog::warn("export_cleanup_failed error={:?}", status.ToString());
 }
 
 struct ResolvedLocation {
@@ -109,7 +114,7 @@ ExportFile::ExportFile(std::string location)
 }
 
 ExportFile::~ExportFile() {
-  if (!file_->closed()) file_->Abort().Warn();
+  if (!file_->closed()) log_failure(file_->Abort());
   std::error_code ignored_error;
   if (!temporary_path_.empty()) std::filesystem::remove(temporary_path_, ignored_error);
 }
@@ -159,6 +164,6 @@ void remove_export_file(const std::string& location) {
   check_export_status(status, location);
 }
 
-void finalize_s3() { arrow::fs::EnsureS3Finalized().Warn(); }
+void finalize_s3() { log_failure(arrow::fs::EnsureS3Finalized()); }
 
 }  // namespace roundtrip

@@ -100,21 +100,23 @@ void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes
 }
 
 std::shared_ptr<BlobService::Upload> BlobService::open_upload(const WriteBlobPartRequest& request) {
-  const Clock::time_point now = Clock::now();
-  std::vector<std::shared_ptr<Upload>> expired;  // destroyed after the lock, since that removes files
+  if (request.offset() == 0) discard_abandoned_uploads();
   const std::lock_guard lock(mutex_);
-  if (request.offset() == 0) {
-    std::erase_if(uploads_, [&](const auto& entry) {
-      const bool is_expired =
-          now - entry.second->last_part_time > kUploadIdleTimeout || local_store_.is_fenced(entry.first);
-      if (is_expired) expired.push_back(entry.second);
-      return is_expired;
-    });
-  }
   std::shared_ptr<Upload>& upload = uploads_[request.blob_id()];
   if (!upload) upload = std::make_shared<Upload>();
-  upload->last_part_time = now;
+  upload->last_part_time = Clock::now();
   return upload;
+}
+
+void BlobService::discard_abandoned_uploads() {
+  std::vector<std::shared_ptr<Upload>> abandoned;  // destroyed after the lock, since that removes files
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point idle_time = Clock::now() - kUploadIdleTimeout;
+  std::erase_if(uploads_, [&](const auto& entry) {
+    const bool is_abandoned = entry.second->last_part_time < idle_time || local_store_.is_fenced(entry.first);
+    if (is_abandoned) abandoned.push_back(entry.second);
+    return is_abandoned;
+  });
 }
 
 void BlobService::close_upload(const std::string& blob_id) {

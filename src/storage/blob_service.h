@@ -39,6 +39,9 @@ class BlobService {
   void write_part(WriteBlobPartRequest request, Payload bytes, CallCallback on_result);
   void discard_upload(std::string blob_id);
 
+  // Discards the unfinished copies that are fenced or have been idle for long.
+  void discard_abandoned_uploads();
+
  private:
   using Clock = std::chrono::steady_clock;
 

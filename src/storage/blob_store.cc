@@ -107,4 +107,9 @@ void BlobStore::read_ranges(std::span<const RangeRead> reads) {
 
 void BlobStore::copy_blob(const BlobRef& blob) { state_->copy_blob(blob); }
 
+void BlobStore::fence_and_delete(const std::string& prefix) {
+  state_->local_store.fence_and_delete(prefix);
+  state_->service.discard_abandoned_uploads();
+}
+
 }  // namespace roundtrip

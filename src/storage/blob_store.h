@@ -58,6 +58,9 @@ class BlobStore : public BlobSource {
   // one. Throws kUnavailable, kDiskFull, or kAborted if the blob's attempt is fenced here.
   void copy_blob(const BlobRef& blob);
 
+  // LocalStore::fence_and_delete, and also frees the unfinished copies of writers that died.
+  void fence_and_delete(const std::string& prefix);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -147,7 +147,7 @@ bool ReplicatedWriter::advance_part() {
 bool ReplicatedWriter::is_overdue(const Holder& holder, BlobClock::time_point now) const {
   if (holder.was_live && !context_.options.is_node_live(holder.node)) return true;
   // In mid-stream a replacement costs a whole copy, so the retries come first.
-  if (holder.failure_count > 0 && request_.offset() == 0) return true;
+  if (holder.failure_count > 0 && (request_.offset() == 0 || holder.is_fetching)) return true;
   BlobClock::time_point start = holder.start_time;
   if (first_reply_time_)
     start = std::max(start, *first_reply_time_ + (*first_reply_time_ - part_start_time_));
@@ -172,7 +172,10 @@ void ReplicatedWriter::handle_completion(const CallCompletion& completion) {
     return;
   }
   const ErrorCode code = error->get_code();
-  if (code == ErrorCode::kAborted) throw *error;  // the attempt is fenced
+  if (code == ErrorCode::kAborted) {  // the attempt is fenced
+    holders_.erase(holder);
+    throw *error;
+  }
   const bool is_retryable = code == ErrorCode::kOutOfMemory ||
                             (code == ErrorCode::kUnavailable && ++holder->failure_count <= kRetryCountMax);
   if (is_retryable && completion.time - holder->start_time < get_timeout(*holder)) {
