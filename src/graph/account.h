@@ -82,6 +82,9 @@ class AccountList {
     return AccountView::from_non_integer({text_.data() + ((key - kTextFlag) >> 16), key & 0xFFFF});
   }
   void prefetch_account(size_t index) const { __builtin_prefetch(keys_.data() + index); }
+  void prefetch_text(size_t index) const {
+    if (keys_[index] >= kTextFlag) __builtin_prefetch(text_.data() + ((keys_[index] - kTextFlag) >> 16));
+  }
 
   void push_back(AccountView account) {
     if (account.is_integer()) return keys_.push_back(account.get_integer());

@@ -1,4 +1,4 @@
 add_module(results
   PUBLIC roundtrip::graph
-  PRIVATE Arrow::arrow_shared Parquet::parquet_shared
+  PRIVATE hwy::hwy Arrow::arrow_shared Parquet::parquet_shared
   TEST Arrow::arrow_shared Parquet::parquet_shared)

@@ -8,13 +8,14 @@
 #include <span>
 
 #include "graph/account.h"
+#include "results/cycle_graph.h"
 #include "results/segment.pb.h"
 
 namespace roundtrip {
 
-inline constexpr unsigned kCycleLengthMax = 16;
 inline constexpr size_t kBlockHeaderBytes = 16;
 
+void add_cycles(CycleTotals& sum, unsigned length, uint64_t cycle_count, uint64_t digest);
 void add_totals(CycleTotals& sum, const CycleTotals& part);
 
 // The size of the block, header included, that starts with these kBlockHeaderBytes.

@@ -1,0 +1,88 @@
+// A set of cycles in factored form: the contents of one segment block.
+//
+// A node stands for the simple paths between a start vertex and the node's vertex that pass through one of
+// its predecessor nodes; a root node stands for the start vertex alone. Forward nodes lead away from the
+// start and backward nodes lead to it. A group stands for every cycle
+//
+//     (path of a head node) -> meeting vertex -> (path of a tail node)
+//
+// in which no vertex repeats. A group with no head and no tail is the self-loop of its start vertex.
+#pragma once
+
+#include <span>
+
+#include "graph/graph_piece.h"
+#include "graph/vertex.h"
+
+namespace roundtrip {
+
+inline constexpr unsigned kCycleLengthMax = 16;
+
+// Bounds a reader's memory: the paths of all nodes of a block, counted before non-simple ones are dropped.
+inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
+
+struct CycleGraph {
+  struct Node {
+    Vertex vertex;
+    uint32_t first_reference;  // the predecessors: earlier nodes of the same start, direction and depth - 1
+    uint32_t predecessor_count;
+    uint8_t depth;  // 0 for a root
+    Direction direction;
+  };
+
+  // The heads are forward nodes of one depth, and the tails backward nodes of one depth.
+  struct Group {
+    Vertex start;
+    Vertex meeting;
+    uint32_t first_reference;  // the heads, then the tails
+    uint32_t head_count;
+    uint32_t tail_count;
+
+    bool is_self_loop() const { return head_count == 0; }
+  };
+
+  std::span<const uint32_t> get_predecessors(const Node& node) const {
+    return {references.data() + node.first_reference, node.predecessor_count};
+  }
+  std::span<const uint32_t> get_heads(const Group& group) const {
+    return {references.data() + group.first_reference, group.head_count};
+  }
+  std::span<const uint32_t> get_tails(const Group& group) const {
+    return {references.data() + group.first_reference + group.head_count, group.tail_count};
+  }
+  unsigned get_cycle_length(const Group& group) const {
+    if (group.is_self_loop()) return 1;
+    return nodes[get_heads(group)[0]].depth + nodes[get_tails(group)[0]].depth + 2;
+  }
+
+  uint32_t add_node(Vertex vertex, unsigned depth, Direction direction,
+                    std::span<const uint32_t> predecessors) {
+    nodes.push_back({vertex, add_references(predecessors), static_cast<uint32_t>(predecessors.size()),
+                     static_cast<uint8_t>(depth), direction});
+    return static_cast<uint32_t>(nodes.size() - 1);
+  }
+  void add_group(Vertex start, Vertex meeting, std::span<const uint32_t> heads,
+                 std::span<const uint32_t> tails) {
+    groups.push_back({start, meeting, add_references(heads), static_cast<uint32_t>(heads.size()),
+                      static_cast<uint32_t>(tails.size())});
+    add_references(tails);
+  }
+  void clear() {
+    nodes.clear();
+    groups.clear();
+    references.clear();
+  }
+
+  Array<Node> nodes;
+  Array<Group> groups;  // those that share a node are not separated by a group of another start vertex
+  Array<uint32_t> references;
+
+ private:
+  uint32_t add_references(std::span<const uint32_t> node_indexes) {
+    const auto first = static_cast<uint32_t>(references.size());
+    for (const uint32_t node_index : node_indexes) references.push_back(node_index);
+    return first;
+  }
+};
+
+}  // namespace roundtrip

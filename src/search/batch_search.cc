@@ -1,0 +1,224 @@
+#include "search/batch_search.h"
+
+#include <cmath>
+
+#include "base/compute_pool.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kPrefetchDistance = 8;
+constexpr double kBatchGrowthMax = 8;
+// The starts of a batch are cheap to search again, so the collector may defer them whenever time is up.
+constexpr double kBlockingTime = 0;
+constexpr double kElapsedTimeSlicesMax = 2;
+
+}  // namespace
+
+BatchSearch::BatchSearch(PartitionClient& partitions, const GraphLayout& layout, const SearchLimits& limits,
+                         TaskStack& tasks, CycleCollector& collector)
+    : reader_(partitions, layout),
+      codec_(layout.vertex_count()),
+      partition_count_(layout.partition_count()),
+      limits_(limits),
+      tasks_(tasks),
+      collector_(collector) {
+  const double degree = static_cast<double>(layout.edge_count()) / static_cast<double>(layout.vertex_count());
+  neighbors_per_start_ = 2 * std::pow(degree, limits.search_depth / 2.0);
+  nodes_per_start_ = neighbors_per_start_ / degree;
+}
+
+std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Direction direction) {
+  const size_t side = size_t{search.start - first_start_} * 2 + direction;
+  return {&layers_[side * (limits_.search_depth - 1)], search.sides[direction].depth};
+}
+
+void BatchSearch::search_prefix(Vertex first_start, Vertex end_start) {
+  const auto node_count_target = static_cast<double>(limits_.batch_node_count_max) / 2;
+  const double start_count =
+      std::min(static_cast<double>(limits_.batch_neighbor_count_target) / neighbors_per_start_,
+               node_count_target / (nodes_per_start_ + limits_.search_depth));
+  first_start_ = first_start;
+  end_start_ = first_start + static_cast<Vertex>(std::clamp<double>(start_count, 1, end_start - first_start));
+  start_searches();
+  for (unsigned depth = 2; depth < limits_.search_depth; ++depth) extend_searches();
+
+  const double searched_count = end_start_ - first_start_;
+  neighbors_per_start_ = std::max(static_cast<double>(neighbor_count_ + 1) / searched_count,
+                                  neighbors_per_start_ / kBatchGrowthMax);
+  nodes_per_start_ = static_cast<double>(graph_.get_node_count()) / searched_count;
+
+  // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
+  const size_t stack_position = tasks_.get_tasks().size();
+  uint64_t flush_count = collector_.get_flush_count();
+  for (const Search& search : searches_) {
+    match_sides(search);
+    ComputePool::run_pending_jobs();
+    if (std::exchange(flush_count, collector_.get_flush_count()) != collector_.get_flush_count() &&
+        tasks_.get_elapsed() > kElapsedTimeSlicesMax) {
+      end_start_ = search.start + 1;
+      break;
+    }
+  }
+  reader_.release_rows();
+  tasks_.insert_range(stack_position, end_start_, end_start);
+  for (const Vertex start : heavy_starts_) {
+    if (start < end_start_) tasks_.push_slices({{.start = start, .search_depth = limits_.search_depth}});
+  }
+}
+
+void BatchSearch::start_searches() {
+  graph_.clear();
+  rows_.clear();
+  searches_.clear();
+  heavy_starts_.clear();
+  neighbor_count_ = 0;
+  layers_.resize(size_t{end_start_ - first_start_} * 2 * (limits_.search_depth - 1));
+  for (Vertex start = first_start_; start < end_start_; ++start) {
+    const Search search{start, {Side{.depth = 1}, Side{.depth = 1}}, kForward};
+    for (const Direction direction : {kForward, kBackward}) {
+      const uint32_t root = graph_.add_root(start);
+      get_layers(search, direction)[0] = {root, root + 1};
+      reader_.request_row(start, direction);
+    }
+    searches_.push_back(search);
+  }
+  fetch_frontiers(true);
+}
+
+void BatchSearch::extend_searches() {
+  size_t kept_count = 0;
+  for (Search& search : searches_) {
+    const auto& [forward, backward] = search.sides;
+    search.extended_side = forward.frontier_walk_count < backward.frontier_walk_count ? kForward : kBackward;
+    const uint64_t new_node_count = search.sides[search.extended_side].frontier_neighbor_count;
+    if (graph_.get_memory_bytes() / sizeof(LayeredGraph::Node) + new_node_count >
+        limits_.batch_node_count_max) {
+      if (kept_count > 0 && new_node_count < limits_.batch_node_count_max / 4) {
+        end_start_ = search.start;
+        break;
+      }
+      heavy_starts_.push_back(search.start);
+      continue;
+    }
+    extend_side(search, search.extended_side);
+    searches_[kept_count++] = search;
+    ComputePool::run_pending_jobs();
+  }
+  searches_.resize(kept_count);
+  fetch_frontiers(false);
+}
+
+void BatchSearch::extend_side(Search& search, Direction direction) {
+  const Layer frontier = get_layers(search, direction).back();
+  const auto first_node = static_cast<uint32_t>(graph_.get_node_count());
+  const VertexCodec codec = codec_;
+  const Vertex start = search.start;
+  layer_index_.reset(2 * search.sides[direction].frontier_neighbor_count);
+  for (uint32_t index = frontier.first_node; index < frontier.end_node; ++index) {
+    if (index + kPrefetchDistance < rows_.size())
+      __builtin_prefetch(rows_[index + kPrefetchDistance].neighbors);
+    const LayeredGraph::Node parent = graph_.get_node(index);
+    const Row row = rows_[index];
+    for (uint32_t i = 0; i < row.size; ++i) {
+      const Vertex vertex = codec.load_vertex(row.neighbors, i);
+      if (vertex > start && graph_.add_edge(index, parent, vertex, layer_index_)) {
+        reader_.request_row(vertex, direction);
+      }
+    }
+  }
+  ++search.sides[direction].depth;
+  get_layers(search, direction).back() = {first_node, static_cast<uint32_t>(graph_.get_node_count())};
+}
+
+// Returns false if the search has outgrown its share of memory.
+bool BatchSearch::measure_frontier(Search& search, Direction direction, uint32_t& omitted_size_max) {
+  const Layer frontier = get_layers(search, direction).back();
+  uint64_t neighbor_count = 0;
+  float walk_count = 0;
+  for (uint32_t index = frontier.first_node; index < frontier.end_node; ++index) {
+    neighbor_count += rows_[index].size;
+    walk_count += graph_.get_node(index).walk_count * static_cast<float>(rows_[index].size);
+    if (rows_[index].is_omitted()) omitted_size_max = std::max(omitted_size_max, rows_[index].size);
+  }
+  search.sides[direction].frontier_walk_count = walk_count;
+  search.sides[direction].frontier_neighbor_count = neighbor_count;
+  search.sides[direction].neighbor_count += neighbor_count;
+  neighbor_count_ += std::min<uint64_t>(neighbor_count, limits_.start_neighbor_count_max);
+  return search.sides[0].neighbor_count + search.sides[1].neighbor_count <= limits_.start_neighbor_count_max;
+}
+
+// Fetches the requested rows. Drops the searches that cannot close a cycle, marks those that are too large as
+// heavy, and ends the batch before the first one whose rows did not fit.
+void BatchSearch::fetch_frontiers(bool is_first_round) {
+  const size_t free_count =
+      limits_.batch_neighbor_count_max - std::min(neighbor_count_, limits_.batch_neighbor_count_max / 2);
+  const auto partition_share = static_cast<uint32_t>(free_count / partition_count_);
+  reader_.fetch_rows({.min_vertex = first_start_, .neighbor_count_max = partition_share}, rows_);
+  size_t kept_count = 0;
+  for (Search& search : searches_) {
+    uint32_t omitted_size_max = 0;
+    if (is_first_round) measure_frontier(search, kBackward, omitted_size_max);
+    const bool is_light = measure_frontier(search, search.extended_side, omitted_size_max);
+    if (search.sides[kForward].neighbor_count == 0 || search.sides[kBackward].neighbor_count == 0) continue;
+    if (is_light && omitted_size_max == 0) {
+      searches_[kept_count++] = search;
+    } else if (!is_light || kept_count == 0 || omitted_size_max > partition_share / 2) {
+      heavy_starts_.push_back(search.start);
+    } else {
+      end_start_ = search.start;
+      break;
+    }
+  }
+  searches_.resize(kept_count);
+}
+
+// Calls `visit(vertex, node_index)` for every edge out of every layer of one side.
+template <class Visitor>
+void BatchSearch::scan_rows(const Search& search, Direction direction, Visitor visit) {
+  const VertexCodec codec = codec_;
+  const Row* rows = rows_.data();
+  const size_t row_count = rows_.size();
+  for (const Layer layer : get_layers(search, direction)) {
+    for (size_t index = layer.first_node; index < layer.end_node; ++index) {
+      if (index + kPrefetchDistance < row_count)
+        __builtin_prefetch(rows[index + kPrefetchDistance].neighbors);
+      const uint8_t* end = rows[index].neighbors + size_t{rows[index].size} * codec.get_width();
+      for (const uint8_t* next = rows[index].neighbors; next != end; next += codec.get_width()) {
+        visit(codec.load_vertex(next), index);
+      }
+    }
+  }
+}
+
+void BatchSearch::list_matches(const Search& search, Direction direction) {
+  Array<Match>& matches = matches_[direction];
+  matches.resize(search.sides[direction].neighbor_count);
+  Match* end = matches.data();
+  scan_rows(search, direction, [&end, filter = filter_.get_view()](Vertex vertex, size_t node_index) {
+    *end = make_match(vertex, node_index);
+    end += filter.contains(vertex) ? 1 : 0;
+  });
+  matches.resize(end - matches.data());
+}
+
+void BatchSearch::match_sides(const Search& search) {
+  const bool forward_is_smaller =
+      search.sides[kForward].neighbor_count < search.sides[kBackward].neighbor_count;
+  const Direction smaller = forward_is_smaller ? kForward : kBackward;
+  const Direction larger = forward_is_smaller ? kBackward : kForward;
+  filter_.reset(search.sides[smaller].neighbor_count);
+  matches_[smaller].resize(search.sides[smaller].neighbor_count);
+  scan_rows(search, smaller,
+            [end = matches_[smaller].data(), filter = filter_.get_view()](Vertex vertex,
+                                                                          size_t node_index) mutable {
+              *end++ = make_match(vertex, node_index);
+              filter.insert(vertex);
+            });
+  list_matches(search, larger);
+  if (!filter_.try_intersect(matches_[larger], matches_[smaller])) return;
+  const Slice slice{search.start, limits_.search_depth, search.sides[kForward].depth, 0, smaller};
+  collector_.collect_cycles(slice, graph_, matches_, kBlockingTime);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,103 @@
+// What the blocking pass has scanned. A node is a vertex that a walk of exactly `depth` edges over
+// higher-ranked vertices connects with the start; its predecessors are the nodes one edge nearer to the
+// start.
+//
+// Merging the nodes of one vertex and depth keeps the graph polynomial in size however many paths there are.
+// Correctness does not depend on it, so a layer may be merged in chunks. Nodes of different depths are never
+// merged, so no cycle is lost to a shorter route that reached one of its vertices first.
+#pragma once
+
+#include "graph/vertex_index.h"
+
+namespace roundtrip {
+
+class LayeredGraph {
+ public:
+  static constexpr uint32_t kNotCopied = (1U << 27) - 1;
+
+  struct Node {
+    Vertex vertex;
+    uint32_t predecessor;      // the only predecessor, or the first link if `has_links`
+    float walk_count;          // an upper bound on the simple paths, up to rounding
+    uint32_t copy_index : 27;  // for the CycleCollector
+    uint32_t depth : 4;
+    uint32_t has_links : 1;
+  };
+
+  size_t get_node_count() const { return nodes_.size(); }
+  size_t get_memory_bytes() const { return nodes_.size_bytes() + links_.size_bytes(); }
+  Node& get_node(size_t index) { return nodes_[index]; }
+  const Node& get_node(size_t index) const { return nodes_[index]; }
+  void clear() {
+    nodes_.clear();
+    links_.clear();
+  }
+
+  uint32_t add_root(Vertex start) {
+    nodes_.push_back({start, 0, 1, kNotCopied, 0, 0});
+    return static_cast<uint32_t>(nodes_.size() - 1);
+  }
+
+  // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` may
+  // belong to another graph, into which copy_node later moves the node. `layer` indexes the current layer.
+  bool add_edge(uint32_t parent_index, const Node parent, Vertex vertex, VertexIndex& layer) {
+    if (vertex == parent.vertex) return false;
+    const uint32_t index = layer.find_or_insert(vertex, static_cast<uint32_t>(nodes_.size()));
+    if (index == nodes_.size()) [[likely]] {
+      nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
+      return true;
+    }
+    nodes_[index].walk_count += parent.walk_count;
+    add_predecessor(nodes_[index], parent_index);
+    return false;
+  }
+
+  // Appends a node of `source` whose predecessors are nodes of this graph.
+  uint32_t copy_node(const LayeredGraph& source, const Node& node) {
+    nodes_.push_back(node);
+    if (node.has_links) {
+      nodes_.back().predecessor = kNoLink;
+      source.visit_predecessors(node, [this](uint32_t index) { add_predecessor(nodes_.back(), index); });
+    }
+    return static_cast<uint32_t>(nodes_.size() - 1);
+  }
+
+  template <class Visitor>
+  void visit_predecessors(const Node& node, Visitor visit) const {
+    if (node.has_links) {
+      for (uint32_t link = node.predecessor; link != kNoLink; link = links_[link].next)
+        visit(links_[link].node);
+    } else if (node.depth > 0) {
+      visit(node.predecessor);
+    }
+  }
+
+ private:
+  static constexpr uint32_t kNoLink = UINT32_MAX;
+
+  struct Link {
+    uint32_t node;
+    uint32_t next;
+  };
+
+  void add_predecessor(Node& node, uint32_t predecessor) {
+    if (!node.has_links) {
+      links_.push_back({node.predecessor, kNoLink});
+      node.predecessor = static_cast<uint32_t>(links_.size() - 1);
+      node.has_links = 1;
+    }
+    links_.push_back({predecessor, node.predecessor});
+    node.predecessor = static_cast<uint32_t>(links_.size() - 1);
+  }
+
+  Array<Node> nodes_;
+  Array<Link> links_;
+};
+
+// An edge from a node to a candidate meeting vertex. Sorting groups matches by vertex, then by depth.
+using Match = uint64_t;
+inline Match make_match(Vertex meeting, size_t node_index) { return uint64_t{meeting} << 32 | node_index; }
+inline Vertex get_meeting_vertex(Match match) { return static_cast<Vertex>(match >> 32); }
+inline uint32_t get_node_index(Match match) { return static_cast<uint32_t>(match); }
+
+}  // namespace roundtrip

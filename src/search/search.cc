@@ -1,0 +1,142 @@
+// One worker's attempt at a task: works off a stack of ranges and slices until its time slice ends.
+#include "search/search.h"
+
+#include <optional>
+#include <variant>
+
+#include "search/batch_search.h"
+#include "search/path_router.h"
+#include "search/slice_planner.h"
+#include "search/slice_search.h"
+
+namespace roundtrip {
+namespace {
+
+// With this many planned slices of one start vertex, the worker stops so that others can share them at once.
+constexpr size_t kSharedSliceCountMin = 4;
+constexpr size_t kStackSizeMax = 512;
+constexpr double kRangeChildCountMax = 8;
+
+class SearchWorker {
+ public:
+  SearchWorker(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request)
+      : context_(context),
+        partitions_(partitions),
+        request_(request),
+        limits_(request, context.memory_bytes),
+        tasks_(request.time_slice_seconds()),
+        account_reader_(partitions, request.layout()),
+        writer_([this](auto vertices, auto& accounts) { account_reader_.fetch_accounts(vertices, accounts); },
+                request.count_only() ? BlockConsumer() : [this](ByteSpan block) { store_block(block); }),
+        collector_(request, limits_, tasks_, [this](CycleGraph& block) { run_path_pass(block); }) {
+    if (request.send_paths()) router_.emplace(context, request.layout(), limits_.path_queue_bytes, writer_);
+  }
+
+  SearchResult run_task() {
+    if (request_.has_task()) {
+      tasks_.push_task(request_.task());
+      while (run_next_step() && !tasks_.get_tasks().empty() && tasks_.get_elapsed() < 1 &&
+             tasks_.get_tasks().size() < kStackSizeMax) {
+        context_.throw_if_cancelled();
+      }
+      blocking_pass_.emplace<std::monostate>();
+      collector_.flush_block();
+    }
+    SearchResult result;
+    list_children(result);
+    while (router_ && router_->run_wave({}, false)) {
+    }
+    if (segment_) *result.mutable_segment() = segment_->finish();
+    *result.mutable_totals() = writer_.get_totals();
+    result.mutable_cycle_count_by_start()->insert(writer_.get_heaviest_starts().begin(),
+                                                  writer_.get_heaviest_starts().end());
+    return result;
+  }
+
+ private:
+  // Returns false if the attempt should end.
+  bool run_next_step() {
+    const SearchTask task = tasks_.pop_task();
+    const GraphLayout& layout = request_.layout();
+    if (!task.has_slice()) {
+      get_blocking_pass<BatchSearch>(partitions_, layout, limits_, tasks_, collector_)
+          .search_prefix(task.first_start(), task.end_start());
+    } else if (task.slice().forward_depth() == 0) {
+      blocking_pass_.emplace<std::monostate>();
+      const std::vector<Slice> slices = plan_slices(partitions_, layout, limits_, task.first_start());
+      tasks_.push_slices(slices);
+      return slices.size() < kSharedSliceCountMin;
+    } else {
+      get_blocking_pass<SliceSearch>(context_, partitions_, layout, limits_, tasks_, collector_)
+          .search_slice(Slice::from_task(task, limits_.search_depth));
+    }
+    // The other workers of a cell wait for this one in every wave.
+    if (router_ && context_.exchange.get_worker_count() > 1) collector_.flush_block();
+    return true;
+  }
+
+  template <class Pass, class... Arguments>
+  Pass& get_blocking_pass(Arguments&... arguments) {
+    Pass* pass = std::get_if<Pass>(&blocking_pass_);
+    return pass != nullptr ? *pass : blocking_pass_.emplace<Pass>(arguments...);
+  }
+
+  void run_path_pass(CycleGraph& block) {
+    context_.throw_if_cancelled();
+    if (router_) {
+      router_->run_wave(block, true);
+    } else {
+      writer_.write_block(block);
+    }
+  }
+
+  void store_block(ByteSpan block) {
+    if (!segment_)
+      segment_ = context_.blobs.create_blob(fmt::format("segment-{}", context_.exchange.get_worker_index()));
+    segment_->append(block);
+  }
+
+  // The rest of a range is divided into parts of about one time slice, at the rate achieved so far.
+  void list_children(SearchResult& result) const {
+    for (const SearchTask& task : tasks_.get_tasks()) {
+      const uint64_t start_count = task.end_start() - task.first_start();
+      const double done_count = task.first_start() - request_.task().first_start();
+      const double time_slice_count =
+          static_cast<double>(start_count) * tasks_.get_elapsed() / std::max(done_count, 1.0);
+      const uint64_t child_count = std::min(
+          start_count, static_cast<uint64_t>(std::clamp(time_slice_count + 0.5, 1.0, kRangeChildCountMax)));
+      for (uint64_t i = 0; i < child_count; ++i) {
+        SearchTask& child = *result.add_children() = task;
+        child.set_first_start(task.first_start() + start_count * i / child_count);
+        child.set_end_start(task.first_start() + start_count * (i + 1) / child_count);
+      }
+    }
+  }
+
+  WorkerContext& context_;
+  PartitionClient& partitions_;
+  const SearchRequest& request_;
+  SearchLimits limits_;
+  TaskStack tasks_;
+  GraphReader account_reader_;
+  std::unique_ptr<BlobWriter> segment_;
+  SegmentWriter writer_;
+  std::optional<PathRouter> router_;
+  CycleCollector collector_;
+  std::variant<std::monostate, BatchSearch, SliceSearch> blocking_pass_;
+};
+
+}  // namespace
+
+SearchResult run_search(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request) {
+  const SearchTask& task = request.task();
+  if (request.max_length() < 1 || request.max_length() > kCycleLengthMax ||
+      (request.has_task() &&
+       (task.first_start() >= task.end_start() || task.end_start() > request.layout().vertex_count()))) {
+    throw Error(ErrorCode::kInternal, "search of starts [{}, {}) with max_length {} is out of range",
+                task.first_start(), task.end_start(), request.max_length());
+  }
+  return SearchWorker(context, partitions, request).run_task();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+
+#include "search/search.pb.h"
+
+namespace roundtrip {
+
+// How a worker divides its memory. A batch of light starts and a slice never hold memory at the same time.
+struct SearchLimits {
+  SearchLimits(const SearchRequest& request, size_t memory_bytes);
+
+  unsigned search_depth;  // the sum of the two sides' depths
+
+  // Batches of light start vertices.
+  size_t batch_neighbor_count_target;  // large enough for efficient messages, small enough for the caches
+  size_t batch_neighbor_count_max;
+  size_t batch_node_count_max;
+  size_t start_neighbor_count_max;  // a start vertex above it is heavy
+
+  // Slices of heavy start vertices.
+  size_t slice_state_bytes_max;  // the layered graph and the matches
+  size_t chunk_node_count_max;   // the nodes whose rows are fetched together
+  size_t chunk_neighbor_count_max;
+
+  // Output, in the units of CycleCollector.
+  size_t block_size_target;
+  size_t block_size_max;
+  double block_pair_count_target;  // pairs of a head and a tail
+  double meeting_pair_count_max;   // a meeting vertex above it is split into slices
+
+  size_t path_queue_bytes;  // each of the two queues of the strategy dfs
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,154 @@
+#include "search/slice_search.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kOverflowChildCount = 4;
+constexpr size_t kPrefetchDistance = 8;
+
+}  // namespace
+
+void SliceSearch::search_slice(const Slice& slice) {
+  const TaskStack::Clock::time_point start_time = TaskStack::Clock::now();
+  slice_ = slice;
+  usage_ = {};
+  // Arrays keep their capacity, and slices differ in which of them is large.
+  graph_ = {};
+  matches_ = {};
+  const Direction smaller = slice.smaller_side;
+  const Direction larger = smaller == kForward ? kBackward : kForward;
+  if (!try_search_side(smaller)) return split_slice();
+  if (matches_[smaller].empty()) return;
+  filter_.assign(matches_[smaller]);
+  if (!try_search_side(larger)) return split_slice();
+  if (!filter_.try_intersect(matches_[larger], matches_[smaller])) return;
+  collector_.collect_cycles(slice_, graph_, matches_, tasks_.get_elapsed_since(start_time));
+}
+
+bool SliceSearch::is_within_limit() const {
+  return graph_.get_memory_bytes() + layer_index_.get_memory_bytes() + matches_[kForward].size_bytes() +
+             matches_[kBackward].size_bytes() <=
+         limits_.slice_state_bytes_max;
+}
+
+// Calls `visit(parent_index, vertex)` for each edge from a layer to the next that the slice admits.
+template <class Visitor>
+bool SliceSearch::try_visit_edges(Direction direction, uint32_t first_node, uint32_t end_node,
+                                  Visitor visit) {
+  const unsigned position = slice_.get_position(direction, graph_.get_node(first_node).depth + 1);
+  const VertexCodec codec = layer_stream_.get_codec();
+  return layer_stream_.visit_rows(
+      end_node - first_node, [&](size_t index) { return graph_.get_node(first_node + index).vertex; },
+      direction, slice_.start + 1, slice_.classes[position],
+      [&](size_t index, Row row) {
+        for (uint32_t i = 0; i < row.size; ++i) {
+          if (i + kPrefetchDistance < row.size) {
+            layer_index_.prefetch_slot(codec.load_vertex(row.neighbors, i + kPrefetchDistance));
+          }
+          const Vertex vertex = codec.load_vertex(row.neighbors, i);
+          usage_[position].varying_bits.add_vertex(vertex);
+          if (!visit(static_cast<uint32_t>(first_node + index), vertex)) return false;
+        }
+        return true;
+      });
+}
+
+bool SliceSearch::try_search_side(Direction direction) {
+  const unsigned side_depth = slice_.get_depth(direction);
+  uint32_t first_node = graph_.add_root(slice_.start);
+  for (unsigned depth = 0;; ++depth) {
+    const auto end_node = static_cast<uint32_t>(graph_.get_node_count());
+    if (first_node == end_node) return true;
+    if (slice_.admits_length(direction, depth + 1) &&
+        !try_match_nodes(direction, graph_, first_node, end_node)) {
+      return false;
+    }
+    if (depth + 1 == side_depth) return true;
+    layer_index_ = {};
+    if (depth + 2 == side_depth) {
+      chunk_.clear();
+      const auto add_to_chunk = [&](uint32_t parent, Vertex vertex) {
+        chunk_.add_edge(parent, graph_.get_node(parent), vertex, layer_index_);
+        return chunk_.get_memory_bytes() < limits_.chunk_node_count_max * sizeof(LayeredGraph::Node) ||
+               try_match_chunk(direction);
+      };
+      return try_visit_edges(direction, first_node, end_node, add_to_chunk) && try_match_chunk(direction);
+    }
+    const size_t old_bytes = graph_.get_memory_bytes();
+    const bool fits = try_visit_edges(direction, first_node, end_node, [&](uint32_t parent, Vertex vertex) {
+      graph_.add_edge(parent, graph_.get_node(parent), vertex, layer_index_);
+      return is_within_limit();
+    });
+    // An inner layer counts double: its index is as large, and no split of an outer position shrinks it.
+    usage_[slice_.get_position(direction, depth + 1)].bytes += 2 * (graph_.get_memory_bytes() - old_bytes);
+    layer_index_ = {};
+    if (!fits) return false;
+    first_node = end_node;
+  }
+}
+
+bool SliceSearch::try_match_chunk(Direction direction) {
+  context_.throw_if_cancelled();
+  const auto node_count = static_cast<uint32_t>(chunk_.get_node_count());
+  const bool fits = try_match_nodes(direction, chunk_, 0, node_count);
+  chunk_.clear();
+  layer_index_.reset(node_count);
+  return fits;
+}
+
+// Adds the matches of nodes of `source`, which is the graph or the chunk. The graph gets a copy of each node
+// of the chunk that has a match.
+bool SliceSearch::try_match_nodes(Direction direction, const LayeredGraph& source, uint32_t first_node,
+                                  uint32_t end_node) {
+  const unsigned position = slice_.get_meeting_position();
+  const VertexCodec codec = meeting_stream_.get_codec();
+  const MeetingFilter::View filter = filter_.get_view();
+  const bool is_filtered = direction != slice_.smaller_side;
+  Array<Match>& matches = matches_[direction];
+  const size_t old_bytes = graph_.get_memory_bytes() + matches.size_bytes();
+  const bool fits = meeting_stream_.visit_rows(
+      end_node - first_node, [&](size_t index) { return source.get_node(first_node + index).vertex; },
+      direction, std::max(slice_.start, slice_.first_meeting_vertex), slice_.classes[position],
+      [&](size_t index, Row row) {
+        const size_t node_index = &source == &graph_ ? first_node + index : graph_.get_node_count();
+        Match* const first = matches.extend(row.size);
+        Match* end = first;
+        for (uint32_t i = 0; i < row.size; ++i) {
+          const Vertex vertex = codec.load_vertex(row.neighbors, i);
+          *end = make_match(vertex, node_index);
+          end += !is_filtered || filter.contains(vertex) ? 1 : 0;
+        }
+        matches.resize(end - matches.data());
+        if (end != first && &source != &graph_) graph_.copy_node(source, source.get_node(first_node + index));
+        return is_within_limit();
+      });
+  usage_[position].bytes += graph_.get_memory_bytes() + matches.size_bytes() - old_bytes;
+  return fits;
+}
+
+// Splits at the position that holds the most state. If that is the meeting vertex and only one is left, its
+// matches are many because of the vertices next to it.
+void SliceSearch::split_slice() {
+  const unsigned meeting_position = slice_.get_meeting_position();
+  PositionUsage& meeting_usage = usage_[meeting_position];
+  for (const Direction direction : {kForward, kBackward}) {
+    for (const Match match : matches_[direction])
+      meeting_usage.varying_bits.add_vertex(get_meeting_vertex(match));
+  }
+  for (const Direction direction : {kForward, kBackward}) {
+    if (meeting_usage.varying_bits.get_bits() != 0 || slice_.get_depth(direction) < 2) continue;
+    usage_[slice_.get_position(direction, slice_.get_depth(direction) - 1)].bytes +=
+        3 * matches_[direction].size_bytes();
+  }
+  const auto* largest = std::ranges::max_element(usage_, {}, [](const PositionUsage& usage) {
+    return std::pair(usage.varying_bits.get_bits() != 0, usage.bytes);
+  });
+  if (largest->varying_bits.get_bits() == 0) {
+    throw Error(ErrorCode::kOutOfMemory, "a search of one path needs more than {} bytes",
+                limits_.slice_state_bytes_max);
+  }
+  tasks_.push_slices(slice_.split(static_cast<unsigned>(largest - usage_.data()),
+                                  largest->varying_bits.get_bits(), kOverflowChildCount));
+}
+
+}  // namespace roundtrip

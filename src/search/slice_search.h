@@ -1,0 +1,60 @@
+// The blocking pass for one slice of a heavy start vertex. The partitions filter each row by the slice's
+// classes, so the slices of a start together receive its last hop once. The outermost layer of each side is
+// streamed in chunks, and only its nodes that reach a candidate meeting vertex are kept.
+#pragma once
+
+#include "search/cycle_collector.h"
+#include "search/meeting_filter.h"
+#include "search/row_stream.h"
+
+namespace roundtrip {
+
+class SliceSearch {
+ public:
+  SliceSearch(WorkerContext& context, PartitionClient& partitions, const GraphLayout& layout,
+              const SearchLimits& limits, TaskStack& tasks, CycleCollector& collector)
+      : context_(context),
+        limits_(limits),
+        tasks_(tasks),
+        collector_(collector),
+        layer_stream_(partitions, layout, limits),
+        meeting_stream_(partitions, layout, limits) {}
+
+  // Collects the cycles of `slice`, or, if its state outgrows the memory limit, pushes smaller slices.
+  void search_slice(const Slice& slice);
+
+ private:
+  // What the vertices at one position of the cycle have added to the state.
+  struct PositionUsage {
+    size_t bytes = 0;
+    VaryingBits varying_bits;
+  };
+
+  // Each of these returns false when the state has outgrown the limit.
+  bool try_search_side(Direction direction);
+  template <class Visitor>
+  bool try_visit_edges(Direction direction, uint32_t first_node, uint32_t end_node, Visitor visit);
+  bool try_match_nodes(Direction direction, const LayeredGraph& source, uint32_t first_node,
+                       uint32_t end_node);
+  bool try_match_chunk(Direction direction);
+  bool is_within_limit() const;
+
+  void split_slice();
+
+  WorkerContext& context_;
+  const SearchLimits& limits_;
+  TaskStack& tasks_;
+  CycleCollector& collector_;
+  RowStream layer_stream_;
+  RowStream meeting_stream_;
+
+  Slice slice_;
+  std::array<PositionUsage, kCycleLengthMax> usage_;
+  LayeredGraph graph_;
+  LayeredGraph chunk_;
+  VertexIndex layer_index_;
+  MeetingFilter filter_;
+  std::array<Array<Match>, 2> matches_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "search/slice.h"
+
+namespace roundtrip {
+
+// The work that an attempt has not done yet. At every moment between two pieces of work, the cycles of the
+// attempt's task are the disjoint union of those collected and those of the tasks on this stack.
+class TaskStack {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit TaskStack(double time_slice_seconds) : time_slice_seconds_(time_slice_seconds) {}
+
+  // In units of the time slice.
+  double get_elapsed_since(Clock::time_point time) const {
+    return std::chrono::duration<double>(Clock::now() - time).count() / time_slice_seconds_;
+  }
+  double get_elapsed() const { return get_elapsed_since(start_time_); }
+
+  const std::vector<SearchTask>& get_tasks() const { return tasks_; }
+  void push_task(const SearchTask& task) { tasks_.push_back(task); }
+  void insert_range(size_t position, Vertex first_start, Vertex end_start) {
+    if (first_start == end_start) return;
+    SearchTask& task = *tasks_.emplace(tasks_.begin() + static_cast<ptrdiff_t>(position));
+    task.set_first_start(first_start);
+    task.set_end_start(end_start);
+  }
+  void push_slices(const std::vector<Slice>& slices) {
+    for (const Slice& slice : slices) push_task(slice.to_task());
+  }
+  SearchTask pop_task() {
+    SearchTask task = std::move(tasks_.back());
+    tasks_.pop_back();
+    return task;
+  }
+
+ private:
+  Clock::time_point start_time_ = Clock::now();
+  double time_slice_seconds_;
+  std::vector<SearchTask> tasks_;
+};
+
+}  // namespace roundtrip
