@@ -1,25 +1,25 @@
-// A piece is a block stream of: a header block (varint vertex count, then varint neighbor bytes of each
-// direction); the accounts, as blocks of one AccountList each; then per direction the offsets and the
+// A piece is a frame stream of: a header frame (varint vertex count, then varint neighbor bytes of each
+// direction); the accounts, as frames of one AccountList each; then per direction the offsets and the
 // neighbors, as arrays.
 #include "graph/graph_piece.h"
 
-#include "graph/block_stream.h"
+#include "graph/frame_stream.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr std::string_view kMagic = "RTPIECE1";
-constexpr size_t kAccountBlockBytes = size_t{128} << 10;
+constexpr size_t kAccountFrameBytes = size_t{128} << 10;
 
 struct PieceHeader {
   uint64_t vertex_count = 0;
   std::array<uint64_t, 2> neighbor_bytes{};
 };
 
-PieceHeader read_header(BlockReader& reader, const BlobRef& blob) {
-  ByteReader block(reader.read_block());
-  PieceHeader header{.vertex_count = block.read_varint()};
-  for (uint64_t& bytes : header.neighbor_bytes) bytes = block.read_varint();
+PieceHeader read_header(FrameReader& reader, const BlobRef& blob) {
+  ByteReader frame(reader.read_frame());
+  PieceHeader header{.vertex_count = frame.read_varint()};
+  for (uint64_t& bytes : header.neighbor_bytes) bytes = frame.read_varint();
   if (std::max({header.vertex_count, header.neighbor_bytes[0], header.neighbor_bytes[1]}) > blob.size()) {
     throw Error(ErrorCode::kCorrupt, "the header of piece {} has sizes above the blob's {} bytes", blob.id(),
                 blob.size());
@@ -27,24 +27,24 @@ PieceHeader read_header(BlockReader& reader, const BlobRef& blob) {
   return header;
 }
 
-void write_accounts(const AccountList& accounts, BlockWriter& writer) {
+void write_accounts(const AccountList& accounts, FrameWriter& writer) {
   AccountList run;
-  Buffer block;
+  Buffer frame;
   for (size_t i = 0; i < accounts.size(); ++i) {
     run.push_back(accounts[i]);
-    if (run.get_memory_bytes() < kAccountBlockBytes && i + 1 < accounts.size()) continue;
-    block.clear();
-    run.append_encoded(block);
-    writer.write_block(block);
+    if (run.get_memory_bytes() < kAccountFrameBytes && i + 1 < accounts.size()) continue;
+    frame.clear();
+    run.append_encoded(frame);
+    writer.write_frame(frame);
     run.clear();
   }
 }
 
-AccountList read_accounts(BlockReader& reader, uint64_t count) {
+AccountList read_accounts(FrameReader& reader, uint64_t count) {
   AccountList accounts;
   while (accounts.size() < count) {
-    ByteReader block(reader.read_block());
-    const AccountList run = AccountList::read_encoded(block);
+    ByteReader frame(reader.read_frame());
+    const AccountList run = AccountList::read_encoded(frame);
     for (size_t i = 0; i < run.size(); ++i) accounts.push_back(run[i]);
   }
   if (accounts.size() != count) {
@@ -56,25 +56,25 @@ AccountList read_accounts(BlockReader& reader, uint64_t count) {
 }  // namespace
 
 void write_graph_piece(const GraphPiece& piece, BlobWriter& writer) {
-  BlockWriter blocks(writer, kMagic);
+  FrameWriter frames(writer, kMagic);
   Buffer header;
   append_varint(header, piece.accounts.size());
   for (const PackedRows& rows : piece.rows) append_varint(header, rows.neighbors.size());
-  blocks.write_block(header);
-  write_accounts(piece.accounts, blocks);
+  frames.write_frame(header);
+  write_accounts(piece.accounts, frames);
   for (const PackedRows& rows : piece.rows) {
     check_invariant(rows.offsets.size() == piece.accounts.size() + 1, "a piece has one row per account");
-    write_array(blocks, rows.offsets);
-    write_array(blocks, rows.neighbors);
+    write_array(frames, rows.offsets);
+    write_array(frames, rows.neighbors);
   }
 }
 
 GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob) {
-  BlockReader reader(blobs, blob, kMagic);
+  FrameReader reader(blobs, blob, kMagic);
   const PieceHeader header = read_header(reader, blob);
   GraphPiece piece;
   piece.accounts = read_accounts(reader, header.vertex_count);
-  for (const Direction direction : {kForward, kBackward}) {
+  for (const Direction direction : kDirections) {
     piece.rows[direction].offsets = read_array<uint32_t>(reader, header.vertex_count + 1);
     piece.rows[direction].neighbors = read_array<uint8_t>(reader, header.neighbor_bytes[direction]);
   }
@@ -82,7 +82,7 @@ GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob) {
 }
 
 AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob) {
-  BlockReader reader(blobs, blob, kMagic);
+  FrameReader reader(blobs, blob, kMagic);
   return read_accounts(reader, read_header(reader, blob).vertex_count);
 }
 

@@ -15,6 +15,7 @@
 namespace roundtrip {
 
 enum Direction : uint8_t { kForward = 0, kBackward = 1 };  // out-edges, in-edges
+inline constexpr std::array<Direction, 2> kDirections = {kForward, kBackward};
 
 // Each row holds distinct neighbors in descending order, so those ranked above a start vertex are a prefix.
 // A self-loop appears in both rows of its vertex.

@@ -1,7 +1,7 @@
-// An account block is one encoded AccountList. An edge block is
+// An account frame is one encoded AccountList. An edge frame is
 //
 //   varint edge count, varint largest source, the sources in the VertexCodec of that bound,
-//   then per target: varint difference from the previous target in the block (or from 0), varint edge count.
+//   then per target: varint difference from the previous target in the frame (or from 0), varint edge count.
 #include "graph/shard.h"
 
 #include <algorithm>
@@ -11,16 +11,16 @@ namespace {
 
 constexpr std::string_view kAccountMagic = "RTSHACC1";
 constexpr std::string_view kEdgeMagic = "RTSHEDG1";
-constexpr size_t kAccountBlockBytes = size_t{128} << 10;
+constexpr size_t kAccountFrameBytes = size_t{128} << 10;
 
-void decode_edge_block(ByteSpan block, uint64_t account_count, Array<uint32_t>& targets,
+void decode_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& targets,
                        Array<Vertex>& sources) {
-  ByteReader reader(block);
+  ByteReader reader(frame);
   const uint64_t edge_count = reader.read_varint();
   const uint64_t source_max = reader.read_varint();
-  if (edge_count > block.size() || source_max >= kNoVertex) {
-    throw Error(ErrorCode::kCorrupt, "edge block of {} bytes has {} edges and largest source {}",
-                block.size(), edge_count, source_max);
+  if (edge_count > frame.size() || source_max >= kNoVertex) {
+    throw Error(ErrorCode::kCorrupt, "edge frame of {} bytes has {} edges and largest source {}",
+                frame.size(), edge_count, source_max);
   }
   const VertexCodec codec(source_max + 1);
   const uint8_t* packed = reader.read_bytes(edge_count * codec.get_width()).data();
@@ -35,7 +35,7 @@ void decode_edge_block(ByteSpan block, uint64_t account_count, Array<uint32_t>& 
     target += reader.read_varint();
     const uint64_t run_length = reader.read_varint();
     if (target >= account_count || run_length > edge_count - position) {
-      throw Error(ErrorCode::kCorrupt, "edge block has {} edges to target {} of {} accounts", run_length,
+      throw Error(ErrorCode::kCorrupt, "edge frame has {} edges to target {} of {} accounts", run_length,
                   target, account_count);
     }
     for (size_t offset = 0; offset < run_length; offset += kFillCount) {
@@ -55,14 +55,14 @@ ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index)
 
 void ShardWriter::append_account(AccountView account) {
   accounts_.push_back(account);
-  if (accounts_.get_memory_bytes() >= kAccountBlockBytes) flush_accounts();
+  if (accounts_.get_memory_bytes() >= kAccountFrameBytes) flush_accounts();
 }
 
 void ShardWriter::flush_accounts() {
   if (accounts_.size() == 0) return;
-  block_.clear();
-  accounts_.append_encoded(block_);
-  account_writer_.write_block(block_);
+  frame_.clear();
+  accounts_.append_encoded(frame_);
+  account_writer_.write_frame(frame_);
   shard_.set_account_count(shard_.account_count() + accounts_.size());
   accounts_.clear();
 }
@@ -71,21 +71,21 @@ void ShardWriter::flush_edges() {
   if (sources_.empty()) return;
   const Vertex source_max = std::ranges::max(sources_);
   const VertexCodec codec(uint64_t{source_max} + 1);
-  block_.clear();
-  append_varint(block_, sources_.size());
-  append_varint(block_, source_max);
-  uint8_t* packed = block_.extend(sources_.size() * codec.get_width());
+  frame_.clear();
+  append_varint(frame_, sources_.size());
+  append_varint(frame_, source_max);
+  uint8_t* packed = frame_.extend(sources_.size() * codec.get_width());
   for (const Vertex source : sources_) packed = codec.store_vertex(packed, source);
 
   for (size_t begin = 0, end = 0; begin < targets_.size(); begin = end) {
     const uint32_t target = targets_[begin];
     check_invariant(target >= last_target_, "in-edges are appended in ascending order of target");
     while (end < targets_.size() && targets_[end] == target) ++end;
-    append_varint(block_, begin == 0 ? target : target - last_target_);
-    append_varint(block_, end - begin);
+    append_varint(frame_, begin == 0 ? target : target - last_target_);
+    append_varint(frame_, end - begin);
     last_target_ = target;
   }
-  edge_writer_.write_block(block_);
+  edge_writer_.write_frame(frame_);
   shard_.set_edge_count(shard_.edge_count() + sources_.size());
   targets_.clear();
   sources_.clear();
@@ -103,10 +103,10 @@ GraphShard ShardWriter::finish() {
 
 void scan_accounts(BlobSource& blobs, const GraphShard& shard,
                    const std::function<void(uint32_t first_index, const AccountList& accounts)>& visit) {
-  BlockReader reader(blobs, shard.accounts(), kAccountMagic);
+  FrameReader reader(blobs, shard.accounts(), kAccountMagic);
   for (uint64_t first_index = 0; first_index < shard.account_count();) {
-    ByteReader block(reader.read_block());
-    const AccountList accounts = AccountList::read_encoded(block);
+    ByteReader frame(reader.read_frame());
+    const AccountList accounts = AccountList::read_encoded(frame);
     if (accounts.size() > shard.account_count() - first_index) {
       throw Error(ErrorCode::kCorrupt, "blob {} has more than {} accounts", shard.accounts().id(),
                   shard.account_count());
@@ -117,11 +117,11 @@ void scan_accounts(BlobSource& blobs, const GraphShard& shard,
 }
 
 void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit) {
-  BlockReader reader(blobs, shard.in_edges(), kEdgeMagic);
+  FrameReader reader(blobs, shard.in_edges(), kEdgeMagic);
   Array<uint32_t> targets;
   Array<Vertex> sources;
   for (uint64_t edge_count = 0; edge_count < shard.edge_count(); edge_count += sources.size()) {
-    decode_edge_block(reader.read_block(), shard.account_count(), targets, sources);
+    decode_edge_frame(reader.read_frame(), shard.account_count(), targets, sources);
     if (sources.size() > shard.edge_count() - edge_count) {
       throw Error(ErrorCode::kCorrupt, "blob {} has more than {} edges", shard.in_edges().id(),
                   shard.edge_count());

@@ -1,6 +1,6 @@
 // The ingested graph. Each of W workers has one shard: its accounts, and the in-edges of those accounts. The
 // account at local index i of shard s is the vertex i * W + s, which must be below kNoVertex. Both blobs of
-// a shard are block streams (graph/block_stream.h).
+// a shard are frame streams (graph/frame_stream.h).
 #pragma once
 
 #include <functional>
@@ -9,7 +9,7 @@
 
 #include "base/divider.h"
 #include "graph/account.h"
-#include "graph/block_stream.h"
+#include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
 #include "graph/vertex.h"
 
@@ -42,24 +42,24 @@ class ShardWriter {
   void append_in_edge(uint32_t target_index, Vertex source) {
     targets_.push_back(target_index);
     sources_.push_back(source);
-    if (sources_.size() == kBlockEdgeCount) flush_edges();
+    if (sources_.size() == kFrameEdgeCount) flush_edges();
   }
   GraphShard finish();
 
  private:
-  static constexpr size_t kBlockEdgeCount = size_t{1} << 15;
+  static constexpr size_t kFrameEdgeCount = size_t{1} << 15;
 
   void flush_accounts();
   void flush_edges();
 
   std::unique_ptr<BlobWriter> account_blob_;
   std::unique_ptr<BlobWriter> edge_blob_;
-  BlockWriter account_writer_;
-  BlockWriter edge_writer_;
+  FrameWriter account_writer_;
+  FrameWriter edge_writer_;
   AccountList accounts_;
   Array<uint32_t> targets_;
   Array<Vertex> sources_;
-  Buffer block_;
+  Buffer frame_;
   uint32_t last_target_ = 0;
   GraphShard shard_;
 };

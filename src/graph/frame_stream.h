@@ -1,7 +1,7 @@
 // The framing that the graph's blobs share, so that they are written and read in bounded memory:
 //
-//   blob  = magic (8 bytes, the last of which is the version), block...
-//   block = payload size (4 bytes), payload
+//   blob  = magic (8 bytes, the last of which is the version), frame...
+//   frame = payload size (4 bytes), payload
 //
 // The blob store verifies checksums, so the framing has none.
 #pragma once
@@ -13,24 +13,24 @@
 
 namespace roundtrip {
 
-class BlockWriter {
+class FrameWriter {
  public:
-  BlockWriter(BlobWriter& writer, std::string_view magic);
-  void write_block(ByteSpan payload);
+  FrameWriter(BlobWriter& writer, std::string_view magic);
+  void write_frame(ByteSpan payload);
 
  private:
   BlobWriter& writer_;
 };
 
 // Every method throws kCorrupt if the framing is invalid.
-class BlockReader {
+class FrameReader {
  public:
   // `blobs` must outlive the reader.
-  BlockReader(BlobSource& blobs, BlobRef blob, std::string_view magic);
+  FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic);
 
   bool is_at_end() const { return position_ == buffer_.size() && next_offset_ == blob_.size(); }
   // The payload is valid until the next call, and followed by kArrayPaddingBytes readable bytes.
-  ByteSpan read_block();
+  ByteSpan read_frame();
 
  private:
   ByteSpan read_bytes(size_t size);
@@ -42,34 +42,34 @@ class BlockReader {
   uint64_t next_offset_ = 0;  // of the first byte of the blob that is not yet buffered
 };
 
-// Writes `values` as its element count and then blocks of elements.
+// Writes `values` as its element count and then frames of elements.
 template <class T>
-void write_array(BlockWriter& writer, const Array<T>& values) {
-  constexpr size_t kBlockBytes = size_t{256} << 10;
+void write_array(FrameWriter& writer, const Array<T>& values) {
+  constexpr size_t kFrameBytes = size_t{256} << 10;
   Buffer header;
   append_varint(header, values.size());
-  writer.write_block(header);
+  writer.write_frame(header);
   const ByteSpan bytes = as_bytes(values);
-  for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
-    writer.write_block(bytes.subspan(offset, std::min(kBlockBytes, bytes.size() - offset)));
+  for (size_t offset = 0; offset < bytes.size(); offset += kFrameBytes) {
+    writer.write_frame(bytes.subspan(offset, std::min(kFrameBytes, bytes.size() - offset)));
   }
 }
 
 // Throws kCorrupt unless the array has `expected_size` elements.
 template <class T>
-Array<T> read_array(BlockReader& reader, size_t expected_size) {
-  const uint64_t size = ByteReader(reader.read_block()).read_varint();
+Array<T> read_array(FrameReader& reader, size_t expected_size) {
+  const uint64_t size = ByteReader(reader.read_frame()).read_varint();
   if (size != expected_size) {
     throw Error(ErrorCode::kCorrupt, "array has {} elements; {} expected", size, expected_size);
   }
   Array<T> values(size);
   for (size_t offset = 0; offset < values.size_bytes();) {
-    const ByteSpan block = reader.read_block();
-    if (block.size() > values.size_bytes() - offset) {
-      throw Error(ErrorCode::kCorrupt, "block of {} bytes overruns an array of {}", block.size(), size);
+    const ByteSpan frame = reader.read_frame();
+    if (frame.size() > values.size_bytes() - offset) {
+      throw Error(ErrorCode::kCorrupt, "frame of {} bytes overruns an array of {}", frame.size(), size);
     }
-    std::memcpy(reinterpret_cast<uint8_t*>(values.data()) + offset, block.data(), block.size());
-    offset += block.size();
+    std::memcpy(reinterpret_cast<uint8_t*>(values.data()) + offset, frame.data(), frame.size());
+    offset += frame.size();
   }
   return values;
 }

@@ -1,4 +1,4 @@
-#include "graph/block_stream.h"
+#include "graph/frame_stream.h"
 
 namespace roundtrip {
 namespace {
@@ -8,36 +8,36 @@ constexpr size_t kReadAheadBytes = size_t{1} << 20;
 
 }  // namespace
 
-BlockWriter::BlockWriter(BlobWriter& writer, std::string_view magic) : writer_(writer) {
+FrameWriter::FrameWriter(BlobWriter& writer, std::string_view magic) : writer_(writer) {
   check_invariant(magic.size() == kMagicBytes, "a magic has eight bytes");
   writer_.append(as_bytes(magic));
 }
 
-void BlockWriter::write_block(ByteSpan payload) {
-  check_invariant(payload.size() <= UINT32_MAX, "a block's size fits 32 bits");
+void FrameWriter::write_frame(ByteSpan payload) {
+  check_invariant(payload.size() <= UINT32_MAX, "a frame's size fits 32 bits");
   uint8_t header[sizeof(uint32_t)];
   store_unaligned(header, static_cast<uint32_t>(payload.size()));
   writer_.append(header);
   writer_.append(payload);
 }
 
-BlockReader::BlockReader(BlobSource& blobs, BlobRef blob, std::string_view magic)
+FrameReader::FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic)
     : blobs_(blobs), blob_(std::move(blob)) {
   if (as_text(read_bytes(kMagicBytes)) != magic) {
     throw Error(ErrorCode::kCorrupt, "blob {} does not start with the magic {}", blob_.id(), magic);
   }
 }
 
-ByteSpan BlockReader::read_block() {
+ByteSpan FrameReader::read_frame() {
   return read_bytes(load_unaligned<uint32_t>(read_bytes(sizeof(uint32_t)).data()));
 }
 
-ByteSpan BlockReader::read_bytes(size_t size) {
+ByteSpan FrameReader::read_bytes(size_t size) {
   const size_t buffered_size = buffer_.size() - position_;
   if (size > buffered_size) {
     const size_t missing_size = size - buffered_size;
     if (missing_size > blob_.size() - next_offset_) {
-      throw Error(ErrorCode::kCorrupt, "blob {} ends {} bytes inside a block", blob_.id(),
+      throw Error(ErrorCode::kCorrupt, "blob {} ends {} bytes inside a frame", blob_.id(),
                   missing_size - (blob_.size() - next_offset_));
     }
     // Aligned reads let the blob store verify each of its chunks once.

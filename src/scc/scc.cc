@@ -1,0 +1,111 @@
+#include "scc/scc.h"
+
+#include "graph/component_ids.h"
+#include "graph/digest.h"
+#include "results/component_table.h"
+#include "scc/decomposition.h"
+#include "scc/labeling.h"
+
+namespace roundtrip {
+namespace {
+
+// What the output needs to know of the input edges, by local index.
+struct EdgeSummary {
+  Array<uint32_t> in_degrees;
+  std::vector<bool> has_self_loop;
+};
+
+EdgeSummary summarize_edges(const SccWorker& worker, const Adjacency& in_edges) {
+  EdgeSummary summary{Array<uint32_t>(worker.row_count), std::vector<bool>(worker.row_count)};
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    summary.in_degrees[index] = in_edges.get_degree(index);
+    summary.has_self_loop[index] = std::ranges::count(in_edges.get_row(index), worker.get_vertex(index)) > 0;
+  }
+  return summary;
+}
+
+AccountList load_accounts(BlobSource& blobs, const GraphShard& shard) {
+  AccountList accounts;
+  scan_accounts(blobs, shard, [&](uint32_t, const AccountList& run) {
+    for (size_t i = 0; i < run.size(); ++i) accounts.push_back(run[i]);
+  });
+  return accounts;
+}
+
+uint64_t compute_component_digest(const AccountList& accounts, const ShardComponents& components) {
+  Array<uint64_t> label_digests(components.labels.size());
+  for (size_t i = 0; i < label_digests.size(); ++i) label_digests[i] = digest_account(components.labels[i]);
+  uint64_t digest = 0;
+  for (size_t index = 0; index < accounts.size(); ++index) {
+    const uint64_t account_digest = digest_account(accounts[index]);
+    const uint32_t component = components.component_indexes[index];
+    digest += digest_edge(account_digest,
+                          component == kSingletonComponent ? account_digest : label_digests[component]);
+  }
+  return digest;
+}
+
+Array<ComponentId> make_component_ids(Array<Vertex> representatives, const ShardComponents& components,
+                                      const EdgeSummary& edges, ComponentTotals& totals) {
+  Array<ComponentId> ids = std::move(representatives);
+  ids.resize(components.component_indexes.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (components.component_indexes[index] == kSingletonComponent && !edges.has_self_loop[index]) {
+      ids[index] = kAcyclicComponent;
+    } else {
+      totals.set_cyclic_vertex_count(totals.cyclic_vertex_count() + 1);
+      totals.set_cyclic_edge_count(totals.cyclic_edge_count() + edges.in_degrees[index]);
+    }
+  }
+  return ids;
+}
+
+}  // namespace
+
+SccResult run_scc(WorkerContext& context, const SccRequest& request) {
+  SccWorker worker(context, request.shard());
+  Adjacency in_edges = load_in_edges(context.blobs, request.shard());
+  in_edges.offsets.push_back(in_edges.offsets.back());  // the proxy's row
+  const EdgeSummary edges = summarize_edges(worker, in_edges);
+  context.counters.progress = 0.1;
+  find_representatives(
+      worker, std::move(in_edges),
+      request.has_gather_edge_limit() ? std::optional(request.gather_edge_limit()) : std::nullopt);
+
+  SccResult result;
+  const AccountList accounts = load_accounts(context.blobs, request.shard());
+  const ShardComponents components = label_components(worker, accounts, result);
+  context.throw_if_cancelled();
+  context.counters.progress = 0.9;
+
+  // Both blobs replicate while the digest is computed.
+  ComponentTotals& totals = *result.mutable_totals();
+  const auto id_writer = context.blobs.create_blob(fmt::format("component-ids-{}", worker.shard_index));
+  write_component_ids(make_component_ids(std::move(worker.representatives), components, edges, totals),
+                      *id_writer);
+  const auto table_writer = context.blobs.create_blob(fmt::format("components-{}", worker.shard_index));
+  write_component_table(accounts, components.component_indexes, components.labels, components.sizes,
+                        *table_writer);
+  totals.set_account_count(accounts.size());
+  totals.set_component_digest(compute_component_digest(accounts, components));
+  *result.mutable_component_ids() = id_writer->finish();
+  *result.mutable_component_table() = table_writer->finish();
+  context.counters.progress = 1;
+  return result;
+}
+
+ComponentTotals merge_scc_results(std::span<const SccResult> results) {
+  ComponentTotals sum;
+  for (const SccResult& result : results) {
+    const ComponentTotals& part = result.totals();
+    sum.set_account_count(sum.account_count() + part.account_count());
+    sum.set_component_count(sum.component_count() + part.component_count());
+    sum.set_largest_component_size(std::max(sum.largest_component_size(), part.largest_component_size()));
+    sum.set_component_digest(sum.component_digest() + part.component_digest());
+    sum.set_cyclic_vertex_count(sum.cyclic_vertex_count() + part.cyclic_vertex_count());
+    sum.set_cyclic_edge_count(sum.cyclic_edge_count() + part.cyclic_edge_count());
+  }
+  return sum;
+}
+
+}  // namespace roundtrip

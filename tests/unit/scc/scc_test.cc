@@ -1,0 +1,201 @@
+#include "scc/scc.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <optional>
+
+#include "graph/digest.h"
+#include "results/component_table.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/test_graphs.h"
+#include "unit/support/worker_group.h"
+
+namespace roundtrip {
+namespace {
+
+struct SccOptions {
+  uint32_t worker_count = 4;
+  std::optional<uint64_t> gather_edge_limit = 0;
+  bool has_minimum_memory = false;
+};
+
+using ComponentsByAccount = std::map<std::string, Component>;
+
+ComponentsByAccount label_expected_components(const TestGraph& graph) {
+  const std::vector<uint32_t> roots = find_expected_components(graph);
+  std::vector<Component> components(graph.vertex_count);
+  for (uint32_t vertex = 0; vertex < graph.vertex_count; ++vertex) {
+    Component& component = components[roots[vertex]];
+    const std::string id = make_account_id(vertex);
+    if (component.size++ == 0 ||
+        std::pair(id.size(), id) < std::pair(component.label.size(), component.label)) {
+      component.label = id;
+    }
+  }
+  ComponentsByAccount result;
+  for (uint32_t vertex = 0; vertex < graph.vertex_count; ++vertex) {
+    result[make_account_id(vertex)] = components[roots[vertex]];
+  }
+  return result;
+}
+
+void check_totals(const ComponentTotals& totals, const ComponentsByAccount& expected) {
+  uint64_t component_count = 0;
+  uint64_t largest_size = 0;
+  uint64_t digest = 0;
+  for (const auto& [account, component] : expected) {
+    component_count += account == component.label;
+    largest_size = std::max(largest_size, component.size);
+    digest += digest_edge(digest_account(AccountView::parse_text(account)),
+                          digest_account(AccountView::parse_text(component.label)));
+  }
+  EXPECT_EQ(totals.account_count(), expected.size());
+  EXPECT_EQ(totals.component_count(), component_count);
+  EXPECT_EQ(totals.largest_component_size(), largest_size);
+  EXPECT_EQ(totals.component_digest(), digest);
+}
+
+ComponentsByAccount read_components(BlobSource& blobs, std::span<const SccResult> results) {
+  ComponentsByAccount components;
+  for (const SccResult& result : results) {
+    visit_component_rows(blobs, result.component_table(), [&](std::span<const ComponentRow> rows) {
+      for (const ComponentRow& row : rows) {
+        components[row.account.to_string()] = {row.label.to_string(), row.component_size};
+      }
+    });
+  }
+  return components;
+}
+
+// Runs the phase, and compares the component table and the totals with the oracle.
+WorkerGroupTotals check_scc(const TestGraph& graph, const SccOptions& options) {
+  MemoryBlobs blobs;
+  const std::vector<GraphShard> shards = write_shards(graph, options.worker_count, blobs);
+  std::vector<SccResult> results(options.worker_count);
+  const WorkerGroupTotals totals =
+      run_worker_group({.worker_count = options.worker_count}, blobs, [&](WorkerContext& context) {
+        SccRequest request;
+        *request.mutable_shard() = shards[context.exchange.get_worker_index()];
+        if (options.gather_edge_limit) request.set_gather_edge_limit(*options.gather_edge_limit);
+        if (options.has_minimum_memory) context.memory_bytes = estimate_scc_memory_bytes(request.shard());
+        results[context.exchange.get_worker_index()] = run_scc(context, request);
+      });
+  const ComponentsByAccount expected = label_expected_components(graph);
+  EXPECT_TRUE(read_components(blobs, results) == expected);
+  check_totals(merge_scc_results(results), expected);
+  return totals;
+}
+
+TEST(SccTest, AcceptsAnEmptyGraph) {
+  check_scc({}, {.gather_edge_limit = std::nullopt});
+  check_scc({}, {});
+}
+
+TEST(SccTest, AcceptsMoreWorkersThanVertices) {
+  for (const uint32_t worker_count : {7, 40, 260}) {
+    check_scc({5, {{0, 1}, {1, 2}, {2, 0}, {2, 3}, {4, 4}}}, {.worker_count = worker_count});
+  }
+}
+
+TEST(SccTest, MatchesOracleOnRandomGraphs) {
+  const std::array<std::optional<uint64_t>, 4> gather_limits = {0, 0, 40, std::nullopt};
+  for (uint64_t seed = 0; seed < 240; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const uint32_t vertex_count = 1 + random() % (seed % 2 == 0 ? 30 : 600);
+    const TestGraph graph =
+        make_random_graph(vertex_count, random() % (vertex_count * 4), seed, seed % 3 == 0);
+    check_scc(graph, {.worker_count = static_cast<uint32_t>(1 + random() % 8),
+                      .gather_edge_limit = gather_limits[random() % gather_limits.size()]});
+  }
+}
+
+// Many dense components, which neither the core nor elimination takes, linked at random by long paths.
+TEST(SccTest, MatchesOracleOnLinkedCommunities) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    TestGraph graph;
+    for (int i = 0; i < 25; ++i) graph.append_graph(make_random_graph(5 + random() % 40, 300, random()));
+    const uint32_t community_vertex_count = graph.vertex_count;
+    for (int i = 0; i < 40; ++i) {
+      const uint32_t first = graph.append_graph(make_chain({1}, 1 + random() % 100));
+      graph.edges.emplace_back(random() % community_vertex_count, first);
+      graph.edges.emplace_back(graph.vertex_count - 1, random() % community_vertex_count);
+    }
+    check_scc(graph, {.worker_count = static_cast<uint32_t>(1 + seed % 6)});
+  }
+}
+
+TEST(SccTest, MatchesOracleOnGridsWithMissingEdges) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const Links links = std::array{Links::kTwoWay, Links::kAlternating, Links::kOneWay}[seed % 3];
+    TestGraph graph = make_grid(90, 40, links, links, seed % 2 == 0);
+    std::erase_if(graph.edges, [&](const auto&) { return random() % 24 < seed; });
+    check_scc(graph, {.worker_count = 3});
+  }
+}
+
+struct DeepGraphCase {
+  std::string name;
+  std::function<TestGraph()> make_graph;
+};
+
+class DeepGraphTest : public testing::TestWithParam<DeepGraphCase> {};
+
+// A method that is bound by the diameter needs thousands of rounds on each of these graphs.
+TEST_P(DeepGraphTest, NeedsFewRoundsWithoutGathering) {
+  constexpr uint32_t kWorkerCount = 3;
+  constexpr uint64_t kRoundCountMax = 1500;
+  const WorkerGroupTotals totals = check_scc(GetParam().make_graph(), {.worker_count = kWorkerCount});
+  // Every round or reduction has at least one packet between each pair of workers.
+  EXPECT_LT(totals.packet_count, kRoundCountMax * kWorkerCount * kWorkerCount * 2);
+}
+
+TEST_P(DeepGraphTest, MatchesOracleWhenTheRemainderIsGathered) {
+  check_scc(GetParam().make_graph(), {.worker_count = 5, .gather_edge_limit = 3000});
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Families, DeepGraphTest,
+    testing::Values(
+        DeepGraphCase{"Ring", [] { return make_chain({1}, 30000, true); }},
+        DeepGraphCase{"Path", [] { return make_chain({1}, 30000); }},
+        DeepGraphCase{"TwoWayChain", [] { return make_grid(30000, 1, Links::kTwoWay, Links::kNone); }},
+        DeepGraphCase{"ChainOfTwoCycles", [] { return make_chain(make_clique(2), 15000); }},
+        DeepGraphCase{"ChainOfCliques", [] { return make_chain(make_clique(10), 3000); }},
+        DeepGraphCase{"TwoWayLadder", [] { return make_grid(15000, 2, Links::kTwoWay, Links::kTwoWay); }},
+        DeepGraphCase{"OpposedLadder",
+                      [] { return make_grid(15000, 2, Links::kAlternating, Links::kTwoWay); }},
+        DeepGraphCase{"AcyclicLadder", [] { return make_grid(15000, 2, Links::kOneWay, Links::kOneWay); }},
+        DeepGraphCase{"WideRing", [] { return make_grid(8000, 4, Links::kOneWay, Links::kTwoWay, true); }}),
+    [](const auto& parameter) { return parameter.param.name; });
+
+TEST(SccTest, SpillsWithTheMinimumMemory) {
+  TestGraph graph = make_random_graph(20000, 120000, 1, true);
+  graph.append_graph(make_random_graph(10000, 100000, 2));
+  graph.append_graph(make_grid(20000, 3, Links::kTwoWay, Links::kTwoWay));
+  EXPECT_GT(check_scc(graph, {.worker_count = 2, .has_minimum_memory = true}).spilled_bytes, 0);
+}
+
+TEST(SccTest, RefusesABudgetBelowTheEstimate) {
+  MemoryBlobs blobs;
+  SccRequest request;
+  *request.mutable_shard() = write_shards(make_clique(5), 1, blobs)[0];
+  const uint64_t needed_bytes = estimate_scc_memory_bytes(request.shard());
+  try {
+    run_worker_group({.memory_bytes = needed_bytes - 1}, blobs,
+                     [&](WorkerContext& context) { run_scc(context, request); });
+    FAIL() << "the phase accepted the budget";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kOutOfMemory);
+    EXPECT_THAT(error.what(), testing::HasSubstr(std::to_string(needed_bytes)));
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip
