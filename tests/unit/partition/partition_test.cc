@@ -1,0 +1,208 @@
+#include "partition/partition.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "graph/graph_piece.h"
+#include "scc/scc.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/test_graphs.h"
+#include "unit/support/worker_group.h"
+
+namespace roundtrip {
+namespace {
+
+using AccountEdges = std::vector<std::pair<std::string, std::string>>;
+
+// The stored pieces, indexed by rank.
+struct RankedGraph {
+  std::vector<std::string> accounts;
+  std::array<std::vector<std::vector<Vertex>>, 2> rows;
+
+  uint64_t get_degree_product(Vertex vertex) const {
+    return rows[kForward][vertex].size() * rows[kBackward][vertex].size();
+  }
+  AccountEdges list_edges(Direction direction) const {
+    AccountEdges edges;
+    for (Vertex vertex = 0; vertex < accounts.size(); ++vertex) {
+      for (const Vertex neighbor : rows[direction][vertex]) {
+        edges.emplace_back(accounts.at(direction == kForward ? vertex : neighbor),
+                           accounts.at(direction == kForward ? neighbor : vertex));
+      }
+    }
+    std::ranges::sort(edges);
+    return edges;
+  }
+};
+
+RankedGraph read_ranked_graph(BlobSource& blobs, const PartitionResult& result) {
+  const GraphLayout& layout = result.layout();
+  const VertexCodec codec(layout.vertex_count());
+  RankedGraph graph{.accounts = std::vector<std::string>(layout.vertex_count())};
+  for (auto& rows : graph.rows) rows.resize(layout.vertex_count());
+  for (uint32_t index = 0; index < layout.piece_count(); ++index) {
+    const GraphPiece piece = read_graph_piece(blobs, result.pieces(static_cast<int>(index)).blob());
+    for (size_t row = 0; row < piece.accounts.size(); ++row) {
+      const size_t vertex = row * layout.piece_count() + index;
+      graph.accounts.at(vertex) = piece.accounts[row].to_string();
+      for (const Direction direction : kDirections) {
+        const PackedRows& rows = piece.rows[direction];
+        for (size_t i = rows.offsets[row]; i < rows.offsets[row + 1]; ++i) {
+          graph.rows[direction][vertex].push_back(codec.load_vertex(rows.neighbors.data(), i));
+        }
+      }
+    }
+  }
+  return graph;
+}
+
+AccountEdges list_expected_edges(const TestGraph& graph) {
+  const std::vector<uint32_t> components = find_expected_components(graph);
+  AccountEdges edges;
+  for (const auto& [source, target] : graph.edges) {
+    if (components[source] == components[target])
+      edges.emplace_back(make_account_id(source), make_account_id(target));
+  }
+  std::ranges::sort(edges);
+  edges.erase(std::unique(edges.begin(), edges.end()), edges.end());
+  return edges;
+}
+
+class PartitionTest : public testing::Test {
+ protected:
+  // Runs both phases. With `has_minimum_memory`, every worker has its own estimate as its budget.
+  void run_phases(const TestGraph& graph, uint32_t worker_count, PartitionOptions options,
+                  bool has_minimum_memory = false) {
+    blobs = std::make_unique<MemoryBlobs>();
+    const WorkerGroupOptions group{.worker_count = worker_count};
+    const std::vector<GraphShard> shards = write_shards(graph, worker_count, *blobs);
+    std::vector<SccResult> components(worker_count);
+    run_worker_group(group, *blobs, [&](WorkerContext& context) {
+      SccRequest request;
+      *request.mutable_shard() = shards[context.exchange.get_worker_index()];
+      components[context.exchange.get_worker_index()] = run_scc(context, request);
+    });
+    estimated_bytes = estimate_ranked_graph_bytes(shards, merge_scc_results(components));
+
+    options.worker_memory_bytes =
+        has_minimum_memory ? estimate_partition_memory_bytes(shards[0]) : group.memory_bytes;
+    const std::vector<PartitionRequest> requests = plan_partition_requests(shards, components, options);
+    std::vector<PartitionResult> results(worker_count);
+    totals = run_worker_group(group, *blobs, [&](WorkerContext& context) {
+      const PartitionRequest& request = requests[context.exchange.get_worker_index()];
+      if (has_minimum_memory) context.memory_bytes = estimate_partition_memory_bytes(request.shard());
+      results[context.exchange.get_worker_index()] = run_partition(context, request);
+    });
+    result = merge_partition_results(results);
+    ranked = read_ranked_graph(*blobs, result);
+  }
+
+  void check_result(const TestGraph& graph) const {
+    const AccountEdges expected = list_expected_edges(graph);
+    EXPECT_EQ(result.layout().edge_count(), expected.size());
+    EXPECT_EQ(result.layout().piece_count() % result.layout().partition_count(), 0);
+    EXPECT_EQ(std::set(ranked.accounts.begin(), ranked.accounts.end()).size(), ranked.accounts.size());
+    for (const Direction direction : kDirections) {
+      EXPECT_TRUE(ranked.list_edges(direction) == expected);
+      for (const std::vector<Vertex>& row : ranked.rows[direction]) {
+        ASSERT_FALSE(row.empty());
+        ASSERT_TRUE(std::ranges::is_sorted(row, std::greater()));
+      }
+    }
+    for (Vertex vertex = 1; vertex < ranked.accounts.size(); ++vertex) {
+      ASSERT_GE(ranked.get_degree_product(vertex - 1), ranked.get_degree_product(vertex));
+    }
+    uint32_t previous_end = 0;
+    for (const uint32_t end : result.plan().range_ends()) ASSERT_LT(std::exchange(previous_end, end), end);
+    EXPECT_EQ(previous_end, result.layout().vertex_count());
+  }
+
+  std::unique_ptr<MemoryBlobs> blobs;
+  WorkerGroupTotals totals;
+  uint64_t estimated_bytes = 0;
+  PartitionResult result;
+  RankedGraph ranked;
+};
+
+TEST_F(PartitionTest, KeepsExactlyTheEdgesInsideComponents) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    TestGraph graph;
+    for (uint64_t i = 0; i <= seed % 4; ++i) {
+      const uint32_t vertex_count = 1 + random() % (seed % 2 == 0 ? 20 : 500);
+      const uint32_t first = graph.append_graph(
+          make_random_graph(vertex_count, random() % (vertex_count * 4), random(), i % 2 == 0));
+      for (int link = 0; link < 20 && first > 0; ++link) {
+        graph.edges.emplace_back(random() % first, first + random() % vertex_count);
+      }
+    }
+    run_phases(graph, 1 + random() % 8,
+               {.partition_count = static_cast<uint32_t>(1 + random() % 12),
+                .range_count = static_cast<uint32_t>(1 + random() % 50)});
+    check_result(graph);
+  }
+}
+
+TEST_F(PartitionTest, AcyclicGraphHasNoVerticesAndNoRanges) {
+  for (const TestGraph& graph : {TestGraph{}, make_chain({1}, 10)}) {
+    run_phases(graph, 3, {.partition_count = 2, .range_count = 8});
+    EXPECT_EQ(result.layout().vertex_count(), 0);
+    EXPECT_EQ(result.pieces_size(), 2);
+    EXPECT_EQ(result.plan().range_ends_size(), 0);
+    EXPECT_THAT(result.plan().estimated_cycle_count_by_length(), testing::Each(0.0));
+  }
+}
+
+TEST_F(PartitionTest, RanksAnAccountThatHasOnlyASelfLoop) {
+  run_phases({3, {{0, 1}, {1, 1}, {1, 2}}}, 40, {.partition_count = 3});
+  EXPECT_THAT(ranked.accounts, testing::ElementsAre(make_account_id(1)));
+  EXPECT_THAT(ranked.rows[kForward][0], testing::ElementsAre(0));
+}
+
+TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
+  const TestGraph graph = make_random_graph(3000, 9000, 5);
+  run_phases(graph, 4, {.partition_count = 1});
+  const std::vector<std::string> accounts = ranked.accounts;
+  run_phases(graph, 4, {.partition_count = 7});
+  EXPECT_EQ(ranked.accounts, accounts);
+}
+
+TEST_F(PartitionTest, StoresEachPieceOnTheNodesOfItsPartition) {
+  const std::vector<std::vector<std::string>> nodes = {{"a:1", "b:1"}, {"c:1", "d:1"}, {"e:1", "a:1"}};
+  run_phases(make_clique(9), 2, {.partition_count = 3, .preferred_nodes = nodes});
+  for (const PieceRecord& piece : result.pieces()) {
+    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(nodes[piece.index() % 3]));
+  }
+}
+
+TEST_F(PartitionTest, ReportsTheHubAndGivesItARangeOfItsOwn) {
+  constexpr uint32_t kVertexCount = 70000;
+  TestGraph graph = make_random_graph(kVertexCount, 200000, 3);
+  const uint32_t hub = graph.vertex_count++;
+  for (uint32_t vertex = 0; vertex < kVertexCount; ++vertex) graph.add_two_way_edge(hub, vertex);
+  run_phases(graph, 5, {.partition_count = 2, .range_count = 64});
+  check_result(graph);
+  const HeavyAccount& heaviest = result.plan().heavy_accounts(0);
+  EXPECT_EQ(heaviest.account(), make_account_id(hub));
+  EXPECT_EQ(heaviest.in_degree(), kVertexCount);
+  EXPECT_EQ(heaviest.out_degree(), kVertexCount);
+  EXPECT_EQ(result.plan().heavy_accounts(7).account(), ranked.accounts[7]);
+  EXPECT_EQ(result.plan().range_ends(0), 1);
+  uint64_t memory_bytes = 0;
+  for (const PieceRecord& piece : result.pieces()) memory_bytes += piece.memory_bytes();
+  EXPECT_THAT(estimated_bytes, testing::AllOf(testing::Ge(memory_bytes), testing::Le(memory_bytes * 3 / 2)));
+}
+
+TEST_F(PartitionTest, SpillsAndTakesSeveralPassesWithTheMinimumMemory) {
+  const TestGraph graph = make_chain(make_clique(2), 330000);
+  run_phases(graph, 2, {.partition_count = 3}, true);
+  check_result(graph);
+  EXPECT_GT(totals.spilled_bytes, 0);
+}
+
+}  // namespace
+}  // namespace roundtrip
