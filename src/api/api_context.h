@@ -1,0 +1,70 @@
+// What the route handlers of one node share.
+#pragma once
+
+#include <mutex>
+#include <semaphore>
+#include <unordered_map>
+
+#include "api/http_server.h"
+#include "api/json.h"
+#include "api/metrics.h"
+#include "api/part_scheduler.h"
+#include "cluster/node.h"
+
+namespace roundtrip {
+
+// Resolves the blob IDs of one job's segments and component table, so that a client can read nothing else,
+// and so that reading many blobs costs the coordinator one snapshot.
+class BlobCatalog {
+ public:
+  explicit BlobCatalog(ClusterClient& client) : client_(client) {}
+
+  // `refresh` fetches the current replicas. Throws kNotFound.
+  BlobRef find_blob(const std::string& job, const std::string& blob_id, bool refresh);
+
+ private:
+  ClusterClient& client_;
+  std::mutex mutex_;
+  std::string job_;
+  std::unordered_map<std::string, BlobRef> blobs_;
+};
+
+struct ApiContext {
+  explicit ApiContext(Node& node);
+
+  // The nodes that are up.
+  PartCluster find_part_cluster();
+  // The coordinator needs seconds to notice a failure, so with `reachable_only` this asks the replicas
+  // itself.
+  ResultSnapshot get_results(const std::string& job, bool reachable_only);
+  // Runs `stream` while it holds one of the kStreamCountMax slots.
+  void run_stream(const std::function<void()>& stream);
+
+  Node& node;
+  ClusterClient& client;
+  ClusterPartExecutor part_executor;
+  BlobCatalog blob_catalog;
+  Metrics metrics;
+  std::counting_semaphore<> stream_slots{kStreamCountMax};
+};
+
+struct RouteCall {
+  ApiContext& context;
+  const ServerRequest& request;
+  const RequestTarget& target;
+  // The path's variable segment: a job's name or a node's ID.
+  std::string subject;
+};
+
+inline ServerResponse make_json_response(const Json& document) { return {.body = format_json(document)}; }
+
+// Throws kInvalidInput.
+Json parse_json_body(const ServerRequest& request);
+
+// Calls `query` with the job's component table, and once more with current replicas if they have moved.
+// Throws `not_finished` before the SCC phase has committed.
+void query_components(const RouteCall& call, const std::function<void(const JobComponents&)>& query);
+
+[[noreturn]] void throw_unknown_account(std::string_view job, std::string_view account);
+
+}  // namespace roundtrip

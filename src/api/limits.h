@@ -1,0 +1,18 @@
+// The limits and defaults of the API that docs/openapi.yaml states.
+#pragma once
+
+#include <cstddef>
+
+namespace roundtrip {
+
+inline constexpr size_t kRequestBodyBytesMax = size_t{4} << 20;
+inline constexpr size_t kRequestHeaderBytesMax = size_t{64} << 10;
+inline constexpr unsigned kConnectionCountMax = 1024;
+// Each holds a few MiB. A further stream waits for a slot, and then fails with `unavailable`.
+inline constexpr ptrdiff_t kStreamCountMax = 8;
+inline constexpr size_t kBatchAccountCountMax = 10'000;
+
+inline constexpr size_t kDefaultMemberCount = 1000;
+inline constexpr size_t kDefaultLargestComponentCount = 10;
+
+}  // namespace roundtrip

@@ -1,0 +1,57 @@
+// Export, verification and the search for an account's cycles read all of a job's results. They are divided
+// into parts, which run on the nodes that store the blobs.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "api/part.pb.h"
+#include "base/blocking_pool.h"
+#include "net/transport.h"
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+// Runs exactly once, on any thread, and must not block.
+using PartCallback = std::function<void(std::optional<Error> error, PartResult result)>;
+
+class PartExecutor {
+ public:
+  virtual ~PartExecutor() = default;
+  virtual void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                          PartCallback on_result) = 0;
+};
+
+// Runs parts in this process, whatever node they name.
+class LocalPartExecutor : public PartExecutor {
+ public:
+  LocalPartExecutor(BlobSource& blobs, unsigned thread_count);
+
+  void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                  PartCallback on_result) override;
+
+ private:
+  BlobSource& blobs_;
+  std::atomic<size_t> pending_part_count_ = 0;
+  // Separate, so that an investigator's query does not wait for an export.
+  BlockingPool bulk_threads_;
+  BlockingPool query_threads_;
+};
+
+// Sends parts to other nodes, and runs those that they send. Stop `transport` before destroying it.
+class ClusterPartExecutor : public PartExecutor {
+ public:
+  ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count);
+
+  void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                  PartCallback on_result) override;
+
+ private:
+  Transport& transport_;
+  LocalPartExecutor local_;
+};
+
+}  // namespace roundtrip
