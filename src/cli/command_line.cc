@@ -1,0 +1,94 @@
+#include "cli/command_line.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/scope_exit.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/termination.h"
+#include "results/export.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr const char* kFooter =
+    "Exit codes: 0 success, 1 failure, 2 bad usage or input, 3 partial result, 4 unknown job or account, "
+    "5 cluster or data unreachable.";
+
+void add_common_options(CLI::App& app, Invocation& invocation) {
+  const auto group = [](CLI::Option* option) { return option->group("Common options"); };
+  ConnectionOptions& connection = invocation.connection;
+  group(
+      app.add_option("--data-dir", connection.data_directory, "Directory of a local cluster, or of one node"))
+      ->type_name("DIR");
+  group(app.add_option("--endpoint", connection.endpoints,
+                       "Node to ask; several, separated by commas, fail over"))
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  group(app.add_option("--credentials", connection.credentials_directory,
+                       "Directory from `credentials create`"))
+      ->type_name("DIR");
+  group(app.add_option("--token-file", connection.token_path, "File with the API token"))->type_name("FILE");
+  group(app.add_flag("--json", invocation.json, "Print one JSON document on stdout"));
+}
+
+void configure_logging() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("roundtrip"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::warn);
+}
+
+int report_error(const ApiError& error, bool json) {
+  print_message("error: {}", error.what());
+  if (json && !has_written_output()) fmt::print("{}", format_error_json(error));
+  return static_cast<int>(to_exit_code(error.get_kind()));
+}
+
+}  // namespace
+
+CLI::App& add_subcommand(CLI::App& parent, Invocation& invocation, const std::string& name,
+                         const std::string& description) {
+  CLI::App& app = *parent.add_subcommand(name, description);
+  add_common_options(app, invocation);
+  return app;
+}
+
+void add_job_argument(CLI::App& app, std::string& job) {
+  app.add_option("JOB", job, "The job's name, or `latest` for the newest complete job")
+      ->required()
+      ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; });
+}
+
+int run_command_line(int argument_count, const char* const* arguments) {
+  configure_logging();
+  const ScopeExit finalize(finalize_s3);
+  Invocation invocation;
+  CLI::App app("Lists the short cycles and the strongly connected components of a graph of transfers.",
+               "roundtrip");
+  app.footer(kFooter)->require_subcommand(0, 1)->set_version_flag("--version",
+                                                                  "roundtrip " ROUNDTRIP_VERSION);
+  add_common_options(app, invocation);
+  for (const auto add_commands :
+       {add_submit_commands, add_job_commands, add_result_commands, add_component_commands,
+        add_cluster_commands, add_node_command, add_generate_command}) {
+    add_commands(app, invocation);
+  }
+  try {
+    app.parse(argument_count, arguments);
+    if (invocation.run) return static_cast<int>(invocation.run());
+    fmt::print(stderr, "{}", app.help());
+    return static_cast<int>(ExitCode::kBadInput);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const bool json = std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0;
+    return report_error({ApiErrorKind::kInvalidInput, "{}; see --help", error.what()}, json);
+  } catch (const std::exception& exception) {
+    raise_termination_signal();
+    return report_error(to_api_error(exception), invocation.json);
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,80 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "base/bytes.h"
+#include "storage/file_system.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr int kSettingsVersion = 1;
+
+}  // namespace
+
+std::optional<std::string> try_read_text_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  std::ostringstream text;
+  errno = 0;
+  text << file.rdbuf();
+  if (text.fail() && errno != 0) return std::nullopt;
+  return std::move(text).str();
+}
+
+std::string read_text_file(const std::filesystem::path& path) {
+  std::optional<std::string> text = try_read_text_file(path == "-" ? "/dev/stdin" : path);
+  if (!text) throw Error(ErrorCode::kInvalidInput, "cannot read {}: {}", path.string(), std::strerror(errno));
+  return std::move(*text);
+}
+
+void write_settings_file(const std::filesystem::path& path, std::string_view format, Json settings) {
+  settings.update({{"format", format}, {"version", kSettingsVersion}});
+  FileSystem& file_system = get_posix_file_system();
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  const std::unique_ptr<File> file = file_system.create_file(temporary_path);
+  file->append(as_bytes(format_json(settings, 2)));
+  file->sync();
+  file_system.rename_file(temporary_path, path);
+  file_system.sync_directory(path.parent_path());
+}
+
+std::optional<Json> read_settings_file(const std::filesystem::path& path, std::string_view format) {
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  Json settings = Json::parse(read_text_file(path), nullptr, false);
+  if (!settings.is_object() || settings["format"] != format || settings["version"] != kSettingsVersion) {
+    throw Error(ErrorCode::kInvalidInput, "{} is not a file of format {}, version {}", path.string(), format,
+                kSettingsVersion);
+  }
+  return settings;
+}
+
+std::string make_absolute_location(const std::string& location) {
+  if (location.empty()) throw Error(ErrorCode::kInvalidInput, "a path must not be empty");
+  if (location.find("://") != std::string::npos) return location;
+  // ".." stays, because removing it would change the meaning of a path through a symbolic link.
+  std::filesystem::path path;
+  for (const std::filesystem::path& element : std::filesystem::absolute(location)) {
+    if (!element.empty() && element != ".") path /= element;
+  }
+  return path;
+}
+
+DirectoryLock::DirectoryLock(const std::filesystem::path& directory)
+    : descriptor_(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) {
+    const Error error(ErrorCode::kInternal, "cannot lock {}: {}", directory.string(), std::strerror(errno));
+    close(descriptor_);
+    throw Error(error);
+  }
+}
+
+DirectoryLock::~DirectoryLock() { close(descriptor_); }
+
+}  // namespace roundtrip
