@@ -6,6 +6,22 @@
 #include "base/sort.h"
 
 namespace roundtrip {
+namespace {
+
+// Inline and by words, because a call to memcmp costs more than comparing a short ID does.
+bool are_texts_equal(std::string_view left, std::string_view right) {
+  if (left.size() != right.size() || left.size() < sizeof(uint64_t)) return left == right;
+  const auto get_difference = [&](size_t offset) {
+    return load_unaligned<uint64_t>(&as_bytes(left)[offset]) ^ load_unaligned<uint64_t>(&as_bytes(right)[offset]);
+  };
+  const size_t last_offset = left.size() - sizeof(uint64_t);
+  for (size_t offset = 0; offset < last_offset; offset += sizeof(uint64_t)) {
+    if (get_difference(offset) != 0) return false;
+  }
+  return get_difference(last_offset) == 0;
+}
+
+}  // namespace
 
 size_t AccountDictionary::get_slot_count(size_t account_count) {
   return std::bit_ceil(account_count + account_count / 2 + 1);
@@ -69,7 +85,7 @@ inline uint32_t AccountDictionary::intern_text(AccountView account, uint64_t has
       text_.append(as_bytes(account.get_non_integer()));
       return add_key(slot, tag | offset);
     }
-    if ((slot.key & ~kOffsetMask) == tag && decode_key(slot.key) == account) return slot.index;
+    if ((slot.key & ~kOffsetMask) == tag && are_texts_equal(decode_key(slot.key).get_non_integer(), account.get_non_integer())) return slot.index;
   }
 }
 

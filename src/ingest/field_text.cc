@@ -19,11 +19,6 @@ std::optional<T> try_parse_whole(std::string_view text) {
 
 }  // namespace
 
-std::string_view remove_byte_order_mark(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-}
-
 std::string quote_excerpt(std::string_view text) {
   constexpr size_t kExcerptBytesMax = 100;
   return fmt::format("{:?}{}", text.substr(0, kExcerptBytesMax), text.size() > kExcerptBytesMax ? "..." : "");

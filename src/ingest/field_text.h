@@ -14,7 +14,10 @@ inline std::string_view trim_spaces(std::string_view text) {
   return text;
 }
 
-std::string_view remove_byte_order_mark(std::string_view text);
+inline std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
 
 // The start of `text`, quoted and escaped, so that a message stays short and valid UTF-8.
 std::string quote_excerpt(std::string_view text);
