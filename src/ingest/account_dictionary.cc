@@ -12,7 +12,8 @@ namespace {
 bool are_texts_equal(std::string_view left, std::string_view right) {
   if (left.size() != right.size() || left.size() < sizeof(uint64_t)) return left == right;
   const auto get_difference = [&](size_t offset) {
-    return load_unaligned<uint64_t>(&as_bytes(left)[offset]) ^ load_unaligned<uint64_t>(&as_bytes(right)[offset]);
+    return load_unaligned<uint64_t>(&as_bytes(left)[offset]) ^
+           load_unaligned<uint64_t>(&as_bytes(right)[offset]);
   };
   const size_t last_offset = left.size() - sizeof(uint64_t);
   for (size_t offset = 0; offset < last_offset; offset += sizeof(uint64_t)) {
@@ -85,7 +86,9 @@ inline uint32_t AccountDictionary::intern_text(AccountView account, uint64_t has
       text_.append(as_bytes(account.get_non_integer()));
       return add_key(slot, tag | offset);
     }
-    if ((slot.key & ~kOffsetMask) == tag && are_texts_equal(decode_key(slot.key).get_non_integer(), account.get_non_integer())) return slot.index;
+    if ((slot.key & ~kOffsetMask) == tag &&
+        are_texts_equal(decode_key(slot.key).get_non_integer(), account.get_non_integer()))
+      return slot.index;
   }
 }
 

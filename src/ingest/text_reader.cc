@@ -64,7 +64,7 @@ class TextReader : public RowReader {
     block_ = {};
     if (!layout_ || failure_ || peek_text(kBlockBytes).empty()) return nullptr;
     if (!try_parse_block(kBlockBytes) && !try_parse_block(kRowBytesMax)) {
-      report_incomplete_row();
+      failure_ = describe_incomplete_row();
       return nullptr;
     }
     batch_.size = parser_->num_rows();
@@ -139,6 +139,8 @@ class TextReader : public RowReader {
   // Parses the complete rows among the next `size` bytes. Returns false if there is none.
   bool try_parse_block(size_t size) {
     block_ = peek_text(size);
+    // Arrow's vectorized scan overlooks the delimiters and line ends that closely follow a NUL byte.
+    block_ = block_.substr(0, block_.find('\0'));
     batch_.malformed_rows.clear();
     counted_offset_ = 0;
     uint32_t parsed_size = 0;
@@ -147,14 +149,13 @@ class TextReader : public RowReader {
     return parsed_size > 0;
   }
 
-  void report_incomplete_row() {
-    const std::string excerpt = quote_excerpt(peek_text(kRowBytesMax));
-    failure_ = ReadFailure{
-        .row = {line_count_, is_stream_finished_
-                                 ? fmt::format("the quoted field in {} is not closed", excerpt)
-                                 : fmt::format("the row {} exceeds {} bytes, or has an unclosed quote",
-                                               excerpt, kRowBytesMax)},
-        .is_misaligned = is_stream_finished_ && !is_last_range_};
+  ReadFailure describe_incomplete_row() {
+    const std::string_view text = peek_text(kRowBytesMax);
+    const std::string row = "the row " + quote_excerpt(text);
+    if (text.find('\0') != std::string_view::npos) return {{line_count_, row + " contains a NUL byte"}};
+    if (is_stream_finished_)
+      return {{line_count_, row + " has an unclosed quote"}, /*is_misaligned=*/!is_last_range_};
+    return {{line_count_, fmt::format("{} exceeds {} bytes, or has an unclosed quote", row, kRowBytesMax)}};
   }
 
   void add_malformed_row(const arrow::csv::InvalidRow& row) {

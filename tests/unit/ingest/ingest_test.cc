@@ -1,0 +1,180 @@
+// The shuffles, the dictionary and the memory budget.
+#include <random>
+
+#include "unit/ingest/ingest_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class IngestTest : public IngestFixture {
+ protected:
+  // Integers of every width, and text that is short, long or almost an integer.
+  static std::string make_account(uint64_t number) {
+    const std::string digits = std::to_string(mix_bits(number) >> number % 64);
+    switch (number % 7) {
+      case 0:
+        return "0" + digits;
+      case 1:
+        return "DE89" + digits;
+      case 2:
+        return std::string(number % 101 == 0 ? kAccountIdBytesMax - digits.size() : 1, 'x') + digits;
+      default:
+        return digits;
+    }
+  }
+
+  // Writes rows with a skewed source, and returns the distinct edges.
+  EdgeSet write_random_rows(size_t row_count, uint64_t account_count, uint64_t seed = 1) {
+    std::mt19937_64 random(seed);
+    EdgeSet edges;
+    std::string text = "source,target\n";
+    for (size_t row = 0; row < row_count; ++row) {
+      const std::string source = make_account(random() % 4 == 0 ? 3 : random() % account_count);
+      const std::string target = make_account(random() % account_count);
+      text += fmt::format("{},{}\n", source, target);
+      edges.emplace(source, target);
+    }
+    write_file("input.csv", text);
+    return edges;
+  }
+};
+
+TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyWorkerCount) {
+  const EdgeSet expected = write_random_rows(20'000, 3000);
+  group.buffer_bytes = 256 << 10;
+  for (const uint32_t worker_count : {1, 2, 7, 40}) {
+    group.worker_count = worker_count;
+    const IngestOutcome outcome = ingest_path("input.csv");
+    EXPECT_EQ(outcome.edges, expected);
+    EXPECT_EQ(outcome.summary.rows().read(), 20'000);
+    EXPECT_EQ(outcome.summary.rows().kept(), 20'000);
+    EXPECT_EQ(outcome.totals.spilled_bytes, 0);
+  }
+}
+
+TEST_F(IngestTest, KeepsIdsExactlyApartFromSurroundingSpaces) {
+  const IngestOutcome outcome = ingest_text(
+      "src,dst\n007, 7 \n7,7\n0,00\nNA,-1\n\"a,\"\"b\"\"\",=1+1\n#1,a b\n1234567:,123456789/\n"
+      "9223372036854775807,9223372036854775808\n");
+  EXPECT_EQ(outcome.edges, (EdgeSet{{"007", "7"},
+                                    {"7", "7"},
+                                    {"0", "00"},
+                                    {"NA", "-1"},
+                                    {"a,\"b\"", "=1+1"},
+                                    {"#1", "a b"},
+                                    {"1234567:", "123456789/"},
+                                    {"9223372036854775807", "9223372036854775808"}}));
+}
+
+TEST_F(IngestTest, AcceptsEmptyGraphs) {
+  for (const char* text : {"", "src,dst", "src,dst\n\n", "# comment\n"}) {
+    EXPECT_EQ(ingest_text(text).summary.account_count(), 0) << text;
+  }
+}
+
+TEST_F(IngestTest, NumbersSourcesIndependentlyOfRowOrder) {
+  std::string forward = "src,dst\n";
+  std::string backward = forward;
+  // Enough accounts for some to share the 32 hash bits by which they are sorted first.
+  constexpr uint64_t kAccountCount = 150'000;
+  for (uint64_t index = 0; index < kAccountCount; ++index) {
+    forward += fmt::format("{},0\n", index);
+    backward += fmt::format("{},0\n", kAccountCount - 1 - index);
+  }
+  group.worker_count = 1;
+  EXPECT_EQ(ingest_text(forward).accounts, ingest_text(backward).accounts);
+}
+
+TEST_F(IngestTest, SpillsWhatExceedsTheMemoryBudget) {
+  const EdgeSet expected = write_random_rows(120'000, 1500);
+  group = {.worker_count = 2, .memory_bytes = 300 << 10};
+  const IngestOutcome outcome = ingest_path("input.csv");
+  EXPECT_EQ(outcome.edges, expected);
+  EXPECT_GT(outcome.totals.spilled_bytes, 1 << 20);
+}
+
+TEST_F(IngestTest, RefusesADictionaryThatCannotFit) {
+  write_random_rows(30'000, 30'000);
+  group.memory_bytes = 256 << 10;
+  EXPECT_THAT([&] { ingest_path("input.csv"); }, throws_error(ErrorCode::kOutOfMemory, "needs at least"));
+}
+
+TEST_F(IngestTest, StopsWhenCancelled) {
+  std::stop_source stop_source;
+  stop_source.request_stop();
+  group = {.worker_count = 1, .stop_token = stop_source.get_token()};
+  EXPECT_THAT([&] { ingest_text("1,2\n"); }, throws_error(ErrorCode::kAborted));
+}
+
+TEST_F(IngestTest, FailsIfAFileChangesAfterListing) {
+  const std::string path = write_file("input.csv", "1,2\n");
+  const auto requests = split_evenly(path, 1);
+  const auto listed_time = std::filesystem::last_write_time(path);
+  write_file("input.csv", "1,3\n");
+  std::filesystem::last_write_time(path, listed_time + std::chrono::seconds(1));
+  EXPECT_THAT([&] { run_requests(requests); }, throws_bad_input(path + ": the file changed"));
+  std::filesystem::remove(path);
+  EXPECT_THAT([&] { run_requests(requests); }, throws_bad_input(path + ": the file was removed"));
+}
+
+TEST_F(IngestTest, FailsIfAFileChangesAfterItWasRead) {
+  const std::string path = write_file("input.csv", "1,2\n");
+  // A worker sends nothing about so small a file before it has read all of it.
+  group.worker_count = 2;
+  group.intercept_packet = [&](Packet packet, const PacketSender& deliver) {
+    if (packet.header.destination == 1) std::ofstream(path, std::ios::app) << "2,3\n";
+    deliver(std::move(packet));
+  };
+  EXPECT_THAT([&] { run_requests(split_evenly(path, 1)); }, throws_bad_input("the file changed"));
+}
+
+TEST_F(IngestTest, ReportsAMissingNodeLocalFileAsUnavailable) {
+  spec.set_node_local(true);
+  const std::string path = write_file("input.csv", "1,2\n");
+  const auto requests = split_evenly(path, 1);
+  std::filesystem::remove(path);
+  EXPECT_THAT([&] { run_requests(requests); }, throws_error(ErrorCode::kUnavailable, path));
+}
+
+TEST_F(IngestTest, AppliesFiltersAndReconcilesRows) {
+  spec.set_min_amount("10");
+  spec.set_since("2024-01-02");
+  spec.set_until("2024-01-03");
+  spec.add_excluded_accounts("9");
+  spec.set_max_rejected_rows(3);
+  const IngestOutcome outcome = ingest_text(
+      "from,to,amount,time\n"
+      "1,2,10.00,2024-01-02T00:00:00\n"
+      "2,3,1e3,2024-01-03T00:30:00+01:00\n"
+      "09,1,+10,2024-01-02 23:59:59.999Z\n"
+      "3,4,9.99,2024-01-02\n"
+      "4,5,10,2024-01-01T23:59:59\n"
+      "5,6,10,2024-01-03\n"
+      "9,1,10,2024-01-02\n"
+      "1,9,10,2024-01-02\n"
+      "6,7,\"1,200\",2024-01-02\n"
+      "7,8,10,02/01/2024\n"
+      "7,8,10,1704200000\n");
+  EXPECT_EQ(outcome.edges, (EdgeSet{{"1", "2"}, {"2", "3"}, {"09", "1"}}));
+  EXPECT_EQ(outcome.summary.account_count(), 4);
+  const RowCounts& rows = outcome.summary.rows();
+  EXPECT_THAT((std::array{rows.read(), rows.kept(), rows.filtered(), rows.rejected()}),
+              ElementsAre(11, 3, 5, 3));
+  EXPECT_THAT(outcome.summary.rejected_examples(),
+              ElementsAre(testing::HasSubstr("line 10: the amount \"1,200\""),
+                          testing::HasSubstr("line 11: the time \"02/01/2024\""),
+                          testing::HasSubstr("line 12: the time \"1704200000\" is a number")));
+}
+
+TEST_F(IngestTest, ComparesNumericTimesExactly) {
+  spec.set_time_column("3");
+  spec.set_since("1704200000000000001");
+  EXPECT_THAT(ingest_text("1,2,1704200000000000000\n2,3,1704200000000000001\n").edges,
+              ElementsAre(Pair("2", "3")));
+}
+
+}  // namespace
+}  // namespace roundtrip

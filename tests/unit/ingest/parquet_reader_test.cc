@@ -1,0 +1,105 @@
+#include <arrow/io/file.h>
+#include <arrow/json/from_string.h>
+#include <arrow/memory_pool.h>
+#include <arrow/table.h>
+#include <parquet/arrow/writer.h>
+
+#include "unit/ingest/ingest_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+class ParquetReaderTest : public IngestFixture {
+ protected:
+  void add_column(const std::string& name, const std::shared_ptr<arrow::DataType>& type,
+                  const std::string& json) {
+    fields_.push_back(arrow::field(name, type));
+    arrays_.push_back(arrow::json::ArrayFromJSONString(type, json).ValueOrDie());
+  }
+
+  // Writes the added columns in row groups of two rows.
+  std::string write_table() {
+    const std::string path = directory.get_path() / "input.parquet";
+    const auto table =
+        arrow::Table::Make(arrow::schema(std::exchange(fields_, {})), std::exchange(arrays_, {}));
+    const auto file = arrow::io::FileOutputStream::Open(path).ValueOrDie();
+    const auto properties = parquet::ArrowWriterProperties::Builder().store_schema()->build();
+    EXPECT_TRUE(parquet::arrow::WriteTable(*table, arrow::system_memory_pool(), file, /*chunk_size=*/2,
+                                           parquet::default_writer_properties(), properties)
+                    .ok());
+    EXPECT_TRUE(file->Close().ok());
+    return path;
+  }
+
+ private:
+  arrow::FieldVector fields_;
+  arrow::ArrayVector arrays_;
+};
+
+TEST_F(ParquetReaderTest, ReadsIdsOfEveryTypeAsTheirText) {
+  const std::tuple<std::shared_ptr<arrow::DataType>, std::string, std::string> cases[] = {
+      {arrow::int64(), "[7, 9223372036854775807]", "9223372036854775807"},
+      {arrow::uint64(), "[7, 18446744073709551615]", "18446744073709551615"},
+      {arrow::int16(), "[7, -3]", "-3"},
+      {arrow::uint32(), "[7, 4294967295]", "4294967295"},
+      {arrow::decimal128(22, 0), R"(["7", "1000000000000000000000"])", "1000000000000000000000"},
+      {arrow::utf8(), R"(["7", " 007 "])", "007"},
+      {arrow::large_utf8(), R"(["7", "NA"])", "NA"},
+      {arrow::binary(), R"(["7", "x"])", "x"},
+      {arrow::dictionary(arrow::int32(), arrow::utf8()), R"(["7", "é"])", "é"},
+  };
+  for (const auto& [type, json, expected_id] : cases) {
+    add_column("Target", arrow::utf8(), R"(["7", "a"])");
+    add_column("nested", arrow::struct_({{"a", arrow::int8()}, {"b", arrow::int8()}}), "[[1, 2], [3, 4]]");
+    add_column("Source", type, json);
+    const IngestOutcome outcome = ingest_path(write_table());
+    EXPECT_EQ(outcome.edges, (EdgeSet{{"7", "7"}, {expected_id, "a"}})) << type->ToString();
+    EXPECT_EQ(outcome.summary.account_count(), 3);
+  }
+}
+
+TEST_F(ParquetReaderTest, ReadsEachRowGroupOnceAndNamesTheBadRow) {
+  add_column("src", arrow::int64(), "[1, 2, 3, 4, 5, 6, 7, 8, 9]");
+  add_column("dst", arrow::int64(), "[2, 3, 4, 5, 6, 7, 8, null, 1]");
+  const std::string path = write_table();
+  for (const size_t split_count : {1, 2, 3, 20}) {
+    spec.set_max_rejected_rows(0);
+    EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+                throws_bad_input(path + ": row 8: the target account is empty"));
+    spec.set_max_rejected_rows(1);
+    const IngestSummary summary = run_requests(split_evenly(path, split_count)).summary;
+    EXPECT_EQ(summary.rows().read(), 9);
+    EXPECT_EQ(summary.edge_count(), 8);
+  }
+}
+
+TEST_F(ParquetReaderTest, FiltersOnTypedColumns) {
+  add_column("src", arrow::int64(), "[1, 2, 3]");
+  add_column("dst", arrow::int64(), "[2, 3, 1]");
+  add_column("amount", arrow::decimal128(9, 2), R"(["10.10", "10.09", "11.00"])");
+  add_column("time", arrow::timestamp(arrow::TimeUnit::MILLI, "America/New_York"),
+             "[86400000, 86400000, 86399999]");
+  spec.set_min_amount("10.1");
+  spec.set_since("1970-01-02");
+  EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"1", "2"}}));
+}
+
+TEST_F(ParquetReaderTest, AcceptsATableWithoutRows) {
+  add_column("src", arrow::int64(), "[]");
+  add_column("dst", arrow::int64(), "[]");
+  EXPECT_EQ(ingest_path(write_table()).summary.rows().read(), 0);
+}
+
+TEST_F(ParquetReaderTest, RefusesFloatingPointIdsAndTruncatedFiles) {
+  add_column("src", arrow::float64(), "[1]");
+  add_column("dst", arrow::int64(), "[2]");
+  const std::string path = write_table();
+  EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("\"src\" has the unsupported type double"));
+  for (const uint64_t size : {std::filesystem::file_size(path) - 1, uint64_t{0}}) {
+    std::filesystem::resize_file(path, size);
+    EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input(path + ": cannot read the file"));
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip

@@ -1,0 +1,140 @@
+// Splits, compression and the line numbers of bad rows.
+#include <arrow/util/compression.h>
+
+#include "ingest/text_rows.h"
+#include "unit/ingest/ingest_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using TextReaderTest = IngestFixture;
+
+std::string make_rows(size_t first, size_t count, std::string_view suffix = "\n") {
+  std::string text;
+  for (size_t row = first; row < first + count; ++row) text += fmt::format("{},{}{}", row, row + 1, suffix);
+  return text;
+}
+
+EdgeSet make_edges(size_t count) {
+  EdgeSet edges;
+  for (size_t row = 0; row < count; ++row) edges.emplace(std::to_string(row), std::to_string(row + 1));
+  return edges;
+}
+
+std::string compress_text(arrow::Compression::type type, std::string_view text) {
+  const auto codec = arrow::util::Codec::Create(type).ValueOrDie();
+  const uint8_t* input = as_bytes(text).data();
+  Buffer output(codec->MaxCompressedLen(text.size(), input));
+  output.resize(codec->Compress(text.size(), input, output.size(), output.data()).ValueOrDie());
+  return std::string(as_text(output));
+}
+
+TEST_F(TextReaderTest, ReadsEachRowOnceWhereverTheSplitsEnd) {
+  for (const std::string line_end : {"\n", "\r\n", "\r"}) {
+    const std::string text =
+        "\xEF\xBB\xBFTitle" + line_end + "src,dst" + line_end + make_rows(0, 20, line_end) + "20,21";
+    const std::string path = write_file("input.csv", text);
+    for (const size_t split_count : {size_t{2}, size_t{9}, text.size()}) {
+      const IngestOutcome outcome = run_requests(split_evenly(path, split_count));
+      EXPECT_EQ(outcome.edges, make_edges(21));
+      EXPECT_EQ(outcome.summary.rows().read(), 21);
+    }
+  }
+}
+
+// The rows that each worker read show whether the file stayed split.
+TEST_F(TextReaderTest, SplitsAFileWithQuotedLineEnds) {
+  const auto requests =
+      split_evenly(write_file("input.csv", "src,dst,memo\n" + make_rows(0, 300, ",\"a\nb,c\nd\"\n")), 48);
+  std::array<uint64_t, 3> row_counts;
+  MemoryBlobs blobs;
+  run_worker_group(group, blobs, [&](WorkerContext& context) {
+    const uint32_t index = context.exchange.get_worker_index();
+    row_counts[index] = run_ingest(context, requests[index]).rows().read();
+  });
+  EXPECT_THAT(row_counts, testing::Each(testing::Gt(80)));
+  EXPECT_EQ(run_requests(requests).edges, make_edges(300));
+}
+
+TEST_F(TextReaderTest, NeverReadsAQuotedFieldAsRows) {
+  const std::string memo = ",\"\n" + make_rows(1000, 300, ",memo\n") + "\"\n";
+  const std::string path = write_file("input.csv", "src,dst,memo\n" + make_rows(0, 3, memo));
+  for (const size_t split_count : {2, 5, 16}) {
+    const IngestOutcome outcome = run_requests(split_evenly(path, split_count));
+    EXPECT_EQ(outcome.edges, make_edges(3));
+    EXPECT_EQ(outcome.summary.rows().read(), 3);
+  }
+}
+
+TEST_F(TextReaderTest, IgnoresCommentsBlankRowsAndRepeatedHeaders) {
+  const IngestOutcome outcome = ingest_text(
+      "src,dst\n0,1\n\n  \n,\n,,,\n#comment\n# a, b\n% a, b, c\n\xEF\xBB\xBFsrc,dst\n1,2\n\"# a\",b\n");
+  EXPECT_EQ(outcome.edges, (EdgeSet{{"0", "1"}, {"1", "2"}, {"# a", "b"}}));
+  EXPECT_EQ(outcome.summary.rows().read(), 3);
+}
+
+TEST_F(TextReaderTest, NamesTheLineAndCauseOfTheFirstBadRow) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"5,,", "the target account is empty"},
+      {" ,5,", "the source account is empty"},
+      {std::string("5,6,\0", 5), R"(the row "5,6,\x00)"},
+      {"5,6", "expected 3 fields, found 2"},
+      {"5,6,7,8", "expected 3 fields, found 4"},
+      {"5,caf\xE9,", R"(the target account "caf\xe9" is not valid UTF-8)"},
+      {"5,0123456789\xFF,", R"(the target account "0123456789\xff" is not valid UTF-8)"},
+      {std::string(kAccountIdBytesMax + 1, 'x') + ",5,", "the source account \"xxx"},
+      {"5,6," + std::string(kRowBytesMax, 'x'), "the row \"5,6,xxx"},
+  };
+  // 3 lines, then 2 lines per row, then a comment.
+  const std::string prefix =
+      "# comment\r\n\r\nsrc,dst,memo\r\n" + make_rows(0, 6000, ",\"a\r\nb\"\r\n") + "# comment\n";
+  for (const auto& [row, cause] : cases) {
+    const std::string path =
+        write_file("input.csv", prefix + row + "\n" + make_rows(0, 2000, ",\n") + "1,,\n");
+    for (const size_t split_count : {1, 7}) {
+      EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+                  throws_bad_input(path + ": line 12005: " + cause));
+    }
+  }
+}
+
+TEST_F(TextReaderTest, RefusesAnUnclosedQuoteEvenIfRowsMayBeRejected) {
+  spec.set_max_rejected_rows(1000);
+  const std::string path = write_file("input.csv", make_rows(0, 50) + "7,\"8\n" + make_rows(0, 50));
+  for (const size_t split_count : {1, 4}) {
+    EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+                throws_bad_input("line 51: the row \"7,\\\"8"));
+  }
+}
+
+TEST_F(TextReaderTest, LimitsRejectedRowsOverAllWorkers) {
+  const std::string path = write_file(
+      "input.csv", make_rows(0, 10) + "1,\n" + make_rows(10, 30) + "1\n" + make_rows(40, 30) + ",1\n");
+  spec.set_max_rejected_rows(2);
+  EXPECT_THAT([&] { run_requests(split_evenly(path, 3)); }, throws_bad_input("--max-rejected-rows allows 2"));
+  spec.set_max_rejected_rows(3);
+  const IngestOutcome outcome = run_requests(split_evenly(path, 3));
+  EXPECT_EQ(outcome.edges, make_edges(70));
+  EXPECT_EQ(outcome.summary.rows().read(), 73);
+  EXPECT_THAT(outcome.summary.rejected_examples(),
+              ElementsAre(HasSubstr("line 11:"), HasSubstr("line 42:"), HasSubstr("line 73:")));
+}
+
+TEST_F(TextReaderTest, ReadsConcatenatedStreamsAndRefusesTruncatedOnes) {
+  for (const auto& [name, type] :
+       {std::pair{"a.csv.GZ", arrow::Compression::GZIP}, {"a.zst", arrow::Compression::ZSTD}}) {
+    const std::string bytes =
+        compress_text(type, make_rows(0, 5000)) + compress_text(type, make_rows(5000, 5000));
+    EXPECT_EQ(ingest_path(write_file(name, bytes)).edges, make_edges(10'000));
+    for (const size_t size : {size_t{0}, size_t{5}, bytes.size() / 4, bytes.size() - 1}) {
+      const std::string path = write_file(name, bytes.substr(0, size));
+      EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input(path)) << size;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip
