@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cluster/control.pb.h"
+#include "net/rpc.h"
+
+namespace roundtrip {
+
+// To a seed. It answers with its term if it is the coordinator, and otherwise fails with the reason.
+inline constexpr RpcMethod<EmptyMessage, CoordinatorTerm> kLocateMethod{{400, "cluster.locate"}};
+inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{{401, "cluster.heartbeat"}};
+inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{{402, "cluster.request"}};
+inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{{403, "cluster.command"}};
+// Between nodes, on the connection that bulk data takes.
+inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{{404, "cluster.probe", TrafficClass::kBulk}};
+// The header is a PartitionQueryHeader; the bodies are the query and its answer.
+inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk};
+
+}  // namespace roundtrip

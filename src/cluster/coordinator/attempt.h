@@ -1,0 +1,73 @@
+// One run of a program on a group of workers.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/context.h"
+
+namespace roundtrip {
+
+struct AttemptPlan {
+  std::string job_id;
+  std::string graph_id;
+  // By worker index.
+  std::vector<NodeIndex> worker_nodes;
+  std::vector<WorkerRequest> requests;
+  uint64_t worker_share_bytes = 0;
+  // The candidates for the copies of the blobs that a node's workers write.
+  std::function<std::vector<std::string>(NodeIndex)> place_copies;
+};
+
+struct AttemptFailure {
+  Error error;
+  NodeIndex node;
+  // Whether the cause is a node that went down. Otherwise all nodes may still be up.
+  bool is_node_lost = false;
+};
+
+// The attempt is open for as long as the object exists; destroying it cancels the workers that still run.
+class Attempt {
+ public:
+  // Starts the workers. `on_reply` runs after each node's answer, and must not destroy the attempt.
+  Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<void()> on_reply = {});
+  ~Attempt();
+
+  // Returns whether the attempt has succeeded or failed. A member that is down fails it.
+  bool poll_completion();
+  const std::optional<AttemptFailure>& get_failure() const { return failure_; }
+  // By worker index, after a success. Every blob in them has the required copies.
+  std::vector<WorkerResult>& get_results() { return results_; }
+
+  const std::string& get_id() const { return id_; }
+  const std::vector<NodeIndex>& get_worker_nodes() const { return worker_nodes_; }
+  double get_elapsed_seconds() const { return context_.get_time_seconds() - start_time_; }
+  double get_progress() const;
+
+ private:
+  struct Host {
+    uint64_t session = 0;
+    std::vector<uint32_t> worker_indexes;
+  };
+
+  void handle_reply(NodeIndex node, std::optional<Error> error, CommandReply reply);
+  void record_failure(AttemptFailure failure);
+  void cancel_workers();
+
+  CoordinatorContext& context_;
+  const std::string id_;
+  const std::vector<NodeIndex> worker_nodes_;
+  const double start_time_;
+  std::map<NodeIndex, Host> running_hosts_;
+  uint64_t checked_membership_version_;
+  std::vector<WorkerResult> results_;
+  std::optional<AttemptFailure> failure_;
+  double failure_time_ = 0;
+  bool is_cancelled_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace roundtrip

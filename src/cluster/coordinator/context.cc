@@ -1,0 +1,82 @@
+#include "cluster/coordinator/context.h"
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+// Keeps a node that sends heartbeats but cannot be called from getting work again at once.
+constexpr double kUnreachableExclusionSeconds = 0.5;
+constexpr double kInvalidationTimeoutSeconds = 2;
+
+}  // namespace
+
+void CoordinatorContext::send_command(NodeIndex node, NodeCommand command, double timeout_seconds,
+                                      CommandCallback on_reply) {
+  const Member& member = membership[node];
+  *command.mutable_term() = term;
+  command.set_sequence(++command_count_);
+  command.set_incarnation(member.get_info().incarnation());
+  environment.send_command(member.get_address(), command, timeout_seconds,
+                           [this, node, session = member.session, on_reply = std::move(on_reply)](
+                               std::optional<Error> error, CommandReply reply) {
+                             const bool is_current = membership[node].session == session;
+                             if (error) {
+                               if (is_current && membership[node].is_up) {
+                                 membership.mark_down(node, error->what());
+                                 membership.exclude_node(node, kUnreachableExclusionSeconds, error->what());
+                               }
+                               error = Error(ErrorCode::kUnavailable, "{}", error->what());
+                             } else if (reply.error_code() != 0) {
+                               error = Error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message());
+                             }
+                             if (is_current && reply.has_load()) record_load(node, reply.load());
+                             if (on_reply) on_reply(std::move(error), std::move(reply));
+                           });
+}
+
+void CoordinatorContext::record_load(NodeIndex node, const NodeLoad& load) {
+  Member& member = membership[node];
+  const NodeLoad& previous = member.load;
+  // Heartbeats and replies overtake one another.
+  if (load.cpu_seconds() < previous.cpu_seconds() || load.sent_bytes() < previous.sent_bytes() ||
+      load.spilled_bytes() < previous.spilled_bytes()) {
+    return;
+  }
+  if (running_job != nullptr && previous.cpu_seconds() > 0) {
+    PhaseCost& cost = running_job->get_phase_cost();
+    cost.set_network_bytes(cost.network_bytes() + load.sent_bytes() - previous.sent_bytes());
+    cost.set_spilled_bytes(cost.spilled_bytes() + load.spilled_bytes() - previous.spilled_bytes());
+    NodeUsage& usage = running_job->usage_by_node[member.get_address()];
+    usage.set_node(member.get_address());
+    usage.set_peak_resident_bytes(std::max(usage.peak_resident_bytes(), load.peak_resident_bytes()));
+    if (running_job->record.phase() == PHASE_SEARCH) {
+      usage.set_search_cpu_seconds(usage.search_cpu_seconds() + load.cpu_seconds() - previous.cpu_seconds());
+    }
+  }
+  member.load = load;
+}
+
+void CoordinatorContext::invalidate_job_caches(std::function<void()> on_done) {
+  ++job_list_version;
+  const auto pending_count = std::make_shared<size_t>(1);
+  const auto count_reply = [pending_count, on_done = std::move(on_done)](auto&&...) {
+    if (--*pending_count == 0 && on_done) on_done();
+  };
+  NodeCommand command;
+  command.mutable_invalidate_job_cache();
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    if (!membership[node].is_up) continue;
+    ++*pending_count;
+    send_command(node, command, kInvalidationTimeoutSeconds, count_reply);
+  }
+  count_reply();
+}
+
+std::string CoordinatorContext::open_attempt() {
+  std::string attempt_id = format_attempt_id(term.epoch(), ++attempt_count_);
+  progress_by_attempt[attempt_id];
+  return attempt_id;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,54 @@
+// The state that the coordinator's components share during one epoch.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/coordinator/blob_catalog.h"
+#include "cluster/coordinator/environment.h"
+#include "cluster/coordinator/job_store.h"
+#include "cluster/coordinator/membership.h"
+
+namespace roundtrip {
+
+// For commands that a node answers at once.
+inline constexpr double kCommandTimeoutSeconds = 10;
+// For commands that take as long as their work. The transport and the heartbeats detect a lost node.
+inline constexpr double kLongCommandTimeoutSeconds = 7 * 24 * 3600;
+
+class CoordinatorContext {
+ public:
+  CoordinatorContext(CoordinatorEnvironment& environment, CoordinatorTerm term, unsigned copy_count)
+      : environment(environment), term(std::move(term)), copy_count(copy_count) {}
+
+  double get_time_seconds() const { return environment.get_time_seconds(); }
+
+  // `on_reply` gets the error of the action too. A node that does not answer is marked down.
+  void send_command(NodeIndex node, NodeCommand command, double timeout_seconds, CommandCallback on_reply = {});
+  // Charges the growth of the node's counters to the running job.
+  void record_load(NodeIndex node, const NodeLoad& load);
+  // Runs `on_done` when every node that is up has answered or timed out.
+  void invalidate_job_caches(std::function<void()> on_done = {});
+
+  // An attempt's blobs are not garbage while it is open, and it cannot commit once it is closed.
+  std::string open_attempt();
+  void close_attempt(const std::string& attempt_id) { progress_by_attempt.erase(attempt_id); }
+
+  CoordinatorEnvironment& environment;
+  const CoordinatorTerm term;
+  // The synced copies that a commit requires.
+  const unsigned copy_count;
+  Membership membership{environment};
+  BlobCatalog catalog{membership};
+  JobStore jobs{environment, catalog};
+  Job* running_job = nullptr;
+  // The open attempts, with the progress that each of their nodes has reported.
+  std::map<std::string, std::map<NodeIndex, double>> progress_by_attempt;
+  uint64_t job_list_version = 1;
+
+ private:
+  uint64_t attempt_count_ = 0;
+  uint64_t command_count_ = 0;
+};
+
+}  // namespace roundtrip

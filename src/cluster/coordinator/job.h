@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "cluster/coordinator/blob_catalog.h"
+#include "cluster/coordinator/task_ledger.h"
+
+namespace roundtrip {
+
+// Why a running job makes no progress. It is not stored, and ends by itself with its cause.
+struct Stall {
+  ErrorCode code = ErrorCode::kUnavailable;
+  std::string reason;
+  std::set<uint32_t> missing_partitions;
+  std::set<std::string> missing_nodes;
+};
+
+// A stall that names the nodes that are down.
+Stall make_node_stall(const Membership& membership, ErrorCode code, std::string reason);
+
+struct Job {
+  // Stored. Only JobStore changes the last two.
+  JobRecord record;
+  JobCheckpoint checkpoint;
+  TaskLedger ledger;
+
+  // Known only to the coordinator that runs the job.
+  bool is_running = false;
+  std::optional<Stall> stall;
+  double phase_progress = 0;
+  std::map<std::string, NodeUsage> usage_by_node;
+  std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
+
+  const std::string& get_id() const { return record.job_id(); }
+  const JobSpec& get_spec() const { return checkpoint.spec(); }
+  const GraphLayout& get_layout() const { return checkpoint.partition().layout(); }
+  PhaseCost& get_phase_cost();
+  uint32_t get_partition_index(const PieceRecord& piece) const {
+    return piece.index() % get_layout().partition_count();
+  }
+
+  // The share of the search that is committed; an estimate.
+  double estimate_search_progress() const;
+  uint64_t estimate_cycle_count() const;
+  // Of one copy of all segments.
+  uint64_t estimate_segment_bytes() const;
+  double estimate_remaining_search_seconds() const;
+};
+
+using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint32_t partition_index)>;
+
+// The blobs of ingest and of the SCC phase that only the next phases read.
+void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
+// The component table, the pieces and the segments, as far as they are committed.
+void visit_result_blobs(const Job& job, const BlobVisitor& visit);
+
+// Describes the blobs that have no copy on a node that is up.
+class MissingBlobs {
+ public:
+  explicit MissingBlobs(const BlobCatalog& catalog) : catalog_(catalog) {}
+
+  // Has the signature of a BlobVisitor.
+  void operator()(const BlobRef& blob, BlobKind kind, uint32_t partition_index);
+  // Nothing if every blob is reachable.
+  std::optional<Stall> make_stall() const;
+
+ private:
+  const BlobCatalog& catalog_;
+  Stall stall_;
+  uint64_t blob_count_ = 0;
+  std::string first_blob_id_;
+};
+
+}  // namespace roundtrip

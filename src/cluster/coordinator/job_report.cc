@@ -1,0 +1,169 @@
+#include "cluster/coordinator/job_report.h"
+
+#include <set>
+
+#include "cluster/coordinator/phase_plans.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kSegmentsPerPage = 20000;
+
+void describe_state(const Job& job, JobStatus& status) {
+  const JobRecord& record = job.record;
+  status.set_state(job.is_running ? JOB_RUNNING : record.state());
+  status.set_phase(record.phase());
+  status.set_reason(record.reason());
+  status.set_error_code(record.error_code());
+  status.set_phase_progress(record.phase() == PHASE_DONE ? 1 : job.phase_progress);
+  status.set_submitted_unix_ms(record.submitted_unix_ms());
+  status.set_finished_unix_ms(record.finished_unix_ms());
+  *status.mutable_phase_costs() = record.phase_costs();
+  if (!job.stall) return;
+  status.set_state(JOB_STALLED);
+  status.set_reason(job.stall->reason);
+  status.set_error_code(static_cast<uint32_t>(job.stall->code));
+  status.mutable_missing_partitions()->Add(job.stall->missing_partitions.begin(), job.stall->missing_partitions.end());
+  status.mutable_missing_nodes()->Add(job.stall->missing_nodes.begin(), job.stall->missing_nodes.end());
+}
+
+void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
+  status.set_input_file_count(checkpoint.input().files_size());
+  for (const FrozenFile& file : checkpoint.input().files()) status.set_input_bytes(status.input_bytes() + file.size());
+  const IngestSummary& ingest = checkpoint.ingest();
+  *status.mutable_rows() = ingest.rows();
+  status.mutable_rejected_examples()->Add(ingest.rejected_examples().begin(), ingest.rejected_examples().end());
+  status.set_account_count(ingest.account_count());
+  status.set_edge_count(ingest.edge_count());
+  if (checkpoint.components().empty()) return;
+  const ComponentTotals totals = get_component_totals(checkpoint);
+  status.set_component_count(totals.component_count());
+  status.set_largest_component_size(totals.largest_component_size());
+  status.set_component_digest(totals.component_digest());
+}
+
+void describe_search(const Job& job, JobStatus& status) {
+  const TaskLedger& ledger = job.ledger;
+  *status.mutable_layout() = job.get_layout();
+  status.set_range_count(ledger.get_ranges().size());
+  status.set_finished_range_count(ledger.get_finished_range_count());
+  *status.mutable_totals() = ledger.get_finished_totals();
+  status.set_committed_cycle_count(ledger.get_cycle_count());
+  status.set_segment_bytes(ledger.get_segment_bytes());
+  SearchEstimate& estimate = *status.mutable_estimate();
+  estimate.set_cycle_count(job.estimate_cycle_count());
+  estimate.set_segment_bytes(job.estimate_segment_bytes());
+  estimate.set_remaining_seconds(job.estimate_remaining_search_seconds());
+  *estimate.mutable_heavy_accounts() = job.checkpoint.partition().plan().heavy_accounts();
+  const auto& counts = ledger.get_heavy_start_cycle_counts();
+  estimate.mutable_cycle_count_by_rank()->insert(counts.begin(), counts.end());
+}
+
+void list_finished_intervals(const TaskLedger& ledger, JobStatus& status) {
+  RankInterval* interval = nullptr;
+  for (const TaskLedger::Range& range : ledger.get_ranges()) {
+    if (!range.is_finished()) continue;
+    if (interval == nullptr || interval->end() != range.first_rank) {
+      interval = status.add_finished_ranges();
+      interval->set_first(range.first_rank);
+    }
+    interval->set_end(range.end_rank);
+  }
+}
+
+void list_partitions(const CoordinatorContext& context, const Job& job, JobStatus& status) {
+  std::vector<std::set<NodeIndex>> storage_nodes(job.get_layout().partition_count());
+  for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
+    for (const CatalogEntry::Copy& copy : context.catalog.get_entries().at(piece.blob().id()).copies) {
+      storage_nodes[job.get_partition_index(piece)].insert(copy.node);
+    }
+  }
+  for (size_t index = 0; index < storage_nodes.size(); ++index) {
+    PartitionStatus& partition = *status.add_partitions();
+    for (const NodeIndex node : storage_nodes[index]) partition.add_storage_nodes(context.membership[node].get_address());
+    if (job.serving_nodes.empty()) continue;
+    for (const NodeIndex node : job.serving_nodes[index]) partition.add_serving_nodes(context.membership[node].get_address());
+  }
+}
+
+}  // namespace
+
+JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
+  JobStatus status;
+  InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
+  input.clear_manifest();
+  input.clear_excluded_accounts();
+  status.set_job_id(job.get_id());
+  status.set_coordinator(context.term.node());
+  status.set_epoch(context.term.epoch());
+  describe_state(job, status);
+  describe_graph(job.checkpoint, status);
+  if (job.checkpoint.has_partition()) describe_search(job, status);
+  return status;
+}
+
+JobStatus make_job_status(const CoordinatorContext& context, const Job& job) {
+  JobStatus status = make_job_summary(context, job);
+  list_finished_intervals(job.ledger, status);
+  list_partitions(context, job, status);
+  *status.mutable_node_usage() = job.checkpoint.node_usage();
+  if (job.record.state() != JOB_COMPLETE) {
+    for (const auto& [address, usage] : job.usage_by_node) *status.add_node_usage() = usage;
+  }
+  return status;
+}
+
+ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const Job& job) {
+  ResultSnapshot snapshot;
+  snapshot.mutable_status()->set_job_id(job.get_id());
+  for (const SccResult& result : job.checkpoint.components()) {
+    context.catalog.refresh_replicas(*snapshot.add_component_table() = result.component_table());
+  }
+  return snapshot;
+}
+
+ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job& job) {
+  ResultSnapshot snapshot = make_component_snapshot(context, job);
+  *snapshot.mutable_status() = make_job_status(context, job);
+  *snapshot.mutable_status()->mutable_spec() = job.get_spec();
+  *snapshot.mutable_input() = job.checkpoint.input();
+  for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
+    context.catalog.refresh_replicas(*snapshot.add_pieces() = piece.blob());
+  }
+  const std::vector<TaskLedger::Range>& ranges = job.ledger.get_ranges();
+  for (uint32_t index = 0; index < ranges.size(); ++index) {
+    if (ranges[index].is_finished()) snapshot.add_ranges()->set_index(index);
+  }
+  return snapshot;
+}
+
+ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job, const ClientRequest& request) {
+  ResultSnapshot page;
+  size_t segment_count = 0;
+  for (const uint32_t index : request.range_indexes()) {
+    if (segment_count >= kSegmentsPerPage) break;
+    const std::vector<TaskLedger::Range>& ranges = job.ledger.get_ranges();
+    if (index >= ranges.size() || !ranges[index].is_finished()) {
+      throw Error(ErrorCode::kNotFound, "range {} of job {} is not finished", index, job.get_spec().name());
+    }
+    const TaskLedger::Range& range = ranges[index];
+    FinishedRange& finished = *page.add_ranges();
+    finished.set_index(index);
+    finished.mutable_ranks()->set_first(range.first_rank);
+    finished.mutable_ranks()->set_end(range.end_rank);
+    *finished.mutable_totals() = range.compute_totals();
+    finished.set_is_reachable(true);
+    for (const TaskCommit& commit : range.commits) {
+      const SearchResult& result = commit.result();
+      RangeSegment& segment = *finished.add_segments();
+      *segment.mutable_totals() = result.totals();
+      segment.set_is_reachable(!result.has_segment() ||
+                               context.catalog.refresh_replicas(*segment.mutable_blob() = result.segment()));
+      if (!segment.is_reachable()) finished.set_is_reachable(false);
+    }
+    segment_count += range.commits.size();
+  }
+  return page;
+}
+
+}  // namespace roundtrip

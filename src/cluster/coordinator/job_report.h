@@ -1,0 +1,19 @@
+// Describes a job to clients.
+#pragma once
+
+#include "cluster/coordinator/context.h"
+
+namespace roundtrip {
+
+// Without the lists that grow with the cluster or the graph.
+JobStatus make_job_summary(const CoordinatorContext& context, const Job& job);
+JobStatus make_job_status(const CoordinatorContext& context, const Job& job);
+
+// Only the job's ID and its component table.
+ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const Job& job);
+// The ranges have only their index. A finished range never changes, so make_range_page may follow later.
+ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job& job);
+// The first of the finished ranges `request.range_indexes()`, up to a bounded number of segments.
+ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job, const ClientRequest& request);
+
+}  // namespace roundtrip

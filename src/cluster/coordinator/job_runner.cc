@@ -1,0 +1,68 @@
+#include "cluster/coordinator/job_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/coordinator/completion_check.h"
+#include "cluster/coordinator/input_freezer.h"
+#include "cluster/coordinator/phase_runner.h"
+#include "cluster/coordinator/search_scheduler.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+
+void JobRunner::advance_jobs() {
+  while (true) {
+    if (context_.running_job == nullptr) {
+      context_.running_job = context_.jobs.find_next_job();
+      if (context_.running_job == nullptr) return;
+      context_.running_job->is_running = true;
+      charged_time_ = context_.get_time_seconds();
+    }
+    Job& job = *context_.running_job;
+    if (!advance_job(job)) return;
+    stop_job(job);
+    if (job.record.state() == JOB_COMPLETE) {
+      context_.environment.confirm_writes([&context = context_] { context.invalidate_job_caches(); });
+    }
+  }
+}
+
+void JobRunner::stop_job(Job& job) {
+  if (context_.running_job != &job) return;
+  step_.reset();
+  context_.running_job = nullptr;
+  job.is_running = false;
+  job.stall.reset();
+  job.serving_nodes.clear();
+  was_stalled_ = false;
+}
+
+std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
+  if (!job.checkpoint.has_input()) return std::make_unique<InputFreezer>(context_, job);
+  if (job.record.phase() < PHASE_SEARCH) return std::make_unique<PhaseRunner>(context_, job);
+  if (!job.ledger.get_open_tasks().empty()) return std::make_unique<SearchScheduler>(context_, job);
+  return std::make_unique<CompletionCheck>(context_, job);
+}
+
+bool JobRunner::advance_job(Job& job) {
+  const double now = context_.get_time_seconds();
+  PhaseCost& cost = job.get_phase_cost();
+  cost.set_seconds(cost.seconds() + now - std::exchange(charged_time_, now));
+  try {
+    while (!is_terminal_state(job.record.state())) {
+      if (!step_) step_ = create_step(job);
+      if (!step_->advance_step()) break;
+      step_.reset();
+      job.stall.reset();
+    }
+  } catch (const Error& error) {
+    context_.jobs.change_state(job, JOB_FAILED, error);
+  }
+  if (std::exchange(was_stalled_, job.stall.has_value()) != job.stall.has_value()) {
+    spdlog::warn("job_stall job={} is_stalled={} reason=\"{}\"", job.get_spec().name(), was_stalled_,
+                 job.stall ? job.stall->reason : "");
+  }
+  return is_terminal_state(job.record.state());
+}
+
+}  // namespace roundtrip

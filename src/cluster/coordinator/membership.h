@@ -1,0 +1,76 @@
+// The nodes that the coordinator knows, and its failure detector. A wrong suspicion costs only time.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "cluster/coordinator/environment.h"
+#include "cluster/records.pb.h"
+
+namespace roundtrip {
+
+// Valid within one epoch.
+using NodeIndex = uint32_t;
+
+struct Member {
+  NodeRecord record;
+  NodeLoad load;
+  ServingState serving;
+  bool is_up = false;
+  // Advances whenever the node comes up, so that holders of an older value know that it was down meanwhile.
+  uint64_t session = 0;
+  uint64_t inventory_sequence = 0;
+  double heartbeat_time = 0;
+  // An excluded node is up and serves its data, but gets no work.
+  bool is_excluded = false;
+  double exclusion_end_time = 0;
+  double exclusion_seconds = 0;
+
+  const NodeInfo& get_info() const { return record.info(); }
+  const std::string& get_address() const { return record.info().address(); }
+  bool is_usable() const { return is_up && !is_excluded && !record.is_decommissioned(); }
+};
+
+class Membership {
+ public:
+  explicit Membership(CoordinatorEnvironment& environment) : environment_(environment) {}
+
+  size_t size() const { return members_.size(); }
+  const Member& operator[](NodeIndex node) const { return members_[node]; }
+  Member& operator[](NodeIndex node) { return members_[node]; }
+  std::optional<NodeIndex> find_node(const std::string& address) const;
+  // A new node is down.
+  NodeIndex find_or_add_node(const std::string& address);
+
+  // Changes whenever a node comes up, goes down, or becomes usable or unusable.
+  uint64_t get_version() const { return version_; }
+  // Ordered so that neighbors are on different machines where possible.
+  std::vector<NodeIndex> list_usable_nodes() const;
+  std::vector<std::string> list_down_addresses() const;
+  // Whether every node that is not decommissioned is usable.
+  bool are_all_nodes_usable() const;
+  // Whether the nodes that are not decommissioned are on more than one machine.
+  bool has_several_machines() const;
+  double get_heartbeat_interval_seconds() const;
+
+  void record_heartbeat(NodeIndex node, const NodeInfo& info);
+  // Until its next heartbeat.
+  void mark_down(NodeIndex node, std::string_view cause);
+  // For at least `seconds_min`, and twice as long as the last time if that ended recently.
+  void exclude_node(NodeIndex node, double seconds_min, std::string_view cause);
+  void decommission_node(NodeIndex node);
+  // Marks silent nodes down and ends exclusions. Call it several times a second.
+  void check_timeouts();
+
+ private:
+  CoordinatorEnvironment& environment_;
+  std::deque<Member> members_;
+  std::unordered_map<std::string, NodeIndex> index_by_address_;
+  uint64_t version_ = 1;
+  double check_time_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,78 @@
+#include "cluster/coordinator/phase_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/coordinator/phase_plans.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// A retry ends a stall once it has run this much longer than the attempt that failed.
+constexpr double kRecoverySeconds = 2;
+
+}  // namespace
+
+bool PhaseRunner::advance_step() {
+  if (attempt_ && attempt_->poll_completion()) {
+    if (!attempt_->get_failure()) {
+      const JobPhase phase = job_.record.phase();
+      context_.jobs.commit_checkpoint(job_, merge_phase_results(phase, attempt_->get_results()),
+                                      static_cast<JobPhase>(phase + 1));
+      return true;
+    }
+    handle_failure();
+  }
+  if (attempt_) {
+    job_.phase_progress = attempt_->get_progress();
+    if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
+  } else if (retries_.can_retry()) {
+    start_attempt();
+  }
+  return false;
+}
+
+void PhaseRunner::start_attempt() {
+  MissingBlobs missing_blobs(context_.catalog);
+  visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
+  job_.stall = missing_blobs.make_stall();
+  if (job_.stall) return;
+
+  const Placement placement(context_.membership, context_.copy_count);
+  try {
+    if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
+      throw Error(ErrorCode::kUnavailable, "{}", shortage);
+    }
+    attempt_ = std::make_unique<Attempt>(context_, plan_phase_attempt(context_, job_, placement));
+  } catch (const Error& error) {
+    const bool can_recover = error.get_code() == ErrorCode::kUnavailable ||
+                             (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
+    if (!can_recover) throw;
+    job_.stall = retries_.make_stall();
+    if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
+    return;
+  }
+  job_.stall = retries_.make_stall();
+  PhaseCost& cost = job_.get_phase_cost();
+  cost.set_attempt_count(cost.attempt_count() + 1);
+  cost.set_worker_count(attempt_->get_worker_nodes().size());
+  spdlog::info("attempt_started job={} phase={} attempt={} worker_count={}", job_.get_spec().name(),
+               get_phase_name(job_.record.phase()), attempt_->get_id(), cost.worker_count());
+}
+
+void PhaseRunner::handle_failure() {
+  const std::unique_ptr<Attempt> attempt = std::move(attempt_);
+  const AttemptFailure& failure = *attempt->get_failure();
+  spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(), attempt->get_id(),
+               context_.membership[failure.node].get_address(), failure.error.what());
+  std::set<NodeIndex> blob_holders;
+  visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
+    for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);
+  });
+  retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  failed_attempt_seconds_ = attempt->get_elapsed_seconds();
+  job_.stall = retries_.make_stall();
+  job_.phase_progress = 0;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,28 @@
+// Runs ingest, SCC or partition: one attempt at a time on the usable nodes, until one succeeds.
+#pragma once
+
+#include <memory>
+
+#include "cluster/coordinator/job_step.h"
+#include "cluster/coordinator/retry_policy.h"
+
+namespace roundtrip {
+
+class PhaseRunner : public JobStep {
+ public:
+  PhaseRunner(CoordinatorContext& context, Job& job) : context_(context), job_(job), retries_(context) {}
+
+  bool advance_step() override;
+
+ private:
+  void start_attempt();
+  void handle_failure();
+
+  CoordinatorContext& context_;
+  Job& job_;
+  RetryPolicy retries_;
+  std::unique_ptr<Attempt> attempt_;
+  double failed_attempt_seconds_ = 0;
+};
+
+}  // namespace roundtrip

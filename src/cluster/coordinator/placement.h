@@ -1,0 +1,49 @@
+// Chooses the nodes for workers and for the copies of blobs.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/membership.h"
+#include "cluster/coordinator/planner.h"
+
+namespace roundtrip {
+
+// A snapshot of the usable nodes, in the ring order of Membership::list_usable_nodes.
+class Placement {
+ public:
+  Placement(const Membership& membership, unsigned copy_count);
+
+  const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
+  ClusterShape get_shape() const;
+  // Empty if the usable nodes can store the required copies; otherwise the reason why not.
+  std::string find_copy_shortage() const;
+
+  // One node per worker, spread by the nodes' slots. Worker i runs on one of preferred_nodes[i] if that keeps
+  // the load even.
+  std::vector<NodeIndex> place_workers(std::span<const std::vector<NodeIndex>> preferred_nodes) const;
+
+  // The candidates for the copies of a blob that `writer` creates: itself, then other nodes, all on different
+  // machines if the cluster has several. Where possible no two of them share an element of
+  // partitions_by_node, so that the loss of one partition's replicas leaves a copy.
+  std::vector<std::string> place_copies(NodeIndex writer,
+                                        std::span<const std::vector<uint32_t>> partitions_by_node = {}) const;
+
+  // The nodes that store each partition.
+  std::vector<std::vector<std::string>> place_partitions(uint32_t partition_count) const;
+
+ private:
+  bool can_store_together(NodeIndex left, NodeIndex right) const;
+
+  const Membership& membership_;
+  unsigned copy_count_;
+  bool has_several_machines_;
+  std::vector<NodeIndex> nodes_;
+  std::vector<size_t> position_by_node_;
+};
+
+// Whether the node's disk has room for `bytes` and then some.
+bool has_disk_space(const Member& member, uint64_t bytes = 0);
+
+}  // namespace roundtrip

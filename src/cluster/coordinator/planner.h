@@ -1,0 +1,45 @@
+// The sizes of a job: workers, partitions, ranges and time slices. Pure functions; see docs/cluster.md.
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/status.pb.h"
+
+namespace roundtrip {
+
+// The usable nodes, each taken to be as small as the smallest.
+struct ClusterShape {
+  uint32_t node_count = 0;
+  uint32_t thread_count = 1;
+  uint64_t work_memory_bytes = 0;
+};
+
+// The workers that a node can host in the first three phases.
+uint32_t get_phase_slot_count(uint32_t thread_count, uint64_t work_memory_bytes);
+
+// The single-core time that the search of such a graph typically takes.
+double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length);
+// As many nodes as the work justifies, but enough for two replicas of each partition on nodes of their own.
+uint32_t select_search_node_count(double cpu_seconds, uint32_t partition_count, const ClusterShape& cluster);
+
+// How a node that holds `partition_count` partitions of `partition_bytes` in all runs the search.
+struct SearchSlots {
+  uint32_t worker_count = 0;  // 0 if the partitions leave too little memory
+  uint64_t share_bytes = 0;
+};
+// `group_size` is 1 for the strategy join, and the graph's partition count for dfs.
+SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes, uint64_t partition_bytes,
+                              uint32_t partition_count, uint32_t group_size);
+
+struct SearchShape {
+  uint32_t partition_count = 1;
+  uint32_t range_count = 1;
+};
+// Throws kOutOfMemory, with the node memory that the graph needs, if two replicas of it do not fit.
+SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
+                        const ClusterShape& cluster);
+
+// Long slices bound the commit rate and the number of segments; short ones split the last tasks.
+double select_time_slice_seconds(uint64_t worker_count, uint64_t pending_task_count, double remaining_seconds);
+
+}  // namespace roundtrip

@@ -1,0 +1,64 @@
+// The committed state of a search: a forest with one root task per start-vertex range. A commit closes one
+// task and opens its children, and a range is finished when it has no open task. The same commits, replayed in
+// the order of their task IDs, give the same ledger.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "cluster/records.pb.h"
+
+namespace roundtrip {
+
+using TaskId = uint64_t;
+
+class TaskLedger {
+ public:
+  struct OpenTask {
+    uint32_t range_index;
+    SearchTask task;
+  };
+  struct Range {
+    uint32_t first_rank;
+    uint32_t end_rank;
+    uint64_t open_task_count = 1;
+    std::vector<TaskCommit> commits;
+
+    bool is_finished() const { return open_task_count == 0; }
+    CycleTotals compute_totals() const;
+  };
+
+  TaskLedger() = default;
+  explicit TaskLedger(std::span<const uint32_t> range_ends);
+
+  // The commit that closes the open task `task_id`. It must be applied before another is made.
+  TaskCommit make_commit(TaskId task_id, SearchResult result) const;
+  // Throws kCorrupt unless the task is open and the IDs of its children are unused.
+  void apply_commit(const TaskCommit& commit);
+
+  const std::map<TaskId, OpenTask>& get_open_tasks() const { return open_tasks_; }
+  const std::vector<Range>& get_ranges() const { return ranges_; }
+  uint32_t get_finished_range_count() const { return finished_range_count_; }
+  const CycleTotals& get_finished_totals() const { return finished_totals_; }
+  // These cover every commit, in unfinished ranges too.
+  uint64_t get_commit_count() const { return commit_count_; }
+  uint64_t get_cycle_count() const { return cycle_count_; }
+  uint64_t get_segment_bytes() const { return segment_bytes_; }
+  const std::map<uint32_t, uint64_t>& get_heavy_start_cycle_counts() const { return heavy_start_cycle_counts_; }
+
+ private:
+  void count_heavy_starts(const SearchResult& result);
+
+  std::vector<Range> ranges_;
+  std::map<TaskId, OpenTask> open_tasks_;
+  TaskId next_task_id_ = 0;
+  uint32_t finished_range_count_ = 0;
+  CycleTotals finished_totals_;
+  uint64_t commit_count_ = 0;
+  uint64_t cycle_count_ = 0;
+  uint64_t segment_bytes_ = 0;
+  std::map<uint32_t, uint64_t> heavy_start_cycle_counts_;
+};
+
+}  // namespace roundtrip

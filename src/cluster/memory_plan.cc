@@ -1,0 +1,42 @@
+#include "cluster/memory_plan.h"
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+// Resident code and libraries, thread stacks, and free memory that the allocator keeps.
+constexpr uint64_t kFixedOverheadBytes = 40 * kMebibyte;
+// One part in this many is for messages in flight, answers to peers' queries and the coordinator's state.
+constexpr uint64_t kProportionalOverheadDivisor = 16;
+constexpr uint64_t kBlobBufferBytes = 4 * kMebibyte;
+// Exchange buffers take at most one part in this many of a share.
+constexpr uint64_t kExchangeDivisor = 6;
+constexpr uint64_t kExchangeBytesMin = kMebibyte;
+
+uint64_t get_exchange_bytes_max(uint32_t group_size) {
+  if (group_size == 1) return kExchangeBytesMin;
+  return std::max(20 * kMebibyte, group_size * kMebibyte / 4);
+}
+
+}  // namespace
+
+uint64_t get_work_memory_bytes(uint64_t node_memory_bytes) {
+  const uint64_t overhead_bytes =
+      kFixedOverheadBytes + kApiMemoryBytes + node_memory_bytes / kProportionalOverheadDivisor;
+  return node_memory_bytes - std::min(overhead_bytes, node_memory_bytes);
+}
+
+WorkerShare divide_worker_share(uint64_t share_bytes, uint32_t group_size) {
+  const uint64_t exchange_bytes =
+      std::clamp(share_bytes / kExchangeDivisor, kExchangeBytesMin, get_exchange_bytes_max(group_size));
+  return {exchange_bytes, share_bytes - std::min(exchange_bytes + kBlobBufferBytes, share_bytes)};
+}
+
+uint64_t get_worker_share_bytes(uint64_t program_bytes, uint32_t group_size) {
+  const uint64_t other_bytes = program_bytes + kBlobBufferBytes;
+  return other_bytes + std::clamp(other_bytes / (kExchangeDivisor - 1) + 1, kExchangeBytesMin,
+                                  get_exchange_bytes_max(group_size));
+}
+
+}  // namespace roundtrip
