@@ -16,6 +16,7 @@
 namespace roundtrip {
 
 class CoordinatorLink;
+class Transport;
 
 inline constexpr std::string_view kLatestJobName = "latest";
 inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
@@ -30,7 +31,7 @@ struct JobComponents {
 
 class ClusterClient {
  public:
-  ClusterClient(CoordinatorLink& link, BlobSource& blobs);
+  ClusterClient(Transport& transport, CoordinatorLink& link, BlobSource& blobs);
   ~ClusterClient();
 
   // Returns the existing job if it has the same name and specification. Throws kConflict if only the name is
@@ -49,7 +50,7 @@ class ClusterClient {
   ResultSnapshot get_results(const std::string& job);
 
   // Returns null until the SCC phase has committed. The result is cached, so a call is cheap and works
-  // without a coordinator; heartbeats invalidate it when the job is deleted or its copies move. If a lookup
+  // without a coordinator; the coordinator invalidates it when `job` may mean another job. If a lookup
   // throws kUnavailable, pass the result as `stale` to fetch the current replicas, and try once more.
   std::shared_ptr<const JobComponents> find_components(const std::string& job,
                                                        const JobComponents* stale = nullptr);

@@ -11,7 +11,8 @@ inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{{401, "cl
 inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{{402, "cluster.request"}};
 inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{{403, "cluster.command"}};
 // Between nodes, on the connection that bulk data takes.
-inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{{404, "cluster.probe", TrafficClass::kBulk}};
+inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{
+    {404, "cluster.probe", TrafficClass::kBulk}};
 // The header is a PartitionQueryHeader; the bodies are the query and its answer.
 inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk};
 

@@ -18,9 +18,10 @@ void validate_job_name(const std::string& name) {
   };
   if (name.empty() || name.size() > kJobNameBytesMax || std::isalnum(static_cast<uint8_t>(name[0])) == 0 ||
       !std::ranges::all_of(name, is_name_character)) {
-    throw Error(ErrorCode::kInvalidInput,
-                "--job must have 1 to {} letters, digits, '.', '_' or '-', and start with a letter or a digit",
-                kJobNameBytesMax);
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "--job must have 1 to {} letters, digits, '.', '_' or '-', and start with a letter or a digit",
+        kJobNameBytesMax);
   }
   if (name == kLatestJobName) {
     throw Error(ErrorCode::kInvalidInput, "--job '{}' is reserved for the newest complete job", name);

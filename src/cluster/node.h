@@ -6,19 +6,17 @@
 
 #include "base/compute_pool.h"
 #include "cluster/cluster_client.h"
+#include "cluster/memory_plan.h"
 #include "cluster/node_options.h"
 #include "net/transport.h"
 
 namespace roundtrip {
 
-// Of NodeOptions::memory_bytes, this much is left for the API's connections, streams and exports.
-inline constexpr uint64_t kApiMemoryBytes = uint64_t{16} << 20;
-
 class Node {
  public:
   // Returns once the peer port is bound; the node then joins the cluster in the background. It also tunes the
   // process's allocator and raises its file limit. Throws kInvalidInput, kUnavailable if the port is taken,
-  // or kConflict if the data directory is in use or belongs to another cluster.
+  // or kConflict if the data directory is in use.
   explicit Node(NodeOptions options);
   ~Node();
 
@@ -38,6 +36,7 @@ class Node {
   NodeLoad get_load() const;
   // Whether a coordinator has answered a recent heartbeat and counts this node as up.
   bool is_ready() const;
+  bool is_coordinator() const;
 
  private:
   struct State;

@@ -199,6 +199,16 @@ std::optional<LocalStore::Copy> LocalStore::find_copy(const std::string& blob_id
   return entry == copies_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::optional<BlobRef> LocalStore::find_blob(const std::string& blob_id) const {
+  const std::optional<Copy> copy = find_copy(blob_id);
+  if (!copy) return std::nullopt;
+  BlobRef blob;
+  blob.set_id(blob_id);
+  blob.set_size(copy->size);
+  blob.set_checksum(copy->checksum);
+  return blob;
+}
+
 void LocalStore::set_copy(const std::string& blob_id, std::optional<Copy> copy) {
   ++status_.inventory_version;
   if (const auto previous = copies_.extract(blob_id)) {

@@ -67,6 +67,8 @@ class LocalStore {
   bool try_read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output);
 
   bool has_copy(const std::string& blob_id, std::optional<uint64_t> checksum = {}) const;
+  // The identity of a copy, without replicas.
+  std::optional<BlobRef> find_blob(const std::string& blob_id) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
   std::vector<std::string> list_blobs(std::string_view prefix = {}) const;
   LocalStoreStatus get_status() const;

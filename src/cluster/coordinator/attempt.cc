@@ -72,11 +72,12 @@ Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<vo
       *run.add_workers() = std::move(plan.requests[worker]);
     }
     for (std::string& address : plan.place_copies(node)) run.add_placement(std::move(address));
-    context.send_command(node, std::move(command), kLongCommandTimeoutSeconds,
-                         guard_.wrap_callback([this, node, on_reply](std::optional<Error> error, CommandReply reply) {
-                           handle_reply(node, std::move(error), std::move(reply));
-                           if (on_reply) on_reply();
-                         }));
+    context.send_command(
+        node, std::move(command), kLongCommandTimeoutSeconds,
+        guard_.wrap_callback([this, node, on_reply](std::optional<Error> error, CommandReply reply) {
+          handle_reply(node, std::move(error), std::move(reply));
+          if (on_reply) on_reply();
+        }));
   }
 }
 

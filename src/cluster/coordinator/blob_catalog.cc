@@ -33,7 +33,8 @@ void BlobCatalog::commit_blob(const BlobRef& blob, BlobKind kind, uint32_t parti
   entry.size = blob.size();
   entry.checksum = blob.checksum();
   uncommitted_ids_.erase(blob.id());
-  for (const std::string& address : blob.replicas()) add_copy(blob.id(), membership_.find_or_add_node(address));
+  for (const std::string& address : blob.replicas())
+    add_copy(blob.id(), membership_.find_or_add_node(address));
   ++version_;
 }
 
@@ -51,7 +52,8 @@ void BlobCatalog::release_blob(const std::string& id) {
 
 void BlobCatalog::release_job_blobs(const std::string& job_id) {
   const std::string prefix = job_id + "/";
-  for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix);) {
+  for (auto entry = entries_.lower_bound(prefix);
+       entry != entries_.end() && entry->first.starts_with(prefix);) {
     release_blob(std::string((entry++)->first));
   }
 }

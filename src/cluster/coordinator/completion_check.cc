@@ -42,19 +42,22 @@ void CompletionCheck::start_pings() {
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
     if (!context_.membership[node].is_up) continue;
     ++pending_count_;
-    context_.send_command(node, command, kCommandTimeoutSeconds,
-                          round_guard_->wrap_callback([this, node](const std::optional<Error>& error, const CommandReply&) {
-                            if (!error) answered_nodes_.insert(node);
-                            if (--pending_count_ == 0) check_time_ = 0;
-                          }));
+    context_.send_command(
+        node, command, kCommandTimeoutSeconds,
+        round_guard_->wrap_callback([this, node](const std::optional<Error>& error, const CommandReply&) {
+          if (!error) answered_nodes_.insert(node);
+          if (--pending_count_ == 0) check_time_ = 0;
+        }));
   }
 }
 
 bool CompletionCheck::are_all_blobs_confirmed() const {
   bool are_all_confirmed = true;
   visit_result_blobs(job_, [&](const BlobRef& blob, BlobKind, uint32_t) {
-    are_all_confirmed = are_all_confirmed && std::ranges::any_of(context_.catalog.list_live_holders(blob.id()),
-                                                                 [this](NodeIndex node) { return answered_nodes_.contains(node); });
+    are_all_confirmed =
+        are_all_confirmed &&
+        std::ranges::any_of(context_.catalog.list_live_holders(blob.id()),
+                            [this](NodeIndex node) { return answered_nodes_.contains(node); });
   });
   return are_all_confirmed;
 }

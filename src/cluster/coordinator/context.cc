@@ -28,7 +28,8 @@ void CoordinatorContext::send_command(NodeIndex node, NodeCommand command, doubl
                                }
                                error = Error(ErrorCode::kUnavailable, "{}", error->what());
                              } else if (reply.error_code() != 0) {
-                               error = Error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message());
+                               error = Error(static_cast<ErrorCode>(reply.error_code()), "{}",
+                                             reply.error_message());
                              }
                              if (is_current && reply.has_load()) record_load(node, reply.load());
                              if (on_reply) on_reply(std::move(error), std::move(reply));

@@ -24,7 +24,8 @@ class CoordinatorContext {
   double get_time_seconds() const { return environment.get_time_seconds(); }
 
   // `on_reply` gets the error of the action too. A node that does not answer is marked down.
-  void send_command(NodeIndex node, NodeCommand command, double timeout_seconds, CommandCallback on_reply = {});
+  void send_command(NodeIndex node, NodeCommand command, double timeout_seconds,
+                    CommandCallback on_reply = {});
   // Charges the growth of the node's counters to the running job.
   void record_load(NodeIndex node, const NodeLoad& load);
   // Runs `on_done` when every node that is up has answered or timed out.

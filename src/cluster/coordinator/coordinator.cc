@@ -40,11 +40,12 @@ void Coordinator::check_node_term(const Heartbeat& heartbeat) {
                 term.cluster_id(), context_.term.cluster_id());
   }
   if (term.epoch() <= context_.term.epoch()) return;
-  const Error error(ErrorCode::kConflict, "node {} has seen epoch {}, but the metadata store is at epoch {}", address,
-                    term.epoch(), context_.term.epoch());
+  const Error error(ErrorCode::kConflict, "node {} has seen epoch {}, but the metadata store is at epoch {}",
+                    address, term.epoch(), context_.term.epoch());
   // Usually this coordinator has been replaced, and the confirmation ends its epoch.
   if (!halt_error_) {
-    context_.environment.confirm_writes([error] { spdlog::critical("metadata_rolled_back error=\"{}\"", error.what()); });
+    context_.environment.confirm_writes(
+        [error] { spdlog::critical("metadata_rolled_back error=\"{}\"", error.what()); });
   }
   halt_error_ = error;
   throw error;
@@ -62,8 +63,9 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   const InventoryUpdate& inventory = heartbeat.inventory();
   const bool is_new_process = member.get_info().incarnation() != heartbeat.info().incarnation();
   const bool is_in_order = is_new_process ? inventory.is_full()
-                           : inventory.is_full() ? inventory.sequence() > member.inventory_sequence
-                                                 : member.session > 0 && inventory.sequence() == member.inventory_sequence + 1;
+                           : inventory.is_full()
+                               ? inventory.sequence() > member.inventory_sequence
+                               : member.session > 0 && inventory.sequence() == member.inventory_sequence + 1;
   if (!is_in_order) {
     reply.set_needs_full_inventory(true);
     return reply;
@@ -85,7 +87,8 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   const Job* job = context_.running_job;
   const std::string& graph_id = heartbeat.serving().graph_id();
-  reply.set_releases_partitions(is_warm_ && !graph_id.empty() && (job == nullptr || get_graph_id(*job) != graph_id));
+  reply.set_releases_partitions(is_warm_ && !graph_id.empty() &&
+                                (job == nullptr || get_graph_id(*job) != graph_id));
   reply.set_job_list_version(context_.job_list_version);
   // During the warm-up, nodes that have not reported yet are not known to be down.
   reply.set_membership_version(is_warm_ ? membership.get_version() : heartbeat.membership_version());
@@ -98,7 +101,8 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
 void Coordinator::store_node_record(NodeIndex node) {
   const Member& member = context_.membership[node];
   context_.environment.queue_transaction(
-      Transaction().put_value(std::string(kNodeKeyPrefix) + member.get_address(), member.record.SerializeAsString()),
+      Transaction().put_value(std::string(kNodeKeyPrefix) + member.get_address(),
+                              member.record.SerializeAsString()),
       "node_record");
 }
 
@@ -133,7 +137,9 @@ void Coordinator::advance_state() {
 
 void Coordinator::handle_request(ClientRequest request, ClientCallback on_reply) {
   if (new_requests_.size() + waiting_requests_.size() >= kWaitingRequestCountMax) {
-    return on_reply(Error(ErrorCode::kUnavailable, "the coordinator has {} requests waiting", kWaitingRequestCountMax), {});
+    return on_reply(
+        Error(ErrorCode::kUnavailable, "the coordinator has {} requests waiting", kWaitingRequestCountMax),
+        {});
   }
   const double deadline = context_.get_time_seconds() + request.wait_seconds();
   new_requests_.push_back({std::move(request), std::move(on_reply), deadline});
@@ -167,7 +173,8 @@ void Coordinator::apply_action(ClientRequest& request) {
       return request.set_job_id(submit_job(request.spec()).get_id());
     case ACTION_DELETE:
       // A repeated request finds the job deleted.
-      if (Job* job = context_.jobs.find_job_by_id(request.job_id()); job != nullptr && !job->record.is_deleted()) {
+      if (Job* job = context_.jobs.find_job_by_id(request.job_id());
+          job != nullptr && !job->record.is_deleted()) {
         runner_.stop_job(*job);
         context_.jobs.delete_job(*job);
       }
@@ -188,7 +195,8 @@ ClientReply Coordinator::make_reply(const ClientRequest& request) {
   ClientReply reply;
   switch (request.action()) {
     case ACTION_LIST_JOBS:
-      for (const Job* job : context_.jobs.list_jobs()) *reply.mutable_jobs()->add_jobs() = make_job_summary(context_, *job);
+      for (const Job* job : context_.jobs.list_jobs())
+        *reply.mutable_jobs()->add_jobs() = make_job_summary(context_, *job);
       break;
     case ACTION_GET_CLUSTER:
       *reply.mutable_cluster() = make_cluster_status();
@@ -220,7 +228,8 @@ void Coordinator::answer_request(const WaitingRequest& waiting, std::optional<Er
   } catch (const Error& thrown) {
     error = thrown;
   }
-  std::function<void()> send_reply = [on_reply = waiting.on_reply, error, reply = std::move(reply)]() mutable {
+  std::function<void()> send_reply = [on_reply = waiting.on_reply, error,
+                                      reply = std::move(reply)]() mutable {
     on_reply(std::move(error), std::move(reply));
   };
   // After the answer to a deletion, no node that is up resolves the name to the deleted job.
@@ -261,12 +270,13 @@ void Coordinator::decommission_node(const std::string& address) {
   const Member& member = membership[*node];
   if (member.record.is_decommissioned()) return;
   if (member.get_info().is_metadata_member()) {
-    throw Error(ErrorCode::kConflict, "node {} is a seed; replace its machine and keep its address instead", address);
+    throw Error(ErrorCode::kConflict, "node {} is a seed; replace its machine and keep its address instead",
+                address);
   }
   const size_t remaining_count = membership.list_usable_nodes().size() - member.is_usable();
   if (remaining_count < context_.copy_count) {
-    throw Error(ErrorCode::kConflict, "{} usable nodes would remain, but each blob needs {} copies", remaining_count,
-                context_.copy_count);
+    throw Error(ErrorCode::kConflict, "{} usable nodes would remain, but each blob needs {} copies",
+                remaining_count, context_.copy_count);
   }
   membership.decommission_node(*node);
   store_node_record(*node);
@@ -287,9 +297,12 @@ NodeStatus Coordinator::make_node_status(NodeIndex node) const {
 
 ClusterStatus Coordinator::make_cluster_status() const {
   ClusterStatus status;
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) *status.add_nodes() = make_node_status(node);
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node)
+    *status.add_nodes() = make_node_status(node);
   std::sort(status.mutable_nodes()->begin(), status.mutable_nodes()->end(),
-            [](const NodeStatus& left, const NodeStatus& right) { return left.info().address() < right.info().address(); });
+            [](const NodeStatus& left, const NodeStatus& right) {
+              return left.info().address() < right.info().address();
+            });
   status.set_coordinator(context_.term.node());
   status.set_epoch(context_.term.epoch());
   status.set_under_replicated_blob_count(repairer_.get_under_replicated_count());

@@ -1,5 +1,5 @@
-// The coordinator of one epoch: a single-threaded state machine, rebuilt from the metadata store and the nodes'
-// heartbeats. See docs/cluster.md.
+// The coordinator of one epoch: a single-threaded state machine, rebuilt from the metadata store and the
+// nodes' heartbeats. See docs/cluster.md.
 #pragma once
 
 #include <functional>

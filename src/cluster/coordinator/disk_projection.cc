@@ -22,16 +22,18 @@ uint64_t sum_available_bytes(const Membership& membership) {
 
 }  // namespace
 
-std::optional<Stall> check_disk_projection(const Membership& membership, const Job& job, unsigned copy_count) {
+std::optional<Stall> check_disk_projection(const Membership& membership, const Job& job,
+                                           unsigned copy_count) {
   const uint64_t written_bytes = job.ledger.get_segment_bytes() * copy_count;
   if (job.record.ignores_disk_projection() || written_bytes == 0) return std::nullopt;
   const uint64_t available_bytes = sum_available_bytes(membership);
   const uint64_t remaining_bytes = job.estimate_segment_bytes() * copy_count - written_bytes;
   if (written_bytes < available_bytes || remaining_bytes <= available_bytes) return std::nullopt;
-  return Stall{ErrorCode::kDiskFull,
-               fmt::format("the remaining cycles are projected to take {} MiB, but the disks have {} MiB free; free "
-                           "space, add nodes, or resume the job to continue regardless",
-                           remaining_bytes / kMebibyte, available_bytes / kMebibyte)};
+  return Stall{
+      ErrorCode::kDiskFull,
+      fmt::format("the remaining cycles are projected to take {} MiB, but the disks have {} MiB free; free "
+                  "space, add nodes, or resume the job to continue regardless",
+                  remaining_bytes / kMebibyte, available_bytes / kMebibyte)};
 }
 
 }  // namespace roundtrip

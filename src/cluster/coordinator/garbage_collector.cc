@@ -42,8 +42,9 @@ void GarbageCollector::collect_garbage() {
   context_.environment.confirm_writes([this, commands = std::move(commands)] {
     for (const auto& [node, command] : commands) {
       context_.send_command(node, command, kLongCommandTimeoutSeconds, [this, node](auto&&...) {
-        quiet_end_times_[node] = context_.get_time_seconds() +
-                                 kInventoryDelayIntervals * context_.membership.get_heartbeat_interval_seconds();
+        quiet_end_times_[node] =
+            context_.get_time_seconds() +
+            kInventoryDelayIntervals * context_.membership.get_heartbeat_interval_seconds();
       });
     }
   });

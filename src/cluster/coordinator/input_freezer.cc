@@ -41,15 +41,16 @@ void InputFreezer::request_listing(NodeIndex node) {
   for (const std::string& path : hash_paths_[address]) request.add_hash_paths(path);
   listings_.erase(address);
   pending_nodes_.insert(node);
-  context_.send_command(node, std::move(command), kLongCommandTimeoutSeconds,
-                        round_guard_->wrap_callback([this, node, address](std::optional<Error> error, CommandReply reply) {
-                          if (pending_nodes_.erase(node) == 0) return;
-                          if (!error) {
-                            listings_[address] = std::move(*reply.mutable_listing());
-                          } else if (!error_ || error->get_code() == ErrorCode::kInvalidInput) {
-                            error_ = std::move(error);
-                          }
-                        }));
+  context_.send_command(
+      node, std::move(command), kLongCommandTimeoutSeconds,
+      round_guard_->wrap_callback([this, node, address](std::optional<Error> error, CommandReply reply) {
+        if (pending_nodes_.erase(node) == 0) return;
+        if (!error) {
+          listings_[address] = std::move(*reply.mutable_listing());
+        } else if (!error_ || error->get_code() == ErrorCode::kInvalidInput) {
+          error_ = std::move(error);
+        }
+      }));
 }
 
 bool InputFreezer::finish_round() {
@@ -72,8 +73,8 @@ bool InputFreezer::finish_round() {
     if (all_paths.size() > previous_count) request_listing(context_.membership.find_or_add_node(address));
   }
   if (pending_nodes_.empty()) {
-    schedule_retry(
-                   outcome.wait_reason.empty() ? "the input files changed while they were listed" : outcome.wait_reason);
+    schedule_retry(outcome.wait_reason.empty() ? "the input files changed while they were listed"
+                                               : outcome.wait_reason);
   }
   return false;
 }

@@ -66,8 +66,9 @@ uint64_t Job::estimate_cycle_count() const {
 uint64_t Job::estimate_segment_bytes() const {
   if (get_spec().count_only()) return 0;
   const auto cycle_count = static_cast<double>(ledger.get_cycle_count());
-  const double bytes_per_cycle =
-      cycle_count == 0 ? kDefaultBytesPerCycle : static_cast<double>(ledger.get_segment_bytes()) / cycle_count;
+  const double bytes_per_cycle = cycle_count == 0
+                                     ? kDefaultBytesPerCycle
+                                     : static_cast<double>(ledger.get_segment_bytes()) / cycle_count;
   const auto remaining_count = static_cast<double>(estimate_cycle_count() - ledger.get_cycle_count());
   return ledger.get_segment_bytes() +
          static_cast<uint64_t>(std::min(remaining_count * bytes_per_cycle, kEstimateMax));

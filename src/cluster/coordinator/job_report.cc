@@ -23,16 +23,19 @@ void describe_state(const Job& job, JobStatus& status) {
   status.set_state(JOB_STALLED);
   status.set_reason(job.stall->reason);
   status.set_error_code(static_cast<uint32_t>(job.stall->code));
-  status.mutable_missing_partitions()->Add(job.stall->missing_partitions.begin(), job.stall->missing_partitions.end());
+  status.mutable_missing_partitions()->Add(job.stall->missing_partitions.begin(),
+                                           job.stall->missing_partitions.end());
   status.mutable_missing_nodes()->Add(job.stall->missing_nodes.begin(), job.stall->missing_nodes.end());
 }
 
 void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
   status.set_input_file_count(checkpoint.input().files_size());
-  for (const FrozenFile& file : checkpoint.input().files()) status.set_input_bytes(status.input_bytes() + file.size());
+  for (const FrozenFile& file : checkpoint.input().files())
+    status.set_input_bytes(status.input_bytes() + file.size());
   const IngestSummary& ingest = checkpoint.ingest();
   *status.mutable_rows() = ingest.rows();
-  status.mutable_rejected_examples()->Add(ingest.rejected_examples().begin(), ingest.rejected_examples().end());
+  status.mutable_rejected_examples()->Add(ingest.rejected_examples().begin(),
+                                          ingest.rejected_examples().end());
   status.set_account_count(ingest.account_count());
   status.set_edge_count(ingest.edge_count());
   if (checkpoint.components().empty()) return;
@@ -80,9 +83,11 @@ void list_partitions(const CoordinatorContext& context, const Job& job, JobStatu
   }
   for (size_t index = 0; index < storage_nodes.size(); ++index) {
     PartitionStatus& partition = *status.add_partitions();
-    for (const NodeIndex node : storage_nodes[index]) partition.add_storage_nodes(context.membership[node].get_address());
+    for (const NodeIndex node : storage_nodes[index])
+      partition.add_storage_nodes(context.membership[node].get_address());
     if (job.serving_nodes.empty()) continue;
-    for (const NodeIndex node : job.serving_nodes[index]) partition.add_serving_nodes(context.membership[node].get_address());
+    for (const NodeIndex node : job.serving_nodes[index])
+      partition.add_serving_nodes(context.membership[node].get_address());
   }
 }
 
@@ -137,7 +142,8 @@ ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job
   return snapshot;
 }
 
-ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job, const ClientRequest& request) {
+ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job,
+                               const ClientRequest& request) {
   ResultSnapshot page;
   size_t segment_count = 0;
   for (const uint32_t index : request.range_indexes()) {

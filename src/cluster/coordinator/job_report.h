@@ -14,6 +14,7 @@ ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const 
 // The ranges have only their index. A finished range never changes, so make_range_page may follow later.
 ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job& job);
 // The first of the finished ranges `request.range_indexes()`, up to a bounded number of segments.
-ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job, const ClientRequest& request);
+ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job,
+                               const ClientRequest& request);
 
 }  // namespace roundtrip

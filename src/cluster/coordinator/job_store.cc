@@ -15,8 +15,12 @@ constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
 
-std::string get_record_key(const std::string& job_id) { return fmt::format("{}{}/record", kJobKeyPrefix, job_id); }
-std::string get_data_prefix(const std::string& job_id) { return fmt::format("{}{}/data/", kJobKeyPrefix, job_id); }
+std::string get_record_key(const std::string& job_id) {
+  return fmt::format("{}{}/record", kJobKeyPrefix, job_id);
+}
+std::string get_data_prefix(const std::string& job_id) {
+  return fmt::format("{}{}/data/", kJobKeyPrefix, job_id);
+}
 std::string get_chunk_key(const std::string& job_id, uint32_t index) {
   return fmt::format("{}chunk/{:08x}", get_data_prefix(job_id), index);
 }
@@ -25,7 +29,8 @@ std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(
 template <class Record>
 Record parse_record(const std::string& key, const std::string& bytes) {
   Record record;
-  if (!record.ParseFromString(bytes)) throw Error(ErrorCode::kCorrupt, "the metadata at {} is malformed", key);
+  if (!record.ParseFromString(bytes))
+    throw Error(ErrorCode::kCorrupt, "the metadata at {} is malformed", key);
   return record;
 }
 
@@ -240,11 +245,12 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
   if (part.has_partition()) {
     const auto& range_ends = part.partition().plan().range_ends();
     job.ledger = TaskLedger({range_ends.data(), static_cast<size_t>(range_ends.size())});
-    visit_checkpoint_blobs(job.checkpoint,
-                           [this](const BlobRef& blob, BlobKind, uint32_t) { catalog_.release_blob(blob.id()); });
+    visit_checkpoint_blobs(job.checkpoint, [this](const BlobRef& blob, BlobKind, uint32_t) {
+      catalog_.release_blob(blob.id());
+    });
   } else {
-    visit_checkpoint_blobs(part,
-                           [this](const BlobRef& blob, BlobKind kind, uint32_t) { catalog_.commit_blob(blob, kind); });
+    visit_checkpoint_blobs(
+        part, [this](const BlobRef& blob, BlobKind kind, uint32_t) { catalog_.commit_blob(blob, kind); });
   }
   for (const SccResult& result : part.components()) {
     catalog_.commit_blob(result.component_table(), BlobKind::kComponentTable);

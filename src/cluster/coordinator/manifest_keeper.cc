@@ -17,7 +17,8 @@ constexpr std::string_view kNamePrefix = "manifest-";
 
 // Later manifests of a job have greater names, whatever happened to the epochs.
 std::string get_manifest_name(const Job& job) {
-  return fmt::format("{}{:016x}-{:016x}", kNamePrefix, job.ledger.get_commit_count(), job.record.state_sequence());
+  return fmt::format("{}{:016x}-{:016x}", kNamePrefix, job.ledger.get_commit_count(),
+                     job.record.state_sequence());
 }
 
 }  // namespace
@@ -30,7 +31,8 @@ void ManifestKeeper::update_manifests() {
     periodic_write_time_ = now + kPeriodicWriteSeconds;
   }
   for (const Job* job : context_.jobs.list_jobs()) {
-    const bool is_due = is_terminal_state(job->record.state()) || (job->is_running && now >= periodic_write_time_);
+    const bool is_due =
+        is_terminal_state(job->record.state()) || (job->is_running && now >= periodic_write_time_);
     if (!is_due || job->record.phase() < PHASE_PARTITION ||
         job->record.manifest().id().ends_with(get_manifest_name(*job))) {
       continue;
@@ -44,7 +46,8 @@ void ManifestKeeper::update_manifests() {
 void ManifestKeeper::write_manifest(const Job& job) {
   const Placement placement(context_.membership, context_.copy_count);
   if (!placement.find_copy_shortage().empty()) return;
-  const NodeIndex node = placement.get_nodes()[context_.environment.generate_random_id() % placement.get_nodes().size()];
+  const NodeIndex node =
+      placement.get_nodes()[context_.environment.generate_random_id() % placement.get_nodes().size()];
   const std::string attempt_id = context_.open_attempt();
   NodeCommand command;
   WriteBlobCommand& write = *command.mutable_write_blob();
@@ -53,7 +56,8 @@ void ManifestKeeper::write_manifest(const Job& job) {
   write.set_contents(context_.jobs.make_manifest(job).SerializeAsString());
   for (std::string& address : placement.place_copies(node)) write.add_placement(std::move(address));
 
-  const auto on_reply = [this, job_id = job.get_id(), attempt_id](const std::optional<Error>& error, const CommandReply& reply) {
+  const auto on_reply = [this, job_id = job.get_id(), attempt_id](const std::optional<Error>& error,
+                                                                  const CommandReply& reply) {
     is_busy_ = false;
     Job& written_job = *context_.jobs.find_job_by_id(job_id);
     if (error) {
@@ -93,18 +97,18 @@ void ManifestKeeper::import_unknown_job() {
   NodeCommand command;
   command.set_read_local_blob(newest_id);
   is_busy_ = true;
-  context_.send_command(context_.catalog.list_live_holders(newest_id).front(), std::move(command),
-                        kLongCommandTimeoutSeconds,
-                        [this, id = newest_id](const std::optional<Error>& error, const CommandReply& reply) {
-                          is_busy_ = false;
-                          if (error) return;
-                          JobManifest manifest;
-                          if (manifest.ParseFromString(reply.contents()) && context_.jobs.try_import_job(manifest)) {
-                            return context_.invalidate_job_caches();
-                          }
-                          spdlog::error("manifest_unreadable blob={}", id);
-                          unreadable_ids_.insert(id);
-                        });
+  context_.send_command(
+      context_.catalog.list_live_holders(newest_id).front(), std::move(command), kLongCommandTimeoutSeconds,
+      [this, id = newest_id](const std::optional<Error>& error, const CommandReply& reply) {
+        is_busy_ = false;
+        if (error) return;
+        JobManifest manifest;
+        if (manifest.ParseFromString(reply.contents()) && context_.jobs.try_import_job(manifest)) {
+          return context_.invalidate_job_caches();
+        }
+        spdlog::error("manifest_unreadable blob={}", id);
+        unreadable_ids_.insert(id);
+      });
 }
 
 }  // namespace roundtrip

@@ -1,5 +1,5 @@
-// Keeps a copy of each job's records in a blob, and rebuilds from these blobs the jobs that the metadata store
-// has lost. A manifest is written when a job ends, and periodically during its search.
+// Keeps a copy of each job's records in a blob, and rebuilds from these blobs the jobs that the metadata
+// store has lost. A manifest is written when a job ends, and periodically during its search.
 #pragma once
 
 #include <map>

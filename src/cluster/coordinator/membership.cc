@@ -113,8 +113,8 @@ void Membership::exclude_node(NodeIndex node, double seconds_min, std::string_vi
   member.exclusion_end_time = now + member.exclusion_seconds;
   member.is_excluded = true;
   ++version_;
-  spdlog::warn("node_excluded node={} seconds={} cause=\"{}\"", member.get_address(), member.exclusion_seconds,
-               cause);
+  spdlog::warn("node_excluded node={} seconds={} cause=\"{}\"", member.get_address(),
+               member.exclusion_seconds, cause);
 }
 
 void Membership::decommission_node(NodeIndex node) {

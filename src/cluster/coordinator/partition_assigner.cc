@@ -25,7 +25,10 @@ std::string get_graph_id(const Job& job) {
 }
 
 PartitionAssigner::PartitionAssigner(CoordinatorContext& context, Job& job)
-    : context_(context), job_(job), graph_id_(get_graph_id(job)), partition_bytes_(job.get_layout().partition_count()) {
+    : context_(context),
+      job_(job),
+      graph_id_(get_graph_id(job)),
+      partition_bytes_(job.get_layout().partition_count()) {
   for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
     partition_bytes_[job.get_partition_index(piece)] += piece.memory_bytes();
   }
@@ -35,7 +38,8 @@ uint32_t PartitionAssigner::get_group_size() const {
   return job_.get_spec().strategy() == STRATEGY_DFS ? job_.get_layout().partition_count() : 1;
 }
 
-SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_bytes, uint32_t partition_count) const {
+SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_bytes,
+                                          uint32_t partition_count) const {
   const NodeInfo& info = context_.membership[node].get_info();
   return plan_search_slots(info.thread_count(), get_work_memory_bytes(info.memory_bytes()), partition_bytes,
                            partition_count, get_group_size());
@@ -118,10 +122,12 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
   }
   std::vector<std::vector<uint32_t>> partitions_by_host;
   for (const NodeIndex node : nodes) partitions_by_host.push_back(partitions_by_node_[node]);
-  const double cpu_seconds = estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
+  const double cpu_seconds =
+      estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
   const bool is_long = job_.record.phase_costs(PHASE_SEARCH).seconds() > kShortSearchSecondsMax;
   const size_t host_count =
-      is_long ? nodes.size() : select_search_node_count(cpu_seconds, partition_bytes_.size(), placement.get_shape());
+      is_long ? nodes.size()
+              : select_search_node_count(cpu_seconds, partition_bytes_.size(), placement.get_shape());
   const std::vector<PartitionDemand> partitions = describe_partitions(nodes);
   balance_replicas(
       partitions, host_count,
@@ -149,8 +155,9 @@ void PartitionAssigner::check_memory_shortage(std::span<const PartitionDemand> p
   memory_stall_.reset();
   for (uint32_t partition = 0; partition < partitions.size(); ++partition) {
     if (is_assigned[partition] || !partitions[partition].is_loadable) continue;
-    const Error error(ErrorCode::kOutOfMemory, "partition {} takes {} MiB, and no usable node has room for it",
-                      partition, partitions[partition].memory_bytes / kMebibyte + 1);
+    const Error error(ErrorCode::kOutOfMemory,
+                      "partition {} takes {} MiB, and no usable node has room for it", partition,
+                      partitions[partition].memory_bytes / kMebibyte + 1);
     if (context_.membership.are_all_nodes_usable()) throw error;
     if (!memory_stall_) memory_stall_ = make_node_stall(context_.membership, error.get_code(), error.what());
     memory_stall_->missing_partitions.insert(partition);
@@ -173,7 +180,9 @@ PartitionRoutes PartitionAssigner::make_routes() const {
 
 void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes& routes) {
   const std::vector<uint32_t>& partitions = partitions_by_node_[node];
-  const auto is_assigned = [&](uint32_t partition) { return std::ranges::binary_search(partitions, partition); };
+  const auto is_assigned = [&](uint32_t partition) {
+    return std::ranges::binary_search(partitions, partition);
+  };
   NodeCommand command;
   LoadPartitionsCommand& load = *command.mutable_load_partitions();
   *load.mutable_layout() = job_.get_layout();
@@ -186,7 +195,8 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
   host.has_command = true;
   host.is_ready = false;
   std::erase_if(host.loaded_partitions, std::not_fn(is_assigned));
-  const auto on_reply = [this, node, load_count = ++host.load_count](const std::optional<Error>& error, const CommandReply&) {
+  const auto on_reply = [this, node, load_count = ++host.load_count](const std::optional<Error>& error,
+                                                                     const CommandReply&) {
     Host& loader = hosts_[node];
     if (loader.load_count != load_count) return;
     is_coverage_stale_ = true;

@@ -36,7 +36,7 @@ class PartitionAssigner {
   struct Host {
     uint64_t session = 0;
     std::vector<uint32_t> loaded_partitions;
-    uint64_t load_count = 0;  // identifies the latest command
+    uint64_t load_count = 0;   // identifies the latest command
     bool has_command = false;  // an adopted node still needs the routes of this epoch
     bool is_ready = false;
   };

@@ -41,10 +41,12 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
   const uint32_t slot_count = get_phase_slot_count(shape.thread_count, shape.work_memory_bytes);
   const uint32_t worker_count_max = shape.node_count * slot_count;
   const uint32_t worker_count = select_ingest_worker_count(
-      input, worker_count_max, divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
+      input, worker_count_max,
+      divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
 
   std::vector<std::vector<NodeIndex>> preferred_nodes;
-  for (const std::string& reader : select_reader_nodes(input, list_addresses(membership, placement.get_nodes()))) {
+  for (const std::string& reader :
+       select_reader_nodes(input, list_addresses(membership, placement.get_nodes()))) {
     preferred_nodes.push_back({*membership.find_node(reader)});
   }
   preferred_nodes.resize(std::max<size_t>(preferred_nodes.size(), worker_count));
@@ -83,7 +85,8 @@ void plan_scc_workers(const CoordinatorContext& context, const Job& job, const P
   for (size_t worker = 0; worker < shards.size(); ++worker) {
     SccRequest& request = *plan.requests[worker].mutable_scc();
     *request.mutable_shard() = std::move(shards[worker]);
-    if (job.get_spec().has_scc_gather_limit()) request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
+    if (job.get_spec().has_scc_gather_limit())
+      request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
   }
 }
 
@@ -116,7 +119,8 @@ std::vector<Result> extract_results(std::span<WorkerResult> results, Result* (Wo
 
 }  // namespace
 
-AttemptPlan plan_phase_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement) {
+AttemptPlan plan_phase_attempt(const CoordinatorContext& context, const Job& job,
+                               const Placement& placement) {
   AttemptPlan plan{.job_id = job.get_id()};
   plan.place_copies = [&placement](NodeIndex node) { return placement.place_copies(node); };
   switch (job.record.phase()) {
@@ -142,7 +146,8 @@ JobCheckpoint merge_phase_results(JobPhase phase, std::span<WorkerResult> result
       for (WorkerResult& result : results) *part.add_components() = std::move(*result.mutable_scc());
       break;
     default:
-      *part.mutable_partition() = merge_partition_results(extract_results(results, &WorkerResult::mutable_partition));
+      *part.mutable_partition() =
+          merge_partition_results(extract_results(results, &WorkerResult::mutable_partition));
   }
   return part;
 }

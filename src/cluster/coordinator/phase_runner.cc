@@ -45,8 +45,9 @@ void PhaseRunner::start_attempt() {
     }
     attempt_ = std::make_unique<Attempt>(context_, plan_phase_attempt(context_, job_, placement));
   } catch (const Error& error) {
-    const bool can_recover = error.get_code() == ErrorCode::kUnavailable ||
-                             (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
+    const bool can_recover =
+        error.get_code() == ErrorCode::kUnavailable ||
+        (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
     if (!can_recover) throw;
     job_.stall = retries_.make_stall();
     if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
@@ -63,8 +64,8 @@ void PhaseRunner::start_attempt() {
 void PhaseRunner::handle_failure() {
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   const AttemptFailure& failure = *attempt->get_failure();
-  spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(), attempt->get_id(),
-               context_.membership[failure.node].get_address(), failure.error.what());
+  spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(),
+               attempt->get_id(), context_.membership[failure.node].get_address(), failure.error.what());
   std::set<NodeIndex> blob_holders;
   visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
     for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);

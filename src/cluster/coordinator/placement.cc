@@ -36,7 +36,8 @@ Placement::Placement(const Membership& membership, unsigned copy_count)
       has_several_machines_(membership.has_several_machines()),
       nodes_(membership.list_usable_nodes()),
       position_by_node_(membership.size()) {
-  for (size_t position = 0; position < nodes_.size(); ++position) position_by_node_[nodes_[position]] = position;
+  for (size_t position = 0; position < nodes_.size(); ++position)
+    position_by_node_[nodes_[position]] = position;
 }
 
 ClusterShape Placement::get_shape() const {
@@ -55,7 +56,8 @@ std::string Placement::find_copy_shortage() const {
                      copy_count_, has_several_machines_ ? "machines" : "nodes");
 }
 
-std::vector<NodeIndex> Placement::place_workers(std::span<const std::vector<NodeIndex>> preferred_nodes) const {
+std::vector<NodeIndex> Placement::place_workers(
+    std::span<const std::vector<NodeIndex>> preferred_nodes) const {
   std::vector<uint32_t> slot_counts(membership_.size());
   for (const NodeIndex node : nodes_) slot_counts[node] = get_slot_count(membership_[node]);
   std::vector<uint32_t> worker_counts(membership_.size());
@@ -101,8 +103,8 @@ bool Placement::can_store_together(NodeIndex left, NodeIndex right) const {
                            membership_[left].get_info().machine() != membership_[right].get_info().machine());
 }
 
-std::vector<std::string> Placement::place_copies(NodeIndex writer,
-                                                 std::span<const std::vector<uint32_t>> partitions_by_node) const {
+std::vector<std::string> Placement::place_copies(
+    NodeIndex writer, std::span<const std::vector<uint32_t>> partitions_by_node) const {
   const size_t candidate_count = copy_count_ + kSpareCandidateCount;
   std::vector<NodeIndex> chosen;
   const auto add_candidates = [&](size_t count_max, const auto& is_acceptable) {
@@ -116,10 +118,12 @@ std::vector<std::string> Placement::place_copies(NodeIndex writer,
   const auto is_apart_from = [&](NodeIndex node) {
     return [&, node](NodeIndex other) { return !have_common_partition(partitions_by_node, node, other); };
   };
-  add_candidates(candidate_count,
-                 [&](NodeIndex node) { return has_space(node) && std::ranges::all_of(chosen, is_apart_from(node)); });
+  add_candidates(candidate_count, [&](NodeIndex node) {
+    return has_space(node) && std::ranges::all_of(chosen, is_apart_from(node));
+  });
   // A spare usually replaces another node than the writer, so it should at least be apart from the writer.
-  add_candidates(candidate_count, [&](NodeIndex node) { return has_space(node) && is_apart_from(node)(writer); });
+  add_candidates(candidate_count,
+                 [&](NodeIndex node) { return has_space(node) && is_apart_from(node)(writer); });
   if (chosen.size() < copy_count_) add_candidates(candidate_count, has_space);
   add_candidates(copy_count_, [](NodeIndex) { return true; });
 

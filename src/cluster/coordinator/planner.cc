@@ -25,7 +25,8 @@ constexpr double kSearchCpuSecondsPerEdge = 1.4e-6;
 constexpr double kSearchGrowthPerHop = 4;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 constexpr double kCopyBytesPerSecond = 200e6;
-// The extra CPU time, relative to a search in local memory, if every row is remote; and per partition queried.
+// The extra CPU time, relative to a search in local memory, if every row is remote; and per partition
+// queried.
 constexpr double kRemoteRowOverhead = 0.5;
 constexpr double kOverheadPerPartition = 0.005;
 
@@ -40,23 +41,28 @@ constexpr double kCommitsPerSecond = 1500;
 constexpr double kCommitsPerSecondMax = 4000;
 constexpr double kRemainingSlicesMin = 100;
 
-uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
+uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
 
 enum class Headroom : uint8_t { kTakeover, kPreferredWorkers, kAllWorkers, kOneWorker };
 
 // Evaluates one partition count.
 class PartitionCandidate {
  public:
-  PartitionCandidate(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds, const ClusterShape& cluster,
-                     uint32_t partition_count)
+  PartitionCandidate(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds,
+                     const ClusterShape& cluster, uint32_t partition_count)
       : cluster_(cluster),
         cpu_seconds_(cpu_seconds),
         partition_count_(partition_count),
         group_size_(spec.strategy() == STRATEGY_DFS ? partition_count : 1),
         node_count_(select_search_node_count(cpu_seconds, partition_count, cluster)),
-        partitions_per_node_(divide_rounding_up(uint64_t{partition_count} * std::min(2U, node_count_), node_count_)),
+        partitions_per_node_(
+            divide_rounding_up(uint64_t{partition_count} * std::min(2U, node_count_), node_count_)),
         partition_bytes_(static_cast<double>(graph_bytes) / partition_count),
-        hub_bytes_(partition_count == 1 ? 0 : std::min(static_cast<double>(graph_bytes) * kHubShare, kHubBytesMax)) {}
+        hub_bytes_(
+            partition_count == 1 ? 0 : std::min(static_cast<double>(graph_bytes) * kHubShare, kHubBytesMax)) {
+  }
 
   uint64_t get_required_work_memory_bytes(Headroom headroom) const {
     const bool is_preferred = headroom <= Headroom::kPreferredWorkers;
@@ -73,7 +79,8 @@ class PartitionCandidate {
     // With three replicas or more, a node of another partition switches over instead of holding both.
     const bool needs_takeover =
         headroom == Headroom::kTakeover && node_count_ > 2 && node_count_ < 3 * partition_count_;
-    return needs_takeover ? std::max(bytes, get_bytes(partitions_per_node_ + 1, kSearchMemoryBytesMin)) : bytes;
+    return needs_takeover ? std::max(bytes, get_bytes(partitions_per_node_ + 1, kSearchMemoryBytesMin))
+                          : bytes;
   }
 
   double estimate_seconds() const {
@@ -85,7 +92,8 @@ class PartitionCandidate {
     const double remote_share = 1 - static_cast<double>(partitions_per_node_) / partition_count_;
     // The partitions with the fewest replicas answer the most queries per node.
     const double imbalance = replica_count < 2 ? 1 : replica_count / std::floor(replica_count);
-    const double overhead = kRemoteRowOverhead * remote_share * imbalance + kOverheadPerPartition * partition_count_;
+    const double overhead =
+        kRemoteRowOverhead * remote_share * imbalance + kOverheadPerPartition * partition_count_;
     return load_seconds + cpu_seconds_ * (1 + overhead) / (node_count_ * cluster_.thread_count);
   }
 
@@ -173,9 +181,11 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
           static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max))};
 }
 
-double select_time_slice_seconds(uint64_t worker_count, uint64_t pending_task_count, double remaining_seconds) {
+double select_time_slice_seconds(uint64_t worker_count, uint64_t pending_task_count,
+                                 double remaining_seconds) {
   const auto workers = static_cast<double>(worker_count);
-  if (pending_task_count < worker_count) return std::max(kTimeSliceSecondsMin, workers / kCommitsPerSecondMax);
+  if (pending_task_count < worker_count)
+    return std::max(kTimeSliceSecondsMin, workers / kCommitsPerSecondMax);
   return std::max({kTimeSliceSeconds, workers / kCommitsPerSecond,
                    std::min(remaining_seconds / kRemainingSlicesMin, kTimeSliceSecondsMax)});
 }

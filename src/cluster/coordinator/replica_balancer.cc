@@ -85,8 +85,10 @@ class ReplicaBalancer {
 
   void even_out_replica_counts() {
     while (!loadable_.empty()) {
-      const uint32_t partition = std::ranges::min(loadable_, {}, [&](uint32_t index) { return replica_counts_[index]; });
-      if (!try_move_replica(partition, std::max(replica_counts_[partition] + 2, kReplicaCountMin + 1))) return;
+      const uint32_t partition =
+          std::ranges::min(loadable_, {}, [&](uint32_t index) { return replica_counts_[index]; });
+      if (!try_move_replica(partition, std::max(replica_counts_[partition] + 2, kReplicaCountMin + 1)))
+        return;
     }
   }
 
@@ -103,7 +105,8 @@ class ReplicaBalancer {
 
   bool can_add(size_t host, uint32_t partition) const {
     return !has_replica(host, partition) &&
-           has_room_(host, get_held_bytes(host) + partitions_[partition].memory_bytes, hosts_[host].size() + 1);
+           has_room_(host, get_held_bytes(host) + partitions_[partition].memory_bytes,
+                     hosts_[host].size() + 1);
   }
 
   void add_replica(size_t host, uint32_t partition) {
@@ -125,8 +128,10 @@ class ReplicaBalancer {
     for (size_t host = hosts_.size(); host-- > 0;) {
       if (has_replica(host, partition)) continue;
       for (uint32_t& held : hosts_[host]) {
-        if (replica_counts_[held] < (donor != nullptr ? replica_counts_[*donor] + 1 : donor_count_min)) continue;
-        const uint64_t bytes = get_held_bytes(host) - partitions_[held].memory_bytes + partitions_[partition].memory_bytes;
+        if (replica_counts_[held] < (donor != nullptr ? replica_counts_[*donor] + 1 : donor_count_min))
+          continue;
+        const uint64_t bytes =
+            get_held_bytes(host) - partitions_[held].memory_bytes + partitions_[partition].memory_bytes;
         if (has_room_(host, bytes, hosts_[host].size())) donor = &held;
       }
     }
@@ -148,8 +153,8 @@ class ReplicaBalancer {
 
 }  // namespace
 
-void balance_replicas(std::span<const PartitionDemand> partitions, size_t host_count, const CapacityCheck& has_room,
-                      std::vector<std::vector<uint32_t>>& partitions_by_host) {
+void balance_replicas(std::span<const PartitionDemand> partitions, size_t host_count,
+                      const CapacityCheck& has_room, std::vector<std::vector<uint32_t>>& partitions_by_host) {
   if (partitions_by_host.empty()) return;
   ReplicaBalancer balancer(partitions, has_room, partitions_by_host);
   balancer.add_stored_replicas();

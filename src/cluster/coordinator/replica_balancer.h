@@ -20,7 +20,7 @@ using CapacityCheck = std::function<bool(size_t host, uint64_t bytes, uint32_t p
 
 // Updates `partitions_by_host`. In order of priority: every partition has a replica; every partition has two;
 // `host_count` hosts have a partition; the replica counts differ by at most one.
-void balance_replicas(std::span<const PartitionDemand> partitions, size_t host_count, const CapacityCheck& has_room,
-                      std::vector<std::vector<uint32_t>>& partitions_by_host);
+void balance_replicas(std::span<const PartitionDemand> partitions, size_t host_count,
+                      const CapacityCheck& has_room, std::vector<std::vector<uint32_t>>& partitions_by_host);
 
 }  // namespace roundtrip

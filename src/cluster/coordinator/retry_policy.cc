@@ -81,15 +81,16 @@ void RetryPolicy::start_probes(const std::set<NodeIndex>& sources, const std::se
   for (const NodeIndex node : sources) {
     if (!membership[node].is_up) continue;
     ++pending_probe_count_;
-    context_.send_command(node, command, kProbeCommandTimeoutSeconds,
-                          guard_.wrap_callback([this, node](const std::optional<Error>&, const CommandReply& reply) {
-                            for (const std::string& address : reply.unreachable_peers()) {
-                              const NodeIndex peer = context_.membership.find_or_add_node(address);
-                              cut_peers_[node].insert(peer);
-                              cut_peers_[peer].insert(node);
-                            }
-                            if (--pending_probe_count_ == 0) exclude_cut_nodes();
-                          }));
+    context_.send_command(
+        node, command, kProbeCommandTimeoutSeconds,
+        guard_.wrap_callback([this, node](const std::optional<Error>&, const CommandReply& reply) {
+          for (const std::string& address : reply.unreachable_peers()) {
+            const NodeIndex peer = context_.membership.find_or_add_node(address);
+            cut_peers_[node].insert(peer);
+            cut_peers_[peer].insert(node);
+          }
+          if (--pending_probe_count_ == 0) exclude_cut_nodes();
+        }));
   }
 }
 

@@ -1,4 +1,5 @@
-// Decides what follows a failed attempt: a retry at once or later, a visible stall, or the failure of the job.
+// Decides what follows a failed attempt: a retry at once or later, a visible stall, or the failure of the
+// job.
 #pragma once
 
 #include <map>

@@ -21,7 +21,8 @@ constexpr double kStragglerSeconds = 0.5;
 
 SearchScheduler::SearchScheduler(CoordinatorContext& context, Job& job)
     : context_(context), job_(job), assigner_(context, job), retries_(context) {
-  for (const auto& [task_id, task] : job.ledger.get_open_tasks()) pending_tasks_.emplace(task.range_index, task_id);
+  for (const auto& [task_id, task] : job.ledger.get_open_tasks())
+    pending_tasks_.emplace(task.range_index, task_id);
 }
 
 bool SearchScheduler::advance_step() {
@@ -39,7 +40,8 @@ bool SearchScheduler::advance_step() {
   if (std::exchange(assigner_version_, assigner_.get_version()) != assigner_.get_version()) refresh_slots();
   job_.stall = find_stall();
   job_.phase_progress = job_.estimate_search_progress();
-  if (assigner_.are_all_partitions_served() && copy_shortage_.empty() && !disk_stall_ && retries_.can_retry()) {
+  if (assigner_.are_all_partitions_served() && copy_shortage_.empty() && !disk_stall_ &&
+      retries_.can_retry()) {
     dispatch_pending_tasks();
     if (is_sweep_due && pending_tasks_.empty()) dispatch_stragglers();
   }
@@ -79,8 +81,8 @@ void SearchScheduler::finish_group(GroupId group_id) {
   const Group& group = groups_.at(group_id);
   Attempt& attempt = *group.attempt;
   if (const std::optional<AttemptFailure>& failure = attempt.get_failure()) {
-    spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(), attempt.get_id(),
-                 context_.membership[failure->node].get_address(), failure->error.what());
+    spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(),
+                 attempt.get_id(), context_.membership[failure->node].get_address(), failure->error.what());
     // While a partition is missing every task fails, and no node is to blame.
     if (!failure->is_node_lost && assigner_.are_all_partitions_served()) {
       retries_.record_failure(*failure, attempt.get_worker_nodes());
@@ -106,7 +108,8 @@ void SearchScheduler::commit_result(TaskId task_id, SearchResult result) {
   const uint32_t range_index = job_.ledger.get_open_tasks().at(task_id).range_index;
   const size_t child_count = result.children_size();
   const TaskId first_child_id = context_.jobs.commit_task(job_, task_id, std::move(result));
-  for (size_t child = 0; child < child_count; ++child) pending_tasks_.emplace(range_index, first_child_id + child);
+  for (size_t child = 0; child < child_count; ++child)
+    pending_tasks_.emplace(range_index, first_child_id + child);
 }
 
 void SearchScheduler::remove_group(GroupId group_id) {
@@ -130,7 +133,9 @@ std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes
     double best_load = 1;
     for (const NodeIndex node : candidates) {
       const NodeSlots& state = nodes_[node];
-      if (state.busy_count >= (needs_idle_nodes ? 1 : state.slots.worker_count) || state.slots.worker_count == 0) continue;
+      if (state.busy_count >= (needs_idle_nodes ? 1 : state.slots.worker_count) ||
+          state.slots.worker_count == 0)
+        continue;
       const auto added = added_counts.find(node);
       const uint32_t busy_count = state.busy_count + (added == added_counts.end() ? 0 : added->second);
       const double load = static_cast<double>(busy_count) / state.slots.worker_count;
@@ -149,7 +154,8 @@ std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes
 }
 
 void SearchScheduler::dispatch_pending_tasks() {
-  while (!pending_tasks_.empty() && context_.environment.get_queued_transaction_count() < kQueuedTransactionCountMax) {
+  while (!pending_tasks_.empty() &&
+         context_.environment.get_queued_transaction_count() < kQueuedTransactionCountMax) {
     std::vector<NodeIndex> nodes = select_group_nodes(false);
     if (nodes.empty()) return;
     std::vector<TaskId> task_ids;
@@ -164,7 +170,8 @@ void SearchScheduler::dispatch_stragglers() {
   const GroupId end_id = next_group_id_;
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first < end_id; ++entry) {
     const Group& group = entry->second;
-    if (group.attempt->get_elapsed_seconds() < kStragglerSliceCount * group.time_slice_seconds + kStragglerSeconds) {
+    if (group.attempt->get_elapsed_seconds() <
+        kStragglerSliceCount * group.time_slice_seconds + kStragglerSeconds) {
       continue;
     }
     std::vector<TaskId> task_ids = group.task_ids;
@@ -182,8 +189,8 @@ void SearchScheduler::dispatch_stragglers() {
 void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids) {
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
-  const double time_slice_seconds =
-      select_time_slice_seconds(worker_count_, pending_tasks_.size(), job_.estimate_remaining_search_seconds());
+  const double time_slice_seconds = select_time_slice_seconds(worker_count_, pending_tasks_.size(),
+                                                              job_.estimate_remaining_search_seconds());
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (size_t worker = 0; worker < nodes.size(); ++worker) {
     NodeSlots& state = nodes_[nodes[worker]];
@@ -208,7 +215,8 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   };
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
-  auto attempt = std::make_unique<Attempt>(context_, std::move(plan), [this, group_id] { answered_groups_.insert(group_id); });
+  auto attempt = std::make_unique<Attempt>(context_, std::move(plan),
+                                           [this, group_id] { answered_groups_.insert(group_id); });
   groups_.emplace(group_id, Group{std::move(attempt), std::move(task_ids), time_slice_seconds});
 }
 

@@ -68,8 +68,8 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
 void TaskLedger::count_heavy_starts(const SearchResult& result) {
   for (const auto& [start, count] : result.cycle_count_by_start()) heavy_start_cycle_counts_[start] += count;
   while (heavy_start_cycle_counts_.size() > kHeavyStartCountMax) {
-    heavy_start_cycle_counts_.erase(
-        std::ranges::min_element(heavy_start_cycle_counts_, {}, [](const auto& entry) { return entry.second; }));
+    heavy_start_cycle_counts_.erase(std::ranges::min_element(heavy_start_cycle_counts_, {},
+                                                             [](const auto& entry) { return entry.second; }));
   }
 }
 

@@ -1,6 +1,6 @@
 // The committed state of a search: a forest with one root task per start-vertex range. A commit closes one
-// task and opens its children, and a range is finished when it has no open task. The same commits, replayed in
-// the order of their task IDs, give the same ledger.
+// task and opens its children, and a range is finished when it has no open task. The same commits, replayed
+// in the order of their task IDs, give the same ledger.
 #pragma once
 
 #include <map>
@@ -45,7 +45,9 @@ class TaskLedger {
   uint64_t get_commit_count() const { return commit_count_; }
   uint64_t get_cycle_count() const { return cycle_count_; }
   uint64_t get_segment_bytes() const { return segment_bytes_; }
-  const std::map<uint32_t, uint64_t>& get_heavy_start_cycle_counts() const { return heavy_start_cycle_counts_; }
+  const std::map<uint32_t, uint64_t>& get_heavy_start_cycle_counts() const {
+    return heavy_start_cycle_counts_;
+  }
 
  private:
   void count_heavy_starts(const SearchResult& result);

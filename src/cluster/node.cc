@@ -1,0 +1,89 @@
+#include "cluster/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/node/command_handler.h"
+#include "cluster/node/coordinator_host.h"
+#include "cluster/node/heartbeat_sender.h"
+#include "cluster/node/process.h"
+
+namespace roundtrip {
+namespace {
+
+const NodeOptions& prepare_process(const NodeOptions& options) {
+  if (options.memory_bytes < kNodeMemoryBytesMin) {
+    throw Error(ErrorCode::kInvalidInput, "--node-memory is {} bytes; it must be at least {}MiB",
+                options.memory_bytes, kNodeMemoryBytesMin / kMebibyte);
+  }
+  if (options.thread_count == 0) throw Error(ErrorCode::kInvalidInput, "--threads must be at least 1");
+  if (options.copy_count == 0) throw Error(ErrorCode::kInvalidInput, "copy_count must be at least 1");
+  if (options.seeds.empty()) throw Error(ErrorCode::kInvalidInput, "--seeds must name at least one node");
+  configure_process(options.thread_count, options.memory_bytes);
+  return options;
+}
+
+MetadataOptions make_metadata_options(const NodeOptions& options, const Credentials& credentials) {
+  return {.seeds = options.seeds,
+          .directory = options.data_directory / "metadata",
+          .listen_host = options.listen_address.host,
+          .credentials = credentials,
+          .etcd_program = options.etcd_path,
+          .external_endpoints = options.etcd_endpoints};
+}
+
+}  // namespace
+
+struct Node::State {
+  explicit State(const NodeOptions& options)
+      : services(prepare_process(options)),
+        commands(services),
+        client(services.transport, services.link, services.blobs) {}
+  ~State() { stop(); }
+
+  void stop() {
+    std::call_once(stop_flag, [this] {
+      services.link.shut_down();
+      heartbeats.reset();
+      services.workers.cancel_attempts_before(UINT64_MAX);
+      services.partitions.release_partitions({UINT64_MAX, 0});
+      if (coordinator_host) coordinator_host->stop();
+      services.transport.stop();
+    });
+  }
+
+  NodeServices services;
+  CommandHandler commands;
+  ClusterClient client;
+  std::optional<CoordinatorHost> coordinator_host;
+  std::optional<HeartbeatSender> heartbeats;
+  std::once_flag stop_flag;
+};
+
+Node::Node(NodeOptions options) : state_(std::make_unique<State>(options)) {
+  NodeServices& services = state_->services;
+  if (services.info.is_metadata_member()) {
+    state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services.credentials),
+                                     options.copy_count);
+  }
+  state_->heartbeats.emplace(services, std::move(options.seeds));
+  if (options.copy_count == 1) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
+  spdlog::info("node_started node={} threads={} memory_bytes={}", services.info.address(),
+               options.thread_count, options.memory_bytes);
+}
+
+Node::~Node() = default;
+
+void Node::stop() { state_->stop(); }
+ClusterClient& Node::get_client() { return state_->client; }
+BlobSource& Node::get_blobs() { return state_->services.blobs; }
+Transport& Node::get_transport() { return state_->services.transport; }
+ComputePool& Node::get_compute_pool() { return *state_->services.compute_pool; }
+const Credentials& Node::get_credentials() const { return state_->services.credentials; }
+const NodeInfo& Node::get_info() const { return state_->services.info; }
+NodeLoad Node::get_load() const { return state_->services.measure_load(); }
+bool Node::is_ready() const { return state_->services.link.find_route().has_value(); }
+bool Node::is_coordinator() const {
+  return state_->coordinator_host && state_->coordinator_host->is_coordinator();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,122 @@
+#include "cluster/node/command_handler.h"
+
+#include "base/bytes.h"
+#include "base/crash_point.h"
+#include "base/event_queue.h"
+#include "cluster/control_methods.h"
+#include "cluster/node/caught_error.h"
+#include "ingest/listing.h"
+
+namespace roundtrip {
+namespace {
+
+// Far above what the coordinator keeps in flight: two attempts per compute slot, and a few other commands.
+constexpr unsigned kCommandThreadCountMax = 4096;
+constexpr std::chrono::milliseconds kProbeTimeout{1500};
+
+CommandOrder get_order(const NodeCommand& command) { return {command.term().epoch(), command.sequence()}; }
+
+}  // namespace
+
+CommandHandler::CommandHandler(NodeServices& services) : services_(services), pool_(kCommandThreadCountMax) {
+  register_rpc(services.transport, kProbeMethod, [](const EmptyMessage& request) { return request; });
+  register_rpc(services.transport, kCommandMethod, [this](NodeCommand command, const Responder& responder) {
+    handle_command(std::move(command), responder);
+  });
+}
+
+void CommandHandler::handle_command(NodeCommand command, const Responder& responder) {
+  services_.accept_term(command.term());
+  if (command.incarnation() != services_.info.incarnation()) {
+    throw Error(ErrorCode::kUnavailable, "node {} has restarted", services_.info.address());
+  }
+  if (try_execute_at_once(command)) return responder.send_reply(encode_message(CommandReply()));
+  pool_.submit_job([this, command = std::move(command), responder] {
+    CommandReply reply;
+    if (const std::optional<Error> error = catch_error([&] { execute_blocking(command, reply); })) {
+      reply.set_error_code(static_cast<uint32_t>(error->get_code()));
+      reply.set_error_message(error->what());
+    }
+    catch_error([&] { *reply.mutable_load() = services_.measure_load(); });
+    responder.send_reply(encode_message(reply));
+  });
+}
+
+bool CommandHandler::try_execute_at_once(const NodeCommand& command) {
+  switch (command.action_case()) {
+    case NodeCommand::kCancelAttempt:
+      services_.workers.cancel_attempt(command.cancel_attempt());
+      return true;
+    case NodeCommand::kUpdateRoutes:
+      services_.partitions.update_routes(command.update_routes(), get_order(command));
+      return true;
+    case NodeCommand::kInvalidateJobCache:
+      services_.link.invalidate_job_cache();
+      return true;
+    default:
+      return false;
+  }
+}
+
+void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& reply) {
+  switch (command.action_case()) {
+    case NodeCommand::kPing:
+      return;
+    case NodeCommand::kProbePeers:
+      return probe_peers(command.probe_peers(), reply);
+    case NodeCommand::kListInput:
+      *reply.mutable_listing() = list_input(command.list_input(), services_.info.data_directory());
+      return;
+    case NodeCommand::kRunWorkers:
+      for (WorkerResult& result : services_.workers.run_workers(command.run_workers(), get_order(command))) {
+        *reply.add_results() = std::move(result);
+      }
+      return;
+    case NodeCommand::kLoadPartitions:
+      return services_.partitions.load_partitions(command.load_partitions(), get_order(command));
+    case NodeCommand::kCopyBlob:
+      return services_.blobs.copy_blob(command.copy_blob());
+    case NodeCommand::kDeleteBlobs:
+      return delete_blobs(command.delete_blobs());
+    case NodeCommand::kWriteBlob: {
+      const WriteBlobCommand& write = command.write_blob();
+      const auto blobs =
+          services_.blobs.open_attempt(write.prefix(), {write.placement().begin(), write.placement().end()});
+      const std::unique_ptr<BlobWriter> writer = blobs->create_blob(write.name());
+      writer->append(as_bytes(write.contents()));
+      *reply.mutable_blob() = writer->finish();
+      return;
+    }
+    case NodeCommand::kReadLocalBlob: {
+      const std::optional<BlobRef> blob = services_.local_store.find_blob(command.read_local_blob());
+      if (!blob) throw Error(ErrorCode::kNotFound, "there is no copy of blob {}", command.read_local_blob());
+      return reply.set_contents(as_text(services_.blobs.read_blob(*blob)));
+    }
+    default:
+      throw Error(ErrorCode::kInternal, "the command is unknown to this version");
+  }
+}
+
+void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
+  const auto outcomes = std::make_shared<EventQueue<std::pair<std::string, bool>>>();
+  for (const std::string& peer : peers.values()) {
+    start_rpc(services_.transport, peer, kProbeMethod, EmptyMessage(), {kProbeTimeout},
+              [outcomes, peer](const std::optional<Error>& error, const EmptyMessage&) {
+                outcomes->push_event({peer, !error});
+              });
+  }
+  for (int pending_count = peers.values_size(); pending_count > 0;) {
+    for (const auto& [peer, is_reachable] : outcomes->pop_events(kProbeTimeout)) {
+      if (!is_reachable) reply.add_unreachable_peers(peer);
+      --pending_count;
+    }
+  }
+}
+
+void CommandHandler::delete_blobs(const DeleteBlobsCommand& command) {
+  hit_crash_point("cluster.before_blob_deletion");
+  for (const std::string& blob_id : command.blob_ids()) services_.local_store.delete_blob(blob_id);
+  for (const std::string& job_id : command.job_ids()) services_.blobs.fence_and_delete(job_id);
+}
+
+}  // namespace roundtrip

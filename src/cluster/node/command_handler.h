@@ -1,0 +1,26 @@
+// Executes the coordinator's commands on a node, after checking their cluster, epoch and incarnation.
+#pragma once
+
+#include "base/blocking_pool.h"
+#include "cluster/node/node_services.h"
+
+namespace roundtrip {
+
+class CommandHandler {
+ public:
+  // Registers its handlers. The transport must be stopped before the handler is destroyed.
+  explicit CommandHandler(NodeServices& services);
+
+ private:
+  void handle_command(NodeCommand command, const Responder& responder);
+  // Returns false, having done nothing, for a command that blocks.
+  bool try_execute_at_once(const NodeCommand& command);
+  void execute_blocking(const NodeCommand& command, CommandReply& reply);
+  void probe_peers(const StringList& peers, CommandReply& reply);
+  void delete_blobs(const DeleteBlobsCommand& command);
+
+  NodeServices& services_;
+  BlockingPool pool_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,171 @@
+#include "cluster/node/coordinator_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/scope_exit.h"
+#include "base/sleep.h"
+#include "cluster/control_methods.h"
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/node/caught_error.h"
+#include "cluster/node/process.h"
+#include "cluster/node/transaction_writer.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::chrono::seconds kFailedTermDelay{1};
+
+}  // namespace
+
+class CoordinatorHost::Environment : public CoordinatorEnvironment {
+ public:
+  Environment(Transport& transport, FencedStore& store, std::shared_ptr<EventQueue<Event>> events)
+      : transport_(transport),
+        stop_token_(store.get_stop_token()),
+        events_(std::move(events)),
+        writer_(store) {}
+
+  double get_time_seconds() const override { return get_monotonic_seconds(); }
+  int64_t get_unix_time_ms() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  }
+  uint64_t generate_random_id() override { return generate_random_bits(); }
+
+  void send_command(const std::string& node, const NodeCommand& command, double timeout_seconds,
+                    CommandCallback on_reply) override {
+    const auto timeout = std::chrono::milliseconds(static_cast<int64_t>(timeout_seconds * std::milli::den));
+    start_rpc(transport_, node, kCommandMethod, command, {timeout, stop_token_},
+              [events = events_, on_reply = std::move(on_reply)](std::optional<Error> error,
+                                                                 CommandReply reply) mutable {
+                events->push_event([on_reply = std::move(on_reply), error = std::move(error),
+                                    reply = std::move(reply)](Coordinator&) mutable {
+                  on_reply(std::move(error), std::move(reply));
+                  return true;
+                });
+              });
+  }
+
+  void queue_transaction(Transaction transaction, std::string_view step) override {
+    writer_.queue_transaction(std::move(transaction), step);
+  }
+  void confirm_writes(std::function<void()> on_confirmed) override {
+    writer_.confirm_writes([events = events_, on_confirmed = std::move(on_confirmed)]() mutable {
+      events->push_event([on_confirmed = std::move(on_confirmed)](Coordinator&) {
+        on_confirmed();
+        return false;
+      });
+    });
+  }
+  size_t get_queued_transaction_count() const override { return writer_.get_queued_count(); }
+
+ private:
+  Transport& transport_;
+  const std::stop_token stop_token_;
+  const std::shared_ptr<EventQueue<Event>> events_;
+  TransactionWriter writer_;
+};
+
+CoordinatorHost::CoordinatorHost(Transport& transport, const MetadataOptions& options, unsigned copy_count)
+    : transport_(transport),
+      copy_count_(copy_count),
+      metadata_(std::make_unique<MetadataService>(options, transport)) {
+  register_rpc(transport, kLocateMethod, [this](const EmptyMessage&) { return get_current_term().first; });
+  register_rpc(transport, kHeartbeatMethod, [this](Heartbeat heartbeat, const Responder& responder) {
+    get_current_term().second->push_event(
+        [heartbeat = std::move(heartbeat), responder](Coordinator& coordinator) {
+          try {
+            responder.send_reply(encode_message(coordinator.handle_heartbeat(heartbeat)));
+          } catch (const Error& error) {
+            responder.send_error(error);
+          }
+          return false;
+        });
+  });
+  register_rpc(transport, kClientRequestMethod, [this](ClientRequest request, const Responder& responder) {
+    get_current_term().second->push_event(
+        [request = std::move(request), responder](Coordinator& coordinator) mutable {
+          coordinator.handle_request(
+              std::move(request), [responder](const std::optional<Error>& error, const ClientReply& reply) {
+                if (error) return responder.send_error(*error);
+                responder.send_reply(encode_message(reply));
+              });
+          return true;
+        });
+  });
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_terms(stop_token); });
+}
+
+CoordinatorHost::~CoordinatorHost() { stop(); }
+
+void CoordinatorHost::stop() {
+  thread_ = {};
+  std::unique_ptr<MetadataService> metadata;
+  const std::lock_guard lock(mutex_);
+  metadata = std::move(metadata_);
+}
+
+bool CoordinatorHost::is_coordinator() const {
+  const std::lock_guard lock(mutex_);
+  return events_ != nullptr;
+}
+
+std::pair<CoordinatorTerm, std::shared_ptr<EventQueue<CoordinatorHost::Event>>>
+CoordinatorHost::get_current_term() const {
+  const std::lock_guard lock(mutex_);
+  if (events_) return {term_, events_};
+  std::string reason;
+  for (const MemberStatus& member :
+       metadata_ ? metadata_->get_member_statuses() : std::vector<MemberStatus>()) {
+    if (!member.wait_reason.empty())
+      reason = fmt::format(" (metadata member {}: {})", member.member_index, member.wait_reason);
+  }
+  throw Error(ErrorCode::kUnavailable, "{} is not the coordinator{}", transport_.get_address(), reason);
+}
+
+void CoordinatorHost::run_terms(const std::stop_token& stop_token) {
+  while (const std::shared_ptr<FencedStore> store =
+             metadata_->get_election().wait_until_elected(stop_token)) {
+    const std::stop_callback on_stop(stop_token, [&store] { store->depose(); });
+    const std::optional<Error> error = catch_error([&] { run_term(*store); });
+    store->depose();
+    spdlog::info("coordinator_deposed epoch={}", store->get_term().epoch());
+    if (stop_token.stop_requested()) return;
+    if (error && error->get_code() != ErrorCode::kAborted) {
+      spdlog::critical("coordinator_failed error=\"{}\"", error->what());
+      sleep_unless_stopped(kFailedTermDelay, stop_token);
+    }
+  }
+}
+
+void CoordinatorHost::run_term(FencedStore& store) {
+  const auto events = std::make_shared<EventQueue<Event>>();
+  Environment environment(transport_, store, events);
+  Coordinator coordinator(environment, store.get_term(), copy_count_, store.read_prefix(kNodeKeyPrefix),
+                          store.read_prefix(kJobKeyPrefix));
+  const auto publish_events = [&](std::shared_ptr<EventQueue<Event>> published) {
+    const std::lock_guard lock(mutex_);
+    term_ = store.get_term();
+    events_ = std::move(published);
+  };
+  publish_events(events);
+  const ScopeExit withdraw([&] {
+    publish_events(nullptr);
+    events->close();
+  });
+  const std::stop_callback on_deposed(store.get_stop_token(), [&events] { events->wake_consumer(); });
+  spdlog::info("coordinator_started epoch={}", store.get_term().epoch());
+
+  for (double tick_time = 0; !store.is_deposed();) {
+    bool needs_advance = false;
+    for (Event& event :
+         events->pop_events(std::chrono::duration<double>(tick_time - get_monotonic_seconds()))) {
+      if (store.is_deposed()) return;
+      needs_advance |= event(coordinator);
+    }
+    if (!needs_advance && get_monotonic_seconds() < tick_time) continue;
+    coordinator.advance_state();
+    tick_time = get_monotonic_seconds() + kCoordinatorTickSeconds;
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,48 @@
+// On a seed: runs a Coordinator during each epoch that the seed wins, on one thread, and connects it to the
+// transport and the metadata store.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/event_queue.h"
+#include "cluster/control.pb.h"
+#include "metadata/metadata_service.h"
+#include "net/transport.h"
+
+namespace roundtrip {
+
+class Coordinator;
+
+class CoordinatorHost {
+ public:
+  // Registers its handlers. The transport must be stopped before the host is destroyed.
+  CoordinatorHost(Transport& transport, const MetadataOptions& options, unsigned copy_count);
+  ~CoordinatorHost();
+
+  // Resigns, and stops the metadata members.
+  void stop();
+  bool is_coordinator() const;
+
+ private:
+  // Returns whether the coordinator has to advance its state before its next tick.
+  using Event = std::function<bool(Coordinator&)>;
+  class Environment;
+
+  void run_terms(const std::stop_token& stop_token);
+  void run_term(FencedStore& store);
+  // Throws kUnavailable, with the reason, unless this node is the coordinator.
+  std::pair<CoordinatorTerm, std::shared_ptr<EventQueue<Event>>> get_current_term() const;
+
+  Transport& transport_;
+  const unsigned copy_count_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<MetadataService> metadata_;
+  CoordinatorTerm term_;
+  std::shared_ptr<EventQueue<Event>> events_;  // null between terms
+  std::jthread thread_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,33 @@
+#include "cluster/node/memory_budget.h"
+
+#include "base/error.h"
+#include "base/sleep.h"
+
+namespace roundtrip {
+namespace {
+
+// Waiting is rare, so it polls.
+constexpr std::chrono::milliseconds kPollInterval{5};
+constexpr std::chrono::seconds kWaitMax{45};
+
+}  // namespace
+
+MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_token& stop_token) {
+  if (bytes > capacity_bytes_) {
+    throw Error(ErrorCode::kOutOfMemory, "{} bytes are needed, but the node has {} bytes of work memory",
+                bytes, capacity_bytes_);
+  }
+  for (auto waited = std::chrono::milliseconds(0); waited < kWaitMax; waited += kPollInterval) {
+    for (uint64_t used = used_bytes_; used + bytes <= capacity_bytes_;) {
+      if (used_bytes_.compare_exchange_weak(used, used + bytes)) {
+        return {this, [bytes](MemoryBudget* budget) { budget->used_bytes_ -= bytes; }};
+      }
+    }
+    if (!sleep_unless_stopped(kPollInterval, stop_token))
+      throw Error(ErrorCode::kAborted, "the work was cancelled");
+  }
+  throw Error(ErrorCode::kUnavailable, "{} bytes of memory did not become free within {} s", bytes,
+              kWaitMax.count());
+}
+
+}  // namespace roundtrip

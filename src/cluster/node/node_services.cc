@@ -1,0 +1,105 @@
+#include "cluster/node/node_services.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/wake_signal.h"
+#include "cluster/memory_plan.h"
+#include "cluster/node/advertised_address.h"
+#include "cluster/node/process.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::chrono::milliseconds kWriteHedgeDelay{1000};
+constexpr std::chrono::seconds kBlobStallTimeout{30};
+constexpr double kRateSeconds = 1;
+
+Credentials issue_node_credentials(const NodeOptions& options, const Address& address) {
+  const std::vector<std::string> hosts = {address.host};
+  return issue_host_certificate(options.credentials, hosts, options.data_directory / "host.pem");
+}
+
+TransportOptions make_transport_options(const NodeOptions& options, const Address& address,
+                                        const Credentials& credentials) {
+  return {.listen_address = options.listen_address,
+          .advertised_address = address,
+          .cluster_secret = credentials.cluster_secret,
+          .tls_credentials =
+              is_loopback_host(options.listen_address.host) ? std::nullopt : std::optional(credentials),
+          .io_thread_count = select_io_thread_count(options.thread_count)};
+}
+
+NodeInfo describe_node(const NodeOptions& options, const Address& address) {
+  NodeInfo info;
+  info.set_address(format_address(address));
+  info.set_incarnation(generate_random_bits());
+  info.set_api_endpoint(
+      fmt::format("{}://{}", options.api_scheme, format_address({address.host, options.api_port})));
+  info.set_pid(getpid());
+  info.set_data_directory(options.data_directory.string());
+  info.set_machine(!options.machine.empty()         ? options.machine
+                   : is_loopback_host(address.host) ? "localhost"
+                                                    : address.host);
+  info.set_thread_count(options.thread_count);
+  info.set_memory_bytes(options.memory_bytes);
+  info.set_is_metadata_member(std::ranges::find(options.seeds, info.address()) != options.seeds.end());
+  struct stat status{};
+  const bool shares_space =
+      options.disk_bytes == UINT64_MAX && stat(options.data_directory.c_str(), &status) == 0;
+  info.set_volume(shares_space ? fmt::format("{}/{}", info.machine(), status.st_dev) : info.address());
+  return info;
+}
+
+}  // namespace
+
+NodeServices::NodeServices(const NodeOptions& options)
+    : address(select_advertised_address(options)),
+      local_store({.directory = options.data_directory / "blobs", .stored_bytes_max = options.disk_bytes}),
+      credentials(issue_node_credentials(options, address)),
+      term_guard(options.data_directory / "term"),
+      transport(make_transport_options(options, address, credentials)),
+      info(describe_node(options, address)),
+      blobs(transport, local_store,
+            {.copy_count = options.copy_count,
+             .is_node_live = [this](const std::string& node) { return link.is_node_live(node); },
+             .write_hedge_delay = kWriteHedgeDelay,
+             .stall_timeout = kBlobStallTimeout}),
+      memory(get_work_memory_bytes(options.memory_bytes)),
+      compute_pool(std::make_unique<ComputePool>(options.thread_count)),
+      partitions(transport, blobs, *compute_pool, memory, options.thread_count),
+      workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill") {}
+
+NodeServices::~NodeServices() {
+  transport.stop();
+  compute_pool.reset();
+}
+
+void NodeServices::accept_term(const CoordinatorTerm& term) {
+  if (term_guard.accept_term(term)) workers.cancel_attempts_before(term.epoch());
+}
+
+NodeLoad NodeServices::measure_load() {
+  NodeLoad load;
+  measure_process(load);
+  workers.measure_workers(load);
+  for (const MethodTraffic& traffic : transport.get_traffic())
+    load.set_sent_bytes(load.sent_bytes() + traffic.sent_bytes);
+  const LocalStoreStatus store = local_store.get_status();
+  load.set_blob_count(store.blob_count);
+  load.set_stored_bytes(store.stored_bytes);
+  load.set_available_disk_bytes(store.available_bytes);
+  load.set_dropped_copy_count(store.dropped_copy_count);
+
+  const std::lock_guard lock(rate_mutex_);
+  if (const double now = get_monotonic_seconds(); now >= rate_time_ + kRateSeconds) {
+    busy_core_count_ = (load.cpu_seconds() - std::exchange(rate_cpu_seconds_, load.cpu_seconds())) /
+                       (now - std::exchange(rate_time_, now));
+  }
+  load.set_busy_core_count(busy_core_count_);
+  return load;
+}
+
+}  // namespace roundtrip

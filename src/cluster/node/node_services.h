@@ -1,0 +1,42 @@
+// The parts of a node that its heartbeats report on and that the coordinator's commands act on.
+#pragma once
+
+#include "cluster/node/coordinator_link.h"
+#include "cluster/node/term_guard.h"
+#include "cluster/node/worker_host.h"
+#include "cluster/node_options.h"
+
+namespace roundtrip {
+
+class NodeServices {
+ public:
+  // Throws as the constructor of Node does.
+  explicit NodeServices(const NodeOptions& options);
+  ~NodeServices();
+
+  // Throws kConflict unless the node may obey the coordinator of `term`. A later term ends earlier attempts.
+  void accept_term(const CoordinatorTerm& term);
+  NodeLoad measure_load();
+
+  const Address address;
+  LocalStore local_store;
+  const Credentials credentials;
+  TermGuard term_guard;
+  CoordinatorLink link;
+  Transport transport;
+  const NodeInfo info;
+  BlobStore blobs;
+  MemoryBudget memory;
+  // Its queued jobs use `partitions` and `memory`, so the destructor removes it first.
+  std::unique_ptr<ComputePool> compute_pool;
+  PartitionServer partitions;
+  WorkerHost workers;
+
+ private:
+  std::mutex rate_mutex_;
+  double rate_time_ = 0;
+  double rate_cpu_seconds_ = 0;
+  double busy_core_count_ = 0;
+};
+
+}  // namespace roundtrip

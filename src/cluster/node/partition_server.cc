@@ -1,0 +1,191 @@
+#include "cluster/node/partition_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "cluster/control_methods.h"
+#include "cluster/node/process.h"
+#include "cluster/node/query_fan_out.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kQueuedQueryCountMax = 8192;
+// A second reader computes while the first waits for the network.
+constexpr unsigned kLoadThreadCountMin = 2;
+constexpr unsigned kLoadThreadCountMax = 16;
+
+}  // namespace
+
+class PartitionServer::Client : public PartitionClient {
+ public:
+  Client(PartitionServer& server, std::string graph_id, PartitionMap partitions, std::stop_token stop_token)
+      : server_(server),
+        graph_id_(std::move(graph_id)),
+        partitions_(std::move(partitions)),
+        stop_token_(std::move(stop_token)) {}
+
+  const GraphPartition* find_local_partition(uint32_t partition_index) override {
+    const auto entry = partitions_.find(partition_index);
+    return entry == partitions_.end() ? nullptr : &entry->second->partition;
+  }
+
+  void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+                        const std::function<void()>& while_waiting) override {
+    QueryFanOut fan_out(server_.transport_, server_.router_, graph_id_, stop_token_);
+    for (uint32_t index = 0; index < queries.size(); ++index) {
+      if (!queries[index].empty() && !partitions_.contains(index))
+        fan_out.start_query(index, queries[index], answers[index]);
+    }
+    for (const auto& [index, loaded] : partitions_) {
+      if (index < queries.size() && !queries[index].empty()) {
+        answers[index] = answer_partition_query(loaded->partition, queries[index]);
+      }
+    }
+    if (while_waiting) while_waiting();
+    fan_out.wait_for_answers();
+  }
+
+ private:
+  PartitionServer& server_;
+  const std::string graph_id_;
+  const PartitionMap partitions_;
+  const std::stop_token stop_token_;
+};
+
+PartitionServer::PartitionServer(Transport& transport, BlobSource& blobs, ComputePool& pool,
+                                 MemoryBudget& memory, unsigned thread_count)
+    : transport_(transport),
+      blobs_(blobs),
+      pool_(pool),
+      memory_(memory),
+      thread_count_(thread_count),
+      router_(transport.get_address()) {
+  transport.register_handler(kPartitionQueryMethod, [this](Message request, const Responder& responder) {
+    handle_query(std::move(request), responder);
+  });
+}
+
+PartitionServer::PartitionMap PartitionServer::switch_graph(const std::string& graph_id) {
+  std::exchange(load_stop_source_, {}).request_stop();
+  ++change_count_;
+  return std::exchange(graph_id_, graph_id) == graph_id ? PartitionMap() : std::exchange(partitions_, {});
+}
+
+void PartitionServer::load_partitions(const LoadPartitionsCommand& command, CommandOrder order) {
+  const GraphLayout& layout = command.layout();
+  std::map<uint32_t, std::vector<const PieceRecord*>> pieces_by_partition;
+  for (const PieceRecord& piece : command.pieces()) {
+    pieces_by_partition[piece.index() % layout.partition_count()].push_back(&piece);
+  }
+  const Error overridden(ErrorCode::kAborted, "a later command replaced the partitions to load");
+  std::stop_token stop_token;
+  {
+    const std::lock_guard lock(mutex_);
+    if (order < load_order_) throw overridden;
+    load_order_ = order;
+    switch_graph(command.routes().graph_id());
+    stop_token = load_stop_source_.get_token();
+    std::erase_if(partitions_,
+                  [&](const auto& entry) { return pieces_by_partition.erase(entry.first) == 0; });
+  }
+  update_routes(command.routes(), order);
+  for (const auto& [index, pieces] : pieces_by_partition) {
+    std::shared_ptr<const LoadedPartition> partition = read_partition(layout, index, pieces, stop_token);
+    const std::lock_guard lock(mutex_);
+    if (stop_token.stop_requested()) throw overridden;
+    partitions_[index] = std::move(partition);
+    ++change_count_;
+  }
+  release_free_memory();
+}
+
+std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_partition(
+    const GraphLayout& layout, uint32_t index, const std::vector<const PieceRecord*>& pieces,
+    const std::stop_token& stop_token) {
+  uint64_t memory_bytes = 0;
+  for (const PieceRecord* piece : pieces) memory_bytes += piece->memory_bytes();
+  const auto loaded = std::make_shared<LoadedPartition>(
+      memory_.acquire_bytes(memory_bytes, stop_token),
+      GraphPartition{layout, index, std::vector<GraphPiece>(pieces.size())});
+  std::atomic<size_t> next_position = 0;
+  const auto read_pieces = [&] {
+    for (size_t position = next_position++; position < pieces.size() && !stop_token.stop_requested();
+         position = next_position++) {
+      loaded->partition.pieces[position] = read_graph_piece(blobs_, pieces[position]->blob());
+    }
+  };
+  std::vector<std::future<void>> readers(
+      std::min<size_t>(std::clamp(thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()));
+  for (std::future<void>& reader : readers) reader = std::async(std::launch::async, read_pieces);
+  for (std::future<void>& reader : readers) reader.get();
+  spdlog::info("partition_loaded partition={} memory_bytes={}", index, memory_bytes);
+  return loaded;
+}
+
+void PartitionServer::update_routes(const PartitionRoutes& routes, CommandOrder order) {
+  const std::lock_guard lock(mutex_);
+  if (order < route_order_) return;
+  route_order_ = order;
+  router_.set_routes(routes);
+}
+
+void PartitionServer::release_partitions(CommandOrder order) {
+  PartitionMap released;
+  const std::lock_guard lock(mutex_);
+  if (order < load_order_) return;
+  load_order_ = order;
+  released = switch_graph({});
+}
+
+void PartitionServer::release_unchanged_partitions(uint64_t change_count) {
+  {
+    PartitionMap released;
+    const std::lock_guard lock(mutex_);
+    if (change_count == change_count_) released = switch_graph({});
+  }
+  release_free_memory();
+}
+
+ServingState PartitionServer::get_state() const {
+  const std::lock_guard lock(mutex_);
+  ServingState state;
+  state.set_graph_id(graph_id_);
+  for (const auto& [index, partition] : partitions_) state.add_partitions(index);
+  state.set_change_count(change_count_);
+  return state;
+}
+
+std::unique_ptr<PartitionClient> PartitionServer::create_client(const std::string& graph_id,
+                                                                std::stop_token stop_token) {
+  const std::lock_guard lock(mutex_);
+  if (graph_id != graph_id_) throw Error(ErrorCode::kUnavailable, "the graph {} is not loaded", graph_id);
+  return std::make_unique<Client>(*this, graph_id, partitions_, std::move(stop_token));
+}
+
+void PartitionServer::handle_query(Message request, const Responder& responder) {
+  const auto header = decode_header<PartitionQueryHeader>(request);
+  std::shared_ptr<const LoadedPartition> loaded;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = partitions_.find(header.partition_index());
+    if (entry != partitions_.end() && header.graph_id() == graph_id_) loaded = entry->second;
+  }
+  if (!loaded)
+    throw Error(ErrorCode::kUnavailable, "partition {} is not in memory", header.partition_index());
+  if (queued_query_count_ >= kQueuedQueryCountMax) {
+    throw Error(ErrorCode::kUnavailable, "{} queries are waiting", kQueuedQueryCountMax);
+  }
+  ++queued_query_count_;
+  pool_.submit_job([this, loaded, query = Payload(std::move(request.body)), responder] {
+    --queued_query_count_;
+    try {
+      responder.send_reply({.body = answer_partition_query(loaded->partition, query.get_bytes())});
+    } catch (const Error& error) {
+      responder.send_error(error);
+    }
+  });
+}
+
+}  // namespace roundtrip

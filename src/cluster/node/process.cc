@@ -1,0 +1,59 @@
+#include "cluster/node/process.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <random>
+
+#include "cluster/memory_plan.h"
+
+namespace roundtrip {
+namespace {
+
+// Each arena keeps free memory of its own, so their number multiplies the overhead.
+constexpr unsigned kArenaCountMax = 16;
+// Smaller buffers are reused from the heap. Mapping each query and answer anew would fault in every page.
+constexpr int kMappedBytesMin = 4 * kMebibyte;
+// The free memory that all arenas may keep at their ends, as a part of the node's memory.
+constexpr uint64_t kRetainedMemoryDivisor = 32;
+constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
+
+}  // namespace
+
+void configure_process(unsigned thread_count, uint64_t memory_bytes) {
+  const unsigned arena_count = std::min(thread_count, kArenaCountMax);
+  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
+  mallopt(M_MMAP_THRESHOLD, kMappedBytesMin);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(memory_bytes / kRetainedMemoryDivisor / arena_count,
+                                                      kRetainedBytesPerArenaMax)));
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void release_free_memory() { malloc_trim(0); }
+
+void measure_process(NodeLoad& load) {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  load.set_cpu_seconds(static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den);
+  // The peak of getrusage would include that of the process before its exec.
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    const auto parse_bytes = [&line] { return std::stoull(line.substr(line.find(':') + 1)) << 10; };
+    if (line.starts_with("VmHWM:")) load.set_peak_resident_bytes(parse_bytes());
+    if (line.starts_with("VmRSS:")) return load.set_resident_bytes(parse_bytes());
+  }
+}
+
+uint64_t generate_random_bits() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,21 @@
+// The operating-system process of a node: its settings, and what it has consumed.
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/status.pb.h"
+
+namespace roundtrip {
+
+// Tunes the allocator, and raises the limit on open files. Call it before threads start.
+void configure_process(unsigned thread_count, uint64_t memory_bytes);
+
+// Returns the allocator's free memory to the operating system.
+void release_free_memory();
+
+// Sets the CPU time and the resident sizes.
+void measure_process(NodeLoad& load);
+
+uint64_t generate_random_bits();
+
+}  // namespace roundtrip

@@ -1,0 +1,128 @@
+#include "cluster/node/query_fan_out.h"
+
+#include <algorithm>
+
+#include "base/compute_pool.h"
+#include "cluster/control_methods.h"
+
+namespace roundtrip {
+namespace {
+
+// The transport notices a silent peer much sooner.
+constexpr std::chrono::seconds kQueryTimeout{120};
+// A query that has waited this long is hedged regardless of the budget, and to an avoided replica too.
+constexpr double kForcedHedgeSeconds = 1;
+// The queries of one fan-out have similar sizes, so a slow one takes this many times as long as the others.
+constexpr double kSlowSiblingFactor = 3;
+// After every replica has failed, all are tried again: a reset connection, or a replica that was still
+// loading.
+constexpr unsigned kRoundCountMax = 5;
+constexpr double kRoundDelaySeconds = 0.1;
+
+}  // namespace
+
+QueryFanOut::QueryFanOut(Transport& transport, ReplicaRouter& router, const std::string& graph_id,
+                         std::stop_token stop_token)
+    : transport_(transport), router_(router), stop_token_(std::move(stop_token)) {
+  header_.set_graph_id(graph_id);
+}
+
+QueryFanOut::~QueryFanOut() {
+  completions_->close();
+  calls_.request_stop();
+}
+
+void QueryFanOut::start_query(uint32_t partition_index, ByteSpan query, Buffer& answer) {
+  queries_.push_back({partition_index, Buffer(query), &answer});
+  advance_query(queries_.size() - 1, 0, get_monotonic_seconds());
+}
+
+void QueryFanOut::wait_for_answers() {
+  std::optional<ComputePool::BlockingScope> blocking_scope;
+  const std::stop_callback on_stop(stop_token_, [this] { completions_->wake_consumer(); });
+  for (double wait_seconds = 0;;) {
+    std::vector<Completion> completions =
+        completions_->pop_events(std::chrono::duration<double>(wait_seconds));
+    const double now = get_monotonic_seconds();
+    for (Completion& completion : completions) handle_completion(completion, now);
+    if (stop_token_.stop_requested()) throw Error(ErrorCode::kAborted, "the attempt was cancelled");
+    if (answered_count_ == queries_.size()) return;
+
+    const double hedge_delay_seconds = get_hedge_delay_seconds();
+    double wake_time = now + kForcedHedgeSeconds;
+    for (size_t index = 0; index < queries_.size(); ++index) {
+      if (!queries_[index].is_answered)
+        wake_time = std::min(wake_time, advance_query(index, hedge_delay_seconds, now));
+    }
+    wait_seconds = wake_time - now;
+    if (!blocking_scope) blocking_scope.emplace();
+  }
+}
+
+double QueryFanOut::get_hedge_delay_seconds() const {
+  const double sibling_seconds =
+      answered_count_ == 0 ? 0 : latency_sum_seconds_ / static_cast<double>(answered_count_);
+  return std::max(router_.get_hedge_delay_seconds(), kSlowSiblingFactor * sibling_seconds);
+}
+
+double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds, double now) {
+  Query& query = queries_[query_index];
+  if (query.awaited_nodes.empty()) {
+    if (now < query.call_time) return query.call_time;
+    if (const auto node = router_.select_replica(query.partition_index, query.tried_nodes, true, now)) {
+      call_replica(query_index, *node, now);
+      return now + hedge_delay_seconds;
+    }
+    if (++query.round_count == kRoundCountMax) {
+      throw Error(ErrorCode::kUnavailable, "no replica of partition {} answers: {}", query.partition_index,
+                  query.last_error);
+    }
+    query.tried_nodes.clear();
+    return query.call_time = now + kRoundDelaySeconds;
+  }
+  if (now < query.call_time + hedge_delay_seconds) return query.call_time + hedge_delay_seconds;
+  const bool is_forced = now >= query.call_time + kForcedHedgeSeconds;
+  // A replica that failed earlier may have recovered while the awaited ones stay silent.
+  if (is_forced) query.tried_nodes = query.awaited_nodes;
+  const auto node = router_.select_replica(query.partition_index, query.tried_nodes, is_forced, now);
+  if (node && (is_forced || router_.try_spend_hedge())) call_replica(query_index, *node, now);
+  return now + hedge_delay_seconds;
+}
+
+void QueryFanOut::call_replica(size_t query_index, const std::string& node, double now) {
+  Query& query = queries_[query_index];
+  query.tried_nodes.push_back(node);
+  query.awaited_nodes.push_back(node);
+  query.call_time = now;
+  header_.set_partition_index(query.partition_index);
+  transport_.start_call(
+      node, kPartitionQueryMethod, encode_message(header_, query.body), {kQueryTimeout, calls_.get_token()},
+      [completions = completions_, query_index, node, now](CallResult result) {
+        completions->push_event({query_index, node, get_monotonic_seconds() - now, std::move(result)});
+      });
+}
+
+void QueryFanOut::handle_completion(Completion& completion, double now) {
+  Query& query = queries_[completion.query_index];
+  if (query.is_answered) return;
+  const auto position = std::ranges::find(query.awaited_nodes, completion.node);
+  if (const std::optional<Error>& error = completion.result.error) {
+    if (error->get_code() == ErrorCode::kCorrupt || error->get_code() == ErrorCode::kInvalidInput) {
+      throw Error(ErrorCode::kCorrupt, "{} refused a query: {}", completion.node, error->what());
+    }
+    router_.avoid_replica(completion.node, now);
+    query.last_error = error->what();
+    query.awaited_nodes.erase(position);
+    return;
+  }
+  for (auto slower = query.awaited_nodes.begin(); slower != position; ++slower)
+    router_.avoid_replica(*slower, now);
+  router_.record_answer(completion.node, completion.latency_seconds);
+  *query.answer = std::move(completion.result.reply.body);
+  query.is_answered = true;
+  query.body = {};
+  ++answered_count_;
+  latency_sum_seconds_ += completion.latency_seconds;
+}
+
+}  // namespace roundtrip

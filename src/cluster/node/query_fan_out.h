@@ -1,0 +1,64 @@
+// One worker's concurrent queries to remote partitions. A query that fails goes to the next replica at once,
+// and one that is unusually slow goes to the next replica too; the first answer wins.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <stop_token>
+
+#include "base/event_queue.h"
+#include "cluster/node/replica_router.h"
+#include "net/transport.h"
+
+namespace roundtrip {
+
+class QueryFanOut {
+ public:
+  QueryFanOut(Transport& transport, ReplicaRouter& router, const std::string& graph_id,
+              std::stop_token stop_token);
+  // Cancels the calls that lost.
+  ~QueryFanOut();
+
+  // `answer` must stay valid until wait_for_answers ends.
+  void start_query(uint32_t partition_index, ByteSpan query, Buffer& answer);
+  // Releases the compute slot while it waits. Throws kUnavailable, kAborted, or kCorrupt if a replica says
+  // so.
+  void wait_for_answers();
+
+ private:
+  struct Query {
+    uint32_t partition_index;
+    Payload body;
+    Buffer* answer;
+    bool is_answered = false;
+    std::vector<std::string> tried_nodes;
+    std::vector<std::string> awaited_nodes;  // in the order of the calls
+    double call_time = 0;                    // of the latest call
+    unsigned round_count = 0;
+    std::string last_error = "no node serves it";
+  };
+  struct Completion {
+    size_t query_index;
+    std::string node;
+    double latency_seconds;
+    CallResult result;
+  };
+
+  void call_replica(size_t query_index, const std::string& node, double now);
+  void handle_completion(Completion& completion, double now);
+  // Returns the time at which the query needs attention again.
+  double advance_query(size_t query_index, double hedge_delay_seconds, double now);
+  double get_hedge_delay_seconds() const;
+
+  Transport& transport_;
+  ReplicaRouter& router_;
+  PartitionQueryHeader header_;
+  std::stop_token stop_token_;
+  std::stop_source calls_;
+  std::shared_ptr<EventQueue<Completion>> completions_ = std::make_shared<EventQueue<Completion>>();
+  std::vector<Query> queries_;
+  size_t answered_count_ = 0;
+  double latency_sum_seconds_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,52 @@
+// Chooses the replica for each partition query of a node, from the routes and from how replicas have
+// answered. A node prefers its own cell: the replica at the same position in every partition's list. A
+// replica that fails, or that loses against a hedged query, is avoided for a time that doubles while this
+// repeats. Thread-safe, with times passed in.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/control.pb.h"
+
+namespace roundtrip {
+
+class ReplicaRouter {
+ public:
+  explicit ReplicaRouter(std::string own_address) : own_address_(std::move(own_address)) {}
+
+  void set_routes(const PartitionRoutes& routes);
+
+  // The best replica that is not in `tried_nodes`. An avoided one is the last resort if `accepts_avoided`.
+  std::optional<std::string> select_replica(uint32_t partition_index,
+                                            std::span<const std::string> tried_nodes, bool accepts_avoided,
+                                            double now);
+  void record_answer(const std::string& node, double latency_seconds);
+  void avoid_replica(const std::string& node, double now);
+
+  // The latency beyond which a query is unusually slow for this node.
+  double get_hedge_delay_seconds() const;
+  // Answers earn the budget for hedges, so that they add little load when every replica is slow.
+  bool try_spend_hedge();
+
+ private:
+  struct Health {
+    double avoid_end_time = 0;
+    double avoid_seconds = 0;
+  };
+  using Replica = std::map<std::string, Health>::value_type*;
+
+  const std::string own_address_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Health> health_by_node_;
+  std::vector<std::vector<Replica>> replicas_by_partition_;  // in order of preference
+  double mean_latency_seconds_ = 0;
+  double latency_deviation_seconds_ = 0;
+  double hedge_debt_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,83 @@
+#include "cluster/node/term_guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "storage/file_system.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr uint64_t kMagicAndVersion = 0x01'4D524554'5452;  // "RTTERM", version 1
+
+struct StoredTerm {
+  uint64_t magic_and_version = kMagicAndVersion;
+  uint64_t cluster_id = 0;
+  uint64_t epoch = 0;
+  uint64_t checksum = 0;
+
+  uint64_t compute_checksum() const {
+    return mix_bits(mix_bits(mix_bits(magic_and_version) + cluster_id) + epoch);
+  }
+};
+static_assert(sizeof(StoredTerm) == 32);
+
+}  // namespace
+
+TermGuard::TermGuard(std::filesystem::path path) : path_(std::move(path)) {
+  try {
+    Buffer bytes(sizeof(StoredTerm));
+    get_posix_file_system().open_file(path_)->read_at(0, bytes);
+    const auto stored = load_unaligned<StoredTerm>(bytes.data());
+    if (stored.magic_and_version != kMagicAndVersion || stored.checksum != stored.compute_checksum()) {
+      throw Error(ErrorCode::kCorrupt, "{} has an unknown format or a wrong checksum", path_.string());
+    }
+    highest_term_.set_cluster_id(stored.cluster_id);
+    highest_term_.set_epoch(saved_epoch_ = stored.epoch);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) spdlog::warn("term_unreadable error=\"{}\"", error.what());
+  }
+}
+
+bool TermGuard::accept_term(const CoordinatorTerm& term) {
+  const std::lock_guard lock(mutex_);
+  if (highest_term_.epoch() != 0 && term.cluster_id() != highest_term_.cluster_id()) {
+    throw Error(ErrorCode::kConflict, "the coordinator is of cluster {:016x}, but {} names cluster {:016x}",
+                term.cluster_id(), path_.string(), highest_term_.cluster_id());
+  }
+  if (term.epoch() < highest_term_.epoch()) {
+    throw Error(ErrorCode::kConflict, "epoch {} has been replaced by epoch {}", term.epoch(),
+                highest_term_.epoch());
+  }
+  if (term.epoch() == highest_term_.epoch()) return false;
+  highest_term_ = term;
+  return true;
+}
+
+CoordinatorTerm TermGuard::get_highest_term() const {
+  const std::lock_guard lock(mutex_);
+  return highest_term_;
+}
+
+void TermGuard::save_term() {
+  const CoordinatorTerm term = get_highest_term();
+  if (std::exchange(saved_epoch_, term.epoch()) == term.epoch()) return;
+  StoredTerm stored{.cluster_id = term.cluster_id(), .epoch = term.epoch()};
+  stored.checksum = stored.compute_checksum();
+  Buffer bytes;
+  append_value(bytes, stored);
+  try {
+    FileSystem& file_system = get_posix_file_system();
+    const std::filesystem::path temporary_path = path_.string() + ".new";
+    const std::unique_ptr<File> file = file_system.create_file(temporary_path);
+    file->append(bytes);
+    file->sync();
+    file_system.rename_file(temporary_path, path_);
+    file_system.sync_directory(path_.parent_path());
+  } catch (const Error& error) {
+    spdlog::warn("term_not_saved epoch={} error=\"{}\"", term.epoch(), error.what());
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,191 @@
+#include "cluster/node/worker_host.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/crash_point.h"
+#include "base/scope_exit.h"
+#include "cluster/memory_plan.h"
+#include "cluster/node/caught_error.h"
+#include "cluster/node/process.h"
+#include "ingest/ingest.h"
+#include "partition/partition.h"
+#include "scc/scc.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kCancelledIdCountMax = 64;
+
+}  // namespace
+
+WorkerHost::WorkerHost(Transport& transport, BlobStore& blobs, ComputePool& pool, MemoryBudget& memory,
+                       PartitionServer& partitions, std::filesystem::path spill_directory)
+    : blobs_(blobs),
+      pool_(pool),
+      memory_(memory),
+      partitions_(partitions),
+      spill_directory_(std::move(spill_directory)),
+      exchange_service_(transport) {
+  std::error_code ignored;
+  std::filesystem::remove_all(spill_directory_, ignored);
+}
+
+std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& command, CommandOrder order) {
+  RunningAttempt& attempt = register_attempt(command, order.first);
+  const ScopeExit unregister([&] { unregister_attempt(command.attempt_id()); });
+  const std::stop_token stop_token = attempt.stop_source.get_token();
+  const bool is_search = !command.graph_id().empty();
+  if (!is_search) partitions_.release_partitions(order);
+  const MemoryBudget::Lease lease =
+      memory_.acquire_bytes(command.worker_share_bytes() * command.workers_size(), stop_token);
+  const ScopeExit trim([is_search] {
+    if (!is_search) release_free_memory();
+  });
+  const std::unique_ptr<AttemptBlobs> blobs =
+      blobs_.open_attempt(command.job_id() + "/" + command.attempt_id(),
+                          {command.placement().begin(), command.placement().end()});
+  const std::stop_callback abort_blobs(stop_token, [&blobs] { blobs->abort(); });
+
+  std::vector<WorkerResult> results(command.workers_size());
+  std::vector<std::optional<Error>> errors(results.size());
+  const auto run_position = [&](int position) {
+    errors[position] =
+        catch_error([&] { results[position] = run_worker(command, position, attempt, *blobs); });
+    if (errors[position]) attempt.stop_source.request_stop();
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (int position = 1; position < command.workers_size(); ++position)
+      threads.emplace_back(run_position, position);
+    if (!results.empty()) run_position(0);
+  }
+  std::erase(errors, std::nullopt);
+  if (!errors.empty()) {
+    throw *std::ranges::min(errors, {},
+                            [](const auto& error) { return error->get_code() == ErrorCode::kAborted; });
+  }
+  hit_crash_point(is_search ? "cluster.after_segment_sync" : "cluster.after_checkpoint_sync");
+  return results;
+}
+
+WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, int position, RunningAttempt& attempt,
+                                    BlobAccess& blobs) {
+  const WorkerRequest& request = command.workers(position);
+  const WorkerShare share =
+      divide_worker_share(command.worker_share_bytes(), command.worker_addresses_size());
+  const GroupMembership membership{command.attempt_id(),
+                                   {command.worker_addresses().begin(), command.worker_addresses().end()},
+                                   request.worker_index(),
+                                   share.exchange_bytes};
+  const std::filesystem::path spill_directory =
+      spill_directory_ / fmt::format("{}-{}", command.attempt_id(), request.worker_index());
+  std::filesystem::create_directories(spill_directory);
+  const ScopeExit remove_spill_directory([&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(spill_directory, ignored);
+  });
+
+  WorkerResult result;
+  const std::stop_token stop_token = attempt.stop_source.get_token();
+  exchange_service_.run_worker(membership, stop_token, [&](Exchange& exchange) {
+    const ComputePool::Slot slot(pool_);
+    WorkerContext context{exchange,        blobs,      share.program_bytes,
+                          spill_directory, stop_token, attempt.counters[position]};
+    result = run_program(context, request, command.graph_id());
+  });
+  return result;
+}
+
+WorkerResult WorkerHost::run_program(WorkerContext& context, const WorkerRequest& request,
+                                     const std::string& graph_id) {
+  WorkerResult result;
+  switch (request.program_case()) {
+    case WorkerRequest::kIngest:
+      *result.mutable_ingest() = run_ingest(context, request.ingest());
+      break;
+    case WorkerRequest::kScc:
+      *result.mutable_scc() = run_scc(context, request.scc());
+      break;
+    case WorkerRequest::kPartition:
+      *result.mutable_partition() = run_partition(context, request.partition());
+      break;
+    case WorkerRequest::kSearch:
+      *result.mutable_search() =
+          run_search(context, *partitions_.create_client(graph_id, context.stop_token), request.search());
+      break;
+    default:
+      throw Error(ErrorCode::kInternal, "the worker's program is unknown to this version");
+  }
+  return result;
+}
+
+WorkerHost::RunningAttempt& WorkerHost::register_attempt(const RunWorkersCommand& command, uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  const std::string& attempt_id = command.attempt_id();
+  if (epoch < epoch_min_ || attempts_.contains(attempt_id) ||
+      std::ranges::find(cancelled_ids_, attempt_id) != cancelled_ids_.end()) {
+    throw Error(ErrorCode::kAborted, "attempt {} was cancelled", attempt_id);
+  }
+  RunningAttempt& attempt = attempts_[attempt_id];
+  attempt.epoch = epoch;
+  attempt.counters.resize(command.workers_size());
+  return attempt;
+}
+
+void WorkerHost::unregister_attempt(const std::string& attempt_id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = attempts_.extract(attempt_id);
+  for (const WorkerCounters& counters : entry.mapped().counters)
+    ended_spilled_bytes_ += counters.spilled_bytes;
+}
+
+void WorkerHost::cancel_attempt(const std::string& attempt_id) {
+  std::stop_source stop_source(std::nostopstate);
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = attempts_.find(attempt_id); entry != attempts_.end()) {
+      stop_source = entry->second.stop_source;
+    } else {
+      cancelled_ids_.push_back(attempt_id);
+      if (cancelled_ids_.size() > kCancelledIdCountMax) cancelled_ids_.pop_front();
+    }
+  }
+  stop_source.request_stop();
+}
+
+void WorkerHost::cancel_attempts_before(uint64_t epoch) {
+  std::vector<std::stop_source> stop_sources;
+  {
+    const std::lock_guard lock(mutex_);
+    epoch_min_ = std::max(epoch_min_, epoch);
+    for (const auto& [attempt_id, attempt] : attempts_) {
+      if (attempt.epoch < epoch) stop_sources.push_back(attempt.stop_source);
+    }
+  }
+  for (const std::stop_source& stop_source : stop_sources) stop_source.request_stop();
+}
+
+std::map<std::string, double> WorkerHost::get_progress_by_attempt() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, double> progress_by_attempt;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    double& progress = progress_by_attempt[attempt_id];
+    for (const WorkerCounters& counters : attempt.counters) progress += counters.progress;
+  }
+  return progress_by_attempt;
+}
+
+void WorkerHost::measure_workers(NodeLoad& load) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t spilled_bytes = ended_spilled_bytes_;
+  uint32_t worker_count = 0;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    worker_count += attempt.counters.size();
+    for (const WorkerCounters& counters : attempt.counters) spilled_bytes += counters.spilled_bytes;
+  }
+  load.set_spilled_bytes(spilled_bytes);
+  load.set_worker_count(worker_count);
+}
+
+}  // namespace roundtrip
