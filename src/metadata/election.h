@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -21,7 +22,7 @@ struct ElectionOptions {
   // A candidate takes over after this many of its own requests in a row succeeded, one per
   // heartbeat_interval, without a heartbeat between them. A store that is slow for everyone therefore causes
   // no election.
-  unsigned missed_heartbeat_limit = 6;
+  unsigned missed_heartbeat_limit = 7;
 };
 
 // Campaigns on its own thread from construction on, and again after every loss of the epoch.
@@ -36,9 +37,36 @@ class Election {
   // until the handle is deposed, and calls this again.
   std::shared_ptr<FencedStore> wait_until_elected(const std::stop_token& stop_token);
 
+  // Null unless this node is the coordinator, as far as it knows. Does not block.
+  std::shared_ptr<FencedStore> get_handle() const;
+
   // The latest term that this candidate has seen, at most about one heartbeat_interval old while the store is
   // reachable. It tells where the coordinator probably is. Does not block.
   std::optional<CoordinatorTerm> get_observed_term() const;
+
+ private:
+  void run_candidate(const std::stop_token& stop_token);
+  // These two return null or false if a stop is requested.
+  std::shared_ptr<FencedStore> campaign_until_elected(const std::stop_token& stop_token);
+  bool wait_for_vacancy(const std::stop_token& stop_token);
+  bool has_new_heartbeat_hint();
+  TransactionOutcome submit_observing(Transaction transaction);
+  void record_observation(std::span<const KeyValue> entries);
+  void coordinate_until_deposed(const std::shared_ptr<FencedStore>& handle,
+                                const std::stop_token& stop_token);
+
+  KeyValueStore& store_;
+  const ElectionOptions options_;
+  AdaptiveTimeout timeout_;
+  // The latest state seen. Only the candidate thread uses these.
+  KeyValue term_entry_;
+  int64_t heartbeat_revision_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any elected_;
+  std::optional<CoordinatorTerm> observed_term_;
+  std::shared_ptr<FencedStore> handle_;
+  std::jthread thread_;
 };
 
 }  // namespace roundtrip

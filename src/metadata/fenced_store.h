@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/adaptive_timeout.h"
 #include "metadata/key_value_store.h"
 #include "metadata/metadata.pb.h"
 
@@ -23,40 +24,69 @@ inline constexpr std::string_view kWriterPrefix = "election/writer/";
 
 class FencedStore {
  public:
-  // Election constructs it. `term_revision` is the revision at which `term` was stored.
-  FencedStore(KeyValueStore& store, CoordinatorTerm term, int64_t term_revision);
+  // Election constructs it, after a transaction that stored `term` and deleted the keys under kWriterPrefix.
+  FencedStore(KeyValueStore& store, CoordinatorTerm term);
 
   const CoordinatorTerm& get_term() const { return term_; }
 
   // Returns true if `transaction` committed, exactly once, and false if one of its conditions failed and it
   // can never commit. Waits for as long as the store is unreachable. After kAborted the transaction may or
-  // may not have committed; the next coordinator's first read tells. Throws kInvalidInput and kDiskFull, and
-  // then the transaction has not committed.
+  // may not have committed; the next coordinator's first read tells. Throws kInvalidInput, without
+  // committing.
   bool commit_transaction(const Transaction& transaction);
 
   // Returns after a write that began during this call has committed in this epoch, so no later coordinator
   // had been elected when the call began. Concurrent calls share one write. Returns the write's revision.
-  // Throws kUnavailable after `timeout`.
+  // Throws kUnavailable after about `timeout`.
   int64_t confirm_epoch(std::chrono::milliseconds timeout = std::chrono::seconds(3));
 
   // Every entry whose key starts with `prefix`, in key order and from one revision, which includes every
   // transaction that committed before the call. Waits for as long as the store is unreachable.
   std::vector<KeyValue> read_prefix(std::string_view prefix);
 
+  // Tells the other candidates that this coordinator is alive. Does not retry, and does not throw.
+  void send_heartbeat();
+
   // Gives up the epoch, for example when a node reports a later one. Waiting calls then throw.
-  void depose();
+  void depose() { deposed_.request_stop(); }
   bool is_deposed() const { return deposed_.stop_requested(); }
   // A stop is requested when the handle is deposed.
   std::stop_token get_stop_token() const { return deposed_.get_token(); }
 
  private:
-  struct Writer;
-  class WriterLease;
+  // Each transaction in flight has a writer key of its own, which it both compares and overwrites. After an
+  // unknown outcome, overwriting that key cancels the transaction, and failing to do so shows that it
+  // committed.
+  struct Writer {
+    std::string key;
+    std::string value;  // empty while the key is absent
+    uint64_t write_count = 0;
+  };
+
+  Writer acquire_writer();
+  void release_writer(Writer writer);
+  Transaction guard_transaction(Transaction transaction, const Writer& writer,
+                                const std::string& value) const;
+  bool resolve_outcome(Writer& writer, const std::string& committed_value);
+  TransactionResult submit_transaction(Transaction transaction, std::chrono::milliseconds timeout);
+  TransactionResult submit_transaction(Transaction transaction);
+  std::vector<KeyValue> read_prefix_at(std::string_view prefix, int64_t revision);
+  void throw_if_deposed() const;
 
   KeyValueStore& store_;
   const CoordinatorTerm term_;
-  const int64_t term_revision_;
+  const std::string term_value_;
   std::stop_source deposed_;
+  AdaptiveTimeout write_timeout_;
+
+  std::mutex mutex_;
+  std::condition_variable writer_released_;
+  std::vector<Writer> idle_writers_;
+  std::condition_variable confirmation_finished_;
+  bool is_confirming_ = false;
+  uint64_t started_confirmation_count_ = 0;
+  uint64_t last_committed_confirmation_ = 0;  // counted from 1
+  int64_t confirmed_revision_ = 0;
 };
 
 }  // namespace roundtrip

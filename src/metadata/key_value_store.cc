@@ -1,5 +1,6 @@
 #include "metadata/key_value_store.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/error.h"
@@ -77,6 +78,11 @@ void validate_transaction(const Transaction& transaction) {
         kEtcdOperationsMax, kEtcdOperationsMax, kEtcdPayloadBytesMax);
   }
   validate_no_overlap(transaction);
+}
+
+KeyValue find_entry(std::span<const KeyValue> entries, std::string_view key) {
+  const auto entry = std::ranges::find(entries, key, &KeyValue::key);
+  return entry == entries.end() ? KeyValue() : *entry;
 }
 
 std::string get_prefix_end(std::string_view prefix) {

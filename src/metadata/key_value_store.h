@@ -6,7 +6,7 @@
 
 #include <chrono>
 #include <cstdint>
-#include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -88,18 +88,23 @@ struct RangeRequest {
 struct RangePage {
   std::vector<KeyValue> entries;  // in key order; possibly fewer than requested, but not none if has_more
   bool has_more = false;
+
+  bool operator==(const RangePage&) const = default;
 };
 
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  // Submits `transaction` at most once. Throws kInvalidInput, or kDiskFull if the store's quota is exhausted.
+  // Submits `transaction` at most once. Throws kInvalidInput.
   virtual TransactionResult commit_transaction(const Transaction& transaction,
                                                std::chrono::milliseconds timeout) = 0;
-  // Throws kUnavailable, also if the revision has been compacted.
+  // Throws kUnavailable, or kNotFound if the revision has been compacted.
   virtual RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) = 0;
 };
+
+// The entry of `entries` with `key`, or an empty one with revision 0.
+KeyValue find_entry(std::span<const KeyValue> entries, std::string_view key);
 
 // The smallest key after every key that starts with `prefix`, which must have a byte other than 0xFF.
 std::string get_prefix_end(std::string_view prefix);

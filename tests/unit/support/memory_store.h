@@ -22,7 +22,7 @@ class MemoryStore : public KeyValueStore {
     for (const auto& condition : transaction.conditions) {
       if (is_satisfied(condition)) continue;
       for (const auto& key : transaction.keys_to_read_on_failure) {
-        if (auto entry = find_entry(key, revision_)) result.values.push_back(*entry);
+        if (auto entry = find_version(key, revision_)) result.values.push_back(*entry);
       }
       return result;
     }
@@ -37,7 +37,7 @@ class MemoryStore : public KeyValueStore {
     RangePage page;
     for (auto key = versions_.lower_bound(request.begin_key);
          key != versions_.end() && key->first < request.end_key && !page.has_more; ++key) {
-      const auto entry = find_entry(key->first, request.revision == 0 ? revision_ : request.revision);
+      const auto entry = find_version(key->first, request.revision == 0 ? revision_ : request.revision);
       if (!entry) continue;
       page.has_more = page.entries.size() == request.entry_count_max;
       if (!page.has_more) page.entries.push_back(*entry);
@@ -46,7 +46,7 @@ class MemoryStore : public KeyValueStore {
   }
 
  private:
-  std::optional<KeyValue> find_entry(const std::string& key, int64_t revision) const {
+  std::optional<KeyValue> find_version(const std::string& key, int64_t revision) const {
     const auto versions = versions_.find(key);
     if (versions == versions_.end()) return std::nullopt;
     auto version = versions->second.upper_bound(revision);
@@ -55,7 +55,7 @@ class MemoryStore : public KeyValueStore {
   }
 
   bool is_satisfied(const Transaction::Condition& condition) const {
-    const auto entry = find_entry(condition.key, revision_);
+    const auto entry = find_version(condition.key, revision_);
     if (condition.kind == Transaction::Condition::Kind::kValueEquals) {
       return entry && entry->value == condition.value;
     }
@@ -73,7 +73,7 @@ class MemoryStore : public KeyValueStore {
                                                      : versions_.lower_bound(get_prefix_end(operation.key));
     bool has_changed = false;
     for (auto key = versions_.lower_bound(operation.key); key != end; ++key) {
-      if (!find_entry(key->first, revision_)) continue;
+      if (!find_version(key->first, revision_)) continue;
       key->second[revision_ + 1] = std::nullopt;
       has_changed = true;
     }

@@ -1,0 +1,193 @@
+#include "metadata/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/crash_point.h"
+#include "base/error.h"
+#include "base/sleep.h"
+
+namespace roundtrip {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr uint32_t kTermFormatVersion = 1;
+// The first misses are counted by local reads, which cost no fsync. The others are counted by writes, which
+// are as slow as the heartbeats themselves.
+constexpr unsigned kMissesByReadMax = 2;
+constexpr std::chrono::milliseconds kResignTimeout{200};
+constexpr std::chrono::milliseconds kDelayAfterError{1000};
+
+CoordinatorTerm parse_term(const std::string& value) {
+  CoordinatorTerm term;
+  if (!term.ParseFromString(value) || term.format_version() != kTermFormatVersion) {
+    throw Error(ErrorCode::kCorrupt, "the record {} does not have format version {}", kTermKey,
+                kTermFormatVersion);
+  }
+  return term;
+}
+
+CoordinatorTerm make_next_term(const KeyValue& term_entry, const std::string& node) {
+  CoordinatorTerm term;
+  if (term_entry.revision == 0) {
+    std::random_device random;
+    term.set_format_version(kTermFormatVersion);
+    term.set_cluster_id(std::uniform_int_distribution<uint64_t>(1)(random));
+  } else {
+    term = parse_term(term_entry.value);
+  }
+  term.set_epoch(term.epoch() + 1);
+  term.set_node(node);
+  return term;
+}
+
+// Changes nothing, because no key has a negative revision, but passes through the replicated log.
+Transaction make_probe() {
+  return Transaction()
+      .require_revision(std::string(kHeartbeatKey), -1)
+      .delete_key(std::string(kHeartbeatKey));
+}
+
+}  // namespace
+
+Election::Election(KeyValueStore& store, ElectionOptions options)
+    : store_(store),
+      options_(std::move(options)),
+      thread_([this](const std::stop_token& stop_token) { run_candidate(stop_token); }) {}
+
+Election::~Election() = default;
+
+std::shared_ptr<FencedStore> Election::wait_until_elected(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  elected_.wait(lock, stop_token, [this] { return handle_ && !handle_->is_deposed(); });
+  return stop_token.stop_requested() ? nullptr : handle_;
+}
+
+std::shared_ptr<FencedStore> Election::get_handle() const {
+  const std::lock_guard lock(mutex_);
+  return handle_ && !handle_->is_deposed() ? handle_ : nullptr;
+}
+
+std::optional<CoordinatorTerm> Election::get_observed_term() const {
+  const std::lock_guard lock(mutex_);
+  return observed_term_;
+}
+
+void Election::run_candidate(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    try {
+      if (const auto handle = campaign_until_elected(stop_token))
+        coordinate_until_deposed(handle, stop_token);
+    } catch (const Error& error) {
+      spdlog::error("metadata.election_failed error=\"{}\"", error.what());
+      sleep_unless_stopped(kDelayAfterError, stop_token);
+    }
+  }
+}
+
+std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_token& stop_token) {
+  while (wait_for_vacancy(stop_token)) {
+    const CoordinatorTerm term = make_next_term(term_entry_, options_.node);
+    Transaction takeover;
+    takeover.require_revision(std::string(kTermKey), term_entry_.revision)
+        .require_revision(std::string(kHeartbeatKey), heartbeat_revision_)
+        .put_value(std::string(kTermKey), term.SerializeAsString())
+        .put_value(std::string(kHeartbeatKey), "")
+        .delete_prefix(std::string(kWriterPrefix));
+    // If the outcome is unknown and it did commit, the next observation shows this node's name.
+    if (submit_observing(std::move(takeover)) == TransactionOutcome::kCommitted) {
+      hit_crash_point("metadata.elected");
+      return std::make_shared<FencedStore>(store_, term);
+    }
+  }
+  return nullptr;
+}
+
+bool Election::wait_for_vacancy(const std::stop_token& stop_token) {
+  unsigned miss_count = kMissesByReadMax;
+  auto delay = std::chrono::milliseconds(0);
+  while (sleep_unless_stopped(delay, stop_token)) {
+    delay = options_.heartbeat_interval;
+    if (miss_count < kMissesByReadMax) {
+      miss_count = has_new_heartbeat_hint() ? 0 : miss_count + 1;
+      continue;
+    }
+    const int64_t previous_revision = heartbeat_revision_;
+    if (submit_observing(make_probe()) == TransactionOutcome::kUnknown) {
+      // The coordinator's heartbeats may be failing for the same reason.
+      miss_count = kMissesByReadMax;
+      delay = kRetryDelay;
+      continue;
+    }
+    miss_count = heartbeat_revision_ == previous_revision ? miss_count + 1 : 0;
+    // Without a heartbeat key the coordinator has resigned. A term in this node's name is from before a
+    // restart, or has been given up.
+    if (miss_count >= options_.missed_heartbeat_limit || heartbeat_revision_ == 0 ||
+        term_entry_.revision == 0 || parse_term(term_entry_.value).node() == options_.node) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Election::has_new_heartbeat_hint() {
+  static_assert(kHeartbeatKey < kTermKey && kTermKey < kWriterPrefix);
+  try {
+    const RangePage page =
+        store_.read_range({std::string(kHeartbeatKey), std::string(kWriterPrefix), 0, 2}, kRequestTimeoutMin);
+    if (find_entry(page.entries, kHeartbeatKey).revision <= heartbeat_revision_) return false;
+    record_observation(page.entries);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Records the election's keys if a condition fails.
+TransactionOutcome Election::submit_observing(Transaction transaction) {
+  transaction.keys_to_read_on_failure = {std::string(kHeartbeatKey), std::string(kTermKey)};
+  const auto start_time = Clock::now();
+  const TransactionResult result = store_.commit_transaction(transaction, timeout_.get_timeout());
+  timeout_.record_request(start_time, result.outcome != TransactionOutcome::kUnknown);
+  if (result.outcome == TransactionOutcome::kConditionFailed) record_observation(result.values);
+  return result.outcome;
+}
+
+void Election::record_observation(std::span<const KeyValue> entries) {
+  heartbeat_revision_ = find_entry(entries, kHeartbeatKey).revision;
+  term_entry_ = find_entry(entries, kTermKey);
+  if (term_entry_.revision == 0) return;
+  const std::lock_guard lock(mutex_);
+  observed_term_ = parse_term(term_entry_.value);
+}
+
+void Election::coordinate_until_deposed(const std::shared_ptr<FencedStore>& handle,
+                                        const std::stop_token& stop_token) {
+  const CoordinatorTerm& term = handle->get_term();
+  spdlog::info("metadata.elected epoch={} cluster_id={:016x}", term.epoch(), term.cluster_id());
+  {
+    const std::lock_guard lock(mutex_);
+    observed_term_ = term;
+    handle_ = handle;
+  }
+  elected_.notify_all();
+
+  const std::stop_callback on_stop(stop_token, [&handle] { handle->depose(); });
+  // The interval is measured from send to send, so that a lost heartbeat is replaced at once.
+  auto send_time = Clock::now();
+  while (sleep_unless_stopped(send_time + options_.heartbeat_interval - Clock::now(),
+                              handle->get_stop_token())) {
+    send_time = Clock::now();
+    handle->send_heartbeat();
+  }
+  spdlog::info("metadata.deposed epoch={}", term.epoch());
+  if (!stop_token.stop_requested()) return;
+  store_.commit_transaction(Transaction()
+                                .require_value(std::string(kTermKey), term.SerializeAsString())
+                                .delete_key(std::string(kHeartbeatKey)),
+                            kResignTimeout);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,196 @@
+// The gateway encodes bytes in Base64 and 64-bit integers as decimal strings, and omits fields that have
+// their default value.
+#include "metadata/etcd_client.h"
+
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace roundtrip {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kReplyBytesMax = size_t{64} << 20;
+constexpr size_t kIdleConnectionCountMax = 16;
+constexpr unsigned kHttpStatusOk = 200;
+constexpr size_t kPageShrinkFactor = 4;
+
+std::string encode_base64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), as_bytes(bytes).data(),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+std::string get_bytes(const json& object, const char* field) {
+  const std::string text = object.value(field, "");
+  std::string bytes(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), as_bytes(text).data(),
+                                   static_cast<int>(text.size()));
+  if (size < 0) throw Error(ErrorCode::kCorrupt, "the field '{}' is not Base64", field);
+  bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
+  return bytes;
+}
+
+uint64_t get_integer(const json& object, const char* field) { return std::stoull(object.value(field, "0")); }
+
+json encode_condition(const Transaction::Condition& condition, const std::string& key_prefix) {
+  json compare = {{"key", encode_base64(key_prefix + condition.key)}, {"result", "EQUAL"}};
+  if (condition.kind == Transaction::Condition::Kind::kValueEquals) {
+    compare.update({{"target", "VALUE"}, {"value", encode_base64(condition.value)}});
+  } else {
+    compare.update({{"target", "MOD"}, {"mod_revision", std::to_string(condition.revision)}});
+  }
+  return compare;
+}
+
+json encode_operation(const Transaction::Operation& operation, const std::string& key_prefix) {
+  json request = {{"key", encode_base64(key_prefix + operation.key)}};
+  if (operation.kind == Transaction::Operation::Kind::kPut) {
+    request["value"] = encode_base64(operation.value);
+    return {{"request_put", std::move(request)}};
+  }
+  if (operation.kind == Transaction::Operation::Kind::kDeletePrefix) {
+    request["range_end"] = encode_base64(get_prefix_end(key_prefix + operation.key));
+  }
+  return {{"request_delete_range", std::move(request)}};
+}
+
+void append_entries(const json& range_reply, size_t key_prefix_size, std::vector<KeyValue>& entries) {
+  if (!range_reply.contains("kvs")) return;
+  for (const json& entry : range_reply["kvs"]) {
+    entries.push_back({get_bytes(entry, "key").substr(key_prefix_size), get_bytes(entry, "value"),
+                       static_cast<int64_t>(get_integer(entry, "mod_revision"))});
+  }
+}
+
+EtcdStatus parse_status(const json& reply) {
+  const json& header = reply.at("header");
+  return {.cluster_id = get_integer(header, "cluster_id"),
+          .member_id = get_integer(header, "member_id"),
+          .leader_id = get_integer(reply, "leader"),
+          .revision = static_cast<int64_t>(get_integer(header, "revision")),
+          .raft_term = get_integer(header, "raft_term"),
+          .alarms = reply.contains("errors") ? reply["errors"].dump() : ""};
+}
+
+// The gRPC status codes are too coarse to tell these apart.
+ErrorCode classify_failure(std::string_view reply) {
+  const auto has_text = [reply](std::string_view text) { return reply.find(text) != std::string_view::npos; };
+  if (has_text("required revision has been compacted")) return ErrorCode::kNotFound;
+  if (has_text("required revision is a future revision")) return ErrorCode::kConflict;
+  if (has_text("message larger than max")) return ErrorCode::kOutOfMemory;
+  return ErrorCode::kUnavailable;
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(Address address, std::shared_ptr<ssl_ctx_st> tls_context, std::string key_prefix)
+    : address_(std::move(address)),
+      tls_context_(std::move(tls_context)),
+      key_prefix_(std::move(key_prefix)) {}
+
+std::unique_ptr<HttpClient> EtcdClient::take_connection(std::chrono::milliseconds timeout) {
+  std::unique_ptr<HttpClient> connection;
+  if (const std::lock_guard lock(mutex_); !idle_connections_.empty()) {
+    connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+  }
+  if (!connection)
+    connection = std::make_unique<HttpClient>(HttpClientOptions{address_, tls_context_, timeout});
+  connection->ensure_connected();
+  return connection;
+}
+
+void EtcdClient::return_connection(std::unique_ptr<HttpClient> connection) {
+  const std::lock_guard lock(mutex_);
+  if (idle_connections_.size() < kIdleConnectionCountMax) idle_connections_.push_back(std::move(connection));
+}
+
+void EtcdClient::ensure_connected(std::chrono::milliseconds timeout) {
+  return_connection(take_connection(timeout));
+}
+
+template <class Parse>
+auto EtcdClient::call_gateway(const char* path, const json& request, std::chrono::milliseconds timeout,
+                              Parse parse_reply) {
+  unsigned status = 0;
+  std::string reply;
+  try {
+    auto connection = take_connection(timeout);
+    status = connection->send_request({"POST", path, {}, request.dump(), timeout}).status;
+    reply = connection->read_body(kReplyBytesMax);
+    return_connection(std::move(connection));
+    if (status == kHttpStatusOk) return parse_reply(json::parse(reply));
+  } catch (const std::exception& error) {
+    // After a network failure the idle connections are probably dead too, and each would cost a timeout.
+    const std::lock_guard lock(mutex_);
+    idle_connections_.clear();
+    throw Error(ErrorCode::kUnavailable, "etcd request {} failed: {}", path, error.what());
+  }
+  throw Error(classify_failure(reply), "etcd at {} answered {} with status {}: {:.300}",
+              format_address(address_), path, status, reply);
+}
+
+TransactionResult EtcdClient::commit_transaction(const Transaction& transaction,
+                                                 std::chrono::milliseconds timeout) {
+  json request = json::object();
+  for (const auto& condition : transaction.conditions) {
+    request["compare"].push_back(encode_condition(condition, key_prefix_));
+  }
+  for (const auto& operation : transaction.operations) {
+    request["success"].push_back(encode_operation(operation, key_prefix_));
+  }
+  for (const auto& key : transaction.keys_to_read_on_failure) {
+    request["failure"].push_back({{"request_range", {{"key", encode_base64(key_prefix_ + key)}}}});
+  }
+  return call_gateway("/v3/kv/txn", request, timeout, [this](const json& reply) {
+    TransactionResult result{TransactionOutcome::kCommitted, parse_status(reply).revision};
+    if (reply.value("succeeded", false)) return result;
+    result.outcome = TransactionOutcome::kConditionFailed;
+    for (const json& response : reply.value("responses", json::array())) {
+      append_entries(response.at("response_range"), key_prefix_.size(), result.values);
+    }
+    return result;
+  });
+}
+
+RangePage EtcdClient::read_range(const RangeRequest& request, std::chrono::milliseconds timeout) {
+  json message = {{"key", encode_base64(key_prefix_ + request.begin_key)},
+                  {"range_end", encode_base64(key_prefix_ + request.end_key)},
+                  {"revision", std::to_string(request.revision)},
+                  {"serializable", true}};
+  for (size_t limit = request.entry_count_max;; limit = std::max<size_t>(limit / kPageShrinkFactor, 1)) {
+    message["limit"] = std::to_string(limit);
+    try {
+      return call_gateway("/v3/kv/range", message, timeout, [this](const json& reply) {
+        RangePage page{.has_more = reply.value("more", false)};
+        append_entries(reply, key_prefix_.size(), page.entries);
+        return page;
+      });
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kOutOfMemory || limit == 1) throw;
+    }
+  }
+}
+
+EtcdStatus EtcdClient::commit_empty_entry(std::chrono::milliseconds timeout) {
+  // Unlike a put, a deletion is also accepted when the quota is exhausted.
+  const json request = {{"key", encode_base64(key_prefix_ + "never-stored")}};
+  return call_gateway("/v3/kv/deleterange", request, timeout, parse_status);
+}
+
+EtcdStatus EtcdClient::fetch_status(std::chrono::milliseconds timeout) {
+  return call_gateway("/v3/maintenance/status", json::object(), timeout, parse_status);
+}
+
+void EtcdClient::transfer_leadership(uint64_t target_member_id, std::chrono::milliseconds timeout) {
+  call_gateway("/v3/maintenance/transfer-leadership", {{"targetID", std::to_string(target_member_id)}},
+               timeout, [](const json&) {});
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,66 @@
+// Calls to one etcd member, through its JSON gateway. Thread-safe: each call in flight has its own persistent
+// connection.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "metadata/key_value_store.h"
+#include "net/http_client.h"
+
+namespace roundtrip {
+
+struct EtcdStatus {
+  uint64_t cluster_id = 0;
+  uint64_t member_id = 0;
+  uint64_t leader_id = 0;  // 0 without a leader
+  int64_t revision = 0;
+  uint64_t raft_term = 0;  // of the last log entry that the member has applied
+  std::string alarms;
+};
+
+// Every call throws kUnavailable if the member does not answer within about `timeout` or reports a failure.
+// A failed write may still be applied.
+class EtcdClient {
+ public:
+  // `key_prefix` is added to every key sent, and removed from every key received.
+  EtcdClient(Address address, std::shared_ptr<ssl_ctx_st> tls_context, std::string key_prefix = {});
+
+  const Address& get_address() const { return address_; }
+
+  // Opens a connection unless an idle one exists. Sends no request.
+  void ensure_connected(std::chrono::milliseconds timeout);
+
+  // The outcome is never kUnknown.
+  TransactionResult commit_transaction(const Transaction& transaction, std::chrono::milliseconds timeout);
+  // Reads this member's own copy. A page is cut short at etcd's response size limit, in the same way on every
+  // member. Throws kNotFound if the revision has been compacted, and kConflict if it has not been applied
+  // yet.
+  RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout);
+
+  // Commits a log entry that changes nothing. The result has no leader_id and no alarms.
+  EtcdStatus commit_empty_entry(std::chrono::milliseconds timeout);
+  // This member's own view.
+  EtcdStatus fetch_status(std::chrono::milliseconds timeout);
+  // This member must be the leader.
+  void transfer_leadership(uint64_t target_member_id, std::chrono::milliseconds timeout);
+
+ private:
+  std::unique_ptr<HttpClient> take_connection(std::chrono::milliseconds timeout);
+  void return_connection(std::unique_ptr<HttpClient> connection);
+  // Passes the reply to `parse_reply`, and turns what that throws into kUnavailable.
+  template <class Parse>
+  auto call_gateway(const char* path, const nlohmann::json& request, std::chrono::milliseconds timeout,
+                    Parse parse_reply);
+
+  const Address address_;
+  const std::shared_ptr<ssl_ctx_st> tls_context_;
+  const std::string key_prefix_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<HttpClient>> idle_connections_;
+};
+
+}  // namespace roundtrip

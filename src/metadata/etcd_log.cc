@@ -1,0 +1,144 @@
+// A log file is a sequence of frames: a 64-bit little-endian word, a Record, and padding to 8 bytes. The
+// word's low 56 bits are the record's size, and bits 56 to 58 are the padding's. Preallocated zeros follow
+// the last frame.
+#include "metadata/etcd_log.h"
+
+#include <nmmintrin.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "metadata/etcd_log.pb.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr unsigned kSizeBitCount = 56;
+constexpr uint64_t kRecordBytesMax = uint64_t{16} << 20;
+constexpr uint64_t kSectorBytes = 512;
+// A record's type is not checksummed. A hard state misread as an entry has a member ID, or 0, as its term.
+constexpr uint64_t kTermMax = uint64_t{1} << 40;
+
+uint32_t extend_crc32c(uint32_t checksum, std::string_view data) {
+  ByteReader reader(as_bytes(data));
+  uint64_t state = ~checksum;
+  while (reader.get_remaining_size() >= 8) state = _mm_crc32_u64(state, reader.read_value<uint64_t>());
+  while (!reader.is_at_end())
+    state = _mm_crc32_u8(static_cast<uint32_t>(state), reader.read_value<uint8_t>());
+  return ~static_cast<uint32_t>(state);
+}
+
+// A sector that was never written is all zeros.
+bool has_unwritten_sector(std::string_view bytes, uint64_t file_offset) {
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, kSectorBytes - file_offset % kSectorBytes);
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    bytes.remove_prefix(part.size());
+    file_offset += part.size();
+  }
+  return false;
+}
+
+class LogScanner {
+ public:
+  void scan_file(const std::filesystem::path& path, bool is_last_file) {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) throw Error(ErrorCode::kUnavailable, "cannot open {}", path.string());
+    std::string frame;
+    uint64_t word = 0;
+    for (uint64_t offset = sizeof(word); file.read(reinterpret_cast<char*>(&word), sizeof(word)) && word != 0;
+         offset += frame.size() + sizeof(word)) {
+      const uint64_t record_size = word & ((uint64_t{1} << kSizeBitCount) - 1);
+      if (record_size <= kRecordBytesMax) {
+        frame.resize(record_size + (word >> kSizeBitCount) % 8);
+        const bool is_complete = file.read(frame.data(), static_cast<std::streamsize>(frame.size())).good();
+        if (is_complete && apply_record(std::string_view(frame).substr(0, record_size))) continue;
+        if (is_last_file && !file.bad() && (!is_complete || has_unwritten_sector(frame, offset))) return;
+      }
+      throw Error(ErrorCode::kCorrupt, "{} has an invalid record at byte {}", path.string(), offset);
+    }
+    if (file.bad()) throw Error(ErrorCode::kCorrupt, "cannot read {}", path.string());
+  }
+
+  LogSummary get_summary(size_t member_count) const {
+    LogSummary summary;
+    if (hard_state_.commit_index() < member_count) return summary;
+    Position end = last_entry_;
+    // etcd ignores a snapshot whose hard state did not reach the disk.
+    for (const Position& snapshot : snapshots_) {
+      if (snapshot.second <= hard_state_.commit_index()) end = std::max(end, snapshot);
+    }
+    summary.set_condition(LogSummary::READABLE);
+    summary.set_etcd_cluster_id(metadata_.cluster_id());
+    summary.set_last_term(end.first);
+    summary.set_last_index(end.second);
+    return summary;
+  }
+
+ private:
+  using Position = std::pair<uint64_t, uint64_t>;  // term, index
+
+  // Returns false if the record is invalid.
+  bool apply_record(std::string_view bytes) {
+    if (!record_.ParseFromString(bytes)) return false;
+    if (record_.type() == etcd::Record::TYPE_CHECKSUM) {
+      // Each file begins with the previous file's final checksum, and the oldest files have been deleted.
+      const uint32_t previous = std::exchange(checksum_, record_.checksum());
+      return previous == 0 || previous == checksum_;
+    }
+    checksum_ = extend_crc32c(checksum_, record_.data());
+    if (checksum_ != record_.checksum()) return false;
+    switch (record_.type()) {
+      case etcd::Record::TYPE_METADATA:
+        return metadata_.ParseFromString(record_.data());
+      case etcd::Record::TYPE_HARD_STATE: {
+        const uint64_t previous_term = hard_state_.term();
+        return hard_state_.ParseFromString(record_.data()) && hard_state_.term() >= previous_term;
+      }
+      case etcd::Record::TYPE_ENTRY: {
+        // An entry replaces those at its index and after, so the last one written is the end of the log.
+        etcd::Entry entry;
+        if (!entry.ParseFromString(record_.data()) || entry.term() == 0 || entry.term() > kTermMax)
+          return false;
+        last_entry_ = {entry.term(), entry.index()};
+        return true;
+      }
+      case etcd::Record::TYPE_SNAPSHOT: {
+        etcd::Snapshot snapshot;
+        if (!snapshot.ParseFromString(record_.data())) return false;
+        snapshots_.emplace_back(snapshot.term(), snapshot.index());
+        return true;
+      }
+      default:
+        return false;
+    }
+  }
+
+  etcd::Record record_;
+  uint32_t checksum_ = 0;
+  etcd::Metadata metadata_;
+  etcd::HardState hard_state_;
+  Position last_entry_;
+  std::vector<Position> snapshots_;
+};
+
+}  // namespace
+
+LogSummary read_log_summary(const std::filesystem::path& log_directory, size_t member_count) {
+  // The names start with a zero-padded sequence number.
+  std::set<std::filesystem::path> paths;
+  if (exists(log_directory)) {
+    for (const auto& entry : std::filesystem::directory_iterator(log_directory)) {
+      if (entry.path().extension() == ".wal") paths.insert(entry.path());
+    }
+  }
+  LogScanner scanner;
+  for (const auto& path : paths) scanner.scan_file(path, path == *paths.rbegin());
+  return scanner.get_summary(member_count);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,142 @@
+#include "metadata/etcd_member.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <fstream>
+#include <memory>
+
+#include "base/crash_point.h"
+#include "base/error.h"
+#include "metadata/etcd_log.h"
+
+namespace roundtrip {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kJoinedFileName = "has-joined";
+constexpr const char* kOverrideFileName = "accept-data-loss";
+constexpr uintmax_t kOutputBytesMax = uintmax_t{16} << 20;
+constexpr uintmax_t kOutputTailBytes = 4096;
+constexpr unsigned kFailuresUntilDamaged = 3;
+// etcd's errors that say nothing about its data.
+constexpr std::string_view kEnvironmentErrors[] = {
+    "address already in use",    "cannot assign requested address",
+    "no space left on device",   "disk quota exceeded",
+    "read-only file system",     "permission denied",
+    "too many open files",       "out of memory",
+    "cannot allocate memory",    "failed to create new OS thread",
+    "cannot fetch cluster info", "incompatible with current running cluster",
+};
+
+struct FileCloser {
+  void operator()(FILE* file) const { std::fclose(file); }
+};
+using File = std::unique_ptr<FILE, FileCloser>;
+
+// etcd inherits the lock with its standard output, so the lock is free only when no etcd uses the directory.
+File open_locked_output(const fs::path& path) {
+  fs::create_directories(path.parent_path());
+  fs::permissions(path.parent_path(), fs::perms::owner_all);
+  File file(std::fopen(path.c_str(), "ae"));
+  if (!file) throw fs::filesystem_error("cannot open", path, {errno, std::generic_category()});
+  if (flock(fileno(file.get()), LOCK_EX | LOCK_NB) != 0) {
+    throw Error(ErrorCode::kUnavailable, "another process still uses {}", path.parent_path().string());
+  }
+  return file;
+}
+
+std::string_view find_environment_error(const fs::path& output_path) {
+  std::ifstream file(output_path, std::ios::ate);
+  if (!file) return {};
+  std::string tail(std::min<uintmax_t>(file.tellg(), kOutputTailBytes), '\0');
+  file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
+  for (const std::string_view error : kEnvironmentErrors) {
+    if (tail.find(error) != std::string::npos) return error;
+  }
+  return {};
+}
+
+}  // namespace
+
+EtcdMember::EtcdMember(const MemberLayout& layout, unsigned member_index)
+    : layout_(layout),
+      member_index_(member_index),
+      directory_(layout.directory / fmt::format("member-{}", member_index)),
+      data_directory_(directory_ / "data"),
+      log_directory_(data_directory_ / "member" / "wal"),
+      output_path_(directory_ / "etcd.log") {}
+
+LogSummary EtcdMember::read_log() const {
+  const File lock = open_locked_output(output_path_);
+  LogSummary summary;
+  try {
+    if (!is_damaged_) summary = read_log_summary(log_directory_, layout_.seeds.size());
+    if (summary.condition() == LogSummary::READABLE) return summary;
+    if (!is_damaged_ && !exists(directory_ / kJoinedFileName)) return summary;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCorrupt) throw;
+    spdlog::error("metadata.log_damaged member={} error=\"{}\"", member_index_, error.what());
+  }
+  summary.set_condition(LogSummary::DAMAGED);
+  return summary;
+}
+
+void EtcdMember::mark_joined() const { std::ofstream(directory_ / kJoinedFileName, std::ios::app); }
+
+void EtcdMember::discard_data() {
+  const fs::path discarded_directory = directory_ / "data.discarded";
+  if (has_log_directory()) {
+    spdlog::warn("metadata.data_discarded member={} moved_to={}", member_index_,
+                 discarded_directory.string());
+    fs::remove_all(discarded_directory);
+    fs::rename(data_directory_, discarded_directory);
+    hit_crash_point("metadata.data_discarded");
+  }
+  fs::remove_all(data_directory_);
+  is_damaged_ = false;
+  failure_count_ = 0;
+}
+
+bool EtcdMember::has_override() const { return exists(directory_ / kOverrideFileName); }
+
+void EtcdMember::remove_override() const { fs::remove(directory_ / kOverrideFileName); }
+
+void EtcdMember::start_process(std::optional<uint64_t> bootstrap_token) {
+  const File output = open_locked_output(output_path_);
+  // The environment is not inherited: ETCD_* and proxy variables would change etcd's configuration.
+  process_.emplace(make_etcd_command(layout_, member_index_, data_directory_, bootstrap_token),
+                   std::vector<std::string>{"GOMAXPROCS=4"}, fileno(output.get()));
+}
+
+bool EtcdMember::has_log_directory() const { return exists(log_directory_); }
+
+std::optional<std::string> EtcdMember::collect_exit() {
+  const std::optional<int> status = process_->poll_wait_status();
+  if (!status) return std::nullopt;
+  stop_process();
+  // Go reports a fault of its own with an exit status, so a signal came from outside.
+  if (WIFSIGNALED(*status)) return fmt::format("etcd was ended by signal {}", WTERMSIG(*status));
+  const std::string_view environment_error = find_environment_error(output_path_);
+  if (!environment_error.empty()) {
+    return fmt::format("etcd failed with '{}' (see {})", environment_error, output_path_.string());
+  }
+  if (WEXITSTATUS(*status) != 0 && has_log_directory() && ++failure_count_ >= kFailuresUntilDamaged) {
+    mark_damaged();
+  }
+  return fmt::format("etcd exited with status {} (see {})", WEXITSTATUS(*status), output_path_.string());
+}
+
+void EtcdMember::rotate_output() const {
+  std::error_code error;
+  if (file_size(output_path_, error) < kOutputBytesMax || error) return;
+  // etcd keeps the file open for appending.
+  copy_file(output_path_, output_path_.string() + ".1", fs::copy_options::overwrite_existing, error);
+  resize_file(output_path_, 0, error);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,62 @@
+// The directory and the process of one local etcd member. It does not judge whether a start is safe.
+//
+//   member-INDEX/data/             etcd's data directory
+//   member-INDEX/data.discarded/   the last data that could not be used, kept for the operator
+//   member-INDEX/etcd.log          etcd's output; etcd.log.1 has older output
+//   member-INDEX/has-joined        marks that this member has been part of a quorum
+//   member-INDEX/accept-data-loss  the operator's override, deleted when it has been used
+//
+// Not thread-safe. The process ends with the thread that started it. Methods throw Error or filesystem_error.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "metadata/child_process.h"
+#include "metadata/member_layout.h"
+#include "metadata/supervisor.pb.h"
+
+namespace roundtrip {
+
+class EtcdMember {
+ public:
+  EtcdMember(const MemberLayout& layout, unsigned member_index);
+
+  // Requires a stopped member. Throws kUnavailable while an earlier etcd process is still ending.
+  LogSummary read_log() const;
+  // Makes read_log report damage until the data is discarded.
+  void mark_damaged() { is_damaged_ = true; }
+  // Records that the data has been found intact, so earlier failures of etcd had another cause.
+  void mark_intact() { failure_count_ = 0; }
+  void mark_joined() const;
+  void discard_data();
+
+  bool has_override() const;
+  void remove_override() const;
+
+  void start_process(std::optional<uint64_t> bootstrap_token);
+  // etcd recovers from SIGKILL as it does from a power loss, whereas its orderly shutdown can take seconds.
+  void stop_process() { process_.reset(); }
+  // 0 if the member is stopped.
+  int get_process_id() const { return process_ ? process_->get_process_id() : 0; }
+  // Whether etcd has passed the start-up step in which it waits for the other members' replies.
+  bool has_log_directory() const;
+  // If the process has ended by itself, stops the member and describes the cause. Repeated failures that the
+  // environment does not explain mark the data as damaged.
+  std::optional<std::string> collect_exit();
+  void rotate_output() const;
+
+ private:
+  const MemberLayout& layout_;
+  const unsigned member_index_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path data_directory_;
+  const std::filesystem::path log_directory_;
+  const std::filesystem::path output_path_;
+  std::optional<ChildProcess> process_;
+  unsigned failure_count_ = 0;
+  bool is_damaged_ = false;
+};
+
+}  // namespace roundtrip

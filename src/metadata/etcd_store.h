@@ -1,0 +1,34 @@
+// A KeyValueStore on an etcd cluster. Requests go to the member whose last failure is the oldest, so they
+// stay with the first member until it fails.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "metadata/etcd_client.h"
+
+namespace roundtrip {
+
+class EtcdStore : public KeyValueStore {
+ public:
+  // etcd's database file has no checksums, so a read at a fixed revision counts only when
+  // `agreeing_member_count` members return the same page.
+  EtcdStore(std::vector<std::shared_ptr<EtcdClient>> members, unsigned agreeing_member_count);
+
+  TransactionResult commit_transaction(const Transaction& transaction,
+                                       std::chrono::milliseconds timeout) override;
+  // `timeout` applies to each member that is asked.
+  RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) override;
+
+ private:
+  std::vector<std::shared_ptr<EtcdClient>> get_members() const;
+  void record_failure(const std::shared_ptr<EtcdClient>& member, const std::exception& error);
+
+  const unsigned agreeing_member_count_;
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<EtcdClient>> members_;  // in order of preference
+  std::chrono::steady_clock::time_point next_warning_time_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,195 @@
+#include "metadata/fenced_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/crash_point.h"
+#include "base/error.h"
+#include "base/scope_exit.h"
+#include "base/sleep.h"
+
+namespace roundtrip {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The transactions in flight at once; further callers wait.
+constexpr size_t kWriterCount = 8;
+constexpr size_t kPageEntryCount = 2048;
+constexpr std::chrono::milliseconds kReadTimeoutMin{1000};
+
+Transaction make_heartbeat() { return Transaction().put_value(std::string(kHeartbeatKey), ""); }
+
+}  // namespace
+
+FencedStore::FencedStore(KeyValueStore& store, CoordinatorTerm term)
+    : store_(store), term_(std::move(term)), term_value_(term_.SerializeAsString()) {
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    idle_writers_.push_back({fmt::format("{}{}", kWriterPrefix, index)});
+  }
+}
+
+bool FencedStore::commit_transaction(const Transaction& transaction) {
+  validate_transaction(transaction);
+  Writer writer = acquire_writer();
+  const ScopeExit release([&] { release_writer(std::move(writer)); });
+  while (true) {
+    const std::string value = fmt::format("{} committed", ++writer.write_count);
+    const TransactionResult result = submit_transaction(guard_transaction(transaction, writer, value));
+    if (result.outcome == TransactionOutcome::kConditionFailed) {
+      if (find_entry(result.values, writer.key).value == writer.value) return false;
+      spdlog::error("metadata.writer_key_changed key={} epoch={}", writer.key, term_.epoch());
+      depose();
+      throw_if_deposed();
+    }
+    if (result.outcome == TransactionOutcome::kCommitted) {
+      writer.value = value;
+      return true;
+    }
+    hit_crash_point("metadata.outcome_unknown");
+    if (resolve_outcome(writer, value)) return true;
+  }
+}
+
+// Returns whether the transaction that would write `committed_value` has committed. If not, it never will.
+bool FencedStore::resolve_outcome(Writer& writer, const std::string& committed_value) {
+  const std::string cancelled_value = fmt::format("{} cancelled", writer.write_count);
+  TransactionResult result;
+  while (result.outcome == TransactionOutcome::kUnknown) {
+    sleep_unless_stopped(kRetryDelay, get_stop_token());
+    result = submit_transaction(guard_transaction({}, writer, cancelled_value));
+  }
+  // A failed condition means that the transaction, or an earlier copy of the cancellation, came first.
+  const bool has_committed = find_entry(result.values, writer.key).value == committed_value;
+  writer.value = has_committed ? committed_value : cancelled_value;
+  spdlog::info("metadata.outcome_resolved epoch={} committed={}", term_.epoch(), has_committed);
+  return has_committed;
+}
+
+Transaction FencedStore::guard_transaction(Transaction transaction, const Writer& writer,
+                                           const std::string& value) const {
+  if (writer.value.empty()) {
+    transaction.require_absent(writer.key);
+  } else {
+    transaction.require_value(writer.key, writer.value);
+  }
+  transaction.put_value(writer.key, value);
+  transaction.keys_to_read_on_failure = {writer.key};
+  return transaction;
+}
+
+FencedStore::Writer FencedStore::acquire_writer() {
+  std::unique_lock lock(mutex_);
+  writer_released_.wait(lock, [this] { return !idle_writers_.empty(); });
+  Writer writer = std::move(idle_writers_.back());
+  idle_writers_.pop_back();
+  return writer;
+}
+
+void FencedStore::release_writer(Writer writer) {
+  const std::lock_guard lock(mutex_);
+  idle_writers_.push_back(std::move(writer));
+  writer_released_.notify_one();
+}
+
+// Adds the epoch comparison. A failed condition in the result is therefore one of the caller's.
+TransactionResult FencedStore::submit_transaction(Transaction transaction,
+                                                  std::chrono::milliseconds timeout) {
+  throw_if_deposed();
+  transaction.require_value(std::string(kTermKey), term_value_);
+  transaction.keys_to_read_on_failure.emplace_back(kTermKey);
+  TransactionResult result = store_.commit_transaction(transaction, timeout);
+  if (result.outcome == TransactionOutcome::kConditionFailed &&
+      find_entry(result.values, kTermKey).value != term_value_) {
+    depose();
+    throw_if_deposed();
+  }
+  return result;
+}
+
+TransactionResult FencedStore::submit_transaction(Transaction transaction) {
+  const auto start_time = Clock::now();
+  TransactionResult result = submit_transaction(std::move(transaction), write_timeout_.get_timeout());
+  write_timeout_.record_request(start_time, result.outcome != TransactionOutcome::kUnknown);
+  return result;
+}
+
+int64_t FencedStore::confirm_epoch(std::chrono::milliseconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  std::unique_lock lock(mutex_);
+  // A confirmation already in flight may have committed before this call began.
+  const uint64_t first_valid_confirmation = started_confirmation_count_ + 1;
+  while (last_committed_confirmation_ < first_valid_confirmation) {
+    throw_if_deposed();
+    if (Clock::now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable, "the metadata store did not confirm epoch {} within {} ms",
+                  term_.epoch(), timeout.count());
+    }
+    if (is_confirming_) {
+      confirmation_finished_.wait(lock);
+      continue;
+    }
+    is_confirming_ = true;
+    const uint64_t confirmation = ++started_confirmation_count_;
+    TransactionResult result;
+    lock.unlock();
+    const ScopeExit finish([&] {
+      lock.lock();
+      is_confirming_ = false;
+      if (result.outcome == TransactionOutcome::kCommitted) {
+        last_committed_confirmation_ = confirmation;
+        confirmed_revision_ = result.revision;
+      }
+      confirmation_finished_.notify_all();
+    });
+    result = submit_transaction(make_heartbeat());
+    if (result.outcome == TransactionOutcome::kUnknown) sleep_unless_stopped(kRetryDelay, get_stop_token());
+  }
+  return confirmed_revision_;
+}
+
+void FencedStore::send_heartbeat() {
+  try {
+    // The timeout does not grow: a slow heartbeat still commits, whereas a lost one must be replaced soon.
+    submit_transaction(make_heartbeat(), kRequestTimeoutMin);
+  } catch (const Error& error) {
+    spdlog::debug("metadata.heartbeat_refused error=\"{}\"", error.what());
+  }
+}
+
+std::vector<KeyValue> FencedStore::read_prefix(std::string_view prefix) {
+  while (true) {
+    try {
+      // A read at a fixed revision cannot be stale: a member that lacks the revision refuses it.
+      return read_prefix_at(prefix, confirm_epoch());
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kNotFound) throw;
+      spdlog::warn("metadata.read_restarted prefix={} error=\"{}\"", prefix, error.what());
+    }
+  }
+}
+
+std::vector<KeyValue> FencedStore::read_prefix_at(std::string_view prefix, int64_t revision) {
+  std::vector<KeyValue> entries;
+  RangeRequest request{std::string(prefix), get_prefix_end(prefix), revision, kPageEntryCount};
+  auto timeout = kReadTimeoutMin;
+  for (bool has_more = true; has_more;) {
+    throw_if_deposed();
+    try {
+      RangePage page = store_.read_range(request, timeout);
+      has_more = page.has_more;
+      std::ranges::move(page.entries, std::back_inserter(entries));
+      if (has_more) request.begin_key = entries.back().key + '\0';
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      timeout = std::min(timeout * 4 / 3, kRequestTimeoutMax);
+      sleep_unless_stopped(kRetryDelay, get_stop_token());
+    }
+  }
+  return entries;
+}
+
+void FencedStore::throw_if_deposed() const {
+  if (is_deposed()) throw Error(ErrorCode::kAborted, "the coordinator of epoch {} is deposed", term_.epoch());
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,270 @@
+#include "metadata/member_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/crash_point.h"
+#include "base/error.h"
+#include "base/sleep.h"
+
+namespace roundtrip {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kPollIntervalMin{5};
+constexpr milliseconds kPollIntervalMax{250};
+constexpr milliseconds kRestartDelayStep{100};
+constexpr milliseconds kRestartDelayMax{2000};
+constexpr milliseconds kStatusTimeout{1000};
+
+// Polls often at first, when the other members are probably about to act, and seldom during a long wait.
+milliseconds get_poll_interval(Clock::time_point wait_start_time) {
+  const auto waited = std::chrono::duration_cast<milliseconds>(Clock::now() - wait_start_time);
+  return std::clamp(waited / 20, kPollIntervalMin, kPollIntervalMax);
+}
+
+uint64_t draw_nonzero_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>(1)(random);
+}
+
+template <class Proto>
+bool is_same_message(const Proto& left, const Proto& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+Admission::Members remove_member(Admission::Members members, unsigned member_index) {
+  members.erase(members.begin() + member_index);
+  return members;
+}
+
+}  // namespace
+
+MemberSupervisor::MemberSupervisor(const MemberLayout& layout, unsigned member_index,
+                                   std::vector<std::shared_ptr<EtcdClient>> clients, ReportBoard& board)
+    : layout_(layout),
+      member_index_(member_index),
+      clients_(std::move(clients)),
+      board_(board),
+      member_(layout, member_index),
+      audit_(clients_[member_index], remove_member(clients_, member_index)),
+      status_{member_index, 0, "reading its log"},
+      thread_([this](const std::stop_token& stop_token) { supervise_member(stop_token); }) {}
+
+MemberStatus MemberSupervisor::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void MemberSupervisor::supervise_member(const std::stop_token& stop_token) {
+  stop_token_ = stop_token;
+  do {
+    try {
+      wait_until_started();
+      watch_until_stopped();
+    } catch (const std::exception& error) {
+      exit_cause_ = error.what();
+      ++exit_count_;
+    }
+    member_.stop_process();
+    board_.publish_report(member_index_, std::nullopt);
+    if (!stop_token_.stop_requested()) set_wait_reason("etcd is stopped");
+  } while (sleep_unless_stopped(std::min(kRestartDelayStep * exit_count_, kRestartDelayMax), stop_token_));
+}
+
+void MemberSupervisor::wait_until_started() {
+  publish_stopped_state();
+  Admission admission;
+  const auto start_time = Clock::now();
+  while (!try_start(admission) && sleep_unless_stopped(get_poll_interval(start_time), stop_token_)) {
+  }
+}
+
+void MemberSupervisor::publish_stopped_state() {
+  report_.Clear();
+  *report_.mutable_log() = member_.read_log();
+  report_.set_stop_id(draw_nonzero_id());
+  publish_report();
+  spdlog::info("metadata.member_stopped member={} log={} last_term={} last_index={}", member_index_,
+               LogSummary::Condition_Name(report_.log().condition()), report_.log().last_term(),
+               report_.log().last_index());
+}
+
+bool MemberSupervisor::try_start(Admission& admission) {
+  publish_report();
+  const auto [reports, refusal] = board_.collect_reports(stop_token_);
+  StartDecision decision = decide_start(reports, layout_.seeds);
+  if (decision.plan) {
+    if (decision.plan->start_order(0) == member_index_) return try_start_as_planner(reports, *decision.plan);
+    set_wait_reason(fmt::format("waiting for member {} to start first", decision.plan->start_order(0)));
+    return false;
+  }
+  set_wait_reason(refusal.empty() ? decision.wait_reason : decision.wait_reason + "; " + refusal);
+  if (const StartPlan* plan = find_current_plan(reports, member_index_, report_.stop_id())) {
+    if (std::ranges::count(plan->start_order(), member_index_) > 0) {
+      return is_next_to_start(*plan, reports, member_index_) && try_start_under_plan();
+    }
+    admission.set_old_term(plan->last_term());
+  }
+  return is_quorum_possible(reports) && try_start_by_admission(reports, admission);
+}
+
+bool MemberSupervisor::try_start_as_planner(const MemberReports& reports, StartPlan plan) {
+  const bool is_permitted = confirm_permission([&] {
+    MemberReports second_reports = board_.collect_reports(stop_token_).reports;
+    second_reports[member_index_] = reports[member_index_];
+    return std::ranges::equal(reports, second_reports, [](const auto& first, const auto& second) {
+      return first && second ? is_same_message(*first, *second) : !first && !second;
+    });
+  });
+  if (!is_permitted) return false;
+  plan.set_id(draw_nonzero_id());
+  start_member(&plan, plan.etcd_cluster_id());
+  return true;
+}
+
+bool MemberSupervisor::try_start_under_plan() {
+  const uint64_t stop_id = report_.stop_id();
+  StartPlan plan;
+  // While the planner's process runs, no later comparison can have been made.
+  const bool is_permitted = confirm_permission([&] {
+    const MemberReports reports = board_.collect_reports(stop_token_).reports;
+    const StartPlan* current_plan = find_current_plan(reports, member_index_, stop_id);
+    if (current_plan) plan = *current_plan;
+    return std::ranges::count(plan.start_order(), member_index_) > 0;
+  });
+  if (is_permitted) start_member(&plan, plan.etcd_cluster_id());
+  return is_permitted;
+}
+
+bool MemberSupervisor::try_start_by_admission(const MemberReports& reports, Admission& admission) {
+  Admission::Members members;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index] && reports[index]->is_running()) members.push_back(clients_[index]);
+  }
+  if (members.empty()) return false;
+  // The etcd process of a node that does not answer may still be running.
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (!reports[index] && index != member_index_) members.push_back(clients_[index]);
+  }
+  std::optional<uint64_t> etcd_cluster_id;
+  try {
+    admission.advance_term(members);
+    if (!confirm_permission(
+            [&] { return (etcd_cluster_id = admission.confirm_new_term(members)).has_value(); })) {
+      return false;
+    }
+  } catch (const Error& error) {
+    spdlog::debug("metadata.admission_failed member={} error=\"{}\"", member_index_, error.what());
+    return false;
+  }
+  hit_crash_point("metadata.admitted");
+  start_member(nullptr, *etcd_cluster_id);
+  return true;
+}
+
+// Returns true, and leaves the stop_id withdrawn, if the log is as reported and `is_permitted` holds.
+bool MemberSupervisor::confirm_permission(const std::function<bool()>& is_permitted) {
+  if (!is_same_message(member_.read_log(), report_.log())) {
+    publish_stopped_state();
+    return false;
+  }
+  const uint64_t stop_id = report_.stop_id();
+  report_.set_stop_id(0);
+  publish_report();
+  try {
+    if (is_permitted() && !stop_token_.stop_requested()) return true;
+  } catch (const Error& error) {
+    spdlog::debug("metadata.permission_unconfirmed member={} error=\"{}\"", member_index_, error.what());
+  }
+  report_.set_stop_id(stop_id);
+  publish_report();
+  return false;
+}
+
+void MemberSupervisor::start_member(const StartPlan* plan, uint64_t etcd_cluster_id) {
+  const bool is_bootstrap = plan && plan->is_bootstrap();
+  if (report_.log().condition() != LogSummary::READABLE ||
+      report_.log().etcd_cluster_id() != etcd_cluster_id) {
+    member_.discard_data();
+  }
+  member_.start_process(is_bootstrap ? std::optional(plan->id()) : std::nullopt);
+  member_.remove_override();
+  spdlog::info("metadata.member_started member={} permission={} pid={}", member_index_,
+               is_bootstrap ? "bootstrap" : (plan ? "comparison" : "admission"), member_.get_process_id());
+  if (plan) *report_.mutable_plan() = *plan;
+  publish_report();
+  set_wait_reason("etcd is starting");
+}
+
+void MemberSupervisor::watch_until_stopped() {
+  audit_.restart_pass();
+  has_joined_ = false;
+  const auto start_time = Clock::now();
+  while (member_.get_process_id() != 0) {
+    if (auto exit_cause = member_.collect_exit()) {
+      exit_cause_ = std::move(*exit_cause);
+      ++exit_count_;
+      return;
+    }
+    // Members that bootstrap at the same moment each wait over a second for the others' replies.
+    report_.set_is_running(report_.is_running() || member_.has_log_directory());
+    publish_report();
+    member_.rotate_output();
+    if (report_.is_running() && !check_health() && is_stop_needed()) return;
+    if (!sleep_unless_stopped(has_joined_ ? kPollIntervalMax : get_poll_interval(start_time), stop_token_))
+      return;
+  }
+}
+
+// Returns whether the member has a leader. Stops it if its data is damaged.
+bool MemberSupervisor::check_health() {
+  EtcdStatus status;
+  try {
+    status = clients_[member_index_]->fetch_status(kStatusTimeout);
+  } catch (const Error&) {
+    return false;
+  }
+  if (status.leader_id == 0) return false;
+  if (!std::exchange(has_joined_, true)) member_.mark_joined();
+  exit_cause_.clear();
+  exit_count_ = 0;
+  member_.remove_override();
+  set_wait_reason(status.alarms.empty() ? "" : "etcd reports " + status.alarms);
+
+  const MemberAudit::Finding finding = audit_.check_next_page(status.revision);
+  if (finding == MemberAudit::Finding::kIntact) member_.mark_intact();
+  if (finding == MemberAudit::Finding::kDiffers) {
+    spdlog::error("metadata.data_differs member={} revision={}", member_index_, status.revision);
+    member_.mark_damaged();
+    member_.stop_process();
+  }
+  return true;
+}
+
+bool MemberSupervisor::is_stop_needed() {
+  const MemberReports reports = board_.collect_reports(stop_token_).reports;
+  set_wait_reason(describe_missing_quorum(reports, layout_.seeds));
+  return is_comparison_due(reports);
+}
+
+void MemberSupervisor::publish_report() {
+  report_.set_accepts_data_loss(member_.has_override());
+  board_.publish_report(member_index_, report_);
+}
+
+void MemberSupervisor::set_wait_reason(std::string reason) {
+  if (stop_token_.stop_requested()) return;
+  if (!reason.empty() && !exit_cause_.empty()) reason += "; last failure: " + exit_cause_;
+  const std::lock_guard lock(mutex_);
+  status_.process_id = member_.get_process_id();
+  if (reason == status_.wait_reason) return;
+  status_.wait_reason = std::move(reason);
+  spdlog::info("metadata.member_status member={} wait_reason=\"{}\"", member_index_, status_.wait_reason);
+}
+
+}  // namespace roundtrip

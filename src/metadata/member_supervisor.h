@@ -1,0 +1,71 @@
+// Keeps one etcd member running, on a thread of its own. A member cannot tell whether its disk is current, so
+// every start needs a permission: from a live quorum (admission.h), or from a comparison of all logs
+// (start_rule.h).
+//
+// A supervisor withdraws its stop_id before the last check of any permission. Hence, if two collections in a
+// row show the same stop_id for every member, then between them no member ran or held a permission.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "metadata/admission.h"
+#include "metadata/etcd_member.h"
+#include "metadata/member_audit.h"
+#include "metadata/report_board.h"
+
+namespace roundtrip {
+
+class MemberSupervisor {
+ public:
+  // `clients` has one entry per member. `layout` and `board` must outlive this object.
+  MemberSupervisor(const MemberLayout& layout, unsigned member_index,
+                   std::vector<std::shared_ptr<EtcdClient>> clients, ReportBoard& board);
+
+  MemberStatus get_status() const;
+
+ private:
+  void supervise_member(const std::stop_token& stop_token);
+
+  // While stopped.
+  void wait_until_started();
+  void publish_stopped_state();
+  bool try_start(Admission& admission);
+  bool try_start_as_planner(const MemberReports& reports, StartPlan plan);
+  bool try_start_under_plan();
+  bool try_start_by_admission(const MemberReports& reports, Admission& admission);
+  bool confirm_permission(const std::function<bool()>& is_permitted);
+  void start_member(const StartPlan* plan, uint64_t etcd_cluster_id);
+
+  // While running.
+  void watch_until_stopped();
+  bool check_health();
+  bool is_stop_needed();
+
+  void publish_report();
+  void set_wait_reason(std::string reason);
+
+  const MemberLayout& layout_;
+  const unsigned member_index_;
+  const std::vector<std::shared_ptr<EtcdClient>> clients_;
+  ReportBoard& board_;
+
+  // Only the supervisor's thread uses these.
+  std::stop_token stop_token_;
+  EtcdMember member_;
+  MemberAudit audit_;
+  MemberReport report_;
+  // Why etcd last ended by itself, and how often it has since it was last part of a quorum.
+  std::string exit_cause_;
+  unsigned exit_count_ = 0;
+  bool has_joined_ = false;
+
+  mutable std::mutex mutex_;
+  MemberStatus status_;
+  std::jthread thread_;
+};
+
+}  // namespace roundtrip

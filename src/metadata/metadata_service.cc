@@ -1,0 +1,93 @@
+#include "metadata/metadata_service.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "metadata/etcd_store.h"
+#include "metadata/member_supervisor.h"
+#include "net/transport.h"
+
+namespace roundtrip {
+namespace {
+
+using Clients = std::vector<std::shared_ptr<EtcdClient>>;
+
+// An external cluster may sit behind one address, and its operator is responsible for its disks.
+constexpr unsigned kExternalAgreeingMemberCount = 1;
+constexpr unsigned kSupervisedAgreeingMemberCount = 2;
+
+std::shared_ptr<EtcdClient> make_external_client(std::string_view url, const MetadataOptions& options) {
+  const bool uses_tls = url.starts_with("https://");
+  if (!uses_tls && !url.starts_with("http://")) {
+    throw Error(ErrorCode::kInvalidInput, "the etcd endpoint '{}' does not start with http:// or https://",
+                url);
+  }
+  std::string_view authority = url.substr(url.find("//") + 2);
+  if (authority.ends_with('/')) authority.remove_suffix(1);
+  const Address address = parse_address(authority);
+  const auto& credentials = options.external_credentials ? options.external_credentials : options.credentials;
+  if (uses_tls ? !credentials : !is_loopback_host(address.host)) {
+    throw Error(ErrorCode::kInvalidInput, "the etcd endpoint '{}' needs https:// and credentials", url);
+  }
+  return std::make_shared<EtcdClient>(address, uses_tls ? create_mutual_tls_context(*credentials) : nullptr,
+                                      options.key_prefix);
+}
+
+Clients make_member_clients(const MemberLayout& layout, const std::string& key_prefix) {
+  const std::shared_ptr<ssl_ctx_st> tls_context =
+      layout.credentials ? create_mutual_tls_context(*layout.credentials) : nullptr;
+  Clients clients;
+  for (const Address& address : layout.client_addresses) {
+    clients.push_back(std::make_shared<EtcdClient>(address, tls_context, key_prefix));
+  }
+  return clients;
+}
+
+}  // namespace
+
+// Each part uses those before it.
+struct MetadataService::Parts {
+  MemberLayout layout;
+  std::optional<ReportBoard> board;
+  std::vector<std::unique_ptr<MemberSupervisor>> supervisors;
+  std::optional<EtcdStore> store;
+  std::optional<Election> election;
+};
+
+MetadataService::MetadataService(const MetadataOptions& options, Transport& transport)
+    : parts_(std::make_unique<Parts>()) {
+  const std::string& node = transport.get_address();
+  if (options.key_prefix.empty()) throw Error(ErrorCode::kInvalidInput, "the etcd key prefix is empty");
+  Clients clients;
+  if (options.external_endpoints.empty()) {
+    parts_->layout = make_member_layout(options);
+    parts_->board.emplace(transport, options.seeds);
+    clients = make_member_clients(parts_->layout, options.key_prefix);
+    for (unsigned index = 0; index < options.seeds.size(); ++index) {
+      if (options.seeds[index] != node) continue;
+      parts_->supervisors.push_back(
+          std::make_unique<MemberSupervisor>(parts_->layout, index, clients, *parts_->board));
+    }
+    // A local member comes first.
+    std::ranges::rotate(clients,
+                        clients.begin() + (std::ranges::find(options.seeds, node) - options.seeds.begin()));
+    parts_->store.emplace(clients, kSupervisedAgreeingMemberCount);
+  } else {
+    for (const std::string& url : options.external_endpoints)
+      clients.push_back(make_external_client(url, options));
+    parts_->store.emplace(clients, kExternalAgreeingMemberCount);
+  }
+  parts_->election.emplace(*parts_->store, ElectionOptions{node});
+}
+
+MetadataService::~MetadataService() = default;
+
+Election& MetadataService::get_election() { return *parts_->election; }
+
+std::vector<MemberStatus> MetadataService::get_member_statuses() const {
+  std::vector<MemberStatus> statuses;
+  for (const auto& supervisor : parts_->supervisors) statuses.push_back(supervisor->get_status());
+  return statuses;
+}
+
+}  // namespace roundtrip

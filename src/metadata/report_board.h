@@ -1,0 +1,37 @@
+// Publishes the reports of this node's supervisors, and collects those of all members. Thread-safe.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "metadata/start_rule.h"
+
+namespace roundtrip {
+
+class Transport;
+
+class ReportBoard {
+ public:
+  ReportBoard(Transport& transport, std::vector<std::string> seeds);
+
+  // Every collection that asks after this call returns sees `report`. No value makes the member unreachable.
+  void publish_report(unsigned member_index, std::optional<MemberReport> report);
+
+  struct Collection {
+    MemberReports reports;
+    std::string refusal;  // the error of a seed that has another configuration, if any
+  };
+  // Asks all members in parallel, and waits for each up to a timeout.
+  Collection collect_reports(const std::stop_token& stop_token);
+
+ private:
+  struct Published;
+
+  Transport& transport_;
+  // Shared with the RPC handler, which outlives this object.
+  std::shared_ptr<Published> published_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,179 @@
+#include "metadata/start_rule.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+namespace roundtrip {
+namespace {
+
+using Report = std::optional<MemberReport>;
+
+// A bootstrap writes its membership entries in term 1. The first leader has term 2.
+constexpr uint64_t kBootstrapTerm = 1;
+
+bool is_unreachable(const Report& report) { return !report; }
+bool is_stopped(const Report& report) { return report && report->stop_id() != 0; }
+bool is_active(const Report& report) { return report && report->stop_id() == 0; }
+bool is_damaged(const Report& report) { return report && report->log().condition() == LogSummary::DAMAGED; }
+bool has_data(const Report& report) { return report && report->log().last_term() > kBootstrapTerm; }
+bool accepts_data_loss(const Report& report) { return report && report->accepts_data_loss(); }
+
+// A comparison needs every log. With the override it needs only enough members to form a quorum.
+bool are_enough_members_reachable(const MemberReports& reports) {
+  const size_t reachable_count = reports.size() - std::ranges::count_if(reports, is_unreachable);
+  return reachable_count >=
+         (std::ranges::any_of(reports, accepts_data_loss) ? get_quorum_size(reports.size()) : reports.size());
+}
+
+template <class Predicate>
+std::string list_members(const MemberReports& reports, std::span<const std::string> seeds,
+                         Predicate predicate) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (predicate(reports[index])) names.push_back(fmt::format("member {} on {}", index, seeds[index]));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string describe_unreachable_members(const MemberReports& reports, std::span<const std::string> seeds) {
+  const std::string members = list_members(reports, seeds, is_unreachable);
+  return members.empty() ? "" : "; unreachable: " + members;
+}
+
+// The etcd cluster to which the most logs belong, among those with data.
+uint64_t select_cluster_id(const MemberReports& reports) {
+  const auto count_logs = [&](const Report& candidate) {
+    if (!has_data(candidate)) return std::ptrdiff_t{0};
+    return std::ranges::count_if(reports, [&](const Report& report) {
+      return report && report->log().etcd_cluster_id() == candidate->log().etcd_cluster_id();
+    });
+  };
+  return (*std::ranges::max_element(reports, {}, count_logs))->log().etcd_cluster_id();
+}
+
+StartPlan make_plan(const MemberReports& reports, std::span<const uint32_t> start_order) {
+  StartPlan plan;
+  for (const Report& report : reports) plan.add_stop_ids(report ? report->stop_id() : 0);
+  plan.mutable_start_order()->Assign(start_order.begin(), start_order.end());
+  plan.set_last_term(std::max(kBootstrapTerm, reports[start_order.front()]->log().last_term()));
+  return plan;
+}
+
+std::vector<uint32_t> list_indexes(const MemberReports& reports) {
+  std::vector<uint32_t> indexes(reports.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+StartDecision decide_bootstrap(const MemberReports& reports, std::span<const std::string> seeds) {
+  if (std::ranges::any_of(reports, is_unreachable)) {
+    return {{},
+            "a new cluster is formed only after every seed has reported that it has no metadata" +
+                describe_unreachable_members(reports, seeds)};
+  }
+  if (std::ranges::any_of(reports, is_damaged)) {
+    return {
+        {},
+        fmt::format("no member has usable metadata, and a new cluster would replace the damaged data of {}",
+                    list_members(reports, seeds, is_damaged))};
+  }
+  StartPlan plan = make_plan(reports, list_indexes(reports));
+  plan.set_is_bootstrap(true);
+  return {plan};
+}
+
+StartDecision decide_restart(const MemberReports& reports, std::span<const std::string> seeds) {
+  const size_t quorum_size = get_quorum_size(reports.size());
+  const bool is_overridden = std::ranges::any_of(reports, accepts_data_loss);
+  if (!are_enough_members_reachable(reports)) {
+    return {{},
+            "no quorum is running, and any member may hold the only copy of the newest metadata" +
+                describe_unreachable_members(reports, seeds)};
+  }
+  const uint64_t cluster_id = select_cluster_id(reports);
+  const auto is_unusable = [&](const Report& report) {
+    return !report || report->log().condition() != LogSummary::READABLE ||
+           report->log().etcd_cluster_id() != cluster_id;
+  };
+  if (!is_overridden && reports.size() - std::ranges::count_if(reports, is_unusable) < quorum_size) {
+    return {
+        {},
+        fmt::format("acknowledged writes may be lost, so an operator must decide: a majority has no usable "
+                    "metadata ({})",
+                    list_members(reports, seeds, is_unusable))};
+  }
+
+  const auto get_rank = [&](uint32_t index) {
+    const Report& report = reports[index];
+    if (is_unusable(report)) return std::tuple(report.has_value(), uint64_t{0}, uint64_t{0});
+    return std::tuple(true, report->log().last_term(), report->log().last_index());
+  };
+  std::vector<uint32_t> order = list_indexes(reports);
+  std::ranges::stable_sort(order, std::greater(), get_rank);
+  // Fewer than a quorum of the members that start are behind the first.
+  const auto advanced_count =
+      static_cast<size_t>(std::ranges::count(order, get_rank(order.front()), get_rank));
+  order.resize(std::max(advanced_count, quorum_size));
+  StartPlan plan = make_plan(reports, order);
+  plan.set_etcd_cluster_id(cluster_id);
+  return {plan};
+}
+
+}  // namespace
+
+StartDecision decide_start(const MemberReports& reports, std::span<const std::string> seeds) {
+  if (std::ranges::any_of(reports, is_active)) {
+    return {{}, "waiting for admission by a quorum" + describe_unreachable_members(reports, seeds)};
+  }
+  return std::ranges::any_of(reports, has_data) ? decide_restart(reports, seeds)
+                                                : decide_bootstrap(reports, seeds);
+}
+
+std::string describe_missing_quorum(const MemberReports& reports, std::span<const std::string> seeds) {
+  return "etcd is running without a leader" + describe_unreachable_members(reports, seeds);
+}
+
+const StartPlan* find_current_plan(const MemberReports& reports, unsigned member_index, uint64_t stop_id) {
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (!reports[index] || !reports[index]->has_plan()) continue;
+    const StartPlan& plan = reports[index]->plan();
+    const bool is_well_formed = plan.stop_ids_size() == std::ssize(reports) && !plan.start_order().empty() &&
+                                std::ranges::max(plan.start_order()) < reports.size();
+    if (is_well_formed && plan.start_order(0) == index &&
+        plan.stop_ids(static_cast<int>(member_index)) == stop_id) {
+      return &plan;
+    }
+  }
+  return nullptr;
+}
+
+bool is_next_to_start(const StartPlan& plan, const MemberReports& reports, unsigned member_index) {
+  for (const uint32_t index : plan.start_order()) {
+    if (index == member_index) return true;
+    const Report& report = reports[index];
+    const bool is_waiting = is_stopped(report) && report->stop_id() == plan.stop_ids(static_cast<int>(index));
+    if (is_waiting || (is_active(report) && !report->is_running())) return false;
+  }
+  return false;
+}
+
+bool is_quorum_possible(const MemberReports& reports) {
+  return reports.size() - std::ranges::count_if(reports, is_stopped) >= get_quorum_size(reports.size());
+}
+
+bool is_comparison_due(const MemberReports& reports) {
+  size_t expected_count = 0;
+  for (unsigned index = 0; index < reports.size(); ++index) {
+    const StartPlan* plan =
+        is_stopped(reports[index]) ? find_current_plan(reports, index, reports[index]->stop_id()) : nullptr;
+    expected_count +=
+        is_active(reports[index]) || (plan && std::ranges::count(plan->start_order(), index) > 0);
+  }
+  return expected_count < get_quorum_size(reports.size()) && are_enough_members_reachable(reports);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,46 @@
+// Decides which etcd members may start when no quorum runs. docs/metadata.md has the argument.
+//
+// Every acknowledged write is on a majority of the disks. If only a minority of the disks were rolled back or
+// lost, the most advanced of all logs therefore has every such write. The members that start are chosen so
+// that no majority among them can elect a leader with a less advanced log.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "metadata/supervisor.pb.h"
+
+namespace roundtrip {
+
+// By member index. An unreachable member has no value.
+using MemberReports = std::vector<std::optional<MemberReport>>;
+
+inline size_t get_quorum_size(size_t member_count) { return member_count / 2 + 1; }
+
+struct StartDecision {
+  std::optional<StartPlan> plan;  // without its id
+  std::string wait_reason;        // set if there is no plan
+};
+
+// A deterministic function of `reports`. `seeds` supplies the members' names for wait_reason.
+StartDecision decide_start(const MemberReports& reports, std::span<const std::string> seeds);
+
+// A sentence for the status of a running member that has no leader.
+std::string describe_missing_quorum(const MemberReports& reports, std::span<const std::string> seeds);
+
+// The plan under which the first member of its start_order runs, if it has `stop_id` for `member_index`.
+const StartPlan* find_current_plan(const MemberReports& reports, unsigned member_index, uint64_t stop_id);
+
+// Whether `member_index` is in the plan's start_order, and no member before it has yet to start.
+bool is_next_to_start(const StartPlan& plan, const MemberReports& reports, unsigned member_index);
+
+// Whether enough members are running, starting or unreachable for a quorum to exist.
+bool is_quorum_possible(const MemberReports& reports);
+
+// Whether the running members should stop, because only a comparison of the logs can restore a quorum and the
+// comparison is possible now.
+bool is_comparison_due(const MemberReports& reports);
+
+}  // namespace roundtrip
