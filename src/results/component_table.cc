@@ -123,42 +123,65 @@ void visit_component_rows(BlobSource& blobs, const BlobRef& shard, const Compone
   scan_buckets(blobs, shard, 0, decode_bucket, flush_rows);
 }
 
-ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards)
-    : blobs_(blobs), shards_(std::move(shards)), bucket_counts_(shards_.size()) {}
+ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max)
+    : blobs_(blobs),
+      shards_(std::move(shards)),
+      cache_bytes_max_(cache_bytes_max),
+      indexes_(shards_.size()) {}
 
-void ComponentTable::load_bucket_counts(std::span<const size_t> shard_indexes) const {
-  std::vector<const BlobRef*> unread_shards;
-  for (const size_t index : shard_indexes) {
-    if (bucket_counts_[index] == 0 && std::ranges::count(unread_shards, &shards_[index]) == 0) {
-      unread_shards.push_back(&shards_[index]);
+void ComponentTable::load_indexes(std::span<const size_t> shard_numbers) const {
+  std::vector<const BlobRef*> shards;
+  for (const size_t number : shard_numbers) {
+    if (!indexes_[number].load() && std::ranges::count(shards, &shards_[number]) == 0) {
+      shards.push_back(&shards_[number]);
     }
   }
-  if (unread_shards.empty()) return;
-  const std::vector<ComponentShardHeader> headers = read_headers(blobs_, unread_shards);
-  for (size_t i = 0; i < headers.size(); ++i)
-    bucket_counts_[unread_shards[i] - shards_.data()] = headers[i].bucket_count;
+  if (shards.empty()) return;
+  const std::vector<ComponentShardHeader> headers = read_headers(blobs_, shards);
+  std::vector<ShardIndex> indexes(shards.size());
+  std::vector<RangeRead> reads;
+  for (size_t i = 0; i < shards.size(); ++i) {
+    auto& [bucket_count, directory] = indexes[i];
+    bucket_count = headers[i].bucket_count;
+    const uint64_t offset = get_directory_offset(*shards[i], bucket_count);
+    if (shards[i]->size() - offset > cache_bytes_max_ / shards_.size()) continue;
+    directory.resize(bucket_count + 1);
+    reads.push_back({shards[i], offset, as_output(directory.data(), directory.size())});
+  }
+  blobs_.read_ranges(reads);
+  for (size_t i = 0; i < shards.size(); ++i) {
+    indexes_[shards[i] - shards_.data()] = std::make_shared<const ShardIndex>(std::move(indexes[i]));
+  }
 }
 
 void ComponentTable::find_batch(std::span<const AccountView> accounts,
                                 std::vector<std::optional<Component>>& results) const {
-  std::vector<size_t> shard_indexes;
-  for (const AccountView account : accounts)
-    shard_indexes.push_back(select_bucket(account.compute_hash(), shards_.size()));
-  load_bucket_counts(shard_indexes);
+  std::vector<size_t> shard_numbers;
+  for (const AccountView account : accounts) {
+    shard_numbers.push_back(select_bucket(account.compute_hash(), shards_.size()));
+  }
+  load_indexes(shard_numbers);
 
   std::vector<std::array<uint64_t, 2>> offsets(accounts.size());
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < accounts.size(); ++i) {
-    const BlobRef& shard = shards_[shard_indexes[i]];
-    const uint32_t bucket_count = bucket_counts_[shard_indexes[i]];
-    const uint32_t bucket = select_component_bucket(accounts[i], bucket_count);
-    reads.push_back({&shard, get_directory_offset(shard, bucket_count, bucket), as_output(&offsets[i])});
+    const BlobRef& shard = shards_[shard_numbers[i]];
+    const std::shared_ptr<const ShardIndex> index = indexes_[shard_numbers[i]];
+    const uint32_t bucket = select_component_bucket(accounts[i], index->bucket_count);
+    if (index->directory.empty()) {
+      reads.push_back(
+          {&shard, get_directory_offset(shard, index->bucket_count, bucket), as_output(&offsets[i])});
+    } else {
+      offsets[i] = {index->directory[bucket], index->directory[bucket + 1]};
+    }
   }
-  blobs_.read_ranges(reads);
+  if (!reads.empty()) blobs_.read_ranges(reads);
 
   std::vector<Buffer> buckets(accounts.size());
-  for (size_t i = 0; i < accounts.size(); ++i)
-    reads[i] = prepare_read(*reads[i].blob, offsets[i][0], offsets[i][1], buckets[i]);
+  reads.clear();
+  for (size_t i = 0; i < accounts.size(); ++i) {
+    reads.push_back(prepare_read(shards_[shard_numbers[i]], offsets[i][0], offsets[i][1], buckets[i]));
+  }
   blobs_.read_ranges(reads);
 
   for (size_t i = 0; i < accounts.size(); ++i) {

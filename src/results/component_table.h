@@ -1,11 +1,12 @@
 // The component table maps every account to its strongly connected component. It has one blob per shard; an
 // account's shard is select_bucket(compute_hash(), shard_count). Each blob is a hash table, so a lookup takes
-// two small range reads. Readers throw kUnavailable if a blob is unreachable, and kCorrupt if it is
+// one or two small range reads. Readers throw kUnavailable if a blob is unreachable, and kCorrupt if it is
 // malformed.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -49,12 +50,12 @@ struct MemberPage {
   std::string next_cursor;  // empty after the last page
 };
 
-// Queries over all shards. Thread-safe. Keep one per job: it caches each shard's header, which otherwise
-// costs a third read per lookup.
+// Queries over all shards. Thread-safe. Keep one per job: it caches each shard's header, and the shards'
+// directories if they fit `cache_bytes_max` (16 accounts per byte). A lookup then takes one read.
 class ComponentTable {
  public:
   // `shards` is in shard order. `blobs` must outlive the table.
-  ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards);
+  ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max = 2 << 20);
 
   // Returns nothing for an unknown account, an empty or overlong `account` included.
   std::optional<Component> find_component(std::string_view account) const;
@@ -69,13 +70,19 @@ class ComponentTable {
   MemberPage list_members(const Component& component, std::string_view cursor, size_t count) const;
 
  private:
-  void load_bucket_counts(std::span<const size_t> shard_indexes) const;
+  struct ShardIndex {
+    uint32_t bucket_count = 0;
+    Array<uint64_t> directory;  // empty if it is too large to cache
+  };
+
+  void load_indexes(std::span<const size_t> shard_numbers) const;
   void find_batch(std::span<const AccountView> accounts,
                   std::vector<std::optional<Component>>& results) const;
 
   BlobSource& blobs_;
   std::vector<BlobRef> shards_;
-  mutable std::vector<std::atomic<uint32_t>> bucket_counts_;  // 0 until the shard's header is read
+  size_t cache_bytes_max_;
+  mutable std::vector<std::atomic<std::shared_ptr<const ShardIndex>>> indexes_;  // null until first used
 };
 
 }  // namespace roundtrip

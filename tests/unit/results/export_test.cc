@@ -1,0 +1,116 @@
+#include "results/export.h"
+
+#include <arrow/api.h>
+#include <gmock/gmock.h>
+#include <parquet/arrow/reader.h>
+#include <parquet/file_reader.h>
+
+#include <fstream>
+
+#include "unit/results/result_fixtures.h"
+#include "unit/support/temporary_directory.h"
+#include "unit/support/throws_error.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class ExportTest : public testing::Test {
+ protected:
+  ExportTest() {
+    SegmentBuilder segment;
+    segment.add_block({{"007"}});
+    segment.add_block({{"7"}, {"a,\"b\""}});
+    segments.push_back(blobs.write_blob("segment", segment.get_bytes()));
+  }
+
+  std::shared_ptr<arrow::Table> read_table() const {
+    auto reader = parquet::arrow::FileReader::Make(arrow::system_memory_pool(),
+                                                   parquet::ParquetFileReader::OpenFile(path));
+    return reader.ValueOrDie()->ReadTable().ValueOrDie();
+  }
+  // The schema, then each row with "|" after every field.
+  std::vector<std::string> read_parquet() const {
+    const auto table = read_table();
+    std::vector<std::string> rows(table->num_rows() + 1);
+    for (int column = 0; column < table->num_columns(); ++column) {
+      rows[0] += table->field(column)->name() + ":" + table->field(column)->type()->ToString() + "|";
+      for (int64_t row = 0; row < table->num_rows(); ++row) {
+        rows[row + 1] += table->column(column)->GetScalar(row).ValueOrDie()->ToString() + "|";
+      }
+    }
+    return rows;
+  }
+  std::string read_text() const {
+    std::ifstream stream(path);
+    return {std::istreambuf_iterator<char>(stream), {}};
+  }
+
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "nested/part";
+  MemoryBlobs blobs;
+  std::vector<BlobRef> segments;
+};
+
+TEST_F(ExportTest, WritesCycles) {
+  const ExportedFile file = export_cycles(blobs, segments, 2, ExportFormat::kParquet, path);
+  EXPECT_EQ(file.row_count, 2);
+  EXPECT_THAT(list_export_files(directory.get_path() / ""),
+              ElementsAre(Pair("nested/part", file.size_bytes)));
+  EXPECT_THAT(read_parquet(),
+              ElementsAre("length:int32|account_1:string|account_2:string|", "1|007|null|", "2|7|a,\"b\"|"));
+  EXPECT_EQ(export_cycles(blobs, segments, 2, ExportFormat::kCsv, path).row_count, 2);
+  EXPECT_EQ(read_text(), "length,account_1,account_2\n1,007,\n2,7,\"a,\"\"b\"\"\"\n");
+}
+
+TEST_F(ExportTest, WritesComponents) {
+  const std::vector<BlobRef> shards = write_components(blobs, {{"7", "007"}, {"NA"}}, 1);
+  EXPECT_EQ(export_components(blobs, shards, ExportFormat::kParquet, path).row_count, 3);
+  EXPECT_THAT(read_parquet(), ElementsAre("account:string|component:string|component_size:int64|", "7|7|2|",
+                                          "007|7|2|", "NA|NA|1|"));
+  EXPECT_EQ(export_components(blobs, shards, ExportFormat::kCsv, path).row_count, 3);
+  EXPECT_EQ(read_text(), "account,component,component_size\n7,7,2\n007,7,2\nNA,NA,1\n");
+}
+
+TEST_F(ExportTest, EmptyResultIsAValidFile) {
+  export_cycles(blobs, {}, 1, ExportFormat::kParquet, path);
+  EXPECT_THAT(read_parquet(), ElementsAre("length:int32|account_1:string|"));
+  export_components(blobs, {}, ExportFormat::kCsv, path);
+  EXPECT_EQ(read_text(), "account,component,component_size\n");
+}
+
+TEST_F(ExportTest, LargeResultHasSeveralRowGroups) {
+  SegmentBuilder segment;
+  segment.add_block({{"0"}, make_numbered_names(1, 1100), make_numbered_names(2000, 1000)});
+  segments.push_back(blobs.write_blob("large", segment.get_bytes()));
+  export_cycles(blobs, segments, 3, ExportFormat::kParquet, path);
+  EXPECT_EQ(parquet::ParquetFileReader::OpenFile(path)->metadata()->num_row_groups(), 2);
+  const auto table = read_table();
+  EXPECT_EQ(table->num_rows(), 1'100'002);
+  EXPECT_EQ(table->column(3)->null_count(), 2);
+}
+
+TEST_F(ExportTest, FailedExportLeavesNoFile) {
+  segments.emplace_back().set_size(100);
+  for (const ExportFormat format : {ExportFormat::kParquet, ExportFormat::kCsv}) {
+    EXPECT_THAT([&] { export_cycles(blobs, segments, 2, format, path); },
+                throws_error(ErrorCode::kUnavailable));
+    EXPECT_THAT(list_export_files(directory.get_path()), IsEmpty());
+  }
+}
+
+TEST_F(ExportTest, ListsAndRemovesFilesAndRejectsBadLocations) {
+  EXPECT_THAT(list_export_files(path), IsEmpty());
+  export_text("", path);
+  EXPECT_THAT([&] { export_text("", path + "/below_a_file"); }, throws_error(ErrorCode::kInvalidInput, path));
+  EXPECT_THAT([&] { export_text("", "other://name"); }, throws_error(ErrorCode::kInvalidInput));
+  remove_export_file(path);
+  remove_export_file(path);
+  EXPECT_THAT(list_export_files(directory.get_path()), IsEmpty());
+}
+
+}  // namespace
+}  // namespace roundtrip

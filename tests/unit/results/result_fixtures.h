@@ -1,0 +1,94 @@
+// Small results, built from plain lists.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "results/component_table.h"
+#include "results/segment_writer.h"
+#include "unit/support/memory_blobs.h"
+
+namespace roundtrip {
+
+using AccountNames = std::vector<std::string>;
+
+// A segment with every cycle that takes one account from each layer in turn. Each call of add_block adds a
+// block.
+class SegmentBuilder {
+ public:
+  // The first layer has one account, and no account is in two layers.
+  void add_block(const std::vector<AccountNames>& layers) {
+    names_ = layers[0];
+    CycleGraph graph;
+    if (layers.size() == 1) graph.add_group(0, 0, {}, {});
+    std::vector<uint32_t> heads{graph.add_node(0, 0, kForward, {})};
+    const std::array tails{graph.add_node(0, 0, kBackward, {})};
+    for (size_t depth = 1; depth < layers.size(); ++depth) {
+      std::vector<uint32_t> nodes;
+      for (const std::string& name : layers[depth]) {
+        if (depth + 1 == layers.size()) {
+          graph.add_group(0, names_.size(), heads, tails);
+        } else {
+          nodes.push_back(graph.add_node(names_.size(), depth, kForward, heads));
+        }
+        names_.push_back(name);
+      }
+      heads = nodes;
+    }
+    writer_.write_block(graph);
+  }
+
+  ByteSpan get_bytes() const { return bytes_; }
+  const CycleTotals& get_totals() const { return writer_.get_totals(); }
+
+ private:
+  AccountNames names_;
+  Buffer bytes_;
+  SegmentWriter writer_{[this](std::span<const Vertex> vertices, AccountList& accounts) {
+                          accounts.clear();
+                          for (const Vertex vertex : vertices)
+                            accounts.push_back(AccountView::parse_text(names_[vertex]));
+                        },
+                        [this](ByteSpan block) { bytes_.append(block); }};
+};
+
+inline AccountNames make_numbered_names(size_t first, size_t count, std::string_view prefix = "") {
+  AccountNames names;
+  for (size_t number = first; number < first + count; ++number)
+    names.push_back(fmt::format("{}{}", prefix, number));
+  return names;
+}
+
+// The first member of each component is its label.
+inline std::vector<BlobRef> write_components(MemoryBlobs& blobs, const std::vector<AccountNames>& components,
+                                             size_t shard_count) {
+  struct Shard {
+    AccountList accounts;
+    std::vector<uint32_t> component_indexes;
+    AccountList labels;
+    std::vector<uint64_t> sizes;
+  };
+  std::vector<Shard> shards(shard_count);
+  for (const AccountNames& members : components) {
+    const AccountView label = AccountView::parse_text(members[0]);
+    for (const std::string& member : members) {
+      const AccountView account = AccountView::parse_text(member);
+      Shard& shard = shards[select_bucket(account.compute_hash(), shard_count)];
+      if (members.size() > 1 && (shard.sizes.empty() || shard.labels[shard.sizes.size() - 1] != label)) {
+        shard.labels.push_back(label);
+        shard.sizes.push_back(members.size());
+      }
+      shard.accounts.push_back(account);
+      shard.component_indexes.push_back(members.size() == 1 ? kSingletonComponent : shard.sizes.size() - 1);
+    }
+  }
+  std::vector<BlobRef> references;
+  for (const Shard& shard : shards) {
+    const auto writer = blobs.create_blob(fmt::format("components-{}", blobs.get_blob_count()));
+    write_component_table(shard.accounts, shard.component_indexes, shard.labels, shard.sizes, *writer);
+    references.push_back(writer->finish());
+  }
+  return references;
+}
+
+}  // namespace roundtrip
