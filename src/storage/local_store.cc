@@ -8,11 +8,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <random>
 
 #include "base/crash_point.h"
 #include "base/error.h"
+#include "base/wake_signal.h"
 #include "storage/blob_file.h"
 #include "storage/blob_id.h"
 
@@ -380,11 +380,10 @@ bool LocalStore::verify_copy(const std::string& blob_id, const std::function<boo
 
 void LocalStore::run_scrubber(const std::stop_token& stop_token) {
   using Seconds = std::chrono::duration<double>;
-  std::mutex mutex;
-  std::condition_variable_any stop_requested;
+  WakeSignal signal;
+  const std::stop_callback on_stop(stop_token, [&] { signal.notify_waiter(); });
   const auto sleep = [&](Seconds duration) {
-    std::unique_lock lock(mutex);
-    stop_requested.wait_for(lock, stop_token, duration, [] { return false; });
+    if (!stop_token.stop_requested()) signal.wait_for_notification(duration);
     return !stop_token.stop_requested();
   };
   const auto pace = [&](size_t size) {

@@ -39,19 +39,13 @@ void CallSet::start_call(uint64_t tag, const std::string& node, const Method& me
 
 CallCallback CallSet::make_callback(uint64_t tag) const {
   return [tag, queue = queue_](CallResult result) {
-    {
-      const std::lock_guard lock(queue->mutex);
-      queue->completions.push_back({tag, BlobClock::now(), std::move(result)});
-    }
-    queue->completed.notify_one();
+    queue->push_event({tag, BlobClock::now(), std::move(result)});
   };
 }
 
 std::vector<CallCompletion> CallSet::poll_completions() {
-  std::unique_lock lock(queue_->mutex);
-  queue_->completed.wait_for(lock, kPollInterval, [this] { return !queue_->completions.empty(); });
   check_not_stopped(stop_token_);
-  return std::exchange(queue_->completions, {});
+  return queue_->pop_events(kPollInterval);
 }
 
 void check_not_stopped(const std::stop_token& stop_token) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -11,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/event_queue.h"
 #include "net/transport.h"
 #include "storage/blob_store.h"
 
@@ -56,11 +56,7 @@ class CallSet {
   std::vector<CallCompletion> poll_completions();
 
  private:
-  struct Queue {
-    std::mutex mutex;
-    std::condition_variable completed;
-    std::vector<CallCompletion> completions;
-  };
+  using Queue = EventQueue<CallCompletion>;
 
   Transport& transport_;
   const std::stop_token stop_token_;
