@@ -55,9 +55,9 @@ def define_stages() -> list[Stage]:
         program = f"ROUNDTRIP_PROGRAM=$PWD/build/{preset}/bin/roundtrip"
         markers = "not extended" if preset == "release" else "sanitized"
         stages += [
-            Stage(build, "compile", f"nice ./dev build {preset} -k 0"),
+            Stage(build, "compile", f"nice ./dev build {preset} -k 0 all roundtrip"),
             Stage(f"cluster-{preset}", "test", f"{program} {pytest} -m '{markers}' tests/cluster", build),
-            Stage(f"unit-{preset}", "test", f"{ctest} --test-dir build/{preset}", build),
+            Stage(f"unit-{preset}", "test", f"GTEST_BRIEF=1 {ctest} --test-dir build/{preset}", build),
         ]
         if preset == "release" and Path("tests/faults").is_dir():
             stages.append(Stage("faults", "test", f"{program} {pytest} -m '{markers}' tests/faults", build))
