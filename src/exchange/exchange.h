@@ -21,7 +21,7 @@ class Endpoint;
 
 // Up to this many workers, each sends its part of a collective operation to every other: one network hop, but
 // a quadratic number of packets. Larger groups combine the parts in a tree.
-inline constexpr uint32_t kDirectWorkerCountMax = 32;
+inline constexpr uint32_t kDirectWorkerCountMax = 16;
 
 class Exchange {
  public:
@@ -68,6 +68,8 @@ class Round {
     if (static_cast<size_t>(cursor.limit - cursor.position) <= max_size) [[unlikely]] {
       start_batch(destination, max_size, channel);
     }
+    // The hardware prefetcher cannot follow one write stream per destination.
+    __builtin_prefetch(cursor.position + kPrefetchDistanceBytes, 1);
     return cursor.position;
   }
   // Completes the record of the last reserve; `end` is the address after its last byte.
@@ -90,6 +92,8 @@ class Round {
   uint64_t finish(uint64_t contribution = 0);
 
  private:
+  static constexpr size_t kPrefetchDistanceBytes = 256;
+
   // The free part of an open batch; null if there is none.
   struct Cursor {
     uint8_t* position = nullptr;

@@ -12,8 +12,8 @@ constexpr Method kDeliverPacket{100, "exchange.packet", TrafficClass::kBulk};
 // An abort is a call of its own, because the failure of the worker's stream may be its cause.
 constexpr Method kDeliverAbort{101, "exchange.abort"};
 
-// A group begins with a barrier, so a worker that has not started is sent only a few small packets: about
-// kDirectWorkerCountMax and as many probes. Those for workers that never start are evicted oldest first.
+// A group begins with a barrier, so a worker that has not started is sent only a few dozen small packets.
+// Those for workers that never start are evicted oldest first.
 constexpr size_t kEarlyPacketCountMax = 16384;
 constexpr size_t kEarlyPacketBytesMax = 512;
 

@@ -1,5 +1,6 @@
 #include "net/transport.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <future>
@@ -88,6 +89,8 @@ class Transport::Impl {
     if (address.port == 0) address.port = listen_port;
     state.listen_ip = listener_->get_endpoint().address();
     state.identity = {state.options.cluster_id, state.options.cluster_secret, format_address(address)};
+    spdlog::debug("transport_started address={} uses_tls={} io_thread_count={}", state.identity.own_address,
+                  state.tls_context != nullptr, threads_.size());
     threads_[0]->try_post(
         [this] { listener_->start_accepting([this](int descriptor) { serve_socket(descriptor); }); });
   }

@@ -29,7 +29,7 @@ uint32_t get_record_count(uint32_t round, uint32_t sender, uint32_t destination,
 }
 
 class GroupSizeTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Exchange, GroupSizeTest, testing::Values(1, 2, 3, 32, 33, 34, 200));
+INSTANTIATE_TEST_SUITE_P(Exchange, GroupSizeTest, testing::Values(1, 2, 3, 16, 17, 33, 34, 200));
 
 TEST_P(GroupSizeTest, RoundsDeliverEveryRecordOnceInOrder) {
   static constexpr uint32_t kChannelCount = 3;

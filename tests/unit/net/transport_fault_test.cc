@@ -89,8 +89,10 @@ TEST_P(TransportTest, StreamWithoutAHandlerFails) {
 }
 
 TEST_P(TransportTest, DetectsSilenceAndRecovers) {
-  options.silence_timeout = milliseconds(500);
   start_nodes_with_proxy();
+  // The server keeps its long timeout, so that the client is the one to detect the silence.
+  options.silence_timeout = milliseconds(500);
+  client = std::make_unique<Transport>(options);
   ASSERT_EQ(try_call(kEcho), std::nullopt);
   ASSERT_EQ(try_call(kBulkEcho), std::nullopt);
   proxy.set_stalled(true);
@@ -106,6 +108,16 @@ TEST_P(TransportTest, DetectsSilenceAndRecovers) {
   EXPECT_THAT(start_call(kEcho).get().error->what(), testing::HasSubstr("no response"));  // in the handshake
   proxy.set_stalled(false);
   EXPECT_EQ(try_call(kEcho), std::nullopt);
+}
+
+TEST_P(TransportTest, ServerClosesAConnectionWithoutAHandshake) {
+  options.silence_timeout = milliseconds(100);
+  start_nodes();
+  const int descriptor = connect_to_loopback(server->get_listen_port());
+  char byte;
+  EXPECT_EQ(recv(descriptor, &byte, 1, 0), -1);
+  EXPECT_EQ(errno, ECONNRESET);
+  close(descriptor);
 }
 
 TEST_P(TransportTest, SlowHandlerAndSlowLinkAreNotSilence) {

@@ -86,7 +86,8 @@ class TcpProxy {
   void forward_bytes(const std::stop_token& stop_token, int source, int target) {
     std::array<char, 16384> bytes;
     for (ssize_t size; (size = recv(source, bytes.data(), bytes.size(), 0)) > 0;) {
-      while (is_stalled_ && !stop_token.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      while (is_stalled_ && !stop_token.stop_requested())
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
       if (send(target, bytes.data(), size, MSG_NOSIGNAL) != size) break;
       std::this_thread::sleep_for(delay_.load());
     }
