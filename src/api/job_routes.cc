@@ -11,8 +11,6 @@
 namespace roundtrip::routes {
 namespace {
 
-constexpr double kWaitSecondsMax = 60;
-
 void log_request(std::string_view event, const RouteCall& call) {
   spdlog::info("{} job={:?} client={}", event, call.subject, call.request.client_address);
 }
@@ -47,7 +45,7 @@ ServerResponse submit_job(const RouteCall& call) {
 }
 
 ServerResponse get_job(const RouteCall& call) {
-  const std::chrono::duration<double> wait(call.target.get_number("wait_seconds", kWaitSecondsMax));
+  const std::chrono::duration<double> wait(call.target.get_number("wait_seconds", kStatusWaitMax.count()));
   return make_json_response(
       describe_job(call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait))));
 }

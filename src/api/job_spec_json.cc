@@ -18,7 +18,9 @@ Json take_value(Json& object, const char* key, Json default_value) {
 }  // namespace
 
 JobSpec parse_job_spec(const std::string& name, const Json& document) {
-  if (!document.is_object()) throw Error(ErrorCode::kInvalidInput, "a job specification is a JSON object");
+  if (!document.is_object() || document.contains("paths")) {
+    throw Error(ErrorCode::kInvalidInput, "a job specification is a JSON object with its files in `inputs`");
+  }
   // What remains after the job's own keys are taken out are the fields of InputSpec.
   Json input = document;
   const Json strategy = take_value(input, "strategy", "join");

@@ -41,6 +41,7 @@ class Sample {
 void add_node_values(Sample& sample, Node& node) {
   const NodeLoad load = node.get_load();
   sample.add_value("node_ready", "1 if a coordinator counts this node as up.", node.is_ready());
+  sample.add_value("node_coordinator", "1 if this node is the coordinator.", node.is_coordinator());
   sample.add_value("node_cpu_seconds_total", "CPU time of the process.", load.cpu_seconds());
   sample.add_value("node_workers", "Workers that run on this node.", load.worker_count());
   sample.add_value("node_resident_bytes", "Resident memory.", load.resident_bytes());
@@ -93,10 +94,7 @@ void add_job_values(Sample& sample, const JobStatus& job) {
 }
 
 void add_coordinator_values(Sample& sample, Node& node) {
-  if (!node.get_info().is_metadata_member() || !node.is_ready()) return;
-  const ClusterStatus cluster = node.get_client().get_cluster_status();
-  if (cluster.coordinator() != node.get_info().address()) return;
-  add_cluster_values(sample, cluster);
+  add_cluster_values(sample, node.get_client().get_cluster_status());
   const JobList list = node.get_client().list_jobs();
   for (const JobStatus& job : list.jobs()) add_job_values(sample, job);
 }
@@ -126,7 +124,7 @@ std::string Metrics::format_text() {
   Sample sample;
   add_node_values(sample, node_);
   try {
-    add_coordinator_values(sample, node_);
+    if (node_.is_coordinator()) add_coordinator_values(sample, node_);
   } catch (const Error& error) {
     spdlog::warn("cluster_metrics_unavailable error={:?}", error.what());
   }

@@ -29,6 +29,8 @@ struct ComponentCommand {
         ->option_text("FILE");
     // As a declared list, CLI11 would read the account "[7]" as the account "7".
     parsed_app = app.allow_extras()->usage("roundtrip component [OPTIONS] JOB ACCOUNT...");
+    // It gives the arguments after "--" to the parent.
+    app.preparse_callback([&app](size_t) { app.get_parent()->allow_extras(); });
   }
 
   std::vector<std::string> list_accounts() const {
@@ -43,6 +45,7 @@ struct ComponentCommand {
         add_account(accounts, argument);
       }
     }
+    for (const std::string& argument : parsed_app->get_parent()->remaining()) add_account(accounts, argument);
     if (accounts.empty() && accounts_path.empty())
       throw Error(ErrorCode::kInvalidInput, "ACCOUNT is required");
     std::istringstream lines(accounts_path.empty() ? "" : read_text_file(accounts_path));

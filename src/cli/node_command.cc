@@ -25,6 +25,7 @@ struct NodeCommand {
   std::string listen_address = "127.0.0.1";
   std::string advertised_address;
   std::vector<std::string> seeds;
+  std::vector<std::string> etcd_endpoints;
   uint16_t api_port = 0;
   NodeResources resources;
   std::string machine;
@@ -45,6 +46,10 @@ struct NodeCommand {
     app.add_option("--api-port", api_port, "Port of the HTTP API; the peer port + 1 by default")
         ->option_text("PORT");
     add_resource_options(app, resources);
+    app.add_option("--etcd-endpoints", etcd_endpoints,
+                   "Use this etcd cluster instead of running one on the seeds")
+        ->delimiter(',')
+        ->option_text("URL,...");
     app.add_option("--machine", machine, "Failure domain: the copies of a blob go to different ones")
         ->option_text("NAME");
     app.add_flag("--single-copy", is_single_copy, "For a cluster of one node: commit results with one copy");
@@ -81,6 +86,7 @@ struct NodeCommand {
     if (resources.disk_bytes > 0) options.disk_bytes = resources.disk_bytes;
     if (!resources.etcd_path.empty()) options.etcd_path = resources.etcd_path;
     if (is_single_copy) options.copy_count = 1;
+    options.etcd_endpoints = etcd_endpoints;
     options.machine = machine;
     return options;
   }
