@@ -14,7 +14,8 @@ info:
     HTTP chunk, so that every HTTP client reports an incomplete body.
 
     Limits: 4 MiB per request body, 64 KiB per request header, 10,000 accounts per batch or page,
-    1,024 bytes per account ID, 1,024 connections per node.
+    1,024 bytes per account ID, 1,024 connections and 8 concurrent streams per node. An unknown query
+    parameter, or an unknown key in a job specification, is an `invalid_input` error.
 security:
   - bearer: []
 paths:
@@ -62,13 +63,13 @@ paths:
         - {name: node, in: path, required: true, schema: {type: string}, description: "The node's `id`."}
       responses:
         "200":
-          description: The request is recorded; the node's `state` shows the progress.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+          description: The request is recorded. The node may be turned off once its `state` is `decommissioned`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
       operationId: listJobs
-      summary: All jobs, oldest first.
+      summary: All jobs, oldest first, without `finished_ranges`, `partitions` and `node_usage`.
       responses:
         "200":
           description: The jobs.
@@ -78,7 +79,7 @@ paths:
                 type: object
                 required: [jobs]
                 properties:
-                  jobs: {type: array, items: {$ref: "#/components/schemas/JobStatus"}}
+                  jobs: {type: array, items: {$ref: "#/components/schemas/JobSummary"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}:
     parameters:
@@ -100,13 +101,13 @@ paths:
         - name: wait_seconds
           in: query
           description: Delays the reply by up to this time, until the job is complete, failed or cancelled.
-          schema: {type: number, minimum: 0, maximum: 60, default: 0}
+          schema: {type: number, minimum: 0, maximum: 30, default: 0}
       responses:
         "200": {$ref: "#/components/responses/JobStatus"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteJob
-      summary: Deletes a job and its results.
+      summary: Deletes a job and its results. `latest` is refused.
       x-operator-only: true
       responses:
         "200":
@@ -235,7 +236,7 @@ paths:
       operationId: listLargestComponents
       summary: The largest components, by descending size.
       parameters:
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 10}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 10}}
       responses:
         "200":
           description: The components.
@@ -255,11 +256,16 @@ paths:
       operationId: listSegments
       summary: One snapshot of the finished ranges and their segments.
       parameters:
+        - name: format
+          in: query
+          description: "`protobuf` is the internal form that the `roundtrip` program of the same version reads."
+          schema: {type: string, enum: [json, protobuf], default: json}
         - $ref: "#/components/parameters/ReachableOnly"
       responses:
         "200":
           description: The snapshot.
           content:
+            application/x-protobuf: {schema: {type: string, format: binary}}
             application/json:
               schema:
                 type: object
@@ -277,6 +283,7 @@ paths:
                         size: {type: integer}
                         checksum: {$ref: "#/components/schemas/Digest"}
                         replicas: {type: array, items: {type: string}}
+                        cycle_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/blob:
     parameters:
@@ -310,7 +317,9 @@ paths:
                 type: object
                 required: [verified, partial, finished_ranges, segment_count, cycle_count, cycle_digest]
                 properties:
+                  job: {type: string}
                   verified: {type: boolean}
+                  components_verified: {type: boolean}
                   partial: {type: boolean}
                   finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
                   segment_count: {type: integer}
@@ -338,6 +347,12 @@ paths:
                   description: An absolute path as the addressed node sees it, or `s3://BUCKET/PREFIX`. It must be empty or absent.
                 format: {type: string, enum: [parquet, csv], default: parquet}
                 reachable_only: {type: boolean, default: false}
+                overwrite: {type: boolean, default: false, description: Replaces an earlier export.}
+                claim:
+                  type: string
+                  description: |
+                    The name of an empty file `_IN_PROGRESS-...` that the caller has put in the directory. If the
+                    node does not see that file, it writes nothing and answers `not_found`.
       responses:
         "200":
           description: The content of `manifest.json`.
@@ -406,74 +421,199 @@ components:
         id: {type: string}
     Cluster:
       type: object
-      required: [nodes]
+      required: [coordinator, nodes]
       properties:
-        nodes:
-          type: array
-          items:
-            type: object
-            required: [id, state, endpoint, pid, data_dir, metadata_member, coordinator]
-            properties:
-              id: {type: string, description: "The peer address, `host:port`."}
-              state: {type: string, description: "`up`, `down`, or a transitional state."}
-              endpoint: {type: string, description: The URL of the node's API.}
-              pid: {type: integer, nullable: true}
-              data_dir: {type: string}
-              metadata_member: {type: boolean}
-              coordinator: {type: boolean}
+        coordinator: {type: string}
+        epoch: {type: integer, description: Rises with each election.}
+        under_replicated_blob_count: {type: integer}
+        unreachable_blob_count: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      required: [id, state, endpoint, pid, data_dir, metadata_member, coordinator]
+      properties:
+        id: {type: string, description: "The peer address, `host:port`."}
+        state: {type: string, enum: [up, down, decommissioning, decommissioned]}
+        endpoint: {type: string, description: The URL of the node's API.}
+        pid: {type: integer, nullable: true}
+        data_dir: {type: string}
+        metadata_member: {type: boolean}
+        coordinator: {type: boolean}
+        machine: {type: string, description: The failure domain.}
+        threads: {type: integer}
+        memory_bytes: {type: integer}
+        load:
+          type: object
+          description: From the node's last heartbeat. Totals cover the life of its process.
+          properties:
+            busy_cores: {type: number}
+            cpu_seconds: {type: number}
+            worker_count: {type: integer}
+            resident_bytes: {type: integer}
+            peak_resident_bytes: {type: integer}
+            sent_bytes: {type: integer}
+            spilled_bytes: {type: integer}
+            blob_count: {type: integer}
+            stored_bytes: {type: integer}
+            available_disk_bytes: {type: integer}
+            dropped_copy_count: {type: integer, description: Corrupt copies that were found.}
     JobSpecification:
       type: object
+      description: The options of `roundtrip submit`, which docs/cli.md and docs/input.md describe.
       required: [inputs]
       properties:
-        inputs: {type: array, items: {type: string}, description: "Absolute paths, globs or `s3://` URLs."}
+        inputs: {type: array, items: {type: string}, description: "Absolute paths, globs or `s3://` URIs."}
         min_length: {type: integer, default: 1}
         max_length: {type: integer, default: 6}
         partitions: {type: integer, description: Chosen by the planner if absent.}
-        strategy: {type: string, enum: [dfs, join]}
+        strategy: {type: string, enum: [dfs, join], default: join}
         count_only: {type: boolean}
+        scc_gather_limit: {type: integer, description: For tests.}
         source_column: {type: string}
         target_column: {type: string}
+        amount_column: {type: string}
+        time_column: {type: string}
+        delimiter: {type: string}
+        header: {type: boolean}
+        skip_lines: {type: integer}
+        max_rejected_rows: {type: integer}
         node_local: {type: boolean}
         expect_files: {type: integer}
-        max_rejected_rows: {type: integer}
-    JobStatus:
+        manifest:
+          type: array
+          description: A job's status omits it.
+          items: {type: object, required: [name], properties: {name: {type: string}, size: {type: integer}}}
+        min_amount: {type: string}
+        since: {type: string}
+        until: {type: string}
+        excluded_accounts: {type: array, items: {type: string}, description: A job's status omits it.}
+    Rows:
       type: object
-      required: [job, state, reason, phase, partial, range_count, finished_range_count, finished_ranges,
-                 max_length, account_count, edge_count, cycle_count, cycle_count_by_length, cycle_digest,
-                 component_count, largest_component_size, component_digest, partition_count, phase_seconds,
-                 network_bytes, spilled_bytes, segment_bytes]
+      description: read = kept + filtered + rejected.
+      properties: {read: {type: integer}, kept: {type: integer}, filtered: {type: integer}, rejected: {type: integer}}
+    Answer:
+      type: object
+      description: A figure is 0 until its phase has committed. Cycle figures cover the finished ranges only.
+      required: [job, state, partial, max_length, account_count, edge_count, cycle_count, cycle_count_by_length,
+                 cycle_digest, component_count, largest_component_size, component_digest]
       properties:
         job: {type: string}
+        job_id: {type: string, description: Differs between two jobs that had the same name.}
         state: {type: string, enum: [queued, running, stalled, complete, failed, cancelled]}
-        reason: {type: string, description: "Explains `stalled` and `failed`; otherwise empty."}
-        phase: {type: string, enum: [ingest, scc, partition, search, done]}
         partial: {type: boolean}
-        range_count: {type: integer}
-        finished_range_count: {type: integer}
-        finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
+        specification: {$ref: "#/components/schemas/JobSpecification"}
+        rows: {$ref: "#/components/schemas/Rows"}
+        min_length: {type: integer}
         max_length: {type: integer}
         account_count: {type: integer}
         edge_count: {type: integer}
-        cycle_count: {type: integer, description: Like the next two, it covers the finished ranges only.}
+        cycle_count: {type: integer}
         cycle_count_by_length: {type: array, items: {type: integer}, description: "`max_length` elements, from length 1."}
         cycle_digest: {$ref: "#/components/schemas/Digest"}
         component_count: {type: integer}
         largest_component_size: {type: integer}
         component_digest: {$ref: "#/components/schemas/Digest"}
-        partition_count: {type: integer}
-        phase_seconds: {type: object, additionalProperties: {type: number}}
-        network_bytes: {type: integer}
-        spilled_bytes: {type: integer}
-        segment_bytes: {type: integer}
+    JobSummary:
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - type: object
+          required: [reason, phase, range_count, finished_range_count, partition_count, phase_seconds,
+                     network_bytes, spilled_bytes, segment_bytes]
+          properties:
+            reason: {type: string, description: "Explains `stalled` and `failed`; otherwise empty."}
+            error_code: {type: string, nullable: true, description: "The kind of `reason`, as in `Error`."}
+            missing_partitions: {type: array, items: {type: integer}}
+            missing_nodes: {type: array, items: {type: string}}
+            phase: {type: string, enum: [ingest, scc, partition, search, done]}
+            phase_progress: {type: number, description: From 0 to 1. A hint that a retry resets.}
+            range_count: {type: integer}
+            finished_range_count: {type: integer}
+            committed_cycle_count: {type: integer, description: Includes the committed parts of unfinished ranges.}
+            submitted_at: {type: string, format: date-time}
+            finished_at: {type: string, format: date-time, nullable: true}
+            estimate:
+              type: object
+              nullable: true
+              description: Null until the search is planned.
+              properties:
+                cycle_count: {type: integer}
+                segment_bytes: {type: integer}
+                remaining_seconds: {type: number}
+                heaviest_accounts:
+                  type: array
+                  description: By ascending rank. Degrees count the edges inside the account's component.
+                  items:
+                    type: object
+                    properties:
+                      account: {type: string}
+                      in_degree: {type: integer}
+                      out_degree: {type: integer}
+                      committed_cycle_count:
+                        type: integer
+                        nullable: true
+                        description: Of the cycles on which it has the lowest rank; null if it is not among the largest.
+            input_file_count: {type: integer}
+            input_bytes: {type: integer}
+            rejected_examples: {type: array, items: {type: string}}
+            partition_count: {type: integer}
+            phase_seconds: {type: object, additionalProperties: {type: number}}
+            network_bytes: {type: integer}
+            spilled_bytes: {type: integer}
+            segment_bytes: {type: integer, description: Of one copy.}
+            phase_costs:
+              type: object
+              additionalProperties:
+                type: object
+                properties:
+                  network_bytes: {type: integer}
+                  spilled_bytes: {type: integer}
+                  attempt_count: {type: integer}
+                  worker_count: {type: integer}
+            coordinator: {type: string}
+            epoch: {type: integer}
+    JobStatus:
+      allOf:
+        - $ref: "#/components/schemas/JobSummary"
+        - type: object
+          required: [finished_ranges]
+          properties:
+            finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
+            partitions:
+              type: array
+              items:
+                type: object
+                properties:
+                  storage_nodes: {type: array, items: {type: string}}
+                  serving_nodes: {type: array, items: {type: string}}
+            node_usage:
+              type: array
+              items:
+                type: object
+                properties:
+                  node: {type: string}
+                  search_cpu_seconds: {type: number}
+                  peak_resident_bytes: {type: integer}
     Manifest:
-      type: object
-      required: [job, format, partial, finished_ranges, cycle_count, cycle_digest, component_digest, files]
-      properties:
-        job: {type: string}
-        format: {type: string}
-        partial: {type: boolean}
-        finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
-        cycle_count: {type: integer}
-        cycle_digest: {$ref: "#/components/schemas/Digest"}
-        component_digest: {$ref: "#/components/schemas/Digest"}
-        files: {type: array, items: {type: object}}
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - type: object
+          required: [manifest_version, format, finished_ranges, input_files, has_components, files]
+          properties:
+            manifest_version: {type: integer}
+            format: {type: string, enum: [parquet, csv]}
+            finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
+            has_components: {type: boolean}
+            input_files:
+              type: array
+              items:
+                type: object
+                properties:
+                  path: {type: string}
+                  size: {type: integer}
+                  modified_ns: {type: integer}
+                  node: {type: string, description: A node that holds a node-local file.}
+            files:
+              type: array
+              items:
+                type: object
+                properties: {path: {type: string}, row_count: {type: integer}, size: {type: integer}}

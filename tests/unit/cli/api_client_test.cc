@@ -1,0 +1,94 @@
+#include "cli/api_client.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "api/http_server.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class FakeNode {
+ public:
+  explicit FakeNode(HttpHandler handler, bool is_ready = true)
+      : server_({}, [=, this](const ServerRequest& request) {
+          if (request.target.path_segments == std::vector<std::string>{"health"}) {
+            return ServerResponse{.status = is_ready ? 200U : 503U};
+          }
+          ++request_count;
+          return handler(request);
+        }) {}
+
+  std::string get_endpoint() const { return fmt::format("http://127.0.0.1:{}", server_.get_port()); }
+
+  std::atomic<int> request_count = 0;
+
+ private:
+  HttpServer server_;
+};
+
+ServerResponse echo_authorization(const ServerRequest& request) { return {.body = request.authorization}; }
+
+HttpHandler make_failing_handler(ApiErrorKind kind) {
+  return [kind](const ServerRequest&) -> ServerResponse { throw ApiError(kind, "the cause"); };
+}
+
+TEST(ApiClientTest, SkipsNodesThatAreNotReadyOrUnavailableAndKeepsToTheOneThatAnswers) {
+  const FakeNode starting(echo_authorization, false);
+  const FakeNode cut_off(make_failing_handler(ApiErrorKind::kUnavailable));
+  const FakeNode healthy(echo_authorization);
+  ApiClient client({{starting.get_endpoint(), cut_off.get_endpoint(), healthy.get_endpoint()}, "token"});
+  EXPECT_EQ(client.fetch_body({}), "Bearer token");
+  EXPECT_TRUE(client.was_repeated());
+  client.fetch_body({});
+  EXPECT_FALSE(client.was_repeated());
+  EXPECT_EQ(starting.request_count, 0);
+  EXPECT_EQ(cut_off.request_count, 1);
+}
+
+TEST(ApiClientTest, AsksNodesThatAreNotReadyIfThereIsNoOther) {
+  const FakeNode starting(echo_authorization, false);
+  EXPECT_EQ(ApiClient({{starting.get_endpoint(), starting.get_endpoint()}, "token"}).fetch_body({}),
+            "Bearer token");
+}
+
+TEST(ApiClientTest, DoesNotRepeatADefiniteErrorOrAnUnrepeatableCall) {
+  const FakeNode healthy(echo_authorization);
+  for (const ApiErrorKind kind : {ApiErrorKind::kUnknownAccount, ApiErrorKind::kUnavailable}) {
+    const FakeNode failing(make_failing_handler(kind));
+    ApiClient client({{failing.get_endpoint(), healthy.get_endpoint()}});
+    EXPECT_THAT([&] { client.fetch_body({.is_repeatable = kind != ApiErrorKind::kUnavailable}); },
+                testing::Throws<ApiError>(testing::Property(&ApiError::get_kind, kind)));
+  }
+  EXPECT_EQ(healthy.request_count, 0);
+}
+
+TEST(ApiClientTest, ABrokenStreamThrowsItsErrorAndKeepsItOutOfTheLines) {
+  const FakeNode node([](const ServerRequest&) {
+    return ServerResponse{.stream_body = [](const BodySink& sink) {
+      sink("a\nb\n");
+      throw Error(ErrorCode::kUnavailable, "segment 7");
+    }};
+  });
+  std::string lines;
+  ApiClient client({{node.get_endpoint()}});
+  EXPECT_THAT(
+      [&] {
+        client.stream_lines({}, [](const HttpHeaders&) {}, [&](std::string_view part) { lines += part; });
+      },
+      ThrowsMessage<ApiError>("segment 7"));
+  EXPECT_EQ(lines, "a\nb\n");
+}
+
+TEST(ApiClientTest, RefusesAnEndpointThatWouldExposeTheToken) {
+  EXPECT_THAT([] { ApiClient({{"http://node.invalid:7401"}}); }, ThrowsMessage<Error>(HasSubstr("https")));
+  EXPECT_THAT([] { ApiClient({{"https://node.invalid:7401"}}); },
+              ThrowsMessage<Error>(HasSubstr("--credentials")));
+}
+
+}  // namespace
+}  // namespace roundtrip
