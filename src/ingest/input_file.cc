@@ -18,8 +18,6 @@ namespace roundtrip {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
-// Each read of an S3 object is one request.
-constexpr int64_t kS3ReadBytes = int64_t{8} << 20;
 
 bool is_transient_failure(const arrow::Status& status) {
   const int error_number = arrow::internal::ErrnoFromStatus(status);

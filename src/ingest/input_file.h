@@ -17,6 +17,9 @@
 
 namespace roundtrip {
 
+// Each read of an S3 object is one request.
+inline constexpr int64_t kS3ReadBytes = int64_t{4} << 20;
+
 // Throws kUnavailable if `status` is a network or device failure, and kInvalidInput for any other failure.
 void check_read_status(const arrow::Status& status, std::string_view path);
 

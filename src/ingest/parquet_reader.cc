@@ -18,8 +18,8 @@ namespace roundtrip {
 namespace {
 
 constexpr int64_t kBatchRowCount = 4096;
-// Column chunks are streamed through a buffer of this size, whatever the size of the row group.
-constexpr int64_t kColumnBufferBytes = 1 << 20;
+// Column chunks are streamed, whatever the size of the row group. Pages larger than this buffer bypass it.
+constexpr int64_t kColumnBufferBytes = 32 << 10;
 
 // Floating-point IDs are refused because different accounts may have been rounded to one value.
 bool is_id_type(const arrow::DataType& type) {
@@ -37,7 +37,7 @@ class ParquetReader : public RowReader {
       : path_(split.file().path()) {
     parquet::ReaderProperties properties(arrow::system_memory_pool());
     properties.enable_buffered_stream();
-    properties.set_buffer_size(kColumnBufferBytes);
+    properties.set_buffer_size(is_s3_path(path_) ? kS3ReadBytes : kColumnBufferBytes);
     properties.set_page_checksum_verification(true);
     parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
     arrow_properties.set_pre_buffer(false);

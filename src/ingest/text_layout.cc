@@ -35,7 +35,12 @@ class LayoutSelector {
       throw Error(ErrorCode::kInvalidInput,
                   "the file is not UTF-8 text; convert UTF-16, and name other formats .gz, .zst or .parquet");
     }
-    find_lines();
+    find_lines(delimiters_.size() == 1 ? delimiters_ : kPunctuationDelimiters);
+    // "#1 #2" is a comment in a file with another delimiter, and a row in one that is delimited by spaces.
+    if (lines_.empty() || get_first_line(sample_.substr(lines_[0])).find_first_of(kPunctuationDelimiters) ==
+                              std::string_view::npos) {
+      find_lines(delimiters_);
+    }
     if (lines_.empty()) {
       if (is_whole_file) return std::nullopt;
       throw Error(ErrorCode::kInvalidInput, "the first {} bytes contain no row", sample_.size());
@@ -50,8 +55,9 @@ class LayoutSelector {
   uint64_t get_line_number() const { return count_line_ends(sample_.substr(0, examined_offset_)) + 1; }
 
  private:
-  void find_lines() {
-    const std::string_view delimiters = delimiters_.size() == 1 ? delimiters_ : kPunctuationDelimiters;
+  void find_lines(std::string_view delimiters) {
+    lines_.clear();
+    last_leading_comment_.reset();
     std::string_view rest = remove_byte_order_mark(sample_);
     for (uint64_t index = 0; !rest.empty() && lines_.size() < kExaminedLineCountMax; ++index) {
       const std::string_view line = get_first_line(rest);

@@ -40,6 +40,8 @@ TEST(TextLayoutTest, FindsTheFirstEdge) {
       {"DE89370400440532013000,GB29NWBK60161331926819\n", "DE89370400440532013000>GB29NWBK60161331926819"},
       {"A1;A2;x,y\nA30;A4;z\n", "A1>A2"},
       {"#1,#2\n#2,#3\n", "#1>#2"},
+      {"#1 #2\n2 #1\n", "#1>#2"},
+      {"#Directed graph\n1,2\n", "1>2"},
       {"left,amount,RIGHT\na,1,b\n", "b>a", "source_column: 'right' target_column: 'left'"},
       {"source,src,target\n1,2,3\n", "2>3", "source_column: 'src'"},
       {"source,src,target\n1,2,3\n", "2>1", "source_column: '2' target_column: '1'"},
