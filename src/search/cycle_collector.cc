@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/sort.h"
+#include "search/simple_paths.h"
 
 namespace roundtrip {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // account.
 constexpr double kAccountUnits = 4;
 constexpr double kRemainderChildCountMax = 16;
+constexpr unsigned kExpandedDepthMin = 4;
 constexpr size_t kPrefetchDistance = 12;
 
 // Removes and returns the leading matches of `meeting`.
@@ -50,8 +52,7 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
       if (elapsed > std::max(1.0, blocking_time) && child_count > 2) {
         Slice remainder = slice;
         remainder.first_meeting_vertex = meeting;
-        tasks_.push_slices(remainder.split(slice.get_meeting_position(), UINT32_MAX,
-                                           std::min(child_count / 2, kRemainderChildCountMax)));
+        tasks_.push_slices(remainder.split_meeting_class(std::min(child_count / 2, kRemainderChildCountMax)));
         break;
       }
     }
@@ -101,6 +102,42 @@ void CycleCollector::collect_meeting(Vertex meeting, std::span<const Match> forw
     }
     return;
   }
+  const size_t node_count = graph_->get_node_count();
+  double oversize_factor = get_oversize_factor(limits_.block_pair_count_target);
+  if (oversize_factor > 1) {
+    for (const Direction direction : {kForward, kBackward}) expand_walks(meeting, direction);
+    oversize_factor = get_oversize_factor(limits_.meeting_pair_count_max);
+  }
+  if (oversize_factor <= 1 || !try_defer_meeting(meeting, oversize_factor)) {
+    for (const NodeList& heads : lists_[kForward]) {
+      for (const NodeList& tails : lists_[kBackward]) {
+        if (is_requested_pair(heads, tails)) add_groups(meeting, heads, tails);
+      }
+    }
+  }
+  if (graph_->get_node_count() > node_count) {
+    forget_copies();
+    graph_->truncate_nodes(node_count);
+  }
+}
+
+// In a small dense graph nearly all long walks repeat a vertex. If the side has far fewer simple half paths
+// than walks, this replaces its lists with unmerged nodes for those paths.
+void CycleCollector::expand_walks(Vertex meeting, Direction direction) {
+  std::vector<NodeList>& lists = lists_[direction];
+  if (lists.back().depth < kExpandedDepthMin) return;
+  double walk_count = 0;
+  for (const NodeList& list : lists) walk_count += list.walk_count;
+  const auto step_count_max = static_cast<size_t>(
+      std::min(walk_count / 2, static_cast<double>(limits_.block_size_max) / kExpandedDepthMin));
+  const std::span matches(lists.front().matches.begin(), lists.back().matches.end());
+  if (try_expand_simple_paths(*graph_, matches, meeting, step_count_max, expanded_matches_[direction])) {
+    list_nodes(expanded_matches_[direction], lists);
+  }
+}
+
+// Above 1 if the meeting vertex has more than `pair_count_max` pairs, or a node that does not fit a chunk.
+double CycleCollector::get_oversize_factor(double pair_count_max) const {
   double pair_count = 0;
   double oversize_factor = 0;
   for (const NodeList& heads : lists_[kForward]) {
@@ -112,19 +149,14 @@ void CycleCollector::collect_meeting(Vertex meeting, std::span<const Match> forw
                     tails.node_walk_count_max / get_chunk_walk_count_max(tails.depth)});
     }
   }
-  oversize_factor = std::max(oversize_factor, pair_count / limits_.meeting_pair_count_max);
-  if (oversize_factor > 1 && try_defer_meeting(meeting, oversize_factor)) return;
-  for (const NodeList& heads : lists_[kForward]) {
-    for (const NodeList& tails : lists_[kBackward]) {
-      if (is_requested_pair(heads, tails)) add_groups(meeting, heads, tails);
-    }
-  }
+  return std::max(oversize_factor, pair_count / pair_count_max);
 }
 
 // Pushes the cycles of one meeting vertex as slices, split at the position that has the most nodes on the
 // side that has the most walks. Fails only if no position has two vertices, which leaves one walk per length.
 bool CycleCollector::try_defer_meeting(Vertex meeting, double child_count) {
-  std::array<VaryingBits, kCycleLengthMax> varying_bits;
+  std::array<VertexClass, kCycleLengthMax> vertices;
+  vertices.fill(kNoVertices);
   std::array<size_t, kCycleLengthMax> node_counts{};
   std::array<double, kCycleLengthMax> side_walk_counts{};
   for (const Direction direction : {kForward, kBackward}) {
@@ -141,25 +173,24 @@ bool CycleCollector::try_defer_meeting(Vertex meeting, double child_count) {
       const LayeredGraph::Node& node = graph_->get_node(index);
       if (node.depth == 0 || !visited.insert(index).second) continue;
       const unsigned position = slice_->get_position(direction, node.depth);
-      varying_bits[position].add_vertex(node.vertex);
+      vertices[position].add_vertex(node.vertex);
       ++node_counts[position];
       side_walk_counts[position] = walk_count;
       graph_->visit_predecessors(node, [&](uint32_t predecessor) { pending.push_back(predecessor); });
     }
   }
   const auto get_priority = [&](unsigned position) {
-    return std::tuple(varying_bits[position].get_bits() != 0, side_walk_counts[position],
-                      node_counts[position]);
+    return std::tuple(vertices[position].is_divisible(), side_walk_counts[position], node_counts[position]);
   };
   unsigned best_position = 0;
   for (unsigned position = 1; position + 1 < slice_->search_depth; ++position) {
     if (get_priority(position) > get_priority(best_position)) best_position = position;
   }
-  if (varying_bits[best_position].get_bits() == 0) return false;
+  if (!vertices[best_position].is_divisible()) return false;
   Slice single_meeting = *slice_;
-  single_meeting.classes[slice_->get_meeting_position()] = {UINT32_MAX, meeting};
+  single_meeting.classes[slice_->get_meeting_position()] = VertexClass::from_vertex(meeting);
   tasks_.push_slices(
-      single_meeting.split(best_position, varying_bits[best_position].get_bits(),
+      single_meeting.split(best_position, vertices[best_position],
                            std::min(child_count, static_cast<double>(node_counts[best_position]))));
   return true;
 }

@@ -41,6 +41,8 @@ class CycleCollector {
   bool is_requested_pair(const NodeList& heads, const NodeList& tails) const;
   double get_chunk_walk_count_max(unsigned depth) const;
   void collect_meeting(Vertex meeting, std::span<const Match> forward, std::span<const Match> backward);
+  void expand_walks(Vertex meeting, Direction direction);
+  double get_oversize_factor(double pair_count_max) const;
   bool try_defer_meeting(Vertex meeting, double child_count);
   std::span<const Match> take_chunk(std::span<const Match>& matches, double walk_count_max,
                                     double& walk_count) const;
@@ -56,6 +58,7 @@ class CycleCollector {
   const Slice* slice_ = nullptr;
   LayeredGraph* graph_ = nullptr;
   std::array<std::vector<NodeList>, 2> lists_;
+  std::array<Array<Match>, 2> expanded_matches_;
   Array<uint32_t> copied_nodes_;
   Array<uint32_t> node_stack_;
 

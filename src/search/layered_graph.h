@@ -38,6 +38,15 @@ class LayeredGraph {
     return static_cast<uint32_t>(nodes_.size() - 1);
   }
 
+  // Adds a node that is not merged with others of its vertex.
+  uint32_t add_child(uint32_t parent_index, Vertex vertex) {
+    const Node parent = nodes_[parent_index];
+    nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
+    return static_cast<uint32_t>(nodes_.size() - 1);
+  }
+  // The removed nodes must be those of add_child.
+  void truncate_nodes(size_t node_count) { nodes_.resize(node_count); }
+
   // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` may
   // belong to another graph, into which copy_node later moves the node. `layer` indexes the current layer.
   bool add_edge(uint32_t parent_index, const Node parent, Vertex vertex, VertexIndex& layer) {

@@ -1,13 +1,13 @@
-// Serves rows and accounts. Each key costs two dependent cache misses, so the loops are software pipelines
-// that keep many misses in flight.
+// Serves rows and accounts. Each key costs two dependent cache and TLB misses. Keys are processed in chunks,
+// with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
+// reorder window.
 #include "search/partition_query.h"
 #include "search/search.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr size_t kPrefetchDistance = 16;
-constexpr size_t kRingSize = 4 * kPrefetchDistance;
+constexpr size_t kChunkSize = 128;
 constexpr size_t kRowBytesExpected = 48;
 
 struct RowLocation {
@@ -68,7 +68,7 @@ uint32_t append_neighbors(VertexCodec codec, const uint8_t* row, uint32_t size, 
                           Buffer& answer) {
   const size_t bytes = size_t{size} * codec.get_width();
   uint8_t* target = answer.extend(bytes);
-  if (vertex_class.mask == 0) {
+  if (vertex_class.contains_all()) {
     // Both arrays are padded, and a copy of constant size has no branch to mispredict.
     std::memcpy(target, row, kArrayPaddingBytes);
     if (bytes > kArrayPaddingBytes) std::memcpy(target, row, bytes);
@@ -84,13 +84,32 @@ uint32_t append_neighbors(VertexCodec codec, const uint8_t* row, uint32_t size, 
   return count;
 }
 
+struct StoredRow {
+  const uint8_t* neighbors;
+  uint32_t size;
+};
+
+// Fills `rows` with those of the keys from `first_key` on, and starts loading them.
+void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, std::span<StoredRow> rows) {
+  std::array<const uint32_t*, kChunkSize> offsets;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const RowLocation location = keys.locate_key(first_key + i);
+    const PackedRows& packed = location.piece->rows[location.direction];
+    offsets[i] = &packed.offsets[location.index];
+    rows[i].neighbors = packed.neighbors.data();
+  }
+  for (size_t i = 0; i < rows.size(); ++i) __builtin_prefetch(offsets[i]);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    rows[i] = {rows[i].neighbors + size_t{offsets[i][0]} * codec.get_width(), offsets[i][1] - offsets[i][0]};
+  }
+  for (const StoredRow& row : rows) {
+    const size_t bytes = size_t{row.size} * codec.get_width();
+    __builtin_prefetch(row.neighbors);
+    __builtin_prefetch(row.neighbors + std::max(bytes / 2, kArrayPaddingBytes - 1));
+  }
+}
+
 Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection) {
-  struct PendingRow {
-    const uint32_t* offsets;
-    const uint8_t* neighbors;
-    uint32_t size;
-  };
-  std::array<PendingRow, kRingSize> ring{};
   const size_t key_count = keys.get_count();
   Buffer answer;
   answer.reserve(sizeof(uint32_t) + key_count * kRowBytesExpected);
@@ -99,22 +118,11 @@ Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelecti
   uint8_t* lengths_end = lengths.data();
   uint32_t free_count = selection.neighbor_count_max;
 
-  for (size_t step = 0; step < key_count + 2 * kPrefetchDistance; ++step) {
-    if (step < key_count) {
-      const RowLocation location = keys.locate_key(step);
-      const PackedRows& rows = location.piece->rows[location.direction];
-      ring[step % kRingSize] = {&rows.offsets[location.index], rows.neighbors.data(), 0};
-      __builtin_prefetch(&rows.offsets[location.index]);
-    }
-    if (const size_t index = step - kPrefetchDistance; index < key_count) {
-      PendingRow& row = ring[index % kRingSize];
-      row.neighbors += size_t{row.offsets[0]} * codec.get_width();
-      row.size = row.offsets[1] - row.offsets[0];
-      __builtin_prefetch(row.neighbors);
-      __builtin_prefetch(row.neighbors + kArrayPaddingBytes - 1);
-    }
-    if (const size_t index = step - 2 * kPrefetchDistance; index < key_count) {
-      const PendingRow& row = ring[index % kRingSize];
+  std::array<StoredRow, kChunkSize> chunk;
+  for (size_t first_key = 0; first_key < key_count; first_key += kChunkSize) {
+    const std::span rows = std::span(chunk).first(std::min(kChunkSize, key_count - first_key));
+    find_rows(codec, keys, first_key, rows);
+    for (const StoredRow& row : rows) {
       uint32_t size = count_at_least(codec, row.neighbors, row.size, selection.min_vertex);
       const uint32_t skip_count = std::min(size, selection.skip_count);
       size = std::min(size - skip_count, selection.take_count);
@@ -137,16 +145,14 @@ Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelecti
 
 Buffer answer_accounts(const KeyList keys) {
   AccountList accounts;
-  const size_t key_count = keys.get_count();
-  for (size_t i = 0; i < key_count; ++i) {
-    if (i + 2 * kPrefetchDistance < key_count) {
-      const RowLocation later = keys.locate_key(i + 2 * kPrefetchDistance);
-      later.piece->accounts.prefetch_account(later.index);
-      const RowLocation sooner = keys.locate_key(i + kPrefetchDistance);
-      sooner.piece->accounts.prefetch_text(sooner.index);
-    }
-    const RowLocation location = keys.locate_key(i);
-    accounts.push_back(location.piece->accounts[location.index]);
+  std::array<RowLocation, kChunkSize> chunk;
+  for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
+    const std::span locations = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
+    for (size_t i = 0; i < locations.size(); ++i) locations[i] = keys.locate_key(first_key + i);
+    for (const RowLocation& location : locations) location.piece->accounts.prefetch_account(location.index);
+    for (const RowLocation& location : locations) location.piece->accounts.prefetch_text(location.index);
+    for (const RowLocation& location : locations)
+      accounts.push_back(location.piece->accounts[location.index]);
   }
   Buffer answer;
   accounts.append_encoded(answer);

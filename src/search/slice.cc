@@ -1,9 +1,11 @@
 #include "search/slice.h"
 
+#include <cmath>
+
 namespace roundtrip {
 namespace {
 
-constexpr double kSplitChildCountMax = 256;
+constexpr double kSplitChildCountMax = 512;
 
 }  // namespace
 
@@ -17,7 +19,7 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   Slice slice{task.first_start(), search_depth, record.forward_depth(), record.first_meeting_vertex(),
               record.backward_is_smaller() ? kBackward : kForward};
   for (int i = 0; i < record.classes_size(); ++i) {
-    slice.classes[i] = {record.classes(i).mask(), record.classes(i).residue()};
+    slice.classes[i] = {record.classes(i).first_key(), record.classes(i).last_key()};
   }
   return slice;
 }
@@ -32,8 +34,8 @@ SearchTask Slice::to_task() const {
   record.set_backward_is_smaller(smaller_side == kBackward);
   for (unsigned position = 0; position + 1 < search_depth; ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
-    vertex_class.set_mask(classes[position].mask);
-    vertex_class.set_residue(classes[position].residue);
+    vertex_class.set_first_key(classes[position].first_key);
+    vertex_class.set_last_key(classes[position].last_key);
   }
   return task;
 }
@@ -45,17 +47,14 @@ bool Slice::admits_length(Direction direction, unsigned length) const {
   return true;
 }
 
-std::vector<Slice> Slice::split(unsigned position, uint32_t candidate_bits, double child_count) const {
-  std::vector<Slice> children = {*this};
-  uint32_t free_bits = candidate_bits & ~classes[position].mask;
-  for (; free_bits != 0 && static_cast<double>(children.size()) < std::min(child_count, kSplitChildCountMax);
-       free_bits &= free_bits - 1) {
-    const uint32_t bit = uint32_t{1} << std::countr_zero(free_bits);
-    for (size_t i = 0, count = children.size(); i < count; ++i) {
-      children[i].classes[position].mask |= bit;
-      children.push_back(children[i]);
-      children.back().classes[position].residue |= bit;
-    }
+std::vector<Slice> Slice::split(unsigned position, VertexClass occupied, double child_count) const {
+  const uint64_t key_count = uint64_t{occupied.last_key} - occupied.first_key + 1;
+  const auto count = static_cast<uint64_t>(std::ceil(std::clamp(child_count, 1.0, kSplitChildCountMax)));
+  std::vector<Slice> children(std::min(count, key_count), *this);
+  for (size_t i = 1; i < children.size(); ++i) {
+    const auto boundary = static_cast<uint32_t>(occupied.first_key + key_count * i / children.size());
+    children[i - 1].classes[position].last_key = boundary - 1;
+    children[i].classes[position].first_key = boundary;
   }
   return children;
 }

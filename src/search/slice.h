@@ -16,27 +16,30 @@
 
 namespace roundtrip {
 
-// Classes are defined on the low bits of ranks, which divides hubs and small vertices alike evenly.
+// A bijection that keeps 0 at 0 and spreads consecutive ranks evenly, so that an interval of keys has its
+// share of the hubs. The multiplier is unrelated to those of the hash tables and filters, which see one class
+// at a time.
+inline uint32_t get_class_key(Vertex vertex) { return vertex * 0x6A09E667; }
+
+// The vertices whose keys are in [first_key, last_key].
 struct VertexClass {
-  bool contains(Vertex vertex) const { return (vertex & mask) == residue; }
+  static VertexClass from_vertex(Vertex vertex) { return {get_class_key(vertex), get_class_key(vertex)}; }
 
-  uint32_t mask = 0;
-  uint32_t residue = 0;
-};
-
-// Records which bits differ among a set of vertices; splitting a class on one of them separates the set.
-class VaryingBits {
- public:
+  bool contains(Vertex vertex) const { return get_class_key(vertex) - first_key <= last_key - first_key; }
+  bool contains_all() const { return last_key - first_key == UINT32_MAX; }
+  bool is_divisible() const { return first_key < last_key; }
+  // Grows the class until it contains `vertex`.
   void add_vertex(Vertex vertex) {
-    ones_ |= vertex;
-    zeros_ |= ~vertex;
+    first_key = std::min(first_key, get_class_key(vertex));
+    last_key = std::max(last_key, get_class_key(vertex));
   }
-  uint32_t get_bits() const { return ones_ & zeros_; }
 
- private:
-  uint32_t ones_ = 0;
-  uint32_t zeros_ = 0;
+  uint32_t first_key = 0;
+  uint32_t last_key = UINT32_MAX;
 };
+
+// The class to call add_vertex on.
+inline constexpr VertexClass kNoVertices = {UINT32_MAX, 0};
 
 struct Slice {
   // Throws kCorrupt. `search_depth` is k, or 2 if k is 1.
@@ -54,9 +57,12 @@ struct Slice {
   // Whether the slice has half paths that end in the meeting vertex after `length` edges.
   bool admits_length(Direction direction, unsigned length) const;
 
-  // Splits the class at `position` into about `child_count` classes, on the lowest of `candidate_bits` that
-  // it does not fix yet.
-  std::vector<Slice> split(unsigned position, uint32_t candidate_bits, double child_count) const;
+  // Splits the class at `position` into about `child_count` classes that divide `occupied`, a part of it,
+  // evenly.
+  std::vector<Slice> split(unsigned position, VertexClass occupied, double child_count) const;
+  std::vector<Slice> split_meeting_class(double child_count) const {
+    return split(get_meeting_position(), classes[get_meeting_position()], child_count);
+  }
 
   Vertex start = 0;
   unsigned search_depth = 0;

@@ -12,8 +12,9 @@ namespace {
 // Above that and kSliceNeighborCountMin, more slices are better for load balance.
 constexpr double kLastHopToInnerRatioMin = 1;
 constexpr double kSliceNeighborCountMin = 4e6;
-// In a narrow slice nearly every match has a node of its own.
-constexpr double kMatchBytes = sizeof(Match) + sizeof(LayeredGraph::Node);
+// In a narrow slice nearly every match has a node of its own. The margin covers the nodes' links, sampling
+// error and uneven slices: a slice that overflows costs three runs.
+constexpr double kMatchBytes = 1.4 * (sizeof(Match) + sizeof(LayeredGraph::Node));
 
 // A sample of one side's frontier, in which each vertex stands for `weight_` vertices.
 class SideEstimate {
@@ -40,9 +41,10 @@ class SideEstimate {
 
   void extend_frontier() {
     inner_neighbor_count_ += get_frontier_neighbor_count();
-    const auto stride = static_cast<uint32_t>(
-        std::bit_ceil(std::min<uint64_t>(sample_neighbor_count_ / sample_size_max_ + 1, uint64_t{1} << 31)));
-    const VertexClass sampled_class{stride - 1, static_cast<uint32_t>(mix_bits(depth_)) & (stride - 1)};
+    const uint64_t stride = sample_neighbor_count_ / sample_size_max_ + 1;
+    const auto key_span = static_cast<uint32_t>(UINT32_MAX / stride);
+    const auto first_key = static_cast<uint32_t>(select_bucket(mix_bits(depth_), UINT32_MAX - key_span));
+    const VertexClass sampled_class{first_key, first_key + key_span};
     Array<Vertex> next_sample;
     stream_.visit_rows(
         sample_.size(), [this](size_t index) { return sample_[index]; }, direction_, start_ + 1,
@@ -58,7 +60,7 @@ class SideEstimate {
     next_sample.resize(std::unique(next_sample.begin(), next_sample.end()) - next_sample.begin());
     walks_per_vertex_ *= (edge_count + 1) / static_cast<double>(next_sample.size() + 1);
     sample_ = std::move(next_sample);
-    weight_ *= stride;
+    weight_ *= static_cast<double>(stride);
     ++depth_;
     measure_frontier();
   }
@@ -103,8 +105,7 @@ std::vector<Slice> plan_slices(PartitionClient& partitions, const GraphLayout& l
                                    std::max(kSliceNeighborCountMin, kLastHopToInnerRatioMin * inner_count);
 
   const Slice whole{start, limits.search_depth, forward.get_depth()};
-  std::vector<Slice> slices =
-      whole.split(whole.get_meeting_position(), UINT32_MAX, std::max(count_for_memory, count_for_balance));
+  std::vector<Slice> slices = whole.split_meeting_class(std::max(count_for_memory, count_for_balance));
   for (Slice& slice : slices)
     slice.smaller_side = smaller_count == forward.get_frontier_neighbor_count() ? kForward : kBackward;
   return slices;

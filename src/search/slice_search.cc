@@ -3,7 +3,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr double kOverflowChildCount = 4;
+constexpr double kOverflowChildCount = 2;
 constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
@@ -46,7 +46,7 @@ bool SliceSearch::try_visit_edges(Direction direction, uint32_t first_node, uint
             layer_index_.prefetch_slot(codec.load_vertex(row.neighbors, i + kPrefetchDistance));
           }
           const Vertex vertex = codec.load_vertex(row.neighbors, i);
-          usage_[position].varying_bits.add_vertex(vertex);
+          usage_[position].vertices.add_vertex(vertex);
           if (!visit(static_cast<uint32_t>(first_node + index), vertex)) return false;
         }
         return true;
@@ -133,22 +133,22 @@ void SliceSearch::split_slice() {
   PositionUsage& meeting_usage = usage_[meeting_position];
   for (const Direction direction : {kForward, kBackward}) {
     for (const Match match : matches_[direction])
-      meeting_usage.varying_bits.add_vertex(get_meeting_vertex(match));
+      meeting_usage.vertices.add_vertex(get_meeting_vertex(match));
   }
   for (const Direction direction : {kForward, kBackward}) {
-    if (meeting_usage.varying_bits.get_bits() != 0 || slice_.get_depth(direction) < 2) continue;
+    if (meeting_usage.vertices.is_divisible() || slice_.get_depth(direction) < 2) continue;
     usage_[slice_.get_position(direction, slice_.get_depth(direction) - 1)].bytes +=
         3 * matches_[direction].size_bytes();
   }
   const auto* largest = std::ranges::max_element(usage_, {}, [](const PositionUsage& usage) {
-    return std::pair(usage.varying_bits.get_bits() != 0, usage.bytes);
+    return std::pair(usage.vertices.is_divisible(), usage.bytes);
   });
-  if (largest->varying_bits.get_bits() == 0) {
+  if (!largest->vertices.is_divisible()) {
     throw Error(ErrorCode::kOutOfMemory, "a search of one path needs more than {} bytes",
                 limits_.slice_state_bytes_max);
   }
-  tasks_.push_slices(slice_.split(static_cast<unsigned>(largest - usage_.data()),
-                                  largest->varying_bits.get_bits(), kOverflowChildCount));
+  tasks_.push_slices(
+      slice_.split(static_cast<unsigned>(largest - usage_.data()), largest->vertices, kOverflowChildCount));
 }
 
 }  // namespace roundtrip

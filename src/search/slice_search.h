@@ -27,7 +27,7 @@ class SliceSearch {
   // What the vertices at one position of the cycle have added to the state.
   struct PositionUsage {
     size_t bytes = 0;
-    VaryingBits varying_bits;
+    VertexClass vertices = kNoVertices;
   };
 
   // Each of these returns false when the state has outgrown the limit.

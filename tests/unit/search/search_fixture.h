@@ -1,0 +1,148 @@
+// Runs the search on a graph in this process, with the coordinator's role reduced to a task queue.
+#pragma once
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "results/segment_reader.h"
+#include "search/search.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/worker_group.h"
+
+namespace roundtrip {
+
+using EdgeSet = std::set<std::pair<Vertex, Vertex>>;
+using Cycle = std::vector<std::string>;
+
+// The order of accounts is unrelated to that of ranks, and integer and text IDs are mixed.
+inline std::string get_test_account(Vertex vertex) {
+  const std::string number = std::to_string(mix_bits(vertex) % 97 * 10'000'000 + vertex);
+  return vertex % 3 == 0 ? "0" + number : number;
+}
+
+class LocalPartitions : public PartitionClient {
+ public:
+  // Only partition 0 counts as local, so that both routes are used.
+  LocalPartitions(const EdgeSet& edges, Vertex vertex_count, uint32_t partition_count) {
+    layout.set_vertex_count(vertex_count);
+    layout.set_edge_count(edges.size());
+    layout.set_partition_count(partition_count);
+    layout.set_piece_count(2 * partition_count);
+    std::array<std::vector<std::vector<Vertex>>, 2> rows;
+    rows.fill(std::vector<std::vector<Vertex>>(vertex_count));
+    for (const auto& [source, target] : edges) {
+      rows[kForward][source].push_back(target);
+      rows[kBackward][target].push_back(source);
+    }
+    for (uint32_t index = 0; index < partition_count; ++index) partitions_.push_back({layout, index});
+    const VertexCodec codec(vertex_count);
+    for (uint32_t index = 0; index < layout.piece_count(); ++index) {
+      GraphPiece& piece = partitions_[index % partition_count].pieces.emplace_back();
+      for (PackedRows& packed : piece.rows) packed.offsets.push_back(0);
+      for (Vertex vertex = index; vertex < vertex_count; vertex += layout.piece_count()) {
+        piece.accounts.push_back(AccountView::parse_text(get_test_account(vertex)));
+        for (const Direction direction : {kForward, kBackward}) {
+          PackedRows& packed = piece.rows[direction];
+          std::ranges::sort(rows[direction][vertex], std::greater());
+          for (const Vertex neighbor : rows[direction][vertex]) {
+            codec.store_vertex(packed.neighbors.extend(codec.get_width()), neighbor);
+          }
+          packed.offsets.push_back(packed.neighbors.size() / codec.get_width());
+        }
+      }
+    }
+  }
+
+  const GraphPartition* find_local_partition(uint32_t index) override {
+    return index == 0 ? partitions_.data() : nullptr;
+  }
+  void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+                        const std::function<void()>& while_waiting) override {
+    while_waiting();
+    for (size_t index = 0; index < queries.size(); ++index) {
+      if (!queries[index].empty())
+        answers[index] = answer_partition_query(partitions_[index], queries[index]);
+    }
+  }
+
+  GraphLayout layout;
+
+ private:
+  std::vector<GraphPartition> partitions_;
+};
+
+struct SearchOptions {
+  unsigned max_length = 6;
+  unsigned min_length = 1;
+  uint32_t partition_count = 3;
+  bool send_paths = false;
+  bool count_only = false;
+  size_t memory_bytes = kSearchMemoryBytesMin;
+  double time_slice_seconds = 3600;
+};
+
+struct SearchOutcome {
+  std::vector<Cycle> cycles;  // sorted
+  CycleTotals reported_totals;
+  CycleTotals stored_totals;
+  size_t slice_task_count = 0;
+  uint64_t spilled_bytes = 0;
+};
+
+inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
+  while (!segment.empty()) {
+    const size_t block_size = get_block_size(segment);
+    BlockReader reader(segment.first(block_size));
+    add_totals(outcome.stored_totals, reader.compute_totals());
+    reader.visit_cycles([&](unsigned length, std::span<const uint32_t> indexes) {
+      for (size_t i = 0; i < indexes.size(); ++i) {
+        if (i % length == 0) outcome.cycles.emplace_back();
+        outcome.cycles.back().push_back(reader.get_accounts()[indexes[i]].to_string());
+      }
+    });
+    segment = segment.subspan(block_size);
+  }
+}
+
+inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, const SearchOptions& options) {
+  LocalPartitions partitions(edges, vertex_count, options.partition_count);
+  SearchRequest base_request;
+  *base_request.mutable_layout() = partitions.layout;
+  base_request.set_min_length(options.min_length);
+  base_request.set_max_length(options.max_length);
+  base_request.set_send_paths(options.send_paths);
+  base_request.set_count_only(options.count_only);
+  base_request.set_time_slice_seconds(options.time_slice_seconds);
+  std::vector<SearchTask> tasks(1);
+  tasks[0].set_end_start(vertex_count);
+
+  SearchOutcome outcome;
+  const uint32_t worker_count = options.send_paths ? options.partition_count : 1;
+  while (!tasks.empty()) {
+    std::vector<SearchRequest> requests(worker_count, base_request);
+    for (uint32_t i = 0; i < worker_count && !tasks.empty(); ++i, tasks.pop_back()) {
+      *requests[i].mutable_task() = tasks.back();
+    }
+    MemoryBlobs blobs;
+    std::vector<SearchResult> results(worker_count);
+    const auto run_worker = [&](WorkerContext& context) {
+      const uint32_t index = context.exchange.get_worker_index();
+      results[index] = run_search(context, partitions, requests[index]);
+    };
+    outcome.spilled_bytes +=
+        run_worker_group({.worker_count = worker_count, .memory_bytes = options.memory_bytes}, blobs,
+                         run_worker)
+            .spilled_bytes;
+    for (const SearchResult& result : results) {
+      tasks.insert(tasks.end(), result.children().begin(), result.children().end());
+      outcome.slice_task_count += std::ranges::count_if(result.children(), &SearchTask::has_slice);
+      add_totals(outcome.reported_totals, result.totals());
+      if (result.has_segment()) read_segment(blobs.read_blob(result.segment()), outcome);
+    }
+  }
+  std::ranges::sort(outcome.cycles);
+  return outcome;
+}
+
+}  // namespace roundtrip

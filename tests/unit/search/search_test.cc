@@ -1,0 +1,207 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "graph/digest.h"
+#include "search/partition_query.h"
+#include "search_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+// Plain depth-first search with no pruning, from each cycle's lowest vertex.
+std::vector<Cycle> list_cycles_by_brute_force(const EdgeSet& edges, Vertex vertex_count,
+                                              const SearchOptions& options) {
+  std::vector<Cycle> cycles;
+  std::vector<Vertex> path;
+  const std::function<void(Vertex)> visit = [&](Vertex vertex) {
+    path.push_back(vertex);
+    for (auto edge = edges.lower_bound({vertex, path[0]}); edge != edges.end() && edge->first == vertex;
+         ++edge) {
+      if (edge->second == path[0] && path.size() >= options.min_length) {
+        Cycle& cycle = cycles.emplace_back();
+        std::ranges::transform(path, std::back_inserter(cycle), get_test_account);
+        std::ranges::rotate(cycle, std::ranges::min_element(cycle, {}, [](const std::string& account) {
+                              return std::pair(account.size(), account);
+                            }));
+      } else if (path.size() < options.max_length && std::ranges::count(path, edge->second) == 0) {
+        visit(edge->second);
+      }
+    }
+    path.pop_back();
+  };
+  for (Vertex start = 0; start < vertex_count; ++start) visit(start);
+  std::ranges::sort(cycles);
+  return cycles;
+}
+
+CycleTotals compute_totals(const std::vector<Cycle>& cycles) {
+  CycleTotals totals;
+  for (const Cycle& cycle : cycles) {
+    uint64_t edge_sum = 0;
+    for (size_t i = 0; i < cycle.size(); ++i) {
+      edge_sum += digest_edge(digest_account(AccountView::parse_text(cycle[i])),
+                              digest_account(AccountView::parse_text(cycle[(i + 1) % cycle.size()])));
+    }
+    add_cycles(totals, cycle.size(), 1, mix_bits(edge_sum));
+  }
+  return totals;
+}
+
+SearchOutcome expect_exact_search(const EdgeSet& edges, Vertex vertex_count, const SearchOptions& options) {
+  const std::vector<Cycle> expected = list_cycles_by_brute_force(edges, vertex_count, options);
+  SearchOutcome outcome = search_graph(edges, vertex_count, options);
+  EXPECT_EQ(outcome.cycles.size(), expected.size());
+  EXPECT_TRUE(outcome.cycles == expected);
+  EXPECT_EQ(outcome.reported_totals.DebugString(), compute_totals(expected).DebugString());
+  EXPECT_EQ(outcome.stored_totals.DebugString(), outcome.reported_totals.DebugString());
+  return outcome;
+}
+
+// Some edges start or end at one of three hubs, which have arbitrary ranks.
+EdgeSet make_random_graph(std::mt19937_64& random, Vertex vertex_count, size_t edge_count) {
+  const uint64_t hub_seed = random();
+  const auto draw_vertex = [&] {
+    return static_cast<Vertex>((random() % 5 == 0 ? mix_bits(hub_seed + random() % 3) : random()) %
+                               vertex_count);
+  };
+  EdgeSet edges;
+  for (size_t i = 0; i < edge_count; ++i) {
+    const Vertex source = draw_vertex();
+    const Vertex target = draw_vertex();
+    edges.emplace(source, target);
+    if (random() % 8 == 0) edges.emplace(target, source);
+  }
+  return edges;
+}
+
+EdgeSet make_complete_graph(Vertex vertex_count) {
+  EdgeSet edges;
+  for (Vertex i = 0; i < vertex_count * vertex_count; ++i) edges.emplace(i / vertex_count, i % vertex_count);
+  return edges;
+}
+
+// Memory so small that batches are cut, starts are sliced and slices are split again.
+constexpr size_t kTinyMemoryBytes = 6000;
+
+// The parameter is send_paths.
+class SearchTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(BothStrategies, SearchTest, testing::Bool());
+
+TEST_P(SearchTest, MatchesBruteForceOnRandomGraphs) {
+  for (unsigned seed = 0; seed < 160; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const unsigned max_length = 1 + seed % kCycleLengthMax;
+    const auto vertex_count = static_cast<Vertex>(1 + random() % (max_length < 7 ? 400 : 24));
+    const EdgeSet edges = make_random_graph(random, vertex_count, 1 + random() % (3 * size_t{vertex_count}));
+    expect_exact_search(edges, vertex_count,
+                        {.max_length = max_length,
+                         .min_length = seed % 7 == 0 ? 1 + static_cast<unsigned>(random() % max_length) : 1,
+                         .partition_count = 1 + static_cast<uint32_t>(random() % 8),
+                         .send_paths = GetParam()});
+  }
+}
+
+TEST_P(SearchTest, SlicesPartitionTheCycles) {
+  size_t slice_task_count = 0;
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const unsigned max_length = 1 + seed % 8;
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (max_length < 5 ? 300 : 16));
+    const EdgeSet edges = make_random_graph(random, vertex_count, 3 * size_t{vertex_count});
+    slice_task_count += expect_exact_search(edges, vertex_count,
+                                            {.max_length = max_length,
+                                             .partition_count = 1 + seed % 3,
+                                             .send_paths = GetParam(),
+                                             .memory_bytes = kTinyMemoryBytes,
+                                             .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600})
+                            .slice_task_count;
+  }
+  EXPECT_GT(slice_task_count, 100);
+}
+
+// These graphs make the published path-dependent blocking rules lose a cycle under some vertex order.
+TEST_P(SearchTest, FindsTheCyclesThatPathDependentBlockingLoses) {
+  const std::vector<std::pair<unsigned, EdgeSet>> cases = {
+      {4, {{0, 2}, {0, 3}, {1, 2}, {2, 0}, {2, 1}, {3, 1}}},
+      {5, {{0, 3}, {0, 4}, {1, 0}, {1, 2}, {2, 3}, {2, 4}, {3, 0}, {3, 2}, {4, 1}}},
+      {6, {{0, 1}, {1, 2}, {1, 4}, {2, 0}, {2, 5}, {3, 0}, {3, 5}, {4, 3}, {5, 2}, {5, 4}}},
+      {6, {{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 5}, {5, 0}, {0, 2}}}};
+  for (const auto& [max_length, edges] : cases) {
+    // One copy of the graph for each order.
+    std::array<Vertex, 6> ranks = {0, 1, 2, 3, 4, 5};
+    EdgeSet copies;
+    Vertex offset = 0;
+    do {
+      for (const auto& [source, target] : edges)
+        copies.emplace(offset + ranks[source], offset + ranks[target]);
+      offset += ranks.size();
+    } while (std::ranges::next_permutation(ranks).found);
+    expect_exact_search(copies, offset, {.max_length = max_length, .send_paths = GetParam()});
+  }
+}
+
+// One meeting vertex with many heads and tails, and rows longer than an answer.
+TEST_P(SearchTest, SplitsOneHeavyMeetingVertex) {
+  constexpr Vertex kWidth = 150;
+  EdgeSet edges = {{0, 0}};
+  for (Vertex i = 2; i < 2 + kWidth; ++i) edges.insert({{0, i}, {i, 1}, {1, i + kWidth}, {i + kWidth, 0}});
+  const SearchOptions options{
+      .max_length = 4, .partition_count = 2, .send_paths = GetParam(), .memory_bytes = kTinyMemoryBytes};
+  EXPECT_EQ(expect_exact_search(edges, 2 + 2 * kWidth, options).cycles.size(), kWidth * kWidth + 1);
+}
+
+// Over 60^11 paths leave vertex 0, and one of them closes in time.
+TEST_P(SearchTest, BlocksALayeredGraphWithFewCycles) {
+  constexpr Vertex kWidth = 60;
+  constexpr Vertex kLayerCount = 12;
+  EdgeSet edges;
+  for (Vertex i = 0; i < kWidth; ++i) {
+    edges.insert({{0, 1 + i}, {1 + (kLayerCount - 1) * kWidth + i, 0}});
+    for (Vertex j = 0; j < (kLayerCount - 1) * kWidth; ++j)
+      edges.emplace(1 + j, 1 + (j / kWidth + 1) * kWidth + i);
+  }
+  edges.emplace(1, 0);
+  const SearchOutcome outcome =
+      search_graph(edges, 1 + kLayerCount * kWidth, {.max_length = 12, .send_paths = GetParam()});
+  EXPECT_EQ(outcome.cycles.size(), 1);
+}
+
+TEST_P(SearchTest, CountsWithoutStoring) {
+  const EdgeSet edges = make_complete_graph(7);
+  const SearchOptions options{.max_length = 16, .send_paths = GetParam(), .count_only = true};
+  const SearchOutcome outcome = search_graph(edges, 7, options);
+  EXPECT_TRUE(outcome.cycles.empty());
+  EXPECT_EQ(outcome.reported_totals.DebugString(),
+            compute_totals(list_cycles_by_brute_force(edges, 7, options)).DebugString());
+}
+
+// All paths pass through the vertices 1, 2 and 3, so no wave can hold fewer than all of them.
+TEST(PathRouterTest, SpillsPathsThatExceedTheBudget) {
+  constexpr Vertex kWidth = 200;
+  EdgeSet edges = {{1, 2}, {2, 3}};
+  for (Vertex i = 4; i < 4 + kWidth; ++i) edges.insert({{0, i}, {i, 1}, {3, i + kWidth}, {i + kWidth, 0}});
+  const SearchOptions options{.send_paths = true, .memory_bytes = size_t{5} << 20};
+  EXPECT_GT(expect_exact_search(edges, 4 + 2 * kWidth, options).spilled_bytes, 0);
+}
+
+TEST(PartitionQueryTest, RejectsMalformedQueries) {
+  LocalPartitions partitions(make_complete_graph(5), 5, 2);
+  const GraphPartition& partition = *partitions.find_local_partition(0);
+  const auto answer_key = [&](QueryKind kind, uint8_t key) {
+    Buffer query;
+    append_value(query, QueryHeader{kind, {}});
+    query.push_back(key);
+    return answer_partition_query(partition, query);
+  };
+  EXPECT_FALSE(answer_key(QueryKind::kRows, 5).empty());
+  EXPECT_THROW(answer_key(QueryKind::kRows, 6), Error);
+  EXPECT_THROW(answer_key(QueryKind::kAccounts, 6), Error);
+  EXPECT_THROW(answer_key(QueryKind{}, 0), Error);
+  EXPECT_THROW(answer_partition_query(partition, as_bytes("short")), Error);
+}
+
+}  // namespace
+}  // namespace roundtrip
