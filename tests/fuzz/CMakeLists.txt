@@ -12,3 +12,4 @@ endfunction()
 
 add_fuzzer(exchange roundtrip::exchange)
 add_fuzzer(frame roundtrip::net)
+add_fuzzer(text_layout roundtrip::ingest)
