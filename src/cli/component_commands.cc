@@ -27,10 +27,12 @@ struct ComponentCommand {
     add_job_argument(app, job);
     app.add_option("--accounts-file", accounts_path, "Further accounts, one per line; - is stdin")
         ->option_text("FILE");
-    // As a declared list, CLI11 would read the account "[7]" as the account "7".
-    parsed_app = app.allow_extras()->usage("roundtrip component [OPTIONS] JOB ACCOUNT...");
-    // It gives the arguments after "--" to the parent.
-    app.preparse_callback([&app](size_t) { app.get_parent()->allow_extras(); });
+    // CLI11 would read the account "[7]" in a list as the account "7". So this positional accepts nothing,
+    // and the accounts are the extra arguments.
+    app.add_option("ACCOUNT", "One or more accounts; put -- before any that look like options")
+        ->check([](const std::string&) { return "never matches"; });
+    parsed_app =
+        app.validate_positionals()->allow_extras()->usage("roundtrip component [OPTIONS] JOB ACCOUNT...");
   }
 
   std::vector<std::string> list_accounts() const {
@@ -45,7 +47,6 @@ struct ComponentCommand {
         add_account(accounts, argument);
       }
     }
-    for (const std::string& argument : parsed_app->get_parent()->remaining()) add_account(accounts, argument);
     if (accounts.empty() && accounts_path.empty())
       throw Error(ErrorCode::kInvalidInput, "ACCOUNT is required");
     std::istringstream lines(accounts_path.empty() ? "" : read_text_file(accounts_path));
