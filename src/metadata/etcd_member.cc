@@ -12,6 +12,7 @@
 #include "base/crash_point.h"
 #include "base/error.h"
 #include "metadata/etcd_log.h"
+#include "net/http_client.h"
 
 namespace roundtrip {
 namespace {
@@ -21,7 +22,8 @@ namespace fs = std::filesystem;
 constexpr const char* kJoinedFileName = "has-joined";
 constexpr const char* kOverrideFileName = "accept-data-loss";
 constexpr uintmax_t kOutputBytesMax = uintmax_t{16} << 20;
-constexpr uintmax_t kOutputTailBytes = 4096;
+constexpr uintmax_t kOutputTailBytes = uintmax_t{64} << 10;
+constexpr std::chrono::milliseconds kConnectTimeout{1000};
 constexpr unsigned kFailuresUntilDamaged = 3;
 // etcd's errors that say nothing about its data.
 constexpr std::string_view kEnvironmentErrors[] = {
@@ -50,10 +52,12 @@ File open_locked_output(const fs::path& path) {
   return file;
 }
 
-std::string_view find_environment_error(const fs::path& output_path) {
+std::string_view find_environment_error(const fs::path& output_path, uintmax_t start_offset) {
   std::ifstream file(output_path, std::ios::ate);
   if (!file) return {};
-  std::string tail(std::min<uintmax_t>(file.tellg(), kOutputTailBytes), '\0');
+  // The subtraction wraps if the file has been rotated; the tail then has only this process's output.
+  const uintmax_t size = file.tellg();
+  std::string tail(std::min({size, size - start_offset, kOutputTailBytes}), '\0');
   file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
   for (const std::string_view error : kEnvironmentErrors) {
     if (tail.find(error) != std::string::npos) return error;
@@ -108,12 +112,22 @@ void EtcdMember::remove_override() const { fs::remove(directory_ / kOverrideFile
 
 void EtcdMember::start_process(std::optional<uint64_t> bootstrap_token) {
   const File output = open_locked_output(output_path_);
+  output_start_offset_ = file_size(output_path_);
   // The environment is not inherited: ETCD_* and proxy variables would change etcd's configuration.
   process_.emplace(make_etcd_command(layout_, member_index_, data_directory_, bootstrap_token),
                    std::vector<std::string>{"GOMAXPROCS=4"}, fileno(output.get()));
 }
 
-bool EtcdMember::has_log_directory() const { return exists(log_directory_); }
+bool EtcdMember::is_listening() const {
+  if (!has_log_directory()) return false;
+  try {
+    const Address address{layout_.listen_ip, layout_.peer_addresses[member_index_].port};
+    HttpClient({address, nullptr, kConnectTimeout}).ensure_connected();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
 
 std::optional<std::string> EtcdMember::collect_exit() {
   const std::optional<int> status = process_->poll_wait_status();
@@ -121,7 +135,7 @@ std::optional<std::string> EtcdMember::collect_exit() {
   stop_process();
   // Go reports a fault of its own with an exit status, so a signal came from outside.
   if (WIFSIGNALED(*status)) return fmt::format("etcd was ended by signal {}", WTERMSIG(*status));
-  const std::string_view environment_error = find_environment_error(output_path_);
+  const std::string_view environment_error = find_environment_error(output_path_, output_start_offset_);
   if (!environment_error.empty()) {
     return fmt::format("etcd failed with '{}' (see {})", environment_error, output_path_.string());
   }

@@ -4,7 +4,7 @@
 //   member-INDEX/data.discarded/   the last data that could not be used, kept for the operator
 //   member-INDEX/etcd.log          etcd's output; etcd.log.1 has older output
 //   member-INDEX/has-joined        marks that this member has been part of a quorum
-//   member-INDEX/accept-data-loss  the operator's override, deleted when it has been used
+//   member-INDEX/accept-data-loss  the operator's override, deleted when the member is in a quorum
 //
 // Not thread-safe. The process ends with the thread that started it. Methods throw Error or filesystem_error.
 #pragma once
@@ -40,14 +40,17 @@ class EtcdMember {
   void stop_process() { process_.reset(); }
   // 0 if the member is stopped.
   int get_process_id() const { return process_ ? process_->get_process_id() : 0; }
-  // Whether etcd has passed the start-up step in which it waits for the other members' replies.
-  bool has_log_directory() const;
+  // Whether the next member may start. A member that starts without a log first asks the others about the
+  // cluster: it fails if none listens, and waits over a second for one that is itself still asking.
+  bool is_listening() const;
   // If the process has ended by itself, stops the member and describes the cause. Repeated failures that the
   // environment does not explain mark the data as damaged.
   std::optional<std::string> collect_exit();
   void rotate_output() const;
 
  private:
+  bool has_log_directory() const { return exists(log_directory_); }
+
   const MemberLayout& layout_;
   const unsigned member_index_;
   const std::filesystem::path directory_;
@@ -55,6 +58,7 @@ class EtcdMember {
   const std::filesystem::path log_directory_;
   const std::filesystem::path output_path_;
   std::optional<ChildProcess> process_;
+  uintmax_t output_start_offset_ = 0;  // of the current process
   unsigned failure_count_ = 0;
   bool is_damaged_ = false;
 };

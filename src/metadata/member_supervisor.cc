@@ -19,6 +19,7 @@ constexpr milliseconds kPollIntervalMin{5};
 constexpr milliseconds kPollIntervalMax{250};
 constexpr milliseconds kRestartDelayStep{100};
 constexpr milliseconds kRestartDelayMax{2000};
+constexpr milliseconds kStartTimeoutStep{1000};
 constexpr milliseconds kStatusTimeout{1000};
 
 // Polls often at first, when the other members are probably about to act, and seldom during a long wait.
@@ -193,7 +194,6 @@ void MemberSupervisor::start_member(const StartPlan* plan, uint64_t etcd_cluster
     member_.discard_data();
   }
   member_.start_process(is_bootstrap ? std::optional(plan->id()) : std::nullopt);
-  member_.remove_override();
   spdlog::info("metadata.member_started member={} permission={} pid={}", member_index_,
                is_bootstrap ? "bootstrap" : (plan ? "comparison" : "admission"), member_.get_process_id());
   if (plan) *report_.mutable_plan() = *plan;
@@ -204,6 +204,9 @@ void MemberSupervisor::start_member(const StartPlan* plan, uint64_t etcd_cluster
 void MemberSupervisor::watch_until_stopped() {
   audit_.restart_pass();
   has_joined_ = false;
+  // Two members without a log that start together wait for each other's reply forever. Their timeouts differ,
+  // so that one of them continues, and grow, so that a slow disk does not prevent every start.
+  const milliseconds start_timeout = kStartTimeoutStep * (2 + member_index_) * (1 + exit_count_);
   const auto start_time = Clock::now();
   while (member_.get_process_id() != 0) {
     if (auto exit_cause = member_.collect_exit()) {
@@ -211,8 +214,10 @@ void MemberSupervisor::watch_until_stopped() {
       ++exit_count_;
       return;
     }
-    // Members that bootstrap at the same moment each wait over a second for the others' replies.
-    report_.set_is_running(report_.is_running() || member_.has_log_directory());
+    report_.set_is_running(report_.is_running() || member_.is_listening());
+    if (!report_.is_running() && Clock::now() - start_time > start_timeout) {
+      throw Error(ErrorCode::kUnavailable, "etcd did not start within {} ms", start_timeout.count());
+    }
     publish_report();
     member_.rotate_output();
     if (report_.is_running() && !check_health() && is_stop_needed()) return;

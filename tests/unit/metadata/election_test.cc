@@ -1,0 +1,113 @@
+#include "metadata/election.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/metadata/wait_until.h"
+#include "unit/support/error_code.h"
+#include "unit/support/memory_store.h"
+
+namespace roundtrip {
+namespace {
+
+// With this limit, a takeover within a test can come only from a rule that needs no missed heartbeats.
+constexpr unsigned kUnreachableLimit = 1'000'000;
+
+ElectionOptions make_options(std::string node, unsigned missed_heartbeat_limit) {
+  return {std::move(node), std::chrono::milliseconds(2), missed_heartbeat_limit};
+}
+
+std::shared_ptr<FencedStore> wait_for_handle(const Election& election) {
+  std::shared_ptr<FencedStore> handle;
+  wait_until([&] { return (handle = election.get_handle()) != nullptr; });
+  return handle;
+}
+
+TEST(Election, ElectsOneOfManyCandidatesAndTellsTheOthers) {
+  MemoryStore store;
+  std::vector<std::unique_ptr<Election>> candidates;
+  for (const char* node : {"a", "b", "c", "d", "e"}) {
+    candidates.push_back(std::make_unique<Election>(store, make_options(node, kUnreachableLimit)));
+  }
+  for (const auto& candidate : candidates) {
+    wait_until([&] { return candidate->get_observed_term().has_value(); });
+    EXPECT_EQ(candidate->get_observed_term()->epoch(), 1);
+  }
+  EXPECT_EQ(
+      std::ranges::count_if(candidates, [](const auto& candidate) { return !!candidate->get_handle(); }), 1);
+}
+
+TEST(Election, ReplacesADisconnectedCoordinatorWhichLearnsItOnReconnecting) {
+  MemoryStore store;
+  FaultyStore link(store);
+  Election first(link, make_options("a", kUnreachableLimit));
+  const auto old_handle = first.wait_until_elected({});
+  link.set_connected(false);
+  Election second(store, make_options("b", 7));
+  const auto handle = second.wait_until_elected({});
+  EXPECT_EQ(handle->get_term().epoch(), 2);
+  EXPECT_EQ(handle->get_term().cluster_id(), old_handle->get_term().cluster_id());
+
+  link.set_connected(true);
+  wait_until([&] { return old_handle->is_deposed() && first.get_observed_term()->node() == "b"; });
+  EXPECT_EQ(first.get_handle(), nullptr);
+}
+
+TEST(Election, OutageOfTheStoreCausesNoElection) {
+  MemoryStore store;
+  FaultyStore link(store);
+  // Heartbeats are a hundred times as frequent as the limit requires, so that scheduling delays do not
+  // matter.
+  Election first(link, make_options("a", kUnreachableLimit));
+  const auto handle = first.wait_until_elected({});
+  link.set_connected(false);
+  const Election second(link, make_options("b", 100));
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  link.set_connected(true);
+  wait_until([&] { return second.get_observed_term().has_value(); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  EXPECT_EQ(catch_error_code([&] { handle->confirm_epoch(); }), std::nullopt);
+}
+
+TEST(Election, ResignationHandsOverWithoutMissedHeartbeats) {
+  MemoryStore store;
+  auto first = std::make_unique<Election>(store, make_options("a", kUnreachableLimit));
+  const auto old_handle = first->wait_until_elected({});
+  const Election second(store, make_options("b", kUnreachableLimit));
+  first.reset();
+  EXPECT_TRUE(old_handle->is_deposed());
+  EXPECT_EQ(wait_for_handle(second)->get_term().epoch(), 2);
+}
+
+TEST(Election, RestartedCoordinatorTakesANewEpochWithoutMissedHeartbeats) {
+  MemoryStore store;
+  FaultyStore link(store);
+  Election crashed(link, make_options("a", kUnreachableLimit));
+  crashed.wait_until_elected({});
+  link.set_connected(false);
+  const Election restarted(store, make_options("a", kUnreachableLimit));
+  EXPECT_EQ(wait_for_handle(restarted)->get_term().epoch(), 2);
+}
+
+TEST(Election, RecoversFromALostReplyToItsTakeover) {
+  MemoryStore store;
+  FaultyStore link(store);
+  link.queue_fault(FaultyStore::Fault::kNone);
+  link.queue_fault(FaultyStore::Fault::kLoseReply);
+  const Election election(link, make_options("a", kUnreachableLimit));
+  const auto handle = wait_for_handle(election);
+  EXPECT_EQ(handle->get_term().epoch(), 2);
+  EXPECT_TRUE(handle->commit_transaction(Transaction().put_value("task", "")));
+}
+
+TEST(Election, StopRequestEndsTheWait) {
+  MemoryStore store;
+  FaultyStore link(store);
+  link.set_connected(false);
+  Election election(link, make_options("a", 7));
+  const std::jthread waiter([&](const std::stop_token& stop_token) {
+    EXPECT_EQ(election.wait_until_elected(stop_token), nullptr);
+  });
+}
+
+}  // namespace
+}  // namespace roundtrip

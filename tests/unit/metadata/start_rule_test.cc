@@ -1,0 +1,121 @@
+#include "metadata/start_rule.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace roundtrip {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::vector<std::string> kSeeds = {"a:1", "b:1", "c:1", "d:1", "e:1"};
+constexpr uint64_t kStopId = 7;
+
+MemberReport make_stopped(LogSummary::Condition condition) {
+  MemberReport report;
+  report.set_stop_id(kStopId);
+  report.mutable_log()->set_condition(condition);
+  return report;
+}
+
+MemberReport make_stopped(uint64_t last_term, uint64_t last_index, uint64_t etcd_cluster_id = 1) {
+  MemberReport report = make_stopped(LogSummary::READABLE);
+  report.mutable_log()->set_etcd_cluster_id(etcd_cluster_id);
+  report.mutable_log()->set_last_term(last_term);
+  report.mutable_log()->set_last_index(last_index);
+  return report;
+}
+
+MemberReport make_running() {
+  MemberReport report;
+  report.set_is_running(true);
+  return report;
+}
+
+std::vector<uint32_t> get_start_order(const MemberReports& reports) {
+  const StartDecision decision = decide_start(reports, kSeeds);
+  if (!decision.plan) return {};
+  return {decision.plan->start_order().begin(), decision.plan->start_order().end()};
+}
+
+const MemberReport kEmpty = make_stopped(LogSummary::EMPTY);
+const MemberReport kDamaged = make_stopped(LogSummary::DAMAGED);
+
+TEST(StartRule, NoQuorumOfStartedMembersLacksTheMostAdvancedLog) {
+  const std::vector<MemberReport> logs = {kEmpty, kDamaged, make_stopped(2, 5), make_stopped(2, 9),
+                                          make_stopped(3, 6)};
+  for (const auto& [member_count, case_count] : {std::pair<size_t, size_t>{3, 125}, {5, 3125}}) {
+    for (size_t code = 0; code < case_count; ++code) {
+      MemberReports reports;
+      std::vector<size_t> ranks;
+      for (size_t rest = code; reports.size() < member_count; rest /= logs.size()) {
+        reports.push_back(logs[ranks.emplace_back(rest % logs.size())]);
+      }
+      const auto order = get_start_order(reports);
+      const size_t readable_count = std::ranges::count_if(ranks, [](size_t rank) { return rank >= 2; });
+      ASSERT_EQ(!order.empty(), code == 0 || readable_count >= get_quorum_size(member_count)) << code;
+      if (order.empty()) continue;
+      const size_t behind_count = std::ranges::count_if(
+          order, [&](uint32_t index) { return ranks[index] < std::ranges::max(ranks); });
+      ASSERT_GE(order.size(), get_quorum_size(member_count)) << code;
+      ASSERT_LT(behind_count, get_quorum_size(member_count)) << code;
+      ASSERT_EQ(ranks[order.front()], std::ranges::max(ranks)) << code;
+    }
+  }
+}
+
+TEST(StartRule, BootstrapsOnlyIfNoSeedHasData) {
+  EXPECT_TRUE(decide_start({kEmpty, kEmpty, kEmpty}, kSeeds).plan->is_bootstrap());
+  // An interrupted bootstrap leaves only the membership entries.
+  EXPECT_TRUE(decide_start({make_stopped(1, 3), kEmpty, kEmpty}, kSeeds).plan->is_bootstrap());
+  EXPECT_FALSE(decide_start({make_stopped(1, 3), make_stopped(2, 4), kEmpty}, kSeeds).plan->is_bootstrap());
+  EXPECT_THAT(decide_start({kEmpty, kDamaged, kEmpty}, kSeeds).wait_reason, HasSubstr("member 1 on b:1"));
+  EXPECT_FALSE(decide_start({kEmpty, kEmpty, make_running()}, kSeeds).plan);
+
+  MemberReport overriding = kEmpty;
+  overriding.set_accepts_data_loss(true);
+  EXPECT_FALSE(decide_start({overriding, kEmpty, std::nullopt}, kSeeds).plan);
+}
+
+TEST(StartRule, IgnoresALogOfAnotherCluster) {
+  EXPECT_THAT(get_start_order({make_stopped(9, 99, 2), make_stopped(2, 5), make_stopped(2, 6)}),
+              ElementsAre(2, 1));
+  EXPECT_THAT(get_start_order({make_stopped(9, 99, 2), make_stopped(2, 5), kEmpty}), ElementsAre());
+}
+
+TEST(StartRule, OverrideStillNeedsAQuorumOfSupervisors) {
+  MemberReport overriding = make_stopped(2, 5);
+  EXPECT_THAT(get_start_order({std::nullopt, overriding, kEmpty}), ElementsAre());
+  overriding.set_accepts_data_loss(true);
+  EXPECT_THAT(get_start_order({std::nullopt, kEmpty, overriding}), ElementsAre(2, 1));
+  EXPECT_THAT(get_start_order({std::nullopt, std::nullopt, overriding}), ElementsAre());
+}
+
+TEST(StartRule, RunningMemberStopsOnlyForAComparisonThatIsNeededAndPossible) {
+  const MemberReport stopped = make_stopped(2, 5);
+  EXPECT_TRUE(is_comparison_due({make_running(), stopped, stopped}));
+  EXPECT_FALSE(is_comparison_due({make_running(), make_running(), stopped}));
+  EXPECT_FALSE(is_comparison_due({make_running(), std::nullopt, stopped}));
+
+  MemberReport planner = make_running();
+  *planner.mutable_plan() = *decide_start({stopped, stopped, stopped}, kSeeds).plan;
+  EXPECT_FALSE(is_comparison_due({planner, stopped, stopped}));
+  MemberReport restarted = stopped;
+  restarted.set_stop_id(kStopId + 1);
+  EXPECT_TRUE(is_comparison_due({planner, restarted, restarted}));
+}
+
+TEST(StartRule, PlanIsValidOnlyWhileItsPlannerRuns) {
+  const MemberReport stopped = make_stopped(2, 5);
+  MemberReport running = make_running();
+  *running.mutable_plan() = *decide_start({stopped, stopped, stopped}, kSeeds).plan;
+  EXPECT_NE(find_current_plan({running, stopped, stopped}, 2, kStopId), nullptr);
+  EXPECT_EQ(find_current_plan({running, stopped, stopped}, 2, kStopId + 1), nullptr);
+  EXPECT_EQ(find_current_plan({stopped, running, stopped}, 2, kStopId), nullptr);
+  EXPECT_FALSE(is_next_to_start(running.plan(), {running, stopped, stopped}, 2));
+  EXPECT_TRUE(is_next_to_start(running.plan(), {running, running, stopped}, 2));
+}
+
+}  // namespace
+}  // namespace roundtrip
