@@ -90,7 +90,10 @@ void BatchSearch::extend_searches() {
   size_t kept_count = 0;
   for (Search& search : searches_) {
     const auto& [forward, backward] = search.sides;
-    search.extended_side = forward.frontier_walk_count < backward.frontier_walk_count ? kForward : kBackward;
+    search.extended_side = std::pair(forward.frontier_walk_count, forward.depth) <
+                                   std::pair(backward.frontier_walk_count, backward.depth)
+                               ? kForward
+                               : kBackward;
     const uint64_t new_node_count = search.sides[search.extended_side].frontier_neighbor_count;
     if (graph_.get_memory_bytes() / sizeof(LayeredGraph::Node) + new_node_count >
         limits_.batch_node_count_max) {

@@ -13,7 +13,38 @@ namespace {
 constexpr double kAccountUnits = 4;
 constexpr double kRemainderChildCountMax = 16;
 constexpr unsigned kExpandedDepthMin = 4;
-constexpr size_t kPrefetchDistance = 12;
+
+// Sorted matches visit the nodes in random order. This loads the nodes two chunks ahead of the merge, and
+// their predecessors one chunk ahead.
+class NodePrefetcher {
+ public:
+  NodePrefetcher(const LayeredGraph& graph, std::span<const Match> matches)
+      : graph_(graph), matches_(matches) {}
+
+  void advance_to(const Match* match) {
+    const auto position = static_cast<size_t>(match - matches_.data());
+    if (position + 2 * kChunkSize <= node_end_) return;
+    const size_t predecessor_begin = std::max(position, predecessor_end_);
+    predecessor_end_ = std::min(node_end_, matches_.size());
+    for (size_t i = predecessor_begin; i < predecessor_end_; ++i) graph_.prefetch_predecessor(get_node(i));
+    const size_t node_begin = std::max(position, node_end_);
+    node_end_ = position + 3 * kChunkSize;
+    for (size_t i = node_begin; i < std::min(node_end_, matches_.size()); ++i)
+      __builtin_prefetch(&get_node(i));
+  }
+
+ private:
+  static constexpr size_t kChunkSize = 64;
+
+  const LayeredGraph::Node& get_node(size_t position) const {
+    return graph_.get_node(get_node_index(matches_[position]));
+  }
+
+  const LayeredGraph& graph_;
+  std::span<const Match> matches_;
+  size_t node_end_ = 0;
+  size_t predecessor_end_ = 0;
+};
 
 // Removes and returns the leading matches of `meeting`.
 std::span<const Match> take_matches(std::span<const Match>& matches, Vertex meeting) {
@@ -33,6 +64,8 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
   const Vertex first_meeting = std::max(slice.start, slice.first_meeting_vertex);
   uint64_t checked_flush_count = flush_count_;
 
+  std::array prefetchers = {NodePrefetcher(graph, matches[kForward]),
+                            NodePrefetcher(graph, matches[kBackward])};
   std::span<const Match> forward = matches[kForward];
   std::span<const Match> backward = matches[kBackward];
   while (!forward.empty() && !backward.empty()) {
@@ -56,11 +89,8 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
         break;
       }
     }
-    for (const std::span<const Match> side : {forward, backward}) {
-      for (size_t i = kPrefetchDistance; i < std::min(side.size(), kPrefetchDistance + 4); ++i) {
-        __builtin_prefetch(&graph.get_node(get_node_index(side[i])));
-      }
-    }
+    prefetchers[kForward].advance_to(forward.data());
+    prefetchers[kBackward].advance_to(backward.data());
     collect_meeting(meeting, take_matches(forward, meeting), take_matches(backward, meeting));
   }
   forget_copies();

@@ -44,7 +44,7 @@ class LayeredGraph {
     nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
     return static_cast<uint32_t>(nodes_.size() - 1);
   }
-  // The removed nodes must be those of add_child.
+  // The removed nodes must have one predecessor each.
   void truncate_nodes(size_t node_count) { nodes_.resize(node_count); }
 
   // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` may
@@ -56,9 +56,12 @@ class LayeredGraph {
       nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
       return true;
     }
-    nodes_[index].walk_count += parent.walk_count;
-    add_predecessor(nodes_[index], parent_index);
+    merge_edge(index, parent_index, parent.walk_count);
     return false;
+  }
+  void merge_edge(uint32_t index, uint32_t parent_index, float parent_walk_count) {
+    nodes_[index].walk_count += parent_walk_count;
+    add_predecessor(nodes_[index], parent_index);
   }
 
   // Appends a node of `source` whose predecessors are nodes of this graph.
@@ -69,6 +72,11 @@ class LayeredGraph {
       source.visit_predecessors(node, [this](uint32_t index) { add_predecessor(nodes_.back(), index); });
     }
     return static_cast<uint32_t>(nodes_.size() - 1);
+  }
+
+  void prefetch_predecessor(const Node& node) const {
+    __builtin_prefetch(node.has_links ? static_cast<const void*>(links_.data() + node.predecessor)
+                                      : nodes_.data() + node.predecessor);
   }
 
   template <class Visitor>

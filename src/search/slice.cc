@@ -16,8 +16,12 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
     throw Error(ErrorCode::kCorrupt, "slice with forward_depth {} and {} classes does not fit max_length {}",
                 record.forward_depth(), record.classes_size(), search_depth);
   }
-  Slice slice{task.first_start(), search_depth, record.forward_depth(), record.first_meeting_vertex(),
-              record.backward_is_smaller() ? kBackward : kForward};
+  Slice slice{task.first_start(),
+              search_depth,
+              record.forward_depth(),
+              record.first_meeting_vertex(),
+              record.backward_is_smaller() ? kBackward : kForward,
+              {record.forward_layer_size(), record.backward_layer_size()}};
   for (int i = 0; i < record.classes_size(); ++i) {
     slice.classes[i] = {record.classes(i).first_key(), record.classes(i).last_key()};
   }
@@ -32,6 +36,8 @@ SearchTask Slice::to_task() const {
   record.set_forward_depth(forward_depth);
   record.set_first_meeting_vertex(first_meeting_vertex);
   record.set_backward_is_smaller(smaller_side == kBackward);
+  record.set_forward_layer_size(layer_sizes[kForward]);
+  record.set_backward_layer_size(layer_sizes[kBackward]);
   for (unsigned position = 0; position + 1 < search_depth; ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);

@@ -27,6 +27,7 @@ struct VertexClass {
 
   bool contains(Vertex vertex) const { return get_class_key(vertex) - first_key <= last_key - first_key; }
   bool contains_all() const { return last_key - first_key == UINT32_MAX; }
+  double get_fraction() const { return (static_cast<double>(last_key - first_key) + 1) / 0x1p32; }
   bool is_divisible() const { return first_key < last_key; }
   // Grows the class until it contains `vertex`.
   void add_vertex(Vertex vertex) {
@@ -68,7 +69,10 @@ struct Slice {
   unsigned search_depth = 0;
   unsigned forward_depth = 0;  // 0 until the start vertex is planned
   Vertex first_meeting_vertex = 0;
-  Direction smaller_side = kForward;  // an estimate; it affects only the order of work
+  // Estimates, which affect only how the slice is searched: the side with fewer last-hop edges, and the edges
+  // into each side's outermost layer.
+  Direction smaller_side = kForward;
+  std::array<float, 2> layer_sizes{};
   std::array<VertexClass, kCycleLengthMax - 1> classes{};
 };
 

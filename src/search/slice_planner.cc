@@ -2,16 +2,19 @@
 
 #include "base/hash.h"
 #include "base/sort.h"
+#include "search/last_hop_cost.h"
 #include "search/layered_graph.h"
 #include "search/row_stream.h"
 
 namespace roundtrip {
 namespace {
 
-// A slice scans the inner layers in full, so its last hop should be at least this many times their size.
-// Above that and kSliceNeighborCountMin, more slices are better for load balance.
-constexpr double kLastHopToInnerRatioMin = 1;
-constexpr double kSliceNeighborCountMin = 4e6;
+// In the nanoseconds of LastHopCost: the work for one match, and the work of a slice below which more slices
+// no longer help to balance the load.
+constexpr double kMatchCost = 200;
+constexpr double kSliceCostMin = 4e8;
+// What the slices of a start may repeat for the sake of balance, relative to the work that they divide.
+constexpr double kOverheadRatioMax = 0.5;
 // In a narrow slice nearly every match has a node of its own. The margin covers the nodes' links, sampling
 // error and uneven slices: a slice that overflows costs three runs.
 constexpr double kMatchBytes = 1.4 * (sizeof(Match) + sizeof(LayeredGraph::Node));
@@ -34,13 +37,15 @@ class SideEstimate {
   double get_frontier_neighbor_count() const {
     return std::min(weight_ * static_cast<double>(sample_neighbor_count_), edge_count_);
   }
-  double get_frontier_walk_count() const {
-    return walks_per_vertex_ * weight_ * static_cast<double>(sample_neighbor_count_);
+  // The side with the lower value is extended.
+  std::pair<double, unsigned> get_priority() const {
+    return {walks_per_vertex_ * weight_ * static_cast<double>(sample_neighbor_count_), depth_};
   }
-  double get_inner_neighbor_count() const { return inner_neighbor_count_; }
+  double get_layer_size() const { return layer_size_; }
+  double get_inner_node_count() const { return inner_node_count_; }
 
   void extend_frontier() {
-    inner_neighbor_count_ += get_frontier_neighbor_count();
+    inner_node_count_ += std::exchange(layer_size_, get_frontier_neighbor_count());
     const uint64_t stride = sample_neighbor_count_ / sample_size_max_ + 1;
     const auto key_span = static_cast<uint32_t>(UINT32_MAX / stride);
     const auto first_key = static_cast<uint32_t>(select_bucket(mix_bits(depth_), UINT32_MAX - key_span));
@@ -79,7 +84,8 @@ class SideEstimate {
   double weight_ = 1;
   double walks_per_vertex_ = 1;
   uint64_t sample_neighbor_count_ = 0;
-  double inner_neighbor_count_ = 0;
+  double layer_size_ = 0;  // the edges into the frontier
+  double inner_node_count_ = 0;
   unsigned depth_ = 1;
 };
 
@@ -90,25 +96,43 @@ std::vector<Slice> plan_slices(PartitionClient& partitions, const GraphLayout& l
   SideEstimate forward(partitions, layout, limits, start, kForward);
   SideEstimate backward(partitions, layout, limits, start, kBackward);
   while (forward.get_depth() + backward.get_depth() < limits.search_depth) {
-    (forward.get_frontier_walk_count() < backward.get_frontier_walk_count() ? forward : backward)
-        .extend_frontier();
+    (forward.get_priority() < backward.get_priority() ? forward : backward).extend_frontier();
   }
-  const auto [smaller_count, larger_count] =
-      std::minmax({forward.get_frontier_neighbor_count(), backward.get_frontier_neighbor_count()});
-  const double inner_count = forward.get_inner_neighbor_count() + backward.get_inner_neighbor_count();
+  const bool forward_is_smaller =
+      forward.get_frontier_neighbor_count() < backward.get_frontier_neighbor_count();
+  const double smaller_count = (forward_is_smaller ? forward : backward).get_frontier_neighbor_count();
+  const double larger_count = (forward_is_smaller ? backward : forward).get_frontier_neighbor_count();
   // The larger side keeps only the edges that hit the smaller one. Hubs make that more likely than uniform.
   const double hit_probability =
       std::min(1.0, 2 * smaller_count / static_cast<double>(layout.vertex_count()));
-  const double state_bytes = (smaller_count + larger_count * hit_probability) * kMatchBytes;
-  const double count_for_memory = state_bytes / static_cast<double>(limits.slice_state_bytes_max);
-  const double count_for_balance = (smaller_count + larger_count) / 2 /
-                                   std::max(kSliceNeighborCountMin, kLastHopToInnerRatioMin * inner_count);
+  const double match_count = smaller_count + larger_count * hit_probability;
 
-  const Slice whole{start, limits.search_depth, forward.get_depth()};
-  std::vector<Slice> slices = whole.split_meeting_class(std::max(count_for_memory, count_for_balance));
-  for (Slice& slice : slices)
-    slice.smaller_side = smaller_count == forward.get_frontier_neighbor_count() ? kForward : kBackward;
-  return slices;
+  const auto state_bytes = static_cast<double>(limits.slice_state_bytes_max);
+  const double inner_bytes =
+      (forward.get_inner_node_count() + backward.get_inner_node_count()) * sizeof(LayeredGraph::Node);
+  const double count_for_memory =
+      std::max(1.0, match_count * kMatchBytes / std::max(state_bytes - inner_bytes, state_bytes / 2));
+  const LastHopCost costs(layout, limits);
+  const auto get_overhead = [&](double count) {
+    return count * (costs.get_cost(forward.get_layer_size(), count) +
+                    costs.get_cost(backward.get_layer_size(), count));
+  };
+  const double count_for_bottom_up = std::max(count_for_memory, costs.get_bottom_up_slice_count_min());
+  double slice_count = get_overhead(count_for_bottom_up) < get_overhead(count_for_memory)
+                           ? count_for_bottom_up
+                           : count_for_memory;
+  const double match_cost = match_count * kMatchCost;
+  for (double count = 1.5 * slice_count; count < match_cost / kSliceCostMin; count *= 1.5) {
+    if (get_overhead(count) < kOverheadRatioMax * match_cost) slice_count = count;
+  }
+
+  const Slice whole{.start = start,
+                    .search_depth = limits.search_depth,
+                    .forward_depth = forward.get_depth(),
+                    .smaller_side = forward_is_smaller ? kForward : kBackward,
+                    .layer_sizes = {static_cast<float>(forward.get_layer_size()),
+                                    static_cast<float>(backward.get_layer_size())}};
+  return whole.split_meeting_class(slice_count);
 }
 
 }  // namespace roundtrip

@@ -1,10 +1,14 @@
 #include "search/slice_search.h"
 
+#include "base/sort.h"
+
 namespace roundtrip {
 namespace {
 
 constexpr double kOverflowChildCount = 2;
 constexpr size_t kPrefetchDistance = 8;
+
+Direction get_opposite(Direction direction) { return direction == kForward ? kBackward : kForward; }
 
 }  // namespace
 
@@ -16,19 +20,18 @@ void SliceSearch::search_slice(const Slice& slice) {
   graph_ = {};
   matches_ = {};
   const Direction smaller = slice.smaller_side;
-  const Direction larger = smaller == kForward ? kBackward : kForward;
-  if (!try_search_side(smaller)) return split_slice();
+  const Direction larger = get_opposite(smaller);
+  if (!try_search_side(smaller)) return split_slice(smaller);
   if (matches_[smaller].empty()) return;
   filter_.assign(matches_[smaller]);
-  if (!try_search_side(larger)) return split_slice();
+  if (!try_search_side(larger)) return split_slice(larger);
   if (!filter_.try_intersect(matches_[larger], matches_[smaller])) return;
   collector_.collect_cycles(slice_, graph_, matches_, tasks_.get_elapsed_since(start_time));
 }
 
-bool SliceSearch::is_within_limit() const {
-  return graph_.get_memory_bytes() + layer_index_.get_memory_bytes() + matches_[kForward].size_bytes() +
-             matches_[kBackward].size_bytes() <=
-         limits_.slice_state_bytes_max;
+size_t SliceSearch::get_state_bytes() const {
+  return candidates_.size_bytes() * 3 / 2 + arrivals_.size_bytes() + graph_.get_memory_bytes() +
+         layer_index_.get_memory_bytes() + matches_[kForward].size_bytes() + matches_[kBackward].size_bytes();
 }
 
 // Calls `visit(parent_index, vertex)` for each edge from a layer to the next that the slice admits.
@@ -42,9 +45,6 @@ bool SliceSearch::try_visit_edges(Direction direction, uint32_t first_node, uint
       direction, slice_.start + 1, slice_.classes[position],
       [&](size_t index, Row row) {
         for (uint32_t i = 0; i < row.size; ++i) {
-          if (i + kPrefetchDistance < row.size) {
-            layer_index_.prefetch_slot(codec.load_vertex(row.neighbors, i + kPrefetchDistance));
-          }
           const Vertex vertex = codec.load_vertex(row.neighbors, i);
           usage_[position].vertices.add_vertex(vertex);
           if (!visit(static_cast<uint32_t>(first_node + index), vertex)) return false;
@@ -66,13 +66,12 @@ bool SliceSearch::try_search_side(Direction direction) {
     if (depth + 1 == side_depth) return true;
     layer_index_ = {};
     if (depth + 2 == side_depth) {
-      chunk_.clear();
-      const auto add_to_chunk = [&](uint32_t parent, Vertex vertex) {
-        chunk_.add_edge(parent, graph_.get_node(parent), vertex, layer_index_);
-        return chunk_.get_memory_bytes() < limits_.chunk_node_count_max * sizeof(LayeredGraph::Node) ||
-               try_match_chunk(direction);
-      };
-      return try_visit_edges(direction, first_node, end_node, add_to_chunk) && try_match_chunk(direction);
+      const double slice_count = 1 / slice_.classes[slice_.get_meeting_position()].get_fraction();
+      const double layer_size = slice_.layer_sizes[direction] *
+                                slice_.classes[slice_.get_position(direction, depth + 1)].get_fraction();
+      return costs_.prefers_bottom_up(layer_size, slice_count)
+                 ? try_match_bottom_up(direction, first_node, end_node)
+                 : try_match_top_down(direction, first_node, end_node);
     }
     const size_t old_bytes = graph_.get_memory_bytes();
     const bool fits = try_visit_edges(direction, first_node, end_node, [&](uint32_t parent, Vertex vertex) {
@@ -85,6 +84,101 @@ bool SliceSearch::try_search_side(Direction direction) {
     if (!fits) return false;
     first_node = end_node;
   }
+}
+
+bool SliceSearch::try_list_candidates(Direction direction) {
+  const VertexClass meeting_class = slice_.classes[slice_.get_meeting_position()];
+  const MeetingFilter::View filter = filter_.get_view();
+  Array<Vertex> meetings;
+  for (Vertex vertex = std::max(slice_.start + 1, slice_.first_meeting_vertex); vertex < vertex_count_;
+       ++vertex) {
+    if (!meeting_class.contains(vertex)) [[likely]] {
+      continue;
+    }
+    if (direction == slice_.smaller_side || filter.contains(vertex)) meetings.push_back(vertex);
+  }
+  const unsigned layer_position = slice_.get_position(direction, slice_.get_depth(direction) - 1);
+  const VertexCodec codec = meeting_stream_.get_codec();
+  return meeting_stream_.visit_rows(
+      meetings.size(), [&](size_t index) { return meetings[index]; }, get_opposite(direction),
+      slice_.start + 1, slice_.classes[layer_position],
+      [&](size_t index, Row row) {
+        Match* candidates = candidates_.extend(row.size);
+        for (uint32_t i = 0; i < row.size; ++i)
+          candidates[i] = make_match(codec.load_vertex(row.neighbors, i), meetings[index]);
+        return is_within_limit();
+      });
+}
+
+bool SliceSearch::try_match_bottom_up(Direction direction, uint32_t first_parent, uint32_t end_parent) {
+  const size_t old_bytes = get_state_bytes();
+  MeetingFilter layer_filter;
+  bool fits = try_list_candidates(direction);
+  if (fits) {
+    layer_filter.assign(candidates_);
+    const size_t arrival_count_max =
+        (limits_.slice_state_bytes_max - std::min(get_state_bytes(), limits_.slice_state_bytes_max)) /
+        sizeof(Match);
+    fits = try_visit_edges(
+        direction, first_parent, end_parent,
+        [this, arrival_count_max, filter = layer_filter.get_view()](uint32_t parent, Vertex vertex) {
+          arrivals_.push_back(make_match(vertex, parent));
+          arrivals_.resize(arrivals_.size() - (filter.contains(vertex) ? 0 : 1));
+          return arrivals_.size() <= arrival_count_max;
+        });
+  }
+  if (fits && layer_filter.try_intersect(arrivals_, candidates_)) {
+    candidates_.shrink_to_fit();
+    sort_keys(candidates_);
+    sort_keys(arrivals_);
+    add_outermost_layer(direction);
+  }
+  for (size_t i = 0; !fits && i < candidates_.size(); ++i) {
+    usage_[slice_.get_meeting_position()].vertices.add_vertex(get_node_index(candidates_[i]));
+    usage_[slice_.get_position(direction, slice_.get_depth(direction) - 1)].vertices.add_vertex(
+        get_meeting_vertex(candidates_[i]));
+  }
+  usage_[slice_.get_meeting_position()].bytes += get_state_bytes() - old_bytes;
+  candidates_ = {};
+  arrivals_ = {};
+  return fits && is_within_limit();
+}
+
+// Merges the sorted arrivals and candidates into nodes and matches.
+void SliceSearch::add_outermost_layer(Direction direction) {
+  const Match* arrival = arrivals_.begin();
+  Match* matches_end = candidates_.begin();
+  for (const Match* candidate = candidates_.begin();
+       candidate != candidates_.end() && arrival != arrivals_.end();) {
+    const Vertex vertex = get_meeting_vertex(*candidate);
+    if (vertex != get_meeting_vertex(*arrival)) {
+      ++(vertex < get_meeting_vertex(*arrival) ? candidate : arrival);
+      continue;
+    }
+    if (arrival + kPrefetchDistance < arrivals_.end())
+      __builtin_prefetch(&graph_.get_node(get_node_index(arrival[kPrefetchDistance])));
+    const uint32_t node = graph_.add_child(get_node_index(*arrival++), vertex);
+    for (; arrival != arrivals_.end() && get_meeting_vertex(*arrival) == vertex; ++arrival) {
+      graph_.merge_edge(node, get_node_index(*arrival), graph_.get_node(get_node_index(*arrival)).walk_count);
+    }
+    for (; candidate != candidates_.end() && get_meeting_vertex(*candidate) == vertex; ++candidate) {
+      *matches_end++ = make_match(get_node_index(*candidate), node);
+    }
+  }
+  arrivals_ = {};
+  candidates_.resize(matches_end - candidates_.begin());
+  candidates_.append(matches_[direction]);
+  matches_[direction] = std::move(candidates_);
+}
+
+bool SliceSearch::try_match_top_down(Direction direction, uint32_t first_parent, uint32_t end_parent) {
+  chunk_.clear();
+  const auto add_to_chunk = [&](uint32_t parent, Vertex vertex) {
+    chunk_.add_edge(parent, graph_.get_node(parent), vertex, layer_index_);
+    return chunk_.get_memory_bytes() < limits_.chunk_node_count_max * sizeof(LayeredGraph::Node) ||
+           try_match_chunk(direction);
+  };
+  return try_visit_edges(direction, first_parent, end_parent, add_to_chunk) && try_match_chunk(direction);
 }
 
 bool SliceSearch::try_match_chunk(Direction direction) {
@@ -128,7 +222,7 @@ bool SliceSearch::try_match_nodes(Direction direction, const LayeredGraph& sourc
 
 // Splits at the position that holds the most state. If that is the meeting vertex and only one is left, its
 // matches are many because of the vertices next to it.
-void SliceSearch::split_slice() {
+void SliceSearch::split_slice(Direction overflowed_side) {
   const unsigned meeting_position = slice_.get_meeting_position();
   PositionUsage& meeting_usage = usage_[meeting_position];
   for (const Direction direction : {kForward, kBackward}) {
@@ -138,7 +232,7 @@ void SliceSearch::split_slice() {
   for (const Direction direction : {kForward, kBackward}) {
     if (meeting_usage.vertices.is_divisible() || slice_.get_depth(direction) < 2) continue;
     usage_[slice_.get_position(direction, slice_.get_depth(direction) - 1)].bytes +=
-        3 * matches_[direction].size_bytes();
+        direction == overflowed_side ? meeting_usage.bytes : 3 * matches_[direction].size_bytes();
   }
   const auto* largest = std::ranges::max_element(usage_, {}, [](const PositionUsage& usage) {
     return std::pair(usage.vertices.is_divisible(), usage.bytes);

@@ -183,7 +183,7 @@ TEST(PathRouterTest, SpillsPathsThatExceedTheBudget) {
   constexpr Vertex kWidth = 200;
   EdgeSet edges = {{1, 2}, {2, 3}};
   for (Vertex i = 4; i < 4 + kWidth; ++i) edges.insert({{0, i}, {i, 1}, {3, i + kWidth}, {i + kWidth, 0}});
-  const SearchOptions options{.send_paths = true, .memory_bytes = size_t{5} << 20};
+  const SearchOptions options{.partition_count = 1, .send_paths = true, .memory_bytes = size_t{5} << 20};
   EXPECT_GT(expect_exact_search(edges, 4 + 2 * kWidth, options).spilled_bytes, 0);
 }
 
