@@ -1,0 +1,80 @@
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "results/segment_reader.h"
+#include "results/segment_writer.h"
+#include "unit/support/error_code.h"
+
+namespace roundtrip {
+namespace {
+
+// Start 9, with a self-loop, and meeting vertex 5, with the heads 9-1, 9-2 and the tails 2-9, 3-9.
+Buffer write_sample_block() {
+  CycleGraph graph;
+  std::array<std::vector<uint32_t>, 2> sides;
+  for (const Direction direction : {kForward, kBackward}) {
+    const uint32_t root = graph.add_node(9, 0, direction, {});
+    for (const Vertex vertex : {1U + direction, 2U + direction}) {
+      sides[direction].push_back(graph.add_node(vertex, 1, direction, {&root, 1}));
+    }
+  }
+  graph.add_group(9, 9, {}, {});
+  graph.add_group(9, 5, sides[kForward], sides[kBackward]);
+  graph.add_group(9, 6, std::span(sides[kForward]).last(1),
+                  std::span(sides[kBackward]).first(1));  // no cycle
+  Buffer block;
+  SegmentWriter writer(
+      [](std::span<const Vertex> vertices, AccountList& accounts) {
+        accounts.clear();
+        for (const Vertex vertex : vertices) accounts.push_back(AccountView::from_integer(vertex));
+      },
+      [&](ByteSpan bytes) { block.append(bytes); });
+  EXPECT_EQ(writer.write_block(graph), 4);
+  return block;
+}
+
+std::multiset<std::string> list_cycles(ByteSpan block, std::string_view required_account = {}) {
+  BlockReader reader(block);
+  uint32_t required_index = kNoVertex;
+  for (uint32_t i = 0; i < reader.get_accounts().size(); ++i) {
+    if (reader.get_accounts()[i].to_string() == required_account) required_index = i;
+  }
+  std::multiset<std::string> cycles;
+  reader.visit_cycles_through(required_index, [&](unsigned length, std::span<const uint32_t> indexes) {
+    for (; !indexes.empty(); indexes = indexes.subspan(length)) {
+      std::string cycle;
+      for (const uint32_t index : indexes.first(length)) cycle += reader.get_accounts()[index].to_string();
+      cycles.insert(cycle);
+    }
+  });
+  return cycles;
+}
+
+TEST(SegmentTest, DecodesCyclesInCanonicalRotation) {
+  const Buffer block = write_sample_block();
+  EXPECT_EQ(list_cycles(block), (std::multiset<std::string>{"9", "1529", "1539", "2539"}));
+  EXPECT_EQ(list_cycles(block, "2"), (std::multiset<std::string>{"1529", "2539"}));
+  EXPECT_EQ(list_cycles(block, "5").size(), 3);
+  EXPECT_EQ(read_block_accounts(block).size(), 5);
+}
+
+// Stored segments must stay readable: these are the bytes of format version 1.
+TEST(SegmentTest, KeepsTheStoredFormat) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(write_sample_block(), "")),
+            "525443011400000005994b6c661682830501010804000102000001220002050502070105");
+}
+
+TEST(SegmentTest, RejectsEveryFlippedBitAndEveryTruncation) {
+  Buffer block = write_sample_block();
+  for (size_t bit = 0; bit < 8 * block.size(); ++bit) {
+    block[bit / 8] ^= 1 << bit % 8;
+    EXPECT_EQ(catch_error_code([&] { list_cycles(block); }), ErrorCode::kCorrupt) << bit;
+    block[bit / 8] ^= 1 << bit % 8;
+    EXPECT_EQ(catch_error_code([&] { list_cycles(std::span(block).first(bit / 8)); }), ErrorCode::kCorrupt);
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip
