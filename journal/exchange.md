@@ -60,5 +60,10 @@ W = 1 takes 2.0 ns per record, hash and handler included.
 - **A lost last packet** leaves no gap in the sequence numbers. A worker that has waited 2 s, or that ends, sends
   a probe on each link that it used. It also waits for delivery before it ends, since only the sender learns of
   a failed connection.
-- **Aborts** first travelled on the workers' own streams. The reset test hung: the only worker that could tell
-  the isolated one had just lost its stream to it. An abort is now a separate call.
+- **Aborts** first travelled on the workers' own streams, and the service tests hung. After a reset, the only
+  worker that could tell the isolated one has just lost its stream to it. An abort is now a separate call.
+
+## Fuzzing
+
+Ten minutes each under ASan and UBSan, with no finding: 4.2 million inputs to `exchange_fuzzer` and 0.56 million
+to `frame_fuzzer`.
