@@ -24,9 +24,12 @@ constexpr unsigned kPortLimit = 65536;
 // A cluster may not have bound its ports yet for this long after it reserved them.
 constexpr time_t kStartSecondsMax = 120;
 
+// Best first. Some machines have an ephemeral range that leaves nothing else.
+enum class PortClass : uint8_t { kPreferred, kLow, kEphemeral };
+
 struct Candidate {
+  PortClass port_class;
   time_t reserved_time;  // 0 if no existing cluster holds the block
-  bool is_low;
   uint16_t first_port;
 };
 
@@ -61,14 +64,15 @@ std::vector<Candidate> list_candidates(const fs::path& registry) {
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> ephemeral_first >> ephemeral_last;
   std::vector<Candidate> candidates;
   for (unsigned port = kLowestPort; port < kPortLimit; port += kPortsPerBlock) {
-    if (port + kPortsPerBlock > ephemeral_first && port <= ephemeral_last) continue;
+    PortClass port_class = port < kLowestPreferredPort ? PortClass::kLow : PortClass::kPreferred;
+    if (port + kPortsPerBlock > ephemeral_first && port <= ephemeral_last) port_class = PortClass::kEphemeral;
     const time_t reserved_time = get_reserved_time(registry / std::to_string(port));
     if (reserved_time + kStartSecondsMax > time(nullptr)) continue;
-    candidates.push_back({reserved_time, port < kLowestPreferredPort, static_cast<uint16_t>(port)});
+    candidates.push_back({port_class, reserved_time, static_cast<uint16_t>(port)});
   }
   std::ranges::shuffle(candidates, std::minstd_rand(std::random_device()()));
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::pair(candidate.reserved_time, candidate.is_low);
+    return std::pair(candidate.port_class, candidate.reserved_time);
   });
   return candidates;
 }
@@ -101,10 +105,8 @@ std::vector<uint16_t> reserve_port_blocks(const fs::path& registry, const fs::pa
     if (can_bind_block(candidate.first_port)) hold_block(candidate.first_port);
     if (blocks.size() == block_count) return blocks;
   }
-  throw Error(
-      ErrorCode::kUnavailable,
-      "the cluster needs {} loopback ports outside net.ipv4.ip_local_port_range, but only {} are free",
-      block_count * kPortsPerBlock, blocks.size() * kPortsPerBlock);
+  throw Error(ErrorCode::kUnavailable, "the cluster needs {} loopback ports, but only {} are free",
+              block_count * kPortsPerBlock, blocks.size() * kPortsPerBlock);
 }
 
 }  // namespace roundtrip

@@ -42,6 +42,9 @@ struct SubmitCommand {
     const Json specification = options.build_specification(job);
     ApiClient client = connect_client(invocation.connection);
     Json status = submit_job(client, job, specification);
+    if (status.at("state") == "failed" || status.at("state") == "cancelled") {
+      print_message("Job {} exists already. `resume` continues it, and `delete` frees its name.", job);
+    }
     if (should_wait) status = wait_for_job(client, job, 0);
     write_job_status(status, invocation.json);
     return should_wait || status.at("state") == "failed" ? report_job_outcome(status) : ExitCode::kSuccess;

@@ -1,15 +1,19 @@
 """`roundtrip export`, read back with DuckDB and pyarrow."""
 
+import dataclasses
 import json
 
 import duckdb
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 
-from tests.cluster.jobs import create_job_name
+from tests.cluster.jobs import JobRunner, create_job_name
 from tests.harness.client import Client
+from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import AMBIGUOUS_IDS, write_edges
 from tests.harness.oracle import Answer, Component, check_answer, check_figures, solve_by_brute_force
+from tests.harness.s3_server import BUCKET, start_s3_server
 
 pytestmark = pytest.mark.sanitized
 
@@ -78,6 +82,22 @@ def test_export_with_the_read_only_token(cluster, job, tmp_path):
     )
     client.run("export", job, tmp_path / "out")
     check_export(tmp_path / "out")
+
+
+def test_export_to_s3(program, tmp_path, tmp_path_factory):
+    location = f"s3://{BUCKET}/results/"
+    with start_s3_server(tmp_path_factory.mktemp("s3")) as server:
+        program = dataclasses.replace(program, extra_environment=server.environment)
+        with LocalCluster(program, tmp_path / "cluster", nodes=3) as cluster:
+            job = JobRunner(cluster.client, tmp_path).check_graph(EDGES, EXPECTED)["job"]
+            cluster.client.run("export", job, location, "--format", "csv")
+            cluster.client.run("export", job, location, expected_exit_code=2)
+            cluster.client.run("export", job, location, "--overwrite")
+        (tmp_path / "copy").mkdir()
+        pyarrow.fs.copy_files(
+            f"{BUCKET}/results", str(tmp_path / "copy"), source_filesystem=server.file_system
+        )
+    check_export(tmp_path / "copy")
 
 
 def test_existing_files_are_never_overwritten_silently(jobs, job, tmp_path):

@@ -115,6 +115,22 @@ def test_wait_outlasts_the_node_that_it_asks(own_cluster, program, tmp_path, sig
     assert own_cluster.client.run("component", "job", "b").parse_json()[0]["component"] == "a"
 
 
+@pytest.mark.parametrize("arguments", [[], ["--limit", 10**9]], ids=["segments", "text"])
+def test_node_dies_in_mid_stream(own_cluster, program, tmp_path, arguments):
+    directory = generate_graph(program, "generated-1m", tmp_path / "input")
+    cycle_count = own_cluster.client.submit_job("job", directory, wait=True)["cycle_count"]
+    victim, survivor = own_cluster.list_workers()
+    endpoints = f"{victim.endpoint},{survivor.endpoint}"
+    command = own_cluster.client.get_command("cycles", "job", "--endpoint", endpoints, *arguments)
+    with start_process(command, program) as process:
+        # The output is far larger than the pipe and the socket buffers, so the client is blocked now.
+        assert process.stdout.readline() and process.stdout.readline()
+        victim.kill()
+        row_count = 1 + sum(1 for _ in process.stdout)
+        outcome = (process.wait(), row_count == cycle_count, "incomplete" in process.stderr.read())
+    assert outcome == ((5, False, True) if arguments else (0, True, False))
+
+
 def test_unreachable_segments(program, tmp_path):
     with LocalCluster(program, tmp_path / "cluster", nodes=10, threads=1) as cluster:
         client, workers = cluster.client, {node.id: node for node in cluster.list_workers()}
