@@ -37,15 +37,18 @@ uint32_t choose_piece_count(uint64_t graph_bytes, uint64_t worker_count, const P
   return static_cast<uint32_t>(piece_count);
 }
 
-}  // namespace
-
-uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
+uint64_t estimate_vertex_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
   if (totals.cyclic_vertex_count() == 0) return 0;
   uint64_t account_bytes = 0;
   for (const GraphShard& shard : shards) account_bytes += shard.accounts().size();
-  const uint64_t vertex_bytes =
-      kPieceBytesPerVertex + divide_rounding_up(account_bytes, totals.account_count());
-  return totals.cyclic_vertex_count() * vertex_bytes +
+  return totals.cyclic_vertex_count() *
+         (kPieceBytesPerVertex + divide_rounding_up(account_bytes, totals.account_count()));
+}
+
+}  // namespace
+
+uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
+  return estimate_vertex_bytes(shards, totals) +
          2 * totals.cyclic_edge_count() * VertexCodec(totals.cyclic_vertex_count()).get_width();
 }
 
@@ -62,8 +65,11 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
   };
   PartitionRequest common;
   common.set_partition_count(options.partition_count);
-  common.set_piece_count(choose_piece_count(
-      estimate_ranked_graph_bytes(shards, merge_scc_results(components)), shards.size(), options));
+  // A PieceBuilder holds each vertex twice while it puts the accounts in rank order.
+  const ComponentTotals totals = merge_scc_results(components);
+  const uint64_t build_bytes =
+      estimate_ranked_graph_bytes(shards, totals) + estimate_vertex_bytes(shards, totals);
+  common.set_piece_count(choose_piece_count(build_bytes, shards.size(), options));
   common.set_range_count(options.range_count);
   common.set_max_length(options.max_length);
   common.set_largest_component_id(

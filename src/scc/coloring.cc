@@ -28,10 +28,6 @@ struct ColorPolicy {
   }
 };
 
-bool has_edges(const ResidualGraph& graph, uint32_t index) {
-  return graph.rows[kForward].get_degree(index) > 0 || graph.rows[kBackward].get_degree(index) > 0;
-}
-
 bool try_propagate_colors(SccWorker& worker, const ResidualGraph& graph, ColorPolicy& policy,
                           uint64_t sparse_round_limit) {
   Traversal traversal(worker, graph.rows, 32);
@@ -52,7 +48,7 @@ bool try_split_by_colors(SccWorker& worker, ResidualGraph& graph, uint64_t spars
   if (!try_propagate_colors(worker, graph, policy, sparse_round_limit)) return false;
   Array<EdgeGroup> groups(worker.row_count, kRemovedGroup);
   for (uint32_t index = 0; index < worker.row_count; ++index) {
-    if (!has_edges(graph, index)) continue;
+    if (graph.get_degree(index) == 0) continue;
     const uint32_t forward_color = policy.colors[kForward][index];
     const uint32_t backward_color = policy.colors[kBackward][index];
     if (forward_color == backward_color) {

@@ -23,6 +23,7 @@ struct PivotLabels {
   std::array<Array<uint8_t>, 2> pivots;
   // Vertices that were reached backward but did not pass the label on.
   std::vector<bool> is_unexpanded;
+  bool has_converged = false;
 
   uint32_t get_label(Direction direction, uint32_t index) const { return pivots[direction][index]; }
   bool receive_label(Direction direction, uint32_t index, uint32_t label) {
@@ -62,19 +63,18 @@ uint32_t select_pivot(const std::array<Adjacency, 2>& rows) {
   return pivot;
 }
 
-PivotLabels traverse_from_pivots(SccWorker& worker, const std::array<Adjacency, 2>& rows,
-                                 const PivotSet& pivots, unsigned label_bits) {
+// `pivot` is a local index or kNoVertex. Its label is the worker's index, or 0 if `label_bits` is 0.
+PivotLabels traverse_from_pivot(SccWorker& worker, const std::array<Adjacency, 2>& rows, uint32_t pivot,
+                                unsigned label_bits) {
   PivotLabels labels;
   Traversal traversal(worker, rows, label_bits);
-  for (Array<uint8_t>& direction_pivots : labels.pivots) direction_pivots.assign(worker.row_count, kNoPivot);
-  if (worker.shard_index < kPivotCountMax && pivots[worker.shard_index]) {
-    const uint32_t pivot = select_pivot(rows);
-    for (const Direction direction : kDirections) {
-      labels.receive_label(direction, pivot, label_bits > 0 ? worker.shard_index : 0);
-      traversal.activate_vertex(direction, pivot);
-    }
+  for (const Direction direction : kDirections) {
+    labels.pivots[direction].assign(worker.row_count, kNoPivot);
+    if (pivot == kNoVertex) continue;
+    labels.receive_label(direction, pivot, label_bits > 0 ? worker.shard_index : 0);
+    traversal.activate_vertex(direction, pivot);
   }
-  traversal.try_converge(labels, kSparseRoundLimit);
+  labels.has_converged = traversal.try_converge(labels, kSparseRoundLimit);
   labels.is_unexpanded.resize(worker.row_count);
   for (uint32_t index = 0; index < worker.row_count; ++index) {
     labels.is_unexpanded[index] = traversal.is_active(kBackward, index);
@@ -125,11 +125,13 @@ PivotSet select_connected_pivots(std::vector<PivotSet> links) {
 // All pivots that label a vertex in the result are in one component.
 PivotLabels label_from_connected_pivots(SccWorker& worker, const std::array<Adjacency, 2>& rows) {
   const uint32_t pivot_count = std::min(worker.exchange.get_worker_count(), kPivotCountMax);
-  PivotLabels labels = traverse_from_pivots(worker, rows, ~PivotSet(), std::bit_width(pivot_count - 1));
+  const uint32_t pivot = worker.shard_index < pivot_count ? select_pivot(rows) : kNoVertex;
+  PivotLabels labels = traverse_from_pivot(worker, rows, pivot, std::bit_width(pivot_count - 1));
   const PivotSet connected = select_connected_pivots(find_pivot_links(worker, labels, pivot_count));
   if (connected.count() == pivot_count) return labels;
   labels = {};
-  return traverse_from_pivots(worker, rows, connected, 0);
+  const bool is_connected = pivot != kNoVertex && connected[worker.shard_index];
+  return traverse_from_pivot(worker, rows, is_connected ? pivot : kNoVertex, 0);
 }
 
 Vertex find_next_proxy(SccWorker& worker) {
@@ -168,6 +170,25 @@ std::vector<bool> contract_core(SccWorker& worker, Adjacency in_edges, ResidualG
   rows = {};
   graph = make_residual_graph(worker, builder.finish());
   return is_in_core;
+}
+
+void finish_core_component(SccWorker& worker, ResidualGraph& graph) {
+  const PivotLabels labels = traverse_from_pivot(worker, graph.rows, worker.get_proxy_index(), 0);
+  if (!labels.has_converged) return;
+  Array<EdgeGroup> groups(worker.row_count);
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    const bool is_descendant = labels.is_reached(kForward, index);
+    const bool is_ancestor = labels.is_reached(kBackward, index);
+    groups[index] =
+        is_descendant && is_ancestor ? kRemovedGroup : kDefaultGroup + is_descendant + 2 * is_ancestor;
+  }
+  if (!is_worth_rebuilding(worker, graph, groups)) return;
+  const auto representative = static_cast<Vertex>(
+      worker.exchange.reduce_all(worker.get_vertex(worker.get_proxy_index()), Reduction::kMin));
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    if (groups[index] == kRemovedGroup) worker.representatives[index] = representative;
+  }
+  rebuild_graph(worker, graph, groups);
 }
 
 }  // namespace roundtrip

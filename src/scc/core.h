@@ -18,4 +18,8 @@ namespace roundtrip {
 // and belongs to the component of the proxies. `in_edges` has a row for the proxy.
 std::vector<bool> contract_core(SccWorker& worker, Adjacency in_edges, ResidualGraph& graph);
 
+// The sample can miss a whole community that few edges enter. This traversal from the proxies uses all edges
+// of `graph`, and finishes their component unless that is too deep or too small to be worth it.
+void finish_core_component(SccWorker& worker, ResidualGraph& graph);
+
 }  // namespace roundtrip

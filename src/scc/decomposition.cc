@@ -52,7 +52,7 @@ void log_step(const SccWorker& worker, std::string_view step, const ResidualGrap
 }
 
 void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const GatherLimits& gather_limits) {
-  const auto initial_edge_count = static_cast<double>(graph.edge_count);
+  const auto initial_edge_count = static_cast<double>(graph.edge_count + 1);
   StepLimits limits;
   VertexEliminator eliminator(worker);
   const auto finish_step = [&](std::string_view step) {
@@ -66,6 +66,10 @@ void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const Gath
     return graph.edge_count <=
            (limits.get_level() == 0 ? gather_limits.eager_edge_count : gather_limits.stalled_edge_count);
   };
+  if (!can_gather()) {
+    finish_core_component(worker, graph);
+    finish_step("finish_core");
+  }
   while (!can_gather()) {
     trim_graph(worker, graph, limits.get_sparse_round_limit() / 2);
     finish_step("trim");

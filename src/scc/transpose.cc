@@ -39,17 +39,21 @@ void RowBuilder::send_edges(std::span<const Vertex> vertices, Vertex neighbor, E
 }
 
 void RowBuilder::receive_edges(ByteSpan batch) {
-  const size_t group_offset = index_codec_.get_width() + vertex_codec_.get_width();
-  for (const uint8_t* record = batch.data(); record < batch.data() + batch.size();
-       record += group_offset + sizeof(EdgeGroup)) {
-    uint32_t row = index_codec_.load_vertex(record);
-    if (select_row_ && (row = select_row_(row, record[group_offset])) == kNoRow) continue;
-    ++degrees_[row];
-    ++stored_count_;
-    uint32_t* pair = pairs_.extend(2);
-    pair[0] = row;
-    pair[1] = vertex_codec_.load_vertex(record + index_codec_.get_width());
+  const VertexCodec index_codec = index_codec_;
+  const VertexCodec vertex_codec = vertex_codec_;
+  const size_t group_offset = index_codec.get_width() + vertex_codec.get_width();
+  const size_t record_bytes = group_offset + sizeof(EdgeGroup);
+  uint32_t* const first_pair = pairs_.extend(batch.size() / record_bytes * 2);
+  uint32_t* pair = first_pair;
+  for (const uint8_t* record = batch.data(); record < batch.data() + batch.size(); record += record_bytes) {
+    const uint32_t index = index_codec.load_vertex(record);
+    pair[0] = select_row_ ? select_row_(index, record[group_offset]) : index;
+    pair[1] = vertex_codec.load_vertex(record + index_codec.get_width());
+    pair += pair[0] == kNoRow ? 0 : 2;
   }
+  pairs_.resize(pair - pairs_.data());
+  stored_count_ += (pair - first_pair) / 2;
+  for (const uint32_t* row = first_pair; row != pair; row += 2) ++degrees_[*row];
   if (pairs_.size_bytes() < kQueueBatchBytes) return;
   queue_.push_batch(as_bytes(pairs_));
   pairs_.clear();
@@ -89,6 +93,16 @@ ResidualGraph make_residual_graph(SccWorker& worker, Adjacency out_edges) {
   ResidualGraph graph{.rows = {std::move(out_edges), builder.finish()}};
   graph.edge_count = builder.get_sent_count();
   return graph;
+}
+
+bool is_worth_rebuilding(SccWorker& worker, const ResidualGraph& graph, const Array<EdgeGroup>& groups) {
+  constexpr uint64_t kEdgeCountPerRemovedEdgeMax = 16;
+  uint64_t removed_count = 0;
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    if (groups[index] == kRemovedGroup) removed_count += graph.get_degree(index);
+  }
+  removed_count = worker.exchange.reduce_all(removed_count, Reduction::kSum);
+  return removed_count * kEdgeCountPerRemovedEdgeMax >= graph.edge_count;
 }
 
 void rebuild_graph(SccWorker& worker, ResidualGraph& graph, const Array<EdgeGroup>& groups,

@@ -49,6 +49,10 @@ class RowBuilder {
 // Removes duplicates and self-loops from `out_edges`, and derives the in-edges.
 ResidualGraph make_residual_graph(SccWorker& worker, Adjacency out_edges);
 
+// Returns whether the vertices of kRemovedGroup have enough of the edges to pay for a rebuild. If not, a
+// later step finds their components again.
+bool is_worth_rebuilding(SccWorker& worker, const ResidualGraph& graph, const Array<EdgeGroup>& groups);
+
 // Keeps the edges whose endpoints have the same entry in `groups`, unless that is kRemovedGroup.
 // `send_more_edges` may add out-edges to the vertices of kDefaultGroup; it can still read `graph`.
 void rebuild_graph(SccWorker& worker, ResidualGraph& graph, const Array<EdgeGroup>& groups,

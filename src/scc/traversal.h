@@ -50,15 +50,18 @@ class Traversal {
     return round.finish(sent_count);
   }
 
-  // Returns true once no vertex is active, or false after `sparse_round_limit` sparse rounds: those whose
-  // time goes to latency rather than to edges.
+  // Returns true once no vertex is active, or false once the traversal is bound by latency. It may run
+  // `sparse_round_limit` rounds ahead of those that its labels pay for, so it crosses short links between
+  // large communities but does not follow a long chain.
   template <class Policy>
   bool try_converge(Policy& policy, uint64_t sparse_round_limit) {
-    constexpr uint64_t kSparseLabelsPerWorker = 2048;
-    for (uint64_t sparse_round_count = 0; sparse_round_count < sparse_round_limit;) {
+    constexpr uint64_t kWorkerLabelsPerRound = 1024;
+    const uint64_t round_cost = kWorkerLabelsPerRound * worker_.exchange.get_worker_count();
+    const uint64_t credit_max = sparse_round_limit * round_cost;
+    for (uint64_t credit = credit_max; credit >= round_cost;) {
       const uint64_t sent_count = run_round(policy);
       if (sent_count == 0) return true;
-      sparse_round_count += sent_count < kSparseLabelsPerWorker * worker_.exchange.get_worker_count();
+      credit = std::min(credit - round_cost + sent_count, credit_max);
     }
     return false;
   }

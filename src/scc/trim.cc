@@ -39,7 +39,7 @@ void trim_graph(SccWorker& worker, ResidualGraph& graph, uint64_t sparse_round_l
     traversal.try_converge(policy, sparse_round_limit);
   }
   policy.sender_counts = {};
-  rebuild_graph(worker, graph, policy.groups);
+  if (is_worth_rebuilding(worker, graph, policy.groups)) rebuild_graph(worker, graph, policy.groups);
 }
 
 }  // namespace roundtrip

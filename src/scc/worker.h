@@ -15,6 +15,10 @@ namespace roundtrip {
 struct ResidualGraph {
   std::array<Adjacency, 2> rows;  // by Direction
   uint64_t edge_count = 0;        // over all workers
+
+  uint64_t get_degree(uint32_t index) const {
+    return uint64_t{rows[kForward].get_degree(index)} + rows[kBackward].get_degree(index);
+  }
 };
 
 struct SccWorker {

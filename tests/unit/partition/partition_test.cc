@@ -64,7 +64,7 @@ AccountEdges list_expected_edges(const TestGraph& graph) {
   AccountEdges edges;
   for (const auto& [source, target] : graph.edges) {
     if (components[source] == components[target])
-      edges.emplace_back(make_account_id(source), make_account_id(target));
+      edges.emplace_back(graph.make_account_id(source), graph.make_account_id(target));
   }
   std::ranges::sort(edges);
   edges.erase(std::unique(edges.begin(), edges.end()), edges.end());
@@ -158,8 +158,9 @@ TEST_F(PartitionTest, AcyclicGraphHasNoVerticesAndNoRanges) {
 }
 
 TEST_F(PartitionTest, RanksAnAccountThatHasOnlyASelfLoop) {
-  run_phases({3, {{0, 1}, {1, 1}, {1, 2}}}, 40, {.partition_count = 3});
-  EXPECT_THAT(ranked.accounts, testing::ElementsAre(make_account_id(1)));
+  const TestGraph graph{3, {{0, 1}, {1, 1}, {1, 2}}};
+  run_phases(graph, 40, {.partition_count = 3});
+  EXPECT_THAT(ranked.accounts, testing::ElementsAre(graph.make_account_id(1)));
   EXPECT_THAT(ranked.rows[kForward][0], testing::ElementsAre(0));
 }
 
@@ -187,7 +188,7 @@ TEST_F(PartitionTest, ReportsTheHubAndGivesItARangeOfItsOwn) {
   run_phases(graph, 5, {.partition_count = 2, .range_count = 64});
   check_result(graph);
   const HeavyAccount& heaviest = result.plan().heavy_accounts(0);
-  EXPECT_EQ(heaviest.account(), make_account_id(hub));
+  EXPECT_EQ(heaviest.account(), graph.make_account_id(hub));
   EXPECT_EQ(heaviest.in_degree(), kVertexCount);
   EXPECT_EQ(heaviest.out_degree(), kVertexCount);
   EXPECT_EQ(result.plan().heavy_accounts(7).account(), ranked.accounts[7]);
@@ -198,7 +199,9 @@ TEST_F(PartitionTest, ReportsTheHubAndGivesItARangeOfItsOwn) {
 }
 
 TEST_F(PartitionTest, SpillsAndTakesSeveralPassesWithTheMinimumMemory) {
-  const TestGraph graph = make_chain(make_clique(2), 330000);
+  // The accounts alone are 20 MB a worker, which is more than its budget.
+  TestGraph graph = make_chain(make_clique(2), 20000);
+  graph.account_prefix.assign(1000, 'a');
   run_phases(graph, 2, {.partition_count = 3}, true);
   check_result(graph);
   EXPECT_GT(totals.spilled_bytes, 0);

@@ -28,7 +28,7 @@ ComponentsByAccount label_expected_components(const TestGraph& graph) {
   std::vector<Component> components(graph.vertex_count);
   for (uint32_t vertex = 0; vertex < graph.vertex_count; ++vertex) {
     Component& component = components[roots[vertex]];
-    const std::string id = make_account_id(vertex);
+    const std::string id = graph.make_account_id(vertex);
     if (component.size++ == 0 ||
         std::pair(id.size(), id) < std::pair(component.label.size(), component.label)) {
       component.label = id;
@@ -36,7 +36,7 @@ ComponentsByAccount label_expected_components(const TestGraph& graph) {
   }
   ComponentsByAccount result;
   for (uint32_t vertex = 0; vertex < graph.vertex_count; ++vertex) {
-    result[make_account_id(vertex)] = components[roots[vertex]];
+    result[graph.make_account_id(vertex)] = components[roots[vertex]];
   }
   return result;
 }
@@ -174,6 +174,43 @@ INSTANTIATE_TEST_SUITE_P(
         DeepGraphCase{"AcyclicLadder", [] { return make_grid(15000, 2, Links::kOneWay, Links::kOneWay); }},
         DeepGraphCase{"WideRing", [] { return make_grid(8000, 4, Links::kOneWay, Links::kTwoWay, true); }}),
     [](const auto& parameter) { return parameter.param.name; });
+
+// The sample of in-edges rarely has the one edge into a community, and most communities have no pivot.
+TEST(SccTest, MatchesOracleOnARingOfCommunities) {
+  for (const bool is_closed : {true, false}) {
+    check_scc(make_chain(make_clique(30), 12, is_closed), {.worker_count = 3});
+  }
+}
+
+// Shard 0 has so many accounts that its last vertices are above 2^31. They lie on a cycle with a tail.
+TEST(SccTest, HandlesVerticesAbove31Bits) {
+  constexpr uint32_t kWorkerCount = 512;
+  constexpr uint32_t kFirstIndex = (uint32_t{1} << 31) / kWorkerCount;
+  const VertexNumbering numbering(kWorkerCount);
+  MemoryBlobs blobs;
+  std::vector<SccResult> results(kWorkerCount);
+  run_worker_group({.worker_count = kWorkerCount, .memory_bytes = size_t{1} << 30}, blobs,
+                   [&](WorkerContext& context) {
+                     const uint32_t shard = context.exchange.get_worker_index();
+                     ShardWriter writer(blobs, shard);
+                     for (uint32_t index = 0; index < (shard == 0 ? kFirstIndex + 3 : 0); ++index) {
+                       writer.append_account(AccountView::from_integer(index));
+                     }
+                     if (shard == 0) {
+                       writer.append_in_edge(kFirstIndex, numbering.make_vertex(kFirstIndex + 1, 0));
+                       writer.append_in_edge(kFirstIndex + 1, numbering.make_vertex(kFirstIndex, 0));
+                       writer.append_in_edge(kFirstIndex + 2, numbering.make_vertex(kFirstIndex + 1, 0));
+                     }
+                     SccRequest request;
+                     *request.mutable_shard() = writer.finish();
+                     request.set_gather_edge_limit(0);
+                     results[shard] = run_scc(context, request);
+                   });
+  const ComponentTotals totals = merge_scc_results(results);
+  EXPECT_EQ(totals.component_count(), kFirstIndex + 2);
+  EXPECT_EQ(totals.largest_component_size(), 2);
+  EXPECT_EQ(totals.cyclic_edge_count(), 2);
+}
 
 TEST(SccTest, SpillsWithTheMinimumMemory) {
   TestGraph graph = make_random_graph(20000, 120000, 1, true);

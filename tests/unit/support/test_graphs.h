@@ -14,7 +14,13 @@ namespace roundtrip {
 struct TestGraph {
   uint32_t vertex_count = 0;
   std::vector<std::pair<uint32_t, uint32_t>> edges;  // (source, target); may repeat
+  std::string account_prefix;
 
+  // Distinct IDs whose order is unrelated to the vertex numbers; every third is not an integer.
+  std::string make_account_id(uint32_t vertex) const {
+    const uint32_t number = vertex * 2654435761u;
+    return account_prefix + (vertex % 3 == 2 ? fmt::format("x{:x}", number) : std::to_string(number));
+  }
   void add_two_way_edge(uint32_t first, uint32_t second) {
     edges.emplace_back(first, second);
     edges.emplace_back(second, first);
@@ -122,12 +128,6 @@ inline std::vector<uint32_t> find_expected_components(const TestGraph& graph) {
   return components;
 }
 
-// Distinct IDs whose order is unrelated to the vertex numbers; every third is not an integer.
-inline std::string make_account_id(uint32_t vertex) {
-  const uint32_t number = vertex * 2654435761u;
-  return vertex % 3 == 2 ? fmt::format("x{:x}", number) : std::to_string(number);
-}
-
 // Writes the shards as the ingest phase would.
 inline std::vector<GraphShard> write_shards(const TestGraph& graph, uint32_t shard_count, BlobAccess& blobs) {
   const VertexNumbering numbering(shard_count);
@@ -137,7 +137,7 @@ inline std::vector<GraphShard> write_shards(const TestGraph& graph, uint32_t sha
   std::vector<uint32_t> account_counts(shard_count);
   std::vector<Vertex> vertices;
   for (uint32_t vertex = 0; vertex < graph.vertex_count; ++vertex) {
-    const std::string id = make_account_id(vertex);
+    const std::string id = graph.make_account_id(vertex);
     const AccountView account = AccountView::parse_text(id);
     const auto shard = static_cast<uint32_t>(select_bucket(account.compute_hash(), shard_count));
     writers[shard]->append_account(account);
