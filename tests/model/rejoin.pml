@@ -1,0 +1,243 @@
+/*
+ * The start rule of the etcd supervisor (docs/metadata.md), over an abstract Raft with three members.
+ *
+ * A log is a set of entries, a bit each; an election and a replication are single steps. Members stop at any
+ * time, and once a stopped member's disk returns to any earlier state, the empty one included. The supervisors
+ * read each other's reports one at a time, so their collections interleave.
+ *
+ * Each BUG_ macro removes one safeguard. check.sh requires an assertion to fail for each.
+ */
+
+#define TERM_MAX 3
+#define STOPS_MAX 4
+#define NEXT(member) (((member) + 1) % 3)
+#define PREVIOUS(member) (((member) + 2) % 3)
+#define NONE 7
+
+typedef Disk {
+  byte term;
+  byte entries;
+  byte position /* 16 * the last entry's term + the entry count */
+};
+
+Disk disk[3];
+Disk saved_disk; /* an earlier state of member 0, which by symmetry is the one whose disk fails */
+bool has_disk_failed;
+byte entry_count, stop_count;
+bool has_written;
+
+bool is_running[3] = true;
+bool is_leader[3];
+byte matched_entries[9]; /* by 3 * leader + follower: what the follower has acknowledged */
+byte acknowledged_entries;
+
+/* The reports. */
+byte stop_id[3];
+bool is_withdrawn[3];
+byte planned_stop_id[9]; /* by 3 * planner + member: the stop_id with which the member may start */
+#define REPORTED_ID(member) ((is_running[member] || is_withdrawn[member]) -> 0 : stop_id[member])
+
+/* By member, the progress of its supervisor. A stop resets it. */
+mtype = { idle, read_next, read_both, reread_next, reread_both, following, term_advanced, permitted };
+mtype step[3] = idle;
+byte seen_id[9];       /* by 3 * reader + member, as is the next */
+byte seen_position[9];
+byte old_term[3] = NONE;
+
+#define SEEN(reader, member) seen_position[3 * (reader) + (member)]
+#define IS_AHEAD(reader, left, right) \
+  (SEEN(reader, left) > SEEN(reader, right) || (SEEN(reader, left) == SEEN(reader, right) && (left) < (right)))
+#define CAN_REPLICATE(leader, follower) \
+  (is_leader[leader] && is_running[follower] && disk[follower].term <= disk[leader].term)
+#define HAS_PLAN_FOR(planner, member) \
+  (is_running[planner] && planned_stop_id[3 * (planner) + (member)] == stop_id[member])
+
+hidden byte loop_index;
+
+inline copy_disk(target, source) {
+  target.term = source.term;
+  target.entries = source.entries;
+  target.position = source.position
+}
+
+inline append_entry(leader) {
+  disk[leader].entries = disk[leader].entries | (1 << entry_count);
+  disk[leader].position = 16 * disk[leader].term + disk[leader].position % 16 + 1;
+  entry_count++
+}
+
+inline step_down(member) {
+  is_leader[member] = false;
+  matched_entries[3 * member + NEXT(member)] = 0;
+  matched_entries[3 * member + PREVIOUS(member)] = 0
+}
+
+inline hold_election(candidate, voter) {
+  is_running[candidate] && is_running[voter] && !is_leader[candidate] && entry_count < TERM_MAX + has_written &&
+  disk[candidate].position >= disk[voter].position ->
+  disk[voter].term = 1 + (disk[voter].term > disk[candidate].term -> disk[voter].term : disk[candidate].term);
+  disk[candidate].term = disk[voter].term;
+  step_down(voter);
+  is_leader[candidate] = true;
+  assert((disk[candidate].entries & acknowledged_entries) == acknowledged_entries);
+  append_entry(candidate)
+}
+
+/* The leader's last entry is of its own term, so two copies commit its whole log. */
+inline replicate_log(leader, follower) {
+  /* etcd panics if a follower lacks what the leader knows it to have acknowledged. */
+  assert((disk[follower].entries & matched_entries[3 * leader + follower]) == matched_entries[3 * leader + follower]);
+  step_down(follower);
+  copy_disk(disk[follower], disk[leader]);
+  matched_entries[3 * leader + follower] = disk[leader].entries;
+  assert((disk[leader].entries & acknowledged_entries) == acknowledged_entries);
+  acknowledged_entries = disk[leader].entries
+}
+
+inline clear_collection(member) {
+  for (loop_index : 0 .. 2) {
+    seen_id[3 * member + loop_index] = 0;
+    SEEN(member, loop_index) = 0
+  }
+  step[member] = idle;
+  is_withdrawn[member] = false
+}
+
+inline clear_plan(member) {
+  for (loop_index : 0 .. 2) { planned_stop_id[3 * member + loop_index] = 0 }
+}
+
+inline read_report(reader, member) {
+  seen_id[3 * reader + member] = stop_id[member];
+  SEEN(reader, member) = disk[member].position
+}
+
+inline withdraw_stop_id(member) {
+#ifdef BUG_NO_WITHDRAWAL
+  skip
+#else
+  is_withdrawn[member] = true
+#endif
+}
+
+/* Includes `member` if it is the second most advanced, or as advanced as the planner. */
+inline plan_member(planner, member, other) {
+#ifdef BUG_START_ALL
+  planned_stop_id[3 * planner + member] = seen_id[3 * planner + member]
+#else
+  planned_stop_id[3 * planner + member] =
+      ((IS_AHEAD(planner, member, other) || SEEN(planner, member) == SEEN(planner, planner))
+       -> seen_id[3 * planner + member] : 0)
+#endif
+}
+
+/* One commit by the two other members, which admission observes. */
+inline commit_without(member, leader, follower) {
+  !is_running[member] && CAN_REPLICATE(leader, follower) && (step[member] == idle || step[member] == term_advanced) ->
+  replicate_log(leader, follower);
+  if
+  :: step[member] == idle && old_term[member] == NONE ->
+#ifdef BUG_NO_NEW_TERM
+    old_term[member] = 0
+#else
+    old_term[member] = disk[leader].term
+#endif
+  :: step[member] == term_advanced && disk[leader].term > old_term[member] -> step[member] = permitted
+  :: else
+  fi
+}
+
+active [3] proctype Member() {
+#define SELF _pid
+end:
+  do
+  /* Raft. */
+  :: d_step { hold_election(SELF, NEXT(SELF)) }
+  :: d_step { hold_election(SELF, PREVIOUS(SELF)) }
+  :: d_step { is_leader[SELF] && !has_written -> has_written = true; append_entry(SELF) }
+  :: d_step { CAN_REPLICATE(SELF, NEXT(SELF)) -> replicate_log(SELF, NEXT(SELF)) }
+  :: d_step { CAN_REPLICATE(SELF, PREVIOUS(SELF)) -> replicate_log(SELF, PREVIOUS(SELF)) }
+
+  /* Faults. A supervisor may also restart while its member is stopped. */
+  :: d_step { SELF == 0 && !has_disk_failed && saved_disk.term == 0 -> copy_disk(saved_disk, disk[0]) }
+  :: atomic {
+    stop_count < STOPS_MAX ->
+    stop_count++;
+    stop_id[SELF]++;
+    is_running[SELF] = false;
+    old_term[SELF] = NONE;
+    step_down(SELF);
+    clear_collection(SELF);
+    clear_plan(SELF);
+    if
+    :: SELF == 0 && !has_disk_failed ->
+      has_disk_failed = true;
+      copy_disk(disk[0], saved_disk);
+      saved_disk.term = 0; saved_disk.entries = 0; saved_disk.position = 0
+    :: true
+    fi
+  }
+
+  /* The comparison: two collections, with the withdrawal between them. */
+  :: d_step {
+    step[SELF] == idle && !is_running[SELF] && REPORTED_ID(NEXT(SELF)) != 0 ->
+    read_report(SELF, SELF);
+    read_report(SELF, NEXT(SELF));
+    step[SELF] = read_next
+  }
+  :: d_step {
+    step[SELF] == read_next && REPORTED_ID(PREVIOUS(SELF)) != 0 ->
+    read_report(SELF, PREVIOUS(SELF));
+    if
+    :: IS_AHEAD(SELF, SELF, NEXT(SELF)) && IS_AHEAD(SELF, SELF, PREVIOUS(SELF)) -> step[SELF] = read_both
+    :: else -> clear_collection(SELF)
+    fi
+  }
+#ifdef BUG_COMPARE_A_MAJORITY
+  :: d_step {
+    step[SELF] == read_next && IS_AHEAD(SELF, SELF, NEXT(SELF)) ->
+    planned_stop_id[3 * SELF + NEXT(SELF)] = seen_id[3 * SELF + NEXT(SELF)];
+    step[SELF] = permitted
+  }
+#endif
+  :: d_step { step[SELF] == read_both -> withdraw_stop_id(SELF); step[SELF] = reread_next }
+  :: d_step {
+    step[SELF] == reread_next && REPORTED_ID(NEXT(SELF)) == seen_id[3 * SELF + NEXT(SELF)] ->
+    step[SELF] = reread_both
+  }
+  :: d_step {
+    step[SELF] == reread_both && REPORTED_ID(PREVIOUS(SELF)) == seen_id[3 * SELF + PREVIOUS(SELF)] ->
+    plan_member(SELF, NEXT(SELF), PREVIOUS(SELF));
+    plan_member(SELF, PREVIOUS(SELF), NEXT(SELF));
+    step[SELF] = permitted
+  }
+
+  /* Starting under another member's plan. */
+  :: d_step {
+    step[SELF] == idle && !is_running[SELF] && (HAS_PLAN_FOR(NEXT(SELF), SELF) || HAS_PLAN_FOR(PREVIOUS(SELF), SELF)) ->
+    withdraw_stop_id(SELF);
+    step[SELF] = following
+  }
+  :: d_step {
+    step[SELF] == following && (HAS_PLAN_FOR(NEXT(SELF), SELF) || HAS_PLAN_FOR(PREVIOUS(SELF), SELF)) ->
+    step[SELF] = permitted
+  }
+
+  /* Admission by a live quorum. */
+  :: d_step { commit_without(SELF, NEXT(SELF), PREVIOUS(SELF)) }
+  :: d_step { commit_without(SELF, PREVIOUS(SELF), NEXT(SELF)) }
+  :: d_step { step[SELF] == idle && old_term[SELF] != NONE -> withdraw_stop_id(SELF); step[SELF] = term_advanced }
+
+  /* A check fails, or the member starts. */
+  :: d_step { step[SELF] != idle && step[SELF] != permitted -> clear_collection(SELF) }
+#ifdef BUG_START_WITHOUT_PERMISSION
+  :: d_step { step[SELF] == idle && !is_running[SELF] -> step[SELF] = permitted }
+#endif
+  :: d_step {
+    step[SELF] == permitted ->
+    clear_collection(SELF);
+    old_term[SELF] = NONE;
+    is_running[SELF] = true
+  }
+  od
+}
