@@ -6,6 +6,7 @@
 #include <parquet/file_reader.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "unit/results/result_fixtures.h"
 #include "unit/support/temporary_directory.h"
@@ -82,15 +83,31 @@ TEST_F(ExportTest, EmptyResultIsAValidFile) {
   EXPECT_EQ(read_text(), "account,component,component_size\n");
 }
 
-TEST_F(ExportTest, LargeResultHasSeveralRowGroups) {
-  SegmentBuilder segment;
-  segment.add_block({{"0"}, make_numbered_names(1, 1100), make_numbered_names(2000, 1000)});
-  segments.push_back(blobs.write_blob("large", segment.get_bytes()));
-  export_cycles(blobs, segments, 3, ExportFormat::kParquet, path);
-  EXPECT_EQ(parquet::ParquetFileReader::OpenFile(path)->metadata()->num_row_groups(), 2);
-  const auto table = read_table();
-  EXPECT_EQ(table->num_rows(), 1'100'002);
-  EXPECT_EQ(table->column(3)->null_count(), 2);
+// The blocks share accounts, mix lengths and cross row groups, and their dictionaries have many bit widths.
+TEST_F(ExportTest, ParquetHasTheRowsOfTheCsv) {
+  for (const size_t scale : {1, 2, 3, 9, 40, 300}) {
+    SegmentBuilder segment;
+    segment.add_block({{"500"}, make_numbered_names(1, scale), make_numbered_names(2000, 2 * scale)});
+    segment.add_block({{"x"}, make_numbered_names(1, scale * scale * 3)});
+    segment.add_block({{"2"}});
+    segment.add_block({{"x"}, make_numbered_names(1, scale, std::string(1000, 'y')), {"3", "4"}});
+    const std::array blob{blobs.write_blob(std::to_string(scale), segment.get_bytes())};
+    export_cycles(blobs, blob, 4, ExportFormat::kCsv, path);
+    const std::string expected = read_text();
+
+    export_cycles(blobs, blob, 4, ExportFormat::kParquet, path);
+    EXPECT_EQ(parquet::ParquetFileReader::OpenFile(path)->metadata()->num_row_groups() > 1, scale == 300);
+    const auto table = read_table()->CombineChunksToBatch().ValueOrDie();
+    std::string text = "length,account_1,account_2,account_3,account_4\n";
+    for (int64_t row = 0; row < table->num_rows(); ++row) {
+      text += std::to_string(static_cast<const arrow::Int32Array&>(*table->columns()[0]).Value(row));
+      for (const auto& column : table->columns() | std::views::drop(1)) {
+        text.append(",").append(static_cast<const arrow::StringArray&>(*column).GetView(row));
+      }
+      text += "\n";
+    }
+    EXPECT_TRUE(text == expected) << "scale " << scale;
+  }
 }
 
 TEST_F(ExportTest, FailedExportLeavesNoFile) {
