@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/sort.h"
-#include "search/simple_paths.h"
 
 namespace roundtrip {
 namespace {
@@ -13,6 +12,8 @@ namespace {
 constexpr double kAccountUnits = 4;
 constexpr double kRemainderChildCountMax = 16;
 constexpr unsigned kExpandedDepthMin = 4;
+constexpr double kNodeChunkCountMax = 256;
+constexpr size_t kScratchBytesPerUnit = 8;
 
 // Sorted matches visit the nodes in random order. This loads the nodes two chunks ahead of the merge, and
 // their predecessors one chunk ahead.
@@ -59,6 +60,7 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
                                     std::array<Array<Match>, 2>& matches, double blocking_time) {
   slice_ = &slice;
   graph_ = &graph;
+  rewriter_.attach_graph(graph);
   for (Array<Match>& side : matches) sort_keys(side);
   const TaskStack::Clock::time_point start_time = TaskStack::Clock::now();
   const Vertex first_meeting = std::max(slice.start, slice.first_meeting_vertex);
@@ -93,7 +95,7 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
     prefetchers[kBackward].advance_to(backward.data());
     collect_meeting(meeting, take_matches(forward, meeting), take_matches(backward, meeting));
   }
-  forget_copies();
+  discard_scratch_nodes();
 }
 
 void CycleCollector::list_nodes(std::span<const Match> matches, std::vector<NodeList>& lists) const {
@@ -132,54 +134,62 @@ void CycleCollector::collect_meeting(Vertex meeting, std::span<const Match> forw
     }
     return;
   }
-  const size_t node_count = graph_->get_node_count();
-  double oversize_factor = get_oversize_factor(limits_.block_pair_count_target);
-  if (oversize_factor > 1) {
-    for (const Direction direction : {kForward, kBackward}) expand_walks(meeting, direction);
-    oversize_factor = get_oversize_factor(limits_.meeting_pair_count_max);
+  if (rewriter_.get_scratch_bytes() > limits_.block_size_max * kScratchBytesPerUnit) discard_scratch_nodes();
+  Load load = measure_load();
+  if (load.pair_count > limits_.block_pair_count_target || load.node_chunk_count > 1) {
+    for (const Direction direction : {kForward, kBackward}) expand_walks(direction);
+    load = measure_load();
+    const double excess = std::max(load.pair_count / limits_.meeting_pair_count_max,
+                                   load.node_chunk_count / kNodeChunkCountMax);
+    if (excess > 1 && try_defer_meeting(meeting, excess)) return;
   }
-  if (oversize_factor <= 1 || !try_defer_meeting(meeting, oversize_factor)) {
-    for (const NodeList& heads : lists_[kForward]) {
-      for (const NodeList& tails : lists_[kBackward]) {
-        if (is_requested_pair(heads, tails)) add_groups(meeting, heads, tails);
-      }
+  for (const NodeList& heads : lists_[kForward]) {
+    for (const NodeList& tails : lists_[kBackward]) {
+      if (is_requested_pair(heads, tails))
+        add_groups(meeting, divide_nodes(heads, kForward), divide_nodes(tails, kBackward));
     }
-  }
-  if (graph_->get_node_count() > node_count) {
-    forget_copies();
-    graph_->truncate_nodes(node_count);
   }
 }
 
-// In a small dense graph nearly all long walks repeat a vertex. If the side has far fewer simple half paths
-// than walks, this replaces its lists with unmerged nodes for those paths.
-void CycleCollector::expand_walks(Vertex meeting, Direction direction) {
+CycleCollector::Load CycleCollector::measure_load() const {
+  Load load;
+  for (const NodeList& heads : lists_[kForward]) {
+    for (const NodeList& tails : lists_[kBackward]) {
+      if (!is_requested_pair(heads, tails)) continue;
+      load.pair_count += heads.walk_count * tails.walk_count;
+      load.node_chunk_count =
+          std::max({load.node_chunk_count, heads.node_walk_count_max / get_chunk_walk_count_max(heads.depth),
+                    tails.node_walk_count_max / get_chunk_walk_count_max(tails.depth)});
+    }
+  }
+  return load;
+}
+
+// Replaces the side's lists with its simple half paths, if those are far fewer than its walks.
+void CycleCollector::expand_walks(Direction direction) {
   std::vector<NodeList>& lists = lists_[direction];
   if (lists.back().depth < kExpandedDepthMin) return;
   double walk_count = 0;
   for (const NodeList& list : lists) walk_count += list.walk_count;
   const auto step_count_max = static_cast<size_t>(
       std::min(walk_count / 2, static_cast<double>(limits_.block_size_max) / kExpandedDepthMin));
-  const std::span matches(lists.front().matches.begin(), lists.back().matches.end());
-  if (try_expand_simple_paths(*graph_, matches, meeting, step_count_max, expanded_matches_[direction])) {
-    list_nodes(expanded_matches_[direction], lists);
+  Array<Match>& expanded = expanded_matches_[direction];
+  expanded.clear();
+  if (rewriter_.try_expand_simple_paths({lists.front().matches.begin(), lists.back().matches.end()},
+                                        step_count_max, expanded)) {
+    list_nodes(expanded, lists);
   }
 }
 
-// Above 1 if the meeting vertex has more than `pair_count_max` pairs, or a node that does not fit a chunk.
-double CycleCollector::get_oversize_factor(double pair_count_max) const {
-  double pair_count = 0;
-  double oversize_factor = 0;
-  for (const NodeList& heads : lists_[kForward]) {
-    for (const NodeList& tails : lists_[kBackward]) {
-      if (!is_requested_pair(heads, tails)) continue;
-      pair_count += heads.walk_count * tails.walk_count;
-      oversize_factor =
-          std::max({oversize_factor, heads.node_walk_count_max / get_chunk_walk_count_max(heads.depth),
-                    tails.node_walk_count_max / get_chunk_walk_count_max(tails.depth)});
-    }
-  }
-  return std::max(oversize_factor, pair_count / pair_count_max);
+// Returns an equivalent list in which every node fits a chunk.
+CycleCollector::NodeList CycleCollector::divide_nodes(NodeList list, Direction direction) {
+  const double walk_count_max = get_chunk_walk_count_max(list.depth);
+  if (list.node_walk_count_max <= walk_count_max) return list;
+  Array<Match>& divided = divided_matches_[direction];
+  divided.clear();
+  for (const Match match : list.matches) rewriter_.divide_match(match, walk_count_max, divided);
+  list.matches = divided;
+  return list;
 }
 
 // Pushes the cycles of one meeting vertex as slices, split at the position that has the most nodes on the
@@ -280,6 +290,11 @@ uint32_t CycleCollector::copy_node(uint32_t index, Direction direction) {
 void CycleCollector::forget_copies() {
   for (const uint32_t index : copied_nodes_) graph_->get_node(index).copy_index = LayeredGraph::kNotCopied;
   copied_nodes_.clear();
+}
+
+void CycleCollector::discard_scratch_nodes() {
+  forget_copies();
+  rewriter_.discard_nodes();
 }
 
 void CycleCollector::flush_block() {

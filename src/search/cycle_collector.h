@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "search/layered_graph.h"
+#include "search/node_rewriter.h"
 #include "search/search_limits.h"
 #include "search/task_stack.h"
 
@@ -37,18 +37,26 @@ class CycleCollector {
     double node_walk_count_max;
   };
 
+  // What the requested cycles of one meeting vertex cost.
+  struct Load {
+    double pair_count = 0;
+    double node_chunk_count = 0;  // the chunks that its largest node fills
+  };
+
   void list_nodes(std::span<const Match> matches, std::vector<NodeList>& lists) const;
   bool is_requested_pair(const NodeList& heads, const NodeList& tails) const;
   double get_chunk_walk_count_max(unsigned depth) const;
   void collect_meeting(Vertex meeting, std::span<const Match> forward, std::span<const Match> backward);
-  void expand_walks(Vertex meeting, Direction direction);
-  double get_oversize_factor(double pair_count_max) const;
+  Load measure_load() const;
+  void expand_walks(Direction direction);
+  NodeList divide_nodes(NodeList list, Direction direction);
   bool try_defer_meeting(Vertex meeting, double child_count);
   std::span<const Match> take_chunk(std::span<const Match>& matches, double walk_count_max,
                                     double& walk_count) const;
   void add_groups(Vertex meeting, const NodeList& heads, const NodeList& tails);
   uint32_t copy_node(uint32_t index, Direction direction);
   void forget_copies();
+  void discard_scratch_nodes();
 
   const SearchRequest& request_;
   const SearchLimits& limits_;
@@ -58,7 +66,9 @@ class CycleCollector {
   const Slice* slice_ = nullptr;
   LayeredGraph* graph_ = nullptr;
   std::array<std::vector<NodeList>, 2> lists_;
+  NodeRewriter rewriter_;
   std::array<Array<Match>, 2> expanded_matches_;
+  std::array<Array<Match>, 2> divided_matches_;
   Array<uint32_t> copied_nodes_;
   Array<uint32_t> node_stack_;
 

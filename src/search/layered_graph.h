@@ -24,14 +24,24 @@ class LayeredGraph {
     uint32_t has_links : 1;
   };
 
+  struct Size {
+    size_t get_bytes() const { return node_count * sizeof(Node) + link_count * sizeof(Link); }
+
+    size_t node_count;
+    size_t link_count;
+  };
+
+  Size get_size() const { return {nodes_.size(), links_.size()}; }
+  // The nodes that remain must have gained no predecessor since `size` was taken.
+  void truncate(Size size) {
+    nodes_.resize(size.node_count);
+    links_.resize(size.link_count);
+  }
   size_t get_node_count() const { return nodes_.size(); }
-  size_t get_memory_bytes() const { return nodes_.size_bytes() + links_.size_bytes(); }
+  size_t get_memory_bytes() const { return get_size().get_bytes(); }
   Node& get_node(size_t index) { return nodes_[index]; }
   const Node& get_node(size_t index) const { return nodes_[index]; }
-  void clear() {
-    nodes_.clear();
-    links_.clear();
-  }
+  void clear() { truncate({0, 0}); }
 
   uint32_t add_root(Vertex start) {
     nodes_.push_back({start, 0, 1, kNotCopied, 0, 0});
@@ -44,8 +54,6 @@ class LayeredGraph {
     nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
     return static_cast<uint32_t>(nodes_.size() - 1);
   }
-  // The removed nodes must have one predecessor each.
-  void truncate_nodes(size_t node_count) { nodes_.resize(node_count); }
 
   // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` may
   // belong to another graph, into which copy_node later moves the node. `layer` indexes the current layer.

@@ -65,4 +65,17 @@ std::vector<Slice> Slice::split(unsigned position, VertexClass occupied, double 
   return children;
 }
 
+std::vector<Slice> Slice::isolate_meeting_vertex(Vertex vertex) const {
+  const auto [first_key, last_key] = classes[get_meeting_position()];
+  const uint32_t key = get_class_key(vertex);
+  std::vector<Slice> children;
+  const auto add_child = [&](VertexClass meeting_class) {
+    children.emplace_back(*this).classes[get_meeting_position()] = meeting_class;
+  };
+  if (first_key < key) add_child({first_key, key - 1});
+  if (key < last_key) add_child({key + 1, last_key});
+  add_child({key, key});
+  return children;
+}
+
 }  // namespace roundtrip

@@ -61,6 +61,8 @@ struct Slice {
   // Splits the class at `position` into about `child_count` classes that divide `occupied`, a part of it,
   // evenly.
   std::vector<Slice> split(unsigned position, VertexClass occupied, double child_count) const;
+  // Splits the meeting class into `vertex`, which it contains, and the keys below and above.
+  std::vector<Slice> isolate_meeting_vertex(Vertex vertex) const;
   std::vector<Slice> split_meeting_class(double child_count) const {
     return split(get_meeting_position(), classes[get_meeting_position()], child_count);
   }

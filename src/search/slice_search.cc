@@ -1,5 +1,7 @@
 #include "search/slice_search.h"
 
+#include <optional>
+
 #include "base/sort.h"
 
 namespace roundtrip {
@@ -7,6 +9,20 @@ namespace {
 
 constexpr double kOverflowChildCount = 2;
 constexpr size_t kPrefetchDistance = 8;
+
+// The meeting vertex that has at least about a quarter of `matches`, if there is one. Halving a class until
+// such a vertex is alone would take a run for each bit.
+std::optional<Vertex> find_dominant_vertex(std::span<const Match> matches) {
+  constexpr size_t kSampleCount = 64;
+  if (matches.size() < kSampleCount) return std::nullopt;
+  std::array<Vertex, kSampleCount> samples{};
+  for (size_t i = 0; i < kSampleCount; ++i)
+    samples[i] = get_meeting_vertex(matches[i * matches.size() / kSampleCount]);
+  for (const Vertex vertex : samples) {
+    if (static_cast<size_t>(std::ranges::count(samples, vertex)) >= kSampleCount / 4) return vertex;
+  }
+  return std::nullopt;
+}
 
 Direction get_opposite(Direction direction) { return direction == kForward ? kBackward : kForward; }
 
@@ -133,12 +149,14 @@ bool SliceSearch::try_match_bottom_up(Direction direction, uint32_t first_parent
     sort_keys(arrivals_);
     add_outermost_layer(direction);
   }
+  usage_[slice_.get_meeting_position()].bytes += get_state_bytes() - old_bytes;
   for (size_t i = 0; !fits && i < candidates_.size(); ++i) {
-    usage_[slice_.get_meeting_position()].vertices.add_vertex(get_node_index(candidates_[i]));
+    // For split_slice, which judges by the matches.
     usage_[slice_.get_position(direction, slice_.get_depth(direction) - 1)].vertices.add_vertex(
         get_meeting_vertex(candidates_[i]));
+    candidates_[i] = make_match(get_node_index(candidates_[i]), 0);
   }
-  usage_[slice_.get_meeting_position()].bytes += get_state_bytes() - old_bytes;
+  if (!fits) matches_[direction] = std::move(candidates_);
   candidates_ = {};
   arrivals_ = {};
   return fits && is_within_limit();
@@ -228,6 +246,10 @@ void SliceSearch::split_slice(Direction overflowed_side) {
   for (const Direction direction : {kForward, kBackward}) {
     for (const Match match : matches_[direction])
       meeting_usage.vertices.add_vertex(get_meeting_vertex(match));
+  }
+  if (const auto dominant = find_dominant_vertex(matches_[overflowed_side]);
+      dominant && slice_.classes[meeting_position].is_divisible()) {
+    return tasks_.push_slices(slice_.isolate_meeting_vertex(*dominant));
   }
   for (const Direction direction : {kForward, kBackward}) {
     if (meeting_usage.vertices.is_divisible() || slice_.get_depth(direction) < 2) continue;
