@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "base/crash_point.h"
@@ -21,6 +22,7 @@ constexpr milliseconds kRestartDelayStep{100};
 constexpr milliseconds kRestartDelayMax{2000};
 constexpr milliseconds kStartTimeoutStep{1000};
 constexpr milliseconds kStatusTimeout{1000};
+constexpr std::array kLogConditionNames = {"empty", "readable", "damaged"};
 
 // Polls often at first, when the other members are probably about to act, and seldom during a long wait.
 milliseconds get_poll_interval(Clock::time_point wait_start_time) {
@@ -91,7 +93,7 @@ void MemberSupervisor::publish_stopped_state() {
   report_.set_stop_id(draw_nonzero_id());
   publish_report();
   spdlog::info("metadata.member_stopped member={} log={} last_term={} last_index={}", member_index_,
-               LogSummary::Condition_Name(report_.log().condition()), report_.log().last_term(),
+               kLogConditionNames.at(report_.log().condition()), report_.log().last_term(),
                report_.log().last_index());
 }
 

@@ -139,7 +139,7 @@ TEST(Supervisor, TwoWipedDisksNeedTheOverride) {
   expect_members_wait(cluster, {0, 1, 2}, "an operator must decide");
 
   const fs::path override_path = cluster.get_member_directory(2) / "accept-data-loss";
-  std::ofstream{override_path};
+  std::ofstream(override_path).close();
   cluster.start_all_nodes();
   expect_all_members_have(cluster, kNewestValues);
   EXPECT_FALSE(exists(override_path));
@@ -156,7 +156,7 @@ TEST(Supervisor, OverrideRestartsWithoutALostMember) {
   cluster.stop_node(1);
   cluster.start_node(1);
   cluster.wait_for_reason(1, "unreachable: member 0");
-  std::ofstream{cluster.get_member_directory(1) / "accept-data-loss"};
+  std::ofstream(cluster.get_member_directory(1) / "accept-data-loss").close();
   EXPECT_EQ(cluster.read_values(), kNewestValues);
 }
 

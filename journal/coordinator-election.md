@@ -1,0 +1,49 @@
+# Electing the coordinator, and resolving unknown outcomes
+
+## Problem
+
+Failover should take two or three seconds, but a job saturates the cores and the disk that etcd uses. Under that load
+one commit took 2.4 s, so a timeout short enough for the first goal would depose healthy coordinators.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An etcd lease | Not built. Its expiry measures time at Raft's leader, whatever stalled the renewal, and a new leader extends every lease, which adds to exactly the slowest failover |
+| Take over when the heartbeat is older than a timeout | Not built: the same problem with a stalled disk |
+| Count the candidate's own committed writes between heartbeats | Chosen |
+
+If the store is slow, the candidate's writes are as slow as the heartbeats, so the count does not advance. Two details
+came from working through a paused Raft leader on a third machine. The heartbeat's timeout must not grow, or the
+coordinator waits on a lost request while a candidate counts. And a failed request resets the candidate's count.
+
+## Measurements
+
+Three seed processes with TLS on one 32-core machine and one disk, at a load average of 60 to 120 from other work.
+
+| Case | Result |
+|---|---|
+| `kill -9` of the coordinator with Raft's leader | 1.72, 1.87, 1.43, 1.47, 1.63 s to the next coordinator's first commit |
+| Pause of both | 1.48, 1.78, 1.79, 1.46, 1.79 s; deposed 0.01 to 0.02 s after resuming |
+| Pause of Raft's leader on another seed for 3.5 s, 5 times | No election |
+| 300 s under that load, 10,356 commits | No election; p50 6 ms, p99 32 ms, worst 2.4 s |
+| 25 s, with four writers syncing 25 GiB to the same disk | No election; p50 9 ms, p99 640 ms, worst 1.3 s |
+
+## Unknown outcomes
+
+Reading the key after a timeout is not enough: the request may still be in a socket or in a paused member, and commit
+after the read (`BUG_NO_CANCELLATION` in `tests/model/commit.pml`). Sending the same transaction again is not enough
+either: the copy can fail a condition that holds again when the original arrives. So each transaction compares and
+overwrites a writer key, and a cancellation competes for that key. It costs one condition and one put.
+
+## The wall clock
+
+The pinned libstdc++ is configured without `pthread_cond_clockwait`, so `condition_variable::wait_for` waits for a
+wall-clock deadline. A clock that is set back would stop the heartbeats. The module sleeps on a futex instead
+(`base/sleep.h`).
+
+## The model
+
+The first version of `commit.pml` passed 18 million states without finishing. Checking "survives the loss of either
+disk" as an invariant instead of as a step, clearing abandoned attempts, and fixing each attempt's split brought it to
+3.8 million.
