@@ -60,9 +60,10 @@ struct StopCommand {
   ExitCode run(const Invocation& invocation) const {
     const std::string directory = require_data_directory(invocation);
     const std::optional<ClusterLayout> layout = read_cluster_layout(directory);
-    if (!layout) throw_no_cluster(directory);
-    print_message("Stopped {} of {} nodes.", stop_local_cluster(*layout), layout->node_count);
-    if (invocation.json) write_json(describe_local_cluster(*layout, {}));
+    const size_t stopped_count = stop_local_cluster(directory);
+    if (!layout && stopped_count == 0) throw_no_cluster(directory);
+    print_message("Stopped {} nodes.", stopped_count);
+    if (invocation.json) write_json(describe_local_cluster(layout.value_or(ClusterLayout()), {}));
     return ExitCode::kSuccess;
   }
 };

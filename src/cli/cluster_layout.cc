@@ -33,7 +33,7 @@ size_t ClusterLayout::get_required_block_count() const {
 }
 
 std::filesystem::path ClusterLayout::get_node_directory(unsigned index) const {
-  return directory / fmt::format("node-{}", index);
+  return directory / fmt::format("{}{}", kNodeDirectoryPrefix, index);
 }
 
 std::string ClusterLayout::get_peer_address(unsigned index) const {

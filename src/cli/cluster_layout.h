@@ -20,6 +20,7 @@ struct NodeResources {
 };
 
 inline constexpr unsigned kLocalMetadataMemberCount = 3;
+inline constexpr std::string_view kNodeDirectoryPrefix = "node-";
 
 struct ClusterLayout {
   std::filesystem::path directory;  // canonical

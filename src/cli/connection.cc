@@ -39,6 +39,7 @@ void apply_data_directory(ConnectionOptions& options) {
 }
 
 std::string find_token(const ConnectionOptions& options) {
+  if (!options.token.empty()) return options.token;
   if (!options.token_path.empty()) return load_token(options.token_path);
   if (options.credentials_directory.empty()) {
     throw Error(
@@ -56,14 +57,17 @@ std::string find_token(const ConnectionOptions& options) {
 ConnectionOptions apply_environment(ConnectionOptions options) {
   if (!options.data_directory.empty()) return options;
   if (options.endpoints.empty()) {
-    options.data_directory = get_variable("ROUNDTRIP_DATA_DIR");
-    const std::string endpoints = get_variable("ROUNDTRIP_ENDPOINT");
-    for (const auto url : std::views::split(endpoints, ','))
+    const std::string urls = get_variable("ROUNDTRIP_ENDPOINT");
+    for (const auto url : std::views::split(urls, ','))
       options.endpoints.emplace_back(url.begin(), url.end());
   }
-  if (options.credentials_directory.empty() && options.data_directory.empty()) {
+  if (options.credentials_directory.empty()) {
+    if (options.token_path.empty()) options.token = get_variable("ROUNDTRIP_TOKEN");
     options.credentials_directory = get_variable("ROUNDTRIP_CREDENTIALS");
   }
+  const bool has_token =
+      !(options.token.empty() && options.token_path.empty() && options.credentials_directory.empty());
+  if (options.endpoints.empty() || !has_token) options.data_directory = get_variable("ROUNDTRIP_DATA_DIR");
   return options;
 }
 
@@ -73,12 +77,7 @@ ApiClient connect_client(const ConnectionOptions& given_options) {
   if (options.endpoints.empty()) {
     throw Error(ErrorCode::kInvalidInput, "no cluster is given: use --data-dir DIR or --endpoint URL");
   }
-  ApiAccess access{.endpoints = options.endpoints};
-  if (given_options.token_path.empty() && given_options.credentials_directory.empty() &&
-      given_options.data_directory.empty()) {
-    access.token = get_variable("ROUNDTRIP_TOKEN");
-  }
-  if (access.token.empty()) access.token = find_token(options);
+  ApiAccess access{.endpoints = options.endpoints, .token = find_token(options)};
   if (!options.credentials_directory.empty()) {
     access.ca_certificate_path =
         std::filesystem::path(options.credentials_directory) / kCaCertificateFileName;

@@ -14,6 +14,7 @@ struct ConnectionOptions {
   std::vector<std::string> endpoints;
   std::string credentials_directory;
   std::string token_path;
+  std::string token;  // only from the environment, because other users can read a command line
 };
 
 // Fills what the options leave open from the ROUNDTRIP_* environment variables of docs/cli.md.

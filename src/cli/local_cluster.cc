@@ -230,6 +230,11 @@ void start_local_cluster(const fs::path& given_directory, const LaunchOptions& o
   const fs::path directory = canonical(given_directory);
   std::optional<DirectoryLock> lock(directory);
   const bool is_first_start = !read_cluster_layout(directory);
+  if (is_first_start && !find_node_processes(directory).empty()) {
+    throw Error(ErrorCode::kConflict,
+                "nodes of a deleted cluster in {} are still running; `cluster stop` ends them",
+                directory.string());
+  }
   const ClusterLayout layout = prepare_layout(directory, options);
   if (layout.node_count == 1)
     print_message("warning: a cluster of one node stores only one copy of its results");
@@ -244,9 +249,11 @@ void start_local_cluster(const fs::path& given_directory, const LaunchOptions& o
   }
 }
 
-size_t stop_local_cluster(const ClusterLayout& layout) {
-  const DirectoryLock lock(layout.directory);
-  const std::map<fs::path, NodeProcess> processes = find_node_processes(layout.directory);
+size_t stop_local_cluster(const fs::path& directory) {
+  std::optional<DirectoryLock> lock;
+  if (is_directory(directory)) lock.emplace(directory);
+  const std::map<fs::path, NodeProcess> processes =
+      find_node_processes(fs::weakly_canonical(make_absolute_location(directory)));
   stop_node_processes(processes);
   return processes.size();
 }

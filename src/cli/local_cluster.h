@@ -19,8 +19,8 @@ struct LaunchOptions {
 // Starts the nodes that have no process, and returns when every node that is not paused is ready.
 void start_local_cluster(const std::filesystem::path& directory, const LaunchOptions& options);
 
-// Returns the number of nodes that were running.
-size_t stop_local_cluster(const ClusterLayout& layout);
+// Returns the number of nodes that were running. Works also after `directory` has been deleted.
+size_t stop_local_cluster(const std::filesystem::path& directory);
 
 // The Cluster document of the API, corrected by the state of the processes. `access` names the nodes to ask;
 // none of them needs to answer.

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "cli/cluster_layout.h"
 #include "cli/files.h"
 
 namespace roundtrip {
@@ -95,7 +96,9 @@ std::map<fs::path, NodeProcess> find_node_processes(const fs::path& cluster_dire
   std::map<fs::path, NodeProcess> processes;
   for (const pid_t pid : list_numeric_entries("/proc")) {
     const std::optional<fs::path> directory = read_node_directory(pid);
-    if (!directory || directory->parent_path() != cluster_directory) continue;
+    if (!directory || directory->parent_path() != cluster_directory ||
+        !directory->filename().string().starts_with(kNodeDirectoryPrefix))
+      continue;
     const std::optional<ProcessState> state = read_process_state(pid);
     // Between fork and exec, a node's child has the node's command line.
     if (!state || read_node_directory(state->parent_pid) == directory) continue;

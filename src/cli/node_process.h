@@ -17,7 +17,7 @@ struct NodeProcess {
   bool is_paused = false;
 };
 
-// The processes `PROGRAM node --data-dir D ...` whose D is directly in `cluster_directory`, by D.
+// The processes `PROGRAM node --data-dir D ...` whose D is a node directory of `cluster_directory`, by D.
 std::map<std::filesystem::path, NodeProcess> find_node_processes(
     const std::filesystem::path& cluster_directory);
 

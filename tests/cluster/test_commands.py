@@ -66,6 +66,7 @@ def test_ways_to_name_the_cluster(jobs, cluster, program, tmp_path, monkeypatch)
         (["--endpoint", node.endpoint, "--credentials", credentials], {}),
         (["--endpoint", node.endpoint], {"ROUNDTRIP_TOKEN": cluster.read_token("read-only")}),
         ([], {"ROUNDTRIP_ENDPOINT": node.endpoint, "ROUNDTRIP_CREDENTIALS": str(credentials)}),
+        (["--endpoint", node.endpoint], {"ROUNDTRIP_DATA_DIR": str(cluster.data_directory)}),
         ([], {"ROUNDTRIP_DATA_DIR": str(cluster.data_directory)}),
     ]:
         configured = dataclasses.replace(program, extra_environment=environment)

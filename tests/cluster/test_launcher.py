@@ -86,6 +86,14 @@ def test_concurrent_clusters_and_stop_leave_each_other_alone(program, tmp_path):
         assert all(node.is_running() for cluster in clusters[1:] for node in cluster.list_nodes())
 
 
+def test_stop_after_the_directory_was_deleted(own_cluster):
+    own_cluster.data_directory.rename(own_cluster.data_directory.with_name("deleted"))
+    assert "cluster stop" in own_cluster.client.run("cluster", "start", expected_exit_code=2).stderr
+    own_cluster.stop()
+    assert not processes.find_cluster_processes(own_cluster.data_directory)
+    own_cluster.start()
+
+
 def test_decommissioned_node_can_be_removed(own_cluster, tmp_path):
     jobs, edges = JobRunner(own_cluster.client, tmp_path), draw_sample_edges()
     job = jobs.check_graph(edges)["job"]
