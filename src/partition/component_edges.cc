@@ -65,8 +65,11 @@ std::vector<Buffer> ComponentEdges::send_sources(const Array<ComponentId>& ids, 
   const VertexNumbering numbering = numbering_;
   const VertexCodec codec = index_codec_;
   std::vector<RejectionWriter> writers(numbering.get_shard_count());
+  // Unlike `ids`, this fits the cache.
+  std::vector<bool> is_in_largest(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) is_in_largest[index] = ids[index] == largest_id;
   Buffer accepted;
-  const auto receive_sources = [&, codec, largest_id](uint32_t sender, ByteSpan batch) {
+  const auto receive_sources = [&, codec](uint32_t sender, ByteSpan batch) {
     accepted.resize(sizeof(sender) + batch.size());
     store_unaligned(accepted.data(), sender);
     uint8_t* output = accepted.data() + sizeof(sender);
@@ -74,10 +77,10 @@ std::vector<Buffer> ComponentEdges::send_sources(const Array<ComponentId>& ids, 
     for (const uint8_t* input = batch.data(); input < batch.data() + batch.size();) {
       const uint32_t record = codec.load_vertex(input);
       input += codec.get_width();
-      ComponentId id = largest_id;
-      if (record % 2 != 0) id = load_unaligned<ComponentId>(std::exchange(input, input + sizeof(id)));
-      if (ids[record / 2] == id) {
-        ++out_degrees_[record / 2];
+      const bool is_inside = record % 2 == 0 ? is_in_largest[record / 2]
+                                             : ids[record / 2] == load_unaligned<ComponentId>(std::exchange(
+                                                                      input, input + sizeof(ComponentId)));
+      if (is_inside) {
         ++run_length;
         output = codec.store_vertex(output, record / 2);
       } else {
@@ -85,6 +88,12 @@ std::vector<Buffer> ComponentEdges::send_sources(const Array<ComponentId>& ids, 
       }
     }
     writers[sender].accepted_run_length = run_length;
+    // A separate loop keeps more cache misses in flight.
+    uint32_t* out_degrees = out_degrees_.data();
+    for (const uint8_t* index = accepted.data() + sizeof(sender); index != output;
+         index += codec.get_width()) {
+      ++out_degrees[codec.load_vertex(index)];
+    }
     accepted_sources_.push_batch({accepted.data(), output});
   };
 

@@ -16,8 +16,6 @@ constexpr uint64_t kFixedBytes = uint64_t{8} << 20;
 // a component ID, an out-degree, a rank, a sort key and a run.
 constexpr uint64_t kRankingBytesPerEdge = 9;
 constexpr uint64_t kRankingBytesPerVertex = 40;
-// Rows below this degree are sorted within kFixedBytes.
-constexpr uint32_t kLongRowDegree = 1 << 16;
 constexpr double kProgressAfterFilter = 0.25;
 constexpr double kProgressAfterRanking = 0.4;
 
@@ -30,7 +28,7 @@ void check_memory(const WorkerContext& context, uint64_t needed_bytes) {
 // Collective. Returns how many pieces every worker can build at a time.
 uint32_t choose_pieces_per_pass(WorkerContext& context, const RankedShard& shard, const GraphLayout& layout) {
   const uint64_t account_bytes = shard.shard.accounts().size() / std::max<uint64_t>(shard.ranks.size(), 1);
-  const uint64_t width = VertexCodec(layout.vertex_count()).get_width();
+  const VertexCodec codec(layout.vertex_count());
   std::vector<uint64_t> totals(size_t{2} * layout.piece_count());
   const std::span<uint64_t> piece_bytes = std::span(totals).first(layout.piece_count());
   const std::span<uint64_t> neighbor_counts = std::span(totals).last(layout.piece_count());
@@ -38,10 +36,10 @@ uint32_t choose_pieces_per_pass(WorkerContext& context, const RankedShard& shard
   for (uint32_t index = 0; index < shard.ranks.size(); ++index) {
     if (shard.ranks[index] == kNoVertex) continue;
     const uint32_t piece = piece_divider.get_remainder(shard.ranks[index]);
-    const uint64_t degree = uint64_t{shard.in_edges.get_degree(index)} + shard.out_degrees[index];
-    neighbor_counts[piece] += degree;
-    piece_bytes[piece] += PieceBuilder::kBytesPerVertex + 2 * account_bytes + degree * width +
-                          (degree >= kLongRowDegree ? degree * sizeof(Vertex) : 0);
+    const uint64_t in_degree = shard.in_edges.get_degree(index);
+    neighbor_counts[piece] += shard.out_degrees[index] + in_degree;
+    piece_bytes[piece] +=
+        PieceBuilder::estimate_vertex_bytes(shard.out_degrees[index], in_degree, codec) + 2 * account_bytes;
   }
   context.exchange.reduce_all(totals, Reduction::kSum);
   if (const uint64_t neighbor_count = std::ranges::max(neighbor_counts); neighbor_count > UINT32_MAX) {

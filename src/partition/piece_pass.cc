@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint32_t kNoWorker = UINT32_MAX;
 constexpr size_t kFragmentNeighborCountMax = 128;
-constexpr size_t kPrefetchEdgeCount = 64;
 // The rows between two checks for cancellation.
 constexpr uint32_t kCancellationRowCount = 1 << 14;
 
@@ -78,17 +77,14 @@ class PiecePass {
   PieceBuilder& get_builder(Vertex rank) {
     return builders_[builder_indexes_[piece_divider_.get_remainder(rank)]];
   }
-  uint8_t* claim_neighbors(Direction direction, Vertex rank, uint32_t count) {
-    return get_builder(rank).claim_neighbors(direction, piece_divider_.get_quotient(rank), count);
-  }
+  uint32_t get_row(Vertex rank) const { return piece_divider_.get_quotient(rank); }
 
   void receive_vertices(ByteSpan batch) {
     for (ByteReader reader(batch); !reader.is_at_end();) {
       const auto rank = static_cast<Vertex>(reader.read_varint());
       std::array<uint32_t, 2> degrees;
       for (uint32_t& degree : degrees) degree = static_cast<uint32_t>(reader.read_varint());
-      get_builder(rank).add_vertex(piece_divider_.get_quotient(rank), degrees,
-                                   AccountView::read_encoded(reader));
+      get_builder(rank).add_vertex(get_row(rank), degrees, AccountView::read_encoded(reader));
     }
   }
 
@@ -105,22 +101,11 @@ class PiecePass {
     }
   }
 
-  // Nearly every store misses the cache, so the addresses of a group of edges are prefetched first.
   void receive_out_edges(ByteSpan batch) {
     const VertexCodec codec = codec_;
-    const size_t edge_count = batch.size() / codec.get_width() / 2;
-    const auto following_mask = static_cast<uint32_t>(UINT64_MAX << 8 * codec.get_width());
-    std::array<uint8_t*, kPrefetchEdgeCount> addresses;
-    for (size_t first = 0; first < edge_count; first += addresses.size()) {
-      const size_t count = std::min(addresses.size(), edge_count - first);
-      for (size_t i = 0; i < count; ++i) {
-        addresses[i] = claim_neighbors(kForward, codec.load_vertex(batch.data(), 2 * (first + i)), 1);
-        __builtin_prefetch(addresses[i], 1);
-      }
-      for (size_t i = 0; i < count; ++i) {
-        const Vertex target = codec.load_vertex(batch.data(), 2 * (first + i) + 1);
-        store_unaligned(addresses[i], (load_unaligned<uint32_t>(addresses[i]) & following_mask) | target);
-      }
+    for (size_t offset = 0; offset < batch.size(); offset += size_t{2} * codec.get_width()) {
+      const Vertex source = codec.load_vertex(&batch[offset]);
+      get_builder(source).add_out_edge(get_row(source), codec.load_vertex(&batch[offset], 1));
     }
   }
 
@@ -143,8 +128,8 @@ class PiecePass {
     const size_t width = codec_.get_width();
     for (const uint8_t* record = batch.data(); record < batch.data() + batch.size();) {
       const uint32_t count = record[width];
-      std::memcpy(claim_neighbors(kBackward, codec_.load_vertex(record), count), record + width + 1,
-                  count * width);
+      const Vertex target = codec_.load_vertex(record);
+      get_builder(target).add_in_edges(get_row(target), record + width + 1, count);
       record += 1 + (count + 1) * width;
     }
   }
