@@ -44,3 +44,14 @@ At a lower load the first version had taken 25 to 33 seconds. Prefetching each b
 | 3 workers, 3.3 GB: 101M edges and 5.6M vertices each | 19.5, 712 MB | 42.5, 1,581 MB |
 
 Peak RSS is the process's, divided by the workers, and includes the exchange's buffers.
+
+## Final figures
+
+Once the machine was quieter (load average 14 to 20) all 32 workers ran at once, and CPU time rose rather than
+fell, presumably from sharing caches and memory bandwidth.
+
+| Run, 32 workers | SCC: CPU seconds (wall) | Partition: CPU seconds (wall) |
+|---|---|---|
+| `powerlaw-300m`, 400 MB | 15.9, 13.2, 14.8 (1.0 to 1.4) | 40.7, 33.4, 32.0 (1.6 to 2.7) |
+| `powerlaw-300m`, 170 MB, one run | 22.4 (1.4) | 39.6 (2.1) |
+| `chains-20m`, 400 MB | 28.6, 28.3, 29.6 (2.1 to 2.3) | |
