@@ -22,7 +22,8 @@ BatchSearch::BatchSearch(PartitionClient& partitions, const GraphLayout& layout,
       partition_count_(layout.partition_count()),
       limits_(limits),
       tasks_(tasks),
-      collector_(collector) {
+      collector_(collector),
+      filter_(layout.vertex_count()) {
   const double degree = static_cast<double>(layout.edge_count()) / static_cast<double>(layout.vertex_count());
   neighbors_per_start_ = 2 * std::pow(degree, limits.search_depth / 2.0);
   nodes_per_start_ = neighbors_per_start_ / degree;

@@ -8,7 +8,8 @@ namespace roundtrip {
 namespace {
 
 constexpr double kOverflowChildCount = 2;
-constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kUnfilteredCountMax = 128;
 
 // The meeting vertex that has at least about a quarter of `matches`, if there is one. Halving a class until
 // such a vertex is alone would take a run for each bit.
@@ -128,20 +129,18 @@ bool SliceSearch::try_list_candidates(Direction direction) {
 
 bool SliceSearch::try_match_bottom_up(Direction direction, uint32_t first_parent, uint32_t end_parent) {
   const size_t old_bytes = get_state_bytes();
-  MeetingFilter layer_filter;
+  MeetingFilter layer_filter(vertex_count_);
   bool fits = try_list_candidates(direction);
   if (fits) {
     layer_filter.assign(candidates_);
-    const size_t arrival_count_max =
-        (limits_.slice_state_bytes_max - std::min(get_state_bytes(), limits_.slice_state_bytes_max)) /
-        sizeof(Match);
-    fits = try_visit_edges(
-        direction, first_parent, end_parent,
-        [this, arrival_count_max, filter = layer_filter.get_view()](uint32_t parent, Vertex vertex) {
-          arrivals_.push_back(make_match(vertex, parent));
-          arrivals_.resize(arrivals_.size() - (filter.contains(vertex) ? 0 : 1));
-          return arrivals_.size() <= arrival_count_max;
-        });
+    size_t filtered_count = 0;
+    fits = try_visit_edges(direction, first_parent, end_parent, [&](uint32_t parent, Vertex vertex) {
+      arrivals_.push_back(make_match(vertex, parent));
+      if (arrivals_.size() < filtered_count + kUnfilteredCountMax) return true;
+      layer_filter.remove_absent(arrivals_, filtered_count);
+      filtered_count = arrivals_.size();
+      return is_within_limit();
+    });
   }
   if (fits && layer_filter.try_intersect(arrivals_, candidates_)) {
     candidates_.shrink_to_fit();

@@ -21,7 +21,8 @@ class SliceSearch {
         vertex_count_(static_cast<Vertex>(layout.vertex_count())),
         costs_(layout, limits),
         layer_stream_(partitions, layout, limits),
-        meeting_stream_(partitions, layout, limits) {}
+        meeting_stream_(partitions, layout, limits),
+        filter_(layout.vertex_count()) {}
 
   // Collects the cycles of `slice`, or, if its state outgrows the memory limit, pushes smaller slices.
   void search_slice(const Slice& slice);
