@@ -76,7 +76,7 @@ ExportDirectory ExportDirectory::adopt_claim(std::string location, std::string m
   const std::string& name = directory.marker_name_;
   bool is_visible = false;
   try {
-    is_visible = name.starts_with(kMarkerPrefix) && list_export_files(directory.location_).contains(name);
+    is_visible = name.starts_with(kMarkerPrefix) && has_export_file(directory.locate_file(name));
   } catch (const Error& error) {
     spdlog::info("export_directory_unreadable directory={:?} error={:?}", directory.location_, error.what());
   }

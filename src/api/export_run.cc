@@ -22,6 +22,7 @@ class TableWriter {
               ExportFormat format)
       : cluster_(std::move(cluster)), extension_(get_format_name(format)) {
     prototype_.set_directory(directory.get_location());
+    prototype_.set_marker_name(directory.get_marker_name());
     prototype_.set_is_csv(format == ExportFormat::kCsv);
     prototype_.set_max_length(status.spec().max_length());
   }

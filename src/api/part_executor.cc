@@ -48,6 +48,10 @@ void export_file(BlobSource& blobs, const PartRequest& request, PartResult& resu
 }
 
 PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
+  if (!request.marker_name().empty() && !has_export_file(request.directory() + '/' + request.marker_name())) {
+    throw Error(ErrorCode::kUnavailable, "the node does not see {} in {}", request.marker_name(),
+                request.directory());
+  }
   PartResult result;
   switch (request.kind()) {
     case PART_VERIFY_SEGMENTS:
@@ -68,10 +72,6 @@ PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
       }
       return result;
     case PART_PROBE:
-      if (!request.file_name().empty() &&
-          !list_export_files(request.directory()).contains(request.file_name())) {
-        throw Error(ErrorCode::kNotFound, "{} is not in {}", request.file_name(), request.directory());
-      }
       return result;
     default:
       throw Error(ErrorCode::kInvalidInput, "unknown part kind {}", static_cast<int>(request.kind()));

@@ -162,11 +162,11 @@ void run_parts(const PartCluster& cluster, std::span<const Part> parts, const Pa
 }
 
 std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory,
-                                  const std::string& file_name) {
+                                  const std::string& marker_name) {
   PartRequest request;
   request.set_kind(PART_PROBE);
   request.set_directory(directory);
-  request.set_file_name(file_name);
+  request.set_marker_name(marker_name);
   PartCalls calls(cluster);
   for (size_t index = 0; index < cluster.nodes.size(); ++index) calls.start_call(0, index, request);
   std::vector<PartNode> nodes;

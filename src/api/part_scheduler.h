@@ -43,8 +43,8 @@ using PartResultVisitor = std::function<bool(const PartRequest& request, const P
 // thrown once the parts in progress have ended.
 void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit);
 
-// The nodes that answer now and, unless `file_name` is empty, see that file in `directory`.
+// The nodes that answer now and, unless `marker_name` is empty, see that file in `directory`.
 std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory = {},
-                                  const std::string& file_name = {});
+                                  const std::string& marker_name = {});
 
 }  // namespace roundtrip

@@ -36,6 +36,8 @@ void export_text(std::string_view text, const std::string& location);
 // The size of every file below `directory`, temporary ones included, by relative path. Empty if it is absent.
 std::map<std::string, uint64_t> list_export_files(const std::string& directory);
 
+bool has_export_file(const std::string& location);
+
 // A missing file is not an error.
 void remove_export_file(const std::string& location);
 

@@ -155,13 +155,15 @@ std::map<std::string, uint64_t> list_export_files(const std::string& directory) 
   return sizes;
 }
 
+bool has_export_file(const std::string& location) {
+  const auto [file_system, path] = resolve_location(location);
+  return get_export_result(file_system->GetFileInfo(path), location).IsFile();
+}
+
 void remove_export_file(const std::string& location) {
   const auto [file_system, path] = resolve_location(location);
   const arrow::Status status = file_system->DeleteFile(path);
-  if (status.ok() ||
-      get_export_result(file_system->GetFileInfo(path), location).type() == arrow::fs::FileType::NotFound)
-    return;
-  check_export_status(status, location);
+  if (!status.ok() && has_export_file(location)) check_export_status(status, location);
 }
 
 void finalize_s3() { log_failure(arrow::fs::EnsureS3Finalized()); }

@@ -139,6 +139,21 @@ def test_node_dies_in_mid_stream(own_cluster, program, tmp_path, arguments):
     assert outcome == ((5, False, True) if arguments else (0, True, False))
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reads_right_after_a_node_fails(own_cluster, program, tmp_path, signal_number):
+    client, directory = own_cluster.client, generate_graph(program, "generated-100k", tmp_path / "input")
+    status = client.submit_job("job", directory, wait=True)
+    cycles = parse_cycles(client.run("cycles", "job").stdout)
+    account = cycles[-1][0]
+    own_cluster.list_workers()[0].send_signal(signal_number)
+    with ThreadPoolExecutor() as pool:
+        export = pool.submit(client.run_json, "export", "job", tmp_path / "out")
+        report = pool.submit(client.run_json, "verify", "job")
+        selection = parse_cycles(client.run("cycles", "job", "--account", account).stdout)
+    assert export.result()["cycle_digest"] == report.result()["cycle_digest"] == status["cycle_digest"]
+    check_same_items(account, selection, (cycle for cycle in cycles if account in cycle))
+
+
 def test_unreachable_segments(program, tmp_path):
     with LocalCluster(program, tmp_path / "cluster", nodes=10, threads=1) as cluster:
         client, workers = cluster.client, {node.id: node for node in cluster.list_workers()}
