@@ -22,6 +22,8 @@ from tests.harness.program import JsonObject
 JOB = "bench"
 # A status request returns at once when the job completes, so this bounds only the detection of a phase.
 POLL_SECONDS = 0.1
+# No benchmark restarts a node, so a job that stalls for this long has lost every copy of some data.
+STALL_SECONDS_MAX = 60
 FINAL_STATES = ("complete", "failed", "cancelled")
 
 
@@ -53,9 +55,10 @@ def submit_job(cluster: LocalCluster, job: str, scenario: Scenario, workload: Wo
 def follow_job(
     api: ApiClient, job: str, timeout_seconds: float, on_status: Callable[[JsonObject], object]
 ) -> JsonObject:
-    """Pass each status to `on_status` until the job ends, and return the last."""
+    """Pass each status to `on_status` until the job ends or stays stalled, and return the last."""
     deadline = time.monotonic() + timeout_seconds
     last_reply: object = None
+    last_running_time = time.monotonic()
     while time.monotonic() < deadline:
         try:
             last_reply = status = api.get_status(job, POLL_SECONDS)
@@ -63,7 +66,9 @@ def follow_job(
             last_reply = error
             time.sleep(POLL_SECONDS)
             continue
-        if status["state"] in FINAL_STATES:
+        if status["state"] != "stalled":
+            last_running_time = time.monotonic()
+        if status["state"] in FINAL_STATES or time.monotonic() > last_running_time + STALL_SECONDS_MAX:
             return status
         on_status(status)
     raise TimeoutError(f"job {job} did not end in {timeout_seconds} s; last reply: {last_reply}")

@@ -14,16 +14,17 @@ from multiprocessing import get_context
 import pyarrow.dataset
 
 from bench.job import JOB, check_status, follow_job, read_cpu_seconds_since, read_node_values, submit_job
+from bench.lookup_client import run_lookups
 from bench.scenarios import Scenario
 from bench.workloads import Workload
 from tests.harness import processes
-from tests.harness.api import ApiClient
 from tests.harness.client import parse_csv, parse_cycles
 from tests.harness.cluster import LocalCluster
 from tests.harness.program import JsonObject
 
 LOOKUP_ACCOUNT_COUNT = 20_000
-LOOKUP_CLIENT_COUNT = 16
+LOOKUP_CLIENT_COUNT = 8
+LOOKUP_CONNECTIONS_PER_CLIENT = 4
 LOOKUP_SECONDS = 5.0
 ACCOUNT_QUERY_COUNT = 10
 ACCOUNT_PAGE_SIZE = 100
@@ -85,29 +86,15 @@ def measure_export(job: CompleteJob) -> JsonObject:
     }
 
 
-def run_lookup_client(endpoint: str, token: str, rows: list[JsonObject], seed: int) -> list[float]:
-    """Look up Zipf-distributed accounts, one at a time, and return the latencies in seconds."""
-    weights = [1 / rank for rank in range(1, len(rows) + 1)]
-    requests = itertools.cycle(random.Random(seed).choices(rows, weights, k=5 * len(rows)))
-    latencies = []
-    with ApiClient(endpoint, token) as api:
-        deadline = time.monotonic() + LOOKUP_SECONDS
-        while (start := time.monotonic()) < deadline:
-            row = next(requests)
-            reply = api.get_components(JOB, row["account"])
-            latencies.append(time.monotonic() - start)
-            assert reply == [row], f"lookup returned {reply}, expected {row}"
-    return latencies
-
-
 def run_lookup_clients(job: CompleteJob, rows: list[JsonObject], prefix: str) -> JsonObject:
-    nodes, token = job.cluster.list_nodes(), job.cluster.read_token("read-only")
+    token = job.cluster.read_token("read-only")
+    endpoints = itertools.cycle(node.endpoint for node in job.cluster.list_nodes())
     random.Random(0).shuffle(rows)
     with ProcessPoolExecutor(LOOKUP_CLIENT_COUNT, get_context("spawn")) as pool:
-        futures = [
-            pool.submit(run_lookup_client, nodes[index % len(nodes)].endpoint, token, rows, index)
-            for index in range(LOOKUP_CLIENT_COUNT)
-        ]
+        futures = []
+        for seed in range(LOOKUP_CLIENT_COUNT):
+            targets = list(itertools.islice(endpoints, LOOKUP_CONNECTIONS_PER_CLIENT))
+            futures.append(pool.submit(run_lookups, targets, JOB, token, rows, seed, LOOKUP_SECONDS))
         latencies = sorted(latency for future in futures for latency in future.result())
     return {
         f"{prefix}_per_second": len(latencies) / LOOKUP_SECONDS,

@@ -60,7 +60,7 @@ def copy_licences(bundled_files: list[Path], directory: Path) -> None:
 
 
 def clear_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
-    return member.replace(uid=0, gid=0, uname="", gname="")
+    return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
 
 def main() -> None:

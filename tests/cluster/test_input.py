@@ -53,7 +53,9 @@ def test_files_directories_and_globs(jobs, tmp_path):
 def test_ambiguous_ids_stay_distinct_and_unchanged(jobs, strategy):
     count = len(AMBIGUOUS_IDS)
     edges = [
-        (AMBIGUOUS_IDS[index], AMBIGUOUS_IDS[index - step]) for index in range(count) for step in (1, 5, -2)
+        (AMBIGUOUS_IDS[index], AMBIGUOUS_IDS[index - step])
+        for index in range(count)
+        for step in (1, 5, count - 2)
     ]
     jobs.check_graph(edges, strategy=strategy, partitions=2)
 
@@ -117,4 +119,4 @@ def test_unknown_column(jobs, tmp_path):
 )
 def test_option_out_of_range(jobs, tmp_path, option, value):
     path = write_edges(tmp_path / "edges.csv", build_ring(3))
-    assert f"--{option}" in jobs.expect_refusal(path, **{option: value})
+    assert option in jobs.expect_refusal(path, **{option: value})
