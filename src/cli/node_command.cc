@@ -30,6 +30,7 @@ struct NodeCommand {
   NodeResources resources;
   std::string machine;
   bool is_single_copy = false;
+  unsigned scrub_period_seconds = 0;
   pid_t parent_pid = 0;
   std::string log_level = "info";
 
@@ -53,6 +54,10 @@ struct NodeCommand {
     app.add_option("--machine", machine, "Failure domain: the copies of a blob go to different ones")
         ->option_text("NAME");
     app.add_flag("--single-copy", is_single_copy, "For a cluster of one node: commit results with one copy");
+    app.add_option("--scrub-period", scrub_period_seconds,
+                   "Verify each stored copy this often; 6 hours by default")
+        ->check(CLI::PositiveNumber)
+        ->option_text("SECONDS");
     app.add_option("--log-level", log_level, "debug, info (default), warning or error")
         ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
         ->option_text("LEVEL");
@@ -85,6 +90,7 @@ struct NodeCommand {
                                : std::max(kNodeMemoryBytesMin, get_usable_memory_bytes() / 2);
     if (resources.disk_bytes > 0) options.disk_bytes = resources.disk_bytes;
     if (!resources.etcd_path.empty()) options.etcd_path = resources.etcd_path;
+    if (scrub_period_seconds > 0) options.scrub_period = std::chrono::seconds(scrub_period_seconds);
     if (is_single_copy) options.copy_count = 1;
     options.etcd_endpoints = etcd_endpoints;
     options.machine = machine;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -32,6 +33,8 @@ struct NodeOptions {
   uint64_t memory_bytes = uint64_t{512} << 20;
   // Bounds the bytes in the blob store, beside the free space of its file system.
   uint64_t disk_bytes = UINT64_MAX;
+  // Each stored copy is verified once per period.
+  std::chrono::seconds scrub_period = std::chrono::hours(6);
   // Empty searches beside this program and on PATH.
   std::filesystem::path etcd_path;
   // Client URLs of an etcd cluster that someone else operates. The seeds then supervise no member.
