@@ -1,0 +1,403 @@
+"""Tests a history against the promises P1 to P5 of docs/guarantees.md.
+
+A request may fail while nodes do, so errors are violations only where they deny something that an earlier
+reply confirmed, or inside an interval for which the history states a requirement.
+"""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+from tests.faults.history import PHASES, Event
+from tests.faults.oracle import Oracle, summarize_rows
+from tests.harness.digest import compute_cycle_digest, format_digest
+
+COPY_COUNT_MIN = 2
+COMPONENT_FIGURES = ("account_count", "component_count", "largest_component_size", "component_digest")
+STATUS_TYPES = ("submit", "status")
+# The replies that list finished ranges.
+COVERAGE_TYPES = (*STATUS_TYPES, "cycles", "segments", "verify")
+PRINTED_COUNT_MAX = 5
+
+Intervals = list[list[int]]
+
+
+class Violation(NamedTuple):
+    # P1 to P5, or "recovery" for a failure to make progress or to stay alive.
+    promise: str
+    message: str
+    event: Event
+
+    def __str__(self) -> str:
+        return f"{self.promise}: {self.message} [{describe_event(self.event)}]"
+
+
+def describe_event(event: Event) -> str:
+    subject = " ".join(str(event[key]) for key in ("type", "job", "node") if event.get(key))
+    return f"{subject} at {event['invoked']:.3f}-{event['completed']:.3f} s"
+
+
+def format_violations(violations: Sequence[Violation]) -> str:
+    """The first few violations of each promise."""
+    lines = []
+    for promise, count in Counter(violation.promise for violation in violations).items():
+        selected = [str(violation) for violation in violations if violation.promise == promise]
+        lines += [f"{count} violations of {promise}", *selected[:PRINTED_COUNT_MAX]]
+    return "\n".join(lines)
+
+
+def select_replies(events: Iterable[Event], *event_types: str) -> list[Event]:
+    return [event for event in events if event["type"] in event_types and "reply" in event]
+
+
+def select_whole_reads(events: Iterable[Event]) -> list[Event]:
+    """The requests that may not leave out an unreachable range."""
+    return [event for event in events if "reachable_only" not in event["query"]]
+
+
+def pair_with_predecessors(
+    earlier: Iterable[Event], later: Iterable[Event], key: Callable[[Any], float] = lambda _: 0
+) -> Iterator[tuple[Event, Event]]:
+    """Pair each event of `later` with the preceding event of `earlier` whose reply has the largest `key`."""
+    candidates = sorted(earlier, key=lambda event: event["completed"])
+    completion_times = [event["completed"] for event in candidates]
+    maxima = list(
+        itertools.accumulate(candidates, lambda *pair: max(pair, key=lambda event: key(event["reply"])))
+    )
+    for event in later:
+        if count := bisect.bisect_left(completion_times, event["invoked"]):
+            yield maxima[count - 1], event
+
+
+def count_ranks(reply: dict[str, Any]) -> int:
+    return sum(end - first for first, end in reply["finished_ranges"])
+
+
+def contains_intervals(outer: Intervals, inner: Intervals) -> bool:
+    """Adjacent intervals are merged, so each of `inner` must lie in one of `outer`."""
+    indexes = (bisect.bisect_right(outer, first, key=lambda interval: interval[0]) for first, _ in inner)
+    return all(
+        index > 0 and outer[index - 1][1] >= end for index, (_, end) in zip(indexes, inner, strict=True)
+    )
+
+
+def check_agreement(
+    promise: str, name: str, observations: Iterable[tuple[Any, Any, Event]]
+) -> Iterator[Violation]:
+    """All (key, value, event) with the same key must have the same value."""
+    first_observations: dict[Any, tuple[Any, Event]] = {}
+    for key, value, event in observations:
+        first_value, first_event = first_observations.setdefault(key, (value, event))
+        if value != first_value:
+            message = f"{name} {key} is {value}, but was {first_value} in {describe_event(first_event)}"
+            yield Violation(promise, message, event)
+
+
+def check_figures(promise: str, event: Event, expected: dict[str, Any]) -> Iterator[Violation]:
+    """Compare the keys that the reply and `expected` share."""
+    reply = event["reply"]
+    differences = [
+        f"{key} is {reply[key]}, expected {value}"
+        for key, value in expected.items()
+        if reply.get(key, value) != value
+    ]
+    if differences:
+        yield Violation(promise, "; ".join(differences), event)
+
+
+class RankedCycles:
+    """The true cycles in the order of their lowest rank."""
+
+    def __init__(self, oracle: Oracle, ranks: dict[str, int]) -> None:
+        # A cycle with an unranked account is in no range, so the last check of complete coverage fails.
+        ranked = sorted((min(ranks.get(account, -1) for account in cycle), cycle) for cycle in oracle.cycles)
+        self._lowest_ranks = [rank for rank, _ in ranked]
+        self._cycles = [cycle for _, cycle in ranked]
+        self._rows = [oracle.format_cycle(cycle) for cycle in self._cycles]
+        digests = (int(compute_cycle_digest([cycle]), 16) for cycle in self._cycles)
+        self._digest_sums = list(itertools.accumulate(digests, initial=0))
+
+    def compute_figures(self, event: Event) -> dict[str, Any]:
+        """What the reply must say about the ranges that it lists."""
+        bounds = [
+            (bisect.bisect_left(self._lowest_ranks, first), bisect.bisect_left(self._lowest_ranks, end))
+            for first, end in event["reply"]["finished_ranges"]
+        ]
+        if event["type"] == "cycles":
+            account = event["query"].get("account")
+            indexes = (index for first, end in bounds for index in range(first, end))
+            return summarize_rows(
+                self._rows[index] for index in indexes if not account or account in self._cycles[index]
+            )
+        return {
+            "cycle_count": sum(end - first for first, end in bounds),
+            "cycle_digest": format_digest(
+                self._digest_sums[end] - self._digest_sums[first] for first, end in bounds
+            ),
+        }
+
+
+def check_complete_results(events: Sequence[Event], oracle: Oracle) -> Iterator[Violation]:
+    """P1: whatever is not flagged partial is the true answer."""
+    all_rows = summarize_rows(map(oracle.format_cycle, oracle.cycles))
+    for event in select_replies(events, *COVERAGE_TYPES):
+        reply = event["reply"]
+        if reply["partial"]:
+            continue
+        yield from check_figures("P1", event, oracle.figures)
+        if reply.get("finished_range_count") != reply.get("range_count"):
+            yield Violation("P1", "the job is complete with unfinished ranges", event)
+        if event["type"] == "cycles" and oracle.components and "account" not in event["query"]:
+            yield from check_figures("P1", event, all_rows)
+
+
+def check_segments(events: Sequence[Event]) -> Iterator[Violation]:
+    """P2, as one job's clients see it: a listed segment stays listed, with the same content."""
+    lists = select_replies(events, "segments")
+    for earlier, later in pair_with_predecessors(
+        lists, select_whole_reads(lists), lambda reply: len(reply["segments"])
+    ):
+        earlier_ids, later_ids = (
+            {item["id"] for item in event["reply"]["segments"]} for event in (earlier, later)
+        )
+        if lost_ids := sorted(earlier_ids - later_ids):
+            yield Violation(
+                "P2", f"segments {lost_ids[:3]} of {describe_event(earlier)} are no longer listed", later
+            )
+    listed = (
+        (item["id"], (item["size"], item["checksum"]), event)
+        for event in lists
+        for item in event["reply"]["segments"]
+    )
+    yield from check_agreement("P2", "segment", listed)
+    contents = ((event["query"]["id"], event["reply"], event) for event in select_replies(events, "blob"))
+    yield from check_agreement("P2", "the content of segment", contents)
+
+
+def check_disks(events: Sequence[Event]) -> Iterator[Violation]:
+    """P2 on the disks: a listed segment has two identical copies, counting those that a fault destroyed."""
+    listing_times: dict[str, float] = {}
+    destroyed_nodes: dict[str, set[str]] = defaultdict(set)
+    hashes: list[tuple[str, str, Event]] = []
+    for event in sorted(events, key=lambda event: event["completed"]):
+        if event["type"] == "segments" and "reply" in event:
+            for segment in event["reply"]["segments"]:
+                listing_times.setdefault(segment["id"], event["completed"])
+        elif event["type"] == "damage":
+            for blob_id in event["blob_ids"]:
+                destroyed_nodes[blob_id].add(event["node"])
+        elif event["type"] == "disks":
+            for blob_id in (blob_id for blob_id, time in listing_times.items() if time < event["invoked"]):
+                copies = event["copies"].get(blob_id, {})
+                hashes += [(blob_id, file_hash, event) for file_hash in copies.values()]
+                if not copies or len(copies.keys() | destroyed_nodes[blob_id]) < COPY_COUNT_MIN:
+                    yield Violation("P2", f"segment {blob_id} has copies only on {sorted(copies)}", event)
+    yield from check_agreement("P2", "the file hash of segment", hashes)
+
+
+def check_progress(events: Sequence[Event]) -> Iterator[Violation]:
+    """P3: no reply is behind a reply that completed before its request was sent."""
+    statuses = select_replies(events, *STATUS_TYPES)
+    measures: dict[str, Callable[[Any], float]] = {
+        "finished_range_count": lambda reply: reply["finished_range_count"],
+        "committed_cycle_count": lambda reply: reply["committed_cycle_count"],
+        "the phase index": lambda reply: PHASES.index(reply["phase"]),
+    }
+    for name, measure in measures.items():
+        for earlier, later in pair_with_predecessors(statuses, statuses, measure):
+            if (value := measure(later["reply"])) < (earlier_value := measure(earlier["reply"])):
+                yield Violation(
+                    "P3", f"{name} is {value} after {earlier_value} in {describe_event(earlier)}", later
+                )
+    reads = select_replies(events, *COVERAGE_TYPES)
+    for earlier, later in pair_with_predecessors(reads, select_whole_reads(reads), count_ranks):
+        if not contains_intervals(later["reply"]["finished_ranges"], earlier["reply"]["finished_ranges"]):
+            yield Violation("P3", f"finished_ranges lacks some of those of {describe_event(earlier)}", later)
+    complete_reads = [event for event in reads if not event["reply"]["partial"]]
+    for earlier, later in pair_with_predecessors(complete_reads, select_whole_reads(reads)):
+        if later["reply"]["partial"]:
+            yield Violation(
+                "P3", f"the job is partial after it was complete in {describe_event(earlier)}", later
+            )
+    constants = ((key, event["reply"][key], event) for event in statuses for key in ("job_id", "range_count"))
+    yield from check_agreement("P3", "the job's", (constant for constant in constants if constant[1]))
+    for _, later in pair_with_predecessors(statuses, select_errors(events, "unknown_job")):
+        yield Violation("P3", "the job is unknown after its submission was confirmed", later)
+
+
+def check_partial_results(events: Sequence[Event], expected: RankedCycles | None) -> Iterator[Violation]:
+    """P4: an incomplete job says so, and every reply holds exactly the cycles of the ranges that it lists."""
+    for event in select_replies(events, *STATUS_TYPES):
+        reply = event["reply"]
+        if reply["partial"] != (reply["state"] != "complete"):
+            yield Violation("P4", f"partial is {reply['partial']} in the state {reply['state']}", event)
+        if reply["state"] == "stalled" and not reply["reason"]:
+            yield Violation("P4", "the job is stalled without a reason", event)
+    totals = (
+        (
+            str(event["reply"]["finished_ranges"]),
+            (event["reply"]["cycle_count"], event["reply"]["cycle_digest"]),
+            event,
+        )
+        for event in select_replies(events, *STATUS_TYPES, "verify")
+    )
+    yield from check_agreement("P4", "the count and digest of the ranges", totals)
+    ranks = (("list", event["reply"]["sha256"], event) for event in select_replies(events, "ranks"))
+    yield from check_agreement("P4", "the hash of the rank", ranks)
+    if expected:
+        for event in select_replies(events, *STATUS_TYPES, "verify", "cycles"):
+            yield from check_figures(
+                "P4" if event["reply"]["partial"] else "P1", event, expected.compute_figures(event)
+            )
+
+
+def check_components(events: Sequence[Event], oracle: Oracle) -> Iterator[Violation]:
+    """P5: once the SCC phase has committed, every node gives the true component of every account."""
+    lookups = select_replies(events, "lookup")
+    answers = [
+        (row["account"], (row["component"], row["component_size"]), event)
+        for event in lookups
+        for row in event["reply"]
+    ]
+    yield from check_agreement("P5", "the component of account", answers)
+    for event in lookups:
+        if [row["account"] for row in event["reply"]] != event["query"]["account"]:
+            yield Violation("P5", "the reply is about other accounts than the request", event)
+    for account, answer, event in answers:
+        if answer != (expected := oracle.components.get(account, answer)):
+            yield Violation(
+                "P5", f"the component of account {account} is {answer}, expected {expected}", event
+            )
+    if oracle.components:
+        rows = summarize_rows(
+            f"{account},{label},{size}".encode() for account, (label, size) in oracle.components.items()
+        )
+        for event in select_replies(events, "components"):
+            yield from check_figures("P5", event, rows)
+    statuses = select_replies(events, *STATUS_TYPES)
+    committed = [event for event in statuses if event["reply"]["phase"] not in ("ingest", "scc")]
+    figures = {key: value for key, value in oracle.figures.items() if key in COMPONENT_FIGURES}
+    for event in committed:
+        yield from check_figures("P5", event, figures)
+    refusals = [
+        event for event in select_errors(events, "not_finished") if event["type"] in ("lookup", "components")
+    ]
+    for earlier, later in pair_with_predecessors([*committed, *lookups], refusals):
+        yield Violation("P5", f"the SCC phase is not finished after {describe_event(earlier)}", later)
+    for event in select_errors(events, "unknown_account"):
+        yield Violation("P5", event["error"]["message"], event)
+
+
+def select_errors(events: Iterable[Event], *codes: str) -> list[Event]:
+    return [event for event in events if "error" in event and event["error"]["code"] in codes]
+
+
+def select_during(events: Iterable[Event], interval: Event) -> list[Event]:
+    """The requests of the interval's job that lie inside it and went to one of its endpoints."""
+    return [
+        event
+        for event in events
+        if event.get("job") == interval["job"]
+        and event.get("node") in interval["endpoints"]
+        and interval["invoked"] < event["invoked"]
+        and event["completed"] < interval["completed"]
+    ]
+
+
+def check_partition_outage(events: Sequence[Event], outage: Event) -> Iterator[Violation]:
+    """P4: in the interval of `outage`, every replica of its partition was unreachable."""
+    during = select_during(events, outage)
+    for event in select_replies(during, *COVERAGE_TYPES):
+        if not event["reply"]["partial"]:
+            yield Violation(
+                "P4", f"the job is complete while partition {outage['partition']} is unreachable", event
+            )
+    if not any(
+        event["reply"]["state"] == "stalled"
+        and outage["partition"] in event["reply"]["missing_partitions"]
+        and set(outage["replicas"]) <= set(event["reply"]["missing_nodes"])
+        for event in select_replies(during, "status")
+    ):
+        yield Violation(
+            "P4", f"no status names partition {outage['partition']} and {outage['replicas']}", outage
+        )
+    if not any(event["reply"]["row_count"] for event in select_replies(during, "cycles")):
+        yield Violation("P4", "no partial read returned a cycle", outage)
+
+
+def check_lookup_availability(events: Sequence[Event], interval: Event) -> Iterator[Violation]:
+    """P5: in `interval`, its endpoints could reach a replica of the whole component table."""
+    lookups = [event for event in select_during(events, interval) if event["type"] == "lookup"]
+    if not lookups:
+        yield Violation("P5", "no lookup completed", interval)
+    for event in lookups:
+        if "error" in event:
+            yield Violation("P5", f"a lookup failed while a replica was reachable: {event['error']}", event)
+
+
+def check_recovery(events: Sequence[Event]) -> Iterator[Violation]:
+    """No fault may fail a job or break an invariant. The harness records its own findings as `failure`."""
+    for event in select_replies(events, *STATUS_TYPES):
+        if event["reply"]["state"] in ("failed", "cancelled"):
+            yield Violation(
+                "recovery", f"the job is {event['reply']['state']}: {event['reply']['reason']}", event
+            )
+    for event in select_errors(events, "internal", "invalid_input", "conflict", "unauthorized", "forbidden"):
+        yield Violation("recovery", f"unexpected error {event['error']}", event)
+    for event in events:
+        if event["type"] == "failure":
+            yield Violation("recovery", event["message"], event)
+
+
+def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
+    """Every job of the history must have the input that `oracle` describes."""
+    violations = [*check_disks(events), *check_recovery(events)]
+    events_by_job = defaultdict(list)
+    for event in events:
+        if event["type"] == "partition_outage":
+            violations += check_partition_outage(events, event)
+        elif event["type"] == "lookups_required":
+            violations += check_lookup_availability(events, event)
+        elif "query" in event:
+            events_by_job[event["job"]].append(event)
+    cycles_by_ranks = {
+        event["reply"]["sha256"]: RankedCycles(oracle, event["reply"]["ranks"])
+        for event in select_replies(events, "ranks")
+        if oracle.components and "ranks" in event["reply"]
+    }
+    for job_events in events_by_job.values():
+        ranks = select_replies(job_events, "ranks")
+        violations += check_complete_results(job_events, oracle)
+        violations += check_segments(job_events)
+        violations += check_progress(job_events)
+        violations += check_partial_results(
+            job_events, cycles_by_ranks.get(ranks[0]["reply"]["sha256"]) if ranks else None
+        )
+        violations += check_components(job_events, oracle)
+    return violations
+
+
+def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
+    """Counts that show how much a history tested, and the latency of the lookups that succeeded."""
+    requests = [event for event in events if "query" in event]
+    latencies = sorted(event["completed"] - event["invoked"] for event in select_replies(requests, "lookup"))
+    statuses = select_replies(requests, *STATUS_TYPES)
+    return {
+        "replies": dict(Counter(event["type"] for event in requests if "reply" in event)),
+        "errors": dict(
+            Counter(f"{event['type']} {event['error']['code']}" for event in requests if "error" in event)
+        ),
+        "partial_read_count": sum(
+            event["reply"]["partial"] and event["reply"]["row_count"] > 0
+            for event in select_replies(requests, "cycles")
+        ),
+        "complete_job_count": len({event["job"] for event in statuses if not event["reply"]["partial"]}),
+        "epoch_count": len({event["reply"]["epoch"] for event in statuses}),
+        "lookup_milliseconds": {
+            name: round(1000 * latencies[int(quantile * (len(latencies) - 1))], 1)
+            for name, quantile in (("p50", 0.5), ("p99", 0.99), ("max", 1))
+            if latencies
+        },
+    }

@@ -1,0 +1,68 @@
+"""One machine's disk: a tmpfs mount of its own. Use it only in the sandbox."""
+
+import contextlib
+import hashlib
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+DISK_BYTES = 1 << 30
+
+
+def get_blob_id(path: Path) -> str:
+    return path.stem.replace("+", "/")
+
+
+def flip_bit(path: Path, generator: random.Random) -> None:
+    """Flip one bit before the file's trailing zeros, which in etcd's files are only preallocated space."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        if content := file.read().rstrip(b"\0"):
+            offset = generator.randrange(len(content))
+            file.seek(offset)
+            file.write(bytes([content[offset] ^ 1 << generator.randrange(8)]))
+
+
+class Disk:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._hashes: dict[tuple[int, int], str] = {}
+        directory.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", directory], check=True)
+
+    def list_blob_files(self, pattern: str = "*.blob") -> list[Path]:
+        return sorted((self.directory / "blobs").glob(pattern))
+
+    def hash_blobs(self) -> dict[str, str]:
+        """The hash of each blob's file, by blob ID."""
+        hashes = {}
+        for path in self.list_blob_files():
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                version = status.st_ino, status.st_ctime_ns
+                if version not in self._hashes:
+                    self._hashes[version] = hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+                hashes[get_blob_id(path)] = self._hashes[version]
+        return hashes
+
+    def set_free_bytes(self, free_bytes: int | None) -> None:
+        """Shrink the file system, so that writes beyond `free_bytes` fail with ENOSPC. None restores it."""
+        for attempts_left in reversed(range(10)):
+            size = DISK_BYTES if free_bytes is None else shutil.disk_usage(self.directory).used + free_bytes
+            # The mount fails if a write has exceeded `size` meanwhile.
+            command = ["mount", "-o", f"remount,size={size}", str(self.directory)]
+            if subprocess.run(command, check=attempts_left == 0, capture_output=True).returncode == 0:
+                return
+
+    def save_snapshot(self, snapshot: Path) -> None:
+        subprocess.run(["cp", "--archive", "--sparse=always", self.directory, snapshot], check=True)
+
+    def replace_content(self, snapshot: Path | None) -> None:
+        for path in self.directory.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        if snapshot:
+            subprocess.run(["cp", "--archive", f"{snapshot}/.", self.directory], check=True)
+            shutil.rmtree(snapshot)

@@ -1,0 +1,220 @@
+"""Injects the faults of a schedule. Each inject_KIND is a context manager that removes its fault on exit."""
+
+import contextlib
+import random
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+
+from tests.faults.disk import flip_bit
+from tests.faults.history import PHASES
+from tests.faults.machine import Machine
+from tests.faults.network import RESET
+from tests.faults.schedule import COORDINATOR_CRASH_POINTS, Fault, Schedule, Step
+from tests.faults.testbed import SEED_COUNT, Testbed
+from tests.harness import processes
+
+CLOCK_JUMPS_SECONDS = (-400 * 86400, -3600, -10, 10, 3600, 400 * 86400)
+SLOW_SYNC_MICROSECONDS = 2_500_000
+# Nothing at all, which stops etcd too; or less than the reserve that the blob store leaves for etcd.
+FULL_DISK_FREE_BYTES = (0, 100 << 20)
+RESET_SECONDS = 0.3
+
+
+class Injection:
+    """One fault. Constructing it prepares what must precede the job of its step."""
+
+    def __init__(self, testbed: Testbed, fault: Fault) -> None:
+        self._testbed, self._fault = testbed, fault
+        self._generator = random.Random(fault.seed)
+        self._machines: list[Machine] = []
+        self._snapshot: Path | None = None
+        if fault.kind == "rolled_back_disk":
+            self._machines = self._select_machines()
+            self._snapshot = testbed.directory / "disks" / "snapshot"
+            with self._machines[0].pause_processes():
+                self._machines[0].disk.save_snapshot(self._snapshot)
+        elif fault.kind == "crash_point":
+            self._arm_crash_point()
+
+    def run_fault(self, job: str) -> None:
+        testbed, fault = self._testbed, self._fault
+        time.sleep(fault.delay_seconds)
+        self._machines = self._machines or self._select_machines()
+        phase = PHASES[int(testbed.workload.get_job_progress(job))]
+        nodes = [machine.id for machine in self._machines]
+        testbed.history.record_event("fault", **asdict(fault), nodes=nodes, phase=phase)
+        with contextlib.contextmanager(getattr(self, f"inject_{fault.kind}"))():
+            time.sleep(fault.duration_seconds)
+        testbed.history.record_event("fault_removed", kind=fault.kind, nodes=nodes)
+
+    def _select_machines(self) -> list[Machine]:
+        testbed, target, choose = self._testbed, self._fault.target, self._generator.choice
+        coordinator = testbed.find_coordinator()
+        seeds = testbed.machines[:SEED_COUNT]
+        if target == "coordinator":
+            return [coordinator]
+        if target == "etcd_member":
+            return [choose([machine for machine in seeds if machine is not coordinator])]
+        if target == "etcd_majority":
+            return self._generator.sample(seeds, 2)
+        statuses = [status for status in list(testbed.recorder.statuses.values()) if status["partitions"]]
+        if target == "worker" or not statuses:
+            return self._generator.sample(
+                testbed.machines[SEED_COUNT:], 2 if target == "partition_replicas" else 1
+            )
+        # The first worker of a cell runs on a node that serves partition 0.
+        partition = (
+            statuses[-1]["partitions"][0] if target == "cell_leader" else choose(statuses[-1]["partitions"])
+        )
+        storing, serving = partition["storage_nodes"], partition["serving_nodes"]
+        if target == "partition_replicas":
+            return testbed.find_machines(storing + serving)
+        candidates = (serving if target == "cell_leader" else storing) or storing
+        return [choose(testbed.find_machines(candidates) or testbed.machines)]
+
+    def _arm_crash_point(self) -> None:
+        """A crash point is set when a node starts. Any seed may become the coordinator, so all get it."""
+        testbed, crash_point = self._testbed, self._fault.crash_point
+        is_for_seeds = crash_point.partition(":")[0] in COORDINATOR_CRASH_POINTS
+        self._machines = (
+            testbed.machines[:SEED_COUNT] if is_for_seeds else self._generator.sample(testbed.machines, 3)
+        )
+        for machine in self._machines:
+            with machine.lock:
+                machine.kill()
+                machine.start(crash_point)
+        testbed.wait_until_all_up()
+
+    def _start_machines(self) -> None:
+        for machine in self._machines:
+            machine.start()
+
+    def inject_crash_point(self) -> Iterator[None]:
+        """The point stays armed until it is hit or its node restarts."""
+        yield
+
+    def inject_kill(self) -> Iterator[None]:
+        self._testbed.kill_machines(self._machines)
+        yield
+        self._start_machines()
+
+    def inject_power_loss(self) -> Iterator[None]:
+        """Unlike after a kill, no peer sees the connections close."""
+        with self._testbed.cut_links(self._machines):
+            self._testbed.kill_machines(self._machines)
+            yield
+        self._start_machines()
+
+    def inject_restart(self) -> Iterator[None]:
+        for machine in self._machines:
+            with machine.lock:
+                machine.terminate()
+                machine.start()
+        yield
+
+    def inject_cluster_kill(self) -> Iterator[None]:
+        machines = self._testbed.machines
+        self._testbed.kill_machines(machines)
+        yield
+        for machine in self._generator.sample(machines, len(machines)):
+            machine.start()
+            time.sleep(self._generator.uniform(0, 0.5))
+
+    def inject_pause(self) -> Iterator[None]:
+        """Either the whole machine pauses, or the node alone while its etcd member runs."""
+        process_count = self._generator.choice((1, None))
+        paused = [
+            process for machine in self._machines for process in machine.list_processes()[:process_count]
+        ]
+        processes.send_signal(paused, signal.SIGSTOP)
+        yield
+        processes.send_signal(paused, signal.SIGCONT)
+
+    def inject_etcd_kill(self) -> Iterator[None]:
+        """The etcd process alone hangs, and is killed afterwards."""
+        members = [process for machine in self._machines for process in machine.list_processes()[1:]]
+        processes.send_signal(members, self._generator.choice((signal.SIGSTOP, signal.SIGKILL)))
+        yield
+        processes.send_signal(members, signal.SIGKILL)
+
+    def inject_wiped_disk(self) -> Iterator[None]:
+        self._testbed.replace_disk(self._machines[0], self._snapshot)
+        yield
+        self._start_machines()
+
+    inject_rolled_back_disk = inject_wiped_disk
+
+    def inject_flipped_bits(self) -> Iterator[None]:
+        """In every blob under the running node. Half of the time also in its other state, with a restart."""
+        [machine] = self._machines
+        self._testbed.flip_blob_bits(machine, self._generator)
+        if self._generator.random() < 0.5:
+            with machine.lock:
+                machine.kill()
+                for pattern in ("term", self._generator.choice(("metadata/**/*.wal", "metadata/**/db"))):
+                    for path in machine.disk.directory.glob(pattern):
+                        flip_bit(path, self._generator)
+                machine.start()
+        yield
+
+    def inject_full_disk(self) -> Iterator[None]:
+        for machine in self._machines:
+            machine.disk.set_free_bytes(self._generator.choice(FULL_DISK_FREE_BYTES))
+        yield
+        for machine in self._machines:
+            machine.disk.set_free_bytes(None)
+
+    def inject_slow_disk(self) -> Iterator[None]:
+        for machine in self._machines:
+            machine.configure_shim(sync_delay_microseconds=SLOW_SYNC_MICROSECONDS)
+        yield
+        for machine in self._machines:
+            machine.configure_shim(sync_delay_microseconds=self._testbed.setup.sync_delay_microseconds)
+
+    def inject_clock_jump(self) -> Iterator[None]:
+        """The clock stays wrong, so the cluster must also recover with it."""
+        for machine in self._machines:
+            machine.configure_shim(clock_offset_seconds=self._generator.choice(CLOCK_JUMPS_SECONDS))
+        yield
+
+    def inject_partition(self) -> Iterator[None]:
+        """The target is cut off alone, with one more machine, or only from one other machine."""
+        testbed = self._testbed
+        other = self._generator.choice(testbed.list_other_machines(self._machines) or testbed.machines)
+        variant = self._generator.choice(("alone", "alone", "accompanied", "one_link"))
+        side = [*self._machines, other] if variant == "accompanied" else self._machines
+        with testbed.cut_links(side, other_side=[other] if variant == "one_link" else None):
+            yield
+
+    def inject_one_way_partition(self) -> Iterator[None]:
+        with self._testbed.cut_links(self._machines, directions=[self._generator.choice(("in", "out"))]):
+            yield
+
+    def inject_metadata_partition(self) -> Iterator[None]:
+        with self._testbed.cut_metadata_links(self._machines):
+            yield
+
+    def inject_connection_reset(self) -> Iterator[None]:
+        """At first every packet causes a reset, and afterwards one in 50."""
+        with self._testbed.cut_links(self._machines, RESET):
+            time.sleep(RESET_SECONDS)
+        with self._testbed.cut_links(self._machines, f"numgen inc mod 50 == 0 {RESET}"):
+            yield
+
+
+def run_step(testbed: Testbed, step: Step) -> None:
+    injections = [Injection(testbed, fault) for fault in step.faults]
+    if step.faults[0].crash_point:
+        testbed.submit_job()
+    job = testbed.reach_progress(step.progress)
+    with ThreadPoolExecutor(len(injections)) as executor:
+        list(executor.map(lambda injection: injection.run_fault(job), injections))
+
+
+def run_schedule(testbed: Testbed, schedule: Schedule) -> None:
+    for step in schedule.steps:
+        run_step(testbed, step)

@@ -1,0 +1,124 @@
+"""One simulated machine: a network namespace, a disk, a wall clock, and a node with its etcd member."""
+
+import contextlib
+import signal
+import struct
+import subprocess
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import psutil
+
+from tests.faults.disk import Disk
+from tests.faults.network import Network
+from tests.harness import processes
+from tests.harness.program import Program
+
+PEER_PORT = 7400
+STOP_TIMEOUT_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class ShimSettings:
+    """`struct Settings` of shim.c."""
+
+    clock_offset_seconds: int = 0
+    sync_delay_microseconds: int = 0
+    send_delay_microseconds: int = 0
+
+
+class Machine:
+    """Thread-safe, so that faults may overlap on one machine."""
+
+    def __init__(
+        self, index: int, network: Network, directory: Path, program: Program, options: list[str]
+    ) -> None:
+        self.index = index
+        self.host, prefix = network.add_host(index)
+        self.id = f"{self.host}:{PEER_PORT}"
+        self.endpoint = f"https://{self.host}:{PEER_PORT + 1}"
+        self.disk = Disk(directory / "disks" / f"node-{index}")
+        self.log_path = directory / f"node-{index}.log"
+        # Held while the process starts or stops, and by whoever needs it to stay stopped.
+        self.lock = threading.RLock()
+        self._command = prefix + program.get_command(
+            "node",
+            "--data-dir",
+            self.disk.directory,
+            "--listen",
+            f"0.0.0.0:{PEER_PORT}",
+            "--advertise",
+            self.host,
+            *options,
+        )
+        self._shim_path = directory / "disks" / f"shim-{index}"
+        self._shim_path.touch()
+        self._shim_settings = ShimSettings()
+        self.configure_shim()
+        self._environment = program.get_environment() | {"FAULT_SHIM_FILE": str(self._shim_path)}
+        self._process: subprocess.Popen[bytes] | None = None
+        self._crash_point = ""
+
+    def configure_shim(self, **changes: int) -> None:
+        with self.lock, self._shim_path.open("r+b") as file:
+            self._shim_settings = replace(self._shim_settings, **changes)
+            file.write(struct.pack("3q", *vars(self._shim_settings).values()))
+
+    def start(self, crash_point: str = "") -> None:
+        """Start the node unless it has been started. `crash_point` is NAME:N; see base/crash_point.h."""
+        with self.lock, self.log_path.open("a") as log:
+            if not self._process:
+                environment = self._environment | {"ROUNDTRIP_CRASH_POINT": crash_point}
+                self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+                self._crash_point = crash_point
+
+    def list_processes(self) -> list[psutil.Process]:
+        """The node first, then its etcd member if one runs."""
+        with self.lock, contextlib.suppress(psutil.NoSuchProcess):
+            if self._process and self._process.poll() is None:
+                return processes.get_process_tree(self._process.pid)
+        return []
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        processes.send_signal(self.list_processes(), signal_number)
+
+    @contextlib.contextmanager
+    def pause_processes(self) -> Iterator[None]:
+        self.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        """Do nothing to a node that has exited by itself, so that take_exit reports it."""
+        with self.lock:
+            self.send_signal(signal.SIGSTOP)
+            if running := self.list_processes():
+                processes.kill_processes(running)
+                self._reap_process()
+
+    def terminate(self) -> None:
+        """Stop the node with SIGTERM. Unless its exit code is 0, take_exit reports it."""
+        with self.lock:
+            self.send_signal(signal.SIGCONT)
+            if self._process:
+                self._process.terminate()
+                if self._process.wait(STOP_TIMEOUT_SECONDS) == 0:
+                    self._reap_process()
+
+    def take_exit(self) -> tuple[int, str] | None:
+        """If the node has exited by itself, return its exit code and crash point, once."""
+        with self.lock:
+            if not self._process or self._process.poll() is None:
+                return None
+            return self._reap_process(), self._crash_point
+
+    def _reap_process(self) -> int:
+        assert self._process
+        exit_code, self._process = self._process.wait(), None
+        # The etcd member of a node that crashed may take a moment to follow it.
+        processes.kill_cluster_processes(self.disk.directory)
+        return exit_code

@@ -1,0 +1,173 @@
+"""Runs one case in network, mount and PID namespaces of its own, and checks its history.
+
+A case is a schedule's seed or a scenario's name. Its firewall rules, mounts and processes exist only in those
+namespaces, and end with them.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import traceback
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from tests.faults.checker import check_history, format_violations, summarize_history
+from tests.faults.history import read_history
+from tests.faults.injection import run_schedule
+from tests.faults.oracle import generate_edges, solve_graph
+from tests.faults.scenarios import SCENARIOS
+from tests.faults.schedule import generate_schedule
+from tests.faults.testbed import Testbed
+from tests.harness.program import REPOSITORY_ROOT, Program
+
+CASE_TIMEOUT_SECONDS = 900
+# By command: the Debian package that has it.
+REQUIRED_COMMANDS = {
+    "unshare": "util-linux",
+    "nsenter": "util-linux",
+    "mount": "mount",
+    "ip": "iproute2",
+    "nft": "nftables",
+}
+UNSHARE_COMMAND = (
+    *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
+    *(() if os.geteuid() == 0 else ("--user", "--map-root-user")),
+)
+SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+
+
+@dataclass(frozen=True)
+class Outcome:
+    violated_promises: list[str]
+    report: str
+    summary: dict[str, Any]
+
+
+def prepare_sandbox() -> str | None:
+    """Install missing commands if that needs no password. Return why no case can run here, or None."""
+
+    def list_missing_packages() -> list[str]:
+        return sorted(
+            {
+                package
+                for name, package in REQUIRED_COMMANDS.items()
+                if not shutil.which(name, path=SEARCH_PATH)
+            }
+        )
+
+    if list_missing_packages() and os.geteuid() == 0 and shutil.which("apt-get"):
+        for arguments in (
+            ["update"],
+            ["install", "--yes", "--no-install-recommends", *list_missing_packages()],
+        ):
+            subprocess.run(["apt-get", "-qq", *arguments], check=False)
+    if packages := list_missing_packages():
+        return f"the fault tests need the packages {', '.join(packages)}"
+    probe = subprocess.run(
+        [*UNSHARE_COMMAND, "sh", "-c", "ip link add type veth && nft add table ip probe"],
+        env={"PATH": SEARCH_PATH},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    return f"the fault tests need namespaces, veth and nftables: {probe.stderr}" if probe.returncode else None
+
+
+def run_case(case: str, directory: Path, program_path: Path) -> Outcome:
+    """Leave the history and all logs in `directory`, which must not exist."""
+    directory.mkdir(parents=True)
+    with (directory / "harness.log").open("w") as log:
+        subprocess.run(
+            [
+                *UNSHARE_COMMAND,
+                sys.executable,
+                "-m",
+                __spec__.name,
+                case,
+                directory.resolve(),
+                program_path.resolve(),
+            ],
+            cwd=REPOSITORY_ROOT,
+            env={**os.environ, "PATH": SEARCH_PATH},
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            timeout=CASE_TIMEOUT_SECONDS,
+            check=False,
+        )
+    if not (directory / "outcome.json").exists():
+        return Outcome(["harness"], (directory / "harness.log").read_text(), {})
+    return Outcome(**json.loads((directory / "outcome.json").read_text()))
+
+
+def compile_shim(directory: Path) -> Path:
+    source, library = Path(__file__).with_name("shim.c"), directory / "shim.so"
+    subprocess.run(
+        [
+            os.environ.get("CC", "cc"),
+            "-O1",
+            "-Wall",
+            "-Werror",
+            "-shared",
+            "-fPIC",
+            source,
+            "-ldl",
+            "-o",
+            library,
+        ],
+        check=True,
+    )
+    return library
+
+
+def run_case_in_sandbox(case: str, directory: Path, program_path: Path) -> Outcome:
+    if case in SCENARIOS:
+        run, setup = SCENARIOS[case]
+    else:
+        schedule = generate_schedule(int(case))
+        print(schedule.setup, *schedule.steps, sep="\n", flush=True)
+        run, setup = partial(run_schedule, schedule=schedule), schedule.setup
+    (directory / "disks").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "none", directory / "disks"], check=True)
+    testbed = Testbed(setup, directory, Program(program_path), compile_shim(directory))
+    threading.excepthook = lambda raised: testbed.history.record_event(
+        "failure", message=f"a thread of the harness raised {raised.exc_value!r}"
+    )
+    try:
+        with testbed.run_cluster():
+            run(testbed)
+            testbed.demand_recovery()
+    except (TimeoutError, AssertionError, subprocess.TimeoutExpired) as error:
+        traceback.print_exc()
+        testbed.history.record_event("failure", message=str(error))
+    events = read_history(directory / "history.jsonl")
+    violations = check_history(events, solve_graph(generate_edges(setup.seed)))
+    summary = summarize_history(events) | {
+        "faults": [
+            [event["kind"], event["target"], event["phase"]] for event in events if event["type"] == "fault"
+        ],
+        "crash_points": [
+            event["crash_point"].partition(":")[0] for event in events if event["type"] == "crash"
+        ],
+        "seconds": round(events[-1]["completed"], 1),
+    }
+    return Outcome(
+        sorted({violation.promise for violation in violations}), format_violations(violations), summary
+    )
+
+
+def main() -> None:
+    if os.getpid() != 1:
+        sys.exit("this module changes mounts and the firewall, so it runs only in the namespaces of run_case")
+    case, directory, program_path = sys.argv[1:]
+    outcome = run_case_in_sandbox(case, Path(directory), Path(program_path))
+    Path(directory, "outcome.json").write_text(json.dumps(vars(outcome)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,324 @@
+"""Fixed sequences of faults, for the promises that hold only under stated conditions."""
+
+import contextlib
+import random
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from tests.faults.history import PHASES, Event
+from tests.faults.machine import Machine
+from tests.faults.testbed import SEED_COUNT, Setup, Testbed
+
+SEARCH = PHASES.index("search")
+# How long a condition is kept, so that the concurrent clients test it too.
+HOLD_SECONDS = 4
+# Holds the search back while a scenario sets up its fault.
+HELD_SYNC_MICROSECONDS = 1_000_000
+# No scrubber runs during a scenario that has it.
+NO_SCRUB_SECONDS = 86400
+
+
+@contextlib.contextmanager
+def require_of_interval(
+    testbed: Testbed, event_type: str, job: str, machines: Sequence[Machine], **fields: object
+) -> Iterator[None]:
+    """Record a requirement that the checker applies to the requests to `machines` in this interval."""
+    invoked = testbed.history.get_time()
+    yield
+    endpoints = [machine.endpoint for machine in machines]
+    testbed.history.record_event(event_type, invoked, job=job, endpoints=endpoints, **fields)
+
+
+def wait_for_status(
+    testbed: Testbed, job: str, machine: Machine, description: str, is_reached: Callable[[Any], object]
+) -> Any:
+    def get_matching_status() -> Any:
+        status = testbed.workload.request_until_answered("status", job, machine.endpoint)
+        assert status["partial"], f"{job} is complete, expected: {description}"
+        return is_reached(status) and status
+
+    return testbed.workload.wait_until(get_matching_status, description)
+
+
+def set_sync_delay(testbed: Testbed, microseconds: int) -> None:
+    for machine in testbed.machines:
+        machine.configure_shim(sync_delay_microseconds=microseconds)
+
+
+def start_slow_search(testbed: Testbed) -> tuple[str, Any]:
+    """Return a job that has finished a range with cycles, but is far from complete, and its status."""
+    job = testbed.reach_progress(SEARCH)
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    return job, wait_for_status(
+        testbed, job, testbed.machines[0], "a range is finished", lambda status: status["cycle_count"]
+    )
+
+
+def run_complete_job(testbed: Testbed) -> str:
+    job = testbed.submit_job()
+    testbed.workload.wait_for_progress(job)
+    testbed.wait_until_repaired()
+    testbed.workload.read_results(job)
+    return job
+
+
+def keeps_quorum(testbed: Testbed, machines: Sequence[Machine]) -> bool:
+    return sum(machine.index < SEED_COUNT for machine in machines) <= SEED_COUNT // 2
+
+
+def cut_off_partition(testbed: Testbed) -> None:
+    """The job stalls and names what is missing. Partial results stay readable, and it resumes."""
+    job, status = start_slow_search(testbed)
+    replica_sets = [
+        testbed.find_machines(entry["storage_nodes"] + entry["serving_nodes"])
+        for entry in status["partitions"]
+    ]
+    partition = min(
+        range(len(replica_sets)),
+        key=lambda index: sum(machine.index < SEED_COUNT for machine in replica_sets[index]),
+    )
+    replicas = replica_sets[partition]
+    assert keeps_quorum(testbed, replicas), (
+        f"every partition is on a majority of the seeds: {status['partitions']}"
+    )
+    others = testbed.list_other_machines(replicas)
+    storage_nodes = status["partitions"][partition]["storage_nodes"]
+    with (
+        testbed.cut_links(replicas),
+        require_of_interval(
+            testbed, "partition_outage", job, others, partition=partition, replicas=storage_nodes
+        ),
+    ):
+        set_sync_delay(testbed, 0)
+        wait_for_status(
+            testbed,
+            job,
+            others[0],
+            f"partition {partition} is missing",
+            lambda status: partition in status["missing_partitions"],
+        )
+        time.sleep(HOLD_SECONDS)
+        for machine in others:
+            testbed.workload.request_until_answered("cycles", job, machine.endpoint)
+
+
+def cut_off_segment(testbed: Testbed) -> None:
+    """A read fails and names the segment. With reachable_only it returns the other ranges."""
+    job = run_complete_job(testbed)
+    segments = testbed.workload.request_until_answered("segments", job)["segments"]
+    holders = next(
+        machines
+        for segment in segments
+        if keeps_quorum(testbed, machines := testbed.find_machines(segment["replicas"]))
+    )
+    lost_ids = [
+        segment["id"]
+        for segment in segments
+        if set(segment["replicas"]) <= {machine.id for machine in holders}
+    ]
+    reader = testbed.list_other_machines(holders)[0].endpoint
+
+    def read_cycles() -> Event:
+        event = testbed.recorder.send_request("cycles", reader, job)
+        assert "error" in event, f"the read succeeded without the segments {lost_ids}"
+        return event
+
+    with testbed.cut_links(holders):
+        testbed.workload.wait_until(
+            lambda: any(blob_id in read_cycles()["error"]["message"] for blob_id in lost_ids),
+            f"an error names one of {lost_ids}",
+        )
+        reply = testbed.workload.request_until_answered("cycles", job, reader, reachable_only="true")
+        assert reply["partial"] and reply["row_count"] > 0, reply
+
+
+def fill_all_disks(testbed: Testbed) -> None:
+    """The job stalls with the cause, and resumes when there is space. An earlier job stays readable."""
+    earlier_job = run_complete_job(testbed)
+    job, _ = start_slow_search(testbed)
+    for machine in testbed.machines:
+        machine.disk.set_free_bytes(100 << 20 if machine.index < SEED_COUNT else 0)
+    set_sync_delay(testbed, 0)
+    status = wait_for_status(
+        testbed,
+        job,
+        testbed.machines[0],
+        "the job stalls",
+        lambda status: status["error_code"] == "disk_full",
+    )
+    assert status["state"] == "stalled", status
+    # A node must also start with a full disk, to serve what it holds.
+    testbed.machines[-1].kill()
+    testbed.machines[-1].start()
+    testbed.workload.read_results(earlier_job)
+    testbed.workload.request_until_answered("cycles", job)
+    for machine in testbed.machines:
+        machine.disk.set_free_bytes(None)
+
+
+def replace_every_disk(testbed: Testbed) -> None:
+    """No original copy of anything survives, in the blob stores or in etcd, so only repair keeps the job."""
+    job = run_complete_job(testbed)
+    set_sync_delay(testbed, 0)
+    for machine in testbed.machines:
+        testbed.replace_disk(machine)
+        machine.start()
+        testbed.workload.request_until_answered("status", job, machine.endpoint)
+        testbed.wait_until_repaired()
+        if machine.index < SEED_COUNT:
+            testbed.workload.wait_until(
+                (machine.disk.directory / f"metadata/member-{machine.index}/has-joined").exists,
+                f"the etcd member of {machine.id} has caught up",
+            )
+
+
+def corrupt_every_disk(testbed: Testbed) -> None:
+    """No client reads the job meanwhile, so only the scrubber can find the flipped bits."""
+    run_complete_job(testbed)
+    set_sync_delay(testbed, 0)
+    testbed.clients.stop_threads()
+    for machine in testbed.machines[-3:]:
+        expected = testbed.observe_disks()
+        testbed.flip_blob_bits(machine, random.Random(machine.index))
+
+        def is_restored(expected: dict[str, dict[str, str]] = expected) -> bool:
+            copies = testbed.observe_disks()
+            return all(
+                len(copies.get(blob_id, ())) >= min(len(nodes), 3) for blob_id, nodes in expected.items()
+            )
+
+        testbed.workload.wait_until(is_restored, f"the copies on {machine.id} are replaced", 0.5)
+    testbed.clients.start_threads()
+
+
+def abandon_attempts(testbed: Testbed) -> None:
+    """Segments that were synced but never committed are removed, also from a node that returns later."""
+    job, _ = start_slow_search(testbed)
+    coordinator, worker = testbed.find_coordinator(), testbed.machines[-1]
+    known_ids = testbed.observe_disks().keys()
+    with coordinator.pause_processes():
+        testbed.workload.wait_until(
+            lambda: testbed.observe_disks().keys() - known_ids, "a further segment is written"
+        )
+        testbed.kill_machines(testbed.machines)
+    written_ids = {blob_id for blob_id in testbed.observe_disks() if "/segment" in blob_id}
+    set_sync_delay(testbed, 0)
+    for machine in testbed.list_other_machines([worker]):
+        machine.start()
+    testbed.workload.wait_for_progress(job)
+    worker.start()
+    committed_ids = {
+        segment["id"] for segment in testbed.workload.request_until_answered("segments", job)["segments"]
+    }
+    assert written_ids - committed_ids, "the scenario left no uncommitted segment"
+
+
+def replace_all_workers(testbed: Testbed) -> None:
+    """Nodes join during a search, and all the original workers are decommissioned and wiped."""
+    run_complete_job(testbed)
+    leaving = testbed.machines[SEED_COUNT:]
+    testbed.reach_progress(SEARCH)
+    joined = [testbed.add_machine() for _ in leaving]
+    testbed.wait_until_all_up()
+    for machine in leaving:
+        testbed.workload.request_until_answered("decommission", machine.id)
+    testbed.wait_for_cluster(
+        "the workers are decommissioned",
+        lambda cluster: (
+            {node["id"] for node in cluster["nodes"] if node["state"] == "decommissioned"}
+            == {machine.id for machine in leaving}
+        ),
+    )
+    for machine in leaving:
+        testbed.remove_machine(machine)
+    testbed.workload.wait_for_progress(testbed.submit_job())
+    assert all(machine.disk.list_blob_files() for machine in joined), "a node that joined stores nothing"
+
+
+def look_up_during_failures(testbed: Testbed) -> None:
+    """With one machine killed, paused or cut off during a search, no lookup through another fails."""
+
+    @contextlib.contextmanager
+    def kill_machine(machine: Machine) -> Iterator[None]:
+        machine.kill()
+        yield
+        machine.start()
+
+    failures: list[Callable[[Machine], contextlib.AbstractContextManager[None]]] = [
+        kill_machine,
+        Machine.pause_processes,
+        lambda machine: testbed.cut_links([machine]),
+    ]
+    for index, fail_machine in enumerate(failures * 2):
+        job = testbed.submit_job()
+        testbed.workload.wait_for_progress(job, SEARCH)
+        table_holders = [
+            machine
+            for machine in testbed.machines
+            if machine.disk.list_blob_files(f"{testbed.recorder.statuses[job]['job_id']}*+components-*")
+        ]
+        machine = testbed.find_coordinator() if index % 2 else table_holders[-1]
+        others = testbed.list_other_machines([machine])
+        with fail_machine(machine), require_of_interval(testbed, "lookups_required", job, others):
+            generator = random.Random(index)
+            deadline = time.monotonic() + HOLD_SECONDS
+            while time.monotonic() < deadline:
+                testbed.clients.look_up_components(generator, generator.choice(others).endpoint, job)
+                time.sleep(0.01)
+        for node in testbed.endpoints:
+            testbed.workload.request_until_answered("status", job, node)
+        testbed.wait_until_all_up()
+
+
+def roll_back_with_lagging_member(testbed: Testbed) -> None:
+    """One etcd member is rolled back, one lags and the current one is down, and no write is lost."""
+    lagging, rolled_back, current = testbed.machines[:SEED_COUNT]
+    snapshot = testbed.directory / "disks" / "snapshot"
+    with rolled_back.pause_processes():
+        rolled_back.disk.save_snapshot(snapshot)
+    lagging.kill()
+    testbed.workload.wait_for_progress(testbed.submit_job())
+    testbed.kill_machines([rolled_back, current])
+    testbed.replace_disk(rolled_back, snapshot)
+    rolled_back.start()
+    lagging.start()
+    time.sleep(2 * HOLD_SECONDS)
+    current.start()
+
+
+def depose_committing_coordinator(testbed: Testbed) -> None:
+    """The coordinator receives results that it cannot commit, until its successor has finished the job."""
+    for _ in range(3):
+        job = testbed.submit_job()
+        testbed.workload.wait_for_progress(job, SEARCH + 0.01)
+        with testbed.cut_metadata_links([testbed.find_coordinator()]):
+            testbed.workload.wait_for_progress(job)
+        time.sleep(HOLD_SECONDS)
+
+
+def inject_no_fault(testbed: Testbed) -> None:
+    testbed.submit_job()
+
+
+Scenario = tuple[Callable[[Testbed], None], Setup]
+
+SCENARIOS: dict[str, Scenario] = {
+    f"{run.__name__}-{strategy}": (run, Setup(1000 + index, strategy, node_count, partition_count, **options))
+    for index, (run, strategies, node_count, partition_count, options) in enumerate(
+        [
+            (cut_off_partition, ("join", "dfs"), 8, 4, {}),
+            (cut_off_segment, ("join",), 8, 4, {}),
+            (fill_all_disks, ("join", "dfs"), 5, 2, {}),
+            (replace_every_disk, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
+            (corrupt_every_disk, ("join",), 5, 2, {"scrub_period_seconds": 2}),
+            (abandon_attempts, ("join",), 6, 3, {}),
+            (replace_all_workers, ("join", "dfs"), 5, 2, {}),
+            (look_up_during_failures, ("join",), 6, 3, {}),
+            (roll_back_with_lagging_member, ("join",), 5, 2, {}),
+            (depose_committing_coordinator, ("join",), 5, 2, {}),
+            (inject_no_fault, ("join", "dfs"), 6, 3, {}),
+        ]
+    )
+    for strategy in strategies
+}

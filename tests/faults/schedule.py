@@ -1,0 +1,130 @@
+"""A schedule is a pure function of its seed: a cluster's shape, and the faults to inject into it."""
+
+import random
+from dataclasses import dataclass
+
+from tests.faults.history import PHASES
+from tests.faults.testbed import Setup
+
+# injection.py has a function inject_KIND for each.
+FAULT_KINDS = (
+    *("kill", "power_loss", "pause", "restart", "cluster_kill"),
+    *("wiped_disk", "rolled_back_disk", "flipped_bits", "full_disk", "slow_disk"),
+    *("partition", "one_way_partition", "metadata_partition", "connection_reset", "clock_jump"),
+    *("etcd_kill", "crash_point"),
+)
+# A schedule has at most one of these, on one machine, so it never destroys the last copy of confirmed data.
+DESTRUCTIVE_KINDS = ("wiped_disk", "rolled_back_disk", "flipped_bits")
+SINGLE_TARGETS = ("coordinator", "worker", "etcd_member", "partition_holder", "cell_leader")
+GROUP_TARGETS = ("partition_replicas", "etcd_majority")
+STEP_COUNT = 3
+# From shorter than the 2 s after which a silent node counts as down, to longer than repair waits for it.
+DURATION_SECONDS = (0.5, 3, 3, 4, 7)
+
+# By name: the largest hit count at which the process crashes.
+COORDINATOR_CRASH_POINTS = {
+    **{
+        f"cluster.{moment}_{step}": count
+        for step, count in (
+            ("task_commit", 12),
+            ("phase_commit", 4),
+            ("chunk_write", 4),
+            ("submit", 1),
+            ("complete", 1),
+            ("manifest_commit", 1),
+            ("node_record", 1),
+        )
+        for moment in ("before", "after")
+    },
+    **{f"metadata.{step}": 1 for step in ("elected", "admitted", "outcome_unknown", "data_discarded")},
+}
+WORKER_CRASH_POINTS = {
+    "cluster.after_segment_sync": 2,
+    "cluster.after_checkpoint_sync": 3,
+    "cluster.before_blob_deletion": 1,
+    **{
+        f"storage.{step}": 8
+        for step in (
+            "after_append",
+            "before_file_sync",
+            "before_rename",
+            "before_directory_sync",
+            "after_directory_sync",
+            "before_write_reply",
+            "before_last_part",
+            "after_replication",
+        )
+    },
+    **{f"storage.{step}": 2 for step in ("before_delete", "before_copy_finish")},
+}
+CRASH_POINTS = COORDINATOR_CRASH_POINTS | WORKER_CRASH_POINTS
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    target: str
+    # From the moment at which the step's job reaches its progress.
+    delay_seconds: float
+    duration_seconds: float
+    # For the choices that depend on the cluster's state, and for the variants of a kind.
+    seed: int
+    crash_point: str = ""
+
+
+@dataclass(frozen=True)
+class Step:
+    """Faults that overlap. The next step does not wait until the cluster has recovered from them."""
+
+    # The index of a phase, plus the finished fraction of the ranges in the search.
+    progress: float
+    faults: tuple[Fault, ...]
+
+
+@dataclass(frozen=True)
+class Schedule:
+    setup: Setup
+    steps: tuple[Step, ...]
+
+
+def draw_fault(generator: random.Random, kind: str, delay_seconds_max: float, crash_point: str) -> Fault:
+    targets = SINGLE_TARGETS + (() if kind in DESTRUCTIVE_KINDS else GROUP_TARGETS)
+    target = generator.choice(("coordinator", *targets))
+    if kind in ("metadata_partition", "etcd_kill"):
+        target = generator.choice(("coordinator", "etcd_member", "etcd_majority"))
+    return Fault(
+        kind,
+        target,
+        round(generator.uniform(0, delay_seconds_max), 3),
+        generator.choice(DURATION_SECONDS),
+        generator.randrange(1 << 32),
+        f"{crash_point}:{generator.randint(1, CRASH_POINTS[crash_point])}" if kind == "crash_point" else "",
+    )
+
+
+def generate_schedule(seed: int) -> Schedule:
+    """Consecutive seeds enumerate the kind and the phase of the first fault, and the crash points."""
+    generator = random.Random(f"schedule {seed}")
+    setup = Setup(
+        seed,
+        strategy=("join", "dfs")[seed % 2],
+        node_count=generator.randint(5, 8),
+        partition_count=generator.randint(2, 4),
+        sync_delay_microseconds=generator.choice((50_000, 100_000)),
+        send_delay_microseconds=generator.choice((0, 200, 500)),
+    )
+    crash_point = list(CRASH_POINTS)[seed // 3 % len(CRASH_POINTS)]
+    kinds = [kind for kind in FAULT_KINDS if kind != "crash_point"]
+    first_kinds = [FAULT_KINDS[seed % len(FAULT_KINDS)], "crash_point" if seed % 3 == 0 else None, None]
+    steps = []
+    for index in range(STEP_COUNT):
+        phase = PHASES[seed % 4] if index == 0 else generator.choice((*PHASES, "search", "search"))
+        faults = []
+        for position in range(generator.choice((1, 1, 2, 2, 3))):
+            kind = (first_kinds[index] if position == 0 else None) or generator.choice(kinds)
+            if kind in DESTRUCTIVE_KINDS:
+                kinds = [other for other in kinds if other not in DESTRUCTIVE_KINDS]
+            faults.append(draw_fault(generator, kind, 0.1 if position == 0 else 3, crash_point))
+        fraction = round(generator.uniform(0, 0.7), 2) if phase == "search" else 0
+        steps.append(Step(PHASES.index(phase) + fraction, tuple(faults)))
+    return Schedule(setup, tuple(steps))

@@ -1,0 +1,78 @@
+"""The sequential part of a test's workload: it submits jobs, waits for them and reads their results."""
+
+import random
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from tests.faults.clients import Clients, Recorder, get_progress
+from tests.faults.history import PHASES
+
+# How long the cluster may take for one step of progress once every fault has been removed.
+RECOVERY_TIMEOUT_SECONDS = 180
+RETRY_INTERVAL_SECONDS = 0.1
+FINAL_LOOKUP_COUNT = 100
+COMPLETE = PHASES.index("done")
+
+T = TypeVar("T")
+
+
+class Workload:
+    """Its waits raise TimeoutError."""
+
+    def __init__(self, recorder: Recorder, clients: Clients, endpoints: list[str], seed: int) -> None:
+        self.recorder, self.clients, self.endpoints = recorder, clients, endpoints
+        self._generator = random.Random(f"workload {seed}")
+
+    def wait_until(
+        self,
+        probe: Callable[[], T | None],
+        description: str,
+        interval_seconds: float = RETRY_INTERVAL_SECONDS,
+    ) -> T:
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while not (value := probe()):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"timeout after {RECOVERY_TIMEOUT_SECONDS} s waiting until {description}")
+            time.sleep(interval_seconds)
+        return value
+
+    def request_until_answered(
+        self, event_type: str, job: str = "", node: str | None = None, body: object = None, **query: Any
+    ) -> Any:
+        """Return the first reply. Without `node`, each attempt goes to a random endpoint."""
+
+        def send_request() -> Any:
+            endpoint = node or self._generator.choice(self.endpoints)
+            return self.recorder.send_request(event_type, endpoint, job, body, **query).get("reply")
+
+        return self.wait_until(send_request, f"{event_type} {job} is answered by {node or 'any node'}")
+
+    def submit_job(self, job: str, specification: dict[str, Any]) -> None:
+        self.request_until_answered("submit", job, body=specification)
+        self.clients.jobs.append(job)
+
+    def get_job_progress(self, job: str) -> float:
+        """The furthest progress that any client has seen; see get_progress."""
+        status = self.recorder.statuses.get(job)
+        return get_progress(status) if status else 0
+
+    def wait_for_progress(self, job: str, progress: float = COMPLETE) -> None:
+        self.wait_until(
+            lambda: self.get_job_progress(job) >= progress,
+            f"job {job} has the progress {progress:.2f}",
+            0.005,
+        )
+
+    def read_results(self, job: str) -> None:
+        """Read the whole result of a complete job, and its status and some components through every node."""
+        for event_type in (
+            "segments",
+            "verify",
+            *(("ranks", "cycles", "components") if self.clients.reads_streams else ()),
+        ):
+            self.request_until_answered(event_type, job)
+        accounts = self.clients.draw_accounts(self._generator, FINAL_LOOKUP_COUNT)
+        for node in self.endpoints:
+            self.request_until_answered("status", job, node)
+            self.request_until_answered("lookup", job, node, account=accounts)
