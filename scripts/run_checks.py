@@ -47,7 +47,7 @@ def define_stages() -> list[Stage]:
             "find src tests -name '*.cc' -o -name '*.h' | xargs clang-format --dry-run --Werror",
         ),
         Stage("lint-python", "light", "ruff format --check && ruff check && mypy"),
-        Stage("lint-shell", "light", "shellcheck --external-sources dev .ci/run scripts/*.sh"),
+        Stage("lint-shell", "light", "shellcheck --external-sources dev .ci/run scripts/*.sh tests/*/*.sh"),
         Stage("model", "light", "scripts/with_spin.sh tests/model/check.sh"),
     ]
     for preset in ("release", "asan", "tsan"):
