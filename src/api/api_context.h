@@ -7,11 +7,14 @@
 
 #include "api/http_server.h"
 #include "api/json.h"
+#include "api/lookup_cache.h"
 #include "api/metrics.h"
 #include "api/part_scheduler.h"
 #include "cluster/node.h"
 
 namespace roundtrip {
+
+inline constexpr size_t kLookupCacheGenerationSize = 8192;
 
 // Resolves the blob IDs of one job's segments and component table, so that a client can read nothing else,
 // and so that reading many blobs costs the coordinator one snapshot.
@@ -44,6 +47,7 @@ struct ApiContext {
   ClusterClient& client;
   ClusterPartExecutor part_executor;
   BlobCatalog blob_catalog;
+  LookupCache lookup_cache{kLookupCacheGenerationSize};
   Metrics metrics;
   std::counting_semaphore<> stream_slots{kStreamCountMax};
 };

@@ -5,13 +5,26 @@
 namespace roundtrip::routes {
 namespace {
 
+std::vector<std::optional<Component>> find_components(LookupCache& cache, const JobComponents& job,
+                                                      const std::vector<std::string>& accounts) {
+  // A batch shares its round trips, and would evict the frequent accounts.
+  if (accounts.size() != 1) return job.table.find_components(accounts);
+  std::optional<Component> component = cache.find_answer(job.job_id, accounts[0]);
+  if (component) return {component};
+  component = job.table.find_component(accounts[0]);
+  if (component) cache.store_answer(job.job_id, accounts[0], *component);
+  return {component};
+}
+
 Json look_up_accounts(const RouteCall& call, const std::vector<std::string>& accounts) {
   if (accounts.size() > kBatchAccountCountMax) {
     throw ApiError(ApiErrorKind::kTooLarge, "the batch has {} accounts; the limit is {}", accounts.size(),
                    kBatchAccountCountMax);
   }
   std::vector<std::optional<Component>> components;
-  query_components(call, [&](const JobComponents& job) { components = job.table.find_components(accounts); });
+  query_components(call, [&](const JobComponents& job) {
+    components = find_components(call.context.lookup_cache, job, accounts);
+  });
   Json rows = Json::array();
   for (size_t index = 0; index < accounts.size(); ++index) {
     const std::optional<Component>& component = components[index];

@@ -113,7 +113,10 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
   std::vector<uint64_t> node_weights(cluster.nodes.size());
   std::vector<uint64_t> open_part_weights(cluster.nodes.size(), part_weight);
   std::vector<size_t> open_part_indexes(cluster.nodes.size());
-  for (const RangeSegment& input : inputs) {
+  // Heaviest first, so that no long part starts last.
+  std::vector<std::reference_wrapper<const RangeSegment>> sorted_inputs(inputs.begin(), inputs.end());
+  std::ranges::stable_sort(sorted_inputs, std::greater(), compute_weight);
+  for (const RangeSegment& input : sorted_inputs) {
     std::optional<size_t> lightest;
     for (const std::string& replica : input.blob().replicas()) {
       const auto entry = index_by_address.find(replica);
