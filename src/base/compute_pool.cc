@@ -1,5 +1,9 @@
 #include "base/compute_pool.h"
 
+#include <utility>
+
+#include "base/wake_signal.h"
+
 namespace roundtrip {
 namespace {
 
@@ -7,7 +11,7 @@ thread_local ComputePool* held_pool = nullptr;
 
 }  // namespace
 
-ComputePool::ComputePool(unsigned slot_count) : free_slot_count_(slot_count) {
+ComputePool::ComputePool(unsigned slot_count) : slot_count_(slot_count), free_slot_count_(slot_count) {
   for (unsigned i = 0; i < slot_count; ++i) threads_.emplace_back([this] { serve_jobs(); });
 }
 
@@ -52,24 +56,36 @@ void ComputePool::serve_jobs() {
   while (true) {
     job_runnable_.wait(lock, [this] { return is_stopping_ || (!jobs_.empty() && free_slot_count_ > 0); });
     if (is_stopping_) return;
-    --free_slot_count_;
+    change_free_slots(-1);
     drain_jobs(lock);
-    ++free_slot_count_;
+    change_free_slots(1);
     slot_released_.notify_one();
   }
+}
+
+void ComputePool::change_free_slots(int change) {
+  const double now = get_monotonic_seconds();
+  busy_slot_seconds_ += (slot_count_ - free_slot_count_) * (now - std::exchange(change_time_, now));
+  free_slot_count_ += change;
+}
+
+double ComputePool::get_busy_slot_seconds() {
+  const std::scoped_lock lock(mutex_);
+  change_free_slots(0);
+  return busy_slot_seconds_;
 }
 
 void ComputePool::acquire_slot() {
   std::unique_lock lock(mutex_);
   slot_released_.wait(lock, [this] { return free_slot_count_ > 0; });
-  --free_slot_count_;
+  change_free_slots(-1);
   held_pool = this;
 }
 
 void ComputePool::release_slot() {
   std::unique_lock lock(mutex_);
   drain_jobs(lock);
-  ++free_slot_count_;
+  change_free_slots(1);
   held_pool = nullptr;
   slot_released_.notify_one();
 }

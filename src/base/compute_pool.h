@@ -28,6 +28,9 @@ class ComputePool {
   // it about once a millisecond or more often; it costs one atomic load when no job is queued.
   static void run_pending_jobs();
 
+  // The time for which slots have been held, summed over the slots.
+  double get_busy_slot_seconds();
+
   // Holds a slot for the calling thread.
   class Slot {
    public:
@@ -49,6 +52,8 @@ class ComputePool {
   };
 
  private:
+  // Requires `mutex_`.
+  void change_free_slots(int change);
   void acquire_slot();
   void release_slot();
   void serve_jobs();
@@ -59,7 +64,10 @@ class ComputePool {
   std::condition_variable job_runnable_;
   std::deque<std::function<void()>> jobs_;
   std::atomic<bool> has_jobs_ = false;
+  const unsigned slot_count_;
   unsigned free_slot_count_;
+  double change_time_ = 0;
+  double busy_slot_seconds_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

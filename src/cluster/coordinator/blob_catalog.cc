@@ -66,12 +66,18 @@ void BlobCatalog::add_copy(const std::string& id, NodeIndex node) {
   unconfirmed_by_node_[node].recent_ids.push_back(id);
 }
 
+void BlobCatalog::forget_former_holders(const std::string& id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.former_holders.clear();
+}
+
 void BlobCatalog::remove_copy(const std::string& id, NodeIndex node) {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return;
   ids_by_node_[node].erase(id);
   std::erase_if(entry->second.copies, [node](const CatalogEntry::Copy& copy) { return copy.node == node; });
   if (entry->second.kind != BlobKind::kUncommitted) {
+    std::erase(entry->second.former_holders, node);
+    entry->second.former_holders.push_back(node);
     ++version_;
   } else if (entry->second.copies.empty()) {
     uncommitted_ids_.erase(id);

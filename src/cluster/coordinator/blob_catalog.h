@@ -25,6 +25,8 @@ struct CatalogEntry {
   uint64_t size = 0;
   uint64_t checksum = 0;
   std::vector<Copy> copies;
+  // Nodes that dropped their copy of a committed blob. The intact parts of damaged copies still serve reads.
+  std::vector<NodeIndex> former_holders;
 
   bool has_copy(NodeIndex node) const;
 };
@@ -50,6 +52,7 @@ class BlobCatalog {
   void release_job_blobs(const std::string& job_id);
   // Records a copy that `node` has just synced.
   void add_copy(const std::string& id, NodeIndex node);
+  void forget_former_holders(const std::string& id);
   // Call it for every heartbeat, in order.
   void apply_inventory(NodeIndex node, const InventoryUpdate& update);
 

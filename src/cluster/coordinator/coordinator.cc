@@ -260,7 +260,10 @@ Job& Coordinator::submit_job(const JobSpec& spec) {
 void Coordinator::resume_job(Job& job) {
   if (job.stall && job.stall->code == ErrorCode::kDiskFull) job.record.set_ignores_disk_projection(true);
   const JobState state = job.record.state();
-  if (state == JOB_FAILED || state == JOB_CANCELLED) context_.jobs.requeue_job(job);
+  if (state != JOB_FAILED && state != JOB_CANCELLED) return;
+  // The input may have been corrected.
+  if (job.record.phase() == PHASE_INGEST) context_.jobs.discard_input(job);
+  context_.jobs.change_state(job, JOB_QUEUED);
 }
 
 void Coordinator::decommission_node(const std::string& address) {

@@ -23,6 +23,13 @@ struct Stall {
 // A stall that names the nodes that are down.
 Stall make_node_stall(const Membership& membership, ErrorCode code, std::string reason);
 
+// What is still to come of a running search.
+struct SearchForecast {
+  uint64_t cycle_count = 0;
+  uint64_t segment_bytes = 0;  // of one copy
+  double seconds = 0;
+};
+
 struct Job {
   // Stored. Only JobStore changes the last two.
   JobRecord record;
@@ -33,6 +40,7 @@ struct Job {
   bool is_running = false;
   std::optional<Stall> stall;
   double phase_progress = 0;
+  SearchForecast forecast;
   std::map<std::string, NodeUsage> usage_by_node;
   std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
 
@@ -43,13 +51,6 @@ struct Job {
   uint32_t get_partition_index(const PieceRecord& piece) const {
     return piece.index() % get_layout().partition_count();
   }
-
-  // The share of the search that is committed; an estimate.
-  double estimate_search_progress() const;
-  uint64_t estimate_cycle_count() const;
-  // Of one copy of all segments.
-  uint64_t estimate_segment_bytes() const;
-  double estimate_remaining_search_seconds() const;
 };
 
 using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint32_t partition_index)>;

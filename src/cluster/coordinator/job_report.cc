@@ -54,9 +54,9 @@ void describe_search(const Job& job, JobStatus& status) {
   status.set_committed_cycle_count(ledger.get_cycle_count());
   status.set_segment_bytes(ledger.get_segment_bytes());
   SearchEstimate& estimate = *status.mutable_estimate();
-  estimate.set_cycle_count(job.estimate_cycle_count());
-  estimate.set_segment_bytes(job.estimate_segment_bytes());
-  estimate.set_remaining_seconds(job.estimate_remaining_search_seconds());
+  estimate.set_cycle_count(ledger.get_cycle_count() + job.forecast.cycle_count);
+  estimate.set_segment_bytes(ledger.get_segment_bytes() + job.forecast.segment_bytes);
+  estimate.set_remaining_seconds(job.forecast.seconds);
   *estimate.mutable_heavy_accounts() = job.checkpoint.partition().plan().heavy_accounts();
   const auto& counts = ledger.get_heavy_start_cycle_counts();
   estimate.mutable_cycle_count_by_rank()->insert(counts.begin(), counts.end());

@@ -33,6 +33,7 @@ void JobRunner::stop_job(Job& job) {
   context_.running_job = nullptr;
   job.is_running = false;
   job.stall.reset();
+  job.forecast = {};
   job.serving_nodes.clear();
   was_stalled_ = false;
 }

@@ -12,8 +12,8 @@ class JobStep {
  public:
   virtual ~JobStep() = default;
 
-  // Reacts to everything that happened since the last call. Returns true once the step has committed its
-  // result. Otherwise it sets Job::stall. An exception fails the job.
+  // Reacts to everything that happened since the last call. Returns true once the step has changed the
+  // job's record. Otherwise it sets Job::stall. An exception fails the job.
   virtual bool advance_step() = 0;
 };
 

@@ -187,12 +187,11 @@ void JobStore::commit_manifest(Job& job, const BlobRef& manifest) {
   queue_record(job, "manifest_commit");
 }
 
-void JobStore::requeue_job(Job& job) {
-  if (job.record.phase() == PHASE_INGEST) {
-    job.checkpoint.clear_input();
-    job.record.set_chunk_count(job.record.spec_chunk_count());
-  }
-  change_state(job, JOB_QUEUED);
+void JobStore::discard_input(Job& job) {
+  check_invariant(job.record.phase() == PHASE_INGEST, "no commit depends on the discarded input");
+  job.checkpoint.clear_input();
+  job.record.set_chunk_count(job.record.spec_chunk_count());
+  queue_record(job, "input_discard");
 }
 
 void JobStore::change_state(Job& job, JobState state, const std::optional<Error>& error) {

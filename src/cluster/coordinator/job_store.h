@@ -44,8 +44,8 @@ class JobStore {
   // `task_id` is open. Returns the ID of the first child.
   TaskId commit_task(Job& job, TaskId task_id, SearchResult result);
   void commit_manifest(Job& job, const BlobRef& manifest);
-  // Until ingest has committed, this also discards the frozen input, so that corrected files are read.
-  void requeue_job(Job& job);
+  // Only before ingest has committed. The input is then listed and frozen again.
+  void discard_input(Job& job);
   // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
   void change_state(Job& job, JobState state, const std::optional<Error>& error = std::nullopt);
   void delete_job(Job& job);

@@ -85,6 +85,8 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
   if (member.get_info().incarnation() != info.incarnation()) {
     mark_down(node, "it restarted");
     *member.record.mutable_info() = info;
+    // A machine that replaces a decommissioned one may reuse its address.
+    if (info.has_new_disk()) member.record.set_is_decommissioned(false);
     member.load.Clear();
     member.is_excluded = false;
     member.exclusion_seconds = 0;

@@ -10,6 +10,14 @@ namespace {
 
 // A retry ends a stall once it has run this much longer than the attempt that failed.
 constexpr double kRecoverySeconds = 2;
+// An attempt is given up for a slow node at most this often, and only while most of its work is ahead.
+constexpr unsigned kReplacedNodeCountMax = 2;
+constexpr double kReplacementProgressMax = 0.7;
+constexpr double kSlowNodeExclusionSeconds = 30;
+
+bool reads_local_files(const Job& job) {
+  return job.record.phase() == PHASE_INGEST && job.get_spec().input().node_local();
+}
 
 }  // namespace
 
@@ -26,10 +34,31 @@ bool PhaseRunner::advance_step() {
   if (attempt_) {
     job_.phase_progress = attempt_->get_progress();
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
-  } else if (retries_.can_retry()) {
-    start_attempt();
+    replace_slow_node();
   }
+  if (attempt_ || !retries_.can_retry()) return false;
+  // A listed copy of a file may have gone with its node's disk while another exists, so list them again.
+  if (reads_local_files(job_) && retries_.make_stall() &&
+      retries_.make_stall()->code == ErrorCode::kUnavailable) {
+    context_.jobs.discard_input(job_);
+    return true;
+  }
+  start_attempt();
   return false;
+}
+
+void PhaseRunner::replace_slow_node() {
+  if (replaced_node_count_ == kReplacedNodeCountMax || job_.phase_progress > kReplacementProgressMax ||
+      reads_local_files(job_)) {
+    return;
+  }
+  if (const std::optional<NodeIndex> node =
+          slow_node_detector_->find_slow_node(context_.get_time_seconds())) {
+    context_.membership.exclude_node(*node, kSlowNodeExclusionSeconds,
+                                     "it is much slower than the other nodes");
+    ++replaced_node_count_;
+    attempt_.reset();
+  }
 }
 
 void PhaseRunner::start_attempt() {
@@ -54,6 +83,7 @@ void PhaseRunner::start_attempt() {
     return;
   }
   job_.stall = retries_.make_stall();
+  slow_node_detector_.emplace(context_.membership, attempt_->get_worker_nodes(), context_.get_time_seconds());
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
   cost.set_worker_count(attempt_->get_worker_nodes().size());

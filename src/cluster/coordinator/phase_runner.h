@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/job_step.h"
 #include "cluster/coordinator/retry_policy.h"
+#include "cluster/coordinator/slow_node_detector.h"
 
 namespace roundtrip {
 
@@ -17,11 +18,14 @@ class PhaseRunner : public JobStep {
  private:
   void start_attempt();
   void handle_failure();
+  void replace_slow_node();
 
   CoordinatorContext& context_;
   Job& job_;
   RetryPolicy retries_;
   std::unique_ptr<Attempt> attempt_;
+  std::optional<SlowNodeDetector> slow_node_detector_;
+  unsigned replaced_node_count_ = 0;
   double failed_attempt_seconds_ = 0;
 };
 

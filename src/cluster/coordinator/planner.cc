@@ -29,6 +29,7 @@ constexpr double kCopyBytesPerSecond = 200e6;
 // queried.
 constexpr double kRemoteRowOverhead = 0.5;
 constexpr double kOverheadPerPartition = 0.005;
+constexpr double kSecondsPerPartition = 0.0005;
 
 constexpr uint32_t kRangesPerWorker = 8;
 constexpr uint32_t kRangeCountMax = 1 << 16;
@@ -94,7 +95,8 @@ class PartitionCandidate {
     const double imbalance = replica_count < 2 ? 1 : replica_count / std::floor(replica_count);
     const double overhead =
         kRemoteRowOverhead * remote_share * imbalance + kOverheadPerPartition * partition_count_;
-    return load_seconds + cpu_seconds_ * (1 + overhead) / (node_count_ * cluster_.thread_count);
+    return load_seconds + kSecondsPerPartition * partition_count_ +
+           cpu_seconds_ * (1 + overhead) / (node_count_ * cluster_.thread_count);
   }
 
  private:

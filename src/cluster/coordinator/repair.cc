@@ -98,7 +98,8 @@ void Repairer::scan_catalog() {
     if (counts.safe < required_count) {
       for (const CatalogEntry::Copy& copy : entry.copies) undrained_nodes_.insert(copy.node);
     }
-    if (counts.live == 0 || copying_ids_.contains(id) || queued_ids_.size() >= kQueuedCountMax) continue;
+    if (list_sources(id, entry).empty() || copying_ids_.contains(id) || queued_ids_.size() >= kQueuedCountMax)
+      continue;
     if (counts.expected < required_count) {
       queued_ids_.push_front(id);
     } else if (is_idle && queued_ids_.size() < kQueuedCountMax / 2 && entry.kind != BlobKind::kCheckpoint &&
@@ -108,11 +109,21 @@ void Repairer::scan_catalog() {
   }
 }
 
+std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const CatalogEntry& entry) const {
+  std::vector<NodeIndex> sources = context_.catalog.list_live_holders(id);
+  if (sources.empty()) {
+    std::ranges::copy_if(entry.former_holders, std::back_inserter(sources),
+                         [this](NodeIndex node) { return context_.membership[node].is_up; });
+  }
+  return sources;
+}
+
 // Rendezvous hashing spreads the copies, and keeps the pieces of one partition together.
 std::optional<NodeIndex> Repairer::select_target(const std::string& id, const CatalogEntry& entry) const {
   const Membership& membership = context_.membership;
   const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(id);
-  if (holders.empty()) return std::nullopt;
+  const std::vector<NodeIndex> sources = list_sources(id, entry);
+  if (sources.empty()) return std::nullopt;
   const bool is_piece = entry.kind == BlobKind::kPiece;
   const std::string_view key = is_piece ? std::string_view(id).substr(0, id.rfind('/')) : id;
   const uint64_t seed = compute_checksum(as_bytes(key), entry.partition_index);
@@ -134,7 +145,7 @@ std::optional<NodeIndex> Repairer::select_target(const std::string& id, const Ca
     }
     // A piece goes to a node that serves its partition; any other blob to one that serves another.
     const auto& served = member.serving.partitions();
-    const auto& holder_served = membership[holders.front()].serving.partitions();
+    const auto& holder_served = membership[sources.front()].serving.partitions();
     const bool is_preferred = is_piece ? std::ranges::find(served, entry.partition_index) != served.end()
                                        : std::ranges::find_first_of(served, holder_served) == served.end();
     const std::pair score(is_preferred, mix_bits(seed + node));
@@ -149,7 +160,10 @@ void Repairer::start_copy(const std::string& id, const CatalogEntry& entry, Node
   blob.set_id(id);
   blob.set_size(entry.size);
   blob.set_checksum(entry.checksum);
-  context_.catalog.refresh_replicas(blob);
+  for (const NodeIndex node : list_sources(id, entry))
+    blob.add_replicas(context_.membership[node].get_address());
+  // Damaged copies get one try.
+  if (!context_.catalog.is_reachable(blob)) context_.catalog.forget_former_holders(id);
   copying_ids_.insert(id);
   ++copy_count_by_target_[target];
   context_.send_command(target, std::move(command), kLongCommandTimeoutSeconds,

@@ -32,6 +32,7 @@ class Repairer {
 
   void scan_catalog();
   CopyCounts count_copies(const CatalogEntry& entry, double grace_seconds) const;
+  std::vector<NodeIndex> list_sources(const std::string& id, const CatalogEntry& entry) const;
   std::optional<NodeIndex> select_target(const std::string& id, const CatalogEntry& entry) const;
   void start_copy(const std::string& id, const CatalogEntry& entry, NodeIndex target);
 

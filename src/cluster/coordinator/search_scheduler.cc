@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/coordinator/disk_projection.h"
-
 namespace roundtrip {
 namespace {
 
@@ -31,15 +29,14 @@ bool SearchScheduler::advance_step() {
   if (is_sweep_due) {
     sweep_time_ = now + kSweepSeconds;
     for (const auto& [group_id, group] : groups_) answered_groups_.insert(group_id);
-    disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
   }
   collect_groups();
   if (job_.ledger.get_open_tasks().empty()) return true;
 
   assigner_.update_assignment();
   if (std::exchange(assigner_version_, assigner_.get_version()) != assigner_.get_version()) refresh_slots();
+  if (is_sweep_due) update_forecast();
   job_.stall = find_stall();
-  job_.phase_progress = job_.estimate_search_progress();
   if (assigner_.are_all_partitions_served() && copy_shortage_.empty() && !disk_stall_ &&
       retries_.can_retry()) {
     dispatch_pending_tasks();
@@ -60,6 +57,14 @@ void SearchScheduler::refresh_slots() {
   }
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_worker_count(std::max<uint64_t>(cost.worker_count(), worker_count_));
+}
+
+void SearchScheduler::update_forecast() {
+  const ClusterShape shape = placement_->get_shape();
+  job_.forecast = forecaster_.update_forecast(job_, uint64_t{shape.node_count} * shape.thread_count);
+  const double elapsed_seconds = job_.get_phase_cost().seconds();
+  if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
+  disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
 }
 
 std::optional<Stall> SearchScheduler::find_stall() const {
@@ -189,8 +194,8 @@ void SearchScheduler::dispatch_stragglers() {
 void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids) {
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
-  const double time_slice_seconds = select_time_slice_seconds(worker_count_, pending_tasks_.size(),
-                                                              job_.estimate_remaining_search_seconds());
+  const double time_slice_seconds =
+      select_time_slice_seconds(worker_count_, pending_tasks_.size(), job_.forecast.seconds);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (size_t worker = 0; worker < nodes.size(); ++worker) {
     NodeSlots& state = nodes_[nodes[worker]];

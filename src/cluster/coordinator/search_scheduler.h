@@ -9,6 +9,7 @@
 #include "cluster/coordinator/job_step.h"
 #include "cluster/coordinator/partition_assigner.h"
 #include "cluster/coordinator/retry_policy.h"
+#include "cluster/coordinator/search_forecast.h"
 
 namespace roundtrip {
 
@@ -36,6 +37,7 @@ class SearchScheduler : public JobStep {
   void finish_group(GroupId group_id);
   void remove_group(GroupId group_id);
   void commit_result(TaskId task_id, SearchResult result);
+  void update_forecast();
   std::optional<Stall> find_stall() const;
 
   // The nodes of a new group, or nothing. With `needs_idle_nodes`, only nodes that run no worker.
@@ -48,6 +50,7 @@ class SearchScheduler : public JobStep {
   Job& job_;
   PartitionAssigner assigner_;
   RetryPolicy retries_;
+  SearchForecaster forecaster_;
   std::optional<Placement> placement_;
   std::string copy_shortage_;
   uint64_t assigner_version_ = 0;

@@ -32,8 +32,9 @@ TransportOptions make_transport_options(const NodeOptions& options, const Addres
           .io_thread_count = select_io_thread_count(options.thread_count)};
 }
 
-NodeInfo describe_node(const NodeOptions& options, const Address& address) {
+NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard) {
   NodeInfo info;
+  info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0);
   info.set_address(format_address(address));
   info.set_incarnation(generate_random_bits());
   info.set_api_endpoint(
@@ -63,7 +64,7 @@ NodeServices::NodeServices(const NodeOptions& options)
       credentials(issue_node_credentials(options, address)),
       term_guard(options.data_directory / "term"),
       transport(make_transport_options(options, address, credentials)),
-      info(describe_node(options, address)),
+      info(describe_node(options, address, term_guard)),
       blobs(transport, local_store,
             {.copy_count = options.copy_count,
              .is_node_live = [this](const std::string& node) { return link.is_node_live(node); },
@@ -86,6 +87,8 @@ void NodeServices::accept_term(const CoordinatorTerm& term) {
 NodeLoad NodeServices::measure_load() {
   NodeLoad load;
   measure_process(load);
+  load.set_uptime_seconds(get_monotonic_seconds() - start_time_);
+  load.set_busy_slot_seconds(compute_pool->get_busy_slot_seconds());
   workers.measure_workers(load);
   for (const MethodTraffic& traffic : transport.get_traffic())
     load.set_sent_bytes(load.sent_bytes() + traffic.sent_bytes);

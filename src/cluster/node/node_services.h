@@ -1,6 +1,7 @@
 // The parts of a node that its heartbeats report on and that the coordinator's commands act on.
 #pragma once
 
+#include "base/wake_signal.h"
 #include "cluster/node/coordinator_link.h"
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"
@@ -33,6 +34,7 @@ class NodeServices {
   WorkerHost workers;
 
  private:
+  const double start_time_ = get_monotonic_seconds();
   std::mutex rate_mutex_;
   double rate_time_ = 0;
   double rate_cpu_seconds_ = 0;

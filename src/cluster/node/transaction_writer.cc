@@ -6,13 +6,12 @@
 
 #include "base/crash_point.h"
 #include "base/error.h"
-#include "base/sleep.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr std::chrono::seconds kIdleWait{60};
-constexpr std::chrono::seconds kFullStoreRetryDelay{1};
+
 // Bounds the commit rate under load, and so the metadata store's CPU time and fsync rate.
 constexpr double kCommitIntervalSecondsMin = 0.002;
 
@@ -103,12 +102,7 @@ void TransactionWriter::commit_with_retries(const Transaction& transaction) {
       }
       return;
     } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kDiskFull) {
-        spdlog::error("metadata_full error=\"{}\"", error.what());
-        sleep_unless_stopped(kFullStoreRetryDelay, store_.get_stop_token());
-      } else if (error.get_code() != ErrorCode::kUnavailable) {
-        throw;
-      }
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
     }
   }
 }
