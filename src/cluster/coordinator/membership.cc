@@ -119,6 +119,10 @@ void Membership::exclude_node(NodeIndex node, double seconds_min, std::string_vi
                member.exclusion_seconds, cause);
 }
 
+void Membership::exclude_slow_node(NodeIndex node) {
+  exclude_node(node, kExclusionSecondsMax, "it is much slower than the other nodes");
+}
+
 void Membership::decommission_node(NodeIndex node) {
   members_[node].record.set_is_decommissioned(true);
   ++version_;

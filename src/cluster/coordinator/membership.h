@@ -61,6 +61,7 @@ class Membership {
   void mark_down(NodeIndex node, std::string_view cause);
   // For at least `seconds_min`, and twice as long as the last time if that ended recently.
   void exclude_node(NodeIndex node, double seconds_min, std::string_view cause);
+  void exclude_slow_node(NodeIndex node);
   void decommission_node(NodeIndex node);
   // Marks silent nodes down and ends exclusions. Call it several times a second.
   void check_timeouts();

@@ -13,7 +13,8 @@ constexpr double kRecoverySeconds = 2;
 // An attempt is given up for a slow node at most this often, and only while most of its work is ahead.
 constexpr unsigned kReplacedNodeCountMax = 2;
 constexpr double kReplacementProgressMax = 0.7;
-constexpr double kSlowNodeExclusionSeconds = 30;
+// The node must also have been slow for this share of the time that a restart discards.
+constexpr double kDelayedShareMin = 0.5;
 
 bool reads_local_files(const Job& job) {
   return job.record.phase() == PHASE_INGEST && job.get_spec().input().node_local();
@@ -52,13 +53,12 @@ void PhaseRunner::replace_slow_node() {
       reads_local_files(job_)) {
     return;
   }
-  if (const std::optional<NodeIndex> node =
-          slow_node_detector_->find_slow_node(context_.get_time_seconds())) {
-    context_.membership.exclude_node(*node, kSlowNodeExclusionSeconds,
-                                     "it is much slower than the other nodes");
-    ++replaced_node_count_;
-    attempt_.reset();
-  }
+  const std::optional<NodeIndex> node = slow_node_detector_->find_slow_node(
+      context_.get_time_seconds(), kDelayedShareMin * attempt_->get_elapsed_seconds());
+  if (!node || std::ranges::count(attempt_->get_worker_nodes(), *node) == 0) return;
+  context_.membership.exclude_slow_node(*node);
+  ++replaced_node_count_;
+  attempt_.reset();
 }
 
 void PhaseRunner::start_attempt() {
@@ -83,7 +83,7 @@ void PhaseRunner::start_attempt() {
     return;
   }
   job_.stall = retries_.make_stall();
-  slow_node_detector_.emplace(context_.membership, attempt_->get_worker_nodes(), context_.get_time_seconds());
+  slow_node_detector_.emplace(context_.membership);
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
   cost.set_worker_count(attempt_->get_worker_nodes().size());

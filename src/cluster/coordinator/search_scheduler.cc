@@ -29,6 +29,8 @@ bool SearchScheduler::advance_step() {
   if (is_sweep_due) {
     sweep_time_ = now + kSweepSeconds;
     for (const auto& [group_id, group] : groups_) answered_groups_.insert(group_id);
+    if (const auto node = slow_node_detector_.find_slow_node(now))
+      context_.membership.exclude_slow_node(*node);
   }
   collect_groups();
   if (job_.ledger.get_open_tasks().empty()) return true;

@@ -1,11 +1,10 @@
-// Finds a node that holds up the other workers of an all-to-all phase because it gets little CPU time. Such a
-// node is busy while the others wait, and uses far less CPU time per busy second than they do. A node that
-// merely has more work uses as much, and is not reported.
+// Finds a node that holds up the others because it gets little CPU time. Such a node is busy, and uses far
+// less CPU time per busy second than most nodes do. A node that merely has more work uses as much, and is not
+// reported.
 #pragma once
 
-#include <map>
 #include <optional>
-#include <span>
+#include <vector>
 
 #include "cluster/coordinator/membership.h"
 
@@ -13,21 +12,20 @@ namespace roundtrip {
 
 class SlowNodeDetector {
  public:
-  SlowNodeDetector(const Membership& membership, std::span<const NodeIndex> worker_nodes, double now);
+  explicit SlowNodeDetector(const Membership& membership) : membership_(membership) {}
 
-  // Call it periodically.
-  std::optional<NodeIndex> find_slow_node(double now);
+  // Call it periodically. Returns a usable node that has been slow for about a second, and for `seconds_min`.
+  std::optional<NodeIndex> find_slow_node(double now, double seconds_min = 0);
 
  private:
   struct Host {
-    uint32_t worker_count = 0;
     NodeLoad load;  // at the start of the window
-    unsigned slow_window_count = 0;
+    double slow_seconds = 0;
   };
 
   const Membership& membership_;
-  std::map<NodeIndex, Host> hosts_;
-  double window_start_time_;
+  std::vector<Host> hosts_;
+  double window_start_time_ = 0;
 };
 
 }  // namespace roundtrip

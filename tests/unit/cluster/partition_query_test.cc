@@ -1,0 +1,115 @@
+// Replica choice, failover and hedging.
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <thread>
+
+#include "base/bytes.h"
+#include "cluster/control_methods.h"
+#include "cluster/node/query_fan_out.h"
+#include "unit/support/error_code.h"
+
+namespace roundtrip {
+namespace {
+
+// Partition p is served by nodes[p], nodes[p + partition_count], and so on.
+PartitionRoutes make_routes(const std::vector<std::string>& nodes, int partition_count) {
+  PartitionRoutes routes;
+  for (int partition = 0; partition < partition_count; ++partition) routes.add_partitions();
+  for (const std::string& node : nodes) {
+    routes.mutable_partitions(routes.nodes_size() % partition_count)->add_node_indexes(routes.nodes_size());
+    routes.add_nodes(node);
+  }
+  return routes;
+}
+
+TEST(ReplicaRouterTest, PrefersItsCellAndAvoidsAFailingReplicaForLongerEachTime) {
+  ReplicaRouter router("c");
+  router.set_routes(make_routes({"a", "b", "c", "d", "e", "f"}, 2));
+  EXPECT_EQ(router.select_replica(1, {}, true, 0), "d");
+  router.avoid_replica("d", 0);
+  EXPECT_NE(router.select_replica(1, {}, true, 0.05), "d");
+  EXPECT_EQ(router.select_replica(1, {}, true, 0.15), "d");
+  router.avoid_replica("d", 1);
+  EXPECT_NE(router.select_replica(1, {}, true, 1.15), "d");
+
+  const std::vector<std::string> tried_nodes = {"b", "f"};
+  EXPECT_EQ(router.select_replica(1, tried_nodes, false, 1.15), std::nullopt);
+  EXPECT_EQ(router.select_replica(1, tried_nodes, true, 1.15), "d");
+}
+
+TEST(ReplicaRouterTest, BoundsHedgesAndFollowsTheUsualLatency) {
+  ReplicaRouter router("a");
+  size_t hedge_count = 0;
+  for (int query = 0; query < 10000; ++query) {
+    hedge_count += router.try_spend_hedge();
+    router.record_answer("b", 0.4);
+  }
+  EXPECT_THAT(hedge_count, testing::AllOf(testing::Gt(100), testing::Lt(500)));
+  EXPECT_GT(router.get_hedge_delay_seconds(), 0.39);
+}
+
+class QueryFanOutTest : public testing::Test {
+ protected:
+  enum class Behavior : uint8_t { kAnswer, kRefuse, kNeverAnswer };
+
+  ~QueryFanOutTest() override {
+    for (Transport& replica : replicas) replica.stop();
+  }
+
+  // The replicas of the one partition, in order of preference.
+  void start_replicas(const std::vector<Behavior>& behaviors) {
+    std::vector<std::string> addresses;
+    for (const Behavior behavior : behaviors) {
+      Transport& replica = replicas.emplace_back(TransportOptions());
+      replica.register_handler(kPartitionQueryMethod,
+                               [this, behavior](Message request, const Responder& responder) {
+                                 if (behavior == Behavior::kRefuse)
+                                   throw Error(ErrorCode::kUnavailable, "not loaded");
+                                 if (behavior == Behavior::kAnswer)
+                                   return responder.send_reply({.body = std::move(request.body)});
+                                 unanswered.push_event(responder);
+                               });
+      addresses.push_back(replica.get_address());
+    }
+    router.set_routes(make_routes(addresses, 1));
+  }
+
+  std::string run_query(const std::stop_token& stop_token = {}) {
+    Buffer answer;
+    QueryFanOut fan_out(client, router, "graph", stop_token);
+    fan_out.start_query(0, as_bytes("rows"), answer);
+    fan_out.wait_for_answers();
+    return std::string(as_text(answer));
+  }
+
+  EventQueue<Responder> unanswered;
+  std::deque<Transport> replicas;
+  Transport client{TransportOptions()};
+  ReplicaRouter router{"client"};
+};
+
+TEST_F(QueryFanOutTest, FailsOverAndHedgesUntilAReplicaAnswers) {
+  start_replicas({Behavior::kNeverAnswer, Behavior::kRefuse, Behavior::kNeverAnswer, Behavior::kAnswer});
+  EXPECT_EQ(run_query(), "rows");
+  EXPECT_EQ(router.select_replica(0, {}, false, 0), replicas[3].get_address());
+}
+
+TEST_F(QueryFanOutTest, FailsWhenEveryReplicaRefuses) {
+  start_replicas({Behavior::kRefuse, Behavior::kRefuse});
+  EXPECT_EQ(catch_error_code([&] { run_query(); }), ErrorCode::kUnavailable);
+}
+
+TEST_F(QueryFanOutTest, StopsWaitingWhenCancelled) {
+  start_replicas({Behavior::kNeverAnswer});
+  std::stop_source stop_source;
+  std::vector<Responder> responders;
+  const std::jthread canceller([&] {
+    while (responders.empty()) responders = unanswered.pop_events(std::chrono::seconds(1));
+    stop_source.request_stop();
+  });
+  EXPECT_EQ(catch_error_code([&] { run_query(stop_source.get_token()); }), ErrorCode::kAborted);
+}
+
+}  // namespace
+}  // namespace roundtrip

@@ -1,0 +1,147 @@
+#include "cluster/coordinator/placement.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/coordinator/blob_catalog.h"
+#include "cluster/coordinator/replica_balancer.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::SizeIs;
+
+class IdleEnvironment : public CoordinatorEnvironment {
+ public:
+  double get_time_seconds() const override { return 0; }
+  int64_t get_unix_time_ms() const override { return 0; }
+  uint64_t generate_random_id() override { return 0; }
+  void send_command(const std::string&, const NodeCommand&, double, CommandCallback) override {}
+  void queue_transaction(Transaction, std::string_view) override {}
+  void confirm_writes(std::function<void()>) override {}
+  size_t get_queued_transaction_count() const override { return 0; }
+};
+
+class PlacementTest : public testing::Test {
+ protected:
+  // Node i has the address "i" and is on the machine machines[i].
+  void add_nodes(std::string_view machines, uint32_t thread_count = 1) {
+    for (const char machine : machines) {
+      NodeInfo info;
+      info.set_address(std::to_string(membership.size()));
+      info.set_incarnation(1);
+      info.set_machine(std::string(1, machine));
+      info.set_thread_count(thread_count);
+      info.set_memory_bytes(uint64_t{4} << 30);
+      const NodeIndex node = membership.find_or_add_node(info.address());
+      membership.record_heartbeat(node, info);
+      membership[node].load.set_available_disk_bytes(uint64_t{1} << 30);
+    }
+  }
+
+  IdleEnvironment environment;
+  Membership membership{environment};
+};
+
+TEST_F(PlacementTest, PutsCopiesOnDifferentMachines) {
+  add_nodes("aaabbb");
+  EXPECT_THAT(Placement(membership, 2).place_copies(1), ElementsAre("1", "4"));
+  for (const NodeIndex node : {3, 4, 5}) membership.mark_down(node, "test");
+  EXPECT_THAT(Placement(membership, 2).find_copy_shortage(), testing::HasSubstr("different machines"));
+}
+
+TEST_F(PlacementTest, KeepsASegmentsCopiesOutOfOnePartitionsReplicas) {
+  add_nodes("aaaaaa");
+  const std::vector<std::vector<uint32_t>> partitions = {{0}, {0}, {1}, {1}, {2}, {2, 0}};
+  EXPECT_THAT(Placement(membership, 2).place_copies(0, partitions), ElementsAre("0", "2", "4", "3"));
+}
+
+TEST_F(PlacementTest, SkipsFullDisksWhileOthersHaveSpace) {
+  add_nodes("aaa");
+  membership[0].load.set_available_disk_bytes(0);
+  EXPECT_THAT(Placement(membership, 2).place_copies(0), ElementsAre("1", "2"));
+}
+
+TEST_F(PlacementTest, MovesOnlyTheWorkerOfALostNode) {
+  add_nodes("aaaa");
+  membership.mark_down(1, "test");
+  EXPECT_THAT(Placement(membership, 2).place_workers({{{0}, {2}, {2, 3}, {3, 0}}}), ElementsAre(0, 2, 2, 3));
+}
+
+TEST_F(PlacementTest, SpreadsWorkersByThreadCount) {
+  add_nodes("a", 1);
+  add_nodes("a", 3);
+  const std::vector<std::vector<NodeIndex>> preferred_nodes(4, {0});
+  EXPECT_THAT(Placement(membership, 2).place_workers(preferred_nodes), ElementsAre(0, 1, 1, 1));
+}
+
+TEST_F(PlacementTest, CatalogForgetsAListedCopyThatNoInventoryConfirms) {
+  add_nodes("aa");
+  BlobCatalog catalog(membership);
+  BlobRef blob;
+  blob.set_id("job/e1-1/segment");
+  blob.add_replicas("0");
+  blob.add_replicas("1");
+  catalog.commit_blob(blob, BlobKind::kSegment);
+  InventoryUpdate update;
+  for (const NodeIndex node : {0, 1}) catalog.apply_inventory(node, update);
+  EXPECT_THAT(catalog.list_live_holders(blob.id()), SizeIs(2)) << "these inventories may predate the write";
+  catalog.apply_inventory(0, update);
+  update.add_added(blob.id());
+  catalog.apply_inventory(1, update);
+  EXPECT_THAT(catalog.list_live_holders(blob.id()), ElementsAre(1));
+}
+
+using Assignment = std::vector<std::vector<uint32_t>>;
+
+// Returns the replica count of each partition.
+std::vector<size_t> balance(Assignment& hosts, size_t partition_count, uint32_t partitions_per_host_max) {
+  balance_replicas(
+      std::vector<PartitionDemand>(partition_count), hosts.size(),
+      [&](size_t, uint64_t, uint32_t count) { return count <= partitions_per_host_max; }, hosts);
+  std::vector<size_t> counts(partition_count);
+  for (const std::vector<uint32_t>& held : hosts) {
+    for (const uint32_t partition : held) ++counts[partition];
+  }
+  return counts;
+}
+
+TEST(ReplicaBalancerTest, SpreadsEvenlyAndIsStable) {
+  Assignment hosts(32);
+  EXPECT_THAT(balance(hosts, 8, 2), Each(4));
+  EXPECT_THAT(hosts, Each(SizeIs(1)));
+  hosts.pop_back();
+  const Assignment survivors = hosts;
+  balance(hosts, 8, 2);
+  EXPECT_EQ(hosts, survivors);
+}
+
+TEST(ReplicaBalancerTest, GivesTwoReplicasWithMorePartitionsThanHosts) {
+  Assignment hosts(3);
+  EXPECT_THAT(balance(hosts, 9, 9), Each(2));
+  EXPECT_THAT(hosts, Each(SizeIs(testing::Le(7)))) << "at most one above the even share";
+}
+
+TEST(ReplicaBalancerTest, PrefersTheHostsThatStoreAPartition) {
+  Assignment hosts(4);
+  const std::vector<PartitionDemand> partitions = {{.storing_hosts = {3, 1}}, {.storing_hosts = {0, 2}}};
+  balance_replicas(partitions, 4, [](size_t, uint64_t, uint32_t) { return true; }, hosts);
+  EXPECT_EQ(hosts, (Assignment{{1}, {0}, {1}, {0}}));
+}
+
+TEST(ReplicaBalancerTest, TakesOverALostReplicaAndHandsItBack) {
+  Assignment hosts = {{0}, {0}, {1}, {1}, {2}, {2}, {3}};
+  EXPECT_THAT(balance(hosts, 4, 2), Each(2));
+  hosts.emplace_back();
+  EXPECT_THAT(balance(hosts, 4, 2), Each(2));
+  EXPECT_THAT(hosts, Each(SizeIs(1)));
+}
+
+TEST(ReplicaBalancerTest, GivesUpASecondReplicaOnlyForAFirst) {
+  Assignment hosts = {{0}, {0}, {1}, {1}};
+  EXPECT_THAT(balance(hosts, 3, 1), testing::UnorderedElementsAre(1, 1, 2));
+}
+
+}  // namespace
+}  // namespace roundtrip

@@ -1,0 +1,103 @@
+#include "cluster/coordinator/planner.h"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "cluster/memory_plan.h"
+#include "search/search.h"
+
+namespace roundtrip {
+namespace {
+
+// A power-law graph of 300 million edges.
+constexpr uint64_t kGraphBytes = 2'100'000'000;
+constexpr uint64_t kEdgeCount = 303'000'000;
+
+ClusterShape make_cluster(uint32_t node_count, uint64_t node_mebibytes, uint32_t thread_count = 1) {
+  return {node_count, thread_count, get_work_memory_bytes(node_mebibytes * kMebibyte)};
+}
+
+SearchShape plan_graph(const ClusterShape& cluster, uint64_t graph_bytes = kGraphBytes,
+                       uint64_t edge_count = kEdgeCount, uint32_t partition_count = 0) {
+  JobSpec spec;
+  spec.set_max_length(6);
+  spec.set_partition_count(partition_count);
+  return plan_search(spec, graph_bytes, edge_count, cluster);
+}
+
+TEST(PlannerTest, UsesFewPartitionsThatDivideTheNodes) {
+  EXPECT_EQ(plan_graph(make_cluster(32, 512)).partition_count, 8);
+  EXPECT_EQ(plan_graph(make_cluster(32, 256)).partition_count, 16);
+  EXPECT_EQ(plan_graph(make_cluster(2, 16384, 16)).partition_count, 1);
+}
+
+TEST(PlannerTest, LimitsTheReplicasOfALargeCluster) {
+  EXPECT_THAT(1000 / plan_graph(make_cluster(1000, 4096)).partition_count,
+              testing::AllOf(testing::Ge(4), testing::Le(10)));
+}
+
+TEST(PlannerTest, FitsAGraphOf38BillionEdges) {
+  constexpr uint64_t kFullGraphBytes = 342'000'000'000;
+  const ClusterShape cluster = make_cluster(400, 4096);
+  const uint32_t partition_count = plan_graph(cluster, kFullGraphBytes, 38'500'000'000).partition_count;
+  EXPECT_LE(partition_count, 200);
+  EXPECT_EQ(
+      plan_search_slots(1, cluster.work_memory_bytes, kFullGraphBytes / partition_count, 1, 1).worker_count,
+      2);
+}
+
+TEST(PlannerTest, KeepsATinyGraphInOnePartitionAndRange) {
+  const ClusterShape cluster = make_cluster(1000, 512);
+  const SearchShape shape = plan_graph(cluster, 10'000, 1000);
+  EXPECT_EQ(shape.partition_count, 1);
+  EXPECT_EQ(shape.range_count, 1);
+  EXPECT_EQ(select_search_node_count(estimate_search_cpu_seconds(1000, 6), 1, cluster), 2);
+}
+
+TEST(PlannerTest, ObeysAPartitionCountAboveTheNodeCount) {
+  EXPECT_EQ(plan_graph(make_cluster(3, 512), 1'000'000, 100'000, 50).partition_count, 50);
+}
+
+TEST(PlannerTest, RefusesAGraphWithTheMemoryThatWouldSuffice) {
+  for (const uint32_t partition_count : {0, 3}) {
+    try {
+      plan_graph(make_cluster(4, 512), kGraphBytes, kEdgeCount, partition_count);
+      FAIL() << "the graph does not fit";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::kOutOfMemory);
+      std::cmatch match;
+      ASSERT_TRUE(std::regex_search(error.what(), match, std::regex("--node-memory (\\d+)MiB")));
+      const uint64_t mebibytes = std::stoull(match[1]);
+      EXPECT_NO_THROW(plan_graph(make_cluster(4, mebibytes), kGraphBytes, kEdgeCount, partition_count));
+      EXPECT_THROW(plan_graph(make_cluster(4, mebibytes - 32), kGraphBytes, kEdgeCount, partition_count),
+                   Error);
+    }
+  }
+}
+
+TEST(PlannerTest, SearchSlotsFitTheFreeMemory) {
+  constexpr uint64_t kWorkBytes = 400 * kMebibyte;
+  for (const uint32_t group_size : {1, 8, 300}) {
+    for (uint64_t partition_bytes = 0; partition_bytes <= kWorkBytes + kMebibyte;
+         partition_bytes += kMebibyte) {
+      const SearchSlots slots = plan_search_slots(4, kWorkBytes, partition_bytes, 2, group_size);
+      if (slots.worker_count == 0) {
+        EXPECT_GT(partition_bytes, kWorkBytes - 50 * kMebibyte);
+        continue;
+      }
+      EXPECT_LE(partition_bytes + slots.worker_count * slots.share_bytes, kWorkBytes);
+      EXPECT_GE(divide_worker_share(slots.share_bytes, group_size).program_bytes, kSearchMemoryBytesMin);
+    }
+  }
+}
+
+TEST(PlannerTest, TimeSlicesGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
+  const double usual_seconds = select_time_slice_seconds(64, 500, 20);
+  EXPECT_GT(select_time_slice_seconds(2000, 5000, 20), usual_seconds);
+  EXPECT_GT(select_time_slice_seconds(64, 500, 900), usual_seconds);
+  EXPECT_LT(select_time_slice_seconds(64, 10, 20), usual_seconds);
+}
+
+}  // namespace
+}  // namespace roundtrip

@@ -1,0 +1,306 @@
+// The coordinator under faults.
+#include <gmock/gmock.h>
+
+#include "unit/cluster/job_client.h"
+#include "unit/support/error_code.h"
+
+namespace roundtrip {
+namespace {
+
+const char* const kFirstNode = "node-000:1";
+const char* const kSecondNode = "node-001:1";
+
+size_t count_attempt_commands(const SimulatedCluster& cluster) {
+  return std::ranges::count_if(cluster.sent_commands,
+                               [](const auto& sent) { return sent.second.has_run_workers(); });
+}
+
+std::set<std::string> list_replica_nodes(const PartitionStatus& partition) {
+  std::set<std::string> nodes(partition.storage_nodes().begin(), partition.storage_nodes().end());
+  nodes.insert(partition.serving_nodes().begin(), partition.serving_nodes().end());
+  return nodes;
+}
+
+class PhaseFaultTest : public testing::TestWithParam<std::tuple<JobPhase, SearchStrategy>> {
+ protected:
+  void SetUp() override {
+    job.spec.set_strategy(std::get<SearchStrategy>(GetParam()));
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_for_phase(std::get<JobPhase>(GetParam())));
+    cluster.run_for(0.1);
+  }
+
+  SimulatedCluster cluster{8};
+  JobClient job{cluster};
+};
+
+INSTANTIATE_TEST_SUITE_P(Phases, PhaseFaultTest,
+                         testing::Values(std::tuple(PHASE_INGEST, STRATEGY_JOIN),
+                                         std::tuple(PHASE_SCC, STRATEGY_JOIN),
+                                         std::tuple(PHASE_PARTITION, STRATEGY_JOIN),
+                                         std::tuple(PHASE_SEARCH, STRATEGY_JOIN),
+                                         std::tuple(PHASE_SEARCH, STRATEGY_DFS)));
+
+TEST_P(PhaseFaultTest, SurvivesADeadNode) {
+  cluster.get_node(kSecondNode).is_dead = true;
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, SurvivesAPausedNode) {
+  cluster.get_node(kSecondNode).is_silent = true;
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, SurvivesAWipedNode) {
+  cluster.restart_node(kSecondNode, true);
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, SurvivesACutThatTheCoordinatorCannotSee) {
+  cluster.get_node(kFirstNode).cut_peers = {kSecondNode, "node-002:1"};
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, SurvivesTheLossOfPowerEverywhere) {
+  for (auto& [address, node] : cluster.get_nodes()) node.is_dead = true;
+  cluster.replace_coordinator();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    cluster.run_for(1);
+    cluster.restart_node(address);
+  }
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, StallsWithoutSpinningWhileTheDisksAreFull) {
+  for (auto& [address, node] : cluster.get_nodes()) node.is_disk_full = true;
+  ASSERT_TRUE(job.wait_for_state(JOB_STALLED));
+  EXPECT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kDiskFull));
+  cluster.run_for(30);
+  cluster.sent_commands.clear();
+  cluster.run_for(30);
+  EXPECT_LT(count_attempt_commands(cluster), 200);
+  EXPECT_EQ(job.fetch_status().state(), JOB_STALLED);
+  for (auto& [address, node] : cluster.get_nodes()) node.is_disk_full = false;
+  job.expect_exact_completion();
+}
+
+TEST_P(PhaseFaultTest, IsNotHeldUpByASlowNode) {
+  const double start_time = cluster.get_time_seconds();
+  cluster.get_node(kSecondNode).slowdown = 100;
+  job.expect_exact_completion();
+  EXPECT_LT(cluster.get_time_seconds() - start_time, 20);
+}
+
+TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
+  SimulatedCluster cluster(12);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  const std::set<std::string> replicas = list_replica_nodes(job.fetch_status().partitions(2));
+  EXPECT_EQ(replicas.size(), 3);
+  for (const std::string& address : replicas) cluster.get_node(address).is_silent = true;
+  cluster.run_for(60);
+
+  const JobStatus status = job.fetch_status();
+  EXPECT_EQ(status.state(), JOB_STALLED);
+  EXPECT_THAT(status.missing_partitions(), testing::ElementsAre(2));
+  EXPECT_THAT(status.missing_nodes(), testing::AllOf(testing::SizeIs(2), testing::IsSubsetOf(replicas)));
+  job.expect_exact_results();
+  cluster.restart_node(status.missing_nodes(0));
+  job.expect_exact_completion();
+}
+
+TEST(RecoveryTest, DoesNotCompleteWhileASegmentIsUnreachable) {
+  SimulatedCluster cluster(12);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  const BlobRef segment = job.fetch_results().ranges(0).segments(0).blob();
+  for (const std::string& address : segment.replicas()) cluster.get_node(address).is_silent = true;
+  EXPECT_FALSE(job.wait_for_state(JOB_COMPLETE, 60));
+  EXPECT_EQ(job.fetch_status().finished_range_count(), job.fetch_status().range_count());
+  EXPECT_THAT(job.fetch_status().missing_nodes(), testing::UnorderedElementsAreArray(segment.replicas()));
+  const ResultSnapshot snapshot = job.fetch_results();
+  EXPECT_FALSE(std::ranges::all_of(snapshot.ranges(), &FinishedRange::is_reachable));
+  cluster.get_node(segment.replicas(0)).is_silent = false;
+  job.expect_exact_completion();
+}
+
+TEST(RecoveryTest, AnswersAndDeletesNothingBeforeItsCommitsAreDurable) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  cluster.set_metadata_stalled(true);
+  cluster.run_for(30);  // the search ends in memory, and the checkpoints look superseded
+  EXPECT_EQ(catch_error_code([&] { job.fetch_status(); }), ErrorCode::kUnavailable);
+  cluster.replace_coordinator();
+  cluster.set_metadata_stalled(false);
+  EXPECT_EQ(job.fetch_status().phase(), PHASE_PARTITION);
+  job.expect_exact_completion();
+}
+
+TEST(RecoveryTest, NewCoordinatorAdoptsThePartitionsInMemory) {
+  SimulatedCluster cluster(12);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  const JobStatus before = job.fetch_status();
+  cluster.replace_coordinator();
+  cluster.run_for(0.5);
+  const JobStatus after = job.fetch_status();
+  for (int index = 0; index < before.partitions_size(); ++index) {
+    EXPECT_THAT(after.partitions(index).serving_nodes(),
+                testing::UnorderedElementsAreArray(before.partitions(index).serving_nodes()));
+  }
+}
+
+TEST(RecoveryTest, RefusesNodesOfAnotherClusterAndHaltsOnALaterEpoch) {
+  SimulatedCluster cluster(3);
+  JobClient job(cluster);
+  Heartbeat heartbeat = cluster.make_heartbeat(cluster.get_node(kFirstNode));
+  heartbeat.mutable_highest_term()->set_epoch(7);
+  heartbeat.mutable_highest_term()->set_cluster_id(99);
+  EXPECT_EQ(catch_error_code([&] { cluster.send_heartbeat(heartbeat); }), ErrorCode::kConflict);
+  job.call_action(ACTION_SUBMIT);
+  heartbeat.mutable_highest_term()->set_cluster_id(1);
+  EXPECT_EQ(catch_error_code([&] { cluster.send_heartbeat(heartbeat); }), ErrorCode::kConflict);
+  EXPECT_EQ(catch_error_code([&] { job.fetch_status(); }), ErrorCode::kUnavailable);
+}
+
+TEST(RecoveryTest, RebuildsJobsFromManifestsWhenTheMetadataIsLost) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  cluster.run_for(5);
+  const auto copies = list_copies(cluster);
+  cluster.lose_metadata();
+  cluster.run_for(30);
+  EXPECT_THAT(list_copies(cluster), testing::IsSupersetOf(copies));
+  cluster.replace_coordinator();
+  job.expect_exact_completion();
+}
+
+TEST(RepairTest, TopsUpToThreeMachinesOnlyAfterTheJob) {
+  SimulatedCluster cluster(8, 4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  const auto& commands = cluster.sent_commands;
+  const auto first_copy =
+      std::ranges::find_if(commands, [](const auto& sent) { return sent.second.has_copy_blob(); });
+  EXPECT_TRUE(std::none_of(first_copy, commands.end(),
+                           [](const auto& sent) { return sent.second.has_run_workers(); }));
+  cluster.run_for(20);
+  for (const auto& [id, nodes] : list_copies(cluster)) {
+    std::set<std::string> machines;
+    for (const std::string& address : nodes) machines.insert(cluster.get_node(address).info.machine());
+    EXPECT_EQ(machines.size(), 3) << id;
+    EXPECT_EQ(nodes.size(), 3) << id;
+  }
+}
+
+TEST(RepairTest, SurvivesTheLossOfEveryDiskInTurn) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    cluster.restart_node(address, true);
+    cluster.run_for(5);
+  }
+  job.expect_exact_results();
+  for (const auto& [id, nodes] : list_copies(cluster)) EXPECT_EQ(nodes.size(), 2) << id;
+}
+
+TEST(RepairTest, ReplacesACopyThatTheScrubberDropped) {
+  SimulatedCluster cluster(2);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  const std::string id = job.fetch_results().pieces(0).id();
+  cluster.get_node(kFirstNode).blobs.erase(id);
+  cluster.run_for(5);
+  EXPECT_TRUE(cluster.get_node(kFirstNode).blobs.contains(id));
+}
+
+TEST(RepairTest, DrainsADecommissionedNode) {
+  SimulatedCluster cluster(3);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  request.set_node(kFirstNode);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONING);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.call_coordinator(request).node().state() == NODE_DECOMMISSIONED; }));
+  cluster.get_node(kFirstNode).is_dead = true;
+  job.expect_exact_completion();
+  for (const auto& [id, nodes] : list_copies(cluster))
+    EXPECT_TRUE(nodes.size() == 2 || id.find("segment") == id.npos) << id;
+  request.set_node(kSecondNode);
+  EXPECT_EQ(catch_error_code([&] { cluster.call_coordinator(request); }), ErrorCode::kConflict);
+}
+
+// Faults that lose no data overlap freely; progress is required only after they end.
+void inject_random_fault(SimulatedCluster& cluster, std::mt19937_64& random) {
+  const auto pick_node = [&]() -> SimulatedNode& {
+    return std::next(cluster.get_nodes().begin(),
+                     static_cast<ptrdiff_t>(random() % cluster.get_nodes().size()))
+        ->second;
+  };
+  SimulatedNode& node = pick_node();
+  switch (random() % 10) {
+    case 0:
+      node.is_dead = true;
+      break;
+    case 1:
+      node.is_silent = !node.is_silent;
+      break;
+    case 2:
+      node.is_disk_full = !node.is_disk_full;
+      break;
+    case 3:
+      if (const SimulatedNode& peer = pick_node(); &peer != &node) node.cut_peers.insert(peer.info.address());
+      break;
+    case 4:
+      cluster.set_metadata_stalled(true);
+      cluster.run_for(1);
+      cluster.set_metadata_stalled(false);
+      [[fallthrough]];
+    case 5:
+      cluster.replace_coordinator();
+      break;
+    default:
+      cluster.restart_node(node.info.address());
+  }
+}
+
+TEST(RecoveryTest, StaysExactUnderRandomFaults) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    SimulatedCluster cluster(3 + seed % 7, 1 + seed % 3, seed);
+    JobClient job(cluster);
+    job.spec.set_strategy(seed % 2 == 0 ? STRATEGY_JOIN : STRATEGY_DFS);
+    job.spec.set_partition_count(1 + seed % 5);
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_for_phase(seed % 4 == 0 ? PHASE_SCC : PHASE_SEARCH));
+    for (int step = 0; step < 20; ++step) {
+      inject_random_fault(cluster, random);
+      cluster.run_for(static_cast<double>(random() % 100) / 100);
+      ASSERT_NE(job.fetch_status().state(), JOB_FAILED) << job.fetch_status().reason();
+    }
+    for (auto& [address, node] : cluster.get_nodes()) {
+      if (node.is_dead) cluster.restart_node(address);
+      node.is_silent = node.is_disk_full = false;
+      node.cut_peers.clear();
+    }
+    job.expect_exact_completion();
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip

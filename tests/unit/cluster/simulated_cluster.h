@@ -1,0 +1,74 @@
+// A deterministic discrete-event world for the coordinator: a clock, simulated nodes and a metadata store.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <random>
+
+#include "cluster/coordinator/coordinator.h"
+#include "unit/cluster/simulated_node.h"
+#include "unit/support/memory_store.h"
+
+namespace roundtrip {
+
+class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
+ public:
+  // The nodes take turns on `machine_count` machines.
+  explicit SimulatedCluster(size_t node_count, size_t machine_count = 1, uint64_t seed = 1);
+  ~SimulatedCluster() override;
+
+  // Starts the next epoch. Queued transactions and answers in flight are lost.
+  void replace_coordinator();
+  void lose_metadata();
+  // While the store is stalled, no transaction commits and no epoch is confirmed.
+  void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }
+
+  double get_time_seconds() const override { return now_; }
+  void run_for(double seconds);
+  // Returns false if `condition` is still false after `timeout_seconds`.
+  bool run_until(const std::function<bool()>& condition, double timeout_seconds = 300);
+
+  // Runs until the answer arrives. Throws its error, or kUnavailable if there is none within 10 s.
+  ClientReply call_coordinator(const ClientRequest& request);
+  HeartbeatReply send_heartbeat(const Heartbeat& heartbeat) {
+    return coordinator_->handle_heartbeat(heartbeat);
+  }
+
+  // The commands sent so far, by node.
+  std::vector<std::pair<std::string, NodeCommand>> sent_commands;
+
+ private:
+  struct QueuedWrite {
+    Transaction transaction;
+    std::function<void()> on_confirmed;
+  };
+
+  int64_t get_unix_time_ms() const override { return static_cast<int64_t>(now_ * 1000); }
+  uint64_t generate_random_id() override { return random_(); }
+  void send_command(const std::string& address, const NodeCommand& command, double timeout_seconds,
+                    CommandCallback on_reply) override;
+  void queue_transaction(Transaction transaction, std::string_view step) override;
+  void confirm_writes(std::function<void()> on_confirmed) override;
+  size_t get_queued_transaction_count() const override { return queued_writes_.size(); }
+
+  void run_tick();
+  void run_heartbeats();
+  void commit_writes();
+  void finish_command(const std::string& address, const NodeCommand& command,
+                      const CommandCallback& on_reply);
+  std::vector<KeyValue> read_prefix(std::string_view prefix);
+  void check_deletion(const DeleteBlobsCommand& deletion);
+
+  double now_ = 1000;
+  uint64_t tick_count_ = 0;
+  std::mt19937_64 random_;
+  std::multimap<double, std::function<void()>> events_;
+  std::unique_ptr<MemoryStore> store_ = std::make_unique<MemoryStore>();
+  bool is_metadata_stalled_ = false;
+  std::deque<QueuedWrite> queued_writes_;
+  CoordinatorTerm term_;
+  std::unique_ptr<Coordinator> coordinator_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,265 @@
+#include "unit/cluster/simulated_node.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hash.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kShortCommandSeconds = 0.002;
+constexpr uint64_t kInputBytes = 500'000'000;
+constexpr uint64_t kGraphBytes = 100'000'000;
+
+std::string get_blob_id(const RunWorkersCommand& command, std::string_view name, uint32_t index) {
+  return fmt::format("{}/{}/{}-{}", command.job_id(), command.attempt_id(), name, index);
+}
+
+std::vector<std::string> get_placement(const RunWorkersCommand& command) {
+  return {command.placement().begin(), command.placement().end()};
+}
+
+uint32_t count_searched_starts(const SearchRequest& request) {
+  const auto start_count_max =
+      static_cast<uint32_t>(request.time_slice_seconds() / kSimulatedSecondsPerStart);
+  return std::min(request.task().end_start() - request.task().first_start(), start_count_max);
+}
+
+}  // namespace
+
+SimulatedNode& SimulatedNodes::add_node(const std::string& machine) {
+  const std::string address = fmt::format("node-{:03}:1", nodes_.size());
+  NodeInfo& info = nodes_[address].info;
+  info.set_address(address);
+  info.set_incarnation(1);
+  info.set_machine(machine);
+  info.set_volume(machine);
+  info.set_thread_count(1);
+  info.set_memory_bytes(uint64_t{512} << 20);
+  return nodes_[address];
+}
+
+void SimulatedNodes::restart_node(const std::string& address, bool is_wiped) {
+  SimulatedNode& node = get_node(address);
+  SimulatedNode restarted{.info = node.info};
+  restarted.info.set_incarnation(node.info.incarnation() + 1);
+  restarted.info.set_has_new_disk(is_wiped);
+  if (!is_wiped) {
+    restarted.blobs = std::move(node.blobs);
+    restarted.manifest_contents = std::move(node.manifest_contents);
+  }
+  node = std::move(restarted);
+}
+
+Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
+  Heartbeat heartbeat;
+  *heartbeat.mutable_info() = node.info;
+  *heartbeat.mutable_load() = node.load;
+  heartbeat.mutable_load()->set_available_disk_bytes(node.is_disk_full ? 0 : available_disk_bytes);
+  *heartbeat.mutable_serving() = node.serving;
+  InventoryUpdate& update = *heartbeat.mutable_inventory();
+  update.set_sequence(++node.inventory_sequence);
+  update.set_is_full(node.needs_full_inventory);
+  if (node.needs_full_inventory) node.reported_ids.clear();
+  std::erase_if(node.reported_ids, [&](const std::string& id) {
+    if (!node.blobs.contains(id)) update.add_removed(id);
+    return !node.blobs.contains(id);
+  });
+  for (const auto& [id, starts] : node.blobs) {
+    if (node.reported_ids.insert(id).second) update.add_added(id);
+  }
+  return heartbeat;
+}
+
+double SimulatedNodes::get_command_seconds(const NodeCommand& command) {
+  if (!command.has_run_workers()) return kShortCommandSeconds;
+  const RunWorkersCommand& run = command.run_workers();
+  double seconds = kSimulatedPhaseSeconds;
+  if (run.workers(0).has_search()) {
+    seconds =
+        kShortCommandSeconds + count_searched_starts(run.workers(0).search()) * kSimulatedSecondsPerStart;
+  }
+  double slowdown = 1;
+  for (const std::string& address : run.worker_addresses())
+    slowdown = std::max(slowdown, get_node(address).slowdown);
+  return seconds * slowdown;
+}
+
+CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeCommand& command) {
+  CommandReply reply;
+  for (const std::string& peer : command.probe_peers().values()) {
+    if (!node.can_reach(get_node(peer))) reply.add_unreachable_peers(peer);
+  }
+  if (command.has_list_input()) {
+    ListedFile& file = *reply.mutable_listing()->add_files();
+    file.set_path("/input.csv");
+    file.set_size(kInputBytes);
+  }
+  for (const WorkerRequest& request : command.run_workers().workers()) {
+    *reply.add_results() = run_worker(node, command.run_workers(), request);
+  }
+  if (command.has_load_partitions()) {
+    const LoadPartitionsCommand& load = command.load_partitions();
+    std::set<uint32_t> partitions;
+    for (const PieceRecord& piece : load.pieces()) {
+      const uint32_t partition = piece.index() % load.layout().partition_count();
+      if (std::ranges::count(node.serving.partitions(), partition) == 0) find_source(node, piece.blob());
+      partitions.insert(partition);
+    }
+    node.serving.set_graph_id(load.routes().graph_id());
+    node.serving.mutable_partitions()->Assign(partitions.begin(), partitions.end());
+  }
+  if (command.has_copy_blob()) {
+    const std::string& id = command.copy_blob().id();
+    const SimulatedNode& source = find_source(node, command.copy_blob());
+    if (node.is_disk_full) throw Error(ErrorCode::kDiskFull, "the disk is full");
+    node.blobs[id] = source.blobs.at(id);
+    if (source.manifest_contents.contains(id)) node.manifest_contents[id] = source.manifest_contents.at(id);
+  }
+  for (const std::string& id : command.delete_blobs().blob_ids()) node.blobs.erase(id);
+  for (const std::string& job_id : command.delete_blobs().job_ids()) {
+    std::erase_if(node.blobs, [&](const auto& entry) { return entry.first.starts_with(job_id + "/"); });
+  }
+  if (command.has_write_blob()) {
+    const WriteBlobCommand& write = command.write_blob();
+    *reply.mutable_blob() = write_blob(node, write.prefix() + "/" + write.name(),
+                                       {write.placement().begin(), write.placement().end()});
+    for (const std::string& replica : reply.blob().replicas()) {
+      get_node(replica).manifest_contents[reply.blob().id()] = write.contents();
+    }
+  }
+  if (command.has_read_local_blob()) reply.set_contents(node.manifest_contents.at(command.read_local_blob()));
+  return reply;
+}
+
+WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCommand& command,
+                                        const WorkerRequest& request) {
+  if (request.has_ingest() && ingest_error) {
+    // As in a real group, only the worker with the bad row knows the cause.
+    if (static_cast<int>(request.worker_index()) == command.worker_addresses_size() - 1)
+      throw Error(*ingest_error);
+    throw Error(ErrorCode::kAborted, "another worker failed");
+  }
+  for (const std::string& peer : command.worker_addresses()) {
+    if (!node.can_reach(get_node(peer))) throw Error(ErrorCode::kAborted, "lost the connection to {}", peer);
+  }
+  const auto write_checkpoint = [&](std::string_view name) {
+    return write_blob(node, get_blob_id(command, name, request.worker_index()), get_placement(command));
+  };
+  WorkerResult result;
+  if (request.has_ingest()) {
+    GraphShard& shard = *result.mutable_ingest()->mutable_shard();
+    *shard.mutable_accounts() = write_checkpoint("accounts");
+    *shard.mutable_in_edges() = write_checkpoint("edges");
+  } else if (request.has_scc()) {
+    find_source(node, request.scc().shard().in_edges());
+    *result.mutable_scc()->mutable_component_table() = write_checkpoint("table");
+    *result.mutable_scc()->mutable_component_ids() = write_checkpoint("ids");
+    if (request.worker_index() == 0) {
+      ComponentTotals& totals = *result.mutable_scc()->mutable_totals();
+      totals.set_account_count(kSimulatedVertexCount);
+      totals.set_cyclic_vertex_count(kSimulatedVertexCount);
+      totals.set_cyclic_edge_count(kSimulatedEdgeCount);
+    }
+  } else if (request.has_partition()) {
+    *result.mutable_partition() = build_pieces(node, command, request);
+  } else {
+    *result.mutable_search() = search_starts(node, command, request);
+  }
+  return result;
+}
+
+PartitionResult SimulatedNodes::build_pieces(SimulatedNode& node, const RunWorkersCommand& command,
+                                             const WorkerRequest& worker_request) {
+  const PartitionRequest& request = worker_request.partition();
+  find_source(node, request.component_ids());
+  PartitionResult result;
+  for (uint32_t index = worker_request.worker_index(); index < request.piece_count();
+       index += command.worker_addresses_size()) {
+    const auto& preferred = request.preferred_nodes().at(index % request.partition_count()).addresses();
+    std::vector<std::string> candidates = get_placement(command);
+    candidates.insert(candidates.begin(), preferred.begin(), preferred.end());
+    PieceRecord& piece = *result.add_pieces();
+    piece.set_index(index);
+    piece.set_memory_bytes(kGraphBytes / request.piece_count());
+    *piece.mutable_blob() = write_blob(node, get_blob_id(command, "piece", index), candidates);
+  }
+  if (worker_request.worker_index() > 0) return result;
+  GraphLayout& layout = *result.mutable_layout();
+  layout.set_vertex_count(kSimulatedVertexCount);
+  layout.set_edge_count(kSimulatedEdgeCount);
+  layout.set_partition_count(request.partition_count());
+  layout.set_piece_count(request.piece_count());
+  // Range 0 has a quarter of the work, so it must be split.
+  const uint32_t hub_end = kSimulatedVertexCount / 4;
+  const uint32_t range_count = std::clamp(request.range_count(), 2U, hub_end);
+  for (uint32_t range = 0; range < range_count; ++range) {
+    result.mutable_plan()->add_range_ends(hub_end +
+                                          (kSimulatedVertexCount - hub_end) * range / (range_count - 1));
+  }
+  result.mutable_plan()->add_estimated_cycle_count_by_length(kSimulatedVertexCount);
+  return result;
+}
+
+SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkersCommand& command,
+                                           const WorkerRequest& worker_request) {
+  const SearchRequest& request = worker_request.search();
+  for (uint32_t partition = 0; partition < request.layout().partition_count(); ++partition) {
+    const auto is_replica = [&](const auto& entry) {
+      const ServingState& serving = entry.second.serving;
+      return node.can_reach(entry.second) && serving.graph_id() == command.graph_id() &&
+             std::ranges::count(serving.partitions(), partition) > 0;
+    };
+    if (std::ranges::none_of(nodes_, is_replica)) {
+      throw Error(ErrorCode::kUnavailable, "no replica of partition {} answers", partition);
+    }
+  }
+  SearchResult result;
+  if (!request.has_task()) return result;
+  std::vector<uint32_t> starts(count_searched_starts(request));
+  std::iota(starts.begin(), starts.end(), request.task().first_start());
+  *result.mutable_segment() = write_blob(node, get_blob_id(command, "segment", worker_request.worker_index()),
+                                         get_placement(command), starts);
+  CycleTotals& totals = *result.mutable_totals();
+  totals.add_count_by_length(starts.size());
+  for (const uint32_t start : starts) totals.set_digest(totals.digest() + mix_bits(start));
+
+  const uint32_t first = starts.back() + 1;
+  const uint32_t rest_count = request.task().end_start() - first;
+  const uint32_t child_count = std::min(rest_count, 4U);
+  for (uint32_t index = 0; index < child_count; ++index) {
+    SearchTask& child = *result.add_children();
+    child.set_first_start(first + rest_count * index / child_count);
+    child.set_end_start(first + rest_count * (index + 1) / child_count);
+  }
+  return result;
+}
+
+BlobRef SimulatedNodes::write_blob(SimulatedNode& writer, const std::string& id,
+                                   const std::vector<std::string>& candidates,
+                                   const std::vector<uint32_t>& starts) {
+  BlobRef blob;
+  blob.set_id(id);
+  blob.set_size(starts.size() * segment_bytes_per_cycle);
+  bool has_full_disk = false;
+  for (const std::string& address : candidates) {
+    SimulatedNode& holder = get_node(address);
+    has_full_disk |= holder.is_disk_full;
+    if (!writer.can_reach(holder) || holder.is_disk_full || !holder.blobs.emplace(id, starts).second)
+      continue;
+    blob.add_replicas(address);
+    if (static_cast<size_t>(blob.replicas_size()) == synced_copy_count) return blob;
+  }
+  throw Error(has_full_disk ? ErrorCode::kDiskFull : ErrorCode::kUnavailable, "cannot store blob {}", id);
+}
+
+const SimulatedNode& SimulatedNodes::find_source(const SimulatedNode& reader, const BlobRef& blob) {
+  for (const std::string& address : blob.replicas()) {
+    const SimulatedNode& holder = get_node(address);
+    if (reader.can_reach(holder) && holder.blobs.contains(blob.id())) return holder;
+  }
+  throw Error(ErrorCode::kUnavailable, "cannot read blob {}", blob.id());
+}
+
+}  // namespace roundtrip
