@@ -8,6 +8,7 @@
 #include "cluster/coordinator/environment.h"
 #include "cluster/coordinator/job_store.h"
 #include "cluster/coordinator/membership.h"
+#include "cluster/coordinator/slow_node_detector.h"
 
 namespace roundtrip {
 
@@ -40,6 +41,7 @@ class CoordinatorContext {
   // The synced copies that a commit requires.
   const unsigned copy_count;
   Membership membership{environment};
+  SlowNodeDetector slow_node_detector{membership};
   BlobCatalog catalog{membership};
   JobStore jobs{environment, catalog};
   Job* running_job = nullptr;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/memory_plan.h"
 
@@ -12,8 +13,8 @@ namespace {
 constexpr double kLoadFailureExclusionSeconds = 0.5;
 // Copies also appear and vanish without a change of the membership.
 constexpr double kRecheckSeconds = 1;
-// A search that takes longer gets every node, whatever its estimate was.
-constexpr double kShortSearchSecondsMax = 0.9;
+// Whatever its estimate was, a search gets twice the nodes after each such interval.
+constexpr double kHostDoublingSeconds = 2;
 
 }  // namespace
 
@@ -36,6 +37,15 @@ PartitionAssigner::PartitionAssigner(CoordinatorContext& context, Job& job)
 
 uint32_t PartitionAssigner::get_group_size() const {
   return job_.get_spec().strategy() == STRATEGY_DFS ? job_.get_layout().partition_count() : 1;
+}
+
+uint32_t PartitionAssigner::select_host_count(const ClusterShape& cluster) const {
+  const double cpu_seconds =
+      estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
+  const double growth =
+      std::exp2(std::floor(job_.record.phase_costs(PHASE_SEARCH).seconds() / kHostDoublingSeconds));
+  const uint32_t planned_count = select_search_node_count(cpu_seconds, partition_bytes_.size(), cluster);
+  return static_cast<uint32_t>(std::min<double>(cluster.node_count, growth * planned_count));
 }
 
 SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_bytes,
@@ -122,15 +132,9 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
   }
   std::vector<std::vector<uint32_t>> partitions_by_host;
   for (const NodeIndex node : nodes) partitions_by_host.push_back(partitions_by_node_[node]);
-  const double cpu_seconds =
-      estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
-  const bool is_long = job_.record.phase_costs(PHASE_SEARCH).seconds() > kShortSearchSecondsMax;
-  const size_t host_count =
-      is_long ? nodes.size()
-              : select_search_node_count(cpu_seconds, partition_bytes_.size(), placement.get_shape());
   const std::vector<PartitionDemand> partitions = describe_partitions(nodes);
   balance_replicas(
-      partitions, host_count,
+      partitions, select_host_count(placement.get_shape()),
       [&](size_t host, uint64_t bytes, uint32_t count) {
         return host < placement.get_nodes().size() && plan_slots(nodes[host], bytes, count).worker_count > 0;
       },

@@ -29,6 +29,8 @@ class PartitionAssigner {
   const std::vector<std::vector<uint32_t>>& get_partitions_by_node() const { return partitions_by_node_; }
   // No workers unless the node is usable and has loaded its partitions.
   SearchSlots get_search_slots(NodeIndex node) const;
+  // The nodes that should search now.
+  uint32_t select_host_count(const ClusterShape& cluster) const;
   // The workers of one attempt.
   uint32_t get_group_size() const;
 

@@ -53,7 +53,7 @@ void PhaseRunner::replace_slow_node() {
       reads_local_files(job_)) {
     return;
   }
-  const std::optional<NodeIndex> node = slow_node_detector_->find_slow_node(
+  const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
       context_.get_time_seconds(), kDelayedShareMin * attempt_->get_elapsed_seconds());
   if (!node || std::ranges::count(attempt_->get_worker_nodes(), *node) == 0) return;
   context_.membership.exclude_slow_node(*node);
@@ -83,7 +83,7 @@ void PhaseRunner::start_attempt() {
     return;
   }
   job_.stall = retries_.make_stall();
-  slow_node_detector_.emplace(context_.membership);
+
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
   cost.set_worker_count(attempt_->get_worker_nodes().size());

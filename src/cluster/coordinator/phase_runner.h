@@ -5,7 +5,6 @@
 
 #include "cluster/coordinator/job_step.h"
 #include "cluster/coordinator/retry_policy.h"
-#include "cluster/coordinator/slow_node_detector.h"
 
 namespace roundtrip {
 
@@ -24,7 +23,7 @@ class PhaseRunner : public JobStep {
   Job& job_;
   RetryPolicy retries_;
   std::unique_ptr<Attempt> attempt_;
-  std::optional<SlowNodeDetector> slow_node_detector_;
+
   unsigned replaced_node_count_ = 0;
   double failed_attempt_seconds_ = 0;
 };

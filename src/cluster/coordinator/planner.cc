@@ -24,6 +24,8 @@ constexpr double kHubBytesMax = 64.0 * kMebibyte;
 constexpr double kSearchCpuSecondsPerEdge = 1.4e-6;
 constexpr double kSearchGrowthPerHop = 4;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
+// A small, dense graph can take a thousand times its estimate, and is cheap to copy.
+constexpr double kSearchNodeCountMin = 32;
 constexpr double kCopyBytesPerSecond = 200e6;
 // The extra CPU time, relative to a search in local memory, if every row is remote; and per partition
 // queried.
@@ -155,7 +157,8 @@ double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length) {
 }
 
 uint32_t select_search_node_count(double cpu_seconds, uint32_t partition_count, const ClusterShape& cluster) {
-  const double node_count = std::max(cpu_seconds / kCpuSecondsPerNodeMin, 2.0 * partition_count);
+  const double node_count =
+      std::max({cpu_seconds / kCpuSecondsPerNodeMin, 2.0 * partition_count, kSearchNodeCountMin});
   return static_cast<uint32_t>(std::min<double>(node_count, cluster.node_count));
 }
 

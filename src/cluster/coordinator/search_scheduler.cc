@@ -29,8 +29,7 @@ bool SearchScheduler::advance_step() {
   if (is_sweep_due) {
     sweep_time_ = now + kSweepSeconds;
     for (const auto& [group_id, group] : groups_) answered_groups_.insert(group_id);
-    if (const auto node = slow_node_detector_.find_slow_node(now))
-      context_.membership.exclude_slow_node(*node);
+    replace_slow_node();
   }
   collect_groups();
   if (job_.ledger.get_open_tasks().empty()) return true;
@@ -63,7 +62,8 @@ void SearchScheduler::refresh_slots() {
 
 void SearchScheduler::update_forecast() {
   const ClusterShape shape = placement_->get_shape();
-  job_.forecast = forecaster_.update_forecast(job_, uint64_t{shape.node_count} * shape.thread_count);
+  job_.forecast =
+      forecaster_.update_forecast(job_, uint64_t{assigner_.select_host_count(shape)} * shape.thread_count);
   const double elapsed_seconds = job_.get_phase_cost().seconds();
   if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
   disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
@@ -75,6 +75,17 @@ std::optional<Stall> SearchScheduler::find_stall() const {
   if (std::optional<Stall> stall = retries_.make_stall()) return stall;
   if (copy_shortage_.empty()) return std::nullopt;
   return make_node_stall(context_.membership, ErrorCode::kUnavailable, copy_shortage_);
+}
+
+void SearchScheduler::replace_slow_node() {
+  const std::optional<NodeIndex> node =
+      context_.slow_node_detector.find_slow_node(context_.get_time_seconds());
+  if (!node) return;
+  context_.membership.exclude_slow_node(*node);
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    const auto& [group_id, group] = *entry++;
+    if (std::ranges::count(group.attempt->get_worker_nodes(), *node) > 0) remove_group(group_id);
+  }
 }
 
 void SearchScheduler::collect_groups() {
@@ -186,7 +197,8 @@ void SearchScheduler::dispatch_stragglers() {
       return groups_by_task_.at(task_id).size() > 1 || !job_.ledger.get_open_tasks().contains(task_id);
     });
     if (task_ids.empty()) continue;
-    std::vector<NodeIndex> nodes = select_group_nodes(true);
+    // The other members of a straggling cell only wait, but are not idle.
+    std::vector<NodeIndex> nodes = select_group_nodes(assigner_.get_group_size() == 1);
     if (nodes.empty()) return;
     spdlog::info("straggler_retried job={} attempt={}", job_.get_spec().name(), group.attempt->get_id());
     start_group(std::move(nodes), std::move(task_ids));

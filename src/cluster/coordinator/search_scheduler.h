@@ -10,7 +10,6 @@
 #include "cluster/coordinator/partition_assigner.h"
 #include "cluster/coordinator/retry_policy.h"
 #include "cluster/coordinator/search_forecast.h"
-#include "cluster/coordinator/slow_node_detector.h"
 
 namespace roundtrip {
 
@@ -34,6 +33,7 @@ class SearchScheduler : public JobStep {
   using GroupId = uint64_t;
 
   void refresh_slots();
+  void replace_slow_node();
   void collect_groups();
   void finish_group(GroupId group_id);
   void remove_group(GroupId group_id);
@@ -52,7 +52,7 @@ class SearchScheduler : public JobStep {
   PartitionAssigner assigner_;
   RetryPolicy retries_;
   SearchForecaster forecaster_;
-  SlowNodeDetector slow_node_detector_{context_.membership};
+
   std::optional<Placement> placement_;
   std::string copy_shortage_;
   uint64_t assigner_version_ = 0;

@@ -52,7 +52,7 @@ TEST(PlannerTest, KeepsATinyGraphInOnePartitionAndRange) {
   const SearchShape shape = plan_graph(cluster, 10'000, 1000);
   EXPECT_EQ(shape.partition_count, 1);
   EXPECT_EQ(shape.range_count, 1);
-  EXPECT_EQ(select_search_node_count(estimate_search_cpu_seconds(1000, 6), 1, cluster), 2);
+  EXPECT_EQ(select_search_node_count(estimate_search_cpu_seconds(1000, 6), 1, cluster), 32);
 }
 
 TEST(PlannerTest, ObeysAPartitionCountAboveTheNodeCount) {
