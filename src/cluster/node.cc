@@ -65,7 +65,7 @@ Node::Node(NodeOptions options) : state_(std::make_unique<State>(options)) {
     state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services.credentials),
                                      options.copy_count);
   }
-  state_->heartbeats.emplace(services, std::move(options.seeds));
+  state_->heartbeats.emplace(services, options.seeds);
   if (options.copy_count == 1) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
   spdlog::info("node_started node={} threads={} memory_bytes={}", services.info.address(),
                options.thread_count, options.memory_bytes);

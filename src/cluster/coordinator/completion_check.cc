@@ -36,12 +36,14 @@ bool CompletionCheck::advance_step() {
 void CompletionCheck::start_pings() {
   round_guard_ = std::make_unique<CallbackGuard>();
   answered_nodes_.clear();
-  pending_count_ = 0;
+  std::set<NodeIndex> holders;
+  visit_result_blobs(job_, [&](const BlobRef& blob, BlobKind, uint32_t) {
+    for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) holders.insert(node);
+  });
+  pending_count_ = holders.size();
   NodeCommand command;
   command.mutable_ping();
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    if (!context_.membership[node].is_up) continue;
-    ++pending_count_;
+  for (const NodeIndex node : holders) {
     context_.send_command(
         node, command, kCommandTimeoutSeconds,
         round_guard_->wrap_callback([this, node](const std::optional<Error>& error, const CommandReply&) {

@@ -54,21 +54,25 @@ void visit_result_blobs(const Job& job, const BlobVisitor& visit) {
 
 void MissingBlobs::operator()(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
   if (catalog_.is_reachable(blob)) return;
-  if (blob_count_++ == 0) first_blob_id_ = blob.id();
-  if (kind == BlobKind::kPiece) stall_.missing_partitions.insert(partition_index);
+  if (kind == BlobKind::kPiece) {
+    stall_.missing_partitions.insert(partition_index);
+  } else {
+    other_blob_ids_.push_back(blob.id());
+  }
   BlobRef located = blob;
   catalog_.refresh_replicas(located);
   stall_.missing_nodes.insert(located.replicas().begin(), located.replicas().end());
 }
 
 std::optional<Stall> MissingBlobs::make_stall() const {
-  if (blob_count_ == 0) return std::nullopt;
+  std::vector<std::string> subjects;
+  if (!stall_.missing_partitions.empty())
+    subjects.push_back("partitions " + format_items(stall_.missing_partitions));
+  if (!other_blob_ids_.empty()) subjects.push_back("blobs " + format_items(other_blob_ids_));
+  if (subjects.empty()) return std::nullopt;
   Stall stall = stall_;
-  const std::string subject = stall.missing_partitions.empty()
-                                  ? fmt::format("{} blobs, among them {}", blob_count_, first_blob_id_)
-                                  : fmt::format("partitions {}", format_items(stall.missing_partitions));
-  stall.reason = fmt::format("no replica is reachable for {}; waiting for the nodes {}", subject,
-                             format_items(stall.missing_nodes));
+  stall.reason = fmt::format("no replica is reachable for {}; waiting for the nodes {}",
+                             fmt::join(subjects, " and "), format_items(stall.missing_nodes));
   return stall;
 }
 

@@ -73,8 +73,7 @@ class MissingBlobs {
  private:
   const BlobCatalog& catalog_;
   Stall stall_;
-  uint64_t blob_count_ = 0;
-  std::string first_blob_id_;
+  std::vector<std::string> other_blob_ids_;
 };
 
 }  // namespace roundtrip

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 namespace roundtrip {
@@ -14,6 +15,12 @@ constexpr double kHeartbeatsPerSecondMax = 1000;
 constexpr double kSilenceSeconds = 2;
 // A longer gap between two checks means that the coordinator itself did not run.
 constexpr double kCheckGapSecondsMax = 1;
+// When most heartbeats are late, the coordinator or the network is overloaded, and more nodes make that
+// likelier. The timeout then grows by a multiple of the median delay, up to a limit per node, and shrinks
+// again slowly.
+constexpr double kMedianDelayFactor = 8;
+constexpr double kExtraSilenceSecondsPerNode = 0.02;
+constexpr double kExtraSilenceDecaySeconds = 20;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
 constexpr double kRepeatedFailureSeconds = 15;
@@ -49,6 +56,12 @@ std::vector<NodeIndex> Membership::list_usable_nodes() const {
     std::erase_if(nodes_by_machine, [](const auto& entry) { return entry.second.empty(); });
   }
   return nodes;
+}
+
+std::vector<std::string> Membership::list_addresses(std::span<const NodeIndex> nodes) const {
+  std::vector<std::string> addresses;
+  for (const NodeIndex node : nodes) addresses.push_back(members_[node].get_address());
+  return addresses;
 }
 
 std::vector<std::string> Membership::list_down_addresses() const {
@@ -129,10 +142,27 @@ void Membership::decommission_node(NodeIndex node) {
   spdlog::info("node_decommissioning node={}", members_[node].get_address());
 }
 
+double Membership::find_median_delay_seconds(double now) const {
+  std::vector<double> ages;
+  for (const Member& member : members_) {
+    if (member.is_up) ages.push_back(now - member.heartbeat_time);
+  }
+  if (ages.empty()) return 0;
+  const auto median = ages.begin() + static_cast<ptrdiff_t>(ages.size() / 2);
+  std::ranges::nth_element(ages, median);
+  return std::max(*median - get_heartbeat_interval_seconds(), 0.0);
+}
+
 void Membership::check_timeouts() {
   const double now = environment_.get_time_seconds();
-  const bool was_paused = now - std::exchange(check_time_, now) > kCheckGapSecondsMax;
-  const double silence_seconds_max = kSilenceSeconds + 2 * get_heartbeat_interval_seconds();
+  const double gap_seconds = now - std::exchange(check_time_, now);
+  const bool was_paused = gap_seconds > kCheckGapSecondsMax;
+  extra_silence_seconds_ =
+      std::min(std::max(extra_silence_seconds_ * std::exp(-gap_seconds / kExtraSilenceDecaySeconds),
+                        kMedianDelayFactor * find_median_delay_seconds(now)),
+               kExtraSilenceSecondsPerNode * static_cast<double>(size()));
+  const double silence_seconds_max =
+      kSilenceSeconds + 2 * get_heartbeat_interval_seconds() + extra_silence_seconds_;
   for (NodeIndex node = 0; node < size(); ++node) {
     Member& member = members_[node];
     if (was_paused && member.is_up) member.heartbeat_time = now;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -49,6 +50,7 @@ class Membership {
   uint64_t get_version() const { return version_; }
   // Ordered so that neighbors are on different machines where possible.
   std::vector<NodeIndex> list_usable_nodes() const;
+  std::vector<std::string> list_addresses(std::span<const NodeIndex> nodes) const;
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.
   bool are_all_nodes_usable() const;
@@ -67,11 +69,14 @@ class Membership {
   void check_timeouts();
 
  private:
+  double find_median_delay_seconds(double now) const;
+
   CoordinatorEnvironment& environment_;
   std::deque<Member> members_;
   std::unordered_map<std::string, NodeIndex> index_by_address_;
   uint64_t version_ = 1;
   double check_time_ = 0;
+  double extra_silence_seconds_ = 0;
 };
 
 }  // namespace roundtrip

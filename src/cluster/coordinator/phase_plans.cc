@@ -15,12 +15,6 @@ std::vector<Element> copy_to_vector(const google::protobuf::RepeatedPtrField<Ele
   return {elements.begin(), elements.end()};
 }
 
-std::vector<std::string> list_addresses(const Membership& membership, std::span<const NodeIndex> nodes) {
-  std::vector<std::string> addresses;
-  for (const NodeIndex node : nodes) addresses.push_back(membership[node].get_address());
-  return addresses;
-}
-
 // All workers get the share of the most crowded node, so that they make the same decisions.
 void assign_workers(const Membership& membership, std::vector<NodeIndex> worker_nodes, AttemptPlan& plan) {
   std::map<NodeIndex, uint64_t> worker_counts;
@@ -46,14 +40,14 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
 
   std::vector<std::vector<NodeIndex>> preferred_nodes;
   for (const std::string& reader :
-       select_reader_nodes(input, list_addresses(membership, placement.get_nodes()))) {
+       select_reader_nodes(input, membership.list_addresses(placement.get_nodes()))) {
     preferred_nodes.push_back({*membership.find_node(reader)});
   }
   preferred_nodes.resize(std::max<size_t>(preferred_nodes.size(), worker_count));
   assign_workers(membership, placement.place_workers(preferred_nodes), plan);
 
   std::vector<IngestRequest> requests =
-      plan_ingest(job.get_spec().input(), input, list_addresses(membership, plan.worker_nodes));
+      plan_ingest(job.get_spec().input(), input, membership.list_addresses(plan.worker_nodes));
   for (size_t worker = 0; worker < requests.size(); ++worker) {
     *plan.requests[worker].mutable_ingest() = std::move(requests[worker]);
   }

@@ -127,15 +127,23 @@ std::vector<std::string> Placement::place_copies(
   if (chosen.size() < copy_count_) add_candidates(candidate_count, has_space);
   add_candidates(copy_count_, [](NodeIndex) { return true; });
 
-  std::vector<std::string> addresses;
-  for (const NodeIndex node : chosen) addresses.push_back(membership_[node].get_address());
-  return addresses;
+  return membership_.list_addresses(chosen);
 }
 
+// The two nodes of a partition are far apart in the ring, whereas other blobs go to neighbors: the loss of a
+// partition then takes no other blob with it.
 std::vector<std::vector<std::string>> Placement::place_partitions(uint32_t partition_count) const {
   std::vector<std::vector<std::string>> nodes_by_partition;
   for (size_t partition = 0; partition < partition_count; ++partition) {
-    nodes_by_partition.push_back(place_copies(nodes_[partition * copy_count_ % nodes_.size()]));
+    std::vector<NodeIndex> chosen;
+    for (size_t offset = 0; offset <= nodes_.size() && chosen.size() < copy_count_ + kSpareCandidateCount;
+         ++offset) {
+      const NodeIndex node =
+          nodes_[(partition + (offset == 0 ? 0 : partition_count + offset - 1)) % nodes_.size()];
+      const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
+      if (std::ranges::all_of(chosen, can_join)) chosen.push_back(node);
+    }
+    nodes_by_partition.push_back(membership_.list_addresses(chosen));
   }
   return nodes_by_partition;
 }

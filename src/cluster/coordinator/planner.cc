@@ -31,7 +31,7 @@ constexpr double kCopyBytesPerSecond = 200e6;
 // queried.
 constexpr double kRemoteRowOverhead = 0.5;
 constexpr double kOverheadPerPartition = 0.005;
-constexpr double kSecondsPerPartition = 0.0005;
+constexpr double kSecondsPerPartition = 0.002;
 
 constexpr uint32_t kRangesPerWorker = 8;
 constexpr uint32_t kRangeCountMax = 1 << 16;

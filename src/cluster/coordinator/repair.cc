@@ -13,8 +13,11 @@ namespace {
 
 constexpr double kScanSeconds = 1;
 constexpr unsigned kSeveralMachinesCopyCount = 3;
-// A copy on a node that is down still counts for this long after its last heartbeat.
-constexpr double kUrgentGraceSeconds = 5;
+// After a change of the membership.
+constexpr double kPromptScanSeconds = 0.1;
+// A new coordinator gives the nodes this long to report before it replaces their copies.
+constexpr double kFirstReportSeconds = 10;
+// A third copy on a node that is down still counts for this long after its last heartbeat.
 constexpr double kTopUpGraceSeconds = 60;
 constexpr size_t kQueuedCountMax = 20000;
 constexpr unsigned kCopiesPerTargetMax = 2;
@@ -26,12 +29,13 @@ constexpr double kFailedTargetSeconds = 3;
 
 void Repairer::repair_blobs() {
   const double now = context_.get_time_seconds();
-  if (now >= scan_time_) {
-    scan_time_ = now + kScanSeconds;
-    if (under_replicated_count_ > 0 || scanned_membership_version_ != context_.membership.get_version() ||
-        scanned_catalog_version_ != context_.catalog.get_version()) {
-      scan_catalog();
-    }
+  const bool has_membership_changed = scanned_membership_version_ != context_.membership.get_version();
+  const bool has_work =
+      under_replicated_count_ > 0 || scanned_catalog_version_ != context_.catalog.get_version();
+  if (has_membership_changed ? now >= scan_time_ + kPromptScanSeconds
+                             : has_work && now >= scan_time_ + kScanSeconds) {
+    scan_time_ = now;
+    scan_catalog();
   }
   const auto& entries = context_.catalog.get_entries();
   for (size_t count = std::min(queued_ids_.size(), kSelectionsPerCallMax); count > 0; --count) {
@@ -67,7 +71,9 @@ Repairer::CopyCounts Repairer::count_copies(const CatalogEntry& entry, double gr
     };
     if (has_several_machines_ && std::any_of(entry.copies.begin(), copy, is_same_domain)) continue;
     counts.safe += member.is_up;
-    counts.expected += member.is_up || now < member.heartbeat_time + grace_seconds;
+    const double timeout_seconds =
+        member.session == 0 ? std::max(grace_seconds, kFirstReportSeconds) : grace_seconds;
+    counts.expected += member.is_up || now < member.heartbeat_time + timeout_seconds;
   }
   return counts;
 }
@@ -91,7 +97,7 @@ void Repairer::scan_catalog() {
   unreachable_count_ = 0;
   for (const auto& [id, entry] : context_.catalog.get_entries()) {
     if (entry.kind == BlobKind::kUncommitted) continue;
-    const CopyCounts counts = count_copies(entry, kUrgentGraceSeconds);
+    const CopyCounts counts = count_copies(entry, 0);
     if (counts.safe >= (entry.kind == BlobKind::kCheckpoint ? required_count : full_count)) continue;
     ++under_replicated_count_;
     unreachable_count_ += counts.live == 0;
@@ -109,8 +115,18 @@ void Repairer::scan_catalog() {
   }
 }
 
+// Without a stored copy, a node that has the piece in memory can write it again; select_target prefers such a
+// node.
 std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const CatalogEntry& entry) const {
   std::vector<NodeIndex> sources = context_.catalog.list_live_holders(id);
+  if (sources.empty() && entry.kind == BlobKind::kPiece) {
+    const std::string_view graph_id = std::string_view(id).substr(0, id.rfind('/'));
+    std::ranges::copy_if(usable_nodes_, std::back_inserter(sources), [&](NodeIndex node) {
+      const ServingState& serving = context_.membership[node].serving;
+      return serving.graph_id() == graph_id &&
+             std::ranges::count(serving.partitions(), entry.partition_index) > 0;
+    });
+  }
   if (sources.empty()) {
     std::ranges::copy_if(entry.former_holders, std::back_inserter(sources),
                          [this](NodeIndex node) { return context_.membership[node].is_up; });

@@ -14,6 +14,23 @@ namespace {
 constexpr unsigned kCommandThreadCountMax = 4096;
 constexpr std::chrono::milliseconds kProbeTimeout{1500};
 
+// Writes a local copy of an existing blob. The bytes must have its checksum.
+class RestoredCopyWriter : public BlobWriter {
+ public:
+  RestoredCopyWriter(LocalStore& store, const BlobRef& blob)
+      : blob_(blob), copy_(store.create_copy(blob.id())) {}
+
+  void append(ByteSpan bytes) override { copy_->append(bytes); }
+  BlobRef finish() override {
+    copy_->finish(blob_.checksum());
+    return blob_;
+  }
+
+ private:
+  const BlobRef& blob_;
+  std::unique_ptr<CopyWriter> copy_;
+};
+
 CommandOrder get_order(const NodeCommand& command) { return {command.term().epoch(), command.sequence()}; }
 
 }  // namespace
@@ -75,7 +92,7 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kLoadPartitions:
       return services_.partitions.load_partitions(command.load_partitions(), get_order(command));
     case NodeCommand::kCopyBlob:
-      return services_.blobs.copy_blob(command.copy_blob());
+      return copy_blob(command.copy_blob());
     case NodeCommand::kDeleteBlobs:
       return delete_blobs(command.delete_blobs());
     case NodeCommand::kWriteBlob: {
@@ -111,6 +128,14 @@ void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
       --pending_count;
     }
   }
+}
+
+void CommandHandler::copy_blob(const BlobRef& blob) {
+  const std::shared_ptr<const GraphPiece> piece = services_.partitions.find_piece(blob.id());
+  if (!piece || services_.local_store.has_copy(blob.id())) return services_.blobs.copy_blob(blob);
+  RestoredCopyWriter writer(services_.local_store, blob);
+  write_graph_piece(*piece, writer);
+  writer.finish();
 }
 
 void CommandHandler::delete_blobs(const DeleteBlobsCommand& command) {

@@ -17,6 +17,7 @@ class CommandHandler {
   bool try_execute_at_once(const NodeCommand& command);
   void execute_blocking(const NodeCommand& command, CommandReply& reply);
   void probe_peers(const StringList& peers, CommandReply& reply);
+  void copy_blob(const BlobRef& blob);
   void delete_blobs(const DeleteBlobsCommand& command);
 
   NodeServices& services_;

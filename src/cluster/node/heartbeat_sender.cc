@@ -1,6 +1,5 @@
 #include "cluster/node/heartbeat_sender.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,75 +7,55 @@
 #include "base/event_queue.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
+#include "cluster/node/caught_error.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr double kInitialIntervalSeconds = 0.4;
 constexpr double kLocatesPerInterval = 4;
-constexpr std::chrono::milliseconds kLocateTimeout{500};
-// Plus two intervals. A paused coordinator is replaced in about this time.
-constexpr double kHeartbeatTimeoutSeconds = 0.8;
-constexpr double kSecondsPerInventoryEntry = 2e-5;
+// A slow answer is awaited, because giving up would add load to an overloaded coordinator. Once it is
+// overdue, the node also looks for a successor.
+constexpr std::chrono::seconds kHeartbeatTimeout{30};
+constexpr double kOverdueIntervals = 2;
 constexpr double kLogSeconds = 10;
-
-std::chrono::milliseconds to_milliseconds(double seconds) {
-  return std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
-}
 
 }  // namespace
 
-HeartbeatSender::HeartbeatSender(NodeServices& services, std::vector<std::string> seeds)
-    : services_(services), seeds_(std::move(seeds)), interval_seconds_(kInitialIntervalSeconds) {
-  std::ranges::sort(seeds_);
-  seeds_.erase(std::ranges::unique(seeds_).begin(), seeds_.end());
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_heartbeats(stop_token); });
-}
+HeartbeatSender::HeartbeatSender(NodeServices& services, const std::vector<std::string>& seeds)
+    : services_(services),
+      locator_(services, seeds),
+      interval_seconds_(kInitialIntervalSeconds),
+      thread_([this](const std::stop_token& stop_token) { run_heartbeats(stop_token); }) {}
 
 void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
+  const auto sleep_for = [&](double seconds) {
+    sleep_unless_stopped(std::chrono::nanoseconds(static_cast<int64_t>(seconds * std::nano::den)),
+                         stop_token);
+  };
+  std::optional<CoordinatorTerm> term;
   double log_time = get_monotonic_seconds() + kLogSeconds;
-  do {
-    try {
-      const CoordinatorTerm term = locate_coordinator(stop_token);
+  while (!stop_token.stop_requested()) {
+    if (!term) {
       needs_full_inventory_ = true;
-      do {
-        send_heartbeat(term, stop_token);
-        services_.term_guard.save_term();
-        log_time = get_monotonic_seconds() + kLogSeconds;
-      } while (needs_full_inventory_ || sleep_unless_stopped(to_milliseconds(interval_seconds_), stop_token));
-    } catch (const Error& error) {
-      if (stop_token.stop_requested()) return;
-      services_.link.record_failure(error.what());
-      if (const double now = get_monotonic_seconds(); now >= log_time) {
-        spdlog::error("no_coordinator error=\"{}\"", error.what());
-        log_time = now + kLogSeconds;
-      }
+      term = locator_.try_locate(0, interval_seconds_ / kLocatesPerInterval);
+      if (!term) services_.link.record_failure(locator_.describe_failures());
+    } else if (const std::optional<Error> error = catch_error([&] {
+                 const std::optional<CoordinatorTerm> later_term = send_heartbeat(*term, stop_token);
+                 if (later_term) term = later_term;
+               })) {
+      term.reset();
+      if (!stop_token.stop_requested()) services_.link.record_failure(error->what());
+      sleep_for(interval_seconds_ / kLocatesPerInterval);
+    } else {
+      log_time = get_monotonic_seconds() + kLogSeconds;
+      if (!needs_full_inventory_) sleep_for(interval_seconds_);
     }
-  } while (sleep_unless_stopped(to_milliseconds(interval_seconds_ / kLocatesPerInterval), stop_token));
-}
-
-CoordinatorTerm HeartbeatSender::locate_coordinator(const std::stop_token& stop_token) {
-  using Answer = std::pair<std::optional<Error>, CoordinatorTerm>;
-  const auto answers = std::make_shared<EventQueue<Answer>>();
-  for (const std::string& seed : seeds_) {
-    start_rpc(services_.transport, seed, kLocateMethod, EmptyMessage(), {kLocateTimeout, stop_token},
-              [answers](std::optional<Error> error, CoordinatorTerm term) {
-                answers->push_event({std::move(error), std::move(term)});
-              });
-  }
-  std::vector<std::string> reasons;
-  while (reasons.size() < seeds_.size()) {
-    for (const auto& [error, term] : answers->pop_events(kLocateTimeout)) {
-      try {
-        if (error) throw *error;
-        services_.accept_term(term);
-        return term;
-      } catch (const Error& reason) {
-        reasons.emplace_back(reason.what());
-      }
+    if (const double now = get_monotonic_seconds(); now >= log_time) {
+      spdlog::error("no_coordinator error=\"{}\"", services_.link.get_last_error());
+      log_time = now + kLogSeconds;
     }
   }
-  throw Error(ErrorCode::kUnavailable, "{}", fmt::join(reasons, "; "));
 }
 
 InventoryUpdate HeartbeatSender::make_inventory_update() {
@@ -95,7 +74,7 @@ InventoryUpdate HeartbeatSender::make_inventory_update() {
   return update;
 }
 
-void HeartbeatSender::send_heartbeat(const CoordinatorTerm& term, const std::stop_token& stop_token) {
+Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   Heartbeat heartbeat;
   *heartbeat.mutable_info() = services_.info;
   *heartbeat.mutable_load() = services_.measure_load();
@@ -105,15 +84,38 @@ void HeartbeatSender::send_heartbeat(const CoordinatorTerm& term, const std::sto
   heartbeat.mutable_progress_by_attempt()->insert(progress.begin(), progress.end());
   *heartbeat.mutable_serving() = services_.partitions.get_state();
   heartbeat.set_membership_version(services_.link.get_membership_version(term.epoch()));
+  return heartbeat;
+}
 
-  const double timeout_seconds = kHeartbeatTimeoutSeconds + 2 * interval_seconds_ +
-                                 kSecondsPerInventoryEntry * heartbeat.inventory().added_size();
-  const HeartbeatReply reply = call_rpc(services_.transport, term.node(), kHeartbeatMethod, heartbeat,
-                                        {to_milliseconds(timeout_seconds), stop_token});
+std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const CoordinatorTerm& term,
+                                                               const std::stop_token& stop_token) {
+  const Heartbeat heartbeat = make_heartbeat(term);
+  using Answer = std::pair<std::optional<Error>, HeartbeatReply>;
+  const auto answers = std::make_shared<EventQueue<Answer>>();
+  start_rpc(services_.transport, term.node(), kHeartbeatMethod, heartbeat, {kHeartbeatTimeout, stop_token},
+            [answers](std::optional<Error> error, HeartbeatReply reply) {
+              answers->push_event({std::move(error), std::move(reply)});
+            });
+  std::vector<Answer> answer =
+      answers->pop_events(std::chrono::duration<double>(kOverdueIntervals * interval_seconds_));
+  for (; answer.empty(); answer = answers->pop_events()) {
+    if (auto later_term = locator_.try_locate(term.epoch(), interval_seconds_ / 2)) {
+      needs_full_inventory_ = true;
+      return later_term;
+    }
+  }
+  const auto& [error, reply] = answer.front();
+  if (error) throw *error;
   services_.accept_term(reply.term());
   if (reply.term().epoch() != term.epoch() || (reply.needs_full_inventory() && needs_full_inventory_)) {
     throw Error(ErrorCode::kUnavailable, "the coordinator at {} has changed", term.node());
   }
+  apply_reply(heartbeat, reply);
+  services_.term_guard.save_term();
+  return std::nullopt;
+}
+
+void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) {
   interval_seconds_ = reply.interval_seconds();
   needs_full_inventory_ = reply.needs_full_inventory();
   if (needs_full_inventory_) return;

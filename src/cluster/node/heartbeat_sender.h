@@ -3,23 +3,25 @@
 
 #include <thread>
 
-#include "cluster/node/node_services.h"
+#include "cluster/node/coordinator_locator.h"
 
 namespace roundtrip {
 
 class HeartbeatSender {
  public:
-  HeartbeatSender(NodeServices& services, std::vector<std::string> seeds);
+  HeartbeatSender(NodeServices& services, const std::vector<std::string>& seeds);
 
  private:
   void run_heartbeats(const std::stop_token& stop_token);
-  // Throws kUnavailable with every seed's reason, or kConflict.
-  CoordinatorTerm locate_coordinator(const std::stop_token& stop_token);
-  void send_heartbeat(const CoordinatorTerm& term, const std::stop_token& stop_token);
+  // Returns the term of a later coordinator as soon as one is found, and otherwise nothing.
+  std::optional<CoordinatorTerm> send_heartbeat(const CoordinatorTerm& term,
+                                                const std::stop_token& stop_token);
+  void apply_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply);
+  Heartbeat make_heartbeat(const CoordinatorTerm& term);
   InventoryUpdate make_inventory_update();
 
   NodeServices& services_;
-  std::vector<std::string> seeds_;
+  CoordinatorLocator locator_;
   double interval_seconds_;
   // What the coordinator has acknowledged, or is being sent.
   bool needs_full_inventory_ = true;

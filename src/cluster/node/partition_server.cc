@@ -109,6 +109,7 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
   const auto loaded = std::make_shared<LoadedPartition>(
       memory_.acquire_bytes(memory_bytes, stop_token),
       GraphPartition{layout, index, std::vector<GraphPiece>(pieces.size())});
+  for (const PieceRecord* piece : pieces) loaded->blob_ids.push_back(piece->blob().id());
   std::atomic<size_t> next_position = 0;
   const auto read_pieces = [&] {
     for (size_t position = next_position++; position < pieces.size() && !stop_token.stop_requested();
@@ -155,6 +156,15 @@ ServingState PartitionServer::get_state() const {
   for (const auto& [index, partition] : partitions_) state.add_partitions(index);
   state.set_change_count(change_count_);
   return state;
+}
+
+std::shared_ptr<const GraphPiece> PartitionServer::find_piece(const std::string& blob_id) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, loaded] : partitions_) {
+    const size_t position = std::ranges::find(loaded->blob_ids, blob_id) - loaded->blob_ids.begin();
+    if (position < loaded->blob_ids.size()) return {loaded, &loaded->partition.pieces[position]};
+  }
+  return nullptr;
 }
 
 std::unique_ptr<PartitionClient> PartitionServer::create_client(const std::string& graph_id,

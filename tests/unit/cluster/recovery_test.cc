@@ -225,6 +225,29 @@ TEST(RepairTest, ReplacesACopyThatTheScrubberDropped) {
   EXPECT_TRUE(cluster.get_node(kFirstNode).blobs.contains(id));
 }
 
+TEST(RepairTest, RestoresAPartitionFromMemoryWhenBothStoredCopiesAreLost) {
+  SimulatedCluster cluster(12);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  const JobStatus status = job.fetch_status();
+  for (const std::string& address : status.partitions(1).storage_nodes())
+    cluster.get_node(address).is_dead = true;
+  job.expect_exact_completion();
+}
+
+TEST(RepairTest, SurvivesNeighborsThatDieASecondApart) {
+  SimulatedCluster cluster(8);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  for (const char* address : {kFirstNode, kSecondNode}) {
+    cluster.get_node(address).is_dead = true;
+    cluster.run_for(1);
+  }
+  job.expect_exact_completion();
+}
+
 TEST(RepairTest, DrainsADecommissionedNode) {
   SimulatedCluster cluster(3);
   JobClient job(cluster);

@@ -101,6 +101,7 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   }
   if (command.has_load_partitions()) {
     const LoadPartitionsCommand& load = command.load_partitions();
+    partition_count_ = load.layout().partition_count();
     std::set<uint32_t> partitions;
     for (const PieceRecord& piece : load.pieces()) {
       const uint32_t partition = piece.index() % load.layout().partition_count();
@@ -112,9 +113,12 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   }
   if (command.has_copy_blob()) {
     const std::string& id = command.copy_blob().id();
-    const SimulatedNode& source = find_source(node, command.copy_blob());
+    const bool is_in_memory =
+        id.starts_with(node.serving.graph_id() + "/") && node.serving.partitions_size() == 1 &&
+        std::stoul(id.substr(id.rfind('-') + 1)) % partition_count_ == node.serving.partitions(0);
+    const SimulatedNode& source = is_in_memory ? node : find_source(node, command.copy_blob());
     if (node.is_disk_full) throw Error(ErrorCode::kDiskFull, "the disk is full");
-    node.blobs[id] = source.blobs.at(id);
+    node.blobs[id] = is_in_memory ? std::vector<uint32_t>() : source.blobs.at(id);
     if (source.manifest_contents.contains(id)) node.manifest_contents[id] = source.manifest_contents.at(id);
   }
   for (const std::string& id : command.delete_blobs().blob_ids()) node.blobs.erase(id);

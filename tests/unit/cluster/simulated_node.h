@@ -74,6 +74,7 @@ class SimulatedNodes {
   const SimulatedNode& find_source(const SimulatedNode& reader, const BlobRef& blob);
 
   std::map<std::string, SimulatedNode> nodes_;
+  uint32_t partition_count_ = 1;
 };
 
 }  // namespace roundtrip
