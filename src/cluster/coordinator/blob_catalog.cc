@@ -10,8 +10,8 @@ bool CatalogEntry::has_copy(NodeIndex node) const {
   return std::ranges::find(copies, node, &Copy::node) != copies.end();
 }
 
-std::string format_attempt_id(uint64_t epoch, uint64_t counter) {
-  return fmt::format("e{}-{}", epoch, counter);
+std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter) {
+  return fmt::format("e{}-{}-{:x}", term.epoch(), counter, term.cluster_id());
 }
 
 std::optional<BlobId> try_parse_blob_id(const std::string& id) {
@@ -20,7 +20,7 @@ std::optional<BlobId> try_parse_blob_id(const std::string& id) {
   if (first_slash == last_slash) return std::nullopt;
   BlobId parts{id.substr(0, first_slash), id.substr(first_slash + 1, last_slash - first_slash - 1),
                id.substr(last_slash + 1)};
-  if (std::sscanf(parts.attempt_id.c_str(), "e%" SCNu64 "-%" SCNu64, &parts.epoch, &parts.counter) != 2) {
+  if (std::sscanf(parts.attempt_id.c_str(), "e%" SCNu64, &parts.epoch) != 1) {
     return std::nullopt;
   }
   return parts;

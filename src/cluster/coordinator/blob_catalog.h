@@ -31,16 +31,16 @@ struct CatalogEntry {
   bool has_copy(NodeIndex node) const;
 };
 
-// The parts of "JOB_ID/ATTEMPT_ID/NAME", where an attempt ID is "eEPOCH-COUNTER".
+// The parts of "JOB_ID/ATTEMPT_ID/NAME", where an attempt ID is "eEPOCH-COUNTER-CLUSTER_ID". Epochs start
+// again when the metadata is lost, but the cluster ID then changes.
 struct BlobId {
   std::string job_id;
   std::string attempt_id;
   std::string name;
   uint64_t epoch = 0;
-  uint64_t counter = 0;
 };
 std::optional<BlobId> try_parse_blob_id(const std::string& id);
-std::string format_attempt_id(uint64_t epoch, uint64_t counter);
+std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter);
 
 class BlobCatalog {
  public:

@@ -75,7 +75,7 @@ void CoordinatorContext::invalidate_job_caches(std::function<void()> on_done) {
 }
 
 std::string CoordinatorContext::open_attempt() {
-  std::string attempt_id = format_attempt_id(term.epoch(), ++attempt_count_);
+  std::string attempt_id = format_attempt_id(term, ++attempt_count_);
   progress_by_attempt[attempt_id];
   return attempt_id;
 }

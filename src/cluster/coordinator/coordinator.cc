@@ -1,6 +1,5 @@
 #include "cluster/coordinator/coordinator.h"
 
-#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/cluster_client.h"
@@ -13,6 +12,7 @@ namespace {
 
 // A new coordinator waits this many heartbeat intervals for the known nodes before it plans without some.
 constexpr double kWarmUpIntervals = 4;
+constexpr double kDownNodePingSeconds = 1;
 constexpr size_t kWaitingRequestCountMax = 10000;
 
 }  // namespace
@@ -113,12 +113,31 @@ bool Coordinator::is_warm() {
   return is_warm_;
 }
 
+// A node may still follow an earlier coordinator that is cut off from the metadata store. Any command tells
+// it of this epoch.
+void Coordinator::ping_down_nodes() {
+  const double now = context_.get_time_seconds();
+  if (now < ping_time_) return;
+  ping_time_ = now + kDownNodePingSeconds;
+  NodeCommand command;
+  command.mutable_ping();
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (member.is_up || member.record.is_decommissioned() || !pinged_nodes_.insert(node).second) continue;
+    *command.mutable_term() = context_.term;
+    // The outcome says nothing about a process that has come up meanwhile, so it bypasses the membership.
+    context_.environment.send_command(member.get_address(), command, kCommandTimeoutSeconds,
+                                      [this, node](auto&&...) { pinged_nodes_.erase(node); });
+  }
+}
+
 void Coordinator::advance_state() {
   const double now = context_.get_time_seconds();
   const bool is_tick = now >= tick_time_;
   if (is_tick) {
     tick_time_ = now + kCoordinatorTickSeconds;
     context_.membership.check_timeouts();
+    ping_down_nodes();
   }
   if (!is_warm()) return;
   for (WaitingRequest& waiting : std::exchange(new_requests_, {})) execute_request(std::move(waiting));
@@ -251,7 +270,8 @@ Job& Coordinator::submit_job(const JobSpec& spec) {
   validate_job_spec(spec);
   Job* job = context_.jobs.find_job_by_name(spec.name());
   if (job == nullptr) return context_.jobs.create_job(spec);
-  if (!google::protobuf::util::MessageDifferencer::Equals(job->get_spec(), spec)) {
+  // Without map fields, equal messages have equal encodings.
+  if (job->get_spec().SerializeAsString() != spec.SerializeAsString()) {
     throw Error(ErrorCode::kConflict, "job '{}' exists with a different specification", spec.name());
   }
   return *job;
@@ -282,6 +302,7 @@ void Coordinator::decommission_node(const std::string& address) {
                 remaining_count, context_.copy_count);
   }
   membership.decommission_node(*node);
+  repairer_.start_draining();
   store_node_record(*node);
 }
 

@@ -42,6 +42,7 @@ class Coordinator {
   void check_node_term(const Heartbeat& heartbeat);
   void store_node_record(NodeIndex node);
   bool is_warm();
+  void ping_down_nodes();
   void execute_request(WaitingRequest waiting);
   // Returns whether the answer is due.
   bool should_answer(const WaitingRequest& waiting);
@@ -66,6 +67,8 @@ class Coordinator {
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.
   std::optional<Error> halt_error_;
   double tick_time_ = 0;
+  double ping_time_ = 0;
+  std::set<NodeIndex> pinged_nodes_;
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;
 };

@@ -37,6 +37,7 @@ struct Job {
   TaskLedger ledger;
 
   // Known only to the coordinator that runs the job.
+  bool is_submit_pending = false;  // blobs of a job without a durable record could never be collected
   bool is_running = false;
   std::optional<Stall> stall;
   double phase_progress = 0;

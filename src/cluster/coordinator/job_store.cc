@@ -102,7 +102,7 @@ Job* JobStore::find_next_job() {
     if (is_terminal_state(job->record.state())) continue;
     if (next == nullptr || job->record.state_sequence() < next->record.state_sequence()) next = job;
   }
-  return next;
+  return next != nullptr && next->is_submit_pending ? nullptr : next;
 }
 
 Job& JobStore::create_job(const JobSpec& spec) {
@@ -120,6 +120,8 @@ Job& JobStore::create_job(const JobSpec& spec) {
   queue_chunks(job, part);
   job.record.set_spec_chunk_count(job.record.chunk_count());
   queue_record(job, "submit");
+  job.is_submit_pending = true;
+  environment_.confirm_writes([&job] { job.is_submit_pending = false; });
   spdlog::info("job_submitted job={} job_id={}", spec.name(), job.get_id());
   return job;
 }

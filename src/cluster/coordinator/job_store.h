@@ -31,7 +31,7 @@ class JobStore {
   // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
   Job* find_job_by_name(const std::string& name);
   std::vector<Job*> list_jobs();
-  // The job that was queued first and has not ended.
+  // The job that was queued first and has not ended, once its submission is durable.
   Job* find_next_job();
 
   Job& create_job(const JobSpec& spec);

@@ -30,8 +30,8 @@ constexpr double kFailedTargetSeconds = 3;
 void Repairer::repair_blobs() {
   const double now = context_.get_time_seconds();
   const bool has_membership_changed = scanned_membership_version_ != context_.membership.get_version();
-  const bool has_work =
-      under_replicated_count_ > 0 || scanned_catalog_version_ != context_.catalog.get_version();
+  const bool has_work = under_replicated_count_ > 0 || !draining_attempt_ids_.empty() ||
+                        scanned_catalog_version_ != context_.catalog.get_version();
   if (has_membership_changed ? now >= scan_time_ + kPromptScanSeconds
                              : has_work && now >= scan_time_ + kScanSeconds) {
     scan_time_ = now;
@@ -53,8 +53,14 @@ void Repairer::repair_blobs() {
   }
 }
 
+void Repairer::start_draining() {
+  for (const auto& [attempt_id, progress] : context_.progress_by_attempt)
+    draining_attempt_ids_.insert(attempt_id);
+}
+
 bool Repairer::is_drained(NodeIndex node) const {
-  return scanned_membership_version_ == context_.membership.get_version() && !undrained_nodes_.contains(node);
+  return scanned_membership_version_ == context_.membership.get_version() && draining_attempt_ids_.empty() &&
+         !undrained_nodes_.contains(node);
 }
 
 Repairer::CopyCounts Repairer::count_copies(const CatalogEntry& entry, double grace_seconds) const {
@@ -93,6 +99,8 @@ void Repairer::scan_catalog() {
 
   queued_ids_.clear();
   undrained_nodes_.clear();
+  std::erase_if(draining_attempt_ids_,
+                [this](const std::string& id) { return !context_.progress_by_attempt.contains(id); });
   under_replicated_count_ = 0;
   unreachable_count_ = 0;
   for (const auto& [id, entry] : context_.catalog.get_entries()) {

@@ -16,6 +16,9 @@ class Repairer {
 
   void repair_blobs();
 
+  // Call it when a node is decommissioned: the attempts that are open may still commit blobs on it.
+  void start_draining();
+
   // As of the last scan.
   uint64_t get_under_replicated_count() const { return under_replicated_count_; }
   uint64_t get_unreachable_count() const { return unreachable_count_; }
@@ -47,6 +50,7 @@ class Repairer {
   std::map<NodeIndex, unsigned> copy_count_by_target_;
   std::map<NodeIndex, double> retry_time_by_target_;
   std::set<NodeIndex> undrained_nodes_;
+  std::set<std::string> draining_attempt_ids_;
   uint64_t under_replicated_count_ = 0;
   uint64_t unreachable_count_ = 0;
 };

@@ -52,7 +52,7 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
     writer_.confirm_writes([events = events_, on_confirmed = std::move(on_confirmed)]() mutable {
       events->push_event([on_confirmed = std::move(on_confirmed)](Coordinator&) {
         on_confirmed();
-        return false;
+        return true;
       });
     });
   }

@@ -182,6 +182,61 @@ TEST(RecoveryTest, RebuildsJobsFromManifestsWhenTheMetadataIsLost) {
   job.expect_exact_completion();
 }
 
+TEST(RecoveryTest, AnnouncesItsEpochToNodesThatSendNoHeartbeat) {
+  SimulatedCluster cluster(3);
+  cluster.get_node(kFirstNode).is_silent = true;
+  cluster.replace_coordinator();
+  cluster.run_for(10);
+  cluster.sent_commands.clear();
+  cluster.run_for(10);
+  EXPECT_THAT(cluster.sent_commands,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Key(kFirstNode))));
+}
+
+TEST(RecoveryTest, WritesNoBlobForASubmissionThatIsNotDurable) {
+  SimulatedCluster cluster(3);
+  cluster.set_metadata_stalled(true);
+  EXPECT_EQ(catch_error_code([&] { JobClient(cluster).call_action(ACTION_SUBMIT); }),
+            ErrorCode::kUnavailable);
+  EXPECT_THAT(list_copies(cluster), testing::IsEmpty());
+}
+
+TEST(RecoveryTest, ResumesAnImportedJobWithoutReusingBlobIds) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  job.call_action(ACTION_CANCEL);
+  cluster.run_for(5);
+  cluster.lose_metadata();
+  cluster.run_for(30);
+  job.call_action(ACTION_RESUME);
+  job.expect_exact_completion();
+  std::set<std::string> attempt_ids;
+  for (const auto& [address, command] : cluster.sent_commands) {
+    if (command.run_workers().worker_addresses_size() != 1) continue;
+    EXPECT_TRUE(attempt_ids.insert(command.run_workers().attempt_id()).second);
+  }
+}
+
+TEST(RepairTest, ReportsANodeDrainedOnlyAfterTheAttemptsThatWriteToIt) {
+  SimulatedCluster cluster(6);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  cluster.run_for(0.5);
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  for (const char* address : {kFirstNode, kSecondNode}) {
+    request.set_node(address);
+    cluster.call_coordinator(request);
+  }
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.call_coordinator(request).node().state() == NODE_DECOMMISSIONED; }));
+  EXPECT_EQ(job.fetch_status().phase(), PHASE_SCC);
+  for (const char* address : {kFirstNode, kSecondNode}) cluster.get_node(address).is_dead = true;
+  job.expect_exact_completion();
+}
+
 TEST(RepairTest, TopsUpToThreeMachinesOnlyAfterTheJob) {
   SimulatedCluster cluster(8, 4);
   JobClient job(cluster);

@@ -35,6 +35,8 @@ void SimulatedCluster::replace_coordinator() {
 void SimulatedCluster::lose_metadata() {
   store_ = std::make_unique<MemoryStore>();
   term_.set_cluster_id(term_.cluster_id() + 1);
+  term_.set_epoch(0);
+  events_.clear();
   replace_coordinator();
 }
 
