@@ -503,6 +503,7 @@ components:
         partial: {type: boolean}
         specification: {$ref: "#/components/schemas/JobSpecification"}
         rows: {$ref: "#/components/schemas/Rows"}
+        warnings: {type: array, items: {type: string}, description: About input that is valid but probably unintended.}
         min_length: {type: integer}
         max_length: {type: integer}
         account_count: {type: integer}

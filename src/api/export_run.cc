@@ -80,6 +80,7 @@ Json build_manifest(const ResultSnapshot& snapshot, const ResultSelection& selec
   manifest.update(describe_coverage(selection));
   manifest.update(describe_answer(status, selection.totals));
   manifest["rows"] = describe_rows(status.rows());
+  manifest["warnings"] = status.warnings();
   manifest["specification"] = describe_job_spec(status.spec());
   manifest["input_files"] = describe_input_files(snapshot.input());
   return manifest;

@@ -134,6 +134,7 @@ Json describe_job(const JobStatus& status) {
               {"input_bytes", status.input_bytes()},
               {"rows", describe_rows(status.rows())},
               {"rejected_examples", status.rejected_examples()},
+              {"warnings", status.warnings()},
               {"specification", describe_job_spec(status.spec())}});
   job.update(describe_costs(status));
   job.update(describe_placement(status));

@@ -84,6 +84,10 @@ int run_command_line(int argument_count, const char* const* arguments) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
     const bool json = std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0;
+    if (app.get_subcommands().empty() && !app.remaining().empty() && !app.remaining()[0].starts_with('-')) {
+      return report_error(
+          {ApiErrorKind::kInvalidInput, "{:?} is not a command; see --help", app.remaining()[0]}, json);
+    }
     return report_error({ApiErrorKind::kInvalidInput, "{}; see --help", error.what()}, json);
   } catch (const std::exception& exception) {
     raise_termination_signal();

@@ -17,6 +17,11 @@ std::string get_text(const Json& object, const char* key) {
 
 std::string format_field(const Json& object, const char* key) { return format_count(object.at(key)); }
 
+// "1 file", "2 files"
+std::string format_quantity(const Json& object, const char* key, std::string_view noun) {
+  return fmt::format("{} {}{}", format_field(object, key), noun, object.at(key) == 1 ? "" : "s");
+}
+
 std::string format_state(const Json& status) {
   const std::string state = get_text(status, "state");
   return state == "complete" || state == "queued" ? state
@@ -37,7 +42,7 @@ void add_graph_rows(const Json& status, Rows& rows) {
   const std::string phase = get_text(status, "phase");
   if (phase == "ingest") return;
   const Json& counts = status.at("rows");
-  rows.push_back({"input", fmt::format("{} files, {}", format_field(status, "input_file_count"),
+  rows.push_back({"input", fmt::format("{}, {}", format_quantity(status, "input_file_count", "file"),
                                        format_size(status.at("input_bytes")))});
   rows.push_back({"rows", fmt::format("{} read = {} kept + {} filtered + {} rejected",
                                       format_field(counts, "read"), format_field(counts, "kept"),
@@ -48,17 +53,17 @@ void add_graph_rows(const Json& status, Rows& rows) {
                                        format_field(status, "edge_count"))});
   if (phase == "scc") return;
   rows.push_back(
-      {"components",
-       fmt::format("{}, the largest of {} accounts; digest {}", format_field(status, "component_count"),
-                   format_field(status, "largest_component_size"), get_text(status, "component_digest"))});
+      {"components", fmt::format("{}, the largest of {}; digest {}", format_field(status, "component_count"),
+                                 format_quantity(status, "largest_component_size", "account"),
+                                 get_text(status, "component_digest"))});
 }
 
 void add_search_rows(const Json& status, Rows& rows) {
   if (status.at("phase") != "search" && status.at("phase") != "done") return;
   rows.push_back(
-      {"search",
-       fmt::format("{} of {} ranges finished, on {} partitions", format_field(status, "finished_range_count"),
-                   format_field(status, "range_count"), format_field(status, "partition_count"))});
+      {"search", fmt::format("{} of {} ranges finished, on {}", format_field(status, "finished_range_count"),
+                             format_field(status, "range_count"),
+                             format_quantity(status, "partition_count", "partition"))});
   if (status.at("partial") == true && !status.at("estimate").is_null()) {
     rows.push_back({"estimate", format_estimate(status.at("estimate"))});
   }
@@ -74,6 +79,7 @@ void add_search_rows(const Json& status, Rows& rows) {
 }  // namespace
 
 void write_job_status(const Json& status, bool json) {
+  for (const Json& warning : status.at("warnings")) print_message("warning: {}", warning.get<std::string>());
   if (json) return write_json(status);
   Rows rows = {{"job", get_text(status, "job")}, {"state", format_state(status)}};
   if (!get_text(status, "reason").empty()) rows.push_back({"reason", get_text(status, "reason")});

@@ -19,6 +19,7 @@
 #include "ingest/account_stream.h"
 #include "ingest/distinct_sorter.h"
 #include "ingest/input_scan.h"
+#include "ingest/input_warnings.h"
 
 namespace roundtrip {
 namespace {
@@ -104,11 +105,14 @@ class ShardBuilder {
     round.finish();
   }
 
-  GraphShard write_shard() {
+  GraphShard write_shard(InputAnomalies& anomalies) {
     ShardWriter writer(context_.blobs, context_.exchange.get_worker_index());
     const size_t account_count = dictionary_.size();
-    for (size_t index = 0; index < account_count; ++index)
-      writer.append_account(dictionary_.get_account(index));
+    for (size_t index = 0; index < account_count; ++index) {
+      const AccountView account = dictionary_.get_account(index);
+      writer.append_account(account);
+      count_account_form(account, anomalies);
+    }
     dictionary_ = {};
     sorter_.drain_keys([&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) writer.append_in_edge(key >> 32, static_cast<Vertex>(key));
@@ -262,7 +266,7 @@ std::optional<IngestResult> try_ingest(WorkerContext& context, const IngestReque
   if (builder.shuffle_by_source(scan) && !scan.try_resolve_problems()) return std::nullopt;
   builder.shuffle_by_target();
   IngestResult result;
-  *result.mutable_shard() = builder.write_shard();
+  *result.mutable_shard() = builder.write_shard(*result.mutable_anomalies());
   scan.check_files_unchanged();
   scan.add_row_counts(result);
   context.counters.progress = 1;

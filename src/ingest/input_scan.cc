@@ -5,6 +5,7 @@
 #include "base/compute_pool.h"
 #include "ingest/file_format.h"
 #include "ingest/input_file.h"
+#include "ingest/input_warnings.h"
 
 namespace roundtrip {
 
@@ -47,6 +48,7 @@ bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index,
   const auto reader = get_file_format(split.file().path()) == FileFormat::kParquet
                           ? open_parquet_reader(file_system, spec_, split)
                           : open_text_reader(file_system, spec_, split);
+  const uint64_t previous_read_count = get_read_count();
   while (const RowBatch* batch = reader->read_batch()) {
     context_.throw_if_cancelled();
     ComputePool::run_pending_jobs();
@@ -58,6 +60,9 @@ bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index,
     visit(filtered.edges, (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_);
   }
   finished_bytes_ += split_bytes;
+  if (split_bytes == split.file().size() && get_read_count() == previous_read_count) {
+    count_empty_file(split.file().path(), anomalies_);
+  }
 
   const auto failure = reader->get_failure();
   if (split.end() < split.file().size()) {
@@ -152,11 +157,12 @@ void InputScan::check_files_unchanged() const {
 
 void InputScan::add_row_counts(IngestResult& result) const {
   RowCounts& rows = *result.mutable_rows();
-  rows.set_read(kept_count_ + filtered_count_ + rejected_count_);
+  rows.set_read(get_read_count());
   rows.set_kept(kept_count_);
   rows.set_filtered(filtered_count_);
   rows.set_rejected(rejected_count_);
   result.mutable_rejected_examples()->Assign(rejected_examples_.begin(), rejected_examples_.end());
+  add_anomalies(*result.mutable_anomalies(), anomalies_);
 }
 
 }  // namespace roundtrip

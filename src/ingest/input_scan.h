@@ -48,6 +48,7 @@ class InputScan {
     bool is_fatal;  // false for a rejected row
   };
 
+  uint64_t get_read_count() const { return kept_count_ + filtered_count_ + rejected_count_; }
   // Returns false if the worker must stop reading.
   bool try_read_split(InputFileSystem& file_system, size_t split_index, const EdgeVisitor& visit);
   void add_rejected_rows(size_t split_index, const RowReader& reader, const RowBatch& batch,
@@ -70,6 +71,7 @@ class InputScan {
   std::vector<SplitReport> reports_;  // of the splits that end before their file does
   std::vector<Problem> problems_;     // the first rejected rows, then at most one fatal problem
   std::vector<std::string> rejected_examples_;
+  InputAnomalies anomalies_;
 };
 
 }  // namespace roundtrip

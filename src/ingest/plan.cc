@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "ingest/file_format.h"
+#include "ingest/input_warnings.h"
 #include "ingest/row_reader.h"
 
 namespace roundtrip {
@@ -179,6 +180,7 @@ IngestSummary merge_ingest_results(std::span<const IngestResult> results) {
     rows.set_kept(rows.kept() + result.rows().kept());
     rows.set_filtered(rows.filtered() + result.rows().filtered());
     rows.set_rejected(rows.rejected() + result.rows().rejected());
+    add_anomalies(*summary.mutable_anomalies(), result.anomalies());
     for (const std::string& example : result.rejected_examples()) {
       if (std::cmp_less(summary.rejected_examples_size(), kBadRowExampleCountMax)) {
         summary.add_rejected_examples(example);

@@ -48,6 +48,7 @@ class LayoutSelector {
     if (!spec_.has_header() || spec_.header()) {
       if (auto layout = find_named_header()) return layout;
     }
+    refuse_json();
     return select_from_first_row();
   }
 
@@ -71,6 +72,18 @@ class LayoutSelector {
       }
       rest.remove_prefix(find_next_line(rest));
     }
+  }
+
+  // Split at commas, JSON Lines would pass for rows with IDs such as `{"src":1`.
+  void refuse_json() {
+    const std::string_view line = trim_spaces(get_first_line(sample_.substr(lines_[0])));
+    const bool has_key = line.find("\":") != std::string_view::npos;
+    const bool is_array = line.starts_with('[') && line.find(']') > line.find(',');
+    if (spec_.has_header() || !((line.starts_with('{') && has_key) || is_array)) return;
+    examined_offset_ = lines_[0];
+    throw Error(ErrorCode::kInvalidInput,
+                "{} resembles JSON; convert the file to CSV or Parquet, or pass --no-header if it is a row",
+                quote_excerpt(line));
   }
 
   // No fields if the row is incomplete.
@@ -154,6 +167,12 @@ class LayoutSelector {
     examined_offset_ = lines_[0];
     const char delimiter = select_delimiter();
     TextRow row = parse_row(lines_[0], delimiter);
+    if (delimiters_.size() > 1 && delimiter == ' ' && (row.fields[0].empty() || row.fields[1].empty())) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "{} is aligned with spaces, but each space ends a field; delimit the fields with one character",
+          quote_excerpt(get_first_line(sample_.substr(lines_[0]))));
+    }
     if (spec_.header()) return make_header_layout(lines_[0], delimiter, std::move(row));
     if (last_leading_comment_ && !spec_.has_header()) {
       // Edge lists often have their header in a comment: "# FromNodeId<tab>ToNodeId".

@@ -55,6 +55,10 @@ def test_bad_usage(program, arguments):
     assert result.stderr and not result.stdout
 
 
+def test_unknown_command_is_named(program):
+    assert '"cycle" is not a command' in program.run("cycle", "latest", expected_exit_code=2).stderr
+
+
 def test_ways_to_name_the_cluster(jobs, cluster, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_edges(tmp_path / "edges.csv", [("a", "a")])

@@ -60,6 +60,21 @@ def test_ambiguous_ids_stay_distinct_and_unchanged(jobs, strategy):
     jobs.check_graph(edges, strategy=strategy, partitions=2)
 
 
+def test_suspect_input_gives_warnings(jobs, tmp_path):
+    directory = tmp_path / "input"
+    directory.mkdir()
+    write_edges(directory / "rows.csv", [("1", "NULL"), ("NULL", "2.0"), ("2", "1")])
+    (directory / "empty.csv").touch()
+    status = jobs.run_job(directory)
+    for warning, example in zip(status["warnings"], ['"NULL"', '"2.0"', "empty.csv"], strict=True):
+        assert example in warning
+        assert f"warning: {warning}" in jobs.client.run("wait", status["job"]).stderr
+    assert (
+        jobs.client.run_json("export", status["job"], tmp_path / "export")["warnings"] == status["warnings"]
+    )
+    assert jobs.run_job(write_edges(tmp_path / "ring.csv", [("1", "2"), ("2", "1")]))["warnings"] == []
+
+
 def test_columns_by_name(jobs, tmp_path):
     path = tmp_path / "edges.csv"
     path.write_text("left,amount,right\n b ,1,a\nc,2,b\na,3,c\n")

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/coordinator/phase_plans.h"
+#include "ingest/input_warnings.h"
 
 namespace roundtrip {
 namespace {
@@ -38,6 +39,9 @@ void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
                                           ingest.rejected_examples().end());
   status.set_account_count(ingest.account_count());
   status.set_edge_count(ingest.edge_count());
+  for (const std::string& warning : list_input_warnings(checkpoint.spec().input(), ingest)) {
+    status.add_warnings(warning);
+  }
   if (checkpoint.components().empty()) return;
   const ComponentTotals totals = get_component_totals(checkpoint);
   status.set_component_count(totals.component_count());

@@ -49,6 +49,7 @@ TEST(TextLayoutTest, FindsTheFirstEdge) {
       {"a,b\nc,d\n", "a>b", "header: false"},
       {"a,b\nc,d\n", "c>d", "header: true"},
       {"Author,Ann\nsrc,dst\n1,2\n", "1>2", "skip_lines: 1"},
+      {"[1],[2]\n[2],[1]\n", "[1]>[2]"},
       {"1:2\n", "1>2", "delimiter: ':'"},
   };
   for (const auto& [text, expected, options] : cases) {
@@ -65,6 +66,9 @@ TEST(TextLayoutTest, RefusesWhatIsAmbiguous) {
       {"Report of 2024\n1,2\n", "--skip-lines"},
       {"1,2\nsrc,dst\n3,4\n", "line 1: ambiguous header: this line could be a transfer"},
       {"1;2;3,5\n2;3;4,5\n", "ambiguous delimiter"},
+      {"{\"src\":1,\"dst\":2}\n{\"src\":2,\"dst\":1}\n", "resembles JSON"},
+      {"[1,2]\n[2,1]\n", "resembles JSON"},
+      {"1  2\n2  1\n", "aligned with spaces"},
       {"1\n2\n", "--delimiter"},
       {std::string("\xFF\xFEs\0r\0c\0\n", 9), "not UTF-8"},
       {"src,dst\n", "no source column named \"payer\"", "source_column: 'payer' target_column: 'dst'"},

@@ -1,0 +1,111 @@
+#include "ingest/input_warnings.h"
+
+#include <fmt/format.h>
+#include <strings.h>
+
+#include <algorithm>
+
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::string_view kMissingValueMarkers[] = {"null",  "none",    "nil",  "nan",     "na",
+                                                     "n/a",   "\\n",     "-",    "unknown", "#div/0!",
+                                                     "#ref!", "#value!", "#n/a", "inf",     "<na>"};
+// Text IDs are an anomaly if there are at least this many numeric IDs for each.
+constexpr uint64_t kNumericIdsPerTextIdMin = 4;
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+bool is_missing_value_marker(std::string_view id) {
+  return std::ranges::any_of(kMissingValueMarkers, [id](std::string_view marker) {
+    return marker.size() == id.size() && strncasecmp(marker.data(), id.data(), id.size()) == 0;
+  });
+}
+
+// True for "1,234,567", "1.234.567" and "1 234 567". `id` has a character that is not a digit.
+bool has_digit_groups(std::string_view id) {
+  for (size_t index = 0; index < id.size(); ++index) {
+    const bool is_separator_index = (id.size() - index) % 4 == 0;
+    if (is_separator_index ? std::string_view(",.' ").find(id[index]) == id.npos : !is_digit(id[index])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// The hexadecimal ID "12e4" also parses as a number, so an exponent counts only with a point or a sign.
+bool is_formatted_number(std::string_view id) {
+  return is_digit(id.front()) &&
+         (has_digit_groups(id) || (id.find_first_of(".+") != id.npos && try_parse_number(id)));
+}
+
+// The example is the least one, so that it does not depend on the number of workers.
+void add_occurrences(Occurrences& sum, uint64_t count, std::string_view example) {
+  if (count == 0) return;
+  if (sum.count() == 0 || example < sum.example()) sum.set_example(example);
+  sum.set_count(sum.count() + count);
+}
+
+void add_occurrences(Occurrences& sum, const Occurrences& part) {
+  add_occurrences(sum, part.count(), part.example());
+}
+
+}  // namespace
+
+void count_account_form(AccountView account, InputAnomalies& anomalies) {
+  if (account.is_integer()) return;
+  const std::string_view id = account.get_non_integer();
+  if (std::ranges::all_of(id, is_digit)) return;
+  Occurrences* occurrences = is_missing_value_marker(id) ? anomalies.mutable_missing_value_ids()
+                             : is_formatted_number(id)   ? anomalies.mutable_formatted_number_ids()
+                                                         : anomalies.mutable_other_text_ids();
+  add_occurrences(*occurrences, 1, id);
+}
+
+void count_empty_file(std::string_view path, InputAnomalies& anomalies) {
+  add_occurrences(*anomalies.mutable_empty_files(), 1, path);
+}
+
+void add_anomalies(InputAnomalies& sum, const InputAnomalies& part) {
+  add_occurrences(*sum.mutable_missing_value_ids(), part.missing_value_ids());
+  add_occurrences(*sum.mutable_formatted_number_ids(), part.formatted_number_ids());
+  add_occurrences(*sum.mutable_other_text_ids(), part.other_text_ids());
+  add_occurrences(*sum.mutable_empty_files(), part.empty_files());
+}
+
+std::vector<std::string> list_input_warnings(const InputSpec& spec, const IngestSummary& summary) {
+  std::vector<std::string> warnings;
+  const InputAnomalies& anomalies = summary.anomalies();
+  const auto warn_about_ids = [&](const Occurrences& ids, std::string_view form, std::string_view effect) {
+    if (ids.count() == 0) return;
+    warnings.push_back(fmt::format("account IDs that {}: {} of {}, such as {}; {}", form, ids.count(),
+                                   summary.account_count(), quote_excerpt(ids.example()), effect));
+  };
+  warn_about_ids(anomalies.missing_value_ids(), "resemble a missing value",
+                 "each is read as one account, unless --exclude-accounts lists it");
+  warn_about_ids(anomalies.formatted_number_ids(), "resemble a reformatted number",
+                 "IDs are compared as text, so 1000, 1000.0 and 1,000 are three accounts");
+  const uint64_t text_count = anomalies.other_text_ids().count();
+  const uint64_t numeric_count = summary.account_count() - text_count -
+                                 anomalies.missing_value_ids().count() -
+                                 anomalies.formatted_number_ids().count();
+  if (text_count * kNumericIdsPerTextIdMin <= numeric_count) {
+    warn_about_ids(anomalies.other_text_ids(), "are not numeric, unlike the others",
+                   "a row of units or totals is read as a transfer");
+  }
+  if (const Occurrences& files = anomalies.empty_files(); files.count() > 0) {
+    warnings.push_back(
+        fmt::format("input files without rows: {}, such as {}", files.count(), files.example()));
+  }
+  const RowCounts& rows = summary.rows();
+  if (rows.kept() == 0 && rows.filtered() > 0) warnings.emplace_back("the filters removed every row");
+  if (rows.kept() > 0 && rows.filtered() == 0 && !spec.excluded_accounts().empty()) {
+    warnings.push_back(fmt::format("--exclude-accounts matched no row; its first ID is {}",
+                                   quote_excerpt(spec.excluded_accounts(0))));
+  }
+  return warnings;
+}
+
+}  // namespace roundtrip
