@@ -4,6 +4,7 @@
 
 #include "cluster/coordinator/placement.h"
 #include "cluster/job_spec.h"
+#include "net/message.h"
 
 namespace roundtrip {
 namespace {
@@ -13,6 +14,8 @@ constexpr double kRetrySeconds = 5;
 constexpr double kPeriodicWriteSeconds = 60;
 // Lets the nodes report, so that the newest manifest of a job is among those seen.
 constexpr double kImportDelaySeconds = 5;
+// A manifest travels in the header of one command.
+constexpr size_t kManifestBytesMax = kMessageHeaderBytesMax - (size_t{1} << 20);
 constexpr std::string_view kNamePrefix = "manifest-";
 
 // Later manifests of a job have greater names, whatever happened to the epochs.
@@ -33,7 +36,7 @@ void ManifestKeeper::update_manifests() {
   for (const Job* job : context_.jobs.list_jobs()) {
     const bool is_due =
         is_terminal_state(job->record.state()) || (job->is_running && now >= periodic_write_time_);
-    if (!is_due || job->record.phase() < PHASE_PARTITION ||
+    if (!is_due || oversized_job_ids_.contains(job->get_id()) || job->record.phase() < PHASE_PARTITION ||
         job->record.manifest().id().ends_with(get_manifest_name(*job))) {
       continue;
     }
@@ -48,12 +51,18 @@ void ManifestKeeper::write_manifest(const Job& job) {
   if (!placement.find_copy_shortage().empty()) return;
   const NodeIndex node =
       placement.get_nodes()[context_.environment.generate_random_id() % placement.get_nodes().size()];
+  std::string contents = context_.jobs.make_manifest(job).SerializeAsString();
+  if (contents.size() > kManifestBytesMax) {
+    spdlog::error("manifest_too_large job={} bytes={}", job.get_spec().name(), contents.size());
+    oversized_job_ids_.insert(job.get_id());
+    return;
+  }
   const std::string attempt_id = context_.open_attempt();
   NodeCommand command;
   WriteBlobCommand& write = *command.mutable_write_blob();
   write.set_prefix(job.get_id() + "/" + attempt_id);
   write.set_name(get_manifest_name(job));
-  write.set_contents(context_.jobs.make_manifest(job).SerializeAsString());
+  write.set_contents(std::move(contents));
   for (std::string& address : placement.place_copies(node)) write.add_placement(std::move(address));
 
   const auto on_reply = [this, job_id = job.get_id(), attempt_id](const std::optional<Error>& error,

@@ -25,6 +25,7 @@ class ManifestKeeper {
   double import_time_ = 0;
   bool is_busy_ = false;
   std::set<std::string> unreadable_ids_;
+  std::set<std::string> oversized_job_ids_;
 };
 
 }  // namespace roundtrip

@@ -181,7 +181,11 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
   const uint32_t partition_count = select_partition_count(spec, graph_bytes, cpu_seconds, cluster);
   const uint64_t worker_count = uint64_t{select_search_node_count(cpu_seconds, partition_count, cluster)} *
                                 cluster.thread_count * kSearchWorkersPerThread;
-  const double range_count_max = std::min<uint64_t>(worker_count * kRangesPerWorker, kRangeCountMax);
+  // A short search on many nodes would otherwise wait for the coordinator.
+  const auto workers = static_cast<double>(worker_count);
+  const double affordable_count = kCommitsPerSecond * cpu_seconds * kSearchWorkersPerThread / workers;
+  const double range_count_max =
+      std::min<double>(std::clamp(affordable_count, workers, workers * kRangesPerWorker), kRangeCountMax);
   return {partition_count,
           static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max))};
 }

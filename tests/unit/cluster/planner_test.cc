@@ -37,6 +37,11 @@ TEST(PlannerTest, LimitsTheReplicasOfALargeCluster) {
               testing::AllOf(testing::Ge(4), testing::Le(10)));
 }
 
+TEST(PlannerTest, PlansFewerRangesPerWorkerForAShortSearchOnManyNodes) {
+  EXPECT_EQ(plan_graph(make_cluster(32, 512)).range_count, 8 * 64);
+  EXPECT_EQ(plan_graph(make_cluster(1000, 512)).range_count, 2000);
+}
+
 TEST(PlannerTest, FitsAGraphOf38BillionEdges) {
   constexpr uint64_t kFullGraphBytes = 342'000'000'000;
   const ClusterShape cluster = make_cluster(400, 4096);

@@ -1,0 +1,52 @@
+# Noticing dead, paused and slow nodes
+
+## Problem
+
+One failure may add 5 s to a search, so timeouts must be short. But jobs saturate the machines, and a false suspicion
+restarts a whole phase.
+
+## Dead and paused nodes
+
+An attempt is one long RPC per node, so a dead process is noticed when its connection closes. Heartbeats are needed only
+for silence. `powerlaw-10m` on 12 local nodes, 3 partitions, load average 41 to 53, single runs, all exact:
+
+| Fault | Submit to complete |
+|---|--:|
+| None | 4.0 s, 4.4 s |
+| Worker killed in the search | 4.6 s |
+| Worker paused in the search | 4.7 s |
+| Coordinator killed in the search | 7.1 s |
+| Coordinator paused in the search | 7.8 s |
+| Worker killed in ingest | 4.4 s |
+| Worker paused in the SCC phase | 7.3 s |
+
+## A fixed timeout collapsed at 1,000 processes
+
+With 1,000 nodes on 32 cores the coordinator gets a small share of a core. Nodes first gave up on a heartbeat after 2.8 s
+and asked the seeds again, with a 0.5 s timeout that also failed. They thereby fell silent, and added load.
+
+| `powerlaw-30m`, 1,000 local nodes | False suspicions | Failed attempts | Search |
+|---|--:|--:|--:|
+| Give up and reconnect; fixed timeout | 1,817 | 2,823 | 44.7 s |
+| Keep waiting while looking for a successor; timeout grows with the median delay | 0 | 0 | 20.0 s |
+
+The two changes were not measured apart, and the planner chose 104 and 69 partitions. Lowering the workers' priority was
+considered and not built: it would hand CPU time to unrelated processes.
+
+## Repair had a grace period, and lost a segment
+
+Repair first waited 5 s, to spare the copies after a short pause. Three of eight nodes killed within 1.9 s then took both
+copies of a segment, 1.25 s apart. Repair now starts when the node is marked down. The price is surplus copies after a
+pause; they are not trimmed, because two coordinators that each delete a different copy could leave none.
+
+The same run showed that a partition's two storage nodes were ring neighbors, as were those of a component table shard, so
+one pair of failures took both. They are now G apart, and a piece is written again from a serving node's memory.
+
+## Slow nodes
+
+Hedged queries and time slices cover the search, but an all-to-all phase runs at the pace of its slowest worker. CPU use
+does not single that worker out, since the others wait and use as little. Being busy while the others wait does, but so
+does holding a hub. The chosen signal is CPU time per second of holding a compute slot, against the median.
+
+A first version kept its evidence per attempt. On `powerlaw-10m`, with one of 12 nodes stopped for 90 ms in every 100, the
+phases took 0.9, 1.0 and 1.7 s instead of 0.3, 0.1 and 0.2, each too short for a verdict. The evidence now spans phases.
