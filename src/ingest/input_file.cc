@@ -104,7 +104,8 @@ void InputFileSystem::check_unchanged(const ListedFile& file) {
   if (current.file.size() != file.size() || current.file.modified_ns() != file.modified_ns()) {
     throw Error(
         ErrorCode::kInvalidInput,
-        "{}: the file changed during the job: size {} became {}, modification time {} ns became {} ns",
+        "{}: the file changed during the job: size {} became {}, modification time {} ns became {} ns "
+        "(if each machine has its own files, submit with --node-local)",
         file.path(), file.size(), current.file.size(), file.modified_ns(), current.file.modified_ns());
   }
 }

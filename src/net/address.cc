@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <netinet/in.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <cctype>
@@ -57,6 +58,14 @@ bool is_loopback_host(const std::string& host) {
 bool is_wildcard_host(const std::string& host) {
   in6_addr ipv6;
   return host == "0.0.0.0" || (try_parse_ipv6(host, ipv6) && IN6_IS_ADDR_UNSPECIFIED(&ipv6));
+}
+
+std::vector<std::string> list_own_host_names() {
+  utsname system{};
+  if (uname(&system) != 0) return {};
+  const std::string name = system.nodename;
+  if (!is_host_name(name) || name.starts_with('.')) return {};
+  return {name, name.substr(0, name.find('.'))};
 }
 
 }  // namespace roundtrip

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace roundtrip {
 
@@ -21,5 +22,8 @@ std::string format_address(const Address& address);
 bool is_loopback_host(const std::string& host);
 // True for 0.0.0.0 and ::.
 bool is_wildcard_host(const std::string& host);
+
+// This machine's host name with and without its domain, or nothing if it is no valid DNS name.
+std::vector<std::string> list_own_host_names();
 
 }  // namespace roundtrip

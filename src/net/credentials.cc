@@ -266,9 +266,11 @@ bool is_same_secret(std::string_view left, std::string_view right) {
 
 Credentials issue_host_certificate(Credentials credentials, std::span<const std::string> hosts,
                                    const fs::path& output_path) {
+  std::vector<std::string> all_hosts = list_own_host_names();
+  all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
   const Certificate certificate = create_node_certificate(read_key(credentials.key_path),
                                                           read_certificate(credentials.ca_certificate_path),
-                                                          read_key(credentials.ca_key_path), hosts);
+                                                          read_key(credentials.ca_key_path), all_hosts);
   credentials.certificate_path = fs::absolute(output_path);
   // etcd reads the file again for every connection, so it must never see half of it.
   const fs::path staging = credentials.certificate_path.string() + ".new";

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <sys/utsname.h>
 
 #include <fstream>
 
@@ -64,7 +65,10 @@ TEST_F(CredentialsTest, HostCertificateCoversItsHostsAndLoopback) {
     EXPECT_EQ(X509_check_host(certificate, name, 0, 0, nullptr), 1);
   for (const char* ip : {"10.1.2.3", "fd00::5", "127.0.0.1", "::1"})
     EXPECT_EQ(X509_check_ip_asc(certificate, ip, 0), 1);
-  EXPECT_EQ(X509_check_host(certificate, "node4", 0, 0, nullptr), 0);
+  utsname system{};
+  ASSERT_EQ(uname(&system), 0);
+  EXPECT_EQ(X509_check_host(certificate, system.nodename, 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_host(certificate, "other.invalid", 0, 0, nullptr), 0);
 
   const std::vector<std::string> malformed_hosts = {"a,DNS:b"};
   EXPECT_EQ(
