@@ -67,7 +67,7 @@ StepTotals measure_step(SccWorker& worker, const ResidualGraph& graph, std::span
   std::vector<uint64_t> counts(2 * worker_count + 2);
   for (const Direction direction : kDirections) {
     const Adjacency& rows = graph.rows[direction];
-    const Adjacency& opposite_rows = graph.rows[direction == kForward ? kBackward : kForward];
+    const Adjacency& opposite_rows = graph.rows[get_opposite(direction)];
     uint64_t* edge_counts = &counts[direction * worker_count];
     edge_counts[worker.shard_index] += rows.neighbors.size();
     for (const uint32_t index : indexes) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/compute_pool.h"
+#include "search/row_filter.h"
 
 namespace roundtrip {
 namespace {
@@ -42,7 +43,9 @@ void BatchSearch::search_prefix(Vertex first_start, Vertex end_start) {
   first_start_ = first_start;
   end_start_ = first_start + static_cast<Vertex>(std::clamp<double>(start_count, 1, end_start - first_start));
   start_searches();
-  for (unsigned depth = 2; depth < limits_.search_depth; ++depth) extend_searches();
+  for (unsigned depth = 2; depth < limits_.search_depth; ++depth) {
+    extend_searches(depth + 1 == limits_.search_depth);
+  }
 
   const double searched_count = end_start_ - first_start_;
   neighbors_per_start_ = std::max(static_cast<double>(neighbor_count_ + 1) / searched_count,
@@ -87,7 +90,7 @@ void BatchSearch::start_searches() {
   fetch_frontiers(true);
 }
 
-void BatchSearch::extend_searches() {
+void BatchSearch::extend_searches(bool is_last_round) {
   size_t kept_count = 0;
   for (Search& search : searches_) {
     const auto& [forward, backward] = search.sides;
@@ -105,7 +108,11 @@ void BatchSearch::extend_searches() {
       heavy_starts_.push_back(search.start);
       continue;
     }
-    extend_side(search, search.extended_side);
+    if (is_last_round && partition_count_ > 1) {
+      extend_side_with_filter(search, search.extended_side);
+    } else {
+      extend_side(search, search.extended_side);
+    }
     searches_[kept_count++] = search;
     ComputePool::run_pending_jobs();
   }
@@ -158,6 +165,8 @@ void BatchSearch::fetch_frontiers(bool is_first_round) {
   const size_t free_count =
       limits_.batch_neighbor_count_max - std::min(neighbor_count_, limits_.batch_neighbor_count_max / 2);
   const auto partition_share = static_cast<uint32_t>(free_count / partition_count_);
+  const size_t old_row_count = rows_.size();
+  const size_t old_neighbor_count = neighbor_count_;
   reader_.fetch_rows({.min_vertex = first_start_, .neighbor_count_max = partition_share}, rows_);
   size_t kept_count = 0;
   for (Search& search : searches_) {
@@ -175,6 +184,8 @@ void BatchSearch::fetch_frontiers(bool is_first_round) {
     }
   }
   searches_.resize(kept_count);
+  neighbors_per_row_ = static_cast<double>(neighbor_count_ - old_neighbor_count) /
+                       static_cast<double>(rows_.size() - old_row_count + 1);
 }
 
 // Calls `visit(vertex, node_index)` for every edge out of every layer of one side.
@@ -195,6 +206,20 @@ void BatchSearch::scan_rows(const Search& search, Direction direction, Visitor v
   }
 }
 
+// The other side is complete in the last round, so the partitions can drop the neighbors that miss it.
+void BatchSearch::extend_side_with_filter(Search& search, Direction direction) {
+  const Direction other = get_opposite(direction);
+  const double fetched_bytes = static_cast<double>(search.sides[direction].frontier_neighbor_count) *
+                               neighbors_per_row_ * codec_.get_width() / partition_count_;
+  row_filter_.assign(RowFilter::select_size_bytes(search.sides[other].neighbor_count, fetched_bytes), 0);
+  if (row_filter_.empty()) return extend_side(search, direction);
+  scan_rows(search, other,
+            [words = std::span(row_filter_)](Vertex vertex, size_t) { RowFilter::insert(words, vertex); });
+  reader_.begin_filtered_requests();
+  extend_side(search, direction);
+  reader_.end_filtered_requests(row_filter_);
+}
+
 void BatchSearch::list_matches(const Search& search, Direction direction) {
   Array<Match>& matches = matches_[direction];
   matches.resize(search.sides[direction].neighbor_count);
@@ -210,7 +235,7 @@ void BatchSearch::match_sides(const Search& search) {
   const bool forward_is_smaller =
       search.sides[kForward].neighbor_count < search.sides[kBackward].neighbor_count;
   const Direction smaller = forward_is_smaller ? kForward : kBackward;
-  const Direction larger = forward_is_smaller ? kBackward : kForward;
+  const Direction larger = get_opposite(smaller);
   filter_.reset(search.sides[smaller].neighbor_count);
   matches_[smaller].resize(search.sides[smaller].neighbor_count);
   scan_rows(search, smaller,

@@ -38,8 +38,9 @@ class BatchSearch {
 
   std::span<Layer> get_layers(const Search& search, Direction direction);
   void start_searches();
-  void extend_searches();
+  void extend_searches(bool is_last_round);
   void extend_side(Search& search, Direction direction);
+  void extend_side_with_filter(Search& search, Direction direction);
   void fetch_frontiers(bool is_first_round);
   bool measure_frontier(Search& search, Direction direction, uint32_t& omitted_size_max);
   template <class Visitor>
@@ -55,6 +56,7 @@ class BatchSearch {
   CycleCollector& collector_;
   double neighbors_per_start_;  // an estimate, from the previous batch
   double nodes_per_start_;
+  double neighbors_per_row_ = 0;  // in the previous round
 
   Vertex first_start_ = 0;
   Vertex end_start_ = 0;  // lowered when the batch outgrows its memory
@@ -65,6 +67,7 @@ class BatchSearch {
   LayeredGraph graph_;
   Array<Row> rows_;  // by node
   VertexIndex layer_index_;
+  Buffer row_filter_;
   MeetingFilter filter_;
   std::array<Array<Match>, 2> matches_;
 };

@@ -9,16 +9,37 @@ GraphReader::GraphReader(PartitionClient& partitions, const GraphLayout& layout)
       divider_(layout.partition_count()),
       key_width_(get_key_width(layout)),
       vertex_width_(VertexCodec(layout.vertex_count()).get_width()),
-      queries_(layout.partition_count()) {
+      queries_(layout.partition_count()),
+      filter_runs_(layout.partition_count()),
+      run_offsets_(layout.partition_count()) {
   for (Buffer& query : queries_) query.resize(sizeof(QueryHeader));
 }
 
-std::vector<Buffer> GraphReader::run_queries(const QueryHeader& header) {
+void GraphReader::begin_filtered_requests() {
+  std::ranges::transform(queries_, run_offsets_.begin(), &Buffer::size);
+}
+
+void GraphReader::end_filtered_requests(ByteSpan words) {
+  for (size_t partition = 0; partition < queries_.size(); ++partition) {
+    const size_t offset = run_offsets_[partition];
+    if (queries_[partition].size() == offset) continue;
+    Buffer& runs = filter_runs_[partition];
+    append_varint(runs, (offset - sizeof(QueryHeader)) / key_width_);
+    append_varint(runs, (queries_[partition].size() - offset) / key_width_);
+    append_varint(runs, words.size());
+    runs.append(words);
+  }
+}
+
+std::vector<Buffer> GraphReader::run_queries(QueryKind kind, const RowSelection& selection) {
   std::vector<std::pair<const GraphPartition*, Buffer>> local_queries;
   bool has_remote_query = false;
   for (uint32_t partition = 0; partition < queries_.size(); ++partition) {
     Buffer& query = queries_[partition];
-    store_unaligned(query.data(), header);
+    store_unaligned(query.data(),
+                    QueryHeader{kind, static_cast<uint32_t>(query.size() - sizeof(QueryHeader)), selection});
+    query.append(filter_runs_[partition]);
+    filter_runs_[partition].clear();
     if (query.size() == sizeof(QueryHeader)) {
       query.clear();
     } else if (const GraphPartition* local = partitions_.find_local_partition(partition)) {
@@ -55,7 +76,7 @@ void GraphReader::fetch_rows(const RowSelection& selection, Array<Row>& rows) {
     ByteReader lengths;
   };
   std::vector<Cursor> cursors;
-  for (const Buffer& answer : retained_answers_.emplace_back(run_queries({QueryKind::kRows, selection}))) {
+  for (const Buffer& answer : retained_answers_.emplace_back(run_queries(QueryKind::kRows, selection))) {
     ByteReader reader(answer);
     const ByteSpan neighbors = reader.read_bytes(answer.empty() ? 0 : reader.read_value<uint32_t>());
     cursors.push_back({ByteReader(neighbors), reader});
@@ -74,7 +95,7 @@ void GraphReader::fetch_rows(const RowSelection& selection, Array<Row>& rows) {
 void GraphReader::fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts) {
   for (const Vertex vertex : vertices) request_row(vertex, kForward);
   std::vector<AccountList> lists;
-  for (const Buffer& answer : run_queries({QueryKind::kAccounts, {}})) {
+  for (const Buffer& answer : run_queries(QueryKind::kAccounts, {})) {
     ByteReader reader(answer);
     lists.push_back(answer.empty() ? AccountList() : AccountList::read_encoded(reader));
   }

@@ -27,7 +27,10 @@ class GraphReader {
                     2 * uint64_t{divider_.get_quotient(vertex)} + direction);
     request_partitions_.push_back(partition);
   }
-  size_t get_request_count() const { return request_partitions_.size(); }
+
+  // Applies the RowFilter `words` to the rows requested since begin_filtered_requests.
+  void begin_filtered_requests();
+  void end_filtered_requests(ByteSpan words);
 
   // Appends the requested rows to `rows`, in order. They stay valid until release_rows.
   void fetch_rows(const RowSelection& selection, Array<Row>& rows);
@@ -37,13 +40,15 @@ class GraphReader {
   void fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts);
 
  private:
-  std::vector<Buffer> run_queries(const QueryHeader& header);
+  std::vector<Buffer> run_queries(QueryKind kind, const RowSelection& selection);
 
   PartitionClient& partitions_;
   Divider divider_;
   unsigned key_width_;
   unsigned vertex_width_;
   std::vector<Buffer> queries_;  // by partition
+  std::vector<Buffer> filter_runs_;
+  std::vector<size_t> run_offsets_;  // where the open run starts in each query
   Array<uint32_t> request_partitions_;
   std::vector<std::vector<Buffer>> retained_answers_;
 };

@@ -39,7 +39,7 @@ class LastHopCost {
   }
 
  private:
-  static constexpr double kRowReadCost = 50;
+  static constexpr double kRowReadCost = 120;
   static constexpr double kStreamedEdgeCost = 8;
   static constexpr double kCandidateCost = 6;
   static constexpr double kClassTestCost = 0.5;

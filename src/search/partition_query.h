@@ -1,6 +1,7 @@
 // The wire format of the queries that answer_partition_query serves.
 //
-//   query           = QueryHeader key*
+//   query           = QueryHeader key* run*
+//   run             = first_key:varint key_count:varint size:varint RowFilter     in ascending order of keys
 //   key             = 2 * (vertex / partition_count) + Direction, in get_key_width bytes
 //   answer (rows)   = neighbor_bytes:u32 neighbor* length*      neighbors in the graph's VertexCodec
 //   length          = varint(2 * neighbors sent), or varint(2 * neighbors stored + 1) for an omitted row
@@ -26,9 +27,10 @@ enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2 };
 
 struct QueryHeader {
   QueryKind kind;
+  uint32_t key_bytes;
   RowSelection selection;
 };
-static_assert(sizeof(QueryHeader) == 28);
+static_assert(sizeof(QueryHeader) == 32);
 
 inline unsigned get_key_width(const GraphLayout& layout) {
   return get_byte_width(2 * ((layout.vertex_count() - 1) / layout.partition_count()) + 1);

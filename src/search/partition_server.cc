@@ -2,6 +2,7 @@
 // with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
 // reorder window.
 #include "search/partition_query.h"
+#include "search/row_filter.h"
 #include "search/search.h"
 
 namespace roundtrip {
@@ -63,22 +64,67 @@ uint32_t count_at_least(VertexCodec codec, const uint8_t* row, uint32_t size, Ve
   return count + (codec.load_vertex(row, count) >= min_vertex ? 1 : 0);
 }
 
-// Returns the number of neighbors appended.
-uint32_t append_neighbors(VertexCodec codec, const uint8_t* row, uint32_t size, VertexClass vertex_class,
-                          Buffer& answer) {
-  const size_t bytes = size_t{size} * codec.get_width();
-  uint8_t* target = answer.extend(bytes);
-  if (vertex_class.contains_all()) {
-    // Both arrays are padded, and a copy of constant size has no branch to mispredict.
-    std::memcpy(target, row, kArrayPaddingBytes);
-    if (bytes > kArrayPaddingBytes) std::memcpy(target, row, bytes);
-    return size;
+// Steps through the filter runs of a query.
+class FilterRuns {
+ public:
+  explicit FilterRuns(ByteReader reader) : reader_(reader) {}
+
+  // Returns the RowFilter of a key, or an empty span. `key_index` grows by one from call to call.
+  ByteSpan get_filter(size_t key_index) {
+    if (key_index >= end_key_) [[unlikely]] {
+      read_run();
+    }
+    return key_index >= first_key_ ? words_ : ByteSpan();
   }
+
+ private:
+  void read_run() {
+    if (reader_.is_at_end()) {
+      first_key_ = end_key_ = SIZE_MAX;
+      return;
+    }
+    first_key_ = reader_.read_varint();
+    end_key_ = first_key_ + reader_.read_varint();
+    words_ = reader_.read_bytes(reader_.read_varint());
+    if (words_.size() % RowFilter::kWordBytes != 0) {
+      throw Error(ErrorCode::kCorrupt, "query has a filter of {} bytes", words_.size());
+    }
+  }
+
+  ByteReader reader_;
+  size_t first_key_ = 0;
+  size_t end_key_ = 0;
+  ByteSpan words_;
+};
+
+template <class Predicate>
+uint32_t copy_neighbors_if(VertexCodec codec, const uint8_t* row, uint32_t size, uint8_t* target,
+                           Predicate is_selected) {
   uint32_t count = 0;
   for (uint32_t i = 0; i < size; ++i) {
     const Vertex vertex = codec.load_vertex(row, i);
     codec.store_vertex(target + size_t{count} * codec.get_width(), vertex);
-    count += vertex_class.contains(vertex) ? 1 : 0;
+    count += is_selected(vertex) ? 1 : 0;
+  }
+  return count;
+}
+
+// Returns the number of neighbors appended. A query has filters or a class, never both.
+uint32_t append_neighbors(VertexCodec codec, const uint8_t* row, uint32_t size, VertexClass vertex_class,
+                          ByteSpan filter, Buffer& answer) {
+  const size_t bytes = size_t{size} * codec.get_width();
+  uint8_t* target = answer.extend(bytes);
+  uint32_t count = size;
+  if (!filter.empty()) {
+    count = copy_neighbors_if(codec, row, size, target,
+                              [filter](Vertex vertex) { return RowFilter::contains(filter, vertex); });
+  } else if (!vertex_class.contains_all()) {
+    count = copy_neighbors_if(codec, row, size, target,
+                              [vertex_class](Vertex vertex) { return vertex_class.contains(vertex); });
+  } else {
+    // Both arrays are padded, and a copy of constant size has no branch to mispredict.
+    std::memcpy(target, row, kArrayPaddingBytes);
+    if (bytes > kArrayPaddingBytes) std::memcpy(target, row, bytes);
   }
   answer.resize(answer.size() - size_t{size - count} * codec.get_width());
   return count;
@@ -109,7 +155,8 @@ void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, st
   }
 }
 
-Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection) {
+Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection,
+                   FilterRuns filters) {
   const size_t key_count = keys.get_count();
   Buffer answer;
   answer.reserve(sizeof(uint32_t) + key_count * kRowBytesExpected);
@@ -122,7 +169,8 @@ Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelecti
   for (size_t first_key = 0; first_key < key_count; first_key += kChunkSize) {
     const std::span rows = std::span(chunk).first(std::min(kChunkSize, key_count - first_key));
     find_rows(codec, keys, first_key, rows);
-    for (const StoredRow& row : rows) {
+    for (size_t key_index = first_key; const StoredRow& row : rows) {
+      const ByteSpan filter = filters.get_filter(key_index++);
       uint32_t size = count_at_least(codec, row.neighbors, row.size, selection.min_vertex);
       const uint32_t skip_count = std::min(size, selection.skip_count);
       size = std::min(size - skip_count, selection.take_count);
@@ -132,7 +180,7 @@ Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelecti
       }
       if (row.size != 0) {
         size = append_neighbors(codec, row.neighbors + size_t{skip_count} * codec.get_width(), size,
-                                selection.vertex_class, answer);
+                                selection.vertex_class, filter, answer);
       }
       free_count -= size;
       lengths_end = write_varint(lengths_end, 2 * uint64_t{size});
@@ -162,11 +210,13 @@ Buffer answer_accounts(const KeyList keys) {
 }  // namespace
 
 Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
-  const auto header = ByteReader(query).read_value<QueryHeader>();
-  const KeyList keys(partition, query.subspan(sizeof(QueryHeader)));
+  ByteReader reader(query);
+  const auto header = reader.read_value<QueryHeader>();
+  const KeyList keys(partition, reader.read_bytes(header.key_bytes));
   switch (header.kind) {
     case QueryKind::kRows:
-      return answer_rows(VertexCodec(partition.layout.vertex_count()), keys, header.selection);
+      return answer_rows(VertexCodec(partition.layout.vertex_count()), keys, header.selection,
+                         FilterRuns(reader));
     case QueryKind::kAccounts:
       return answer_accounts(keys);
   }

@@ -11,7 +11,7 @@ namespace {
 
 // In the nanoseconds of LastHopCost: the work for one match, and the work of a slice below which more slices
 // no longer help to balance the load.
-constexpr double kMatchCost = 200;
+constexpr double kMatchCost = 300;
 constexpr double kSliceCostMin = 4e8;
 // What the slices of a start may repeat for the sake of balance, relative to the work that they divide.
 constexpr double kOverheadRatioMax = 0.5;

@@ -25,8 +25,6 @@ std::optional<Vertex> find_dominant_vertex(std::span<const Match> matches) {
   return std::nullopt;
 }
 
-Direction get_opposite(Direction direction) { return direction == kForward ? kBackward : kForward; }
-
 }  // namespace
 
 void SliceSearch::search_slice(const Slice& slice) {

@@ -192,7 +192,7 @@ TEST(PartitionQueryTest, RejectsMalformedQueries) {
   const GraphPartition& partition = *partitions.find_local_partition(0);
   const auto answer_key = [&](QueryKind kind, uint8_t key) {
     Buffer query;
-    append_value(query, QueryHeader{kind, {}});
+    append_value(query, QueryHeader{kind, 1, {}});
     query.push_back(key);
     return answer_partition_query(partition, query);
   };
