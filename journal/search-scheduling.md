@@ -26,3 +26,6 @@ busiest node used 1.04 times the mean search CPU time.
 
 The constants of the planner's cost model for G (copy rate, cost of a remote row, cost per partition) are first estimates.
 They give G = 8 for `powerlaw-300m` on 32 nodes of 512 MiB, where memory decides anyway.
+
+At 256 MiB the planner chose G = 16. That run was exact, with a peak resident size of 224 MiB against 417 MiB, and about the
+same search CPU time, 1,316 s against 1,305 s. Its wall time says nothing: the load average was 240.

@@ -14,6 +14,8 @@ constexpr unsigned kDefectCountMax = 8;
 constexpr double kFailedNodeExclusionSeconds = 0.25;
 constexpr double kFullDiskExclusionSeconds = 1;
 constexpr double kCutExclusionSeconds = 10;
+constexpr unsigned kFailuresBeforeExclusion = 2;
+constexpr double kBrokenNodeExclusionSeconds = 10;
 constexpr double kProbeCommandTimeoutSeconds = 3;
 
 }  // namespace
@@ -44,6 +46,14 @@ void RetryPolicy::record_failure(const AttemptFailure& failure, const std::vecto
     default:
       if (++defect_count_ >= kDefectCountMax) throw error;
   }
+  // The network does not explain a failure that one node keeps causing; its disk may be broken.
+  const bool is_own_failure = !failure.is_node_lost && error.get_code() != ErrorCode::kAborted &&
+                              error.get_code() != ErrorCode::kDiskFull &&
+                              error.get_code() != ErrorCode::kOutOfMemory;
+  if (is_own_failure && context_.get_time_seconds() >= retry_time_ &&
+      ++failure_count_by_node_[failure.node] >= kFailuresBeforeExclusion) {
+    membership.exclude_node(failure.node, kBrokenNodeExclusionSeconds, error.what());
+  }
   last_error_ = error;
   // Attempts that were already running when the backoff began do not lengthen it.
   const double now = context_.get_time_seconds();
@@ -51,7 +61,8 @@ void RetryPolicy::record_failure(const AttemptFailure& failure, const std::vecto
   retry_time_ = now + std::min(kBackoffSecondsMin * (std::exp2(failure_count_++) - 1), kBackoffSecondsMax);
 }
 
-void RetryPolicy::record_success() {
+void RetryPolicy::record_success(const std::vector<NodeIndex>& group) {
+  for (const NodeIndex node : group) failure_count_by_node_.erase(node);
   last_error_.reset();
   failure_count_ = 0;
   defect_count_ = 0;

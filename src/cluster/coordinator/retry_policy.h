@@ -17,7 +17,7 @@ class RetryPolicy {
   // they then probe one another and `blob_holders`, and enough nodes are excluded to avoid every cut pair.
   void record_failure(const AttemptFailure& failure, const std::vector<NodeIndex>& group,
                       const std::set<NodeIndex>& blob_holders = {});
-  void record_success();
+  void record_success(const std::vector<NodeIndex>& group);
 
   // False during the probes and the backoff.
   bool can_retry() const;
@@ -32,6 +32,7 @@ class RetryPolicy {
   std::optional<Error> last_error_;
   unsigned failure_count_ = 0;
   unsigned defect_count_ = 0;
+  std::map<NodeIndex, unsigned> failure_count_by_node_;
   double retry_time_ = 0;
   size_t pending_probe_count_ = 0;
   std::map<NodeIndex, std::set<NodeIndex>> cut_peers_;

@@ -107,7 +107,7 @@ void SearchScheduler::finish_group(GroupId group_id) {
     }
     return remove_group(group_id);
   }
-  retries_.record_success();
+  retries_.record_success(attempt.get_worker_nodes());
   std::set<GroupId> competing_groups;
   for (size_t worker = 0; worker < group.task_ids.size(); ++worker) {
     const TaskId task_id = group.task_ids[worker];

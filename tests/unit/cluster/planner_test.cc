@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "cluster/memory_plan.h"
 #include "search/search.h"
 
@@ -71,9 +69,10 @@ TEST(PlannerTest, RefusesAGraphWithTheMemoryThatWouldSuffice) {
       FAIL() << "the graph does not fit";
     } catch (const Error& error) {
       EXPECT_EQ(error.get_code(), ErrorCode::kOutOfMemory);
-      std::cmatch match;
-      ASSERT_TRUE(std::regex_search(error.what(), match, std::regex("--node-memory (\\d+)MiB")));
-      const uint64_t mebibytes = std::stoull(match[1]);
+      const std::string message = error.what();
+      const std::string option = "--node-memory ";
+      ASSERT_THAT(message, testing::HasSubstr(option));
+      const uint64_t mebibytes = std::stoull(message.substr(message.find(option) + option.size()));
       EXPECT_NO_THROW(plan_graph(make_cluster(4, mebibytes), kGraphBytes, kEdgeCount, partition_count));
       EXPECT_THROW(plan_graph(make_cluster(4, mebibytes - 32), kGraphBytes, kEdgeCount, partition_count),
                    Error);

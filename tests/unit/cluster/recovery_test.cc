@@ -61,6 +61,12 @@ TEST_P(PhaseFaultTest, SurvivesACutThatTheCoordinatorCannotSee) {
   job.expect_exact_completion();
 }
 
+TEST_P(PhaseFaultTest, SurvivesNodesWhoseWorkersAlwaysFail) {
+  cluster.get_node(kFirstNode).worker_error_code = ErrorCode::kUnavailable;
+  cluster.get_node(kSecondNode).worker_error_code = ErrorCode::kNotFound;
+  job.expect_exact_completion();
+}
+
 TEST_P(PhaseFaultTest, SurvivesTheLossOfPowerEverywhere) {
   for (auto& [address, node] : cluster.get_nodes()) node.is_dead = true;
   cluster.replace_coordinator();

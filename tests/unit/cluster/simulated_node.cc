@@ -146,7 +146,9 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
     throw Error(ErrorCode::kAborted, "another worker failed");
   }
   for (const std::string& peer : command.worker_addresses()) {
-    if (!node.can_reach(get_node(peer))) throw Error(ErrorCode::kAborted, "lost the connection to {}", peer);
+    if (node.worker_error_code) throw Error(*node.worker_error_code, "the disk is broken");
+    if (!node.can_reach(get_node(peer)) || get_node(peer).worker_error_code)
+      throw Error(ErrorCode::kAborted, "lost the connection to {}", peer);
   }
   const auto write_checkpoint = [&](std::string_view name) {
     return write_blob(node, get_blob_id(command, name, request.worker_index()), get_placement(command));

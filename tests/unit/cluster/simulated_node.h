@@ -23,6 +23,7 @@ struct SimulatedNode {
   bool is_dead = false;    // refuses connections
   bool is_silent = false;  // paused, or cut off from everyone
   bool is_disk_full = false;
+  std::optional<ErrorCode> worker_error_code;  // every worker on it fails
   double slowdown = 1;
   std::set<std::string> cut_peers;
 
