@@ -9,7 +9,6 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kPrefetchDistance = 8;
-constexpr double kBatchGrowthMax = 8;
 // The starts of a batch are cheap to search again, so the collector may defer them whenever time is up.
 constexpr double kBlockingTime = 0;
 constexpr double kElapsedTimeSlicesMax = 2;
@@ -26,8 +25,15 @@ BatchSearch::BatchSearch(PartitionClient& partitions, const GraphLayout& layout,
       collector_(collector),
       filter_(layout.vertex_count()) {
   const double degree = static_cast<double>(layout.edge_count()) / static_cast<double>(layout.vertex_count());
-  neighbors_per_start_ = 2 * std::pow(degree, limits.search_depth / 2.0);
-  nodes_per_start_ = neighbors_per_start_ / degree;
+  const double neighbors_per_start = std::pow(degree, limits.search_depth / 2.0);
+  set_start_count(neighbors_per_start, neighbors_per_start / degree);
+}
+
+void BatchSearch::set_start_count(double neighbors_per_start, double nodes_per_start) {
+  start_count_ = static_cast<uint32_t>(
+      std::max(1.0, std::min(static_cast<double>(limits_.inner_neighbor_count_target) / neighbors_per_start,
+                             static_cast<double>(limits_.inner_node_count_target) /
+                                 (nodes_per_start + limits_.search_depth))));
 }
 
 std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Direction direction) {
@@ -35,27 +41,57 @@ std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Dire
   return {&layers_[side * (limits_.search_depth - 1)], search.sides[direction].depth};
 }
 
-void BatchSearch::search_prefix(Vertex first_start, Vertex end_start) {
-  const auto node_count_target = static_cast<double>(limits_.batch_node_count_max) / 2;
-  const double start_count =
-      std::min(static_cast<double>(limits_.batch_neighbor_count_target) / neighbors_per_start_,
-               node_count_target / (nodes_per_start_ + limits_.search_depth));
-  first_start_ = first_start;
-  end_start_ = first_start + static_cast<Vertex>(std::clamp<double>(start_count, 1, end_start - first_start));
+void BatchSearch::search_prefix(const SearchTask& range) {
+  if (range.batch_start_count() != 0) start_count_ = range.batch_start_count();
+  first_start_ = range.first_start();
+  end_start_ = first_start_ + std::min(start_count_, range.end_start() - first_start_);
   start_searches();
-  for (unsigned depth = 2; depth < limits_.search_depth; ++depth) {
-    extend_searches(depth + 1 == limits_.search_depth);
-  }
-
-  const double searched_count = end_start_ - first_start_;
-  neighbors_per_start_ = std::max(static_cast<double>(neighbor_count_ + 1) / searched_count,
-                                  neighbors_per_start_ / kBatchGrowthMax);
-  nodes_per_start_ = static_cast<double>(graph_.get_node_count()) / searched_count;
+  for (unsigned depth = 3; depth < limits_.search_depth; ++depth) extend_searches(searches_, false);
+  const double start_count = end_start_ - first_start_;
+  set_start_count(static_cast<double>(neighbor_count_ + 1) / start_count,
+                  static_cast<double>(graph_.get_node_count()) / start_count);
 
   // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
   const size_t stack_position = tasks_.get_tasks().size();
+  for (std::span<const Search> rest = searches_; !rest.empty() && rest[0].start < end_start_;) {
+    const size_t count = count_chunk_searches(rest);
+    finish_searches(rest.first(count));
+    rest = rest.subspan(count);
+  }
+  reader_.release_rows();
+  if (end_start_ < range.end_start()) {
+    SearchTask rest = range;
+    rest.set_first_start(end_start_);
+    rest.set_batch_start_count(start_count_);
+    tasks_.insert_task(stack_position, rest);
+  }
+  for (const Vertex start : heavy_starts_) {
+    if (start < end_start_) tasks_.push_slices({{.start = start, .search_depth = limits_.search_depth}});
+  }
+}
+
+// The leading searches, at least one, whose last round is expected to fit.
+size_t BatchSearch::count_chunk_searches(std::span<const Search> searches) const {
+  const double node_count_max =
+      std::min(static_cast<double>(limits_.last_node_count_target),
+               static_cast<double>(limits_.last_neighbor_count_target) / (neighbors_per_row_ + 1));
+  double node_count = 0;
+  for (size_t count = 0; count < searches.size(); ++count) {
+    const Search& search = searches[count];
+    node_count += static_cast<double>(search.sides[search.select_side()].frontier_neighbor_count);
+    if (count > 0 && node_count > node_count_max) return count;
+  }
+  return searches.size();
+}
+
+// Runs the last round of some searches, collects their cycles, and releases that round's memory.
+void BatchSearch::finish_searches(std::span<const Search> searches) {
+  const LayeredGraph::Size inner_size = graph_.get_size();
+  const size_t inner_fetch_count = reader_.get_retained_fetch_count();
+  Array<Search> chunk(searches);
+  if (limits_.search_depth > 2) extend_searches(chunk, true);
   uint64_t flush_count = collector_.get_flush_count();
-  for (const Search& search : searches_) {
+  for (const Search& search : chunk) {
     match_sides(search);
     ComputePool::run_pending_jobs();
     if (std::exchange(flush_count, collector_.get_flush_count()) != collector_.get_flush_count() &&
@@ -64,11 +100,9 @@ void BatchSearch::search_prefix(Vertex first_start, Vertex end_start) {
       break;
     }
   }
-  reader_.release_rows();
-  tasks_.insert_range(stack_position, end_start_, end_start);
-  for (const Vertex start : heavy_starts_) {
-    if (start < end_start_) tasks_.push_slices({{.start = start, .search_depth = limits_.search_depth}});
-  }
+  graph_.truncate(inner_size);
+  rows_.resize(inner_size.node_count);
+  reader_.release_rows(inner_fetch_count);
 }
 
 void BatchSearch::start_searches() {
@@ -87,21 +121,18 @@ void BatchSearch::start_searches() {
     }
     searches_.push_back(search);
   }
-  fetch_frontiers(true);
+  fetch_frontiers(searches_, false);
 }
 
-void BatchSearch::extend_searches(bool is_last_round) {
+void BatchSearch::extend_searches(Array<Search>& searches, bool is_last_round) {
+  const size_t node_count_max =
+      is_last_round ? limits_.batch_node_count_max : limits_.batch_node_count_max / 2;
   size_t kept_count = 0;
-  for (Search& search : searches_) {
-    const auto& [forward, backward] = search.sides;
-    search.extended_side = std::pair(forward.frontier_walk_count, forward.depth) <
-                                   std::pair(backward.frontier_walk_count, backward.depth)
-                               ? kForward
-                               : kBackward;
+  for (Search& search : searches) {
+    search.extended_side = search.select_side();
     const uint64_t new_node_count = search.sides[search.extended_side].frontier_neighbor_count;
-    if (graph_.get_memory_bytes() / sizeof(LayeredGraph::Node) + new_node_count >
-        limits_.batch_node_count_max) {
-      if (kept_count > 0 && new_node_count < limits_.batch_node_count_max / 4) {
+    if (graph_.get_memory_bytes() / sizeof(LayeredGraph::Node) + new_node_count > node_count_max) {
+      if (kept_count > 0 && new_node_count < node_count_max / 4) {
         end_start_ = search.start;
         break;
       }
@@ -113,11 +144,11 @@ void BatchSearch::extend_searches(bool is_last_round) {
     } else {
       extend_side(search, search.extended_side);
     }
-    searches_[kept_count++] = search;
+    searches[kept_count++] = search;
     ComputePool::run_pending_jobs();
   }
-  searches_.resize(kept_count);
-  fetch_frontiers(false);
+  searches.resize(kept_count);
+  fetch_frontiers(searches, is_last_round);
 }
 
 void BatchSearch::extend_side(Search& search, Direction direction) {
@@ -142,11 +173,12 @@ void BatchSearch::extend_side(Search& search, Direction direction) {
   get_layers(search, direction).back() = {first_node, static_cast<uint32_t>(graph_.get_node_count())};
 }
 
-// Returns false if the search has outgrown its share of memory.
-bool BatchSearch::measure_frontier(Search& search, Direction direction, uint32_t& omitted_size_max) {
+// Adds the frontier's rows to the side's counts. Returns the size of the largest row that was omitted, or 0.
+uint32_t BatchSearch::measure_frontier(Search& search, Direction direction) {
   const Layer frontier = get_layers(search, direction).back();
   uint64_t neighbor_count = 0;
   float walk_count = 0;
+  uint32_t omitted_size_max = 0;
   for (uint32_t index = frontier.first_node; index < frontier.end_node; ++index) {
     neighbor_count += rows_[index].size;
     walk_count += graph_.get_node(index).walk_count * static_cast<float>(rows_[index].size);
@@ -155,37 +187,41 @@ bool BatchSearch::measure_frontier(Search& search, Direction direction, uint32_t
   search.sides[direction].frontier_walk_count = walk_count;
   search.sides[direction].frontier_neighbor_count = neighbor_count;
   search.sides[direction].neighbor_count += neighbor_count;
-  neighbor_count_ += std::min<uint64_t>(neighbor_count, limits_.start_neighbor_count_max);
-  return search.sides[0].neighbor_count + search.sides[1].neighbor_count <= limits_.start_neighbor_count_max;
+  return omitted_size_max;
 }
 
 // Fetches the requested rows. Drops the searches that cannot close a cycle, marks those that are too large as
 // heavy, and ends the batch before the first one whose rows did not fit.
-void BatchSearch::fetch_frontiers(bool is_first_round) {
+void BatchSearch::fetch_frontiers(Array<Search>& searches, bool is_last_round) {
   const size_t free_count =
-      limits_.batch_neighbor_count_max - std::min(neighbor_count_, limits_.batch_neighbor_count_max / 2);
+      limits_.batch_neighbor_count_max - std::min(neighbor_count_, limits_.batch_neighbor_count_max * 2 / 3);
   const auto partition_share = static_cast<uint32_t>(free_count / partition_count_);
   const size_t old_row_count = rows_.size();
-  const size_t old_neighbor_count = neighbor_count_;
   reader_.fetch_rows({.min_vertex = first_start_, .neighbor_count_max = partition_share}, rows_);
   size_t kept_count = 0;
-  for (Search& search : searches_) {
-    uint32_t omitted_size_max = 0;
-    if (is_first_round) measure_frontier(search, kBackward, omitted_size_max);
-    const bool is_light = measure_frontier(search, search.extended_side, omitted_size_max);
+  uint64_t fetched_count = 0;
+  for (Search& search : searches) {
+    const uint64_t old_count = search.get_neighbor_count();
+    const uint32_t root_omitted_size = old_row_count == 0 ? measure_frontier(search, kBackward) : 0;
+    const uint32_t omitted_size = std::max(root_omitted_size, measure_frontier(search, search.extended_side));
+    fetched_count +=
+        std::min<uint64_t>(search.get_neighbor_count() - old_count, limits_.start_neighbor_count_max);
     if (search.sides[kForward].neighbor_count == 0 || search.sides[kBackward].neighbor_count == 0) continue;
-    if (is_light && omitted_size_max == 0) {
-      searches_[kept_count++] = search;
-    } else if (!is_light || kept_count == 0 || omitted_size_max > partition_share / 2) {
+    const bool is_light = search.get_neighbor_count() <= limits_.start_neighbor_count_max;
+    if (is_light && omitted_size == 0) {
+      searches[kept_count++] = search;
+    } else if (!is_light || kept_count == 0 || omitted_size > partition_share / 2) {
       heavy_starts_.push_back(search.start);
     } else {
       end_start_ = search.start;
       break;
     }
   }
-  searches_.resize(kept_count);
-  neighbors_per_row_ = static_cast<double>(neighbor_count_ - old_neighbor_count) /
-                       static_cast<double>(rows_.size() - old_row_count + 1);
+  searches.resize(kept_count);
+  if (is_last_round) return;
+  neighbor_count_ += fetched_count;
+  neighbors_per_row_ =
+      static_cast<double>(fetched_count) / static_cast<double>(rows_.size() - old_row_count + 1);
 }
 
 // Calls `visit(vertex, node_index)` for every edge out of every layer of one side.

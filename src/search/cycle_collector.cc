@@ -47,6 +47,9 @@ class NodePrefetcher {
   size_t predecessor_end_ = 0;
 };
 
+// A walk adds at most `depth` nodes to a block.
+double get_walk_units(unsigned depth) { return (kAccountUnits + 2) * depth + 1; }
+
 // Removes and returns the leading matches of `meeting`.
 std::span<const Match> take_matches(std::span<const Match>& matches, Vertex meeting) {
   size_t count = 1;
@@ -118,9 +121,9 @@ bool CycleCollector::is_requested_pair(const NodeList& heads, const NodeList& ta
          length <= request_.max_length();
 }
 
-// A walk adds at most `depth` nodes to a block, and the two chunks of a group add at most half a block.
+// The two chunks of a group add at most half a block.
 double CycleCollector::get_chunk_walk_count_max(unsigned depth) const {
-  return static_cast<double>(limits_.block_size_max) / 4 / ((kAccountUnits + 2) * depth + 1);
+  return static_cast<double>(limits_.block_size_max) / 4 / get_walk_units(depth);
 }
 
 void CycleCollector::collect_meeting(Vertex meeting, std::span<const Match> forward,
@@ -257,6 +260,9 @@ void CycleCollector::add_groups(Vertex meeting, const NodeList& heads, const Nod
     for (std::span<const Match> remaining_tails = tails.matches; !remaining_tails.empty();) {
       double tail_walk_count = 0;
       const std::span tail_chunk = take_chunk(remaining_tails, tail_walk_count_max, tail_walk_count);
+      const double size_max =
+          head_walk_count * get_walk_units(heads.depth) + tail_walk_count * get_walk_units(tails.depth);
+      if (block_size_ + size_max > static_cast<double>(limits_.block_size_max)) flush_block();
       for (const Match match : head_chunk) node_stack_.push_back(copy_node(get_node_index(match), kForward));
       for (const Match match : tail_chunk) node_stack_.push_back(copy_node(get_node_index(match), kBackward));
       block_.add_group(slice_->start, meeting, std::span(node_stack_).first(head_chunk.size()),

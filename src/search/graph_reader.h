@@ -34,7 +34,8 @@ class GraphReader {
 
   // Appends the requested rows to `rows`, in order. They stay valid until release_rows.
   void fetch_rows(const RowSelection& selection, Array<Row>& rows);
-  void release_rows() { retained_answers_.clear(); }
+  size_t get_retained_fetch_count() const { return retained_answers_.size(); }
+  void release_rows(size_t kept_fetch_count = 0) { retained_answers_.resize(kept_fetch_count); }
 
   // No row request may be pending.
   void fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts);

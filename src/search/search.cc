@@ -59,8 +59,7 @@ class SearchWorker {
     const SearchTask task = tasks_.pop_task();
     const GraphLayout& layout = request_.layout();
     if (!task.has_slice()) {
-      get_blocking_pass<BatchSearch>(partitions_, layout, limits_, tasks_, collector_)
-          .search_prefix(task.first_start(), task.end_start());
+      get_blocking_pass<BatchSearch>(partitions_, layout, limits_, tasks_, collector_).search_prefix(task);
     } else if (task.slice().forward_depth() == 0) {
       blocking_pass_.emplace<std::monostate>();
       const std::vector<Slice> slices = plan_slices(partitions_, layout, limits_, task.first_start());
@@ -96,15 +95,18 @@ class SearchWorker {
     segment_->append(block);
   }
 
-  // The rest of a range is divided into parts of about one time slice, at the rate achieved so far.
+  // The rest of a range is divided into parts of about one time slice, at the rate achieved so far, but
+  // not into parts smaller than what this attempt achieved or than a batch, whichever is less.
   void list_children(SearchResult& result) const {
     for (const SearchTask& task : tasks_.get_tasks()) {
       const uint64_t start_count = task.end_start() - task.first_start();
       const double done_count = task.first_start() - request_.task().first_start();
       const double time_slice_count =
           static_cast<double>(start_count) * tasks_.get_elapsed() / std::max(done_count, 1.0);
-      const uint64_t child_count = std::min(
-          start_count, static_cast<uint64_t>(std::clamp(time_slice_count + 0.5, 1.0, kRangeChildCountMax)));
+      const double child_size_min = std::max(1.0, std::min<double>(done_count, task.batch_start_count()));
+      const auto child_count = static_cast<uint64_t>(
+          std::clamp(std::min(time_slice_count + 0.5, static_cast<double>(start_count) / child_size_min), 1.0,
+                     kRangeChildCountMax));
       for (uint64_t i = 0; i < child_count; ++i) {
         SearchTask& child = *result.add_children() = task;
         child.set_first_start(task.first_start() + start_count * i / child_count);

@@ -7,11 +7,11 @@ namespace roundtrip {
 namespace {
 
 // Every partition gets a query per round, so these amounts grow with the partition count.
-constexpr size_t kNeighborsPerPartition = size_t{96} << 10;
+constexpr size_t kNeighborsPerPartition = size_t{192} << 10;
 constexpr size_t kChunkNodesPerPartition = size_t{8} << 10;
-constexpr size_t kBlockUnitsPerPartition = size_t{16} << 10;
+constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 
-constexpr size_t kBatchNodeBytes = 56;  // the node, its row, its request and its share of the layer's index
+constexpr size_t kBatchNodeBytes = 48;  // the node, its row, its request and its share of the layer's index
 constexpr size_t kChunkNodeBytes = 96;  // the same, for the two nested chunks of a slice
 constexpr size_t kBlockUnitBytes = 32;
 constexpr size_t kTravellingPathBytes = 32;
@@ -28,11 +28,14 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes) {
 
   search_depth = std::max(request.max_length(), 2U);
 
-  // Rows take a fifth, and another fifth while this node serves as many to its peers.
-  batch_neighbor_count_max = blocking_bytes / 5 / vertex_bytes;
-  batch_neighbor_count_target =
-      std::min(batch_neighbor_count_max / 2, (partition_count + 2) * kNeighborsPerPartition);
-  batch_node_count_max = blocking_bytes * 2 / 5 / kBatchNodeBytes;
+  // A tenth is left for the answers that this node owes its peers.
+  batch_neighbor_count_max = blocking_bytes * 35 / 100 / vertex_bytes;
+  batch_node_count_max = blocking_bytes * 35 / 100 / kBatchNodeBytes;
+  const size_t neighbor_count_target = (partition_count + 1) * kNeighborsPerPartition;
+  inner_neighbor_count_target = std::min(batch_neighbor_count_max * 2 / 5, 2 * neighbor_count_target);
+  inner_node_count_target = batch_node_count_max * 3 / 10;
+  last_neighbor_count_target = std::min(batch_neighbor_count_max * 2 / 5, neighbor_count_target);
+  last_node_count_target = batch_node_count_max / 2;
   start_neighbor_count_max = blocking_bytes / 5 / sizeof(uint64_t);
 
   chunk_node_count_max =
@@ -43,7 +46,7 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes) {
   // The installed waves and the assembled cycles take the other half.
   path_queue_bytes = path_bytes / 4;
   block_size_max = std::min(block_bytes / kBlockUnitBytes, kBlockPathCountMax / 2);
-  block_size_target = std::min(block_size_max / 2, (partition_count + 8) * kBlockUnitsPerPartition);
+  block_size_target = std::min(block_size_max, (partition_count + 8) * kBlockUnitsPerPartition);
   block_pair_count_target =
       request.send_paths() ? static_cast<double>(path_queue_bytes) / kTravellingPathBytes : 0x1p27;
   meeting_pair_count_max = request.send_paths() ? 0x1p26 : 0x1p31;

@@ -13,7 +13,11 @@ struct SearchLimits {
   unsigned search_depth;  // the sum of the two sides' depths
 
   // Batches of light start vertices.
-  size_t batch_neighbor_count_target;  // large enough for efficient messages, small enough for the caches
+  // The targets are large enough for efficient messages and small enough for the caches.
+  size_t inner_neighbor_count_target;  // all rounds but the last
+  size_t inner_node_count_target;
+  size_t last_neighbor_count_target;  // one chunk of the last round
+  size_t last_node_count_target;
   size_t batch_neighbor_count_max;
   size_t batch_node_count_max;
   size_t start_neighbor_count_max;  // a start vertex above it is heavy

@@ -23,11 +23,8 @@ class TaskStack {
 
   const std::vector<SearchTask>& get_tasks() const { return tasks_; }
   void push_task(const SearchTask& task) { tasks_.push_back(task); }
-  void insert_range(size_t position, Vertex first_start, Vertex end_start) {
-    if (first_start == end_start) return;
-    SearchTask& task = *tasks_.emplace(tasks_.begin() + static_cast<ptrdiff_t>(position));
-    task.set_first_start(first_start);
-    task.set_end_start(end_start);
+  void insert_task(size_t position, const SearchTask& task) {
+    tasks_.insert(tasks_.begin() + static_cast<ptrdiff_t>(position), task);
   }
   void push_slices(const std::vector<Slice>& slices) {
     for (const Slice& slice : slices) push_task(slice.to_task());
