@@ -8,7 +8,8 @@ byte costs about 9 ns of CPU on a one-core VM.
 
 ## Options
 
-Only the last row was built. The others were compared on paper from those counters, so their figures are estimates.
+The last row was built first, and the filter was added to it later (below). The figures in this table are estimates
+from those counters.
 
 | Design | Wire bytes, G = 8 | Other costs |
 |---|---|---|
@@ -55,10 +56,33 @@ Only the plain loads differ by more than the noise. A ring-buffer pipeline that 
 same share of the profile as the chunks (33% against 32%). Sorting the keys did not make random reads faster in a
 micro-benchmark (5.6 against 5.5 ns). The SIMD compare was dropped.
 
-## Not tried yet: fewer bytes
+## A filter with the last fetch
+
+On one-core VMs a byte turned out to cost 12 to 15 ns, so the 77 GB of the first version cost as much as the search
+itself. In a search's last round the other side is complete, and the worker can send a Bloom filter of it (2 to 14
+bits per vertex, two probes in one word). Each search picks the size that minimizes its bytes, or none.
+
+| Queries and answers for rows | Without | With |
+|---|---|---|
+| `powerlaw-10m`, G = 8 | 1.81 GB, 12.9 CPU s | 1.37 GB, 14.7 CPU s |
+| `powerlaw-10m`, G = 16 | about 1.94 GB (scaled from G = 8) | 1.63 GB |
+
+That is 4 ns of CPU per byte saved: a gain on separate machines, and a small loss over loopback. It is always on,
+because separate machines are the product. With it, the whole search of `powerlaw-300m` moves 53.7 GB of queries and
+answers at G = 8 and 80 MiB per worker.
+
+## Fewer messages
+
+A query and its answer cost about 0.5 ms of CPU on the VMs. Four of a batch's five rounds are small, and each attempt
+began with a small batch and grew it 8 times per step; with 0.1 to 0.5 s time slices many attempts never reached full
+size, and their slow rate made them split the rest of the range still finer. Now a child task carries the batch size,
+several last rounds share one set of inner rounds, and a block fills its whole budget before its accounts are fetched.
+Together: 49,796 queries fell to 32,900 on `powerlaw-10m` at G = 16. `separate-machines.md` has the effect on time.
+
+## Not tried yet: fingerprints
 
 Of 16.7M starts, those after the first 3,000 cause 46 GB of rows and close only 4.6M cycles. For their last fetch the
 server could send a sorted, delta-coded set of fingerprints (about 7 bits per edge), and send whole vertices only for
 the fingerprints that the worker finds on its other side. That is about 11 bits per edge instead of 24, for a second
 read of each row. Plain 16-bit fingerprints do not pay: with 300 to 3,000 vertices on the other side, 5% to 40% of
-the rows would need a second fetch.
+the rows would need a second fetch. Unlike the filter, fingerprints would also help at the full job's G.
