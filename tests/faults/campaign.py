@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -74,6 +75,8 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=get_default_program_path())
     parser.add_argument("--keep", action="store_true", help="also keep the files of the cases that pass")
     arguments = parser.parse_args()
+    # The cases end with this process.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     if reason := prepare_sandbox():
         sys.exit(reason)
     output_directory = arguments.output or Path(tempfile.mkdtemp(prefix="roundtrip-faults-", dir="/dev/shm"))

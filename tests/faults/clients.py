@@ -84,6 +84,7 @@ class Recorder:
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
+            self._close_idle_connections(node)
             outcome = {"error": describe_transport_error(error)}
         else:
             self._release_connection(node, connection)
@@ -115,6 +116,12 @@ class Recorder:
             idle.append(connection)
             if len(idle) > IDLE_CONNECTION_COUNT_MAX:
                 idle.pop(0).close()
+
+    def _close_idle_connections(self, node: str) -> None:
+        """They may be to an earlier process of the node, and would fail requests long after its restart."""
+        with self._lock:
+            for connection in self._idle_connections.pop(node, []):
+                connection.close()
 
     def _parse_reply(self, event_type: str, response: http.client.HTTPResponse, content: bytes) -> Any:
         """A stream is recorded as a hash of its rows. Each distinct list of ranks is also recorded once."""

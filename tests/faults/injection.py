@@ -41,6 +41,11 @@ class Injection:
             self._arm_crash_point()
 
     def run_fault(self, job: str) -> None:
+        with self.apply_fault(job):
+            time.sleep(self._fault.duration_seconds)
+
+    @contextlib.contextmanager
+    def apply_fault(self, job: str) -> Iterator[None]:
         testbed, fault = self._testbed, self._fault
         time.sleep(fault.delay_seconds)
         self._machines = self._machines or self._select_machines()
@@ -48,7 +53,7 @@ class Injection:
         nodes = [machine.id for machine in self._machines]
         testbed.history.record_event("fault", **asdict(fault), nodes=nodes, phase=phase)
         with contextlib.contextmanager(getattr(self, f"inject_{fault.kind}"))():
-            time.sleep(fault.duration_seconds)
+            yield
         testbed.history.record_event("fault_removed", kind=fault.kind, nodes=nodes)
 
     def _select_machines(self) -> list[Machine]:
@@ -75,6 +80,9 @@ class Injection:
             return testbed.find_machines(storing + serving)
         candidates = (serving if target == "cell_leader" else storing) or storing
         return [choose(testbed.find_machines(candidates) or testbed.machines)]
+
+    def _select_other_machine(self) -> Machine:
+        return self._generator.choice(self._testbed.list_other_machines(self._machines) or self._machines)
 
     def _arm_crash_point(self) -> None:
         """A crash point is set when a node starts. Any seed may become the coordinator, so all get it."""
@@ -182,12 +190,17 @@ class Injection:
         yield
 
     def inject_partition(self) -> Iterator[None]:
-        """The target is cut off alone, with one more machine, or only from one other machine."""
-        testbed = self._testbed
-        other = self._generator.choice(testbed.list_other_machines(self._machines) or testbed.machines)
-        variant = self._generator.choice(("alone", "alone", "accompanied", "one_link"))
-        side = [*self._machines, other] if variant == "accompanied" else self._machines
-        with testbed.cut_links(side, other_side=[other] if variant == "one_link" else None):
+        with self._testbed.cut_links(self._machines):
+            yield
+
+    def inject_group_partition(self) -> Iterator[None]:
+        """One more machine is on the target's side."""
+        with self._testbed.cut_links([*self._machines, self._select_other_machine()]):
+            yield
+
+    def inject_partial_partition(self) -> Iterator[None]:
+        """The target is cut off from one machine, and all others reach both."""
+        with self._testbed.cut_links(self._machines, other_side=[self._select_other_machine()]):
             yield
 
     def inject_one_way_partition(self) -> Iterator[None]:

@@ -1,6 +1,7 @@
 """One simulated machine: a network namespace, a disk, a wall clock, and a node with its etcd member."""
 
 import contextlib
+import re
 import signal
 import struct
 import subprocess
@@ -80,6 +81,11 @@ class Machine:
             if self._process and self._process.poll() is None:
                 return processes.get_process_tree(self._process.pid)
         return []
+
+    def is_in_quorum(self) -> bool:
+        """Whether the node's etcd member, if it has one, has nothing to wait for."""
+        reasons = re.findall(r"metadata.member_status .*wait_reason=(.*)", self.log_path.read_text())
+        return bool(not reasons or reasons[-1] == '""')
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         processes.send_signal(self.list_processes(), signal_number)

@@ -30,11 +30,13 @@ CASE_TIMEOUT_SECONDS = 900
 REQUIRED_COMMANDS = {
     "unshare": "util-linux",
     "nsenter": "util-linux",
+    "setpriv": "util-linux",
     "mount": "mount",
     "ip": "iproute2",
     "nft": "nftables",
 }
 UNSHARE_COMMAND = (
+    *("setpriv", "--pdeathsig", "KILL"),
     *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
     *(() if os.geteuid() == 0 else ("--user", "--map-root-user")),
 )
@@ -98,6 +100,9 @@ def run_case(case: str, directory: Path, program_path: Path) -> Outcome:
             stdout=log,
             stderr=log,
             timeout=CASE_TIMEOUT_SECONDS,
+            # Linux divides CPU time among sessions, so all cases together would get the share of one node
+            # of a local cluster.
+            start_new_session=True,
             check=False,
         )
     if not (directory / "outcome.json").exists():

@@ -7,7 +7,9 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from tests.faults.history import PHASES, Event
+from tests.faults.injection import Injection
 from tests.faults.machine import Machine
+from tests.faults.schedule import Fault
 from tests.faults.testbed import SEED_COUNT, Setup, Testbed
 
 SEARCH = PHASES.index("search")
@@ -17,6 +19,10 @@ HOLD_SECONDS = 4
 HELD_SYNC_MICROSECONDS = 1_000_000
 # No scrubber runs during a scenario that has it.
 NO_SCRUB_SECONDS = 86400
+LASTING_KINDS = (
+    *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
+    *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
+)
 
 
 @contextlib.contextmanager
@@ -164,13 +170,8 @@ def replace_every_disk(testbed: Testbed) -> None:
     for machine in testbed.machines:
         testbed.replace_disk(machine)
         machine.start()
-        testbed.workload.request_until_answered("status", job, machine.endpoint)
+        testbed.wait_until_healthy(job)
         testbed.wait_until_repaired()
-        if machine.index < SEED_COUNT:
-            testbed.workload.wait_until(
-                (machine.disk.directory / f"metadata/member-{machine.index}/has-joined").exists,
-                f"the etcd member of {machine.id} has caught up",
-            )
 
 
 def corrupt_every_disk(testbed: Testbed) -> None:
@@ -266,9 +267,7 @@ def look_up_during_failures(testbed: Testbed) -> None:
             while time.monotonic() < deadline:
                 testbed.clients.look_up_components(generator, generator.choice(others).endpoint, job)
                 time.sleep(0.01)
-        for node in testbed.endpoints:
-            testbed.workload.request_until_answered("status", job, node)
-        testbed.wait_until_all_up()
+        testbed.wait_until_healthy(job)
 
 
 def roll_back_with_lagging_member(testbed: Testbed) -> None:
@@ -287,14 +286,58 @@ def roll_back_with_lagging_member(testbed: Testbed) -> None:
     current.start()
 
 
+def wait_for_successor(testbed: Testbed, coordinator: Machine) -> None:
+    testbed.wait_for_cluster(
+        "another coordinator answers", lambda cluster: cluster["coordinator"] != coordinator.id
+    )
+
+
 def depose_committing_coordinator(testbed: Testbed) -> None:
     """The coordinator receives results that it cannot commit, until its successor has finished the job."""
     for _ in range(3):
         job = testbed.submit_job()
         testbed.workload.wait_for_progress(job, SEARCH + 0.01)
-        with testbed.cut_metadata_links([testbed.find_coordinator()]):
+        coordinator = testbed.find_coordinator()
+        with testbed.cut_metadata_links([coordinator]):
+            wait_for_successor(testbed, coordinator)
             testbed.workload.wait_for_progress(job)
         time.sleep(HOLD_SECONDS)
+
+
+def complete_jobs_during_faults(testbed: Testbed, target: str) -> None:
+    """No fault of one machine holds a job up: each stays in force until a job is complete."""
+    generator = random.Random(testbed.setup.seed)
+    for kind in LASTING_KINDS:
+        job = testbed.submit_job()
+        testbed.workload.wait_for_progress(job, generator.choice((0, 1, 2, SEARCH, SEARCH + 0.3)))
+        with Injection(testbed, Fault(kind, target, 0, 0, generator.randrange(1 << 32))).apply_fault(job):
+            testbed.workload.wait_for_progress(job)
+        testbed.wait_until_healthy(job)
+
+
+def outlast_coordinator_faults(testbed: Testbed) -> None:
+    complete_jobs_during_faults(testbed, "coordinator")
+
+
+def outlast_worker_faults(testbed: Testbed) -> None:
+    complete_jobs_during_faults(testbed, "worker")
+
+
+def crash_during_recovery(testbed: Testbed) -> None:
+    """Hits the crash points that only the recovery from another fault reaches."""
+    job = run_complete_job(testbed)
+    for crash_point in ("metadata.data_discarded", "metadata.admitted", "storage.before_copy_finish"):
+        machine = testbed.machines[-1 if crash_point.startswith("storage") else 0]
+        machine.kill()
+        if crash_point == "metadata.data_discarded":
+            for path in machine.disk.directory.glob("metadata/**/*.wal"):
+                path.write_bytes(random.Random(0).randbytes(4096))
+        else:
+            testbed.replace_disk(machine)
+        machine.start(crash_point)
+        testbed.wait_for_crash(crash_point)
+        testbed.wait_until_healthy(job)
+        testbed.wait_until_repaired()
 
 
 def inject_no_fault(testbed: Testbed) -> None:
@@ -304,7 +347,10 @@ def inject_no_fault(testbed: Testbed) -> None:
 Scenario = tuple[Callable[[Testbed], None], Setup]
 
 SCENARIOS: dict[str, Scenario] = {
-    f"{run.__name__}-{strategy}": (run, Setup(1000 + index, strategy, node_count, partition_count, **options))
+    f"{run.__name__}-{strategy}": (
+        run,
+        Setup(1000 + 2 * index + (strategy == "dfs"), strategy, node_count, partition_count, **options),
+    )
     for index, (run, strategies, node_count, partition_count, options) in enumerate(
         [
             (cut_off_partition, ("join", "dfs"), 8, 4, {}),
@@ -317,6 +363,9 @@ SCENARIOS: dict[str, Scenario] = {
             (look_up_during_failures, ("join",), 6, 3, {}),
             (roll_back_with_lagging_member, ("join",), 5, 2, {}),
             (depose_committing_coordinator, ("join",), 5, 2, {}),
+            (outlast_coordinator_faults, ("join", "dfs"), 6, 2, {}),
+            (outlast_worker_faults, ("join", "dfs"), 6, 3, {}),
+            (crash_during_recovery, ("join",), 4, 2, {}),
             (inject_no_fault, ("join", "dfs"), 6, 3, {}),
         ]
     )

@@ -10,8 +10,8 @@ from tests.faults.testbed import Setup
 FAULT_KINDS = (
     *("kill", "power_loss", "pause", "restart", "cluster_kill"),
     *("wiped_disk", "rolled_back_disk", "flipped_bits", "full_disk", "slow_disk"),
-    *("partition", "one_way_partition", "metadata_partition", "connection_reset", "clock_jump"),
-    *("etcd_kill", "crash_point"),
+    *("partition", "group_partition", "partial_partition", "one_way_partition", "metadata_partition"),
+    *("connection_reset", "clock_jump", "etcd_kill", "crash_point"),
 )
 # A schedule has at most one of these, on one machine, so it never destroys the last copy of confirmed data.
 DESTRUCTIVE_KINDS = ("wiped_disk", "rolled_back_disk", "flipped_bits")

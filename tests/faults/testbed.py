@@ -59,6 +59,7 @@ class Testbed:
         self.workload = Workload(self.recorder, self.clients, self.endpoints, setup.seed)
         # Makes each observation of the disks atomic with respect to the faults that damage them.
         self._disk_lock = threading.Lock()
+        self._hit_crash_points: set[str] = set()
         self._stop_event = threading.Event()
         # By node and blob ID: the hash of a file after a bit of it was flipped.
         self._flipped_hashes: dict[tuple[str, str], str | None] = {}
@@ -184,7 +185,7 @@ class Testbed:
             self.history.record_event("damage", node=machine.id, blob_ids=blob_ids)
 
     def observe_disks(self) -> dict[str, dict[str, str]]:
-        """Return the hashes of the copies without a flipped bit, by blob ID and node. Record the segments'."""
+        """Return the hashes of the intact copies, by blob ID and node. Record those of the segments."""
         with self._disk_lock:
             invoked = self.history.get_time()
             copies: dict[str, dict[str, str]] = {}
@@ -209,6 +210,16 @@ class Testbed:
                 {node["id"] for node in cluster["nodes"] if node["state"] != "down"} >= expected_ids
             ),
         )
+
+    def wait_for_crash(self, crash_point: str) -> None:
+        self.workload.wait_until(lambda: crash_point in self._hit_crash_points, f"a node hits {crash_point}")
+
+    def wait_until_healthy(self, job: str) -> None:
+        """Afterwards the cluster tolerates the loss of any one machine again."""
+        for machine in self.machines:
+            self.workload.request_until_answered("status", job, machine.endpoint)
+            self.workload.wait_until(machine.is_in_quorum, f"the etcd member of {machine.id} is in a quorum")
+        self.wait_until_all_up()
 
     def wait_until_repaired(self) -> None:
         """With all jobs complete: every blob has its copies again, and nothing else remains on the disks."""
@@ -286,6 +297,7 @@ class Testbed:
         exit_code, crash_point = outcome
         if crash_point and exit_code == -signal.SIGKILL:
             self.history.record_event("crash", node=machine.id, crash_point=crash_point)
+            self._hit_crash_points.add(crash_point)
         else:
             self.history.record_event("failure", node=machine.id, message=f"the node exited with {exit_code}")
         machine.start()

@@ -1,0 +1,141 @@
+"""Builds variants of the program that each have one bug, to show that the fault tests detect it.
+
+The edited copies of the sources are compiled into a scratch directory and linked ahead of the libraries of an
+existing build, so neither the sources nor that build change.
+"""
+
+import json
+import shlex
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.harness.program import REPOSITORY_ROOT
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    case: str
+    violated_promise: str
+    # (file below src, text that occurs once in it, replacement). Some disable a check of the program's own.
+    edits: list[tuple[str, str, str]]
+
+
+EVERY_TENTH_CALL = "static std::atomic<int> call_count; ++call_count % 10 == 1"
+
+PLANTED_BUGS = {
+    "commit_with_one_copy": PlantedBug(
+        "inject_no_fault-join",
+        "P2",
+        [
+            ("cluster/node/node_services.cc", "{.copy_count = options.copy_count,", "{.copy_count = 1,"),
+            ("cluster/coordinator/attempt.cc", "replicas.size() < copy_count", "replicas.empty()"),
+        ],
+    ),
+    "commit_without_fencing": PlantedBug(
+        "depose_committing_coordinator-join",
+        "P2",
+        [
+            (
+                "metadata/fenced_store.cc",
+                "  validate_transaction(transaction);",
+                """Transaction unfenced;
+                unfenced.operations = transaction.operations;
+                while (store_.commit_transaction(unfenced, kReadTimeoutMin).outcome !=
+                       TransactionOutcome::kCommitted) std::this_thread::sleep_for(kRetryDelay);
+                return true;""",
+            ),
+            (
+                "cluster/node/transaction_writer.cc",
+                "store_.confirm_epoch();",
+                'store_.commit_transaction(Transaction().put_value("unfenced", ""));',
+            ),
+            (
+                "cluster/node/transaction_writer.cc",
+                "while (!store_.is_deposed()) {",
+                "while (!store_.is_deposed() || queued_count_ > 0) {",
+            ),
+        ],
+    ),
+    "dropped_batch": PlantedBug(
+        "inject_no_fault-dfs",
+        "P1",
+        [
+            (
+                "search/path_router.cc",
+                "queues_[(length + 1) % 2].push_batch(batch);",
+                f"if ({EVERY_TENTH_CALL}) return; queues_[(length + 1) % 2].push_batch(batch);",
+            ),
+            ("search/path_router.cc", "written_count != assembler_.get_cycle_count()", "false"),
+        ],
+    ),
+    "duplicated_batch": PlantedBug(
+        "inject_no_fault-join",
+        "P1",
+        [
+            (
+                "results/segment_writer.cc",
+                "replace_vertices_with_indexes(graph);",
+                f"""if ({EVERY_TENTH_CALL}) {{
+                  for (size_t index = 0, count = graph.groups.size(); index < count; ++index)
+                    graph.groups.push_back(CycleGraph::Group(graph.groups[index]));
+                }}
+                replace_vertices_with_indexes(graph);""",
+            )
+        ],
+    ),
+    "stale_progress_read": PlantedBug(
+        "depose_committing_coordinator-join",
+        "P3",
+        [
+            (
+                "cluster/coordinator/coordinator.cc",
+                "context_.environment.confirm_writes(std::move(send_reply));",
+                "send_reply();",
+            )
+        ],
+    ),
+}
+
+
+def build_planted_bug(bug: PlantedBug, build_directory: Path, output_directory: Path) -> Path:
+    """Return the program with `bug`. `build_directory` must be up to date."""
+    sources: dict[Path, str] = {}
+    for name, text, replacement in bug.edits:
+        path = REPOSITORY_ROOT / "src" / name
+        source = sources.get(path) or path.read_text()
+        assert source.count(text) == 1, (
+            f"update the planted bug: {name} has {text!r} {source.count(text)} times"
+        )
+        sources[path] = source.replace(text, replacement)
+
+    compile_commands = {
+        Path(entry["file"]): entry["command"]
+        for entry in json.loads((build_directory / "compile_commands.json").read_text())
+    }
+    objects = []
+    for path, source in sources.items():
+        edited_path = output_directory / path.name
+        edited_path.write_text("#include <atomic>\n#include <thread>\n" + source)
+        objects.append(f"{edited_path}.o")
+        command = shlex.split(compile_commands[path])
+        subprocess.run(
+            [*command[: command.index("-o")], "-w", "-o", objects[-1], "-c", edited_path],
+            cwd=build_directory,
+            check=True,
+        )
+
+    program_path = output_directory / "roundtrip"
+    commands = subprocess.check_output(
+        ["ninja", "-t", "commands", "-s", "bin/roundtrip"], cwd=build_directory, text=True
+    )
+    command = [
+        word for word in shlex.split(commands) if word not in (":", "&&") and "--dependency-file" not in word
+    ]
+    index = command.index("-o")
+    subprocess.run(
+        [*command[:index], *objects, "-o", program_path, *command[index + 2 :]],
+        cwd=build_directory,
+        check=True,
+    )
+    return program_path
