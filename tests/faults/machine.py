@@ -16,6 +16,7 @@ from tests.faults.disk import Disk
 from tests.faults.network import Network
 from tests.harness import processes
 from tests.harness.program import Program
+from tests.harness.waiting import wait_until
 
 PEER_PORT = 7400
 STOP_TIMEOUT_SECONDS = 120
@@ -61,6 +62,7 @@ class Machine:
         self._environment = program.get_environment() | {"FAULT_SHIM_FILE": str(self._shim_path)}
         self._process: subprocess.Popen[bytes] | None = None
         self._crash_point = ""
+        self._log_offset = 0
 
     def configure_shim(self, **changes: int) -> None:
         with self.lock, self._shim_path.open("r+b") as file:
@@ -71,6 +73,7 @@ class Machine:
         """Start the node unless it has been started. `crash_point` is NAME:N; see base/crash_point.h."""
         with self.lock, self.log_path.open("a") as log:
             if not self._process:
+                self._log_offset = log.tell()
                 environment = self._environment | {"ROUNDTRIP_CRASH_POINT": crash_point}
                 self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
                 self._crash_point = crash_point
@@ -83,9 +86,9 @@ class Machine:
         return []
 
     def is_in_quorum(self) -> bool:
-        """Whether the node's etcd member, if it has one, has nothing to wait for."""
-        reasons = re.findall(r"metadata.member_status .*wait_reason=(.*)", self.log_path.read_text())
-        return bool(not reasons or reasons[-1] == '""')
+        """Whether the node's etcd member has nothing to wait for."""
+        reasons = re.findall(r"metadata.member_status .*wait_reason=(.*)", self._read_process_log())
+        return reasons[-1:] == ['""']
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         processes.send_signal(self.list_processes(), signal_number)
@@ -110,9 +113,14 @@ class Machine:
         """Stop the node with SIGTERM. Unless its exit code is 0, take_exit reports it."""
         with self.lock:
             self.send_signal(signal.SIGCONT)
-            if self._process:
-                self._process.terminate()
-                if self._process.wait(STOP_TIMEOUT_SECONDS) == 0:
+            if process := self._process:
+                # Before that line the process may not have installed its signal handler.
+                wait_until(
+                    lambda: "node_started" in self._read_process_log() or process.poll() is not None,
+                    f"{self.id} has started",
+                )
+                process.terminate()
+                if process.wait(STOP_TIMEOUT_SECONDS) == 0:
                     self._reap_process()
 
     def take_exit(self) -> tuple[int, str] | None:
@@ -121,6 +129,9 @@ class Machine:
             if not self._process or self._process.poll() is None:
                 return None
             return self._reap_process(), self._crash_point
+
+    def _read_process_log(self) -> str:
+        return self.log_path.read_bytes()[self._log_offset :].decode(errors="replace")
 
     def _reap_process(self) -> int:
         assert self._process

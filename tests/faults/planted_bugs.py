@@ -25,7 +25,7 @@ EVERY_TENTH_CALL = "static std::atomic<int> call_count; ++call_count % 10 == 1"
 
 PLANTED_BUGS = {
     "commit_with_one_copy": PlantedBug(
-        "inject_no_fault-join",
+        "count_copies_at_commit-join",
         "P2",
         [
             ("cluster/node/node_services.cc", "{.copy_count = options.copy_count,", "{.copy_count = 1,"),

@@ -140,6 +140,12 @@ def run_case_in_sandbox(case: str, directory: Path, program_path: Path) -> Outco
     (directory / "disks").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "none", directory / "disks"], check=True)
     testbed = Testbed(setup, directory, Program(program_path), compile_shim(directory))
+    oracle = solve_graph(generate_edges(setup.seed))
+
+    def require_no_violation() -> None:
+        assert not check_history(read_history(directory / "history.jsonl"), oracle), "stopped at a violation"
+
+    testbed.workload.on_slow_wait = require_no_violation
     threading.excepthook = lambda raised: testbed.history.record_event(
         "failure", message=f"a thread of the harness raised {raised.exc_value!r}"
     )
@@ -151,7 +157,7 @@ def run_case_in_sandbox(case: str, directory: Path, program_path: Path) -> Outco
         traceback.print_exc()
         testbed.history.record_event("failure", message=str(error))
     events = read_history(directory / "history.jsonl")
-    violations = check_history(events, solve_graph(generate_edges(setup.seed)))
+    violations = check_history(events, oracle)
     summary = summarize_history(events) | {
         "faults": [
             [event["kind"], event["target"], event["phase"]] for event in events if event["type"] == "fault"

@@ -19,6 +19,7 @@ HOLD_SECONDS = 4
 HELD_SYNC_MICROSECONDS = 1_000_000
 # No scrubber runs during a scenario that has it.
 NO_SCRUB_SECONDS = 86400
+OBSERVED_SEGMENT_COUNT = 10
 LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
     *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
@@ -340,6 +341,20 @@ def crash_during_recovery(testbed: Testbed) -> None:
         testbed.wait_until_repaired()
 
 
+def count_copies_at_commit(testbed: Testbed) -> None:
+    """The disks are observed right after each commit, and are so slow that no repair can finish first."""
+    job = testbed.reach_progress(SEARCH)
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+
+    def observe_segments() -> bool:
+        reply = testbed.workload.request_until_answered("segments", job)
+        testbed.observe_disks()
+        return len(reply["segments"]) >= OBSERVED_SEGMENT_COUNT or not reply["partial"]
+
+    testbed.workload.wait_until(observe_segments, f"{OBSERVED_SEGMENT_COUNT} segments are committed")
+    set_sync_delay(testbed, 0)
+
+
 def inject_no_fault(testbed: Testbed) -> None:
     testbed.submit_job()
 
@@ -367,6 +382,7 @@ SCENARIOS: dict[str, Scenario] = {
             (outlast_worker_faults, ("join", "dfs"), 6, 3, {}),
             (crash_during_recovery, ("join",), 4, 2, {}),
             (inject_no_fault, ("join", "dfs"), 6, 3, {}),
+            (count_copies_at_commit, ("join",), 6, 3, {}),
         ]
     )
     for strategy in strategies

@@ -218,6 +218,7 @@ class Testbed:
         """Afterwards the cluster tolerates the loss of any one machine again."""
         for machine in self.machines:
             self.workload.request_until_answered("status", job, machine.endpoint)
+        for machine in self.machines[:SEED_COUNT]:
             self.workload.wait_until(machine.is_in_quorum, f"the etcd member of {machine.id} is in a quorum")
         self.wait_until_all_up()
 

@@ -10,6 +10,7 @@ from tests.faults.history import PHASES
 
 # How long the cluster may take for one step of progress once every fault has been removed.
 RECOVERY_TIMEOUT_SECONDS = 180
+SLOW_WAIT_SECONDS = 20
 RETRY_INTERVAL_SECONDS = 0.1
 FINAL_LOOKUP_COUNT = 100
 COMPLETE = PHASES.index("done")
@@ -22,6 +23,8 @@ class Workload:
 
     def __init__(self, recorder: Recorder, clients: Clients, endpoints: list[str], seed: int) -> None:
         self.recorder, self.clients, self.endpoints = recorder, clients, endpoints
+        # Called once in each wait that lasts SLOW_WAIT_SECONDS. It may raise, to end a test that has failed.
+        self.on_slow_wait: Callable[[], None] = lambda: None
         self._generator = random.Random(f"workload {seed}")
 
     def wait_until(
@@ -30,9 +33,11 @@ class Workload:
         description: str,
         interval_seconds: float = RETRY_INTERVAL_SECONDS,
     ) -> T:
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        start_time, is_slow = time.monotonic(), False
         while not (value := probe()):
-            if time.monotonic() > deadline:
+            if not is_slow and (is_slow := time.monotonic() > start_time + SLOW_WAIT_SECONDS):
+                self.on_slow_wait()
+            if time.monotonic() > start_time + RECOVERY_TIMEOUT_SECONDS:
                 raise TimeoutError(f"timeout after {RECOVERY_TIMEOUT_SECONDS} s waiting until {description}")
             time.sleep(interval_seconds)
         return value
