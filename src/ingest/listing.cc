@@ -24,6 +24,21 @@ std::string get_file_name(const std::string& path) { return path.substr(path.rfi
 
 bool is_hidden_name(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
 
+[[noreturn]] void throw_dangling_link(const std::string& path) {
+  throw Error(ErrorCode::kInvalidInput, "{}: the symbolic link has no target", path);
+}
+
+// A glob must not skip `missing_path` if it is missing because a link, such as one to a volume that is not
+// mounted, has no target.
+void check_no_dangling_link(const std::string& missing_path) {
+  if (is_s3_path(missing_path)) return;
+  std::error_code ignored;
+  for (std::filesystem::path path = missing_path; path.has_relative_path() && !exists(path, ignored);
+       path = path.parent_path()) {
+    if (is_symlink(path, ignored)) throw_dangling_link(path);
+  }
+}
+
 // Collects the regular files that paths denote.
 class PathExpander {
  public:
@@ -43,13 +58,18 @@ class PathExpander {
     const size_t glob_index = pattern.find_first_of(kGlobCharacters, literal_size);
     if (glob_index == std::string::npos) {
       const PathInfo info = file_system_.get_info(pattern);
-      return info.type == FileType::NotFound ? 0 : add_path(info, 0);
+      if (info.type != FileType::NotFound) return add_path(info, 0);
+      check_no_dangling_link(pattern);
+      return 0;
     }
     const size_t name_begin = pattern.rfind('/', glob_index) + 1;
     const size_t name_end = std::min(pattern.find('/', glob_index), pattern.size());
     const std::string directory = pattern.substr(0, name_begin);
     const std::string name_pattern = pattern.substr(name_begin, name_end - name_begin);
-    if (file_system_.get_info(directory).type != FileType::Directory) return 0;
+    if (file_system_.get_info(directory).type != FileType::Directory) {
+      check_no_dangling_link(directory);
+      return 0;
+    }
 
     size_t file_count = 0;
     for (const PathInfo& entry : file_system_.list_directory(directory)) {
@@ -58,6 +78,8 @@ class PathExpander {
       if (name != name_pattern && fnmatch(name_pattern.c_str(), name.c_str(), 0) != 0) continue;
       if (name_end == pattern.size()) {
         file_count += add_path(entry, 0);
+      } else if (entry.type == FileType::NotFound) {
+        throw_dangling_link(entry.file.path());
       } else if (entry.type == FileType::Directory) {
         file_count += add_glob(entry.file.path() + pattern.substr(name_end), entry.file.path().size());
       }
@@ -74,10 +96,9 @@ class PathExpander {
       files_.emplace(path, info.file);
       return 1;
     }
+    if (info.type == FileType::NotFound) throw_dangling_link(path);
     if (info.type != FileType::Directory) {
-      throw Error(ErrorCode::kInvalidInput, "{}: {}", path,
-                  info.type == FileType::NotFound ? "the symbolic link has no target"
-                                                  : "not a regular file or a directory");
+      throw Error(ErrorCode::kInvalidInput, "{}: not a regular file or a directory", path);
     }
     if (depth == kDirectoryDepthMax) {
       throw Error(ErrorCode::kInvalidInput, "{}: directories are nested more than {} deep", path, depth);

@@ -93,8 +93,9 @@ class LayoutSelector {
 
   TextLayout make_header_layout(size_t offset, char delimiter, TextRow header) {
     examined_offset_ = offset;
-    return {delimiter, header.fields.size(), select_named_columns(spec_, header.fields), header.fields,
-            offset + header.size};
+    const bool is_named = has_endpoint_names(spec_, header.fields);
+    return {delimiter, header.fields.size(), select_named_columns(spec_, header.fields),
+            is_named ? header.fields : std::vector<std::string>(), offset + header.size};
   }
 
   std::optional<TextLayout> find_named_header() {

@@ -17,8 +17,10 @@ struct TextLayout {
   char delimiter;
   size_t column_count;
   ColumnIndices columns;
-  std::vector<std::string> header;  // empty if the file has none
-  size_t data_offset;               // of the line after the header, or of the first row
+  // A row that repeats it is ignored. Empty unless a header names the endpoint columns: with --header, a row
+  // "0,1" below the header "0,1" is a transfer.
+  std::vector<std::string> header;
+  size_t data_offset;  // of the line after the header, or of the first row
 };
 
 // The delimiter that `spec` states, or all the usual ones. Throws kInvalidInput if the option is malformed.

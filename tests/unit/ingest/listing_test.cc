@@ -67,6 +67,21 @@ TEST_F(ListingTest, RefusesPathsThatYieldNoFile) {
   EXPECT_THAT([&] { list_names({"pipe"}); }, throws_bad_input("not a regular file"));
 }
 
+TEST_F(ListingTest, RefusesAGlobThatPassesThroughADanglingLink) {
+  write_file("days/1/data/a.csv", "1,2\n");
+  for (const std::string link : {"days/2", "days/2/data", "days/2/data/a.csv"}) {
+    const std::filesystem::path path = directory.get_path() / link;
+    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::create_symlink("missing", path);
+    for (const char* pattern : {"days/*/data/a.csv", "days/*/data/*.csv"}) {
+      EXPECT_THAT([&] { list_names({pattern}); },
+                  throws_bad_input(link + ": the symbolic link has no target"));
+    }
+    std::filesystem::remove(path);
+  }
+  EXPECT_EQ(list_names({"days/*/data/a.csv"}).size(), 1);
+}
+
 TEST_F(ListingTest, MergesOnlyFilesWithEqualContent) {
   std::string content(100'000, 'x');
   write_file("a/1.csv", content);

@@ -76,6 +76,13 @@ TEST_F(TextReaderTest, IgnoresCommentsBlankRowsAndRepeatedHeaders) {
   EXPECT_EQ(outcome.summary.rows().read(), 3);
 }
 
+TEST_F(TextReaderTest, KeepsATransferThatEqualsAHeaderWithoutEndpointNames) {
+  spec.set_header(true);
+  EXPECT_EQ(ingest_text("0,1\n0,1\n1,0\n").edges, (EdgeSet{{"0", "1"}, {"1", "0"}}));
+  EXPECT_EQ(ingest_text("a,b\nb,a\na,b\n").edges, (EdgeSet{{"a", "b"}, {"b", "a"}}));
+  EXPECT_EQ(ingest_text("src,dst\nsrc,dst\n1,0\n").edges, (EdgeSet{{"1", "0"}}));
+}
+
 TEST_F(TextReaderTest, NamesTheLineAndCauseOfTheFirstBadRow) {
   const std::pair<std::string, std::string> cases[] = {
       {"5,,", "the target account is empty"},
