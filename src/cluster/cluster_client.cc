@@ -1,9 +1,10 @@
 #include "cluster/cluster_client.h"
 
 #include <map>
-#include <shared_mutex>
+#include <mutex>
 
 #include "base/sleep.h"
+#include "base/wake_signal.h"
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
 #include "cluster/node/coordinator_link.h"
@@ -14,9 +15,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
-// A lookup that has a cached table waits no longer than this for the coordinator to confirm it.
-constexpr std::chrono::milliseconds kRefreshTimeout{1000};
-constexpr std::chrono::milliseconds kRefreshRetryDelay{2000};
+constexpr double kRenewalIntervalSeconds = 0.5;
 constexpr size_t kCachedTableCountMax = 64;
 
 ClientRequest make_request(ClientAction action, const std::string& job_name = {}) {
@@ -32,21 +31,22 @@ struct ClusterClient::State {
   struct CachedTable {
     std::shared_ptr<const JobComponents> components;
     uint64_t cache_version = 0;
-    Clock::time_point refresh_time;  // after a failed refresh
+    double lease_end_time = 0;
+    double renewal_time = 0;
   };
 
   // Every action is idempotent, so a call with an unknown outcome is repeated.
-  ClientReply call_coordinator(ClientRequest request, std::chrono::milliseconds wait = {},
-                               std::chrono::milliseconds timeout = kCoordinatorCallTimeout) {
+  ClientReply call_coordinator(ClientRequest request, std::chrono::milliseconds wait = {}) {
     const Clock::time_point wait_end = Clock::now() + wait;
     // The timeout counts from the first failure, so a long wait does not hide an outage.
-    Clock::time_point deadline = wait_end + timeout;
+    Clock::time_point deadline = wait_end + kCoordinatorCallTimeout;
     std::string last_error;
     do {
       const Clock::time_point now = Clock::now();
       if (const std::optional<CoordinatorLink::Route> route = link.find_route()) {
         request.set_wait_seconds(
-            std::chrono::duration<double>(std::min(wait_end, deadline - timeout) - now).count());
+            std::chrono::duration<double>(std::min(wait_end, deadline - kCoordinatorCallTimeout) - now)
+                .count());
         try {
           return call_rpc(transport, route->address, kClientRequestMethod, request,
                           {std::chrono::ceil<std::chrono::milliseconds>(deadline - now), route->stop_token});
@@ -57,33 +57,46 @@ struct ClusterClient::State {
       } else {
         last_error = link.get_last_error();
       }
-      deadline = std::min(deadline, Clock::now() + timeout);
+      deadline = std::min(deadline, Clock::now() + kCoordinatorCallTimeout);
     } while (sleep_unless_stopped(kRetryDelay, link.get_shutdown_token()) && Clock::now() < deadline);
     throw Error(ErrorCode::kUnavailable, "no coordinator answers: {}", last_error);
   }
 
-  std::shared_ptr<const JobComponents> fetch_components(const std::string& job,
-                                                        std::chrono::milliseconds timeout) {
+  std::shared_ptr<const JobComponents> fetch_components(const std::string& job) {
     const uint64_t cache_version = link.get_job_cache_version();
-    const ResultSnapshot snapshot =
-        call_coordinator(make_request(ACTION_GET_COMPONENTS, job), {}, timeout).results();
+    const double request_time = get_monotonic_seconds();
+    const ResultSnapshot snapshot = call_coordinator(make_request(ACTION_GET_COMPONENTS, job)).results();
     const std::vector<BlobRef> shards(snapshot.component_table().begin(), snapshot.component_table().end());
+    if (shards.empty()) return nullptr;
     const std::lock_guard lock(cache_mutex);
-    if (shards.empty()) {
-      table_by_job.erase(job);
-      return nullptr;
-    }
     if (table_by_job.size() >= kCachedTableCountMax) table_by_job.erase(table_by_job.begin());
     table_by_job[job] = {
         std::make_shared<JobComponents>(snapshot.status().job_id(), shards, ComponentTable(blobs, shards)),
-        cache_version};
+        cache_version, request_time + kJobNameLeaseSeconds, request_time + kRenewalIntervalSeconds};
     return table_by_job[job].components;
+  }
+
+  // Does not wait. After a failure the lease just ends, and the next lookup asks the coordinator itself.
+  void start_renewal(const std::string& job) {
+    const std::optional<CoordinatorLink::Route> route = link.find_route();
+    if (!route) return;
+    const double lease_end_time = get_monotonic_seconds() + kJobNameLeaseSeconds;
+    start_rpc(transport, route->address, kClientRequestMethod, make_request(ACTION_RESOLVE_NAME, job),
+              {kCoordinatorCallTimeout, route->stop_token},
+              [this, job, lease_end_time](const std::optional<Error>& error, const ClientReply& reply) {
+                const std::lock_guard lock(cache_mutex);
+                const auto entry = table_by_job.find(job);
+                if (error || entry == table_by_job.end()) return;
+                CachedTable& cached = entry->second;
+                if (cached.components->job_id != reply.status().job_id()) return;
+                cached.lease_end_time = std::max(cached.lease_end_time, lease_end_time);
+              });
   }
 
   Transport& transport;
   CoordinatorLink& link;
   BlobSource& blobs;
-  std::shared_mutex cache_mutex;
+  std::mutex cache_mutex;
   std::map<std::string, CachedTable> table_by_job;
 };
 
@@ -141,27 +154,22 @@ ResultSnapshot ClusterClient::get_results(const std::string& job) {
 
 std::shared_ptr<const JobComponents> ClusterClient::find_components(const std::string& job,
                                                                     const JobComponents* stale) {
-  State::CachedTable cached;
+  std::shared_ptr<const JobComponents> components;
+  bool is_renewal_due = false;
   {
-    const std::shared_lock lock(state_->cache_mutex);
-    if (const auto entry = state_->table_by_job.find(job); entry != state_->table_by_job.end())
-      cached = entry->second;
-  }
-  const bool is_usable = cached.components && cached.components.get() != stale;
-  if (is_usable && (cached.cache_version == state_->link.get_job_cache_version() ||
-                    !state_->link.find_route() || Clock::now() < cached.refresh_time)) {
-    return cached.components;
-  }
-  try {
-    return state_->fetch_components(job, is_usable ? kRefreshTimeout : kCoordinatorCallTimeout);
-  } catch (const Error& error) {
     const std::lock_guard lock(state_->cache_mutex);
-    if (error.get_code() == ErrorCode::kNotFound) state_->table_by_job.erase(job);
+    const double now = get_monotonic_seconds();
     const auto entry = state_->table_by_job.find(job);
-    if (!is_usable || entry == state_->table_by_job.end()) throw;
-    entry->second.refresh_time = Clock::now() + kRefreshRetryDelay;
-    return entry->second.components;
+    if (entry != state_->table_by_job.end() && now < entry->second.lease_end_time &&
+        entry->second.cache_version == state_->link.get_job_cache_version()) {
+      components = entry->second.components;
+      is_renewal_due = now >= entry->second.renewal_time;
+      if (is_renewal_due) entry->second.renewal_time = now + kRenewalIntervalSeconds;
+    }
   }
+  if (!components || components.get() == stale) return state_->fetch_components(job);
+  if (is_renewal_due) state_->start_renewal(job);
+  return components;
 }
 
 ClusterStatus ClusterClient::get_cluster_status() {

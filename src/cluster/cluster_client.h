@@ -21,6 +21,9 @@ class Transport;
 inline constexpr std::string_view kLatestJobName = "latest";
 inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
 inline constexpr std::chrono::seconds kStatusWaitMax{30};
+// A node resolves a job name from its cache for this long after it sent the request that confirmed the name.
+// It outlasts an election.
+inline constexpr double kJobNameLeaseSeconds = 4;
 
 // The component table of one job, which never changes.
 struct JobComponents {
@@ -49,9 +52,9 @@ class ClusterClient {
   void delete_job(const std::string& job);
   ResultSnapshot get_results(const std::string& job);
 
-  // Returns null until the SCC phase has committed. The result is cached, so a call is cheap and works
-  // without a coordinator; the coordinator invalidates it when `job` may mean another job. If a lookup
-  // throws kUnavailable, pass the result as `stale` to fetch the current replicas, and try once more.
+  // Returns null until the SCC phase has committed. The result is cached under a lease that calls renew in
+  // the background; the coordinator revokes it when `job` may mean another job. If a lookup throws
+  // kUnavailable, pass the result as `stale` to fetch the current replicas, and try once more.
   std::shared_ptr<const JobComponents> find_components(const std::string& job,
                                                        const JobComponents* stale = nullptr);
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import signal
+import threading
 
 import pytest
 
@@ -125,3 +127,23 @@ def test_start_restarts_only_the_nodes_that_are_down(own_cluster, tmp_path):
         assert (after.id, after.state) == (before.id, "up")
         assert (after.pid != before.pid) == (before in killed_nodes)
     JobRunner(own_cluster.client, tmp_path).check_graph(draw_sample_edges(), partitions=3)
+
+
+def test_node_that_missed_a_deletion_does_not_answer_from_the_deleted_job(own_cluster, tmp_path):
+    client, worker = own_cluster.client, own_cluster.list_workers()[0]
+    coordinator = own_cluster.find_coordinator()
+    client.submit_job(JOB, write_edges(tmp_path / "old.csv", [("1", "2"), ("2", "1")]), wait=True)
+    with own_cluster.connect_api(worker) as api:
+        assert api.get_components(JOB, "2")[0]["component"] == "1"
+        worker.send_signal(signal.SIGSTOP)
+        with own_cluster.connect_api(coordinator) as observer:
+            wait_until(
+                lambda: any(node["state"] == "down" for node in observer.get_json("/v1/cluster")["nodes"]),
+                "the worker is down, and so gets no invalidation",
+            )
+        client.run("delete", JOB)
+        client.submit_job(JOB, write_edges(tmp_path / "new.csv", [("1", "2")]), wait=True)
+        # The lookup reaches the worker before any coordinator can.
+        coordinator.send_signal(signal.SIGSTOP)
+        threading.Timer(0.1, worker.send_signal, [signal.SIGCONT]).start()
+        assert api.get_components(JOB, "2")[0]["component"] == "2"

@@ -58,20 +58,18 @@ void CoordinatorContext::record_load(NodeIndex node, const NodeLoad& load) {
   member.load = load;
 }
 
-void CoordinatorContext::invalidate_job_caches(std::function<void()> on_done) {
+void CoordinatorContext::invalidate_job_caches(std::function<void()> on_acknowledged) {
   ++job_list_version;
-  const auto pending_count = std::make_shared<size_t>(1);
-  const auto count_reply = [pending_count, on_done = std::move(on_done)](auto&&...) {
-    if (--*pending_count == 0 && on_done) on_done();
+  const auto count_reply = [pending_count = std::make_shared<size_t>(membership.size()),
+                            on_acknowledged = std::move(on_acknowledged)](const std::optional<Error>& error,
+                                                                          const CommandReply&) {
+    if (!error && --*pending_count == 0 && on_acknowledged) on_acknowledged();
   };
   NodeCommand command;
   command.mutable_invalidate_job_cache();
   for (NodeIndex node = 0; node < membership.size(); ++node) {
-    if (!membership[node].is_up) continue;
-    ++*pending_count;
-    send_command(node, command, kInvalidationTimeoutSeconds, count_reply);
+    if (membership[node].is_up) send_command(node, command, kInvalidationTimeoutSeconds, count_reply);
   }
-  count_reply();
 }
 
 std::string CoordinatorContext::open_attempt() {

@@ -29,8 +29,8 @@ class CoordinatorContext {
                     CommandCallback on_reply = {});
   // Charges the growth of the node's counters to the running job.
   void record_load(NodeIndex node, const NodeLoad& load);
-  // Runs `on_done` when every node that is up has answered or timed out.
-  void invalidate_job_caches(std::function<void()> on_done = {});
+  // Runs `on_acknowledged` only if every known node is up and answers.
+  void invalidate_job_caches(std::function<void()> on_acknowledged = {});
 
   // An attempt's blobs are not garbage while it is open, and it cannot commit once it is closed.
   std::string open_attempt();

@@ -146,6 +146,7 @@ void Coordinator::advance_state() {
     repairer_.repair_blobs();
     collector_.collect_garbage();
     manifests_.update_manifests();
+    names_.release_names();
   }
   std::erase_if(waiting_requests_, [this](const WaitingRequest& waiting) {
     if (!should_answer(waiting)) return false;
@@ -167,6 +168,10 @@ void Coordinator::handle_request(ClientRequest request, ClientCallback on_reply)
 void Coordinator::execute_request(WaitingRequest waiting) {
   try {
     if (halt_error_) throw Error(ErrorCode::kUnavailable, "{}", halt_error_->what());
+    if (waiting.request.action() == ACTION_SUBMIT &&
+        context_.jobs.is_name_reserved(waiting.request.spec().name())) {
+      return new_requests_.push_back(std::move(waiting));
+    }
     apply_action(waiting.request);
   } catch (const Error& error) {
     return answer_request(waiting, error);
@@ -175,8 +180,10 @@ void Coordinator::execute_request(WaitingRequest waiting) {
 }
 
 bool Coordinator::should_answer(const WaitingRequest& waiting) {
-  if (context_.get_time_seconds() >= waiting.deadline) return true;
   const Job* job = context_.jobs.find_job_by_id(waiting.request.job_id());
+  // After the answer to a deletion, no node resolves the name to the deleted job.
+  if (waiting.request.action() == ACTION_DELETE) return job == nullptr || job->record.reserved_name().empty();
+  if (context_.get_time_seconds() >= waiting.deadline) return true;
   return job == nullptr || job->record.is_deleted() || is_terminal_state(job->record.state());
 }
 
@@ -225,6 +232,9 @@ ClientReply Coordinator::make_reply(const ClientRequest& request) {
       break;
     case ACTION_DELETE:
       break;
+    case ACTION_RESOLVE_NAME:
+      reply.mutable_status()->set_job_id(get_job(request).get_id());
+      break;
     case ACTION_GET_RESULTS:
       *reply.mutable_results() = make_result_snapshot(context_, get_job(request));
       break;
@@ -247,15 +257,10 @@ void Coordinator::answer_request(const WaitingRequest& waiting, std::optional<Er
   } catch (const Error& thrown) {
     error = thrown;
   }
-  std::function<void()> send_reply = [on_reply = waiting.on_reply, error,
-                                      reply = std::move(reply)]() mutable {
-    on_reply(std::move(error), std::move(reply));
-  };
-  // After the answer to a deletion, no node that is up resolves the name to the deleted job.
-  if (waiting.request.action() == ACTION_DELETE) {
-    send_reply = [this, send_reply] { context_.invalidate_job_caches(send_reply); };
-  }
-  context_.environment.confirm_writes(std::move(send_reply));
+  context_.environment.confirm_writes(
+      [on_reply = waiting.on_reply, error, reply = std::move(reply)]() mutable {
+        on_reply(std::move(error), std::move(reply));
+      });
 }
 
 Job& Coordinator::get_job(const ClientRequest& request) {

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/garbage_collector.h"
 #include "cluster/coordinator/job_runner.h"
 #include "cluster/coordinator/manifest_keeper.h"
+#include "cluster/coordinator/name_releaser.h"
 #include "cluster/coordinator/repair.h"
 
 namespace roundtrip {
@@ -62,6 +63,7 @@ class Coordinator {
   Repairer repairer_{context_};
   GarbageCollector collector_{context_};
   ManifestKeeper manifests_{context_};
+  NameReleaser names_{context_};
   double warm_up_end_time_;
   bool is_warm_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

@@ -60,6 +60,7 @@ void JobStore::load_jobs(std::span<const KeyValue> entries) {
   for (const KeyValue& entry : entries) {
     if (!entry.key.ends_with("/record")) continue;
     Job& job = add_job(parse_record<JobRecord>(entry.key, entry.value));
+    if (!job.record.reserved_name().empty()) deleted_job_by_name_.emplace(job.record.reserved_name(), &job);
     if (job.record.is_deleted()) continue;
     apply_checkpoint(job, read_checkpoint(entries, job.record));
     if (job.record.has_manifest()) catalog_.commit_blob(job.record.manifest(), BlobKind::kManifest);
@@ -219,16 +220,31 @@ void JobStore::delete_job(Job& job) {
   const std::string job_id = job.get_id();
   spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job_id,
                job.ledger.get_segment_bytes());
-  job_by_name_.erase(job.get_spec().name());
+  const std::string name = job.get_spec().name();
+  job_by_name_.erase(name);
+  deleted_job_by_name_.emplace(name, &job);
   catalog_.release_job_blobs(job_id);
   job = Job();
   job.record.set_format_version(kFormatVersion);
   job.record.set_job_id(job_id);
   job.record.set_is_deleted(true);
+  job.record.set_reserved_name(name);
   Transaction transaction;
   transaction.put_value(get_record_key(job_id), job.record.SerializeAsString())
       .delete_prefix(get_data_prefix(job_id));
   environment_.queue_transaction(std::move(transaction), "delete");
+}
+
+void JobStore::release_name(Job& deleted_job) {
+  std::erase_if(deleted_job_by_name_, [&](const auto& entry) { return entry.second == &deleted_job; });
+  deleted_job.record.clear_reserved_name();
+  queue_record(deleted_job, "name_release");
+}
+
+std::vector<Job*> JobStore::list_reserving_jobs() const {
+  std::vector<Job*> jobs;
+  for (const auto& [name, job] : deleted_job_by_name_) jobs.push_back(job);
+  return jobs;
 }
 
 Job& JobStore::add_job(const JobRecord& record) {

@@ -48,7 +48,12 @@ class JobStore {
   void discard_input(Job& job);
   // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
   void change_state(Job& job, JobState state, const std::optional<Error>& error = std::nullopt);
+  // The name stays reserved until release_name.
   void delete_job(Job& job);
+  void release_name(Job& deleted_job);
+  bool is_name_reserved(const std::string& name) const { return deleted_job_by_name_.contains(name); }
+  // The deleted jobs whose names are reserved.
+  std::vector<Job*> list_reserving_jobs() const;
 
  private:
   Job& add_job(const JobRecord& record);
@@ -62,6 +67,7 @@ class JobStore {
   BlobCatalog& catalog_;
   std::map<std::string, Job> jobs_;
   std::map<std::string, Job*> job_by_name_;
+  std::multimap<std::string, Job*> deleted_job_by_name_;
   uint64_t sequence_ = 0;
 };
 

@@ -1,6 +1,7 @@
 // The coordinator without faults.
 #include <gmock/gmock.h>
 
+#include "cluster/cluster_client.h"
 #include "unit/cluster/job_client.h"
 #include "unit/support/error_code.h"
 
@@ -136,6 +137,32 @@ TEST(JobLifecycleTest, StallsBeforeProjectedOutputFillsTheDisks) {
   EXPECT_THAT(job.fetch_status().reason(), HasSubstr("projected"));
   job.call_action(ACTION_RESUME);
   job.expect_exact_completion();
+}
+
+TEST(JobLifecycleTest, ReusesANameOnlyAfterEveryLeaseIsRevokedOrHasEnded) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  const auto measure_seconds = [&](ClientAction action) {
+    const double start_time = cluster.get_time_seconds();
+    job.call_action(action);
+    return cluster.get_time_seconds() - start_time;
+  };
+  job.call_action(ACTION_SUBMIT);
+  EXPECT_LT(measure_seconds(ACTION_DELETE) + measure_seconds(ACTION_SUBMIT), kJobNameLeaseSeconds);
+
+  cluster.get_nodes().begin()->second.is_silent = true;
+  EXPECT_GT(measure_seconds(ACTION_DELETE), kJobNameLeaseSeconds);
+  EXPECT_LT(measure_seconds(ACTION_SUBMIT), kJobNameLeaseSeconds);
+
+  // The deletion commits, but the coordinator is replaced before it answers.
+  ClientRequest request;
+  request.set_action(ACTION_DELETE);
+  request.set_job_id(job.call_action(ACTION_GET_STATUS).status().job_id());
+  cluster.send_request(request);
+  cluster.run_for(1);
+  cluster.replace_coordinator();
+  EXPECT_GT(measure_seconds(ACTION_SUBMIT), kJobNameLeaseSeconds);
+  EXPECT_NE(job.call_action(ACTION_GET_STATUS).status().job_id(), request.job_id());
 }
 
 TEST(JobLifecycleTest, KeepsOnlyResultBlobsUntilTheJobIsDeleted) {

@@ -31,6 +31,10 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
 
   // Runs until the answer arrives. Throws its error, or kUnavailable if there is none within 10 s.
   ClientReply call_coordinator(const ClientRequest& request);
+  // Discards the answer.
+  void send_request(const ClientRequest& request) {
+    coordinator_->handle_request(request, [](auto&&...) {});
+  }
   HeartbeatReply send_heartbeat(const Heartbeat& heartbeat) {
     return coordinator_->handle_heartbeat(heartbeat);
   }

@@ -1,0 +1,27 @@
+// Frees the names of deleted jobs. A node answers lookups from a cached table under a lease (see
+// kJobNameLeaseSeconds), so a name stays reserved until every node has dropped its cache, or until the leases
+// of those that do not answer have ended.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/coordinator/context.h"
+
+namespace roundtrip {
+
+class NameReleaser {
+ public:
+  explicit NameReleaser(CoordinatorContext& context) : context_(context) {}
+
+  void release_names();
+
+ private:
+  void revoke_leases(const std::string& job_id);
+
+  CoordinatorContext& context_;
+  // By the ID of a deleted job.
+  std::map<std::string, double> release_times_;
+};
+
+}  // namespace roundtrip
