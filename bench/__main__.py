@@ -66,6 +66,7 @@ class Benchmark:
         )
         self._checker = self._source.build_tool("check_output") if arguments.check_output else None
         self._cores = sorted(os.sched_getaffinity(0))
+        self._fault_free_seconds: dict[tuple[Path, Scenario], float] = {}
         arguments.work_dir.mkdir(parents=True, exist_ok=True)
 
     def run_scenario(self, name: str) -> list[JsonObject]:
@@ -100,7 +101,11 @@ class Benchmark:
         values = {
             field.name: getattr(self._arguments, field.name, None) for field in dataclasses.fields(scenario)
         }
-        overrides: JsonObject = {name: value for name, value in values.items() if value is not None}
+        overrides: JsonObject = {
+            name: tuple(value) if isinstance(value, list) else value
+            for name, value in values.items()
+            if value is not None
+        }
         if overrides.get("partitions") == 0:
             overrides["partitions"] = None
         return dataclasses.replace(scenario, **overrides)
@@ -110,13 +115,20 @@ class Benchmark:
             return self._source.run_reference(workload.path, workload.expected["max_length"])[1]
         return float(self._arguments.reference) if self._arguments.reference else None
 
+    def _get_fault_free_seconds(self, program: Program, scenario: Scenario, workload: Workload) -> float:
+        """Runs that differ only in their faults share one run without faults."""
+        fault_free = dataclasses.replace(scenario, faults=())
+        key = (program.path, fault_free)
+        if key not in self._fault_free_seconds:
+            self._fault_free_seconds[key] = self._measure_cluster(program, fault_free, workload)["seconds"]
+        return self._fault_free_seconds[key]
+
     def _measure_run(
         self, program: Program, scenario: Scenario, workload: Workload, reference_seconds: float | None
     ) -> JsonObject:
         figures = {}
         if scenario.faults:
-            fault_free = self._measure_cluster(program, dataclasses.replace(scenario, faults=()), workload)
-            figures["fault_free_seconds"] = fault_free["seconds"]
+            figures["fault_free_seconds"] = self._get_fault_free_seconds(program, scenario, workload)
         figures |= self._measure_cluster(program, scenario, workload)
         if scenario.faults:
             figures["slowdown"] = figures["seconds"] / figures["fault_free_seconds"]

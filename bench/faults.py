@@ -2,10 +2,11 @@
 
 import signal
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Self
 
 from bench.scenarios import Fault
+from bench.segments import SegmentHashes, hash_segment_files
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster, Node
 from tests.harness.program import JsonObject
@@ -30,6 +31,10 @@ class FaultInjector:
             for fault in faults
         ]
         self.target_ids = {node.id for _, node in self._pending}
+        self._nodes = cluster.list_nodes()
+        # Both describe the first fault. The hashes are complete at the end of the `with` statement.
+        self.cycle_count_at_fault: int | None = None
+        self.hashes_at_fault: SegmentHashes = {}
 
     def __enter__(self) -> Self:
         return self
@@ -45,15 +50,21 @@ class FaultInjector:
         if not self._pending or status["phase"] != "search":
             return
         fault, node = self._pending[0]
-        if status["cycle_count"] < fault.cycle_share * self._expected_cycle_count:
+        if status["committed_cycle_count"] < fault.cycle_share * self._expected_cycle_count:
             return
         del self._pending[0]
         if fault.kind in ("kill-worker", "kill-coordinator"):
             node.kill()
         else:
             action = self._pause_node if fault.kind == "pause-worker" else self._slow_node
-            self._threads.append(threading.Thread(target=action, args=[node]))
-            self._threads[-1].start()
+            self._start_thread(lambda: action(node))
+        if self.cycle_count_at_fault is None:
+            self.cycle_count_at_fault = status["committed_cycle_count"]
+            self._start_thread(lambda: self.hashes_at_fault.update(hash_segment_files(self._nodes)))
+
+    def _start_thread(self, action: Callable[[], None]) -> None:
+        self._threads.append(threading.Thread(target=action))
+        self._threads[-1].start()
 
     def _pause_node(self, node: Node) -> None:
         node.send_signal(signal.SIGSTOP)

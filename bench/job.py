@@ -12,6 +12,7 @@ import psutil
 
 from bench.faults import FaultInjector
 from bench.scenarios import Scenario
+from bench.segments import check_earlier_segments
 from bench.workloads import Workload
 from tests.harness import processes
 from tests.harness.api import REQUEST_ERRORS, ApiClient
@@ -79,6 +80,16 @@ def check_status(status: JsonObject, workload: Workload) -> None:
     check_figures(status, workload.expected)
 
 
+def check_fault_kept_segments(
+    cluster: LocalCluster, injector: FaultInjector, nodes: list[Node]
+) -> JsonObject:
+    survivors = [node for node in nodes if node.is_running()]
+    with cluster.connect_api(next(node for node in nodes if node.id not in injector.target_ids)) as api:
+        segments = api.get_json(f"/v1/jobs/{JOB}/segments")["segments"]
+    cycle_count = injector.cycle_count_at_fault or 0
+    return check_earlier_segments(injector.hashes_at_fault, cycle_count, segments, survivors)
+
+
 def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -> JsonObject:
     nodes = cluster.list_nodes()
     cpu_at_search: dict[str, float] = {}
@@ -116,6 +127,8 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         "node_peak_rss_mib": node_peak_rss_mib,
         "status": status,
     }
+    if injector.cycle_count_at_fault is not None:
+        figures |= check_fault_kept_segments(cluster, injector, nodes)
     if any(search_cpu_seconds):
         mean_seconds = statistics.mean(search_cpu_seconds)
         figures["search_cpu_max_over_mean"] = max(search_cpu_seconds) / mean_seconds

@@ -19,13 +19,15 @@ from bench.scenarios import Scenario
 from bench.workloads import Workload
 from tests.harness import processes
 from tests.harness.client import parse_csv, parse_cycles
-from tests.harness.cluster import LocalCluster
+from tests.harness.cluster import LocalCluster, Node
 from tests.harness.program import JsonObject
 
 LOOKUP_ACCOUNT_COUNT = 20_000
 LOOKUP_CLIENT_COUNT = 8
 LOOKUP_CONNECTIONS_PER_CLIENT = 4
-LOOKUP_SECONDS = 5.0
+LOOKUP_SECONDS = 10.0
+# Exceeds the start-up time of the lookup clients, so that the node dies under their load.
+KILL_DELAY_SECONDS = 4.0
 ACCOUNT_QUERY_COUNT = 10
 ACCOUNT_PAGE_SIZE = 100
 
@@ -86,9 +88,11 @@ def measure_export(job: CompleteJob) -> JsonObject:
     }
 
 
-def run_lookup_clients(job: CompleteJob, rows: list[JsonObject], prefix: str) -> JsonObject:
+def run_lookup_clients(
+    job: CompleteJob, rows: list[JsonObject], prefix: str, nodes: list[Node]
+) -> JsonObject:
     token = job.cluster.read_token("read-only")
-    endpoints = itertools.cycle(node.endpoint for node in job.cluster.list_nodes())
+    endpoints = itertools.cycle(node.endpoint for node in nodes)
     random.Random(0).shuffle(rows)
     with ProcessPoolExecutor(LOOKUP_CLIENT_COUNT, get_context("spawn")) as pool:
         futures = []
@@ -105,27 +109,35 @@ def run_lookup_clients(job: CompleteJob, rows: list[JsonObject], prefix: str) ->
 
 
 def measure_lookups(job: CompleteJob) -> JsonObject:
-    return run_lookup_clients(job, job.sample_components(LOOKUP_ACCOUNT_COUNT), "lookup")
+    rows = job.sample_components(LOOKUP_ACCOUNT_COUNT)
+    return run_lookup_clients(job, rows, "lookup", job.cluster.list_nodes())
 
 
-def measure_lookups_in_search(job: CompleteJob) -> JsonObject:
-    """Look up the complete job while a second job searches. A short search covers only part of the time."""
+def measure_lookups_in_search(job: CompleteJob, name: str, killed_node: Node | None = None) -> JsonObject:
+    """Look up the complete job while the job `name` searches. A short search covers only part of the time.
+
+    The clients connect to every node but `killed_node`, which dies during the lookups.
+    """
+    nodes = [node for node in job.cluster.list_nodes() if node.is_running() and node != killed_node]
     rows = job.sample_components(LOOKUP_ACCOUNT_COUNT)
     figures: JsonObject = {}
-    clients = threading.Thread(target=lambda: figures.update(run_lookup_clients(job, rows, "search_lookup")))
+    clients = threading.Thread(target=lambda: figures.update(run_lookup_clients(job, rows, name, nodes)))
 
     def on_status(status: JsonObject) -> None:
         if status["phase"] == "search" and clients.ident is None:
             clients.start()
+            if killed_node:
+                time.sleep(KILL_DELAY_SECONDS)
+                killed_node.kill()
 
-    submit_job(job.cluster, "second", job.scenario, job.workload)
-    with job.cluster.connect_api(job.cluster.list_nodes()[0]) as api:
-        status = follow_job(api, "second", job.cluster.program.timeout_seconds, on_status)
+    submit_job(job.cluster, name, job.scenario, job.workload)
+    with job.cluster.connect_api(nodes[0]) as api:
+        status = follow_job(api, name, job.cluster.program.timeout_seconds, on_status)
     check_status(status, job.workload)
     assert clients.ident is not None, "the search ended before the lookups began; use a larger workload"
     clients.join()
     assert figures, "a lookup client failed"
-    return figures | {"search_lookup_search_seconds": status["phase_seconds"]["search"]}
+    return figures | {f"{name}_search_seconds": status["phase_seconds"]["search"]}
 
 
 MEASUREMENTS: dict[str, Callable[[CompleteJob], JsonObject]] = {
@@ -133,5 +145,8 @@ MEASUREMENTS: dict[str, Callable[[CompleteJob], JsonObject]] = {
     "account": measure_account_query,
     "export": measure_export,
     "lookup": measure_lookups,
-    "lookup-in-search": measure_lookups_in_search,
+    "lookup-in-search": lambda job: measure_lookups_in_search(job, "search_lookup"),
+    "lookup-in-failure": lambda job: measure_lookups_in_search(
+        job, "failure_lookup", job.cluster.list_workers()[-1]
+    ),
 }

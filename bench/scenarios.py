@@ -25,7 +25,7 @@ class Scenario:
     partitions: int | None = None
     # Confines the cluster and the peers to this many cores.
     cores: int | None = None
-    # Each run with faults follows one without, and reports the slowdown.
+    # A run with faults reports its slowdown against one without.
     faults: tuple[Fault, ...] = ()
     # Names from bench.reads.MEASUREMENTS and bench.peers.PEERS.
     reads: tuple[str, ...] = ()
@@ -55,6 +55,7 @@ SCENARIOS = {
     "peers-100k": replace(SMALL, workload="powerlaw-100k", cores=8, peers=("duckdb", "igraph", "networkx")),
     "peers-10m": replace(SMALL, cores=8, peers=("duckdb",)),
     "reads": replace(NIGHTLY, reads=("stream", "account", "export", "lookup", "lookup-in-search")),
+    "lookups": replace(NIGHTLY, reads=("lookup", "lookup-in-failure")),
     "kill-worker": replace(NIGHTLY, faults=(Fault("kill-worker", 0.17),)),
     "pause-worker": replace(NIGHTLY, faults=(Fault("pause-worker", 0.17),)),
     "kill-coordinator": replace(NIGHTLY, faults=(Fault("kill-coordinator", 0.17),)),
