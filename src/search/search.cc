@@ -17,13 +17,25 @@ constexpr size_t kSharedSliceCountMin = 4;
 constexpr size_t kStackSizeMax = 512;
 constexpr double kRangeChildCountMax = 8;
 
+// Accounts are spread over the pieces regardless of their length, so any local piece is a fair sample.
+size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& layout) {
+  constexpr size_t kAssumedBytes = 48;
+  for (uint32_t index = 0; index < layout.partition_count(); ++index) {
+    if (const GraphPartition* partition = partitions.find_local_partition(index)) {
+      const AccountList& accounts = partition->pieces.front().accounts;
+      return accounts.get_memory_bytes() / std::max<size_t>(accounts.size(), 1);
+    }
+  }
+  return kAssumedBytes;
+}
+
 class SearchWorker {
  public:
   SearchWorker(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request)
       : context_(context),
         partitions_(partitions),
         request_(request),
-        limits_(request, context.memory_bytes),
+        limits_(request, context.memory_bytes, estimate_account_bytes(partitions, request.layout())),
         tasks_(request.time_slice_seconds()),
         account_reader_(partitions, request.layout()),
         writer_([this](auto vertices, auto& accounts) { account_reader_.fetch_accounts(vertices, accounts); },

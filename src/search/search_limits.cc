@@ -13,12 +13,13 @@ constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 
 constexpr size_t kBatchNodeBytes = 48;  // the node, its row, its request and its share of the layer's index
 constexpr size_t kChunkNodeBytes = 96;  // the same, for the two nested chunks of a slice
-constexpr size_t kBlockUnitBytes = 32;
+// Plus one account: a node counts five units, and its account is copied as often on its way into a block.
+constexpr size_t kBlockUnitBytes = 24;
 constexpr size_t kTravellingPathBytes = 32;
 
 }  // namespace
 
-SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes) {
+SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, size_t account_bytes) {
   const size_t partition_count = request.layout().partition_count();
   const size_t vertex_bytes = VertexCodec(request.layout().vertex_count()).get_width();
   memory_bytes = std::min(memory_bytes, kSearchMemoryBytesMax);
@@ -45,7 +46,7 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes) {
 
   // The installed waves and the assembled cycles take the other half.
   path_queue_bytes = path_bytes / 4;
-  block_size_max = std::min(block_bytes / kBlockUnitBytes, kBlockPathCountMax / 2);
+  block_size_max = std::min(block_bytes / (kBlockUnitBytes + account_bytes), kBlockPathCountMax / 2);
   block_size_target = std::min(block_size_max, (partition_count + 8) * kBlockUnitsPerPartition);
   block_pair_count_target =
       request.send_paths() ? static_cast<double>(path_queue_bytes) / kTravellingPathBytes : 0x1p27;

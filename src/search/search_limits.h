@@ -8,7 +8,8 @@ namespace roundtrip {
 
 // How a worker divides its memory. A batch of light starts and a slice never hold memory at the same time.
 struct SearchLimits {
-  SearchLimits(const SearchRequest& request, size_t memory_bytes);
+  // `account_bytes` is the mean memory of an account in an AccountList.
+  SearchLimits(const SearchRequest& request, size_t memory_bytes, size_t account_bytes);
 
   unsigned search_depth;  // the sum of the two sides' depths
 
