@@ -96,12 +96,11 @@ def check_agreement(
 
 
 def check_figures(promise: str, event: Event, expected: dict[str, Any]) -> Iterator[Violation]:
-    """Compare the keys that the reply and `expected` share."""
     reply = event["reply"]
     differences = [
-        f"{key} is {reply[key]}, expected {value}"
+        f"{key} is {reply.get(key)}, expected {value}"
         for key, value in expected.items()
-        if reply.get(key, value) != value
+        if reply.get(key) != value
     ]
     if differences:
         yield Violation(promise, "; ".join(differences), event)
@@ -146,7 +145,14 @@ def check_complete_results(events: Sequence[Event], oracle: Oracle) -> Iterator[
         reply = event["reply"]
         if reply["partial"]:
             continue
-        yield from check_figures("P1", event, oracle.figures)
+        if event["type"] in STATUS_TYPES:
+            yield from check_figures("P1", event, oracle.figures)
+        if event["type"] == "verify":
+            yield from check_figures(
+                "P1", event, {key: oracle.figures[key] for key in ("cycle_count", "cycle_digest")}
+            )
+        if event["type"] == "segments" and not reply["segments"] and oracle.figures["cycle_count"]:
+            yield Violation("P1", "the complete job has no segment", event)
         if reply.get("finished_range_count") != reply.get("range_count"):
             yield Violation("P1", "the job is complete with unfinished ranges", event)
         if event["type"] == "cycles" and oracle.components and "account" not in event["query"]:
@@ -266,7 +272,7 @@ def check_components(events: Sequence[Event], oracle: Oracle) -> Iterator[Violat
         if [row["account"] for row in event["reply"]] != event["query"]["account"]:
             yield Violation("P5", "the reply is about other accounts than the request", event)
     for account, answer, event in answers:
-        if answer != (expected := oracle.components.get(account, answer)):
+        if oracle.components and answer != (expected := oracle.components.get(account)):
             yield Violation(
                 "P5", f"the component of account {account} is {answer}, expected {expected}", event
             )
@@ -344,7 +350,9 @@ def check_recovery(events: Sequence[Event]) -> Iterator[Violation]:
             yield Violation(
                 "recovery", f"the job is {event['reply']['state']}: {event['reply']['reason']}", event
             )
-    for event in select_errors(events, "internal", "invalid_input", "conflict", "unauthorized", "forbidden"):
+    for event in select_errors(
+        events, "internal", "corrupt", "invalid_input", "conflict", "unauthorized", "forbidden"
+    ):
         yield Violation("recovery", f"unexpected error {event['error']}", event)
     for event in events:
         if event["type"] == "failure":
@@ -369,6 +377,13 @@ def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
     }
     for job_events in events_by_job.values():
         ranks = select_replies(job_events, "ranks")
+        statuses = select_replies(job_events, "status")
+        if oracle.components and statuses and not ranks:
+            violations.append(
+                Violation(
+                    "recovery", "the ranks were never read, so partial results are unchecked", statuses[-1]
+                )
+            )
         violations += check_complete_results(job_events, oracle)
         violations += check_segments(job_events)
         violations += check_progress(job_events)

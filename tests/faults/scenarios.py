@@ -288,8 +288,13 @@ def roll_back_with_lagging_member(testbed: Testbed) -> None:
 
 
 def wait_for_successor(testbed: Testbed, coordinator: Machine) -> None:
+    expected_ids = {machine.id for machine in testbed.list_other_machines([coordinator])}
     testbed.wait_for_cluster(
-        "another coordinator answers", lambda cluster: cluster["coordinator"] != coordinator.id
+        "all other nodes follow another coordinator",
+        lambda cluster: (
+            cluster["coordinator"] != coordinator.id
+            and expected_ids <= {node["id"] for node in cluster["nodes"] if node["state"] == "up"}
+        ),
     )
 
 

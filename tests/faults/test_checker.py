@@ -121,6 +121,8 @@ ALTERATIONS = {
     "P1 wrong rotation": change_reply("complete_read", **summarize_cycles([("2", "1"), *CYCLES[1:]])),
     "P1 wrong cycles of an account": change_reply("account_read", **summarize_cycles([])),
     "P1 wrong digest": change_reply("last_status", cycle_digest="0" * 16),
+    "P1 missing figure": lambda history: history["last_status"]["reply"].pop("edge_count"),
+    "P1 no segment": change_reply("complete_segments", segments=[]),
     "P1 wrong component count": change_reply("last_status", component_count=2),
     "P1 complete with an unfinished range": change_reply("complete_status", finished_range_count=1),
     "P1 short read not flagged partial": change_reply("reachable_read", partial=False),
@@ -153,6 +155,8 @@ ALTERATIONS = {
     "P5 uncommitted again": fail_request("last_lookup", "not_finished"),
     "P5 error with a reachable replica": fail_request("lookup", "unavailable"),
     "recovery failed job": change_reply("status", state="failed"),
+    "recovery corrupt data": fail_request("complete_read", "corrupt"),
+    "recovery ranks never read": lambda history: history.pop("ranks"),
     "recovery internal error": fail_request("blob", "internal"),
 }
 
