@@ -56,6 +56,18 @@ Only the plain loads differ by more than the noise. A ring-buffer pipeline that 
 same share of the profile as the chunks (33% against 32%). Sorting the keys did not make random reads faster in a
 micro-benchmark (5.6 against 5.5 ns). The SIMD compare was dropped.
 
+A second series on one partition of `powerlaw-300m`, with the caches flushed between queries, machine saturated:
+
+| Attempt (runs side by side) | ns per row | Before |
+|---|---|---|
+| Keys sorted | 77, 80, 82 | 85, 90, 92 |
+| Heap in huge pages (the 2 MB offset arrays were not) | 64, 72, 79 | 85, 90, 92 |
+| Prefetch every line of rows up to 1 KB | 86, 101, 109 | 51, 51, 63 |
+| Copy in 32-byte steps instead of a fixed 64 bytes (one run) | 118 | 69 |
+
+The cost follows the number of lines touched, so prefetching more is worse. Sorting gains no more than it costs.
+A piece's arrays of 1 MiB or more now go in huge pages; that change by itself was not timed in a whole job.
+
 ## A filter with the last fetch
 
 On one-core VMs a byte turned out to cost 12 to 15 ns, so the 77 GB of the first version cost as much as the search

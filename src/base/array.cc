@@ -8,8 +8,6 @@
 namespace roundtrip {
 namespace {
 
-constexpr size_t kHugePageBytes = size_t{2} << 20;
-
 // The sanitizers do not follow mremap, so their builds keep every array on the heap.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr size_t kMappedBytesMin = SIZE_MAX;

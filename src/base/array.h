@@ -17,6 +17,8 @@ namespace roundtrip {
 // store a full machine word or vector at the last element.
 inline constexpr size_t kArrayPaddingBytes = 64;
 
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+
 // Resizes an allocation of `old_bytes` to `new_bytes` and keeps its contents. Zero `new_bytes` frees it.
 void* reallocate_array(void* memory, size_t old_bytes, size_t new_bytes);
 
@@ -57,6 +59,13 @@ class Array {
 
   void reserve(size_t capacity) {
     if (capacity > capacity_) set_capacity(capacity);
+  }
+  // Like reserve, but puts an array of half a huge page or more in huge pages too, which speeds up random
+  // access and makes up to one more huge page resident.
+  void reserve_for_random_access(size_t capacity) {
+    reserve(capacity * sizeof(T) < kHugePageBytes / 2
+                ? capacity
+                : std::max(capacity, 2 * kHugePageBytes / sizeof(T) + 1));
   }
   void resize(size_t size) {
     if (size > capacity_) [[unlikely]] {

@@ -62,7 +62,9 @@ Array<T> read_array(FrameReader& reader, size_t expected_size) {
   if (size != expected_size) {
     throw Error(ErrorCode::kCorrupt, "array has {} elements; {} expected", size, expected_size);
   }
-  Array<T> values(size);
+  Array<T> values;
+  values.reserve_for_random_access(size);
+  values.resize(size);
   for (size_t offset = 0; offset < values.size_bytes();) {
     const ByteSpan frame = reader.read_frame();
     if (frame.size() > values.size_bytes() - offset) {
