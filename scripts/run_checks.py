@@ -18,7 +18,9 @@ JOB_COUNT = int(os.environ["ROUNDTRIP_JOBS"])
 # How many stages of each lane run at once. A compile stage uses every core, at a low priority.
 LANE_WIDTHS: dict[Lane, int] = {"compile": 1, "test": 1 + JOB_COUNT // 16, "light": 1}
 # Each pytest process runs clusters of several nodes.
-PYTEST_PROCESS_COUNT = max(2, min(JOB_COUNT // 4, 8))
+CLUSTER_PROCESS_COUNT = max(2, min(JOB_COUNT // 4, 8))
+# A fault test mostly waits: it needs about 0.4 cores and 1 GiB.
+FAULT_PROCESS_COUNT = max(3, min(JOB_COUNT // 2, 16))
 STAGE_TIMEOUT_SECONDS = 3600
 UNIT_TIMEOUT_SECONDS = 900
 STOP_TIMEOUT_SECONDS = 30
@@ -36,7 +38,7 @@ class Stage:
 
 def define_stages() -> list[Stage]:
     """The stages by descending priority."""
-    pytest = f"pytest --quiet --durations 5 --numprocesses {PYTEST_PROCESS_COUNT} --dist worksteal"
+    pytest = "pytest --quiet --durations 5 --dist worksteal"
     ctest = (
         f"ctest --output-on-failure --no-tests=error --timeout {UNIT_TIMEOUT_SECONDS} --parallel {JOB_COUNT}"
     )
@@ -54,13 +56,15 @@ def define_stages() -> list[Stage]:
         build = f"build-{preset}"
         program = f"ROUNDTRIP_PROGRAM=$PWD/build/{preset}/bin/roundtrip"
         markers = "not extended" if preset == "release" else "sanitized"
+        cluster = f"{pytest} --numprocesses {CLUSTER_PROCESS_COUNT} -m '{markers}' tests/cluster"
         stages += [
             Stage(build, "compile", f"nice ./dev build {preset} -k 0 all roundtrip"),
-            Stage(f"cluster-{preset}", "test", f"{program} {pytest} -m '{markers}' tests/cluster", build),
+            Stage(f"cluster-{preset}", "test", f"{program} {cluster}", build),
             Stage(f"unit-{preset}", "test", f"GTEST_BRIEF=1 {ctest} --test-dir build/{preset}", build),
         ]
-        if preset == "release" and Path("tests/faults").is_dir():
-            stages.append(Stage("faults", "test", f"{program} {pytest} -m '{markers}' tests/faults", build))
+        if preset == "release":
+            faults = f"{pytest} --numprocesses {FAULT_PROCESS_COUNT} -m '{markers}' tests/faults"
+            stages.append(Stage("faults", "test", f"{program} {faults}", build))
     return [
         *stages,
         Stage("lint-tidy", "compile", "nice python -m scripts.clang_tidy", "build-release"),
