@@ -50,3 +50,7 @@ does holding a hub. The chosen signal is CPU time per second of holding a comput
 
 A first version kept its evidence per attempt. On `powerlaw-10m`, with one of 12 nodes stopped for 90 ms in every 100, the
 phases took 0.9, 1.0 and 1.7 s instead of 0.3, 0.1 and 0.2, each too short for a verdict. The evidence now spans phases.
+
+That did not help in a repeat at a load average of 105: no node was excluded, and the job took 9.0 s against 4.4 s. The
+likely reason is that on so busy a machine the median node gets well under half a core, so a tenth is not a quarter of it.
+The exclusion has fired once on real processes, at a load average of 48, and is otherwise tested in simulation only.
