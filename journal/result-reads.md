@@ -68,3 +68,11 @@ later export, so every part checks it.
 The small job should take 1.5 s on 32 cores. Starting the heaviest parts first did not help (4.3, 4.4, 5.2 s before;
 4.5, 5.1, 4.5 s after): three files have over 10M cycles each, from single segments, and a part never divides a segment.
 Dividing at block boundaries would remove that tail.
+
+### A deleted S3 object came back
+
+The S3 test failed twice: after `--overwrite`, a CSV part of the first export lay beside the Parquet files. The server's log
+showed the delete, a freshly started server that had held writes for 12 s, and its store changing once more after the
+second export. The AWS SDK abandons a request after 3 s and repeats it, so the likely cause is an abandoned write that was
+applied late. Listing again cannot close that window. The request timeout is now 120 s, which makes abandoned writes rare
+but not impossible; the manifest's file list is the authority.

@@ -18,6 +18,9 @@ namespace roundtrip {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
+// The server may still apply a write that the client has abandoned and repeated, even after the object has
+// been deleted. The SDK's default of 3 s abandons writes to a server that is merely slow.
+constexpr double kS3RequestTimeoutSeconds = 120;
 
 template <class T>
 T get_export_result(arrow::Result<T> result, std::string_view location) {
@@ -43,6 +46,7 @@ ResolvedLocation resolve_location(const std::string& location) {
     auto options = get_export_result(arrow::fs::S3Options::FromUri(bucket_uri), location);
     options.background_writes = false;  // their queue has no bound
     options.allow_delayed_open = true;
+    options.request_timeout = kS3RequestTimeoutSeconds;
     resolved = {get_export_result(arrow::fs::S3FileSystem::Make(options, io_context), location),
                 location.substr(kS3Scheme.size())};
   } else if (location.empty() || location.find("://") != std::string::npos) {
