@@ -155,6 +155,16 @@ class Connection {
     }
   }
 
+  // Returns the error, because ThreadSanitizer reports a race for an exception that two threads share.
+  awaitable<beast::error_code> try_write_chunk(std::string_view prefix, std::string_view bytes) {
+    try {
+      co_await write_bytes(prefix, bytes, bytes.empty() ? "" : "\r\n");
+      co_return beast::error_code();
+    } catch (const beast::system_error& error) {
+      co_return error.code();
+    }
+  }
+
   // Closing a socket with unread input resets the connection, and the client would lose the response. Throws
   // at the end of the input or after kDrainTimeout.
   awaitable<void> drain_socket() {
@@ -219,12 +229,9 @@ class Connection {
       prefix = format_response_header(response, keep_alive_, true) + format_chunk(response.body);
     }
     if (!bytes.empty()) prefix += fmt::format("{:x}\r\n", bytes.size());
-    try {
-      asio::co_spawn(server_.io, write_bytes(prefix, bytes, bytes.empty() ? "" : "\r\n"), asio::use_future)
-          .get();
-    } catch (const beast::system_error& error) {
-      throw Error(ErrorCode::kAborted, "the client stopped reading: {}", error.code().message());
-    }
+    const beast::error_code error =
+        asio::co_spawn(server_.io, try_write_chunk(prefix, bytes), asio::use_future).get();
+    if (error) throw Error(ErrorCode::kAborted, "the client stopped reading: {}", error.message());
   }
 
   ServerContext& server_;
