@@ -93,10 +93,12 @@ def check_fault_kept_segments(
 def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -> JsonObject:
     nodes = cluster.list_nodes()
     cpu_at_search: dict[str, float] = {}
+    status_at_search: JsonObject = {}
     with FaultInjector(cluster, scenario.faults, workload.expected["cycle_count"]) as injector:
 
         def on_status(status: JsonObject) -> None:
             if status["phase"] == "search" and not cpu_at_search:
+                status_at_search.update(status)
                 cpu_at_search.update(read_node_values(nodes, processes.read_cpu_seconds))
             injector.inject_due_fault(status)
 
@@ -131,6 +133,8 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         figures |= check_fault_kept_segments(cluster, injector, nodes)
     if any(search_cpu_seconds):
         mean_seconds = statistics.mean(search_cpu_seconds)
+        figures["search_network_bytes"] = status["network_bytes"] - status_at_search["network_bytes"]
+        figures["search_cpu_seconds"] = sum(search_cpu_seconds)
         figures["search_cpu_max_over_mean"] = max(search_cpu_seconds) / mean_seconds
         figures["search_busy_share"] = mean_seconds / scenario.threads / status["phase_seconds"]["search"]
     return figures
