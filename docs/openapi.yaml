@@ -540,6 +540,11 @@ components:
                 cycle_count: {type: integer}
                 segment_bytes: {type: integer}
                 remaining_seconds: {type: number}
+                measured:
+                  type: boolean
+                  description: |
+                    True once the figures come from a sample of the search. Before that they come from the degrees
+                    and may be off by orders of magnitude. For a job that does not run, they cover what is committed.
                 heaviest_accounts:
                   type: array
                   description: By ascending rank. Degrees count the edges inside the account's component.

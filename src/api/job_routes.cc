@@ -1,5 +1,8 @@
 // The routes that control a job, or run over all of its results.
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <set>
 
 #include "api/api_error.h"
 #include "api/export_run.h"
@@ -26,6 +29,19 @@ ExportDirectory open_export_directory(const Json& body) {
   }
 }
 
+// Names the options of `spec` that differ from those of `existing`, a status's specification without its
+// lists.
+std::string describe_differences(JobSpec spec, const JobSpec& existing) {
+  spec.mutable_input()->clear_manifest();
+  spec.mutable_input()->clear_excluded_accounts();
+  std::set<std::string> keys;
+  for (const Json& change : Json::diff(describe_job_spec(existing), describe_job_spec(spec))) {
+    const std::string path = change.at("path");
+    keys.insert(path.substr(1, path.find('/', 1) - 1));
+  }
+  return keys.empty() ? "manifest or excluded_accounts" : fmt::to_string(fmt::join(keys, ", "));
+}
+
 }  // namespace
 
 ServerResponse list_jobs(const RouteCall& call) {
@@ -41,7 +57,13 @@ ServerResponse list_jobs(const RouteCall& call) {
 ServerResponse submit_job(const RouteCall& call) {
   const JobSpec spec = parse_job_spec(call.subject, parse_json_body(call.request));
   log_request("submit_requested", call);
-  return make_json_response(describe_job(call.context.client.submit_job(spec)));
+  try {
+    return make_json_response(describe_job(call.context.client.submit_job(spec)));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    throw Error(ErrorCode::kConflict, "{} (in {}); delete it or use another name", error.what(),
+                describe_differences(spec, call.context.client.get_job_status(call.subject).spec()));
+  }
 }
 
 ServerResponse get_job(const RouteCall& call) {

@@ -35,6 +35,7 @@ Json describe_estimate(const JobStatus& status) {
   return {{"cycle_count", estimate.cycle_count()},
           {"segment_bytes", estimate.segment_bytes()},
           {"remaining_seconds", round_to_thousandths(estimate.remaining_seconds())},
+          {"measured", estimate.is_measured()},
           {"heaviest_accounts", std::move(accounts)}};
 }
 

@@ -65,7 +65,10 @@ void add_search_rows(const Json& status, Rows& rows) {
                              format_field(status, "range_count"),
                              format_quantity(status, "partition_count", "partition"))});
   if (status.at("partial") == true && !status.at("estimate").is_null()) {
-    rows.push_back({"estimate", format_estimate(status.at("estimate"))});
+    if (status.at("state") == "running" || status.at("state") == "stalled") {
+      rows.push_back({"estimate", format_estimate(status.at("estimate"))});
+    }
+    rows.push_back({"heaviest", format_heaviest_accounts(status.at("estimate"))});
   }
   rows.push_back({"cycles", fmt::format("{}{}; digest {}", format_field(status, "cycle_count"),
                                         status.at("partial") == true ? " (partial)" : "",
@@ -108,15 +111,22 @@ std::string format_job_list(const Json& jobs) {
 }
 
 std::string format_estimate(const Json& estimate) {
-  std::string text = fmt::format(
-      "about {} cycles, {} per copy, {} to go", format_field(estimate, "cycle_count"),
-      format_size(estimate.at("segment_bytes")), format_duration(estimate.at("remaining_seconds")));
-  const Json& accounts = estimate.at("heaviest_accounts");
-  for (size_t index = 0; index < std::min(accounts.size(), kListedHeavyAccountCountMax); ++index) {
-    text += fmt::format("{} {:?}", index == 0 ? "; heaviest accounts" : ",",
-                        get_text(accounts[index], "account"));
+  return fmt::format("about {} cycles, {} per copy, {} to go ({})", format_field(estimate, "cycle_count"),
+                     format_size(estimate.at("segment_bytes")),
+                     format_duration(estimate.at("remaining_seconds")),
+                     estimate.at("measured") == true ? "from a sample of the search"
+                                                     : "from the degrees alone; may be far off");
+}
+
+std::string format_heaviest_accounts(const Json& estimate) {
+  std::vector<std::string> descriptions;
+  for (const Json& account : estimate.at("heaviest_accounts")) {
+    if (descriptions.size() == kListedHeavyAccountCountMax) break;
+    descriptions.push_back(fmt::format("{:?} ({} in, {} out)", get_text(account, "account"),
+                                       format_field(account, "in_degree"),
+                                       format_field(account, "out_degree")));
   }
-  return text;
+  return fmt::to_string(fmt::join(descriptions, ", "));
 }
 
 bool is_job_terminal(const Json& status) {

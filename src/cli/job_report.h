@@ -11,6 +11,7 @@ void write_job_status(const Json& status, bool json);
 std::string format_job_list(const Json& jobs);
 // "about 1,200 cycles, 5 KiB per copy, 3 s to go; heaviest accounts: ..."
 std::string format_estimate(const Json& estimate);
+std::string format_heaviest_accounts(const Json& estimate);
 
 bool is_job_terminal(const Json& status);
 

@@ -31,8 +31,10 @@ std::string describe_progress(const Json& status) {
   std::string text =
       fmt::format("{}/{} ranges, {} cycles", format_count(status.at("finished_range_count")),
                   format_count(status.at("range_count")), format_count(status.at("committed_cycle_count")));
-  if (!status.at("estimate").is_null()) {
-    text += fmt::format(", {} to go", format_duration(status.at("estimate").at("remaining_seconds")));
+  if (const Json& estimate = status.at("estimate"); !estimate.is_null() && estimate.at("measured") == true) {
+    text +=
+        fmt::format(", {} to go; about {} cycles in all", format_duration(estimate.at("remaining_seconds")),
+                    format_count(estimate.at("cycle_count")));
   }
   return text;
 }
@@ -55,9 +57,8 @@ class ProgressDisplay {
 
   void show_status(const Json& status) {
     const std::string phase = status.at("phase");
-    if (!status.at("estimate").is_null() && !std::exchange(has_shown_estimate_, true)) {
-      show_notice("estimate: " + format_estimate(status.at("estimate")));
-    }
+    if (!status.at("estimate").is_null() && status.at("state") != "queued")
+      show_estimate(status.at("estimate"));
     show_notice(status.at("state") == "stalled" ? "stalled: " + status.value("reason", "") : "");
     if (bar_) {
       draw_bar(phase, status);
@@ -70,6 +71,15 @@ class ProgressDisplay {
  private:
   // One less than the bar's maximum, at which it would end its line and ignore the next phase.
   static constexpr size_t kBarSteps = 1000;
+
+  // Prints the estimate from the degrees, and then the first one from the sample.
+  void show_estimate(const Json& estimate) {
+    const bool is_measured = estimate.at("measured");
+    if (!is_shown_estimate_measured_) show_notice("heaviest accounts: " + format_heaviest_accounts(estimate));
+    if (std::exchange(is_shown_estimate_measured_, is_measured) != is_measured) {
+      show_notice("estimate: " + format_estimate(estimate));
+    }
+  }
 
   void draw_bar(const std::string& phase, const Json& status) {
     winsize window = {};
@@ -92,7 +102,7 @@ class ProgressDisplay {
   std::string notice_;
   std::string phase_;
   Clock::time_point line_time_;
-  bool has_shown_estimate_ = false;
+  std::optional<bool> is_shown_estimate_measured_;
 };
 
 // Gives a client that knows one node others to fail over to.

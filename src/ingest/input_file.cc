@@ -101,12 +101,16 @@ void InputFileSystem::check_unchanged(const ListedFile& file) {
   if (current.type != arrow::fs::FileType::File) {
     throw Error(ErrorCode::kInvalidInput, "{}: the file was removed during the job", file.path());
   }
-  if (current.file.size() != file.size() || current.file.modified_ns() != file.modified_ns()) {
+  check_same_version(file, current.file);
+}
+
+void check_same_version(const ListedFile& file, const ListedFile& current) {
+  if (current.size() != file.size() || current.modified_ns() != file.modified_ns()) {
     throw Error(
         ErrorCode::kInvalidInput,
         "{}: the file changed during the job: size {} became {}, modification time {} ns became {} ns "
         "(if each machine has its own files, submit with --node-local)",
-        file.path(), file.size(), current.file.size(), file.modified_ns(), current.file.modified_ns());
+        file.path(), file.size(), current.size(), file.modified_ns(), current.modified_ns());
   }
 }
 

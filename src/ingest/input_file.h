@@ -31,6 +31,9 @@ T get_read_result(arrow::Result<T> result, std::string_view path) {
 
 bool is_s3_path(std::string_view path);
 
+// Throws kInvalidInput unless the size and the modification time agree.
+void check_same_version(const ListedFile& file, const ListedFile& current);
+
 struct PathInfo {
   arrow::fs::FileType type;
   ListedFile file;  // size and modified_ns are set for a regular file

@@ -173,4 +173,19 @@ InputListing list_input(const ListInputRequest& request, const std::filesystem::
   return listing;
 }
 
+void check_listed_files(const CheckInputRequest& request) {
+  InputFileSystem file_system;
+  for (const ListedFile& file : request.files()) {
+    PathInfo current{};
+    try {
+      current = file_system.get_info(file.path());
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kUnavailable, "{}", error.what());
+    }
+    if (current.type != FileType::File || (request.node_local() && current.file.size() <= file.size()))
+      continue;
+    check_same_version(file, current.file);
+  }
+}
+
 }  // namespace roundtrip

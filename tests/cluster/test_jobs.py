@@ -26,7 +26,7 @@ def test_submit_is_idempotent(jobs, cluster, tmp_path):
     assert [status["job"] for status in cluster.client.run_json("jobs")["jobs"]].count(job) == 1
 
     conflict = cluster.client.run("submit", path, "--job", job, "--max-length", 3, expected_exit_code=None)
-    assert conflict.exit_code in (1, 2) and job in conflict.stderr
+    assert conflict.exit_code in (1, 2) and job in conflict.stderr and "(in max_length)" in conflict.stderr
     jobs.check_result(cluster.client.get_status(job), edges)
 
 

@@ -13,6 +13,7 @@ constexpr double kCheckSeconds = 0.1;
 }  // namespace
 
 bool CompletionCheck::advance_step() {
+  if (!input_check_.advance_step()) return false;
   const double now = context_.get_time_seconds();
   if (round_guard_ && now >= check_time_) {
     if (now < round_end_time_ + kRoundSeconds && are_all_blobs_confirmed()) {

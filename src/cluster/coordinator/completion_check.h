@@ -5,13 +5,15 @@
 #include <set>
 
 #include "cluster/coordinator/context.h"
+#include "cluster/coordinator/input_check.h"
 #include "cluster/coordinator/job_step.h"
 
 namespace roundtrip {
 
 class CompletionCheck : public JobStep {
  public:
-  CompletionCheck(CoordinatorContext& context, Job& job) : context_(context), job_(job) {}
+  CompletionCheck(CoordinatorContext& context, Job& job)
+      : context_(context), job_(job), input_check_(context, job) {}
 
   bool advance_step() override;
 
@@ -21,6 +23,7 @@ class CompletionCheck : public JobStep {
 
   CoordinatorContext& context_;
   Job& job_;
+  InputCheck input_check_;
   double round_end_time_ = 0;
   double check_time_ = 0;
   size_t pending_count_ = 0;

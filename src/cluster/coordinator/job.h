@@ -28,6 +28,7 @@ struct SearchForecast {
   uint64_t cycle_count = 0;
   uint64_t segment_bytes = 0;  // of one copy
   double seconds = 0;
+  bool is_measured = false;  // false while the figures come from a model of the degrees
 };
 
 struct Job {

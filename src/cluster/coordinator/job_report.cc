@@ -61,6 +61,7 @@ void describe_search(const Job& job, JobStatus& status) {
   estimate.set_cycle_count(ledger.get_cycle_count() + job.forecast.cycle_count);
   estimate.set_segment_bytes(ledger.get_segment_bytes() + job.forecast.segment_bytes);
   estimate.set_remaining_seconds(job.forecast.seconds);
+  estimate.set_is_measured(job.forecast.is_measured || ledger.get_open_tasks().empty());
   *estimate.mutable_heavy_accounts() = job.checkpoint.partition().plan().heavy_accounts();
   const auto& counts = ledger.get_heavy_start_cycle_counts();
   estimate.mutable_cycle_count_by_rank()->insert(counts.begin(), counts.end());

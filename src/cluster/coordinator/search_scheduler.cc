@@ -18,9 +18,17 @@ constexpr double kStragglerSeconds = 0.5;
 }  // namespace
 
 SearchScheduler::SearchScheduler(CoordinatorContext& context, Job& job)
-    : context_(context), job_(job), assigner_(context, job), retries_(context) {
-  for (const auto& [task_id, task] : job.ledger.get_open_tasks())
-    pending_tasks_.emplace(task.range_index, task_id);
+    : context_(context), job_(job), assigner_(context, job), retries_(context), forecaster_(job) {
+  std::set<uint32_t> queued_ranges;
+  for (const auto& [task_id, task] : job.ledger.get_open_tasks()) {
+    queue_task(task_id, queued_ranges.insert(task.range_index).second);
+  }
+}
+
+void SearchScheduler::queue_task(TaskId task_id, bool may_be_sample) {
+  const uint32_t range_index = job_.ledger.get_open_tasks().at(task_id).range_index;
+  pending_tasks_.emplace(may_be_sample && forecaster_.needs_sample(range_index) ? 0 : range_index + 1,
+                         task_id);
 }
 
 bool SearchScheduler::advance_step() {
@@ -62,8 +70,8 @@ void SearchScheduler::refresh_slots() {
 
 void SearchScheduler::update_forecast() {
   const ClusterShape shape = placement_->get_shape();
-  job_.forecast =
-      forecaster_.update_forecast(job_, uint64_t{assigner_.select_host_count(shape)} * shape.thread_count);
+  job_.forecast = forecaster_.compute_forecast(
+      uint64_t{assigner_.select_host_count(shape)} * shape.thread_count, worker_count_);
   const double elapsed_seconds = job_.get_phase_cost().seconds();
   if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
   disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
@@ -112,6 +120,7 @@ void SearchScheduler::finish_group(GroupId group_id) {
   for (size_t worker = 0; worker < group.task_ids.size(); ++worker) {
     const TaskId task_id = group.task_ids[worker];
     if (!job_.ledger.get_open_tasks().contains(task_id)) continue;
+    forecaster_.record_result(task_id, attempt.get_results()[worker], attempt.get_elapsed_seconds());
     commit_result(task_id, std::move(*attempt.get_results()[worker].mutable_search()));
     competing_groups.insert(groups_by_task_.at(task_id).begin(), groups_by_task_.at(task_id).end());
   }
@@ -123,11 +132,9 @@ void SearchScheduler::finish_group(GroupId group_id) {
 }
 
 void SearchScheduler::commit_result(TaskId task_id, SearchResult result) {
-  const uint32_t range_index = job_.ledger.get_open_tasks().at(task_id).range_index;
   const size_t child_count = result.children_size();
   const TaskId first_child_id = context_.jobs.commit_task(job_, task_id, std::move(result));
-  for (size_t child = 0; child < child_count; ++child)
-    pending_tasks_.emplace(range_index, first_child_id + child);
+  for (size_t child = 0; child < child_count; ++child) queue_task(first_child_id + child, child == 0);
 }
 
 void SearchScheduler::remove_group(GroupId group_id) {
@@ -138,8 +145,7 @@ void SearchScheduler::remove_group(GroupId group_id) {
     std::erase(groups, group_id);
     if (!groups.empty()) continue;
     groups_by_task_.erase(task_id);
-    const auto task = job_.ledger.get_open_tasks().find(task_id);
-    if (task != job_.ledger.get_open_tasks().end()) pending_tasks_.emplace(task->second.range_index, task_id);
+    if (job_.ledger.get_open_tasks().contains(task_id)) queue_task(task_id, /*may_be_sample=*/true);
   }
 }
 
@@ -208,8 +214,8 @@ void SearchScheduler::dispatch_stragglers() {
 void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids) {
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
-  const double time_slice_seconds =
-      select_time_slice_seconds(worker_count_, pending_tasks_.size(), job_.forecast.seconds);
+  const double time_slice_seconds = select_time_slice_seconds(
+      worker_count_, pending_tasks_.size(), job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (size_t worker = 0; worker < nodes.size(); ++worker) {
     NodeSlots& state = nodes_[nodes[worker]];

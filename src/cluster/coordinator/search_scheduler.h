@@ -32,6 +32,7 @@ class SearchScheduler : public JobStep {
   };
   using GroupId = uint64_t;
 
+  void queue_task(TaskId task_id, bool may_be_sample);
   void refresh_slots();
   void replace_slow_node();
   void collect_groups();
@@ -58,8 +59,8 @@ class SearchScheduler : public JobStep {
   uint64_t assigner_version_ = 0;
   std::vector<NodeSlots> nodes_;
   uint64_t worker_count_ = 0;
-  // The open tasks that do not run, by range index: low ranks hold the heavy starts, and a range that has
-  // begun finishes before the next begins.
+  // The open tasks that do not run. The forecast's sample has the key 0, and the others their range index
+  // plus 1: low ranks hold the heavy starts, and a range that has begun finishes before the next begins.
   std::set<std::pair<uint32_t, TaskId>> pending_tasks_;
   std::map<TaskId, std::vector<GroupId>> groups_by_task_;
   std::map<GroupId, Group> groups_;

@@ -84,6 +84,8 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kListInput:
       *reply.mutable_listing() = list_input(command.list_input(), services_.info.data_directory());
       return;
+    case NodeCommand::kCheckInput:
+      return check_listed_files(command.check_input());
     case NodeCommand::kRunWorkers:
       for (WorkerResult& result : services_.workers.run_workers(command.run_workers(), get_order(command))) {
         *reply.add_results() = std::move(result);

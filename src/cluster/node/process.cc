@@ -21,6 +21,12 @@ constexpr int kMappedBytesMin = 4 * kMebibyte;
 constexpr uint64_t kRetainedMemoryDivisor = 32;
 constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
 
+double read_clock_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den;
+}
+
 }  // namespace
 
 void configure_process(unsigned thread_count, uint64_t memory_bytes) {
@@ -38,10 +44,10 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
 
 void release_free_memory() { malloc_trim(0); }
 
+double measure_thread_cpu_seconds() { return read_clock_seconds(CLOCK_THREAD_CPUTIME_ID); }
+
 void measure_process(NodeLoad& load) {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  load.set_cpu_seconds(static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den);
+  load.set_cpu_seconds(read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID));
   // The peak of getrusage would include that of the process before its exec.
   std::ifstream status("/proc/self/status");
   for (std::string line; std::getline(status, line);) {

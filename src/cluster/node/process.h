@@ -16,6 +16,8 @@ void release_free_memory();
 // Sets the CPU time and the resident sizes.
 void measure_process(NodeLoad& load);
 
+double measure_thread_cpu_seconds();
+
 uint64_t generate_random_bits();
 
 }  // namespace roundtrip

@@ -92,7 +92,9 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, int positi
     const ComputePool::Slot slot(pool_);
     WorkerContext context{exchange,        blobs,      share.program_bytes,
                           spill_directory, stop_token, attempt.counters[position]};
+    const double start_cpu_seconds = measure_thread_cpu_seconds();
     result = run_program(context, request, command.graph_id());
+    result.set_cpu_seconds(measure_thread_cpu_seconds() - start_cpu_seconds);
   });
   return result;
 }

@@ -165,6 +165,23 @@ TEST(JobLifecycleTest, ReusesANameOnlyAfterEveryLeaseIsRevokedOrHasEnded) {
   EXPECT_NE(job.call_action(ACTION_GET_STATUS).status().job_id(), request.job_id());
 }
 
+TEST(JobLifecycleTest, MeasuresTheEstimateEarlyAndNeverStallsAJobThatFits) {
+  SimulatedCluster cluster(4);
+  cluster.planned_cycle_count = 1e12;
+  cluster.segment_bytes_per_cycle = 1'000'000;
+  cluster.available_disk_bytes = 2 * kSimulatedVertexCount * cluster.segment_bytes_per_cycle;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.estimate().is_measured(); }));
+  const JobStatus early = job.fetch_status();
+  const double early_time = cluster.get_time_seconds();
+  EXPECT_LT(early.committed_cycle_count(), kSimulatedVertexCount / 4);
+  EXPECT_NEAR(early.estimate().cycle_count(), kSimulatedVertexCount, kSimulatedVertexCount / 5);
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.state() != JOB_RUNNING; }));
+  EXPECT_EQ(job.fetch_status().state(), JOB_COMPLETE);
+  EXPECT_NEAR(early.estimate().remaining_seconds() / (cluster.get_time_seconds() - early_time), 1, 0.4);
+}
+
 TEST(JobLifecycleTest, KeepsOnlyResultBlobsUntilTheJobIsDeleted) {
   SimulatedCluster cluster(5);
   JobClient job(cluster);

@@ -172,6 +172,7 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
     *result.mutable_partition() = build_pieces(node, command, request);
   } else {
     *result.mutable_search() = search_starts(node, command, request);
+    result.set_cpu_seconds(count_searched_starts(request.search()) * kSimulatedSecondsPerStart);
   }
   return result;
 }
@@ -204,7 +205,7 @@ PartitionResult SimulatedNodes::build_pieces(SimulatedNode& node, const RunWorke
     result.mutable_plan()->add_range_ends(hub_end +
                                           (kSimulatedVertexCount - hub_end) * range / (range_count - 1));
   }
-  result.mutable_plan()->add_estimated_cycle_count_by_length(kSimulatedVertexCount);
+  result.mutable_plan()->add_estimated_cycle_count_by_length(planned_cycle_count);
   return result;
 }
 

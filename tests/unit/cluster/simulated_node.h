@@ -61,6 +61,7 @@ class SimulatedNodes {
   std::optional<Error> ingest_error;
   size_t synced_copy_count = 2;
   uint64_t segment_bytes_per_cycle = 10;
+  double planned_cycle_count = kSimulatedVertexCount;
   uint64_t available_disk_bytes = uint64_t{1} << 40;
 
  private:

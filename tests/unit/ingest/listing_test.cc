@@ -1,6 +1,8 @@
 // Listing, and freezing what the nodes listed.
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "ingest/input_spec.h"
 #include "unit/ingest/ingest_fixture.h"
 
@@ -115,6 +117,25 @@ TEST_F(ListingTest, WaitsForEveryManifestEntry) {
   EXPECT_EQ(freeze_nodes().input.value().files_size(), 3);
   write_file("a/1.csv", "1,");
   EXPECT_THAT(freeze_nodes().wait_reason, HasSubstr("\"1.csv\" of 4 bytes is missing"));
+}
+
+TEST_F(ListingTest, FinalCheckDetectsAChangeButNotARemoval) {
+  const std::filesystem::path path = directory.get_path() / "a.csv";
+  std::ofstream(path) << "1,2\n";
+  ListInputRequest list_request;
+  list_request.mutable_spec()->add_paths(path);
+  CheckInputRequest request;
+  *request.mutable_files() = list_input(list_request, "/").files();
+  const auto check = [&] { check_listed_files(request); };
+  EXPECT_NO_THROW(check());
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) + std::chrono::hours(1));
+  EXPECT_THAT(check, throws_error(ErrorCode::kInvalidInput, "a.csv: the file changed"));
+  request.set_node_local(true);
+  EXPECT_NO_THROW(check()) << "a restored node-local file has another modification time";
+  std::ofstream(path, std::ios::app) << "2,1\n";
+  EXPECT_THAT(check, throws_error(ErrorCode::kInvalidInput, "size 4 became 8"));
+  std::filesystem::remove(path);
+  EXPECT_NO_THROW(check());
 }
 
 }  // namespace
