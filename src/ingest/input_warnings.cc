@@ -26,13 +26,17 @@ bool is_missing_value_marker(std::string_view id) {
 
 // True for "1,234,567", "1.234.567" and "1 234 567". `id` has a character that is not a digit.
 bool has_digit_groups(std::string_view id) {
-  for (size_t index = 0; index < id.size(); ++index) {
-    const bool is_separator_index = (id.size() - index) % 4 == 0;
-    if (is_separator_index ? std::string_view(",.' ").find(id[index]) == id.npos : !is_digit(id[index])) {
-      return false;
-    }
+  constexpr std::string_view kSeparators[] = {",", ".", "'", " ", "\u00a0", "\u202f"};
+  constexpr size_t kGroupDigitCount = 3;
+  while (id.size() > kGroupDigitCount) {
+    if (!std::ranges::all_of(id.substr(id.size() - kGroupDigitCount), is_digit)) return false;
+    id.remove_suffix(kGroupDigitCount);
+    const auto* separator =
+        std::ranges::find_if(kSeparators, [id](std::string_view text) { return id.ends_with(text); });
+    if (separator == std::end(kSeparators)) return false;
+    id.remove_suffix(separator->size());
   }
-  return true;
+  return std::ranges::all_of(id, is_digit);
 }
 
 // The hexadecimal ID "12e4" also parses as a number, so an exponent counts only with a point or a sign.

@@ -28,7 +28,8 @@ TEST(InputWarningsTest, OrdinaryIdsHaveNoWarning) {
 }
 
 TEST(InputWarningsTest, NamesEachKindOfSuspectId) {
-  for (const char* id : {"1000.0", "1.009E+03", "4E+15", "1,009", "1.234.567", "12 345"}) {
+  for (const char* id :
+       {"1000.0", "1.009E+03", "4E+15", "1,009", "1.234.567", "12 345", "1\u00a0009", "1\u202f009"}) {
     EXPECT_THAT(list_id_warnings({id}, 0), ElementsAre(HasSubstr("reformatted number"))) << id;
   }
   for (const char* id : {"NULL", "NaN", "n/a", "\\N", "#DIV/0!"}) {
