@@ -6,6 +6,7 @@ reply confirmed, or inside an interval for which the history states a requiremen
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -183,24 +184,48 @@ def check_segments(events: Sequence[Event]) -> Iterator[Violation]:
 
 
 def check_disks(events: Sequence[Event]) -> Iterator[Violation]:
-    """P2 on the disks: a listed segment has two identical copies, counting those that a fault destroyed."""
+    """P2 on the disks: a committed segment has two identical copies, counting those that a fault destroyed.
+
+    A segment is listed only when its range is finished, but a status counts its bytes from the commit on.
+    """
     listing_times: dict[str, float] = {}
     destroyed_nodes: dict[str, set[str]] = defaultdict(set)
+    statuses_by_job_id: dict[str, list[Event]] = defaultdict(list)
+    replicated_bytes_by_scan: dict[float, Counter[str]] = {}
     hashes: list[tuple[str, str, Event]] = []
     for event in sorted(events, key=lambda event: event["completed"]):
         if event["type"] == "segments" and "reply" in event:
             for segment in event["reply"]["segments"]:
                 listing_times.setdefault(segment["id"], event["completed"])
+        elif event["type"] == "status" and "reply" in event:
+            statuses_by_job_id[event["reply"]["job_id"]].append(event)
         elif event["type"] == "damage":
             for blob_id in event["blob_ids"]:
                 destroyed_nodes[blob_id].add(event["node"])
         elif event["type"] == "disks":
-            for blob_id in (blob_id for blob_id, time in listing_times.items() if time < event["invoked"]):
+            replicated_bytes = replicated_bytes_by_scan[event["invoked"]] = Counter()
+            for blob_id in listing_times.keys() | event["copies"].keys():
                 copies = event["copies"].get(blob_id, {})
-                hashes += [(blob_id, file_hash, event) for file_hash in copies.values()]
-                if not copies or len(copies.keys() | destroyed_nodes[blob_id]) < COPY_COUNT_MIN:
+                is_listed = listing_times.get(blob_id, math.inf) < event["invoked"]
+                hashes += [(blob_id, file_hash, event) for file_hash in copies.values() if is_listed]
+                if copies and len(copies.keys() | destroyed_nodes[blob_id]) >= COPY_COUNT_MIN:
+                    replicated_bytes[blob_id.split("/")[0]] += int(max(copies.values()).split(":")[0])
+                elif is_listed:
                     yield Violation("P2", f"segment {blob_id} has copies only on {sorted(copies)}", event)
-    yield from check_agreement("P2", "the file hash of segment", hashes)
+    yield from check_agreement("P2", "the file of segment", hashes)
+    scans = [event for event in events if event["type"] == "disks"]
+    for job_id, statuses in statuses_by_job_id.items():
+        for status, scan in pair_with_predecessors(statuses, scans, lambda reply: reply["segment_bytes"]):
+            found, committed = (
+                replicated_bytes_by_scan[scan["invoked"]][job_id],
+                status["reply"]["segment_bytes"],
+            )
+            if found < committed:
+                yield Violation(
+                    "P2",
+                    f"{found} bytes have two copies, but {describe_event(status)} counts {committed}",
+                    scan,
+                )
 
 
 def check_progress(events: Sequence[Event]) -> Iterator[Violation]:

@@ -34,14 +34,15 @@ class Disk:
         return sorted((self.directory / "blobs").glob(pattern))
 
     def hash_blobs(self) -> dict[str, str]:
-        """The hash of each blob's file, by blob ID."""
+        """SIZE:HASH of each blob's file, by blob ID."""
         hashes = {}
         for path in self.list_blob_files():
             with contextlib.suppress(FileNotFoundError):
                 status = path.stat()
                 version = status.st_ino, status.st_ctime_ns
                 if version not in self._hashes:
-                    self._hashes[version] = hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+                    content = path.read_bytes()
+                    self._hashes[version] = f"{len(content)}:{hashlib.sha256(content).hexdigest()[:16]}"
                 hashes[get_blob_id(path)] = self._hashes[version]
         return hashes
 

@@ -353,6 +353,7 @@ def count_copies_at_commit(testbed: Testbed) -> None:
 
     def observe_segments() -> bool:
         reply = testbed.workload.request_until_answered("segments", job)
+        testbed.workload.request_until_answered("status", job)
         testbed.observe_disks()
         return len(reply["segments"]) >= OBSERVED_SEGMENT_COUNT or not reply["partial"]
 

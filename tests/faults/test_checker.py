@@ -29,7 +29,13 @@ def make_status(range_count, **changes):
     return {
         **ORACLE.figures,
         **make_coverage(range_count),
-        **{"job_id": "job", "reason": "", "range_count": 2, "finished_range_count": range_count},
+        **{
+            "job_id": "job",
+            "segment_bytes": 10 * range_count,
+            "reason": "",
+            "range_count": 2,
+            "finished_range_count": range_count,
+        },
         **(
             {"state": "running", "phase": "search"}
             if range_count < 2
@@ -66,7 +72,7 @@ def make_history():
         "stalled_status": make_request("status", stalled),
         "partial_read": make_request("cycles", make_coverage(1) | summarize_cycles(CYCLES[:2])),
         "partial_segments": make_request("segments", make_coverage(1) | {"segments": SEGMENTS[:1]}),
-        "disks": {"type": "disks", "copies": {SEGMENTS[0]["id"]: {"a": "hash", "b": "hash"}}},
+        "disks": {"type": "disks", "copies": {SEGMENTS[0]["id"]: {"a": "20:hash", "b": "20:hash"}}},
         "blob": make_request("blob", {"sha256": "bytes"}, id=SEGMENTS[0]["id"]),
         "complete_status": make_request("status", make_status(2)),
         "reachable_read": make_request(
@@ -78,7 +84,10 @@ def make_history():
         "damage": {"type": "damage", "node": "b", "blob_ids": [SEGMENTS[0]["id"]]},
         "last_disks": {
             "type": "disks",
-            "copies": {SEGMENTS[0]["id"]: {"a": "hash"}, SEGMENTS[1]["id"]: {"a": "other", "c": "other"}},
+            "copies": {
+                SEGMENTS[0]["id"]: {"a": "20:hash"},
+                SEGMENTS[1]["id"]: {"a": "20:other", "c": "20:other"},
+            },
         },
         "last_blob": make_request("blob", {"sha256": "bytes"}, id=SEGMENTS[0]["id"]),
         "last_lookup": make_request("lookup", lookup, account=["3"]),
@@ -126,9 +135,12 @@ ALTERATIONS = {
     "P1 wrong component count": change_reply("last_status", component_count=2),
     "P1 complete with an unfinished range": change_reply("complete_status", finished_range_count=1),
     "P1 short read not flagged partial": change_reply("reachable_read", partial=False),
-    "P2 one copy": change_event("disks", copies={SEGMENTS[0]["id"]: {"a": "hash"}}),
+    "P2 one copy": change_event("disks", copies={SEGMENTS[0]["id"]: {"a": "20:hash"}}),
+    "P2 unlisted segment with one copy": change_reply("status", segment_bytes=30),
     "P2 copy lost without a fault": lambda history: history.pop("damage"),
-    "P2 different copies": change_event("disks", copies={SEGMENTS[0]["id"]: {"a": "hash", "b": "other"}}),
+    "P2 different copies": change_event(
+        "disks", copies={SEGMENTS[0]["id"]: {"a": "20:hash", "b": "20:other"}}
+    ),
     "P2 segment no longer listed": change_reply("complete_segments", segments=SEGMENTS[1:]),
     "P2 altered checksum": change_reply("complete_segments", segments=[SEGMENTS[0] | {"checksum": "01"}]),
     "P2 altered content": change_reply("last_blob", sha256="other"),
