@@ -166,6 +166,23 @@ Certificate create_node_certificate(const Key& key, const Certificate& ca, const
                              {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}});
 }
 
+// Whether the file at `path` holds an intact certificate from `ca` for the key and the hosts of `expected`.
+bool has_equivalent_certificate(const fs::path& path, const Certificate& expected, const Certificate& ca) {
+  const auto get_hosts = [](const Certificate& certificate) {
+    return X509_EXTENSION_get_data(
+        X509_get_ext(certificate.get(), X509_get_ext_by_NID(certificate.get(), NID_subject_alt_name, -1)));
+  };
+  const Bio file(BIO_new_file(path.c_str(), "re"));
+  const Certificate stored(
+      file == nullptr ? nullptr : PEM_read_bio_X509(file.get(), nullptr, nullptr, const_cast<char*>("")));
+  const bool is_equivalent =
+      stored != nullptr && X509_verify(stored.get(), X509_get0_pubkey(ca.get())) == 1 &&
+      EVP_PKEY_eq(X509_get0_pubkey(stored.get()), X509_get0_pubkey(expected.get())) == 1 &&
+      get_hosts(stored) != nullptr && ASN1_STRING_cmp(get_hosts(stored), get_hosts(expected)) == 0;
+  ERR_clear_error();
+  return is_equivalent;
+}
+
 void write_credential_files(const fs::path& directory) {
   const Key ca_key = generate_key();
   const Certificate ca =
@@ -268,10 +285,12 @@ Credentials issue_host_certificate(Credentials credentials, std::span<const std:
                                    const fs::path& output_path) {
   std::vector<std::string> all_hosts = list_own_host_names();
   all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
-  const Certificate certificate = create_node_certificate(read_key(credentials.key_path),
-                                                          read_certificate(credentials.ca_certificate_path),
+  const Certificate ca = read_certificate(credentials.ca_certificate_path);
+  const Certificate certificate = create_node_certificate(read_key(credentials.key_path), ca,
                                                           read_key(credentials.ca_key_path), all_hosts);
   credentials.certificate_path = fs::absolute(output_path);
+  // A node must be able to restart with a full disk.
+  if (has_equivalent_certificate(output_path, certificate, ca)) return credentials;
   // etcd reads the file again for every connection, so it must never see half of it.
   const fs::path staging = credentials.certificate_path.string() + ".new";
   write_certificate(staging, certificate);

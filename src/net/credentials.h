@@ -45,7 +45,7 @@ bool is_same_secret(std::string_view left, std::string_view right);
 // etcd and HTTPS clients check host names, which are unknown when the directory is created. This writes a
 // certificate for the same key to `output_path`, valid for `hosts` (names or IP addresses), this machine's
 // host name and loopback, and returns `credentials` with that certificate_path. A node calls it at every
-// start.
+// start. An equivalent certificate at `output_path` is kept, and nothing is written.
 Credentials issue_host_certificate(Credentials credentials, std::span<const std::string> hosts,
                                    const std::filesystem::path& output_path);
 

@@ -55,6 +55,23 @@ TEST_F(CredentialsTest, ErrorsNameTheFile) {
   EXPECT_THAT([&] { load_credentials(path); }, throws_naming("operator-token"));
 }
 
+TEST_F(CredentialsTest, HostCertificateIsWrittenOnlyIfItDiffers) {
+  const fs::path output_path = directory.get_path() / "host.pem";
+  const auto issue_certificate = [&](const fs::path& credentials_path, const std::string& host) {
+    issue_host_certificate(load_credentials(credentials_path), std::span(&host, 1), output_path);
+    return std::string(std::istreambuf_iterator<char>(std::ifstream(output_path).rdbuf()), {});
+  };
+  const std::string first = issue_certificate(path, "node3");
+  EXPECT_EQ(issue_certificate(path, "node3"), first);
+  const std::string second = issue_certificate(path, "node4");
+  EXPECT_NE(second, first);
+
+  create_credentials(directory.get_path() / "other");
+  EXPECT_NE(issue_certificate(directory.get_path() / "other", "node4"), second);
+  std::ofstream(output_path) << "damaged";
+  EXPECT_NE(issue_certificate(path, "node4"), "damaged");
+}
+
 TEST_F(CredentialsTest, HostCertificateCoversItsHostsAndLoopback) {
   const fs::path output_path = directory.get_path() / "host.pem";
   const std::vector<std::string> hosts = {"node3", "10.1.2.3", "fd00::5"};
