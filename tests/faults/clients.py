@@ -1,5 +1,6 @@
 """Clients of the HTTP API that record every request and reply in a history."""
 
+import contextlib
 import hashlib
 import http.client
 import itertools
@@ -84,6 +85,7 @@ class Recorder:
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
+            clear_tls_errors()
             self._close_idle_connections(node)
             outcome = {"error": describe_transport_error(error)}
         else:
@@ -151,6 +153,13 @@ class Recorder:
                 self.statuses[job] = max(reply, self.statuses.get(job, reply), key=get_progress)
             elif event_type == "segments":
                 self.segment_ids[job] = [segment["id"] for segment in reply["segments"]]
+
+
+def clear_tls_errors() -> None:
+    """With OpenSSL 3.6, Python leaves a failed write in the thread's error queue, and then reports it for a
+    healthy connection. A refused cipher list empties that queue."""
+    with contextlib.suppress(ssl.SSLError):
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).set_ciphers("none")
 
 
 def describe_transport_error(error: Exception) -> dict[str, str]:

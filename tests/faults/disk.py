@@ -65,5 +65,6 @@ class Disk:
             else:
                 path.unlink()
         if snapshot:
+            self.set_free_bytes(None)
             subprocess.run(["cp", "--archive", f"{snapshot}/.", self.directory], check=True)
             shutil.rmtree(snapshot)

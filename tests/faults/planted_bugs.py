@@ -90,8 +90,8 @@ PLANTED_BUGS = {
         [
             (
                 "cluster/coordinator/coordinator.cc",
-                "context_.environment.confirm_writes(std::move(send_reply));",
-                "send_reply();",
+                "context_.environment.confirm_writes(\n      [on_reply",
+                "std::invoke([on_reply",
             )
         ],
     ),

@@ -143,6 +143,14 @@ def cut_off_segment(testbed: Testbed) -> None:
 def fill_all_disks(testbed: Testbed) -> None:
     """The job stalls with the cause, and resumes when there is space. An earlier job stays readable."""
     earlier_job = run_complete_job(testbed)
+    # A node must also start with a full disk, to serve what it holds.
+    restarted = testbed.machines[-1]
+    restarted.kill()
+    restarted.disk.set_free_bytes(0)
+    restarted.start()
+    testbed.workload.read_results(earlier_job)
+    restarted.disk.set_free_bytes(None)
+
     job, _ = start_slow_search(testbed)
     for machine in testbed.machines:
         machine.disk.set_free_bytes(100 << 20 if machine.index < SEED_COUNT else 0)
@@ -155,9 +163,6 @@ def fill_all_disks(testbed: Testbed) -> None:
         lambda status: status["error_code"] == "disk_full",
     )
     assert status["state"] == "stalled", status
-    # A node must also start with a full disk, to serve what it holds.
-    testbed.machines[-1].kill()
-    testbed.machines[-1].start()
     testbed.workload.read_results(earlier_job)
     testbed.workload.request_until_answered("cycles", job)
     for machine in testbed.machines:
