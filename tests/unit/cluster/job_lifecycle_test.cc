@@ -176,7 +176,7 @@ TEST(JobLifecycleTest, MeasuresTheEstimateEarlyAndNeverStallsAJobThatFits) {
   const JobStatus early = job.fetch_status();
   const double early_time = cluster.get_time_seconds();
   EXPECT_LT(early.committed_cycle_count(), kSimulatedVertexCount / 4);
-  EXPECT_NEAR(early.estimate().cycle_count(), kSimulatedVertexCount, kSimulatedVertexCount / 5);
+  EXPECT_NEAR(early.estimate().cycle_count(), kSimulatedVertexCount, 0.2 * kSimulatedVertexCount);
   ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.state() != JOB_RUNNING; }));
   EXPECT_EQ(job.fetch_status().state(), JOB_COMPLETE);
   EXPECT_NEAR(early.estimate().remaining_seconds() / (cluster.get_time_seconds() - early_time), 1, 0.4);
