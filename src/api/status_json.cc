@@ -24,13 +24,15 @@ Json describe_estimate(const JobStatus& status) {
   if (!status.has_estimate()) return nullptr;
   const SearchEstimate& estimate = status.estimate();
   Json accounts = Json::array();
+  // A protobuf map cannot be searched; see CMakeLists.txt.
+  const std::map<size_t, uint64_t> counts(estimate.cycle_count_by_rank().begin(),
+                                          estimate.cycle_count_by_rank().end());
   for (const HeavyAccount& account : estimate.heavy_accounts()) {
-    const auto count = estimate.cycle_count_by_rank().find(accounts.size());
+    const auto count = counts.find(accounts.size());
     accounts.push_back({{"account", account.account()},
                         {"in_degree", account.in_degree()},
                         {"out_degree", account.out_degree()},
-                        {"committed_cycle_count",
-                         count == estimate.cycle_count_by_rank().end() ? Json() : Json(count->second)}});
+                        {"committed_cycle_count", count == counts.end() ? Json() : Json(count->second)}});
   }
   return {{"cycle_count", estimate.cycle_count()},
           {"segment_bytes", estimate.segment_bytes()},

@@ -78,9 +78,10 @@ void store_piece(WorkerContext& context, const PartitionRequest& request, uint32
     heavy.set_in_degree(piece.rows[kBackward].offsets[row + 1] - piece.rows[kBackward].offsets[row]);
   }
   std::vector<std::string> nodes;
-  const auto preferred = request.preferred_nodes().find(index % request.partition_count());
-  if (preferred != request.preferred_nodes().end()) {
-    nodes.assign(preferred->second.addresses().begin(), preferred->second.addresses().end());
+  if (!request.preferred_nodes().empty()) {
+    const NodeAddresses& preferred =
+        request.preferred_nodes(static_cast<int>(index % request.partition_count()));
+    nodes.assign(preferred.addresses().begin(), preferred.addresses().end());
   }
   const auto writer = context.blobs.create_blob(fmt::format("piece-{}", index), nodes);
   write_graph_piece(piece, *writer);

@@ -83,8 +83,12 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
   for (uint32_t piece = 0; piece < common.piece_count() && !options.preferred_nodes.empty(); ++piece) {
     const uint32_t partition = piece % options.partition_count;
     const std::vector<std::string>& nodes = options.preferred_nodes[partition];
-    auto& preferred_nodes = *requests[piece % shards.size()].mutable_preferred_nodes();
-    preferred_nodes[partition].mutable_addresses()->Assign(nodes.begin(), nodes.end());
+    PartitionRequest& request = requests[piece % shards.size()];
+    while (std::cmp_less(request.preferred_nodes_size(), options.partition_count))
+      request.add_preferred_nodes();
+    request.mutable_preferred_nodes(static_cast<int>(partition))
+        ->mutable_addresses()
+        ->Assign(nodes.begin(), nodes.end());
   }
   return requests;
 }

@@ -77,3 +77,11 @@ def test_run_starts_and_stops_its_own_cluster(program, tmp_path, node_count):
     check_complete(status)
     check_figures(status, solve_by_brute_force(edges, 6).summarize(6))
     assert (tmp_path / "output/_SUCCESS").exists()
+
+
+def test_status_counts_the_cycles_of_each_heavy_account(jobs, tmp_path):
+    # Each rank of a clique starts one cycle of length 2 with every higher rank.
+    edges = [(str(source), str(target)) for source in range(12) for target in range(12) if source != target]
+    status = jobs.run_job(write_edges(tmp_path / "clique.csv", edges), max_length=2)
+    counts = [account["committed_cycle_count"] for account in status["estimate"]["heaviest_accounts"]]
+    assert counts[:4] == [11, 10, 9, 8]

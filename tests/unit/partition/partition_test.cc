@@ -92,7 +92,9 @@ class PartitionTest : public testing::Test {
     const std::vector<PartitionRequest> requests = plan_partition_requests(shards, components, options);
     std::vector<PartitionResult> results(worker_count);
     totals = run_worker_group(group, *blobs, [&](WorkerContext& context) {
-      const PartitionRequest& request = requests[context.exchange.get_worker_index()];
+      // A worker gets a parsed request.
+      PartitionRequest request;
+      EXPECT_TRUE(request.ParseFromString(requests[context.exchange.get_worker_index()].SerializeAsString()));
       if (has_minimum_memory) context.memory_bytes = estimate_partition_memory_bytes(request.shard());
       results[context.exchange.get_worker_index()] = run_partition(context, request);
     });
@@ -173,10 +175,14 @@ TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
 }
 
 TEST_F(PartitionTest, StoresEachPieceOnTheNodesOfItsPartition) {
-  const std::vector<std::vector<std::string>> nodes = {{"a:1", "b:1"}, {"c:1", "d:1"}, {"e:1", "a:1"}};
-  run_phases(make_clique(9), 2, {.partition_count = 3, .preferred_nodes = nodes});
+  constexpr uint32_t kPartitionCount = 24;
+  std::vector<std::vector<std::string>> nodes;
+  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+    nodes.push_back({fmt::format("a:{}", partition), fmt::format("b:{}", partition)});
+  }
+  run_phases(make_clique(9), 2, {.partition_count = kPartitionCount, .preferred_nodes = nodes});
   for (const PieceRecord& piece : result.pieces()) {
-    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(nodes[piece.index() % 3]));
+    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(nodes[piece.index() % kPartitionCount]));
   }
 }
 
