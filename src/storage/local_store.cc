@@ -306,6 +306,16 @@ std::vector<std::string> LocalStore::list_blobs(std::string_view prefix) const {
   return blob_ids;
 }
 
+std::set<std::string> LocalStore::list_jobs_of_dropped_copies() const {
+  std::set<std::string> job_ids;
+  const std::lock_guard lock(mutex_);
+  if (copies_.size() == status_.blob_count) return job_ids;
+  for (const auto& [blob_id, copy] : copies_) {
+    if (!copy.is_listed) job_ids.insert(blob_id.substr(0, blob_id.find('/')));
+  }
+  return job_ids;
+}
+
 LocalStoreStatus LocalStore::get_status() const {
   std::unique_lock lock(mutex_);
   LocalStoreStatus status = status_;

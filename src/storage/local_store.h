@@ -71,6 +71,8 @@ class LocalStore {
   std::optional<BlobRef> find_blob(const std::string& blob_id) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
   std::vector<std::string> list_blobs(std::string_view prefix = {}) const;
+  // The jobs of the dropped copies, whose files only fence_and_delete and a repair remove.
+  std::set<std::string> list_jobs_of_dropped_copies() const;
   LocalStoreStatus get_status() const;
 
   // A missing copy is not an error. A deleted copy may return after a power loss.

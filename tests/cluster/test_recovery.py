@@ -147,3 +147,14 @@ def test_node_that_missed_a_deletion_does_not_answer_from_the_deleted_job(own_cl
         coordinator.send_signal(signal.SIGSTOP)
         threading.Timer(0.1, worker.send_signal, [signal.SIGCONT]).start()
         assert api.get_components(JOB, "2")[0]["component"] == "2"
+
+
+def test_deletion_removes_the_files_of_corrupt_copies(own_cluster, tmp_path):
+    own_cluster.client.submit_job(JOB, write_edges(tmp_path / "edges.csv", draw_sample_edges()), wait=True)
+    node = next(node for node in own_cluster.list_nodes() if any(node.data_directory.glob("blobs/*segment*")))
+    node.kill()
+    for path in node.data_directory.glob("blobs/*.blob"):
+        path.write_bytes(b"damaged")
+    own_cluster.client.run("delete", JOB)
+    own_cluster.start()
+    wait_until(lambda: not any(own_cluster.data_directory.glob("*/blobs/*+*")), "no file of the job remains")

@@ -72,6 +72,8 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   member.inventory_sequence = inventory.sequence();
   member.serving = heartbeat.serving();
+  member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
+                                       heartbeat.jobs_of_dropped_copies().end());
   membership.record_heartbeat(node, heartbeat.info());
   if (is_new_process) store_node_record(node);
   context_.catalog.apply_inventory(node, inventory);

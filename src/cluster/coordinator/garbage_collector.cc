@@ -36,6 +36,15 @@ void GarbageCollector::collect_garbage() {
       }
     }
   }
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    for (const std::string& job_id : member.jobs_of_dropped_copies) {
+      const Job* job = context_.jobs.find_job_by_id(job_id);
+      if (job != nullptr && job->record.is_deleted() && member.is_up && now >= quiet_end_times_[node]) {
+        commands[node].mutable_delete_blobs()->add_job_ids(job_id);
+      }
+    }
+  }
   if (commands.empty()) return;
 
   for (const auto& [node, command] : commands) quiet_end_times_[node] = now + kLongCommandTimeoutSeconds;

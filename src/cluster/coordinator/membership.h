@@ -20,6 +20,7 @@ struct Member {
   NodeRecord record;
   NodeLoad load;
   ServingState serving;
+  std::vector<std::string> jobs_of_dropped_copies;
   bool is_up = false;
   // Advances whenever the node comes up, so that holders of an older value know that it was down meanwhile.
   uint64_t session = 0;

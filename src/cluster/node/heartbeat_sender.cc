@@ -80,6 +80,9 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   *heartbeat.mutable_load() = services_.measure_load();
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
   *heartbeat.mutable_inventory() = make_inventory_update();
+  for (const std::string& job_id : services_.local_store.list_jobs_of_dropped_copies()) {
+    heartbeat.add_jobs_of_dropped_copies(job_id);
+  }
   const std::map<std::string, double> progress = services_.workers.get_progress_by_attempt();
   heartbeat.mutable_progress_by_attempt()->insert(progress.begin(), progress.end());
   *heartbeat.mutable_serving() = services_.partitions.get_state();
