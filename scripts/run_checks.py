@@ -166,7 +166,9 @@ def main() -> None:
     if arguments.list:
         print(*(f"{stage.name:18}{stage.command}" for stage in stages), sep="\n")
         return
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # A shell starts a background job with SIGINT ignored, which the stages would inherit.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
     print(f"running {len(stages)} stages with {JOB_COUNT} jobs; logs are in {LOG_DIRECTORY}", flush=True)
     start = time.monotonic()
