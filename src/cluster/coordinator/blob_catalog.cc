@@ -125,14 +125,22 @@ std::vector<NodeIndex> BlobCatalog::list_live_holders(const std::string& id) con
 }
 
 bool BlobCatalog::refresh_replicas(BlobRef& blob) const {
-  std::vector<NodeIndex> holders = list_live_holders(blob.id());
-  const bool is_reachable = !holders.empty();
-  if (const auto entry = entries_.find(blob.id()); !is_reachable && entry != entries_.end()) {
-    for (const CatalogEntry::Copy& copy : entry->second.copies) holders.push_back(copy.node);
+  const std::vector<NodeIndex> holders = list_live_holders(blob.id());
+  if (holders.empty()) {
+    list_all_replicas(blob);
+    return false;
   }
-  if (!holders.empty()) blob.clear_replicas();
+  blob.clear_replicas();
   for (const NodeIndex node : holders) blob.add_replicas(membership_[node].get_address());
-  return is_reachable;
+  return true;
+}
+
+void BlobCatalog::list_all_replicas(BlobRef& blob) const {
+  const auto entry = entries_.find(blob.id());
+  if (entry == entries_.end() || entry->second.copies.empty()) return;
+  blob.clear_replicas();
+  for (const CatalogEntry::Copy& copy : entry->second.copies)
+    blob.add_replicas(membership_[copy.node].get_address());
 }
 
 }  // namespace roundtrip

@@ -68,6 +68,8 @@ class BlobCatalog {
   // Replaces the replicas with the live holders or, if there is none, with the nodes that last had a copy.
   // Returns whether the blob is reachable.
   bool refresh_replicas(BlobRef& blob) const;
+  // Lists every known holder in `blob`, also those that are down.
+  void list_all_replicas(BlobRef& blob) const;
 
  private:
   // Listed copies that the node's next inventory update, or the one after it, has to confirm.

@@ -127,13 +127,15 @@ ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const 
   ResultSnapshot snapshot;
   snapshot.mutable_status()->set_job_id(job.get_id());
   for (const SccResult& result : job.checkpoint.components()) {
-    context.catalog.refresh_replicas(*snapshot.add_component_table() = result.component_table());
+    // Nodes cache this snapshot, and a holder that is down now may later be the only one that answers.
+    context.catalog.list_all_replicas(*snapshot.add_component_table() = result.component_table());
   }
   return snapshot;
 }
 
 ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job& job) {
   ResultSnapshot snapshot = make_component_snapshot(context, job);
+  for (BlobRef& shard : *snapshot.mutable_component_table()) context.catalog.refresh_replicas(shard);
   *snapshot.mutable_status() = make_job_status(context, job);
   *snapshot.mutable_status()->mutable_spec() = job.get_spec();
   *snapshot.mutable_input() = job.checkpoint.input();

@@ -297,6 +297,19 @@ TEST(RepairTest, RestoresAPartitionFromMemoryWhenBothStoredCopiesAreLost) {
   job.expect_exact_completion();
 }
 
+TEST(LookupTest, TheComponentSnapshotAlsoListsHoldersThatAreDown) {
+  SimulatedCluster cluster(12);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  const std::string holder = job.fetch_results().component_table(0).replicas(1);
+  cluster.get_node(holder).is_dead = true;
+  cluster.run_for(10);
+  EXPECT_THAT(job.fetch_results().component_table(0).replicas(), testing::Not(testing::Contains(holder)));
+  EXPECT_THAT(job.call_action(ACTION_GET_COMPONENTS).results().component_table(0).replicas(),
+              testing::Contains(holder));
+}
+
 TEST(RepairTest, SurvivesNeighborsThatDieASecondApart) {
   SimulatedCluster cluster(8);
   JobClient job(cluster);
