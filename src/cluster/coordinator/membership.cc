@@ -10,6 +10,10 @@ namespace roundtrip {
 namespace {
 
 constexpr double kHeartbeatIntervalSecondsMin = 0.2;
+// On a virtual network a heartbeat costs the coordinator's machine about 0.5 ms, and the first three phases
+// wait for the busiest machine. So the interval grows early, as long as failures are still detected quickly.
+constexpr double kHeartbeatsPerSecondPreferred = 100;
+constexpr double kHeartbeatIntervalSecondsPreferredMax = 0.6;
 constexpr double kHeartbeatsPerSecondMax = 1000;
 // A node is down after this long plus two heartbeat intervals without a heartbeat.
 constexpr double kSilenceSeconds = 2;
@@ -89,7 +93,10 @@ bool Membership::has_several_machines() const {
 }
 
 double Membership::get_heartbeat_interval_seconds() const {
-  return std::max(kHeartbeatIntervalSecondsMin, static_cast<double>(size()) / kHeartbeatsPerSecondMax);
+  const auto node_count = static_cast<double>(size());
+  return std::max(std::clamp(node_count / kHeartbeatsPerSecondPreferred, kHeartbeatIntervalSecondsMin,
+                             kHeartbeatIntervalSecondsPreferredMax),
+                  node_count / kHeartbeatsPerSecondMax);
 }
 
 void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
