@@ -13,10 +13,12 @@ constexpr uint64_t kBlobBufferBytes = 4 * kMebibyte;
 // Exchange buffers take at most one part in this many of a share.
 constexpr uint64_t kExchangeDivisor = 6;
 constexpr uint64_t kExchangeBytesMin = kMebibyte;
+// Gives batches of 170 KiB, next to which the cost per packet of a virtual network is small.
+constexpr uint64_t kExchangeBytesPerMember = 3 * kMebibyte / 2;
 
 uint64_t get_exchange_bytes_max(uint32_t group_size) {
   if (group_size == 1) return kExchangeBytesMin;
-  return std::max(20 * kMebibyte, group_size * kMebibyte / 4);
+  return std::max(20 * kMebibyte, group_size * kExchangeBytesPerMember);
 }
 
 }  // namespace

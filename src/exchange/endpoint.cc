@@ -12,8 +12,10 @@ constexpr size_t kWindowBytesMin = 2048;
 constexpr size_t kBatchBytesMin = 256;
 // Larger batches save no system calls worth having, and fall out of the cache before they are sent.
 constexpr size_t kBatchBytesMax = size_t{256} << 10;
-// A receiver reports its consumed bytes when this fraction of the window is unreported.
-constexpr size_t kReportsPerWindow = 4;
+constexpr size_t kBatchesPerWindow = 3;
+// A receiver reports its consumed bytes when this fraction of the window is unreported. That is more than one
+// batch, so in an all-to-all round the reports mostly travel with the batches of the opposite direction.
+constexpr size_t kReportsPerWindow = 2;
 constexpr size_t kAbortReasonBytesMax = 512;
 
 [[noreturn]] void throw_protocol_error(const PacketHeader& header, std::string_view problem) {
@@ -30,7 +32,8 @@ Endpoint::Endpoint(const EndpointOptions& options, Mailbox& mailbox, PacketSende
 }
 
 size_t Endpoint::get_batch_bytes(size_t channel_count) const {
-  return std::clamp(window_bytes_ / std::max<size_t>(channel_count, 2), kBatchBytesMin, kBatchBytesMax);
+  return std::clamp(window_bytes_ / std::max<size_t>(channel_count, kBatchesPerWindow), kBatchBytesMin,
+                    kBatchBytesMax);
 }
 
 template <class Function>
