@@ -337,6 +337,16 @@ def select_during(events: Iterable[Event], interval: Event) -> list[Event]:
     ]
 
 
+def names_outage(status: dict[str, Any], outage: Event) -> bool:
+    """A coordinator that was elected in the outage knows the committed copies, but not any surplus ones."""
+    if status["state"] != "stalled" or outage["partition"] not in status["missing_partitions"]:
+        return False
+    known_nodes = set(status["partitions"][outage["partition"]]["storage_nodes"])
+    return len(known_nodes) >= COPY_COUNT_MIN and known_nodes <= set(status["missing_nodes"]) & set(
+        outage["replicas"]
+    )
+
+
 def check_partition_outage(events: Sequence[Event], outage: Event) -> Iterator[Violation]:
     """P4: in the interval of `outage`, every replica of its partition was unreachable."""
     during = select_during(events, outage)
@@ -345,12 +355,7 @@ def check_partition_outage(events: Sequence[Event], outage: Event) -> Iterator[V
             yield Violation(
                 "P4", f"the job is complete while partition {outage['partition']} is unreachable", event
             )
-    if not any(
-        event["reply"]["state"] == "stalled"
-        and outage["partition"] in event["reply"]["missing_partitions"]
-        and set(outage["replicas"]) <= set(event["reply"]["missing_nodes"])
-        for event in select_replies(during, "status")
-    ):
+    if not any(names_outage(event["reply"], outage) for event in select_replies(during, "status")):
         yield Violation(
             "P4", f"no status names partition {outage['partition']} and {outage['replicas']}", outage
         )
@@ -420,9 +425,15 @@ def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
 
 
 def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
-    """Counts that show how much a history tested, and the latency of the lookups that succeeded."""
+    """Counts that show how much a history tested, and the latency of the lookups that succeeded.
+
+    If the history has intervals in which lookups must succeed, the latency covers only those.
+    """
     requests = [event for event in events if "query" in event]
-    latencies = sorted(event["completed"] - event["invoked"] for event in select_replies(requests, "lookup"))
+    lookups = select_replies(requests, "lookup")
+    if intervals := [event for event in events if event["type"] == "lookups_required"]:
+        lookups = [event for interval in intervals for event in select_during(lookups, interval)]
+    latencies = sorted(event["completed"] - event["invoked"] for event in lookups)
     statuses = select_replies(requests, *STATUS_TYPES)
     return {
         "replies": dict(Counter(event["type"] for event in requests if "reply" in event)),
@@ -435,6 +446,7 @@ def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
         ),
         "complete_job_count": len({event["job"] for event in statuses if not event["reply"]["partial"]}),
         "epoch_count": len({event["reply"]["epoch"] for event in statuses}),
+        "lookup_count": len(latencies),
         "lookup_milliseconds": {
             name: round(1000 * latencies[int(quantile * (len(latencies) - 1))], 1)
             for name, quantile in (("p50", 0.5), ("p99", 0.99), ("max", 1))

@@ -55,7 +55,7 @@ def set_sync_delay(testbed: Testbed, microseconds: int) -> None:
 
 def start_slow_search(testbed: Testbed) -> tuple[str, Any]:
     """Return a job that has finished a range with cycles, but is far from complete, and its status."""
-    job = testbed.reach_progress(SEARCH)
+    job = testbed.reach_progress(PHASES.index("partition"))
     set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
     return job, wait_for_status(
         testbed, job, testbed.machines[0], "a range is finished", lambda status: status["cycle_count"]

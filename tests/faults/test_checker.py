@@ -62,7 +62,12 @@ def make_history():
     """By name, in the order of time."""
     lookup = [{"account": "3", "component": "1", "component_size": 3}]
     stalled = make_status(
-        1, state="stalled", reason="cut off", missing_partitions=[0], missing_nodes=["b", "c"]
+        1,
+        state="stalled",
+        reason="cut off",
+        missing_partitions=[0],
+        missing_nodes=["b", "c"],
+        partitions=[{"storage_nodes": ["b", "c"]}],
     )
     history = {
         "submit": make_request("submit", make_status(0)),
@@ -156,6 +161,7 @@ ALTERATIONS = {
     "P4 stalled without a reason": change_reply("stalled_status", reason=""),
     "P4 partition not named": change_reply("stalled_status", missing_partitions=[]),
     "P4 node not named": change_reply("stalled_status", missing_nodes=["b"]),
+    "P4 other nodes named": change_event("outage", replicas=["b", "d"]),
     "P4 complete during an outage": change_event("outage", completed=10),
     "P4 unreadable during an outage": fail_request("partial_read", "unavailable"),
     "P5 wrong component": change_event(

@@ -1,0 +1,59 @@
+# Fault testing
+
+## Problem
+
+The promises P1 to P5 had unit tests, a simulated coordinator and a model, all written with the code. Nothing recorded
+what clients see from real processes while machines fail. The target was 300 seeded schedules in minutes on one machine.
+
+## Injection
+
+| Option | Finding |
+|---|---|
+| One `LD_PRELOAD` shim for links, ENOSPC and clocks | etcd is linked statically, so it would escape partitions and full disks. The shim is kept for the node's clock and delays |
+| Loopback addresses with nftables | All loopback nodes are one failure domain and use no TLS, so that is not the configuration that users run. Not built |
+| A network namespace and a tmpfs per node, inside one `unshare` per case | Chosen. Shrinking the tmpfs gives real ENOSPC, and the PID namespace leaves nothing behind |
+
+A job on the test graph takes 0.17 s (ingest 0.027, SCC 0.025, partition 0.025, search 0.092), too short to aim at a
+phase. A larger graph would cost CPU time in 300 schedules and outgrow a Python oracle. Instead the shim adds 50 or 100 ms
+to each `fsync` and up to 0.5 ms to each send, an unused column makes the planner choose five ingest workers, and k = 8 gives
+43 ranges. The first three phases then take 0.2 to 0.5 s each and the search about a second. A case uses about 0.4 cores.
+
+The first parallel run was several times slower than a single case: 25 cases got 3 cores on a busy machine, and a case
+without faults took 93 s. Linux's autogroup scheduling divides CPU time among sessions, and all cases were in one. With a
+session per case it took 14 to 18 s.
+
+## Bugs found in the product
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `depose_committing_coordinator` | A coordinator that was cut off from etcd but not from the nodes kept answering their heartbeats. No node looked for its successor, and no status was answered for the 180 s of the cut | The successor announces its epoch. That fix was made independently, minutes before this test first ran on an older build |
+| Seed 289 | A node with a full disk exited at its start, because it rewrote `host.pem`. Its blobs stayed unreachable | An equivalent certificate is kept. `fill_all_disks` now fails on the old program |
+
+No history of an unmodified program has shown a wrong answer, a lost segment or backward progress.
+
+The random schedules could not have found the first bug: they remove every fault within 7 s and demand progress only then.
+The `outlast_*` scenarios were added for that class. They keep one machine's fault in force until a job completes. At a
+load average of 100 to 450, the 44 jobs of one run completed 0.5 to 14.2 s after their fault began; the slowest had a cut
+link between two nodes in the SCC phase.
+
+## Bugs found in the tests
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The planted commit with one copy passed, twice | Repair added the second copy before the segment was listed, which happens only when its whole range is finished. Slowing `fsync` to 1 s was not enough | Every disk scan is compared with `segment_bytes` of earlier statuses, which counts a segment from its commit on |
+| The planted stale read passed | The scenario waited for `complete`, which the buggy coordinator reported without etcd, so the cut ended before any failover | It waits until all other nodes follow a successor |
+| Seed 57: a node exited with signal 15 | Two overlapping restarts signalled a process that had no handler yet | The signal waits for the process's `node_started` line |
+| Six lookups through healthy nodes failed with `BrokenPipeError` | Python 3.13 with OpenSSL 3.6 reports a thread's earlier failed write for its next connection. Reproduced with two sockets and no product | The clients empty the error queue after a failure |
+| A stalled status named two of four holders of a partition | Hedged writes had left surplus copies, and the coordinator was cut off with them. Its successor can know only the committed two | The status must name every holder that it lists, at least two, and all must be true holders |
+| Found by a review | A missing status key, a job whose ranks were never read, and a `corrupt` error all passed | Each is a violation |
+
+## Planting the bugs
+
+Each needed more than one line, or another line than expected:
+
+- One copy: the coordinator counts the copies again, so that check had to go too.
+- A dropped batch of paths: the worker compares closed paths with written cycles. With that check off, dropping every
+  tenth batch gave 32,504 of 56,035 cycles.
+- A duplicated batch of paths would be harmless, because the assembler removes duplicate half paths. The planted bug
+  duplicates a block's cycles in the segment writer instead.
+- No fencing: a deposed coordinator also stops by itself, so the bug has to keep writing its queue.
