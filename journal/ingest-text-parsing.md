@@ -47,7 +47,7 @@ Every change of layout gave the same graph or a message with the line and the ca
 changes to the ID columns themselves (`1001.0`, `1,001`, a row of units under numeric IDs), which are other accounts
 by definition. A title above a file without a header is refused, with `--skip-lines` as the remedy.
 
-The layout fuzzer ran about 700,000 inputs in a little over four minutes, with no finding. A gzip file and a zstd
+The layout fuzzer ran twice for ten minutes, on 1.0 and 0.46 million inputs, with no finding. A gzip file and a zstd
 file of two members each were cut at every byte: only the cut between the members is accepted, as the formats allow.
 Twelve random files with quotes and rows inside memos gave the expected row and edge counts on 7 workers; two of
 them took the unsplit restart.
