@@ -34,3 +34,7 @@ much of it in the Python oracles.
 - The `kill-three` benchmark on 8 nodes killed three nodes within 1.9 s. A segment had both copies on the last
   two, and the job stalled, as it must. The benchmark then waited for its one-hour timeout; it now fails after
   60 s of stall. The run also showed that repair did not start within the 1.25 s between those two kills.
+- The first TSan run of the cluster tests stopped every seed node at `fork()`: `called_from_lib` hides a library's
+  lock in its fork handler, but not the unlock, which is a tail call. The second run reported two races inside the
+  uninstrumented AWS SDK, when an S3 client is destroyed; `called_from_lib` on that library only moved the report,
+  so a `race` suppression covers it. Neither run reported a race between accesses of the project's own code.
