@@ -44,7 +44,7 @@ link between two nodes in the SCC phase.
 | The planted stale read passed | The scenario waited for `complete`, which the buggy coordinator reported without etcd, so the cut ended before any failover | It waits until all other nodes follow a successor |
 | Seed 57: a node exited with signal 15 | Two overlapping restarts signalled a process that had no handler yet | The signal waits for the process's `node_started` line |
 | Six lookups through healthy nodes failed with `BrokenPipeError` | Python 3.13 with OpenSSL 3.6 reports a thread's earlier failed write for its next connection. Reproduced with two sockets and no product | The clients empty the error queue after a failure |
-| A stalled status named two of four holders of a partition | Hedged writes had left surplus copies, and the coordinator was cut off with them. Its successor can know only the committed two | The status must name every holder that it lists, at least two, and all must be true holders |
+| A stalled status named two of four holders of a partition | The coordinator was cut off with all four, and its successor listed two. The first guess was surplus copies from hedged writes. A review pointed to a placement bug that spread the pieces of a partition, fixed in 955dba5; the two causes were not told apart | After an election, the status must name every holder that it lists, at least two, and all must be true holders. Without one it must still name all |
 | Found by a review | A missing status key, a job whose ranks were never read, and a `corrupt` error all passed | Each is a violation |
 
 ## Planting the bugs

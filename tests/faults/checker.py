@@ -341,7 +341,9 @@ def names_outage(status: dict[str, Any], outage: Event) -> bool:
     """A coordinator that was elected in the outage knows the committed copies, but not any surplus ones."""
     if status["state"] != "stalled" or outage["partition"] not in status["missing_partitions"]:
         return False
-    known_nodes = set(status["partitions"][outage["partition"]]["storage_nodes"])
+    known_nodes = set(outage["replicas"])
+    if status["epoch"] != outage["epoch"]:
+        known_nodes = set(status["partitions"][outage["partition"]]["storage_nodes"])
     return len(known_nodes) >= COPY_COUNT_MIN and known_nodes <= set(status["missing_nodes"]) & set(
         outage["replicas"]
     )

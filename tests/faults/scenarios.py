@@ -94,7 +94,13 @@ def cut_off_partition(testbed: Testbed) -> None:
     with (
         testbed.cut_links(replicas),
         require_of_interval(
-            testbed, "partition_outage", job, others, partition=partition, replicas=storage_nodes
+            testbed,
+            "partition_outage",
+            job,
+            others,
+            partition=partition,
+            replicas=storage_nodes,
+            epoch=status["epoch"],
         ),
     ):
         set_sync_delay(testbed, 0)

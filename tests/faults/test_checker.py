@@ -31,6 +31,7 @@ def make_status(range_count, **changes):
         **make_coverage(range_count),
         **{
             "job_id": "job",
+            "epoch": 1,
             "segment_bytes": 10 * range_count,
             "reason": "",
             "range_count": 2,
@@ -104,7 +105,13 @@ def make_history():
     for index, event in enumerate(history.values()):
         event.update(invoked=index, completed=index + 0.5)
     interval = {"job": "job", "endpoints": ["a"], "invoked": 0.9, "completed": 6}
-    history["outage"] = {"type": "partition_outage", "partition": 0, "replicas": ["b", "c"], **interval}
+    history["outage"] = {
+        "type": "partition_outage",
+        "partition": 0,
+        "epoch": 1,
+        "replicas": ["b", "c"],
+        **interval,
+    }
     history["lookups_required"] = {"type": "lookups_required", **interval}
     return history
 
@@ -161,7 +168,8 @@ ALTERATIONS = {
     "P4 stalled without a reason": change_reply("stalled_status", reason=""),
     "P4 partition not named": change_reply("stalled_status", missing_partitions=[]),
     "P4 node not named": change_reply("stalled_status", missing_nodes=["b"]),
-    "P4 other nodes named": change_event("outage", replicas=["b", "d"]),
+    "P4 other nodes named": change_event("outage", replicas=["b", "d"], epoch=0),
+    "P4 known copy not named": change_event("outage", replicas=["b", "c", "d"]),
     "P4 complete during an outage": change_event("outage", completed=10),
     "P4 unreadable during an outage": fail_request("partial_read", "unavailable"),
     "P5 wrong component": change_event(
