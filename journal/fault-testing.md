@@ -57,3 +57,16 @@ Each needed more than one line, or another line than expected:
 - A duplicated batch of paths would be harmless, because the assembler removes duplicate half paths. The planted bug
   duplicates a block's cycles in the segment writer instead.
 - No fencing: a deposed coordinator also stops by itself, so the bug has to keep writing its queue.
+
+## Campaigns
+
+| Program | Cases | Result |
+|---|---|---|
+| Early builds | The scenarios and 30 schedules of a first generator | `depose_committing_coordinator` failed |
+| Early builds | Seeds 0 to 79 | Seed 57 failed, by the test's fault |
+| `04b24fb` | Seeds 57 and 80 to 299 | Seed 289 failed |
+| `48284ce` | Seeds 0 to 299 | All passed; `metadata.data_discarded` was the only crash point not hit |
+| `fb8adea` | Seeds 0 to 299 and the scenarios | All passed; `metadata.outcome_unknown` was the only crash point not hit |
+
+No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
+`cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
