@@ -53,6 +53,27 @@ kernel 33%, steal 10%, idle 21%. That is 13 to 14 ns per byte sent, so the 70 GB
 Fewer bytes are the only large gain left. The first three phases leave the mean core 40 to 50% idle, because every
 round waits for the slowest machine. Loading the partitions takes the first 4 to 5 s of the search.
 
+## `tiled-3b` on 80 machines (final)
+
+Ten copies of one graph under different IDs, 3.03e9 edges, with `--node-memory 3400MiB`: the full job's load per
+machine on 1,000. One of the machines had four cores, and `--threads 1` like the others. One run, exact; `verify` took
+14.5 s.
+
+| Phase | Seconds | Traffic |
+|---|--:|--:|
+| Ingest | 42.4 | 67 GB |
+| SCC | 12.9 | 20 GB |
+| Partition | 61.2 | 101 GB |
+| Search, G = 20 (planned), 7,000 CPU seconds | 247.5 | 746 GB |
+| Submit to complete | 364.3 | |
+
+Peak RSS was 1,926 MiB, nothing spilled, and no phase was repeated. Segments take 10.7 GB a copy.
+
+Storing and loading the partitions of 1.35 GB took about 70 s, with the cores 35 to 80% idle: 40 nodes receive them,
+and then serve the other 40. The last node had loaded 48 s into the search. Spreading the pieces (below) should gain
+more here than on the smaller graph; it was not measured at this size. `tile-300m` on 8 machines was not run, so there
+is no figure for the scaling efficiency.
+
 ## Experiments
 
 On 04b24fb with switches. One run each: `powerlaw-30m` at G = 8 on 16 machines, and `powerlaw-300m` on set B. All rows
