@@ -6,9 +6,8 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
-# With SSE4.2, protobuf's inline code hashes map keys differently from the prebuilt library that parses and copies
-# them, so a lookup misses at random. Only fill a protobuf map from unique keys, and iterate over it.
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -march=x86-64-v2)
+# With SSE4.2, inline Abseil code would hash protobuf map keys differently from the prebuilt library.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -march=x86-64-v2 -mno-sse4.2)
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)

@@ -24,9 +24,7 @@ Json describe_estimate(const JobStatus& status) {
   if (!status.has_estimate()) return nullptr;
   const SearchEstimate& estimate = status.estimate();
   Json accounts = Json::array();
-  // A protobuf map cannot be searched; see CMakeLists.txt.
-  const std::map<size_t, uint64_t> counts(estimate.cycle_count_by_rank().begin(),
-                                          estimate.cycle_count_by_rank().end());
+  const auto& counts = estimate.cycle_count_by_rank();
   for (const HeavyAccount& account : estimate.heavy_accounts()) {
     const auto count = counts.find(accounts.size());
     accounts.push_back({{"account", account.account()},

@@ -23,7 +23,7 @@ constexpr uint64_t kSectorBytes = 512;
 // A record's type is not checksummed. A hard state misread as an entry has a member ID, or 0, as its term.
 constexpr uint64_t kTermMax = uint64_t{1} << 40;
 
-uint32_t extend_crc32c(uint32_t checksum, std::string_view data) {
+[[gnu::target("sse4.2")]] uint32_t extend_crc32c(uint32_t checksum, std::string_view data) {
   ByteReader reader(as_bytes(data));
   uint64_t state = ~checksum;
   while (reader.get_remaining_size() >= 8) state = _mm_crc32_u64(state, reader.read_value<uint64_t>());
