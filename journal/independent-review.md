@@ -43,7 +43,7 @@ With SSE4.2, protobuf's inline code hashes map keys with CRC32, and the prebuilt
 So `find` on a parsed map missed at random. The unit test passed its request without serializing it. The first guess was
 hedged writes and repair on an overloaded machine; a run with no hedge in any log refuted it. The message of `955dba5`
 also blames the status's counts of heavy accounts. That was inferred and not confirmed: the test of those counts passes
-on the earlier program too.
+on the earlier program too. The build has since dropped SSE4.2, which removes the mismatch itself.
 
 ## Promises and how each was checked
 
@@ -96,7 +96,7 @@ stalled status must name; since `11b6f20` it does so only after an election, whe
 
 - Power loss on real disks, separate machines, and jobs at full scale. The histories ran on tmpfs, with 6,000 accounts.
 - The use of etcd, Arrow and fsync was read against the model's knowledge of their documentation, Abseil's and protobuf's
-  headers, and the runs above. No manual was opened.
+  headers, and the runs above. `manual-review.md` has the later check against the manuals themselves.
 - An external etcd, five seeds, a full etcd quota, S3, Parquet input and `--node-local` were read but not run.
 - `src/net`, the segment and component encodings and most of `src/partition` were checked only through results.
 - A paused node that resumes an export after a later `--overwrite` of the same directory.

@@ -16,7 +16,7 @@ marked "run" were tried on Arrow 25.0.0 through its Python binding.
 
 ## Findings
 
-All four were open at `31bbe31`.
+All four were found at `31bbe31`, and have since been fixed as proposed. Only the first has a regression test.
 
 | # | Location | Departure | Correction |
 |---|---|---|---|

@@ -42,6 +42,8 @@ class ParquetReader : public RowReader {
     parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
     arrow_properties.set_pre_buffer(false);
     arrow_properties.set_batch_size(kBatchRowCount);
+    // In the default unit, nanoseconds, an INT96 time outside the years 1677 to 2262 overflows silently.
+    arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
     parquet::arrow::FileReaderBuilder builder;
     check_read_status(builder.Open(file_system.open_file(split.file()), properties), path_);
     file_ = get_read_result(

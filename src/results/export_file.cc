@@ -108,7 +108,14 @@ ExportFile::ExportFile(std::string location)
   path_ = std::move(resolved.path);
   if (!location_.starts_with(kS3Scheme)) {
     const std::filesystem::path path(path_);
+    std::error_code ignored_error;
+    std::filesystem::path ancestor = path.parent_path();
+    while (ancestor.has_relative_path() && !exists(ancestor, ignored_error))
+      ancestor = ancestor.parent_path();
     check_export_status(file_system_->CreateDir(path.parent_path()), location_);
+    for (auto created = path.parent_path(); created != ancestor; created = created.parent_path()) {
+      get_posix_file_system().sync_directory(created.parent_path());
+    }
     std::random_device random;
     temporary_path_ = path.parent_path() /
                       fmt::format(".{}.{:08x}{:08x}.tmp", path.filename().string(), random(), random());
@@ -168,6 +175,9 @@ void remove_export_file(const std::string& location) {
   const auto [file_system, path] = resolve_location(location);
   const arrow::Status status = file_system->DeleteFile(path);
   if (!status.ok() && has_export_file(location)) check_export_status(status, location);
+  if (status.ok() && !location.starts_with(kS3Scheme)) {
+    get_posix_file_system().sync_directory(std::filesystem::path(path).parent_path());
+  }
 }
 
 void finalize_s3() { log_failure(arrow::fs::EnsureS3Finalized()); }

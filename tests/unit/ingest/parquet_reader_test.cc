@@ -18,12 +18,14 @@ class ParquetReaderTest : public IngestFixture {
   }
 
   // Writes the added columns in row groups of two rows.
-  std::string write_table() {
+  std::string write_table(bool uses_int96 = false) {
     const std::string path = directory.get_path() / "input.parquet";
     const auto table =
         arrow::Table::Make(arrow::schema(std::exchange(fields_, {})), std::exchange(arrays_, {}));
     const auto file = arrow::io::FileOutputStream::Open(path).ValueOrDie();
-    const auto properties = parquet::ArrowWriterProperties::Builder().store_schema()->build();
+    parquet::ArrowWriterProperties::Builder builder;
+    const auto properties =
+        (uses_int96 ? builder.enable_deprecated_int96_timestamps() : builder.store_schema())->build();
     EXPECT_TRUE(parquet::arrow::WriteTable(*table, arrow::system_memory_pool(), file, /*chunk_size=*/2,
                                            parquet::default_writer_properties(), properties)
                     .ok());
@@ -82,6 +84,16 @@ TEST_F(ParquetReaderTest, FiltersOnTypedColumns) {
   spec.set_min_amount("10.1");
   spec.set_since("1970-01-02");
   EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"1", "2"}}));
+}
+
+// In nanoseconds, this time in the year 2286 would wrap around to 1702 and pass the filter.
+TEST_F(ParquetReaderTest, DoesNotWrapInt96Times) {
+  add_column("src", arrow::int64(), "[1]");
+  add_column("dst", arrow::int64(), "[2]");
+  add_column("time", arrow::timestamp(arrow::TimeUnit::MILLI), "[10000000000000]");
+  spec.set_until("2020-01-01");
+  const std::string path = write_table(/*uses_int96=*/true);
+  EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("2286"));
 }
 
 TEST_F(ParquetReaderTest, AcceptsATableWithoutRows) {
