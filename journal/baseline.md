@@ -12,6 +12,13 @@ vCPUs (AMD EPYC). R was 423 s there. Times are in seconds, and every answer was 
 | Strategy | Job | Ingest | SCC | Partition | Search | Node CPU | Wire | Peak RSS |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | `join` | 55.2 | 4.3 | 0.9 | 3.3 | 46.7 | 1,272 | 92.4 GB | 424 MiB |
+| `join` | 55.6 | 4.0 | 0.9 | 3.3 | 47.2 | 1,189 | 92.4 GB | 423 MiB |
+| `join` | 48.1 | 3.9 | 0.9 | 3.2 | 40.0 | 1,100 | 92.4 GB | 427 MiB |
+| `join` | 48.1 | 3.9 | 0.9 | 3.3 | 39.9 | 1,100 | 93.0 GB | 428 MiB |
+| `dfs` | 92.2 | 3.7 | 0.8 | 3.4 | 84.2 | 1,997 | 170 GB | 420 MiB |
+
+Both 55 s runs were the first job on a fresh machine, which was the slowest for other builds too. The later runs are
+the fair comparison.
 
 ```sh
 git worktree add ../baseline baseline && (cd ../baseline && ./dev build)
