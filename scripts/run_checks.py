@@ -55,12 +55,15 @@ def define_stages() -> list[Stage]:
     for preset in ("release", "asan", "tsan"):
         build = f"build-{preset}"
         program = f"ROUNDTRIP_PROGRAM=$PWD/build/{preset}/bin/roundtrip"
+        # The sanitizers cannot see allocations in Arrow's own allocator, and mistake its reuse for races.
+        allocator = "" if preset == "release" else "ARROW_DEFAULT_MEMORY_POOL=system"
+        unit = f"GTEST_BRIEF=1 {ctest} --test-dir build/{preset}"
         markers = "not extended" if preset == "release" else "sanitized"
         cluster = f"{pytest} --numprocesses {CLUSTER_PROCESS_COUNT} -m '{markers}' tests/cluster"
         stages += [
             Stage(build, "compile", f"nice ./dev build {preset} -k 0 all roundtrip"),
-            Stage(f"cluster-{preset}", "test", f"{program} {cluster}", build),
-            Stage(f"unit-{preset}", "test", f"GTEST_BRIEF=1 {ctest} --test-dir build/{preset}", build),
+            Stage(f"cluster-{preset}", "test", f"{allocator} {program} {cluster}", build),
+            Stage(f"unit-{preset}", "test", f"{allocator} {unit}", build),
         ]
         if preset == "release":
             faults = f"{pytest} --numprocesses {FAULT_PROCESS_COUNT} -m '{markers}' tests/faults"
