@@ -562,7 +562,10 @@ components:
             input_bytes: {type: integer}
             rejected_examples: {type: array, items: {type: string}}
             partition_count: {type: integer}
-            phase_seconds: {type: object, additionalProperties: {type: number}}
+            phase_seconds:
+              type: object
+              description: Omits the time between the last commit of a coordinator and the start of its successor.
+              additionalProperties: {type: number}
             network_bytes: {type: integer}
             spilled_bytes: {type: integer}
             segment_bytes: {type: integer, description: Of one copy.}
