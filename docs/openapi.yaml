@@ -564,7 +564,7 @@ components:
             partition_count: {type: integer}
             phase_seconds:
               type: object
-              description: Omits the time between the last commit of a coordinator and the start of its successor.
+              description: Omits some seconds around a coordinator failover.
               additionalProperties: {type: number}
             network_bytes: {type: integer}
             spilled_bytes: {type: integer}
