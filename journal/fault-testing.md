@@ -70,3 +70,13 @@ Each needed more than one line, or another line than expected:
 
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
+
+## Open: full disks on a majority of the seeds
+
+A second campaign, at `c8c7f4c`, failed seed 181, which had passed at `fb8adea`. No reply was wrong, but the cluster never
+recovered. Two of the three seeds had a full disk for 7 s. Both etcd members exited with `failed to commit tx ... no space
+left on device`, and their supervisors later reported `log=damaged`. The third member's log was readable (term 7, index
+869). With a majority unusable, `decide_restart` waits for an operator, also after space is freed.
+
+Not established: whether those two logs were really damaged, or were classified so only because etcd kept failing on a
+full disk. If it is the second, a failure for lack of space must not count as damage. The case was not rerun.
