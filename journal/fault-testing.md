@@ -78,5 +78,7 @@ recovered. Two of the three seeds had a full disk for 7 s. Both etcd members exi
 left on device`, and their supervisors later reported `log=damaged`. The third member's log was readable (term 7, index
 869). With a majority unusable, `decide_restart` waits for an operator, also after space is freed.
 
-Not established: whether those two logs were really damaged, or were classified so only because etcd kept failing on a
-full disk. If it is the second, a failure for lack of space must not count as damage. The case was not rerun.
+Probable cause, from the logs and the code: the supervisor recognizes a full disk by etcd's message, which etcd could not
+write to that same disk (its log ended in mid-line). Three unexplained exits mark a member as damaged. Now an exit with
+under 64 KiB free does not count. Seed 181 passed once afterwards, which proves little, since it had also passed before.
+The fix still needs a test that fails without it, and a new campaign.

@@ -139,6 +139,11 @@ std::optional<std::string> EtcdMember::collect_exit() {
   if (!environment_error.empty()) {
     return fmt::format("etcd failed with '{}' (see {})", environment_error, output_path_.string());
   }
+  // On a full disk etcd cannot write the message that names the cause either.
+  std::error_code space_error;
+  if (fs::space(directory_, space_error).available < kOutputTailBytes) {
+    return fmt::format("etcd failed on a full disk (see {})", output_path_.string());
+  }
   if (WEXITSTATUS(*status) != 0 && has_log_directory() && ++failure_count_ >= kFailuresUntilDamaged) {
     mark_damaged();
   }
