@@ -16,4 +16,7 @@ inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{
 // The header is a PartitionQueryHeader; the bodies are the query and its answer.
 inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk};
 
+// A call that goes to many peers at once may first need a connection to each, so its timeout grows by this.
+inline constexpr double kTimeoutSecondsPerPeer = 0.015;
+
 }  // namespace roundtrip

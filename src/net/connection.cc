@@ -52,13 +52,14 @@ void Connection::handle_tick() {
   run_guarded([this] {
     silent_tick_count_ = !is_established() || is_waiting_for_peer() ? silent_tick_count_ + 1 : 0;
     unanswered_tick_count_ = has_unanswered_bytes_ ? unanswered_tick_count_ + 1 : 0;
-    if (silent_tick_count_ > kTicksPerSilenceTimeout) {
+    if (silent_tick_count_ > thread_.get_silent_tick_count_max()) {
       // A reset, so that the kernel does not deliver stale requests when the network heals.
       boost::system::error_code ignored;
       socket_.set_option(asio::socket_base::linger(true, 0), ignored);
       spdlog::info("connection_silent peer={} is_client={}", peer_, is_client());
       throw Error(ErrorCode::kUnavailable, "no response for {} ms",
-                  get_transport().options.silence_timeout.count());
+                  get_transport().options.silence_timeout.count() * (silent_tick_count_ - 1) /
+                      kTicksPerSilenceTimeout);
     }
     if (is_established()) check_liveness();
   });

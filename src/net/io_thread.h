@@ -35,6 +35,7 @@ struct TransportState {
 // Connections measure time in ticks of their thread, not on a clock, so that a node that was itself paused
 // does not blame its peers for the silence.
 inline constexpr unsigned kTicksPerSilenceTimeout = 10;
+inline constexpr size_t kConnectionsPerSilentTick = 40;
 
 // An event loop and the connections that it owns. Their state is touched on this thread alone, so they need
 // no locks. Responders and streams keep the object alive after stop, when it refuses their tasks.
@@ -58,6 +59,10 @@ class IoThread : public std::enable_shared_from_this<IoThread> {
 
   // The rest is for the thread itself.
   TransportState& get_transport() { return transport_; }
+  // The silence that closes a connection. It grows with the connections, since each waits for the others.
+  size_t get_silent_tick_count_max() const {
+    return kTicksPerSilenceTimeout + connections_.size() / kConnectionsPerSilentTick;
+  }
   // Opens a connection if there is none. Must not be called once is_stopping.
   std::shared_ptr<ClientConnection> get_client_connection(const std::string& peer,
                                                           TrafficClass traffic_class);

@@ -37,7 +37,7 @@ struct TransportOptions {
   // A call fails at once with kUnavailable while more than this is queued for its connection.
   size_t queued_bytes_max = size_t{64} << 20;
   // A connection with work in flight is closed after this long without a byte from the peer's I/O thread.
-  // A slow handler does not count as silence.
+  // A slow handler does not count as silence. A thread with many connections waits longer.
   std::chrono::milliseconds silence_timeout{5000};
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/control_methods.h"
+
 namespace roundtrip {
 namespace {
 
@@ -17,6 +19,7 @@ void CoordinatorContext::send_command(NodeIndex node, NodeCommand command, doubl
   *command.mutable_term() = term;
   command.set_sequence(++command_count_);
   command.set_incarnation(member.get_info().incarnation());
+  timeout_seconds += kTimeoutSecondsPerPeer * static_cast<double>(membership.size());
   environment.send_command(member.get_address(), command, timeout_seconds,
                            [this, node, session = member.session, on_reply = std::move(on_reply)](
                                std::optional<Error> error, CommandReply reply) {

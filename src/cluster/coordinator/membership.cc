@@ -14,7 +14,7 @@ constexpr double kHeartbeatIntervalSecondsMin = 0.2;
 // wait for the busiest machine. So the interval grows early, as long as failures are still detected quickly.
 constexpr double kHeartbeatsPerSecondPreferred = 100;
 constexpr double kHeartbeatIntervalSecondsPreferredMax = 0.6;
-constexpr double kHeartbeatsPerSecondMax = 1000;
+constexpr double kHeartbeatsPerSecondMax = 500;
 // A node is down after this long plus two heartbeat intervals without a heartbeat.
 constexpr double kSilenceSeconds = 2;
 // A longer gap between two checks means that the coordinator itself did not run.
@@ -25,6 +25,8 @@ constexpr double kCheckGapSecondsMax = 1;
 constexpr double kMedianDelayFactor = 8;
 constexpr double kExtraSilenceSecondsPerNode = 0.02;
 constexpr double kExtraSilenceDecaySeconds = 20;
+// From this many usable nodes on, the seeds get no work: every round and every cell would wait for them.
+constexpr size_t kDedicatedSeedsNodeCountMin = 100;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
 constexpr double kRepeatedFailureSeconds = 15;
@@ -58,6 +60,14 @@ std::vector<NodeIndex> Membership::list_usable_nodes() const {
       nodes.push_back(local_nodes.extract(local_nodes.begin()).mapped());
     }
     std::erase_if(nodes_by_machine, [](const auto& entry) { return entry.second.empty(); });
+  }
+  return nodes;
+}
+
+std::vector<NodeIndex> Membership::list_work_nodes() const {
+  std::vector<NodeIndex> nodes = list_usable_nodes();
+  if (nodes.size() >= kDedicatedSeedsNodeCountMin) {
+    std::erase_if(nodes, [this](NodeIndex node) { return members_[node].get_info().is_metadata_member(); });
   }
   return nodes;
 }

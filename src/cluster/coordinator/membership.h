@@ -51,6 +51,8 @@ class Membership {
   uint64_t get_version() const { return version_; }
   // Ordered so that neighbors are on different machines where possible.
   std::vector<NodeIndex> list_usable_nodes() const;
+  // The same, but in a large cluster without the seeds, whose cores the coordinator and etcd need.
+  std::vector<NodeIndex> list_work_nodes() const;
   std::vector<std::string> list_addresses(std::span<const NodeIndex> nodes) const;
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.

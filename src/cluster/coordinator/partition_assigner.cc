@@ -15,9 +15,6 @@ constexpr double kLoadFailureExclusionSeconds = 0.5;
 constexpr double kRecheckSeconds = 1;
 // Whatever its estimate was, a search gets twice the nodes after each such interval.
 constexpr double kHostDoublingSeconds = 2;
-// From this size on, scheduling takes a large part of a core, so the coordinator's node runs no task of its
-// own.
-constexpr size_t kDedicatedCoordinatorNodeCountMin = 100;
 
 }  // namespace
 
@@ -60,10 +57,6 @@ SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_byt
 
 SearchSlots PartitionAssigner::get_search_slots(NodeIndex node) const {
   if (node >= hosts_.size() || !hosts_[node].is_ready || !context_.membership[node].is_usable()) return {};
-  if (hosts_.size() >= kDedicatedCoordinatorNodeCountMin && get_group_size() == 1 &&
-      context_.membership[node].get_address() == context_.term.node()) {
-    return {};
-  }
   uint64_t bytes = 0;
   for (const uint32_t partition : partitions_by_node_[node]) bytes += partition_bytes_[partition];
   return plan_slots(node, bytes, partitions_by_node_[node].size());

@@ -40,7 +40,7 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
 
   std::vector<std::vector<NodeIndex>> preferred_nodes;
   for (const std::string& reader :
-       select_reader_nodes(input, membership.list_addresses(placement.get_nodes()))) {
+       select_reader_nodes(input, membership.list_addresses(membership.list_usable_nodes()))) {
     preferred_nodes.push_back({*membership.find_node(reader)});
   }
   preferred_nodes.resize(std::max<size_t>(preferred_nodes.size(), worker_count));

@@ -34,7 +34,7 @@ Placement::Placement(const Membership& membership, unsigned copy_count)
     : membership_(membership),
       copy_count_(copy_count),
       has_several_machines_(membership.has_several_machines()),
-      nodes_(membership.list_usable_nodes()),
+      nodes_(membership.list_work_nodes()),
       position_by_node_(membership.size()) {
   for (size_t position = 0; position < nodes_.size(); ++position)
     position_by_node_[nodes_[position]] = position;
@@ -59,7 +59,9 @@ std::string Placement::find_copy_shortage() const {
 std::vector<NodeIndex> Placement::place_workers(
     std::span<const std::vector<NodeIndex>> preferred_nodes) const {
   std::vector<uint32_t> slot_counts(membership_.size());
-  for (const NodeIndex node : nodes_) slot_counts[node] = get_slot_count(membership_[node]);
+  // A seed outside the ring still runs a worker that prefers it, for its local files.
+  for (const NodeIndex node : membership_.list_usable_nodes())
+    slot_counts[node] = get_slot_count(membership_[node]);
   std::vector<uint32_t> worker_counts(membership_.size());
   // An idle node comes first; otherwise the one with the fewest workers per slot after adding one.
   const auto get_load = [&](NodeIndex node) {

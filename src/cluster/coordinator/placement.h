@@ -10,7 +10,7 @@
 
 namespace roundtrip {
 
-// A snapshot of the usable nodes, in the ring order of Membership::list_usable_nodes.
+// A snapshot of the nodes that get work, in the ring order of Membership::list_work_nodes.
 class Placement {
  public:
   Placement(const Membership& membership, unsigned copy_count);

@@ -12,6 +12,8 @@ namespace roundtrip {
 namespace {
 
 constexpr double kScanSeconds = 1;
+// While a job runs, routine scans of a large catalog are rarer, so that they take little of the coordinator.
+constexpr double kScannedBlobsPerSecondMax = 30000;
 constexpr unsigned kSeveralMachinesCopyCount = 3;
 // After a change of the membership.
 constexpr double kPromptScanSeconds = 0.1;
@@ -32,12 +34,15 @@ void Repairer::repair_blobs() {
   const bool has_membership_changed = scanned_membership_version_ != context_.membership.get_version();
   const bool has_work = under_replicated_count_ > 0 || !draining_attempt_ids_.empty() ||
                         scanned_catalog_version_ != context_.catalog.get_version();
+  const auto& entries = context_.catalog.get_entries();
+  const double scan_seconds = std::max(
+      kScanSeconds,
+      context_.running_job == nullptr ? 0 : static_cast<double>(entries.size()) / kScannedBlobsPerSecondMax);
   if (has_membership_changed ? now >= scan_time_ + kPromptScanSeconds
-                             : has_work && now >= scan_time_ + kScanSeconds) {
+                             : has_work && now >= scan_time_ + scan_seconds) {
     scan_time_ = now;
     scan_catalog();
   }
-  const auto& entries = context_.catalog.get_entries();
   for (size_t count = std::min(queued_ids_.size(), kSelectionsPerCallMax); count > 0; --count) {
     const std::string id = std::move(queued_ids_.front());
     queued_ids_.pop_front();
@@ -112,8 +117,10 @@ void Repairer::scan_catalog() {
     if (counts.safe < required_count) {
       for (const CatalogEntry::Copy& copy : entry.copies) undrained_nodes_.insert(copy.node);
     }
-    if (list_sources(id, entry).empty() || copying_ids_.contains(id) || queued_ids_.size() >= kQueuedCountMax)
+    if (queued_ids_.size() >= kQueuedCountMax || (!is_idle && counts.expected >= required_count) ||
+        copying_ids_.contains(id) || list_sources(id, entry).empty()) {
       continue;
+    }
     if (counts.expected < required_count) {
       queued_ids_.push_front(id);
     } else if (is_idle && queued_ids_.size() < kQueuedCountMax / 2 && entry.kind != BlobKind::kCheckpoint &&

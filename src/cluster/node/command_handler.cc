@@ -118,14 +118,16 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
 
 void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
   const auto outcomes = std::make_shared<EventQueue<std::pair<std::string, bool>>>();
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      kProbeTimeout + std::chrono::duration<double>(kTimeoutSecondsPerPeer * peers.values_size()));
   for (const std::string& peer : peers.values()) {
-    start_rpc(services_.transport, peer, kProbeMethod, EmptyMessage(), {kProbeTimeout},
+    start_rpc(services_.transport, peer, kProbeMethod, EmptyMessage(), {timeout},
               [outcomes, peer](const std::optional<Error>& error, const EmptyMessage&) {
                 outcomes->push_event({peer, !error});
               });
   }
   for (int pending_count = peers.values_size(); pending_count > 0;) {
-    for (const auto& [peer, is_reachable] : outcomes->pop_events(kProbeTimeout)) {
+    for (const auto& [peer, is_reachable] : outcomes->pop_events(timeout)) {
       if (!is_reachable) reply.add_unreachable_peers(peer);
       --pending_count;
     }

@@ -76,6 +76,17 @@ TEST_F(PlacementTest, SpreadsWorkersByThreadCount) {
   EXPECT_THAT(Placement(membership, 2).place_workers(preferred_nodes), ElementsAre(0, 1, 1, 1));
 }
 
+TEST_F(PlacementTest, GivesTheSeedsOfALargeClusterOnlyWorkersThatPreferThem) {
+  add_nodes(std::string(99, 'a'));
+  membership[0].record.mutable_info()->set_is_metadata_member(true);
+  EXPECT_THAT(Placement(membership, 2).get_nodes(), testing::Contains(0));
+  add_nodes("a");
+  const Placement placement(membership, 2);
+  EXPECT_EQ(placement.get_shape().node_count, 99);
+  EXPECT_THAT(placement.place_workers(std::vector<std::vector<NodeIndex>>(200)), Each(testing::Ne(0)));
+  EXPECT_THAT(placement.place_workers({{{0}, {1}}}), ElementsAre(0, 1));
+}
+
 TEST_F(PlacementTest, CatalogForgetsAListedCopyThatNoInventoryConfirms) {
   add_nodes("aa");
   BlobCatalog catalog(membership);
