@@ -12,6 +12,8 @@ inline uint32_t hash_vertex(Vertex vertex) { return vertex * 0x9E3779B1; }
 // An open-addressing map from vertex to index that is cheap to reset, for millions of short-lived uses.
 class VertexIndex {
  public:
+  static constexpr uint32_t kAbsent = UINT32_MAX;
+
   VertexIndex() { reset(0); }
 
   // Empties the map and sizes it so that `vertex_count` insertions need no rehash.
@@ -38,6 +40,14 @@ class VertexIndex {
       }
       if (slot.vertex == vertex) return slot.index;
     }
+  }
+
+  // Returns the index of `vertex`, or kAbsent.
+  uint32_t find_index(Vertex vertex) const {
+    size_t position = hash_vertex(vertex) >> shift_;
+    while (slots_[position].vertex != vertex && slots_[position].vertex != kNoVertex)
+      position = (position + 1) & (slots_.size() - 1);
+    return slots_[position].index;
   }
 
  private:

@@ -17,7 +17,7 @@
 namespace roundtrip {
 
 // Nodes with different versions refuse each other.
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 struct HandshakeIdentity {
   std::string cluster_id;

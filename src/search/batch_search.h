@@ -6,7 +6,7 @@
 
 #include "search/cycle_collector.h"
 #include "search/graph_reader.h"
-#include "search/meeting_filter.h"
+#include "search/meeting_finder.h"
 
 namespace roundtrip {
 
@@ -19,14 +19,18 @@ class BatchSearch {
   void search_prefix(const SearchTask& range);
 
  private:
+  // A range of vertices_.
   struct Layer {
-    uint32_t first_node;
-    uint32_t end_node;
+    uint32_t get_size() const { return end - first; }
+
+    uint32_t first;
+    uint32_t end;
   };
 
   struct Side {
-    uint32_t depth;             // the number of layers
-    float frontier_walk_count;  // the walks that end with an edge out of the frontier
+    uint32_t depth;  // the number of layers
+    // An estimate of the walks that end with an edge out of the frontier; until its rows arrive, in it.
+    float walk_count;
     uint64_t frontier_neighbor_count;
     uint64_t neighbor_count;
   };
@@ -34,13 +38,9 @@ class BatchSearch {
   struct Search {
     Direction select_side() const {
       const auto& [forward, backward] = sides;
-      return std::pair(forward.frontier_walk_count, forward.depth) <
-                     std::pair(backward.frontier_walk_count, backward.depth)
+      return std::pair(forward.walk_count, forward.depth) < std::pair(backward.walk_count, backward.depth)
                  ? kForward
                  : kBackward;
-    }
-    uint64_t get_neighbor_count() const {
-      return sides[kForward].neighbor_count + sides[kBackward].neighbor_count;
     }
 
     Vertex start;
@@ -48,20 +48,22 @@ class BatchSearch {
     Direction extended_side;
   };
 
+  enum class Outcome { kContinues, kEnds, kEndsBatch };
+
   std::span<Layer> get_layers(const Search& search, Direction direction);
-  void start_searches();
-  void set_start_count(double neighbors_per_start, double nodes_per_start);
+  FetchedLayer get_fetched_layer(Layer layer) const;
+  void set_start_count(double neighbors_per_start, double vertices_per_start);
   size_t count_chunk_searches(std::span<const Search> searches) const;
+  void start_searches();
   void finish_searches(std::span<const Search> searches);
-  void extend_searches(Array<Search>& searches, bool is_last_round);
-  void extend_side(Search& search, Direction direction);
-  void extend_side_with_filter(Search& search, Direction direction);
-  void fetch_frontiers(Array<Search>& searches, bool is_last_round);
-  uint32_t measure_frontier(Search& search, Direction direction);
-  template <class Visitor>
-  void scan_rows(const Search& search, Direction direction, Visitor visit);
-  void list_matches(const Search& search, Direction direction);
-  void match_sides(const Search& search);
+  void request_layers(Array<Search>& searches, bool is_last_round);
+  void request_layer(Search& search);
+  void request_filtered_layer(Search& search);
+  void fetch_layers();
+  void read_inner_layers();
+  uint32_t read_layer(Search& search, Direction direction, Array<Row>& rows);
+  Outcome check_search(const Search& search, uint32_t omitted_size, bool is_first);
+  void collect_cycles(const Search& search);
 
   GraphReader reader_;
   VertexCodec codec_;
@@ -73,16 +75,23 @@ class BatchSearch {
   double neighbors_per_row_ = 0;  // in the latest round before the last
 
   Vertex first_start_ = 0;
-  Vertex end_start_ = 0;       // lowered when the batch outgrows its memory
-  size_t neighbor_count_ = 0;  // fetched before the last round
+  Vertex end_start_ = 0;          // lowered when the batch outgrows its memory
+  size_t neighbor_count_ = 0;     // fetched before the last round
+  uint32_t partition_share_ = 0;  // the neighbors that one answer of the latest fetch may hold
   Array<Search> searches_;
   Array<Vertex> heavy_starts_;
   Array<Layer> layers_;
+  Array<Vertex> vertices_;
+  Array<Row> rows_;  // of the vertices before the last round
+
+  // Of the search at hand.
+  Array<Row> last_rows_;
+  Array<Vertex> neighbors_;
+  Array<Vertex> vertex_slots_;
+  Buffer filter_words_;
+  std::array<FetchedSide, 2> fetched_sides_;
+  MeetingFinder finder_;
   LayeredGraph graph_;
-  Array<Row> rows_;  // by node
-  VertexIndex layer_index_;
-  Buffer row_filter_;
-  MeetingFilter filter_;
   std::array<Array<Match>, 2> matches_;
 };
 

@@ -11,23 +11,39 @@ GraphReader::GraphReader(PartitionClient& partitions, const GraphLayout& layout)
       vertex_width_(VertexCodec(layout.vertex_count()).get_width()),
       queries_(layout.partition_count()),
       filter_runs_(layout.partition_count()),
-      run_offsets_(layout.partition_count()) {
+      run_offsets_(layout.partition_count()),
+      run_end_offsets_(layout.partition_count(), sizeof(QueryHeader)) {
+  check_invariant(layout.partition_count() <= 1U << 16, "a partition index has 16 bits");
   for (Buffer& query : queries_) query.resize(sizeof(QueryHeader));
+}
+
+void GraphReader::request_rows(std::span<const Vertex> vertices, Direction direction) {
+  const Divider divider = divider_;
+  const size_t key_width = key_width_;
+  Buffer* const queries = queries_.data();
+  uint16_t* partitions = request_partitions_.extend(vertices.size());
+  for (const Vertex vertex : vertices) {
+    const uint32_t partition = divider.get_remainder(vertex);
+    store_unaligned(queries[partition].extend(key_width),
+                    2 * uint64_t{divider.get_quotient(vertex)} + direction);
+    *partitions++ = static_cast<uint16_t>(partition);
+  }
 }
 
 void GraphReader::begin_filtered_requests() {
   std::ranges::transform(queries_, run_offsets_.begin(), &Buffer::size);
 }
 
-void GraphReader::end_filtered_requests(ByteSpan words) {
+void GraphReader::end_filtered_requests(const VertexFilter& filter) {
   for (size_t partition = 0; partition < queries_.size(); ++partition) {
     const size_t offset = run_offsets_[partition];
     if (queries_[partition].size() == offset) continue;
     Buffer& runs = filter_runs_[partition];
-    append_varint(runs, (offset - sizeof(QueryHeader)) / key_width_);
+    append_varint(
+        runs, (offset - std::exchange(run_end_offsets_[partition], queries_[partition].size())) / key_width_);
     append_varint(runs, (queries_[partition].size() - offset) / key_width_);
-    append_varint(runs, words.size());
-    runs.append(words);
+    append_varint(runs, filter.words.size() + filter.probe_count);
+    runs.append(filter.words);
   }
 }
 
@@ -40,6 +56,7 @@ std::vector<Buffer> GraphReader::run_queries(QueryKind kind, const RowSelection&
                     QueryHeader{kind, static_cast<uint32_t>(query.size() - sizeof(QueryHeader)), selection});
     query.append(filter_runs_[partition]);
     filter_runs_[partition].clear();
+    run_end_offsets_[partition] = sizeof(QueryHeader);
     if (query.size() == sizeof(QueryHeader)) {
       query.clear();
     } else if (const GraphPartition* local = partitions_.find_local_partition(partition)) {
@@ -70,30 +87,47 @@ std::vector<Buffer> GraphReader::run_queries(QueryKind kind, const RowSelection&
   return answers;
 }
 
-void GraphReader::fetch_rows(const RowSelection& selection, Array<Row>& rows) {
-  struct Cursor {
-    ByteReader neighbors;
-    ByteReader lengths;
-  };
-  std::vector<Cursor> cursors;
+void GraphReader::fetch_rows(const RowSelection& selection) {
+  cursors_.clear();
   for (const Buffer& answer : retained_answers_.emplace_back(run_queries(QueryKind::kRows, selection))) {
     ByteReader reader(answer);
     const ByteSpan neighbors = reader.read_bytes(answer.empty() ? 0 : reader.read_value<uint32_t>());
-    cursors.push_back({ByteReader(neighbors), reader});
+    cursors_.push_back({ByteReader(neighbors), reader});
   }
-  Row* row = rows.extend(request_partitions_.size());
-  for (const uint32_t partition : request_partitions_) {
-    Cursor& cursor = cursors[partition];
+  fetched_partitions_.swap(request_partitions_);
+  request_partitions_.clear();
+  read_count_ = 0;
+}
+
+RowTotals GraphReader::read_rows(std::span<Row> rows) {
+  check_invariant(read_count_ + rows.size() <= fetched_partitions_.size(), "a row is read after its fetch");
+  const uint16_t* partition =
+      fetched_partitions_.data() + std::exchange(read_count_, read_count_ + rows.size());
+  Cursor* const cursors = cursors_.data();
+  const size_t vertex_width = vertex_width_;
+  RowTotals totals;
+  for (Row& row : rows) {
+    Cursor& cursor = cursors[*partition++];
     const uint64_t length = cursor.lengths.read_varint();
     const auto size = static_cast<uint32_t>(length / 2);
-    *row++ = {length % 2 != 0 ? nullptr : cursor.neighbors.read_bytes(size_t{size} * vertex_width_).data(),
-              size};
+    totals.neighbor_count += size;
+    if (length % 2 != 0) [[unlikely]] {
+      totals.omitted_size_max = std::max(totals.omitted_size_max, size);
+      row = {nullptr, size};
+    } else {
+      row = {cursor.neighbors.read_bytes(size * vertex_width).data(), size};
+    }
   }
-  request_partitions_.clear();
+  return totals;
+}
+
+void GraphReader::fetch_rows(const RowSelection& selection, Array<Row>& rows) {
+  fetch_rows(selection);
+  read_rows({rows.extend(fetched_partitions_.size()), fetched_partitions_.size()});
 }
 
 void GraphReader::fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts) {
-  for (const Vertex vertex : vertices) request_row(vertex, kForward);
+  request_rows(vertices, kForward);
   std::vector<AccountList> lists;
   for (const Buffer& answer : run_queries(QueryKind::kAccounts, {})) {
     ByteReader reader(answer);

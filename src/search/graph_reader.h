@@ -5,34 +5,34 @@
 #include <vector>
 
 #include "search/partition_query.h"
+#include "search/row_kernels.h"
 #include "search/search.h"
 
 namespace roundtrip {
 
-struct Row {
-  bool is_omitted() const { return neighbors == nullptr; }
-
-  const uint8_t* neighbors;  // descending, in the graph's VertexCodec
-  uint32_t size;             // of an omitted row: before the class filter
+struct RowTotals {
+  uint64_t neighbor_count = 0;    // omitted rows included
+  uint32_t omitted_size_max = 0;  // 0 if no row was omitted
 };
 
 class GraphReader {
  public:
   GraphReader(PartitionClient& partitions, const GraphLayout& layout);
 
-  // Adds a row to the next fetch_rows.
-  void request_row(Vertex vertex, Direction direction) {
-    const uint32_t partition = divider_.get_remainder(vertex);
-    store_unaligned(queries_[partition].extend(key_width_),
-                    2 * uint64_t{divider_.get_quotient(vertex)} + direction);
-    request_partitions_.push_back(partition);
-  }
+  // Adds rows to the next fetch_rows.
+  void request_rows(std::span<const Vertex> vertices, Direction direction);
+  void request_row(Vertex vertex, Direction direction) { request_rows({&vertex, 1}, direction); }
 
-  // Applies the RowFilter `words` to the rows requested since begin_filtered_requests.
+  // Applies `filter`, of seed 0, to the rows requested since begin_filtered_requests. The fetch must select
+  // no class.
   void begin_filtered_requests();
-  void end_filtered_requests(ByteSpan words);
+  void end_filtered_requests(const VertexFilter& filter);
 
-  // Appends the requested rows to `rows`, in order. They stay valid until release_rows.
+  // Fetches the requested rows. They stay valid until release_rows.
+  void fetch_rows(const RowSelection& selection);
+  // Fills `rows` with the next rows of the latest fetch, in the order of their requests.
+  RowTotals read_rows(std::span<Row> rows);
+  // Fetches all requested rows, and appends them to `rows`.
   void fetch_rows(const RowSelection& selection, Array<Row>& rows);
   size_t get_retained_fetch_count() const { return retained_answers_.size(); }
   void release_rows(size_t kept_fetch_count = 0) { retained_answers_.resize(kept_fetch_count); }
@@ -41,6 +41,11 @@ class GraphReader {
   void fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts);
 
  private:
+  struct Cursor {
+    ByteReader neighbors;
+    ByteReader lengths;
+  };
+
   std::vector<Buffer> run_queries(QueryKind kind, const RowSelection& selection);
 
   PartitionClient& partitions_;
@@ -49,8 +54,12 @@ class GraphReader {
   unsigned vertex_width_;
   std::vector<Buffer> queries_;  // by partition
   std::vector<Buffer> filter_runs_;
-  std::vector<size_t> run_offsets_;  // where the open run starts in each query
-  Array<uint32_t> request_partitions_;
+  std::vector<size_t> run_offsets_;      // where the open run starts in each query
+  std::vector<size_t> run_end_offsets_;  // where the previous run ends
+  Array<uint16_t> request_partitions_;
+  Array<uint16_t> fetched_partitions_;
+  size_t read_count_ = 0;  // of the latest fetch's rows
+  std::vector<Cursor> cursors_;
   std::vector<std::vector<Buffer>> retained_answers_;
 };
 

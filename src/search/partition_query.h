@@ -1,7 +1,8 @@
 // The wire format of the queries that answer_partition_query serves.
 //
 //   query           = QueryHeader key* run*
-//   run             = first_key:varint key_count:varint size:varint RowFilter     in ascending order of keys
+//   run             = gap:varint key_count:varint shape:varint words    a VertexFilter for consecutive keys
+//   gap             = the keys since the previous run; shape = bytes of words + probe count
 //   key             = 2 * (vertex / partition_count) + Direction, in get_key_width bytes
 //   answer (rows)   = neighbor_bytes:u32 neighbor* length*      neighbors in the graph's VertexCodec
 //   length          = varint(2 * neighbors sent), or varint(2 * neighbors stored + 1) for an omitted row

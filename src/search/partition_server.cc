@@ -2,13 +2,14 @@
 // with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
 // reorder window.
 #include "search/partition_query.h"
-#include "search/row_filter.h"
+#include "search/row_kernels.h"
 #include "search/search.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr size_t kChunkSize = 128;
+constexpr uint32_t kShortRowSizeMax = 512;
 constexpr size_t kRowBytesExpected = 48;
 
 struct RowLocation {
@@ -69,12 +70,12 @@ class FilterRuns {
  public:
   explicit FilterRuns(ByteReader reader) : reader_(reader) {}
 
-  // Returns the RowFilter of a key, or an empty span. `key_index` grows by one from call to call.
-  ByteSpan get_filter(size_t key_index) {
-    if (key_index >= end_key_) [[unlikely]] {
-      read_run();
-    }
-    return key_index >= first_key_ ? words_ : ByteSpan();
+  // Returns the filter of a key, and lowers `end_key` to the end of the keys that share it. `key_index` must
+  // not decrease from call to call.
+  VertexFilter get_filter(size_t key_index, size_t& end_key) {
+    while (key_index >= end_key_) read_run();
+    end_key = std::min(end_key, key_index < first_key_ ? first_key_ : end_key_);
+    return key_index < first_key_ ? VertexFilter() : filter_;
   }
 
  private:
@@ -83,60 +84,21 @@ class FilterRuns {
       first_key_ = end_key_ = SIZE_MAX;
       return;
     }
-    first_key_ = reader_.read_varint();
+    first_key_ = end_key_ + reader_.read_varint();
     end_key_ = first_key_ + reader_.read_varint();
-    words_ = reader_.read_bytes(reader_.read_varint());
-    if (words_.size() % RowFilter::kWordBytes != 0) {
-      throw Error(ErrorCode::kCorrupt, "query has a filter of {} bytes", words_.size());
-    }
+    const uint64_t shape = reader_.read_varint();
+    filter_ = {reader_.read_bytes(shape - shape % VertexFilter::kWordBytes),
+               static_cast<unsigned>(shape % VertexFilter::kWordBytes)};
   }
 
   ByteReader reader_;
   size_t first_key_ = 0;
   size_t end_key_ = 0;
-  ByteSpan words_;
+  VertexFilter filter_;
 };
 
-template <class Predicate>
-uint32_t copy_neighbors_if(VertexCodec codec, const uint8_t* row, uint32_t size, uint8_t* target,
-                           Predicate is_selected) {
-  uint32_t count = 0;
-  for (uint32_t i = 0; i < size; ++i) {
-    const Vertex vertex = codec.load_vertex(row, i);
-    codec.store_vertex(target + size_t{count} * codec.get_width(), vertex);
-    count += is_selected(vertex) ? 1 : 0;
-  }
-  return count;
-}
-
-// Returns the number of neighbors appended. A query has filters or a class, never both.
-uint32_t append_neighbors(VertexCodec codec, const uint8_t* row, uint32_t size, VertexClass vertex_class,
-                          ByteSpan filter, Buffer& answer) {
-  const size_t bytes = size_t{size} * codec.get_width();
-  uint8_t* target = answer.extend(bytes);
-  uint32_t count = size;
-  if (!filter.empty()) {
-    count = copy_neighbors_if(codec, row, size, target,
-                              [filter](Vertex vertex) { return RowFilter::contains(filter, vertex); });
-  } else if (!vertex_class.contains_all()) {
-    count = copy_neighbors_if(codec, row, size, target,
-                              [vertex_class](Vertex vertex) { return vertex_class.contains(vertex); });
-  } else {
-    // Both arrays are padded, and a copy of constant size has no branch to mispredict.
-    std::memcpy(target, row, kArrayPaddingBytes);
-    if (bytes > kArrayPaddingBytes) std::memcpy(target, row, bytes);
-  }
-  answer.resize(answer.size() - size_t{size - count} * codec.get_width());
-  return count;
-}
-
-struct StoredRow {
-  const uint8_t* neighbors;
-  uint32_t size;
-};
-
-// Fills `rows` with those of the keys from `first_key` on, and starts loading them.
-void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, std::span<StoredRow> rows) {
+// Fills `rows` with those of the keys from `first_key` on.
+void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, std::span<Row> rows) {
   std::array<const uint32_t*, kChunkSize> offsets;
   for (size_t i = 0; i < rows.size(); ++i) {
     const RowLocation location = keys.locate_key(first_key + i);
@@ -148,47 +110,99 @@ void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, st
   for (size_t i = 0; i < rows.size(); ++i) {
     rows[i] = {rows[i].neighbors + size_t{offsets[i][0]} * codec.get_width(), offsets[i][1] - offsets[i][0]};
   }
-  for (const StoredRow& row : rows) {
-    const size_t bytes = size_t{row.size} * codec.get_width();
+  // The lines that the first one or two vectors of copy_rows touch.
+  const size_t second_vector_end = 16 * codec.get_width() + 63;
+  for (const Row& row : rows) {
     __builtin_prefetch(row.neighbors);
-    __builtin_prefetch(row.neighbors + std::max(bytes / 2, kArrayPaddingBytes - 1));
+    __builtin_prefetch(row.neighbors + 63);
+    __builtin_prefetch(row.neighbors + (row.size > 16 ? second_vector_end : 63));
   }
 }
 
-Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection,
-                   FilterRuns filters) {
-  const size_t key_count = keys.get_count();
-  Buffer answer;
-  answer.reserve(sizeof(uint32_t) + key_count * kRowBytesExpected);
-  answer.resize(sizeof(uint32_t));
-  Buffer lengths(key_count * kVarintBytesMax / 2);
-  uint8_t* lengths_end = lengths.data();
-  uint32_t free_count = selection.neighbor_count_max;
+class RowAnswer {
+ public:
+  RowAnswer(VertexCodec codec, const RowSelection& selection, size_t key_count)
+      : codec_(codec),
+        selection_(selection),
+        free_count_(selection.neighbor_count_max),
+        lengths_(key_count * kVarintBytesMax / 2),
+        lengths_end_(lengths_.data()) {
+    answer_.reserve(sizeof(uint32_t) + key_count * kRowBytesExpected);
+    answer_.resize(sizeof(uint32_t));
+  }
 
-  std::array<StoredRow, kChunkSize> chunk;
-  for (size_t first_key = 0; first_key < key_count; first_key += kChunkSize) {
-    const std::span rows = std::span(chunk).first(std::min(kChunkSize, key_count - first_key));
-    find_rows(codec, keys, first_key, rows);
-    for (size_t key_index = first_key; const StoredRow& row : rows) {
-      const ByteSpan filter = filters.get_filter(key_index++);
-      uint32_t size = count_at_least(codec, row.neighbors, row.size, selection.min_vertex);
-      const uint32_t skip_count = std::min(size, selection.skip_count);
-      size = std::min(size - skip_count, selection.take_count);
-      if (size > free_count) {
-        lengths_end = write_varint(lengths_end, 2 * uint64_t{size} + 1);
-        continue;
+  // Rows that certainly fit are copied in one call, which finds the end of the selected prefix on the way.
+  void append_rows(std::span<Row> rows, const VertexFilter& filter) {
+    const NeighborPredicate predicate{selection_.min_vertex, selection_.vertex_class, filter};
+    const uint32_t size_max =
+        selection_.skip_count > 0 ? 0 : std::min(selection_.take_count, kShortRowSizeMax);
+    while (!rows.empty()) {
+      size_t count = 0;
+      size_t size = 0;
+      while (count < rows.size() && rows[count].size <= size_max && size + rows[count].size <= free_count_)
+        size += rows[count++].size;
+      if (count == 0) {
+        count = 1;
+        append_long_row(rows[0], predicate);
+      } else {
+        append_selected(rows.first(count), size, predicate);
       }
-      if (row.size != 0) {
-        size = append_neighbors(codec, row.neighbors + size_t{skip_count} * codec.get_width(), size,
-                                selection.vertex_class, filter, answer);
-      }
-      free_count -= size;
-      lengths_end = write_varint(lengths_end, 2 * uint64_t{size});
+      rows = rows.subspan(count);
     }
   }
-  store_unaligned(answer.data(), static_cast<uint32_t>(answer.size() - sizeof(uint32_t)));
-  answer.append({lengths.data(), lengths_end});
-  return answer;
+
+  Buffer finish() {
+    store_unaligned(answer_.data(), static_cast<uint32_t>(answer_.size() - sizeof(uint32_t)));
+    answer_.append({lengths_.data(), lengths_end_});
+    return std::move(answer_);
+  }
+
+ private:
+  void append_long_row(Row row, const NeighborPredicate& predicate) {
+    row.size = count_at_least(codec_, row.neighbors, row.size, selection_.min_vertex);
+    const uint32_t skip_count = std::min(row.size, selection_.skip_count);
+    row = {row.neighbors + size_t{skip_count} * codec_.get_width(),
+           std::min(row.size - skip_count, selection_.take_count)};
+    if (row.size <= free_count_) return append_selected({&row, 1}, row.size, predicate);
+    lengths_end_ = write_varint(lengths_end_, 2 * uint64_t{row.size} + 1);
+  }
+
+  void append_selected(std::span<Row> rows, size_t size, const NeighborPredicate& predicate) {
+    uint8_t* target = answer_.extend(size * codec_.get_width());
+    answer_.resize(copy_rows(codec_, rows, predicate, target) - answer_.data());
+    uint8_t* lengths_end = lengths_end_;
+    uint32_t copied_count = 0;
+    for (const Row& row : rows) {
+      copied_count += row.size;
+      lengths_end = write_varint(lengths_end, 2 * uint64_t{row.size});
+    }
+    lengths_end_ = lengths_end;
+    free_count_ -= copied_count;
+  }
+
+  VertexCodec codec_;
+  RowSelection selection_;
+  uint32_t free_count_;
+  Buffer answer_;
+  Buffer lengths_;
+  uint8_t* lengths_end_;
+};
+
+Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection,
+                   FilterRuns filters) {
+  RowAnswer answer(codec, selection, keys.get_count());
+  std::array<Row, kChunkSize> chunk;
+  for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
+    const std::span rows = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
+    find_rows(codec, keys, first_key, rows);
+    for (size_t key_index = first_key; key_index < first_key + rows.size();) {
+      size_t end_key = first_key + rows.size();
+      const VertexFilter filter = filters.get_filter(key_index, end_key);
+      answer.append_rows(rows.subspan(key_index - first_key, end_key - key_index), filter);
+      key_index = end_key;
+    }
+  }
+  return answer.finish();
 }
 
 Buffer answer_accounts(const KeyList keys) {

@@ -16,11 +16,12 @@ struct SearchLimits {
   // Batches of light start vertices.
   // The targets are large enough for efficient messages and small enough for the caches.
   size_t inner_neighbor_count_target;  // all rounds but the last
-  size_t inner_node_count_target;
+  size_t inner_row_count_target;
   size_t last_neighbor_count_target;  // one chunk of the last round
-  size_t last_node_count_target;
+  size_t last_row_count_target;
   size_t batch_neighbor_count_max;
-  size_t batch_node_count_max;
+  size_t inner_row_count_max;
+  size_t last_row_count_max;
   size_t start_neighbor_count_max;  // a start vertex above it is heavy
 
   // Slices of heavy start vertices.

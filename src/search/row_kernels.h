@@ -1,0 +1,41 @@
+// The loops that touch every scanned edge, vectorized for the instruction set found at run time. They read
+// and write whole vectors, so every array must be padded, as the memory of an Array is.
+#pragma once
+
+#include "graph/vertex.h"
+#include "search/slice.h"
+#include "search/vertex_filter.h"
+
+namespace roundtrip {
+
+struct Row {
+  bool is_omitted() const { return neighbors == nullptr; }
+
+  const uint8_t* neighbors;  // descending, in the graph's VertexCodec
+  uint32_t size;             // of an omitted row: before the class and the filter
+};
+
+struct NeighborPredicate {
+  Vertex min_vertex = 0;
+  VertexClass vertex_class;
+  VertexFilter filter;
+};
+
+// Writes the neighbors that satisfy `predicate` to `target`, and sets each row's size to their number.
+// Returns the end of the output. The predicate has a class or a filter, never both.
+uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
+                   uint8_t* target);
+
+// Writes the neighbors of the first `row_count` rows to `target`, and returns their end. The other rows are
+// only prefetched.
+Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, size_t row_count, Vertex* target);
+
+// Replaces the contents of `words` with a filter of `vertices`.
+VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, unsigned seed,
+                          Buffer& words);
+
+// Replaces the contents of `indexes` with those of the vertices that `filter` may contain, in ascending
+// order.
+void list_contained(const VertexFilter& filter, std::span<const Vertex> vertices, Array<uint32_t>& indexes);
+
+}  // namespace roundtrip
