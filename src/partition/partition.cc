@@ -78,10 +78,8 @@ void store_piece(WorkerContext& context, const PartitionRequest& request, uint32
     heavy.set_in_degree(piece.rows[kBackward].offsets[row + 1] - piece.rows[kBackward].offsets[row]);
   }
   std::vector<std::string> nodes;
-  if (!request.preferred_nodes().empty()) {
-    const NodeAddresses& preferred =
-        request.preferred_nodes(static_cast<int>(index % request.partition_count()));
-    nodes.assign(preferred.addresses().begin(), preferred.addresses().end());
+  if (const auto entry = request.preferred_nodes().find(index); entry != request.preferred_nodes().end()) {
+    nodes.assign(entry->second.addresses().begin(), entry->second.addresses().end());
   }
   const auto writer = context.blobs.create_blob(fmt::format("piece-{}", index), nodes);
   write_graph_piece(piece, *writer);

@@ -2,6 +2,7 @@
 // the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/scc.md.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,8 +15,8 @@ namespace roundtrip {
 
 struct PartitionOptions {
   uint32_t partition_count = 1;
-  // Where the pieces of each partition are stored, by partition index. Empty for the default placement.
-  std::vector<std::vector<std::string>> preferred_nodes;
+  // Returns the nodes that should store a piece. Empty for the default placement.
+  std::function<std::vector<std::string>(uint32_t piece_index)> place_piece;
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
   uint32_t range_count = 1;
   uint32_t max_length = 6;

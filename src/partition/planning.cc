@@ -29,11 +29,13 @@ uint32_t choose_piece_count(uint64_t graph_bytes, uint64_t worker_count, const P
   const uint64_t step = options.partition_count;
   uint64_t piece_count =
       std::max<uint64_t>(divide_rounding_up(graph_bytes, piece_bytes_max * step), 1) * step;
-  const auto is_balanced = [&] {
-    return static_cast<double>(divide_rounding_up(piece_count, worker_count) * worker_count) <=
-           kImbalanceMax * static_cast<double>(piece_count);
+  // Smaller pieces are better while they only fill the last, partial row of one piece per worker.
+  const auto should_grow = [&] {
+    const uint64_t slot_count = divide_rounding_up(piece_count, worker_count) * worker_count;
+    return piece_count + step <= slot_count ||
+           static_cast<double>(slot_count) > kImbalanceMax * static_cast<double>(piece_count);
   };
-  while (!is_balanced() && graph_bytes / (piece_count + step) >= kPieceBytesMin) piece_count += step;
+  while (should_grow() && graph_bytes / (piece_count + step) >= kPieceBytesMin) piece_count += step;
   return static_cast<uint32_t>(piece_count);
 }
 
@@ -57,9 +59,6 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
                                                       const PartitionOptions& options) {
   check_invariant(!shards.empty() && shards.size() == components.size(), "every shard has an SCC result");
   check_invariant(options.partition_count > 0, "there is at least one partition");
-  check_invariant(
-      options.preferred_nodes.empty() || options.preferred_nodes.size() == options.partition_count,
-      "preferred nodes are listed for every partition or for none");
   const auto get_largest_size = [](const SccResult& result) {
     return result.totals().largest_component_size();
   };
@@ -80,15 +79,10 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
     *requests[worker].mutable_shard() = shards[worker];
     *requests[worker].mutable_component_ids() = components[worker].component_ids();
   }
-  for (uint32_t piece = 0; piece < common.piece_count() && !options.preferred_nodes.empty(); ++piece) {
-    const uint32_t partition = piece % options.partition_count;
-    const std::vector<std::string>& nodes = options.preferred_nodes[partition];
-    PartitionRequest& request = requests[piece % shards.size()];
-    while (std::cmp_less(request.preferred_nodes_size(), options.partition_count))
-      request.add_preferred_nodes();
-    request.mutable_preferred_nodes(static_cast<int>(partition))
-        ->mutable_addresses()
-        ->Assign(nodes.begin(), nodes.end());
+  for (uint32_t piece = 0; piece < common.piece_count() && options.place_piece; ++piece) {
+    const std::vector<std::string> nodes = options.place_piece(piece);
+    (*requests[piece % shards.size()].mutable_preferred_nodes())[piece].mutable_addresses()->Assign(
+        nodes.begin(), nodes.end());
   }
   return requests;
 }

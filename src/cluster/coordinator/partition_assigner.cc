@@ -114,7 +114,6 @@ std::vector<PartitionDemand> PartitionAssigner::describe_partitions(std::span<co
     PartitionDemand& partition = partitions[job_.get_partition_index(piece)];
     const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(piece.blob().id());
     partition.is_loadable &= !holders.empty();
-    if (piece.index() >= partitions.size()) continue;
     for (const NodeIndex node : holders) {
       if (host_by_node[node]) partition.storing_hosts.push_back(*host_by_node[node]);
     }

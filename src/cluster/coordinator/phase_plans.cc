@@ -44,7 +44,7 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
     preferred_nodes.push_back({*membership.find_node(reader)});
   }
   preferred_nodes.resize(std::max<size_t>(preferred_nodes.size(), worker_count));
-  assign_workers(membership, placement.place_workers(preferred_nodes), plan);
+  assign_workers(membership, placement.sort_workers(placement.place_workers(preferred_nodes)), plan);
 
   std::vector<IngestRequest> requests =
       plan_ingest(job.get_spec().input(), input, membership.list_addresses(plan.worker_nodes));
@@ -92,9 +92,13 @@ void plan_partition_workers(const CoordinatorContext& context, const Job& job, c
   const ComponentTotals totals = merge_scc_results(components);
   const SearchShape shape = plan_search(job.get_spec(), estimate_ranked_graph_bytes(shards, totals),
                                         totals.cyclic_edge_count(), placement.get_shape());
+  const uint32_t host_count = select_search_node_count(
+      estimate_search_cpu_seconds(totals.cyclic_edge_count(), job.get_spec().max_length()),
+      shape.partition_count, placement.get_shape());
   const PartitionOptions options{
       .partition_count = shape.partition_count,
-      .preferred_nodes = placement.place_partitions(shape.partition_count),
+      .place_piece =
+          [&](uint32_t piece) { return placement.place_piece(piece, shape.partition_count, host_count); },
       .range_count = shape.range_count,
       .max_length = job.get_spec().max_length(),
       .worker_memory_bytes = divide_worker_share(plan.worker_share_bytes, shards.size()).program_bytes};

@@ -132,22 +132,43 @@ std::vector<std::string> Placement::place_copies(
   return membership_.list_addresses(chosen);
 }
 
-// The two nodes of a partition are far apart in the ring, whereas other blobs go to neighbors: the loss of a
-// partition then takes no other blob with it.
-std::vector<std::vector<std::string>> Placement::place_partitions(uint32_t partition_count) const {
-  std::vector<std::vector<std::string>> nodes_by_partition;
-  for (size_t partition = 0; partition < partition_count; ++partition) {
-    std::vector<NodeIndex> chosen;
-    for (size_t offset = 0; offset <= nodes_.size() && chosen.size() < copy_count_ + kSpareCandidateCount;
-         ++offset) {
-      const NodeIndex node =
-          nodes_[(partition + (offset == 0 ? 0 : partition_count + offset - 1)) % nodes_.size()];
-      const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
-      if (std::ranges::all_of(chosen, can_join)) chosen.push_back(node);
-    }
-    nodes_by_partition.push_back(membership_.list_addresses(chosen));
+// The hosts of a partition are partition_count apart in the ring, whereas other blobs go to neighbors: the
+// loss of a partition then takes no other blob with it.
+std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t partition_count,
+                                                uint32_t host_count) const {
+  std::vector<NodeIndex> chosen;
+  const auto add_candidate = [&](size_t position) {
+    const NodeIndex node = nodes_[position % nodes_.size()];
+    const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
+    if (std::ranges::all_of(chosen, can_join)) chosen.push_back(node);
+    return chosen.size() < copy_count_ + kSpareCandidateCount;
+  };
+  const size_t partition = piece_index % partition_count;
+  const size_t replica_count =
+      std::max<size_t>((host_count + partition_count - 1 - partition) / partition_count, 1);
+  bool needs_more = true;
+  for (size_t offset = 0; needs_more && offset < replica_count; ++offset) {
+    const size_t replica = (piece_index / partition_count + offset) % replica_count;
+    needs_more = add_candidate(replica * partition_count + partition);
   }
-  return nodes_by_partition;
+  for (size_t offset = 0; needs_more && offset < nodes_.size(); ++offset) {
+    needs_more = add_candidate(partition + partition_count + offset);
+  }
+  return membership_.list_addresses(chosen);
+}
+
+std::vector<NodeIndex> Placement::sort_workers(std::span<const NodeIndex> worker_nodes) const {
+  std::vector<uint32_t> worker_counts(membership_.size());
+  std::vector<std::tuple<uint32_t, size_t, NodeIndex>> keys;
+  for (const NodeIndex node : worker_nodes) {
+    const size_t position = position_by_node_[node];
+    const bool is_in_ring = nodes_[position] == node;
+    keys.emplace_back(worker_counts[node]++, is_in_ring ? position : nodes_.size(), node);
+  }
+  std::ranges::sort(keys);
+  std::vector<NodeIndex> sorted;
+  for (const auto& [slot, position, node] : keys) sorted.push_back(node);
+  return sorted;
 }
 
 }  // namespace roundtrip

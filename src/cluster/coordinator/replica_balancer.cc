@@ -1,6 +1,7 @@
 #include "cluster/coordinator/replica_balancer.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -26,14 +27,19 @@ class ReplicaBalancer {
     }
   }
 
+  // The hosts that store the most pieces of a partition come first. Beyond kReplicaCountMin, only idle ones.
   void add_stored_replicas() {
+    using Replica = std::pair<uint32_t, size_t>;  // partition, host
+    std::map<Replica, size_t> piece_counts;
     for (const uint32_t partition : loadable_) {
-      for (const size_t host : partitions_[partition].storing_hosts) {
-        if (replica_counts_[partition] < kReplicaCountMin && hosts_[host].size() < even_share_ &&
-            can_add(host, partition)) {
-          add_replica(host, partition);
-        }
-      }
+      for (const size_t host : partitions_[partition].storing_hosts) ++piece_counts[{partition, host}];
+    }
+    std::vector<std::pair<Replica, size_t>> candidates(piece_counts.begin(), piece_counts.end());
+    std::ranges::stable_sort(candidates, std::greater(), &std::pair<Replica, size_t>::second);
+    for (const auto& [replica, piece_count] : candidates) {
+      const auto [partition, host] = replica;
+      const size_t held_count_max = replica_counts_[partition] < kReplicaCountMin ? even_share_ : 1;
+      if (hosts_[host].size() < held_count_max && can_add(host, partition)) add_replica(host, partition);
     }
   }
 

@@ -11,7 +11,7 @@ namespace roundtrip {
 struct PartitionDemand {
   uint64_t memory_bytes = 0;
   bool is_loadable = true;
-  // The hosts that have its pieces on disk.
+  // The hosts that have its pieces on disk, each once per piece.
   std::vector<size_t> storing_hosts;
 };
 

@@ -12,8 +12,8 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kQueuedQueryCountMax = 8192;
-// A second reader computes while the first waits for the network.
-constexpr unsigned kLoadThreadCountMin = 2;
+// Each reader waits for one node at a time, and some nodes are slow.
+constexpr unsigned kLoadThreadCountMin = 4;
 constexpr unsigned kLoadThreadCountMax = 16;
 
 }  // namespace
@@ -110,10 +110,14 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
       memory_.acquire_bytes(memory_bytes, stop_token),
       GraphPartition{layout, index, std::vector<GraphPiece>(pieces.size())});
   for (const PieceRecord* piece : pieces) loaded->blob_ids.push_back(piece->blob().id());
-  std::atomic<size_t> next_position = 0;
+  // The replicas of a partition load at the same time, so each starts at another piece.
+  const size_t first_position =
+      select_bucket(compute_checksum(as_bytes(transport_.get_address())), pieces.size());
+  std::atomic<size_t> started_count = 0;
   const auto read_pieces = [&] {
-    for (size_t position = next_position++; position < pieces.size() && !stop_token.stop_requested();
-         position = next_position++) {
+    for (size_t offset = started_count++; offset < pieces.size() && !stop_token.stop_requested();
+         offset = started_count++) {
+      const size_t position = (first_position + offset) % pieces.size();
       loaded->partition.pieces[position] = read_graph_piece(blobs_, pieces[position]->blob());
     }
   };

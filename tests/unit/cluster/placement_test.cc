@@ -85,6 +85,26 @@ TEST_F(PlacementTest, GivesTheSeedsOfALargeClusterOnlyWorkersThatPreferThem) {
   EXPECT_EQ(placement.get_shape().node_count, 99);
   EXPECT_THAT(placement.place_workers(std::vector<std::vector<NodeIndex>>(200)), Each(testing::Ne(0)));
   EXPECT_THAT(placement.place_workers({{{0}, {1}}}), ElementsAre(0, 1));
+  EXPECT_THAT(placement.sort_workers({{0, 1}}), ElementsAre(1, 0));
+}
+
+TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {
+  add_nodes("abcdefghij");
+  const Placement placement(membership, 2);
+  EXPECT_THAT(placement.place_piece(0, 2, 9), ElementsAre("0", "2", "4", "6"));
+  EXPECT_THAT(placement.place_piece(8, 2, 9), ElementsAre("8", "0", "2", "4"));
+  EXPECT_THAT(placement.place_piece(7, 2, 9), ElementsAre("7", "1", "3", "5"));
+  EXPECT_THAT(placement.place_piece(9, 10, 10), ElementsAre("9", "0", "1", "2"));
+}
+
+TEST_F(PlacementTest, PutsThePiecesCopiesOnDifferentMachines) {
+  add_nodes("aaabbb");
+  EXPECT_THAT(Placement(membership, 2).place_piece(2, 2, 6), ElementsAre("1", "4"));
+}
+
+TEST_F(PlacementTest, SortsWorkersRoundTheRing) {
+  add_nodes("abc");
+  EXPECT_THAT(Placement(membership, 2).sort_workers({{2, 2, 0, 0, 1}}), ElementsAre(0, 1, 2, 0, 2));
 }
 
 TEST_F(PlacementTest, CatalogForgetsAListedCopyThatNoInventoryConfirms) {
@@ -139,6 +159,14 @@ TEST(ReplicaBalancerTest, PrefersTheHostsThatStoreAPartition) {
   const std::vector<PartitionDemand> partitions = {{.storing_hosts = {3, 1}}, {.storing_hosts = {0, 2}}};
   balance_replicas(partitions, 4, [](size_t, uint64_t, uint32_t) { return true; }, hosts);
   EXPECT_EQ(hosts, (Assignment{{1}, {0}, {1}, {0}}));
+}
+
+TEST(ReplicaBalancerTest, GivesEachHostThePartitionOfWhichItStoresTheMostPieces) {
+  Assignment hosts(6);
+  const std::vector<PartitionDemand> partitions = {{.storing_hosts = {0, 3, 3, 4, 4, 5, 5}},
+                                                   {.storing_hosts = {0, 0, 1, 1, 2, 2}}};
+  balance_replicas(partitions, 6, [](size_t, uint64_t, uint32_t) { return true; }, hosts);
+  EXPECT_EQ(hosts, (Assignment{{1}, {1}, {1}, {0}, {0}, {0}}));
 }
 
 TEST(ReplicaBalancerTest, TakesOverALostReplicaAndHandsItBack) {

@@ -110,9 +110,10 @@ TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
   const JobStatus status = job.fetch_status();
   EXPECT_EQ(status.state(), JOB_STALLED);
   EXPECT_THAT(status.missing_partitions(), testing::ElementsAre(2));
-  EXPECT_THAT(status.missing_nodes(), testing::AllOf(testing::SizeIs(2), testing::IsSubsetOf(replicas)));
+  EXPECT_THAT(status.missing_nodes(), testing::UnorderedElementsAreArray(replicas));
   job.expect_exact_results();
-  cluster.restart_node(status.missing_nodes(0));
+  // Each piece is on two of the three nodes, so one node may stay away.
+  for (const int index : {0, 1}) cluster.restart_node(status.missing_nodes(index));
   job.expect_exact_completion();
 }
 
@@ -286,14 +287,13 @@ TEST(RepairTest, ReplacesACopyThatTheScrubberDropped) {
   EXPECT_TRUE(cluster.get_node(kFirstNode).blobs.contains(id));
 }
 
-TEST(RepairTest, RestoresAPartitionFromMemoryWhenBothStoredCopiesAreLost) {
+TEST(RepairTest, RestoresAPieceFromMemoryWhenBothStoredCopiesAreLost) {
   SimulatedCluster cluster(12);
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
-  const JobStatus status = job.fetch_status();
-  for (const std::string& address : status.partitions(1).storage_nodes())
-    cluster.get_node(address).is_dead = true;
+  const BlobRef piece = job.fetch_results().pieces(1);
+  for (const std::string& address : piece.replicas()) cluster.get_node(address).is_dead = true;
   job.expect_exact_completion();
 }
 

@@ -184,7 +184,7 @@ PartitionResult SimulatedNodes::build_pieces(SimulatedNode& node, const RunWorke
   PartitionResult result;
   for (uint32_t index = worker_request.worker_index(); index < request.piece_count();
        index += command.worker_addresses_size()) {
-    const auto& preferred = request.preferred_nodes().at(index % request.partition_count()).addresses();
+    const auto& preferred = request.preferred_nodes().at(index).addresses();
     std::vector<std::string> candidates = get_placement(command);
     candidates.insert(candidates.begin(), preferred.begin(), preferred.end());
     PieceRecord& piece = *result.add_pieces();

@@ -174,15 +174,13 @@ TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
   EXPECT_EQ(ranked.accounts, accounts);
 }
 
-TEST_F(PartitionTest, StoresEachPieceOnTheNodesOfItsPartition) {
-  constexpr uint32_t kPartitionCount = 24;
-  std::vector<std::vector<std::string>> nodes;
-  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
-    nodes.push_back({fmt::format("a:{}", partition), fmt::format("b:{}", partition)});
-  }
-  run_phases(make_clique(9), 2, {.partition_count = kPartitionCount, .preferred_nodes = nodes});
+TEST_F(PartitionTest, StoresEachPieceOnItsPreferredNodes) {
+  const auto place_piece = [](uint32_t piece) {
+    return std::vector{fmt::format("a:{}", piece), fmt::format("b:{}", piece)};
+  };
+  run_phases(make_clique(9), 2, {.partition_count = 24, .place_piece = place_piece});
   for (const PieceRecord& piece : result.pieces()) {
-    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(nodes[piece.index() % kPartitionCount]));
+    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(place_piece(piece.index())));
   }
 }
 
