@@ -10,7 +10,6 @@ namespace {
 // The size of a block counts 1 for each path and reference, and this for each node and group, which bring an
 // account.
 constexpr double kAccountUnits = 4;
-constexpr double kRemainderChildCountMax = 16;
 constexpr unsigned kExpandedDepthMin = 4;
 constexpr double kNodeChunkCountMax = 256;
 constexpr size_t kScratchBytesPerUnit = 8;
@@ -59,7 +58,7 @@ std::span<const Match> take_matches(std::span<const Match>& matches, Vertex meet
 
 }  // namespace
 
-void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
+bool CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
                                     std::array<Array<Match>, 2>& matches, double blocking_time) {
   slice_ = &slice;
   graph_ = &graph;
@@ -81,16 +80,11 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
       backward = backward.subspan(other <= meeting ? 1 : 0);
       continue;
     }
-    // Children repeat the blocking pass, so the rest is deferred only once the path pass has cost more.
     if (std::exchange(checked_flush_count, flush_count_) != flush_count_) {
-      const double elapsed = tasks_.get_elapsed_since(start_time);
       const auto remaining_count = static_cast<double>(forward.size() + backward.size());
       const auto done_count = static_cast<double>(matches[0].size() + matches[1].size()) - remaining_count;
-      const double child_count = elapsed * remaining_count / done_count / std::max(1.0, 2 * blocking_time);
-      if (elapsed > std::max(1.0, blocking_time) && child_count > 2) {
-        Slice remainder = slice;
-        remainder.first_meeting_vertex = meeting;
-        tasks_.push_slices(remainder.split_meeting_class(std::min(child_count / 2, kRemainderChildCountMax)));
+      if (tasks_.try_defer_remainder(slice, meeting, blocking_time, tasks_.get_elapsed_since(start_time),
+                                     remaining_count / done_count)) {
         break;
       }
     }
@@ -99,6 +93,7 @@ void CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
     collect_meeting(meeting, take_matches(forward, meeting), take_matches(backward, meeting));
   }
   discard_scratch_nodes();
+  return forward.empty() || backward.empty();
 }
 
 void CycleCollector::list_nodes(std::span<const Match> matches, std::vector<NodeList>& lists) const {

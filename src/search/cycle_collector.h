@@ -22,8 +22,9 @@ class CycleCollector {
 
   // Collects the cycles of `slice`, or pushes a part of them as tasks. `matches`, by Direction, must include
   // every edge of `graph` that ends in a meeting vertex of the slice; this sorts them. `blocking_time` is
-  // what building `graph` cost, in time slices.
-  void collect_cycles(const Slice& slice, LayeredGraph& graph, std::array<Array<Match>, 2>& matches,
+  // what building `graph` cost, in time slices. Returns false if the tasks cover all meeting vertices of the
+  // slice from some vertex on, including any above those of `matches`.
+  bool collect_cycles(const Slice& slice, LayeredGraph& graph, std::array<Array<Match>, 2>& matches,
                       double blocking_time);
   void flush_block();
   uint64_t get_flush_count() const { return flush_count_; }

@@ -29,6 +29,17 @@ class TaskStack {
   void push_slices(const std::vector<Slice>& slices) {
     for (const Slice& slice : slices) push_task(slice.to_task());
   }
+  // Pushes the cycles of `slice` from `first_meeting_vertex` on as new slices, if its path pass has run for
+  // `elapsed_time` and is expected to need `remaining_ratio` times as long again. Children repeat the
+  // blocking pass, so each must be worth several times `blocking_time`. Times are in time slices.
+  bool try_defer_remainder(Slice slice, Vertex first_meeting_vertex, double blocking_time,
+                           double elapsed_time, double remaining_ratio) {
+    const double child_count = elapsed_time * remaining_ratio / std::max(2.0, 4 * blocking_time);
+    if (elapsed_time <= std::max(1.0, blocking_time) || child_count <= 1) return false;
+    slice.first_meeting_vertex = first_meeting_vertex;
+    push_slices(slice.split_meeting_class(std::min(child_count, kRemainderChildCountMax)));
+    return true;
+  }
   SearchTask pop_task() {
     SearchTask task = std::move(tasks_.back());
     tasks_.pop_back();
@@ -36,6 +47,8 @@ class TaskStack {
   }
 
  private:
+  static constexpr double kRemainderChildCountMax = 16;
+
   Clock::time_point start_time_ = Clock::now();
   double time_slice_seconds_;
   std::vector<SearchTask> tasks_;
