@@ -9,11 +9,14 @@
 
 namespace roundtrip {
 
+inline constexpr uint64_t kFnvOffsetBasis = 0xCBF29CE484222325;
+inline constexpr uint64_t kFnvPrime = 0x100000001B3;
+
 // FNV-1a of the account's text, then mix_bits.
 inline uint64_t digest_account(AccountView account) {
   AccountView::DigitBuffer digits;
-  uint64_t state = 0xCBF29CE484222325;
-  for (const uint8_t byte : as_bytes(account.get_text(digits))) state = (state ^ byte) * 0x100000001B3;
+  uint64_t state = kFnvOffsetBasis;
+  for (const uint8_t byte : as_bytes(account.get_text(digits))) state = (state ^ byte) * kFnvPrime;
   return mix_bits(state);
 }
 

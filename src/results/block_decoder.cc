@@ -63,6 +63,7 @@ class RecordDecoder {
       return index;
     }
     const uint32_t account = resolve_account((tag & 2) != 0 ? reader_.read_varint() : 0);
+    require(account != start_, "a node other than a root has the start vertex");
     const size_t first = stack_.size();
     decode_nodes(tag / 4, depth - 1, direction);
     const uint32_t index = graph_.add_node(account, depth, direction, std::span(stack_).subspan(first));

@@ -23,7 +23,7 @@ inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
 
 struct CycleGraph {
   struct Node {
-    Vertex vertex;
+    Vertex vertex;             // the start vertex only in a root
     uint32_t first_reference;  // the predecessors: earlier nodes of the same start, direction and depth - 1
     uint32_t predecessor_count;
     uint8_t depth;  // 0 for a root

@@ -4,43 +4,64 @@
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "results/half_path_join.cc"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "results/mix_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
 
-namespace simd = hwy::HWY_NAMESPACE;
+using JoinTag = simd::CappedTag<uint64_t, kJoinLaneCountMax>;
+using JoinVector = simd::Vec<JoinTag>;
 
-// mix_bits of base/hash.h on every lane.
-template <class Tag, class Vector>
-HWY_INLINE Vector mix_lanes(Tag tag, Vector value) {
-  value = simd::Mul(simd::Xor(value, simd::ShiftRight<30>(value)), simd::Set(tag, 0xBF58476D1CE4E5B9));
-  value = simd::Mul(simd::Xor(value, simd::ShiftRight<27>(value)), simd::Set(tag, 0x94D049BB133111EB));
-  return simd::Xor(value, simd::ShiftRight<31>(value));
+// Loads one path per lane, so that `words[i]` has word i of each.
+HWY_INLINE void load_paths(const uint64_t* paths, size_t stride, JoinVector* words) {
+  const JoinTag tag;
+  if (stride == PathCodec::kStrideMin) return simd::LoadInterleaved2(tag, paths, words[0], words[1]);
+  const simd::RebindToSigned<JoinTag> index_tag;
+  const auto offsets =
+      simd::Mul(simd::Iota(index_tag, 0), simd::Set(index_tag, static_cast<int64_t>(stride)));
+  for (size_t word = 0; word < stride; ++word) words[word] = simd::GatherIndex(tag, paths + word, offsets);
 }
 
-JoinTotals join_by_lanes(const HalfPaths& longer, const HalfPaths& shorter) {
-  const simd::CappedTag<uint64_t, kArrayPaddingBytes / sizeof(uint64_t)> tag;
-  auto digests = simd::Zero(tag);
+// `patterns` has, for each path of `shorter`, the pattern of each of its accounts. Inlining makes `stride` a
+// constant in the usual case.
+HWY_INLINE JoinTotals join_with_stride(const PathCodec& codec, size_t stride, const HalfPaths& longer,
+                                       const HalfPaths& shorter, const uint64_t* patterns) {
+  const JoinTag tag;
+  const JoinVector low_bits = simd::Set(tag, codec.get_low_bits());
+  const JoinVector high_bits = simd::Set(tag, codec.get_high_bits());
+  JoinVector digests = simd::Zero(tag);
   uint64_t cycle_count = 0;
   for (size_t first = 0; first < longer.count; first += simd::Lanes(tag)) {
-    const auto edge_sums = simd::LoadU(tag, &longer.edge_sums[first]);
-    const auto used_lanes = simd::FirstN(tag, longer.count - first);
+    JoinVector words[PathCodec::kStrideMax];
+    load_paths(&longer.words[first * stride], stride, words);
+    // An unused lane starts as a match.
+    const JoinVector unused_lanes =
+        simd::VecFromMask(tag, simd::Not(simd::FirstN(tag, longer.count - first)));
+    const uint64_t* pattern = patterns;
     for (size_t path = 0; path < shorter.count; ++path) {
-      auto disjoint_lanes = used_lanes;
-      for (unsigned column = 0; column < longer.column_count; ++column) {
-        const auto accounts = simd::LoadU(tag, &longer.accounts[column * longer.stride + first]);
-        for (unsigned other = 0; other < shorter.column_count; ++other) {
-          const auto other_account = simd::Set(tag, shorter.get_account(path, other));
-          disjoint_lanes = simd::MaskedNe(disjoint_lanes, accounts, other_account);
+      JoinVector matches = unused_lanes;
+      for (const uint64_t* end = pattern + shorter.depth; pattern != end; ++pattern) {
+        for (size_t word = 1; word < stride; ++word) {  // PathCodec::match_pattern on every lane
+          const JoinVector difference = simd::Xor(words[word], simd::Set(tag, *pattern));
+          matches = simd::Or(matches, simd::AndNot(difference, simd::Sub(difference, low_bits)));
         }
       }
-      const auto terms = mix_lanes(tag, simd::Add(edge_sums, simd::Set(tag, shorter.edge_sums[path])));
+      const auto disjoint_lanes = simd::Eq(simd::And(matches, high_bits), simd::Zero(tag));
+      const JoinVector terms =
+          mix_lanes(tag, simd::Add(words[0], simd::Set(tag, shorter.words[path * stride])));
       digests = simd::MaskedAddOr(digests, disjoint_lanes, digests, terms);
       cycle_count += simd::CountTrue(tag, disjoint_lanes);
     }
   }
   return {cycle_count, simd::ReduceSum(tag, digests)};
+}
+
+JoinTotals join_by_lanes(const PathCodec& codec, const HalfPaths& longer, const HalfPaths& shorter,
+                         const uint64_t* patterns) {
+  return codec.get_stride() == PathCodec::kStrideMin
+             ? join_with_stride(codec, PathCodec::kStrideMin, longer, shorter, patterns)
+             : join_with_stride(codec, codec.get_stride(), longer, shorter, patterns);
 }
 
 }  // namespace roundtrip::HWY_NAMESPACE
@@ -51,9 +72,18 @@ namespace roundtrip {
 
 HWY_EXPORT(join_by_lanes);
 
-JoinTotals join_half_paths(const HalfPaths& heads, const HalfPaths& tails) {
+JoinTotals join_half_paths(const PathCodec& codec, const HalfPaths& heads, const HalfPaths& tails,
+                           Array<uint64_t>& patterns) {
   const bool has_more_heads = heads.count > tails.count;
-  return HWY_DYNAMIC_DISPATCH(join_by_lanes)(has_more_heads ? heads : tails, has_more_heads ? tails : heads);
+  const HalfPaths& shorter = has_more_heads ? tails : heads;
+  patterns.resize(shorter.count * shorter.depth);
+  uint64_t* pattern = patterns.data();
+  for (size_t path = 0; path < shorter.count; ++path) {
+    for (unsigned depth = 1; depth <= shorter.depth; ++depth) {
+      *pattern++ = codec.make_pattern(codec.get_account(&shorter.words[path * codec.get_stride()], depth));
+    }
+  }
+  return HWY_DYNAMIC_DISPATCH(join_by_lanes)(codec, has_more_heads ? heads : tails, shorter, patterns.data());
 }
 
 }  // namespace roundtrip

@@ -2,14 +2,12 @@
 
 #include "results/block_decoder.h"
 #include "results/block_format.h"
-#include "results/cycle_enumerator.h"
+#include "results/cycle_lister.h"
 
 namespace roundtrip {
 namespace {
 
 static_assert(kBlockHeaderBytes == sizeof(BlockHeader));
-
-constexpr size_t kBatchCycleCount = 2048;
 
 ByteReader open_payload(ByteSpan block) {
   if (get_block_size(block) != block.size()) {
@@ -82,21 +80,7 @@ CycleTotals BlockReader::compute_totals() {
 void BlockReader::visit_cycles(const CycleBatchVisitor& visit) { visit_cycles_through(kNoVertex, visit); }
 
 void BlockReader::visit_cycles_through(uint32_t account_index, const CycleBatchVisitor& visit) {
-  std::array<Array<uint32_t>, kCycleLengthMax + 1> batches;
-  for (const CycleGraph::Group& group : state_->graph.groups) {
-    const unsigned length = state_->graph.get_cycle_length(group);
-    Array<uint32_t>& batch = batches[length];
-    state_->enumerator.visit_cycles(group, account_index, [&](std::span<const uint32_t> cycle) {
-      uint32_t* target = batch.extend(length);
-      for (const uint32_t account : cycle) *target++ = account;
-      if (batch.size() < kBatchCycleCount * length) return;
-      visit(length, batch);
-      batch.clear();
-    });
-  }
-  for (unsigned length = 1; length <= kCycleLengthMax; ++length) {
-    if (!batches[length].empty()) visit(length, batches[length]);
-  }
+  list_cycles(state_->graph, state_->accounts, state_->enumerator, account_index, visit);
 }
 
 }  // namespace roundtrip

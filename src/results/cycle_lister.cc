@@ -1,0 +1,202 @@
+// Most groups have a few cycles, so loops over a group are short and their ends are mispredicted. Each group
+// therefore only appends its cycles unrotated, and one long loop without branches rotates a full batch.
+#include "results/cycle_lister.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kBatchCycleCount = 1024;
+
+using Cycle = std::array<uint32_t, kCycleLengthMax>;
+// A whole Cycle is copied to the last row of a batch.
+static_assert(sizeof(Cycle) <= kArrayPaddingBytes);
+
+// Keys that differ are in the order of their accounts: the values if all accounts are integers, and otherwise
+// the length and the first bytes of each ID.
+Array<uint64_t> compute_order_keys(const AccountList& accounts) {
+  constexpr size_t kPrefixBytes = 6;
+  Array<uint64_t> keys(accounts.size());
+  size_t index = 0;
+  for (; index < accounts.size() && accounts[index].is_integer(); ++index) {
+    keys[index] = accounts[index].get_integer();
+  }
+  if (index == accounts.size()) return keys;
+  for (index = 0; index < accounts.size(); ++index) {
+    AccountView::DigitBuffer digits;
+    const ByteSpan id = as_bytes(accounts[index].get_text(digits));
+    keys[index] = id.size();
+    for (size_t i = 0; i < kPrefixBytes; ++i) keys[index] = keys[index] << 8 | (i < id.size() ? id[i] : 0);
+  }
+  return keys;
+}
+
+class CycleLister {
+ public:
+  CycleLister(const AccountList& accounts, const PathCodec& codec, const CycleBatchVisitor& visit)
+      : accounts_(accounts), codec_(codec), visit_(visit), order_keys_(compute_order_keys(accounts)) {}
+
+  void add_self_loop(uint32_t account) {
+    reserve_batch(1)[batch_counts_[1]] = account;
+    if (++batch_counts_[1] == kBatchCycleCount) flush_batch(1);
+  }
+
+  // `required_account` is kNoVertex, or neither the start nor the meeting vertex.
+  void add_group(const CycleGraph::Group& group, const std::array<HalfPaths, 2>& half_paths,
+                 uint32_t required_account) {
+    const Direction inner_side =
+        half_paths[kForward].count > half_paths[kBackward].count ? kForward : kBackward;
+    const HalfPaths& inner = half_paths[inner_side];
+    const HalfPaths& outer = half_paths[get_opposite(inner_side)];
+    const size_t stride = codec_.get_stride();
+    const std::span<const uint64_t> inner_words(inner.words.data(), inner.count * stride);
+    if (required_account != kNoVertex) select_paths(inner_words, required_account);
+
+    // Rows start at the start vertex; the inner path runs forward from it, or backward from the row's end.
+    Pairing pairing{
+        .length = inner.depth + outer.depth + 2, .inner_depth = inner.depth, .outer_depth = outer.depth};
+    pairing.inner_origin = inner_side == kForward ? 0 : static_cast<int>(pairing.length);
+    pairing.inner_step = inner_side == kForward ? 1 : -1;
+    pairing.cycle[0] = group.start;
+    pairing.cycle[half_paths[kForward].depth + 1] = group.meeting;
+    for (size_t index = 0; index < outer.count; ++index) {
+      const uint64_t* path = &outer.words[index * stride];
+      int position = static_cast<int>(pairing.length) - pairing.inner_origin;
+      for (unsigned depth = 1; depth <= outer.depth; ++depth) {
+        const uint32_t account = codec_.get_account(path, depth);
+        pairing.cycle[position -= pairing.inner_step] = account;
+        pairing.patterns[depth - 1] = codec_.make_pattern(account);
+      }
+      const bool needs_inner_account =
+          required_account != kNoVertex && !codec_.has_account(path, required_account);
+      const std::span<const uint64_t> words = needs_inner_account ? selected_words_ : inner_words;
+      stride == PathCodec::kStrideMin ? add_cycles<PathCodec::kStrideMin>(pairing, words)
+                                      : add_cycles<0>(pairing, words);
+    }
+  }
+
+  void flush_batches() {
+    for (unsigned length = 1; length <= kCycleLengthMax; ++length) {
+      if (batch_counts_[length] > 0) flush_batch(length);
+    }
+  }
+
+ private:
+  // What the cycles of one outer path have in common.
+  struct Pairing {
+    unsigned length;
+    unsigned inner_depth;
+    unsigned outer_depth;
+    int inner_origin;  // the account at depth d of an inner path has the position origin + d * step
+    int inner_step;
+    Cycle cycle;                                     // without the inner path
+    std::array<uint64_t, kCycleLengthMax> patterns;  // of the outer path's accounts
+  };
+
+  void select_paths(std::span<const uint64_t> words, uint32_t account) {
+    selected_words_.clear();
+    for (; !words.empty(); words = words.subspan(codec_.get_stride())) {
+      if (codec_.has_account(words.data(), account)) selected_words_.append(words.first(codec_.get_stride()));
+    }
+  }
+
+  uint32_t* reserve_batch(unsigned length) {
+    batches_[length].resize(kBatchCycleCount * length);
+    return batches_[length].data();
+  }
+
+  // kStride is the codec's stride, or 0 if that is known only at run time.
+  template <size_t kStride>
+  void add_cycles(const Pairing& pairing, std::span<const uint64_t> inner_words) {
+    const size_t stride = kStride != 0 ? kStride : codec_.get_stride();
+    const unsigned length = pairing.length;
+    const unsigned inner_depth = pairing.inner_depth;
+    const int inner_step = pairing.inner_step;
+    uint32_t* const batch = reserve_batch(length);
+    size_t count = batch_counts_[length];
+    for (; !inner_words.empty(); inner_words = inner_words.subspan(stride)) {
+      uint32_t* field = batch + count * length;
+      std::memcpy(field, &pairing.cycle, sizeof(Cycle));
+      field += pairing.inner_origin;
+      for (unsigned depth = 1; depth <= inner_depth; ++depth) {
+        *(field += inner_step) = codec_.get_account(inner_words.data(), depth);
+      }
+      uint64_t matches = 0;
+      for (unsigned i = 0; i < pairing.outer_depth; ++i) {
+        for (size_t word = 1; word < stride; ++word) {
+          matches |= codec_.match_pattern(inner_words[word], pairing.patterns[i]);
+        }
+      }
+      count += matches == 0;
+      if (count == kBatchCycleCount) [[unlikely]] {
+        batch_counts_[length] = std::exchange(count, 0);
+        flush_batch(length);
+      }
+    }
+    batch_counts_[length] = count;
+  }
+
+  // The position of the smallest account.
+  unsigned find_rotation(const uint32_t* cycle, unsigned length) const {
+    unsigned rotation = 0;
+    uint64_t smallest_key = order_keys_[cycle[0]];
+    bool has_equal_keys = false;
+    for (unsigned position = 1; position < length; ++position) {
+      const uint64_t key = order_keys_[cycle[position]];
+      has_equal_keys |= key == smallest_key;
+      rotation = std::max(rotation, position & -unsigned{key < smallest_key});
+      smallest_key = std::min(key, smallest_key);
+    }
+    if (!has_equal_keys) [[likely]] {
+      return rotation;
+    }
+    return std::ranges::min_element(cycle, cycle + length, {},
+                                    [this](uint32_t index) { return accounts_[index]; }) -
+           cycle;
+  }
+
+  // Inlining makes `length` a constant, which unrolls the loops over a cycle.
+  [[gnu::always_inline]] void rotate_cycles(const uint32_t* cycle, unsigned length) {
+    std::array<uint8_t, size_t{2} * kCycleLengthMax> positions{};
+    for (unsigned i = 0; i < length; ++i) positions[i] = positions[length + i] = i;
+    for (uint32_t *target = rotated_.begin(), *end = rotated_.end(); target != end; cycle += length) {
+      const uint8_t* position = &positions[find_rotation(cycle, length)];
+      for (unsigned i = 0; i < length; ++i) *target++ = cycle[position[i]];
+    }
+  }
+
+  void flush_batch(unsigned length) {
+    constexpr unsigned kDefaultMaxLength = 6;  // nearly all cycles have the greatest length
+    rotated_.resize(std::exchange(batch_counts_[length], 0) * length);
+    length == kDefaultMaxLength ? rotate_cycles(batches_[length].data(), kDefaultMaxLength)
+                                : rotate_cycles(batches_[length].data(), length);
+    visit_(length, rotated_);
+  }
+
+  const AccountList& accounts_;
+  const PathCodec codec_;
+  const CycleBatchVisitor& visit_;
+  const Array<uint64_t> order_keys_;
+  Array<uint64_t> selected_words_;  // the inner paths that have the required account
+  std::array<Array<uint32_t>, kCycleLengthMax + 1> batches_;  // by length
+  std::array<size_t, kCycleLengthMax + 1> batch_counts_{};
+  Array<uint32_t> rotated_;
+};
+
+}  // namespace
+
+void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnumerator& enumerator,
+                 uint32_t required_account, const CycleBatchVisitor& visit) {
+  CycleLister lister(accounts, enumerator.get_codec(), visit);
+  for (const CycleGraph::Group& group : graph.groups) {
+    const bool selects_all =
+        required_account == kNoVertex || required_account == group.start || required_account == group.meeting;
+    if (!group.is_self_loop()) {
+      lister.add_group(group, enumerator.expand_group(group), selects_all ? kNoVertex : required_account);
+    } else if (selects_all) {
+      lister.add_self_loop(group.start);
+    }
+  }
+  lister.flush_batches();
+}
+
+}  // namespace roundtrip
