@@ -16,7 +16,8 @@ using ByteTag = hn::Repartition<uint8_t, Tag>;
 using Vector = hn::Vec<Tag>;
 using Mask = hn::Mask<Tag>;
 constexpr Tag kTag;
-constexpr size_t kPrefetchDistance = 16;
+// The rows of an answer are consecutive in memory, and are decoded in that order.
+constexpr size_t kStreamPrefetchBytes = 512;
 constexpr size_t kLaneCount = hn::MaxLanes(kTag);
 static_assert(kLaneCount * sizeof(Vertex) <= kArrayPaddingBytes);
 
@@ -139,10 +140,10 @@ uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredica
 Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, size_t row_count, Vertex* target) {
   const VectorCodec vector_codec(codec);
   for (size_t i = 0; i < row_count; ++i) {
-    if (i + kPrefetchDistance < rows.size()) __builtin_prefetch(rows[i + kPrefetchDistance].neighbors);
     const Row row = rows[i];
     size_t index = 0;
     do {
+      __builtin_prefetch(row.neighbors + index * codec.get_width() + kStreamPrefetchBytes);
       hn::StoreU(vector_codec.load_vertices(row.neighbors + index * codec.get_width()), kTag, target + index);
       index += kLaneCount;
     } while (index < row.size);
