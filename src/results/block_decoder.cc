@@ -1,90 +1,76 @@
 #include "results/block_decoder.h"
 
+#include "results/bit_stream.h"
 #include "results/block_format.h"
 
 namespace roundtrip {
 namespace {
 
-class RecordDecoder {
+[[noreturn, gnu::noinline]] void throw_malformed(const char* violation) {
+  throw Error(ErrorCode::kCorrupt, "malformed segment block: {}", violation);
+}
+
+void require(bool condition, const char* violation) {
+  if (!condition) throw_malformed(violation);
+}
+
+// Builds the graph and checks what all format versions have in common. The predecessors of a node, and the
+// heads and tails of a group, are pushed on a stack before it is added.
+class GraphBuilder {
  public:
-  RecordDecoder(ByteReader reader, size_t account_count) : reader_(reader), account_count_(account_count) {}
+  explicit GraphBuilder(size_t account_count) : account_count_(account_count) {}
 
-  CycleGraph decode_records() {
-    while (!reader_.is_at_end()) {
-      const auto tag = reader_.read_value<uint8_t>();
-      if (tag == kStartRecord) {
-        decode_start();
-        continue;
-      }
-      require(start_ != kNoVertex, "a group precedes the first start vertex");
-      if (tag == kSelfLoopRecord) {
-        graph_.add_group(start_, start_, {}, {});
-      } else {
-        decode_group(tag >> 4, tag & 0xF);
-      }
-    }
-    return std::move(graph_);
-  }
+  const CycleGraph& get_graph() const { return graph_; }
+  CycleGraph take_graph() { return std::move(graph_); }
+  uint32_t get_used_account_count() const { return used_account_count_; }
+  uint32_t get_forward_root() const { return forward_root_; }
+  size_t get_stack_size() const { return stack_.size(); }
 
- private:
-  static void require(bool condition, const char* violation) {
-    if (!condition) [[unlikely]] {
-      throw Error(ErrorCode::kCorrupt, "malformed segment block: {}", violation);
-    }
-  }
-
-  uint32_t resolve_account(uint64_t distance) {
-    require(distance <= used_account_count_, "an account reference is out of range");
-    if (distance != 0) return static_cast<uint32_t>(used_account_count_ - distance);
+  uint32_t take_next_account() {
     require(used_account_count_ < account_count_, "the account list is too short");
     return used_account_count_++;
   }
+  uint32_t check_used_account(uint64_t account) const {
+    require(account < used_account_count_, "an account reference is out of range");
+    return static_cast<uint32_t>(account);
+  }
 
-  void decode_start() {
-    start_ = resolve_account(reader_.read_varint());
+  void select_start(uint32_t account) {
+    start_ = account;
     forward_root_ = graph_.add_node(start_, 0, kForward, {});
     graph_.add_node(start_, 0, kBackward, {});
   }
 
-  // Pushes the indexes of `count` nodes of `depth` on `stack_`.
-  void decode_nodes(uint64_t count, unsigned depth, Direction direction) {
-    if (depth == 0) return stack_.push_back(forward_root_ + direction);
-    require(count > 0, "a node list is empty");
-    for (uint64_t i = 0; i < count; ++i) stack_.push_back(decode_node(depth, direction));
-  }
-
-  uint32_t decode_node(unsigned depth, Direction direction) {
-    const uint64_t tag = reader_.read_varint();
-    if (tag % 2 == 0) {
-      require(tag / 2 < graph_.nodes.size() - forward_root_, "a node reference is out of range");
-      const auto index = static_cast<uint32_t>(graph_.nodes.size() - 1 - tag / 2);
-      require(graph_.nodes[index].depth == depth && graph_.nodes[index].direction == direction,
-              "a node reference has the wrong depth or direction");
-      return index;
-    }
-    const uint32_t account = resolve_account((tag & 2) != 0 ? reader_.read_varint() : 0);
+  void push_node(uint32_t index) { stack_.push_back(index); }
+  void push_root(Direction direction) { push_node(forward_root_ + direction); }
+  // Replaces the predecessors, which are the stack from `first_predecessor` on, with the new node.
+  uint32_t push_new_node(uint32_t account, unsigned depth, Direction direction, size_t first_predecessor) {
     require(account != start_, "a node other than a root has the start vertex");
-    const size_t first = stack_.size();
-    decode_nodes(tag / 4, depth - 1, direction);
-    const uint32_t index = graph_.add_node(account, depth, direction, std::span(stack_).subspan(first));
-    stack_.resize(first);
-    return index;
+    const uint32_t index =
+        graph_.add_node(account, depth, direction, std::span(stack_).subspan(first_predecessor));
+    stack_.resize(first_predecessor + 1);
+    return stack_.back() = index;
   }
 
-  void decode_group(unsigned head_length, unsigned tail_length) {
+  void add_self_loop() {
+    require(start_ != kNoVertex, "a group precedes the first start vertex");
+    graph_.add_group(start_, start_, {}, {});
+  }
+  // Calls `push_nodes(depth, direction)` for the heads and then for the tails.
+  void add_group(unsigned head_length, unsigned tail_length, uint32_t meeting, auto push_nodes) {
+    require(start_ != kNoVertex, "a group precedes the first start vertex");
     require(head_length > 0 && tail_length > 0 && head_length + tail_length <= kCycleLengthMax,
             "a cycle length is out of range");
-    const uint32_t meeting = resolve_account(reader_.read_varint());
     require(meeting != start_, "a meeting vertex is the start vertex");
     stack_.clear();
-    decode_nodes(head_length > 1 ? reader_.read_varint() : 1, head_length - 1, kForward);
+    head_length == 1 ? push_root(kForward) : push_nodes(head_length - 1, kForward);
     const size_t head_count = stack_.size();
-    decode_nodes(tail_length > 1 ? reader_.read_varint() : 1, tail_length - 1, kBackward);
+    tail_length == 1 ? push_root(kBackward) : push_nodes(tail_length - 1, kBackward);
     graph_.add_group(start_, meeting, std::span(stack_).first(head_count),
                      std::span(stack_).subspan(head_count));
   }
 
-  ByteReader reader_;
+ private:
   size_t account_count_;
   uint32_t used_account_count_ = 0;
   Vertex start_ = kNoVertex;
@@ -93,10 +79,130 @@ class RecordDecoder {
   CycleGraph graph_;
 };
 
+// Version 1.
+class ByteRecordDecoder {
+ public:
+  ByteRecordDecoder(ByteReader reader, GraphBuilder& builder) : reader_(reader), builder_(builder) {}
+
+  void decode_records() {
+    while (!reader_.is_at_end()) {
+      const auto tag = reader_.read_value<uint8_t>();
+      if (tag == kStartRecord) {
+        builder_.select_start(resolve_account(reader_.read_varint()));
+      } else if (tag == kSelfLoopRecord) {
+        builder_.add_self_loop();
+      } else {
+        builder_.add_group(tag >> 4, tag & 0xF, resolve_account(reader_.read_varint()),
+                           [this](unsigned depth, Direction direction) {
+                             decode_nodes(reader_.read_varint(), depth, direction);
+                           });
+      }
+    }
+  }
+
+ private:
+  static constexpr uint8_t kStartRecord = 0;
+  static constexpr uint8_t kSelfLoopRecord = 1;
+
+  uint32_t resolve_account(uint64_t distance) {
+    return distance == 0 ? builder_.take_next_account()
+                         : builder_.check_used_account(builder_.get_used_account_count() - distance);
+  }
+
+  void decode_nodes(uint64_t count, unsigned depth, Direction direction) {
+    require(count > 0, "a node list is empty");
+    for (uint64_t i = 0; i < count; ++i) {
+      const uint64_t tag = reader_.read_varint();
+      if (tag % 2 == 0) {
+        push_earlier_node(tag / 2, depth, direction);
+        continue;
+      }
+      const uint32_t account = resolve_account((tag & 2) != 0 ? reader_.read_varint() : 0);
+      const size_t first_predecessor = builder_.get_stack_size();
+      depth == 1 ? builder_.push_root(direction) : decode_nodes(tag / 4, depth - 1, direction);
+      builder_.push_new_node(account, depth, direction, first_predecessor);
+    }
+  }
+
+  void push_earlier_node(uint64_t distance, unsigned depth, Direction direction) {
+    const Array<CycleGraph::Node>& nodes = builder_.get_graph().nodes;
+    require(distance < nodes.size() - builder_.get_forward_root(), "a node reference is out of range");
+    const auto index = static_cast<uint32_t>(nodes.size() - 1 - distance);
+    require(nodes[index].depth == depth && nodes[index].direction == direction,
+            "a node reference has the wrong depth or direction");
+    builder_.push_node(index);
+  }
+
+  ByteReader reader_;
+  GraphBuilder& builder_;
+};
+
+// Version 2.
+class BitRecordDecoder {
+ public:
+  BitRecordDecoder(ByteReader reader, GraphBuilder& builder)
+      : group_count_(reader.read_varint()),
+        bits_(reader.read_bytes(reader.get_remaining_size())),
+        builder_(builder) {}
+
+  void decode_records() {
+    unsigned lengths = 0;
+    for (uint64_t group = 0; group < group_count_; ++group) {
+      if (bits_.read_flag()) {
+        builder_.select_start(decode_account());
+        for (auto& side : layers_) std::ranges::for_each(side, &Array<uint32_t>::clear);
+      }
+      if (bits_.read_flag()) lengths = static_cast<unsigned>(bits_.read_bits(2 * kHalfLengthBits));
+      if (lengths == 0) {
+        builder_.add_self_loop();
+        continue;
+      }
+      builder_.add_group(lengths % (1U << kHalfLengthBits), lengths >> kHalfLengthBits, decode_account(),
+                         [this](unsigned depth, Direction direction) { decode_nodes(depth, direction); });
+    }
+    require(bits_.get_remaining_bit_count() < 8, "bytes follow the last group");
+  }
+
+ private:
+  uint32_t decode_account() {
+    if (!bits_.read_flag()) return builder_.take_next_account();
+    return builder_.check_used_account(bits_.read_bits(std::bit_width(builder_.get_used_account_count())));
+  }
+
+  void decode_nodes(unsigned depth, Direction direction) {
+    Array<uint32_t>& layer = layers_[direction][depth];
+    for (uint64_t flags = 0; flags % 2 == 0;) {
+      flags = bits_.read_bits(2);
+      if (flags < 2) {
+        const uint64_t number = bits_.read_bits(std::bit_width(layer.size()));
+        require(number < layer.size(), "a node reference is out of range");
+        builder_.push_node(layer[number]);
+        continue;
+      }
+      const uint32_t account = decode_account();
+      const size_t first_predecessor = builder_.get_stack_size();
+      depth == 1 ? builder_.push_root(direction) : decode_nodes(depth - 1, direction);
+      layer.push_back(builder_.push_new_node(account, depth, direction, first_predecessor));
+    }
+  }
+
+  uint64_t group_count_;
+  BitReader bits_;
+  GraphBuilder& builder_;
+  std::array<std::array<Array<uint32_t>, kCycleLengthMax>, 2>
+      layers_;  // the start's nodes by Direction and depth
+};
+
 }  // namespace
 
-CycleGraph decode_block_records(ByteReader records, size_t account_count) {
-  return RecordDecoder(records, account_count).decode_records();
+CycleGraph decode_block_records(uint8_t version, ByteReader records, size_t account_count) {
+  GraphBuilder builder(account_count);
+  if (version == 1) {
+    ByteRecordDecoder(records, builder).decode_records();
+  } else {
+    BitRecordDecoder(records, builder).decode_records();
+  }
+  return builder.take_graph();
 }
 
 }  // namespace roundtrip

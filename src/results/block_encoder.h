@@ -2,6 +2,7 @@
 #pragma once
 
 #include "graph/account.h"
+#include "results/bit_stream.h"
 #include "results/cycle_graph.h"
 
 namespace roundtrip {
@@ -15,18 +16,22 @@ class BlockEncoder {
   ByteSpan finish_block();
 
  private:
-  uint64_t number_account(uint32_t account);
-  void encode_node(uint32_t node_index);
-  void encode_nodes(std::span<const uint32_t> node_indexes);
+  void encode_account(uint32_t account, uint64_t prefix, unsigned prefix_width);
+  void encode_nodes(std::span<const uint32_t> node_indexes, unsigned depth, uint32_t* layer_sizes);
 
   const CycleGraph* graph_ = nullptr;
   const AccountList* accounts_ = nullptr;
   Array<uint32_t> account_numbers_;
+  Array<uint32_t> used_account_indexes_;  // by number
+  uint32_t used_account_count_ = 0;
   Array<uint32_t> node_numbers_;
-  uint32_t node_count_ = 0;
+  std::array<std::array<uint32_t, kCycleLengthMax>, 2> layer_sizes_{};  // by Direction and depth
+  size_t group_count_ = 0;
   Vertex start_ = kNoVertex;
-  AccountList used_accounts_;
+  unsigned lengths_ = 0;  // the previous group's field
   Buffer records_;
+  BitWriter bits_;
+  AccountList used_accounts_;
   Buffer block_;
 };
 

@@ -39,9 +39,9 @@ size_t get_block_size(ByteSpan header) {
   if (fields.magic != BlockHeader{}.magic || fields.payload_size > kBlockPayloadBytesMax) {
     throw Error(ErrorCode::kCorrupt, "data is not a segment block");
   }
-  if (fields.version != kBlockVersion) {
-    throw Error(ErrorCode::kCorrupt, "segment block has format version {}; this release reads version {}",
-                fields.version, kBlockVersion);
+  if (fields.version < kBlockVersionMin || fields.version > kBlockVersion) {
+    throw Error(ErrorCode::kCorrupt, "segment block has format version {}; this release reads {} to {}",
+                fields.version, kBlockVersionMin, kBlockVersion);
   }
   return sizeof(BlockHeader) + fields.payload_size;
 }
@@ -60,7 +60,8 @@ struct BlockReader::State {
 BlockReader::BlockReader(ByteSpan block) : state_(std::make_unique<State>()) {
   ByteReader payload = open_payload(block);
   state_->accounts = AccountList::read_encoded(payload);
-  state_->graph = decode_block_records(payload, state_->accounts.size());
+  const uint8_t version = load_unaligned<BlockHeader>(block.data()).version;
+  state_->graph = decode_block_records(version, payload, state_->accounts.size());
   state_->enumerator.load_graph(state_->graph, state_->accounts);
 }
 

@@ -9,8 +9,8 @@ namespace {
 // Listing takes time in proportion to the cycles, which a few bytes can make very many.
 constexpr uint64_t kListedCycleCountMax = 100'000;
 
-void decode_payload(ByteSpan payload) {
-  BlockHeader header{.payload_size = static_cast<uint32_t>(payload.size())};
+void decode_payload(uint8_t version, ByteSpan payload) {
+  BlockHeader header{.version = version, .payload_size = static_cast<uint32_t>(payload.size())};
   Buffer block;
   append_value(block, header);
   block.append(payload);
@@ -33,11 +33,13 @@ void decode_payload(ByteSpan payload) {
 }  // namespace roundtrip
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  try {
-    roundtrip::decode_payload({data, size});
-  } catch (const roundtrip::Error& error) {
-    roundtrip::check_invariant(error.get_code() == roundtrip::ErrorCode::kCorrupt,
-                               "bad bytes are reported as corrupt");
+  for (uint8_t version = roundtrip::kBlockVersionMin; version <= roundtrip::kBlockVersion; ++version) {
+    try {
+      roundtrip::decode_payload(version, {data, size});
+    } catch (const roundtrip::Error& error) {
+      roundtrip::check_invariant(error.get_code() == roundtrip::ErrorCode::kCorrupt,
+                                 "bad bytes are reported as corrupt");
+    }
   }
   return 0;
 }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "results/block_format.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
 #include "unit/support/error_code.h"
@@ -60,10 +61,49 @@ TEST(SegmentTest, DecodesCyclesInCanonicalRotation) {
   EXPECT_EQ(read_block_accounts(block).size(), 5);
 }
 
-// Stored segments must stay readable: these are the bytes of format version 1.
+Buffer parse_hex(std::string_view hex) {
+  Buffer bytes;
+  for (; !hex.empty(); hex.remove_prefix(2))
+    bytes.push_back(std::stoi(std::string(hex.substr(0, 2)), nullptr, 16));
+  return bytes;
+}
+
+// Stored segments must stay readable: these are the bytes of format version 2.
 TEST(SegmentTest, KeepsTheStoredFormat) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(write_sample_block(), "")),
-            "525443011400000005994b6c661682830501010804000102000001220002050502070105");
+            "525443020d00000076ab2807e69045c20501010804000102025184e60d");
+}
+
+TEST(SegmentTest, ReadsFormatVersion1) {
+  const Buffer sample = parse_hex("525443011400000005994b6c661682830501010804000102000001220002050502070105");
+  EXPECT_EQ(list_cycles(sample), (std::multiset<std::string>{"9", "1529", "1539", "2539"}));
+  // The layers {1}, {2, 3}, {4, 5} and {6, 7}: two groups that share their nodes, which share predecessors.
+  const Buffer layers =
+      parse_hex("525443011a0000000e7518246f06f4060701010005030102040600003100020905050904023100020200");
+  EXPECT_EQ(list_cycles(layers),
+            (std::multiset<std::string>{"1246", "1247", "1256", "1257", "1346", "1347", "1356", "1357"}));
+}
+
+// With a valid checksum, the decoder itself must find the damage or decode some other cycles.
+TEST(SegmentTest, DecodesMalformedRecordsWithinBounds) {
+  const Buffer sample = write_sample_block();
+  const auto decode_with_checksum = [](Buffer block) {
+    BlockHeader header{.payload_size = static_cast<uint32_t>(block.size() - sizeof(BlockHeader))};
+    store_unaligned(block.data(), header);
+    header.checksum = compute_block_checksum(block);
+    store_unaligned(block.data(), header);
+    return catch_error_code([&] { list_cycles(block); });
+  };
+  for (size_t bit = 8 * sizeof(BlockHeader); bit < 8 * sample.size(); ++bit) {
+    Buffer flipped{ByteSpan(sample)};
+    flipped[bit / 8] ^= 1 << bit % 8;
+    EXPECT_EQ(decode_with_checksum(std::move(flipped)).value_or(ErrorCode::kCorrupt), ErrorCode::kCorrupt)
+        << bit;
+    EXPECT_EQ(decode_with_checksum(Buffer(ByteSpan(sample).first(bit / 8))), ErrorCode::kCorrupt) << bit;
+  }
+  Buffer extended{ByteSpan(sample)};
+  extended.push_back(0);
+  EXPECT_EQ(decode_with_checksum(std::move(extended)), ErrorCode::kCorrupt);
 }
 
 TEST(SegmentTest, RejectsEveryFlippedBitAndEveryTruncation) {
