@@ -67,6 +67,14 @@ struct CycleGraph {
                       static_cast<uint32_t>(tails.size())});
     add_references(tails);
   }
+  // Adds a group whose references the caller fills in, and returns the index of the first.
+  size_t reserve_group(Vertex start, Vertex meeting, size_t head_count, size_t tail_count) {
+    const auto first = static_cast<uint32_t>(references.size());
+    references.extend(head_count + tail_count);
+    groups.push_back(
+        {start, meeting, first, static_cast<uint32_t>(head_count), static_cast<uint32_t>(tail_count)});
+    return first;
+  }
   void clear() {
     nodes.clear();
     groups.clear();
