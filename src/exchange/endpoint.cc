@@ -16,6 +16,9 @@ constexpr size_t kBatchesPerWindow = 3;
 // A receiver reports its consumed bytes when this fraction of the window is unreported. That is more than one
 // batch, so in an all-to-all round the reports mostly travel with the batches of the opposite direction.
 constexpr size_t kReportsPerWindow = 2;
+// Sending this many bytes a second time costs about as much as a packet does, or as opening a connection.
+constexpr size_t kBytesPerPacketCost = size_t{12} << 10;
+constexpr size_t kBytesPerConnectionCost = size_t{96} << 10;
 constexpr size_t kAbortReasonBytesMax = 512;
 
 [[noreturn]] void throw_protocol_error(const PacketHeader& header, std::string_view problem) {
@@ -31,9 +34,18 @@ Endpoint::Endpoint(const EndpointOptions& options, Mailbox& mailbox, PacketSende
   window_bytes_ = std::max(options.buffer_bytes / 3 / options.worker_count, kWindowBytesMin);
 }
 
-size_t Endpoint::get_batch_bytes(size_t channel_count) const {
-  return std::clamp(window_bytes_ / std::max<size_t>(channel_count, kBatchesPerWindow), kBatchBytesMin,
-                    kBatchBytesMax);
+size_t Endpoint::get_batch_bytes(uint32_t destination, size_t channel_count) const {
+  const size_t direct_bytes = std::clamp(window_bytes_ / std::max<size_t>(channel_count, kBatchesPerWindow),
+                                         kBatchBytesMin, kBatchBytesMax);
+  return std::max(direct_bytes, get_relayed_bytes_max(destination, channel_count));
+}
+
+// Relayed batches need no credit, but at most a window per pair of workers is relayed in a round.
+size_t Endpoint::get_relayed_bytes_max(uint32_t destination, size_t channel_count) const {
+  if (options_.worker_count <= kDirectWorkerCountMax) return 0;
+  const bool is_connected = links_[destination].sent_packet_count > 0;
+  return std::min(window_bytes_ / channel_count,
+                  is_connected ? kBytesPerPacketCost : kBytesPerConnectionCost);
 }
 
 template <class Function>
@@ -79,15 +91,13 @@ void Endpoint::send_batch(uint32_t destination, uint32_t channel, Buffer batch,
               std::move(batch));
 }
 
-void Endpoint::handle_own_batch(uint32_t channel, ByteSpan batch) {
+void Endpoint::handle_indirect_batch(uint32_t sender, uint64_t channel, ByteSpan batch) {
+  if (channel >= handlers_->size()) {
+    throw Error(ErrorCode::kCorrupt, "worker {} sent a batch on channel {} of {}", sender, channel,
+                handlers_->size());
+  }
   poll();
-  call_handler(options_.worker_index, channel, batch);
-}
-
-std::vector<uint64_t> Endpoint::get_sent_batch_counts() const {
-  std::vector<uint64_t> counts(links_.size());
-  std::ranges::transform(links_, counts.begin(), &Link::round_batch_count);
-  return counts;
+  call_handler(sender, static_cast<uint32_t>(channel), batch);
 }
 
 void Endpoint::wait_for_batches(uint64_t batch_count) {
@@ -98,12 +108,12 @@ void Endpoint::wait_for_batches(uint64_t batch_count) {
   }
 }
 
-void Endpoint::send_step_packet(uint32_t destination, ByteSpan body) {
-  send_packet({.kind = PacketKind::kStep, .destination = destination}, Buffer(body));
+void Endpoint::send_step_packet(uint32_t destination, Buffer body) {
+  send_packet({.kind = PacketKind::kStep, .destination = destination}, std::move(body));
 }
 
 std::vector<Packet> Endpoint::receive_step_packets(size_t packet_count) {
-  std::vector<Packet>& packets = step_packets_[step_index_ % 2];
+  std::vector<Packet>& packets = step_packets_[step_index_ % kOpenStepCountMax];
   wait_until_complete([&] { return packet_count - std::min(packet_count, packets.size()); });
   if (packets.size() > packet_count) throw_protocol_error(packets.back().header, "surplus step packet");
   return std::exchange(packets, {});
@@ -124,10 +134,13 @@ void Endpoint::poll() {
 
 void Endpoint::send_probes() {
   for (uint32_t peer = 0; peer < links_.size(); ++peer) {
-    if (!links_[peer].needs_probe) continue;
-    send_packet({.kind = PacketKind::kCredit, .destination = peer}, {});
-    links_[peer].needs_probe = false;
+    if (links_[peer].needs_probe) send_probe(peer);
   }
+}
+
+void Endpoint::send_probe(uint32_t destination) {
+  send_packet({.kind = PacketKind::kCredit, .destination = destination}, {});
+  links_[destination].needs_probe = false;
 }
 
 void Endpoint::send_abort(uint32_t destination, std::string_view reason) {
@@ -165,8 +178,9 @@ void Endpoint::accept_packet(Packet packet) {
     batches_[header.round_index % 2].push_back({header, std::exchange(packet.body, {})});
   }
   if (header.kind == PacketKind::kStep || is_last_batch) {
-    if (header.step_index - step_index_ > 1) throw_protocol_error(header, "packet of another step");
-    step_packets_[header.step_index % 2].push_back(std::move(packet));
+    if (header.step_index - step_index_ >= kOpenStepCountMax)
+      throw_protocol_error(header, "packet of another step");
+    step_packets_[header.step_index % kOpenStepCountMax].push_back(std::move(packet));
   }
 }
 

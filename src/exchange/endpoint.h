@@ -2,10 +2,11 @@
 // their protocols on two kinds of traffic:
 //
 // - Batches belong to a round. The bytes in flight per pair of workers are limited by credit.
-// - Step packets belong to a collective step, which no worker finishes before all have begun it.
+// - Step packets belong to a collective operation, which no worker finishes before all have begun it. An
+//   operation takes one step, or two in a GridStep.
 //
-// A round ends with a step, so a sender is at most one round and one step ahead of any receiver. Packets are
-// numbered per pair of workers, and a gap or a repetition aborts the worker.
+// A round ends with such an operation, so a sender is at most one round and two steps ahead of any receiver.
+// Packets are numbered per pair of workers, and a gap or a repetition aborts the worker.
 #pragma once
 
 #include <array>
@@ -38,20 +39,24 @@ class Endpoint {
 
   uint32_t get_worker_index() const { return options_.worker_index; }
   uint32_t get_worker_count() const { return options_.worker_count; }
-  size_t get_batch_bytes(size_t channel_count) const;
+  // The capacity of the next batch for `destination`.
+  size_t get_batch_bytes(uint32_t destination, size_t channel_count) const;
+  // Up to this size, a round's last batch for `destination` is cheaper to relay than to send directly.
+  size_t get_relayed_bytes_max(uint32_t destination, size_t channel_count) const;
 
   // From now until close_round, poll and every wait pass the round's batches to `handlers`.
   void open_round(std::vector<BatchHandler> handlers);
   void close_round();
   // Waits for credit. With a `contribution`, the batch is also this worker's step packet for `destination`.
   void send_batch(uint32_t destination, uint32_t channel, Buffer batch, std::optional<uint64_t> contribution);
-  void handle_own_batch(uint32_t channel, ByteSpan batch);
-  // The batches sent to each worker in the open round.
-  std::vector<uint64_t> get_sent_batch_counts() const;
+  // For a batch that did not arrive on its sender's link: the worker's own, or a relayed one.
+  void handle_indirect_batch(uint32_t sender, uint64_t channel, ByteSpan batch);
+  // In the open round.
+  uint64_t get_sent_batch_count(uint32_t destination) const { return links_[destination].round_batch_count; }
   // Waits until `batch_count` batches from other workers have been handled in the open round.
   void wait_for_batches(uint64_t batch_count);
 
-  void send_step_packet(uint32_t destination, ByteSpan body);
+  void send_step_packet(uint32_t destination, Buffer body);
   // Waits for the next `packet_count` packets of the current step.
   std::vector<Packet> receive_step_packets(size_t packet_count);
   void finish_step() { ++step_index_; }
@@ -60,9 +65,12 @@ class Endpoint {
   void poll();
   // Sends one more packet on each link used since the last call, which reveals a lost final packet as a gap.
   void send_probes();
+  void send_probe(uint32_t destination);
   void send_abort(uint32_t destination, std::string_view reason);
 
  private:
+  static constexpr size_t kOpenStepCountMax = 3;
+
   struct Link {
     uint32_t sent_packet_count = 0;
     uint32_t received_packet_count = 0;
@@ -96,7 +104,7 @@ class Endpoint {
   std::array<std::deque<Packet>, 2> batches_;  // by the parity of the round
 
   uint64_t step_index_ = 0;
-  std::array<std::vector<Packet>, 2> step_packets_;  // by the parity of the step
+  std::array<std::vector<Packet>, kOpenStepCountMax> step_packets_;  // by step index, cyclically
 };
 
 }  // namespace roundtrip

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exchange/endpoint.h"
+#include "exchange/grid_step.h"
 
 namespace roundtrip {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Two levels span 1,057 workers, and a parent's packets cost about as much as one network hop.
 constexpr uint32_t kTreeFanout = 32;
 // Long vectors are bound by bandwidth, so they use a binary tree instead.
-constexpr size_t kShortVectorSizeMax = 4096;
+constexpr size_t kShortVectorSizeMax = 16384;
 constexpr size_t kDirectVectorSizeMax = 256;
 
 // A worker's neighbors in the complete tree of the given fanout whose root is worker 0.
@@ -32,7 +33,7 @@ struct TreePosition {
 std::vector<Packet> run_direct_step(Endpoint& endpoint, ByteSpan bytes) {
   const uint32_t worker_count = endpoint.get_worker_count();
   for (uint32_t offset = 1; offset < worker_count; ++offset) {
-    endpoint.send_step_packet((endpoint.get_worker_index() + offset) % worker_count, bytes);
+    endpoint.send_step_packet((endpoint.get_worker_index() + offset) % worker_count, Buffer(bytes));
   }
   std::vector<Packet> packets = endpoint.receive_step_packets(worker_count - 1);
   endpoint.finish_step();
@@ -45,11 +46,11 @@ Buffer run_tree_step(Endpoint& endpoint, uint32_t fanout,
   const TreePosition position(endpoint, fanout);
   Buffer value = combine(endpoint.receive_step_packets(position.children_end - position.children_begin));
   if (position.parent) {
-    endpoint.send_step_packet(*position.parent, value);
+    endpoint.send_step_packet(*position.parent, std::move(value));
     value = std::move(endpoint.receive_step_packets(1).front().body);
   }
   for (uint32_t child = position.children_begin; child < position.children_end; ++child) {
-    endpoint.send_step_packet(child, value);
+    endpoint.send_step_packet(child, Buffer(ByteSpan(value)));
   }
   endpoint.finish_step();
   return value;
@@ -127,6 +128,10 @@ std::vector<Buffer> Exchange::gather_all(ByteSpan bytes) {
     results[index].append(reader.read_bytes(reader.read_varint()));
   }
   return results;
+}
+
+void Exchange::open_links() {
+  if (get_worker_count() > kDirectWorkerCountMax) GridStep::open_links(endpoint_);
 }
 
 void Exchange::propagate_abort(std::string_view reason) {

@@ -20,7 +20,7 @@ enum class Reduction : uint8_t { kSum, kMin, kMax };
 class Endpoint;
 
 // Up to this many workers, each sends its part of a collective operation to every other: one network hop, but
-// a quadratic number of packets. Larger groups combine the parts in a tree.
+// a quadratic number of packets. Larger groups reduce in a tree, and end their rounds with a GridStep.
 inline constexpr uint32_t kDirectWorkerCountMax = 16;
 
 class Exchange {
@@ -36,6 +36,8 @@ class Exchange {
   // Returns every worker's `bytes`, by worker index. For small values only.
   std::vector<Buffer> gather_all(ByteSpan bytes);
 
+  // Starts to connect to the workers that every round needs. Optional.
+  void open_links();
   // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
   void propagate_abort(std::string_view reason);
 
@@ -107,13 +109,12 @@ class Round {
   size_t get_batch_size(size_t slot) const;
   void flush_batch(uint32_t destination, uint32_t channel, std::optional<uint64_t> contribution);
   void flush_destination(uint32_t destination, std::optional<uint64_t> contribution);
-  uint64_t wait_for_end_markers(uint64_t contribution);
-  uint64_t wait_for_counted_batches(uint64_t contribution);
+  uint64_t finish_directly(uint64_t contribution);
+  uint64_t finish_through_grid(uint64_t contribution);
 
   Exchange& exchange_;
   size_t worker_count_;
   uint32_t channel_count_;
-  size_t batch_bytes_;
   std::vector<Cursor> cursors_;
   bool is_open_ = true;
 };

@@ -152,6 +152,7 @@ void ExchangeService::run_worker(const GroupMembership& membership, std::stop_to
   Exchange exchange(endpoint);
   try {
     exchange.reduce_all(0, Reduction::kSum);  // the barrier that bounds early packets
+    exchange.open_links();
     program(exchange);
     endpoint.send_probes();
     router.wait_for_delivery();

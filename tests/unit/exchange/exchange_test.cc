@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 #include "base/hash.h"
 #include "unit/support/error_code.h"
@@ -29,7 +30,7 @@ uint32_t get_record_count(uint32_t round, uint32_t sender, uint32_t destination,
 }
 
 class GroupSizeTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Exchange, GroupSizeTest, testing::Values(1, 2, 3, 16, 17, 33, 34, 200));
+INSTANTIATE_TEST_SUITE_P(Exchange, GroupSizeTest, testing::Values(1, 2, 3, 16, 17, 25, 33, 34, 200));
 
 TEST_P(GroupSizeTest, RoundsDeliverEveryRecordOnceInOrder) {
   static constexpr uint32_t kChannelCount = 3;
@@ -70,7 +71,7 @@ TEST_P(GroupSizeTest, ReducesShortAndLongVectors) {
     const uint64_t self = exchange.get_worker_index();
     EXPECT_EQ(exchange.reduce_all(UINT64_MAX - self, Reduction::kMin), UINT64_MAX - (worker_count - 1));
     EXPECT_EQ(exchange.reduce_all(self, Reduction::kMax), worker_count - 1);
-    for (const size_t size : {0, 3, 1000, 5000}) {
+    for (const size_t size : {0, 3, 1000, 17000}) {
       std::vector<uint64_t> values(size), expected(size);
       std::iota(values.begin(), values.end(), self);
       for (size_t i = 0; i < size; ++i) expected[i] = worker_count * (worker_count - 1 + 2 * i) / 2;
@@ -140,17 +141,27 @@ TEST(Exchange, SlowConsumerBoundsTheBytesInFlight) {
   EXPECT_EQ(totals.packet_bytes, 7 * kRecordCount * sizeof(uint64_t));
 }
 
-TEST(Exchange, SparseRoundOfALargeGroupSendsFewPackets) {
-  static constexpr uint32_t kWorkerCount = 200, kRoundCount = 20;
-  const WorkerGroupTotals totals = run_group({.worker_count = kWorkerCount}, [](Exchange& exchange) {
-    for (uint32_t i = 0; i < kRoundCount; ++i) {
-      Round round(exchange, {[](uint32_t, ByteSpan) {}});
-      round.send((exchange.get_worker_index() + 1) % kWorkerCount, i);
-      round.finish();
-    }
-  });
-  // One batch and two tree packets per worker and round, and at most one probe after each.
-  EXPECT_LE(totals.packet_count, 2 * 3 * kWorkerCount * kRoundCount);
+TEST(Exchange, SparseAllToAllRoundOfALargeGroupUsesFewLinks) {
+  static constexpr uint32_t kWorkerCount = 196, kLinksPerWorker = 2 * (14 - 1), kRoundCount = 5;
+  std::vector<std::set<uint32_t>> peers(kWorkerCount);
+  const auto record_peer = [&](Packet packet, const PacketSender& deliver) {
+    peers[packet.header.sender].insert(packet.header.destination);
+    deliver(std::move(packet));
+  };
+  const WorkerGroupTotals totals =
+      run_group({.worker_count = kWorkerCount, .intercept_packet = record_peer}, [](Exchange& exchange) {
+        exchange.open_links();
+        for (uint32_t i = 0; i < kRoundCount; ++i) {
+          uint32_t record_count = 0;
+          Round round(exchange, {handle_records<uint32_t>([&](uint32_t) { ++record_count; })});
+          for (uint32_t peer = 0; peer < kWorkerCount; ++peer) round.send(peer, i);
+          round.finish();
+          EXPECT_EQ(record_count, kWorkerCount);
+        }
+      });
+  for (const std::set<uint32_t>& used : peers) EXPECT_EQ(used.size(), kLinksPerWorker);
+  // On each link the opening probe, one packet per round, and at most one probe after each of those.
+  EXPECT_LE(totals.packet_count, kWorkerCount * kLinksPerWorker * (1 + 2 * kRoundCount));
 }
 
 struct DeliveryFault {
@@ -160,8 +171,18 @@ struct DeliveryFault {
 };
 
 TEST(Exchange, DroppedOrDuplicatedBatchAborts) {
-  for (const DeliveryFault fault : std::initializer_list<DeliveryFault>{
-           {3, 0, 0}, {3, 2, 0}, {3, 0, 2}, {3, 2, 2}, {40, 0, 0}, {40, 2, 0}, {40, 0, 2}, {40, 2, 2}}) {
+  // Too many to be relayed. In the larger group, packet 3 is the first hop of the grid.
+  static constexpr uint32_t kRecordsPerBatch = 30000;
+  for (const DeliveryFault fault : std::initializer_list<DeliveryFault>{{3, 0, 0},
+                                                                        {3, 2, 0},
+                                                                        {3, 0, 2},
+                                                                        {3, 2, 2},
+                                                                        {40, 0, 0},
+                                                                        {40, 2, 0},
+                                                                        {40, 0, 2},
+                                                                        {40, 2, 2},
+                                                                        {40, 3, 0},
+                                                                        {40, 3, 2}}) {
     const auto inject_fault = [&](Packet packet, const PacketSender& deliver) {
       const PacketHeader& header = packet.header;
       const bool is_affected =
@@ -171,16 +192,17 @@ TEST(Exchange, DroppedOrDuplicatedBatchAborts) {
       }
     };
     const WorkerGroupOptions options{.worker_count = fault.worker_count,
+                                     .buffer_bytes = size_t{64} << 20,
                                      .probe_delay = std::chrono::milliseconds(20),
                                      .intercept_packet = inject_fault};
     const auto program = [](Exchange& exchange) {
       uint32_t record_count = 0;
       Round round(exchange, std::vector(3, handle_records<uint32_t>([&](uint32_t) { ++record_count; })));
-      for (uint32_t channel = 0; channel < 3; ++channel) {
-        if (exchange.get_worker_index() == 2) round.send(1, channel, channel);
+      for (uint32_t i = 0; i < 3 * kRecordsPerBatch; ++i) {
+        if (exchange.get_worker_index() == 2) round.send(1, i, i % 3);
       }
       round.finish();
-      EXPECT_EQ(record_count, exchange.get_worker_index() == 1 ? 3 : 0);
+      EXPECT_EQ(record_count, exchange.get_worker_index() == 1 ? 3 * kRecordsPerBatch : 0);
       exchange.reduce_all(0, Reduction::kSum);
     };
     EXPECT_EQ(get_group_error(options, program), ErrorCode::kAborted)
