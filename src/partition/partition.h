@@ -16,7 +16,7 @@ namespace roundtrip {
 struct PartitionOptions {
   uint32_t partition_count = 1;
   // Returns the nodes that should store a piece. Empty for the default placement.
-  std::function<std::vector<std::string>(uint32_t piece_index)> place_piece;
+  std::function<std::vector<std::string>(uint32_t piece_index, uint32_t piece_count)> place_piece;
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
   uint32_t range_count = 1;
   uint32_t max_length = 6;

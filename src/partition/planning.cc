@@ -80,7 +80,7 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
     *requests[worker].mutable_component_ids() = components[worker].component_ids();
   }
   for (uint32_t piece = 0; piece < common.piece_count() && options.place_piece; ++piece) {
-    const std::vector<std::string> nodes = options.place_piece(piece);
+    const std::vector<std::string> nodes = options.place_piece(piece, common.piece_count());
     (*requests[piece % shards.size()].mutable_preferred_nodes())[piece].mutable_addresses()->Assign(
         nodes.begin(), nodes.end());
   }

@@ -98,7 +98,9 @@ void plan_partition_workers(const CoordinatorContext& context, const Job& job, c
   const PartitionOptions options{
       .partition_count = shape.partition_count,
       .place_piece =
-          [&](uint32_t piece) { return placement.place_piece(piece, shape.partition_count, host_count); },
+          [&](uint32_t piece, uint32_t piece_count) {
+            return placement.place_piece(piece, piece_count, shape.partition_count, host_count);
+          },
       .range_count = shape.range_count,
       .max_length = job.get_spec().max_length(),
       .worker_memory_bytes = divide_worker_share(plan.worker_share_bytes, shards.size()).program_bytes};

@@ -134,8 +134,8 @@ std::vector<std::string> Placement::place_copies(
 
 // The hosts of a partition are partition_count apart in the ring, whereas other blobs go to neighbors: the
 // loss of a partition then takes no other blob with it.
-std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t partition_count,
-                                                uint32_t host_count) const {
+std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t piece_count,
+                                                uint32_t partition_count, uint32_t host_count) const {
   std::vector<NodeIndex> chosen;
   const auto add_candidate = [&](size_t position) {
     const NodeIndex node = nodes_[position % nodes_.size()];
@@ -146,10 +146,14 @@ std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t p
   const size_t partition = piece_index % partition_count;
   const size_t replica_count =
       std::max<size_t>((host_count + partition_count - 1 - partition) / partition_count, 1);
-  bool needs_more = true;
+  // With more hosts than pieces, the second copies go to hosts that have no first one.
+  const size_t pieces_per_partition = piece_count / partition_count;
+  const size_t first_replica = piece_index / partition_count;
+  const size_t second_replica =
+      first_replica + (pieces_per_partition < replica_count ? pieces_per_partition : 1);
+  bool needs_more = add_candidate(first_replica % replica_count * partition_count + partition);
   for (size_t offset = 0; needs_more && offset < replica_count; ++offset) {
-    const size_t replica = (piece_index / partition_count + offset) % replica_count;
-    needs_more = add_candidate(replica * partition_count + partition);
+    needs_more = add_candidate((second_replica + offset) % replica_count * partition_count + partition);
   }
   for (size_t offset = 0; needs_more && offset < nodes_.size(); ++offset) {
     needs_more = add_candidate(partition + partition_count + offset);

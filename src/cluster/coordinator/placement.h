@@ -33,7 +33,7 @@ class Placement {
   // The candidates for the copies of a piece. Of the first `host_count` nodes of the ring, node i is to serve
   // partition i % partition_count. A partition's pieces are spread over all of its hosts, starting with node
   // `piece_index`, so that every host both sends and receives while they load the rest from each other.
-  std::vector<std::string> place_piece(uint32_t piece_index, uint32_t partition_count,
+  std::vector<std::string> place_piece(uint32_t piece_index, uint32_t piece_count, uint32_t partition_count,
                                        uint32_t host_count) const;
   // Orders workers by going round the ring, so that worker i, which builds piece i, also stores it.
   std::vector<NodeIndex> sort_workers(std::span<const NodeIndex> worker_nodes) const;

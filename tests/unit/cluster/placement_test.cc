@@ -91,15 +91,16 @@ TEST_F(PlacementTest, GivesTheSeedsOfALargeClusterOnlyWorkersThatPreferThem) {
 TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {
   add_nodes("abcdefghij");
   const Placement placement(membership, 2);
-  EXPECT_THAT(placement.place_piece(0, 2, 9), ElementsAre("0", "2", "4", "6"));
-  EXPECT_THAT(placement.place_piece(8, 2, 9), ElementsAre("8", "0", "2", "4"));
-  EXPECT_THAT(placement.place_piece(7, 2, 9), ElementsAre("7", "1", "3", "5"));
-  EXPECT_THAT(placement.place_piece(9, 10, 10), ElementsAre("9", "0", "1", "2"));
+  EXPECT_THAT(placement.place_piece(0, 10, 2, 9), ElementsAre("0", "2", "4", "6"));
+  EXPECT_THAT(placement.place_piece(8, 10, 2, 9), ElementsAre("8", "0", "2", "4"));
+  EXPECT_THAT(placement.place_piece(7, 10, 2, 9), ElementsAre("7", "1", "3", "5"));
+  EXPECT_THAT(placement.place_piece(9, 10, 10, 10), ElementsAre("9", "0", "1", "2"));
+  EXPECT_THAT(placement.place_piece(2, 4, 2, 9), ElementsAre("2", "6", "8", "0")) << "2 pieces on 5 hosts";
 }
 
 TEST_F(PlacementTest, PutsThePiecesCopiesOnDifferentMachines) {
   add_nodes("aaabbb");
-  EXPECT_THAT(Placement(membership, 2).place_piece(2, 2, 6), ElementsAre("1", "4"));
+  EXPECT_THAT(Placement(membership, 2).place_piece(2, 10, 2, 6), ElementsAre("1", "4"));
 }
 
 TEST_F(PlacementTest, SortsWorkersRoundTheRing) {

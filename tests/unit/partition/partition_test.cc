@@ -175,12 +175,12 @@ TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
 }
 
 TEST_F(PartitionTest, StoresEachPieceOnItsPreferredNodes) {
-  const auto place_piece = [](uint32_t piece) {
-    return std::vector{fmt::format("a:{}", piece), fmt::format("b:{}", piece)};
+  const auto place_piece = [](uint32_t piece, uint32_t piece_count) {
+    return std::vector{fmt::format("a:{}", piece), fmt::format("b:{}", piece_count)};
   };
   run_phases(make_clique(9), 2, {.partition_count = 24, .place_piece = place_piece});
   for (const PieceRecord& piece : result.pieces()) {
-    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(place_piece(piece.index())));
+    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(place_piece(piece.index(), 24)));
   }
 }
 
