@@ -1,5 +1,6 @@
 #include "base/compute_pool.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/wake_signal.h"
@@ -7,11 +8,23 @@
 namespace roundtrip {
 namespace {
 
+// The values of `pending_cost_` that are no job's cost.
+constexpr size_t kNothingPending = SIZE_MAX;
+constexpr size_t kPreemptionPending = SIZE_MAX - 1;
+// A job is interrupted only by jobs that are this many times cheaper, which also bounds the nesting.
+constexpr size_t kNestedCostDivisor = 4;
+
 thread_local ComputePool* held_pool = nullptr;
+// The calling thread attends to pending work below this cost.
+thread_local size_t cost_limit = kNothingPending;
 
 }  // namespace
 
-ComputePool::ComputePool(unsigned slot_count) : slot_count_(slot_count), free_slot_count_(slot_count) {
+ComputePool::ComputePool(unsigned slot_count, double job_delay_seconds_max)
+    : slot_count_(slot_count),
+      job_delay_seconds_max_(job_delay_seconds_max),
+      pending_cost_(kNothingPending),
+      free_slot_count_(slot_count) {
   for (unsigned i = 0; i < slot_count; ++i) threads_.emplace_back([this] { serve_jobs(); });
 }
 
@@ -24,42 +37,79 @@ ComputePool::~ComputePool() {
   threads_.clear();
 }
 
-void ComputePool::submit_job(std::function<void()> job) {
-  std::unique_lock lock(mutex_);
-  jobs_.push_back(std::move(job));
-  has_jobs_.store(true, std::memory_order_relaxed);
-  const bool has_free_slot = free_slot_count_ > 0;
+void ComputePool::submit_job(std::function<void()> job, size_t cost) {
+  const double now = get_monotonic_seconds();
+  Lock lock(mutex_);
+  are_jobs_overdue_ |=
+      running_job_count_ == 0 && !jobs_.empty() && now >= jobs_.front().submit_time + job_delay_seconds_max_;
+  jobs_.push_back({std::move(job), cost, now});
+  if (cost < pending_cost_) pending_cost_ = cost;
+  const bool needs_thread = free_slot_count_ > 0 || are_jobs_overdue_;
   lock.unlock();
-  if (has_free_slot) job_runnable_.notify_one();
+  if (needs_thread) job_runnable_.notify_one();
 }
 
 void ComputePool::run_pending_jobs() {
-  if (held_pool == nullptr || !held_pool->has_jobs_.load(std::memory_order_relaxed)) return;
-  std::unique_lock lock(held_pool->mutex_);
-  held_pool->drain_jobs(lock);
-}
-
-void ComputePool::drain_jobs(std::unique_lock<std::mutex>& lock) {
-  while (!jobs_.empty() && !is_stopping_) {
-    std::function<void()> job = std::move(jobs_.front());
-    jobs_.pop_front();
-    has_jobs_.store(!jobs_.empty(), std::memory_order_relaxed);
-    lock.unlock();
-    job();
-    job = nullptr;
-    lock.lock();
+  if (held_pool != nullptr && held_pool->pending_cost_.load(std::memory_order_relaxed) < cost_limit) {
+    held_pool->handle_pending_work();
   }
 }
 
+void ComputePool::handle_pending_work() {
+  Lock lock(mutex_);
+  const bool is_inside_job = cost_limit != kNothingPending;
+  if (!is_inside_job) are_jobs_overdue_ = false;
+  while (run_next_job(lock)) {
+  }
+  if (is_inside_job || preempting_count_ <= free_slot_count_) return;
+  std::condition_variable& condition = free_slot();
+  lock.unlock();
+  condition.notify_one();
+  lock.lock();
+  wait_for_slot(lock, Resumption::kQueued);
+}
+
+void ComputePool::update_pending_cost() {
+  size_t cost = preempting_count_ > free_slot_count_ ? kPreemptionPending : kNothingPending;
+  for (const Job& job : jobs_) cost = std::min(cost, job.cost);
+  pending_cost_ = cost;
+}
+
+bool ComputePool::run_next_job(Lock& lock) {
+  const auto position = std::ranges::find_if(jobs_, [](const Job& job) { return job.cost < cost_limit; });
+  if (position == jobs_.end() || is_stopping_) return false;
+  std::function<void()> function = std::move(position->function);
+  const size_t outer_cost_limit = std::exchange(cost_limit, position->cost / kNestedCostDivisor);
+  jobs_.erase(position);
+  update_pending_cost();
+  ++running_job_count_;
+  lock.unlock();
+  function();
+  function = nullptr;
+  lock.lock();
+  --running_job_count_;
+  cost_limit = outer_cost_limit;
+  return true;
+}
+
 void ComputePool::serve_jobs() {
-  std::unique_lock lock(mutex_);
+  held_pool = this;
+  Lock lock(mutex_);
   while (true) {
-    job_runnable_.wait(lock, [this] { return is_stopping_ || (!jobs_.empty() && free_slot_count_ > 0); });
+    job_runnable_.wait(lock, [this] {
+      return is_stopping_ ||
+             (!jobs_.empty() && (free_slot_count_ > 0 || (are_jobs_overdue_ && running_job_count_ == 0)));
+    });
     if (is_stopping_) return;
+    if (free_slot_count_ == 0) {
+      run_next_job(lock);
+      continue;
+    }
     change_free_slots(-1);
-    drain_jobs(lock);
-    change_free_slots(1);
-    slot_released_.notify_one();
+    are_jobs_overdue_ = false;
+    while (run_next_job(lock)) {
+    }
+    free_slot().notify_one();
   }
 }
 
@@ -67,6 +117,7 @@ void ComputePool::change_free_slots(int change) {
   const double now = get_monotonic_seconds();
   busy_slot_seconds_ += (slot_count_ - free_slot_count_) * (now - std::exchange(change_time_, now));
   free_slot_count_ += change;
+  update_pending_cost();
 }
 
 double ComputePool::get_busy_slot_seconds() {
@@ -75,29 +126,49 @@ double ComputePool::get_busy_slot_seconds() {
   return busy_slot_seconds_;
 }
 
-void ComputePool::acquire_slot() {
-  std::unique_lock lock(mutex_);
-  slot_released_.wait(lock, [this] { return free_slot_count_ > 0; });
+// Free slots are reserved for the preempting threads first.
+void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
+  if (resumption == Resumption::kPreempting) {
+    ++preempting_count_;
+    update_pending_cost();
+    slot_yielded_.wait(lock, [this] { return free_slot_count_ > 0; });
+    --preempting_count_;
+  } else {
+    slot_released_.wait(lock, [this] { return free_slot_count_ > preempting_count_; });
+  }
   change_free_slots(-1);
+}
+
+std::condition_variable& ComputePool::free_slot() {
+  change_free_slots(1);
+  return free_slot_count_ <= preempting_count_ ? slot_yielded_ : slot_released_;
+}
+
+void ComputePool::acquire_slot(Resumption resumption) {
+  Lock lock(mutex_);
+  wait_for_slot(lock, resumption);
   held_pool = this;
 }
 
 void ComputePool::release_slot() {
-  std::unique_lock lock(mutex_);
-  drain_jobs(lock);
-  change_free_slots(1);
+  Lock lock(mutex_);
+  are_jobs_overdue_ = false;
+  while (run_next_job(lock)) {
+  }
   held_pool = nullptr;
-  slot_released_.notify_one();
+  std::condition_variable& condition = free_slot();
+  lock.unlock();
+  condition.notify_one();
 }
 
-ComputePool::Slot::Slot(ComputePool& pool) { pool.acquire_slot(); }
+ComputePool::Slot::Slot(ComputePool& pool) { pool.acquire_slot(Resumption::kQueued); }
 ComputePool::Slot::~Slot() { held_pool->release_slot(); }
 
-ComputePool::BlockingScope::BlockingScope() : pool_(held_pool) {
+ComputePool::BlockingScope::BlockingScope(Resumption resumption) : pool_(held_pool), resumption_(resumption) {
   if (pool_ != nullptr) pool_->release_slot();
 }
 ComputePool::BlockingScope::~BlockingScope() {
-  if (pool_ != nullptr) pool_->acquire_slot();
+  if (pool_ != nullptr) pool_->acquire_slot(resumption_);
 }
 
 }  // namespace roundtrip

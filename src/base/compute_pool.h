@@ -2,7 +2,9 @@
 // while another waits for the network or the disk. A thread computes only while it holds a slot.
 //
 // Short jobs, such as answering a peer's query, go ahead of long-running work: a slot holder runs them in
-// run_pending_jobs, and the pool's own threads run them while a slot is free.
+// run_pending_jobs, and the pool's own threads run them while a slot is free. Many peers wait for these jobs,
+// so there is one exception to the limit: while no holder calls run_pending_jobs, as during a long sort, one
+// of the pool's threads runs the overdue jobs without a slot.
 #pragma once
 
 #include <atomic>
@@ -17,15 +19,19 @@ namespace roundtrip {
 
 class ComputePool {
  public:
-  explicit ComputePool(unsigned slot_count);
+  static constexpr double kJobDelaySecondsDefault = 0.001;
+
+  // A job is overdue if it has been queued for `job_delay_seconds_max` when another is submitted.
+  explicit ComputePool(unsigned slot_count, double job_delay_seconds_max = kJobDelaySecondsDefault);
   // Discards the jobs that have not started.
   ~ComputePool();
 
-  // `job` must neither block nor throw.
-  void submit_job(std::function<void()> job);
+  // `job` must neither block nor throw. `cost` is proportional to its expected run time, in any unit.
+  void submit_job(std::function<void()> job, size_t cost);
 
-  // Runs the queued jobs of the pool whose slot the calling thread holds, if any. Long-running work calls
-  // it about once a millisecond or more often; it costs one atomic load when no job is queued.
+  // Runs the queued jobs of the pool whose slot the calling thread holds, if any, and lends the slot to a
+  // preempting thread. Inside a job, it runs only jobs of a much lower cost. Long-running work calls it about
+  // once a millisecond or more often; it costs one atomic load when nothing is due.
   static void run_pending_jobs();
 
   // The time for which slots have been held, summed over the slots.
@@ -39,33 +45,62 @@ class ComputePool {
     ~Slot();
   };
 
+  // How a thread gets a slot when none is free.
+  enum class Resumption : uint8_t {
+    kQueued,
+    // It takes the slot of the next holder that calls run_pending_jobs, and so must need no mutex that is
+    // locked around such a call. For a thread that will probably block again soon.
+    kPreempting,
+  };
+
   // Releases the calling thread's slot, if it holds one, until the end of the scope. Wrap every wait for
   // the network or for fsync in one, and lock no mutex before constructing it.
   class BlockingScope {
    public:
-    BlockingScope();
+    explicit BlockingScope(Resumption resumption = Resumption::kQueued);
     BlockingScope(const BlockingScope&) = delete;
     ~BlockingScope();
 
    private:
     ComputePool* pool_;
+    Resumption resumption_;
   };
 
  private:
-  // Requires `mutex_`.
-  void change_free_slots(int change);
-  void acquire_slot();
-  void release_slot();
-  void serve_jobs();
-  void drain_jobs(std::unique_lock<std::mutex>& lock);
+  struct Job {
+    std::function<void()> function;
+    size_t cost;
+    double submit_time;
+  };
+  using Lock = std::unique_lock<std::mutex>;
 
+  void serve_jobs();
+  void acquire_slot(Resumption resumption);
+  void release_slot();
+  void handle_pending_work();
+
+  // The rest requires `mutex_`.
+  void change_free_slots(int change);
+  void wait_for_slot(Lock& lock, Resumption resumption);
+  // Returns the condition to notify, which is cheaper after unlocking.
+  std::condition_variable& free_slot();
+  void update_pending_cost();
+  // Returns false if no queued job is below the calling thread's cost limit.
+  bool run_next_job(Lock& lock);
+
+  const unsigned slot_count_;
+  const double job_delay_seconds_max_;
   std::mutex mutex_;
   std::condition_variable slot_released_;
+  std::condition_variable slot_yielded_;  // for preempting threads
   std::condition_variable job_runnable_;
-  std::deque<std::function<void()>> jobs_;
-  std::atomic<bool> has_jobs_ = false;
-  const unsigned slot_count_;
+  std::deque<Job> jobs_;
+  // The lowest cost in `jobs_`, or a higher value that tells of a preempting thread or of nothing.
+  std::atomic<size_t> pending_cost_;
   unsigned free_slot_count_;
+  unsigned preempting_count_ = 0;
+  unsigned running_job_count_ = 0;
+  bool are_jobs_overdue_ = false;  // until a slot holder looks at `jobs_` again
   double change_time_ = 0;
   double busy_slot_seconds_ = 0;
   bool is_stopping_ = false;

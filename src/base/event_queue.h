@@ -13,12 +13,14 @@ template <class Event>
 class EventQueue {
  public:
   void push_event(Event event) {
-    {
-      const std::lock_guard lock(mutex_);
-      if (is_closed_) return;
-      events_.push_back(std::move(event));
-    }
-    signal_.notify_waiter();
+    push_deferred_event(std::move(event));
+    wake_consumer();
+  }
+
+  // Leaves a waiting consumer asleep.
+  void push_deferred_event(Event event) {
+    const std::lock_guard lock(mutex_);
+    if (!is_closed_) events_.push_back(std::move(event));
   }
 
   // Waits up to `timeout` for an event or for wake_consumer, and returns all events in order.

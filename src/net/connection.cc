@@ -100,8 +100,10 @@ void Connection::wait_until_readable() {
   if (is_read_scheduled_ || is_reading_suspended()) return;
   is_read_scheduled_ = true;
   socket_.async_wait(asio::socket_base::wait_read, [self = shared_from_this()](boost::system::error_code) {
-    self->is_read_scheduled_ = false;
-    self->run_guarded([&] { self->read_frames(); });
+    self->run_guarded([&] {
+      self->is_read_scheduled_ = false;
+      self->read_frames();
+    });
   });
 }
 
@@ -140,13 +142,34 @@ void Connection::send_handshake_message(std::string message) {
   schedule_write();
 }
 
-void Connection::send_frame(OutgoingFrame frame) {
-  if (is_closed_) return;
+void Connection::queue_frame(OutgoingFrame frame) {
   queued_call_bytes_ += get_call_bytes(frame.header);
   frames_.push_back(std::move(frame));
   has_unanswered_bytes_ = false;
   unanswered_tick_count_ = 0;
+}
+
+void Connection::send_frame(OutgoingFrame frame) {
+  if (is_closed_) return;
+  queue_frame(std::move(frame));
   if (is_established()) schedule_write();
+}
+
+bool Connection::try_write_frame(OutgoingFrame& frame) {
+  // The I/O thread may hold the mutex already.
+  if (thread_.get_context().get_executor().running_in_this_thread()) return false;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || is_closed_ || !frames_.empty()) return false;
+  queue_frame(std::move(frame));
+  try {
+    write_frames();
+  } catch (const std::exception&) {
+    // Only the I/O thread may close the connection.
+    thread_.try_post([self = shared_from_this(), failure = std::current_exception()] {
+      self->run_guarded([&] { std::rethrow_exception(failure); });
+    });
+  }
+  return true;
 }
 
 void Connection::drop_request(uint32_t call_id) {
@@ -163,8 +186,10 @@ void Connection::schedule_write() {
   if (is_write_scheduled_ || is_write_blocked_) return;
   is_write_scheduled_ = true;
   asio::post(thread_.get_context(), [self = shared_from_this()] {
-    self->is_write_scheduled_ = false;
-    self->run_guarded([&] { self->write_frames(); });
+    self->run_guarded([&] {
+      self->is_write_scheduled_ = false;
+      self->write_frames();
+    });
   });
 }
 
@@ -184,8 +209,10 @@ void Connection::write_frames() {
   if (result.is_blocked) {
     is_write_blocked_ = true;
     socket_.async_wait(asio::socket_base::wait_write, [self = shared_from_this()](boost::system::error_code) {
-      self->is_write_blocked_ = false;
-      self->run_guarded([&] { self->write_frames(); });
+      self->run_guarded([&] {
+        self->is_write_blocked_ = false;
+        self->write_frames();
+      });
     });
   } else if (turn_size >= kTurnBytesMax) {
     schedule_write();

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "net/io_thread.h"
@@ -12,7 +13,7 @@ namespace roundtrip {
 
 // What the two ends of a connection have in common: the handshake, the frame queue, the read and write loops
 // and the count of silent ticks. A connection carries the calls of the end that opened it, and their answers.
-// Every method runs on the connection's IoThread.
+// Every method except try_write_frame runs on the connection's IoThread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(const Connection&) = delete;
@@ -40,11 +41,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_frame(OutgoingFrame frame);
   // Removes a request unless its transmission has begun.
   void drop_request(uint32_t call_id);
+  // Sends `frame` from another thread, on a connection whose I/O thread touches it only inside run_guarded.
+  // Returns false, and leaves `frame` intact, if the connection is in use.
+  bool try_write_frame(OutgoingFrame& frame);
   void close(const Error& error);
 
   // Runs `step` unless the connection is closed, and closes it if `step` throws.
   template <class Step>
   void run_guarded(Step step) {
+    const std::scoped_lock lock(mutex_);
     if (is_closed_) return;
     try {
       step();
@@ -78,12 +83,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_frames();
   void accept_frame(const FrameHeader& header, Message message);
   void send_handshake_message(std::string message);
+  void queue_frame(OutgoingFrame frame);
   void schedule_write();
   void write_frames();
   size_t gather_parts(std::span<iovec> parts) const;
   void release_sent_bytes(size_t size);
 
   IoThread& thread_;
+  std::mutex mutex_;  // held by run_guarded and try_write_frame
   std::string peer_;  // empty on the server until the handshake is complete
   asio::ip::tcp::socket socket_;
   std::unique_ptr<SocketStream> stream_;

@@ -1,16 +1,43 @@
 #include "net/io_thread.h"
 
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "net/client_connection.h"
 #include "net/server_connection.h"
 
 namespace roundtrip {
+namespace {
+
+// From Linux 6.12 on, a thread with a shorter time slice preempts a computing thread as soon as it wakes,
+// instead of some milliseconds later. Its share of the CPU stays the same. Older kernels ignore the request.
+void request_short_time_slice() {
+  constexpr uint64_t kTimeSliceNanoseconds = 100'000;
+  constexpr uint64_t kResetOnForkFlag = 1;
+  // The kernel's struct sched_attr, which glibc declares only from version 2.41 on.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime, deadline, period;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  // The flag keeps the slice from the threads that handlers start, but would reset a raised priority too.
+  if (attributes.policy != SCHED_OTHER || attributes.nice < 0) return;
+  attributes.flags = kResetOnForkFlag;
+  attributes.runtime = kTimeSliceNanoseconds;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
 
 IoThread::IoThread(TransportState& transport) : transport_(transport) {
   schedule_tick();
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "net-io");
+    request_short_time_slice();
     context_.run();
   });
 }

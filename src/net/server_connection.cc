@@ -17,12 +17,21 @@ struct Responder::State {
       send_error(Error(ErrorCode::kUnavailable, "the peer dropped the request without an answer"));
   }
 
-  void send_answer(FrameHeader header, OutgoingMessage message) {
+  void send_reply(OutgoingMessage reply, bool writes_at_once) {
+    if (const std::optional<Error> error = check_message_size(reply)) return send_error(*error);
+    send_answer({FrameKind::kReply}, std::move(reply), writes_at_once);
+  }
+
+  void send_answer(FrameHeader header, OutgoingMessage message, bool writes_at_once = false) {
     if (is_answered.exchange(true)) return;
     header.method_id = request.method_id;
     header.call_id = request.call_id;
-    thread->try_post([target = connection, frame = OutgoingFrame(header, std::move(message))]() mutable {
-      if (const auto open_connection = target.lock()) open_connection->send_frame(std::move(frame));
+    OutgoingFrame frame(header, std::move(message));
+    if (writes_at_once) {
+      if (const auto target = connection.lock(); target && target->try_write_frame(frame)) return;
+    }
+    thread->try_post([target = connection, frame = std::move(frame)]() mutable {
+      if (const auto open_connection = target.lock()) open_connection->send_answer(std::move(frame));
     });
   }
 
@@ -38,10 +47,9 @@ struct Responder::State {
   std::atomic<bool> is_answered;
 };
 
-void Responder::send_reply(OutgoingMessage reply) const {
-  if (const std::optional<Error> error = check_message_size(reply)) return state_->send_error(*error);
-  state_->send_answer({FrameKind::kReply}, std::move(reply));
-}
+void Responder::send_reply(OutgoingMessage reply) const { state_->send_reply(std::move(reply), false); }
+
+void Responder::write_reply(OutgoingMessage reply) const { state_->send_reply(std::move(reply), true); }
 
 void Responder::send_error(const Error& error) const { state_->send_error(error); }
 
@@ -58,6 +66,10 @@ void ServerConnection::start_serving(int descriptor) {
     }
     start_protocol(parse_address(transport.identity.own_address));
   });
+}
+
+void ServerConnection::send_answer(OutgoingFrame frame) {
+  run_guarded([&] { send_frame(std::move(frame)); });
 }
 
 void ServerConnection::handle_frame(const FrameHeader& header, Message message) {

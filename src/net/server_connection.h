@@ -11,7 +11,8 @@ class ServerConnection : public Connection {
 
   // Takes ownership of `descriptor`.
   void start_serving(int descriptor);
-  using Connection::send_frame;
+  void send_answer(OutgoingFrame frame);
+  using Connection::try_write_frame;
 
  private:
   void handle_frame(const FrameHeader& header, Message message) override;

@@ -143,12 +143,24 @@ void Transport::register_handler(const Method& method, RequestHandler handler) {
 
 void Transport::start_call(std::string_view peer, const Method& method, OutgoingMessage request,
                            const CallOptions& options, CallCallback on_result) {
-  IoThread& thread = *impl_->select_thread(peer, method);
-  auto task = [&thread, peer = std::string(peer), method, request = std::move(request), options,
-               on_result = std::move(on_result)]() mutable {
-    if (thread.is_stopping()) return on_result({make_stopped_error()});
-    thread.get_client_connection(peer, method.traffic_class)
-        ->start_call(method, std::move(request), options, std::move(on_result));
+  std::vector<OutgoingCall> calls;
+  calls.push_back({std::string(peer), method, std::move(request), options, std::move(on_result)});
+  start_calls(std::move(calls));
+}
+
+void Transport::start_calls(std::vector<OutgoingCall> calls) {
+  if (calls.empty()) return;
+  for (const OutgoingCall& call : std::span(calls).subspan(1)) impl_->state.methods.record_name(call.method);
+  IoThread& thread = *impl_->select_thread(calls.front().peer, calls.front().method);
+  auto task = [&thread, calls = std::move(calls)]() mutable {
+    for (OutgoingCall& call : calls) {
+      if (thread.is_stopping()) {
+        call.on_result({make_stopped_error()});
+        continue;
+      }
+      thread.get_client_connection(call.peer, call.method.traffic_class)
+          ->start_call(call.method, std::move(call.request), call.options, std::move(call.on_result));
+    }
   };
   if (!thread.try_post(std::move(task))) task();  // NOLINT(bugprone-use-after-move): a refused task is intact
 }

@@ -59,6 +59,9 @@ class Responder {
   explicit Responder(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
   void send_reply(OutgoingMessage reply = {}) const;
+  // Like send_reply, but usually encrypts and writes on the calling thread, which saves waking an I/O thread.
+  // With TLS, each thread that calls it keeps a buffer of about 512 KiB.
+  void write_reply(OutgoingMessage reply) const;
   void send_error(const Error& error) const;
   // The caller's advertised address.
   const std::string& get_peer() const;
@@ -71,6 +74,15 @@ class Responder {
 using RequestHandler = std::function<void(Message request, Responder responder)>;
 // Runs exactly once, and must not throw.
 using CallCallback = std::function<void(CallResult result)>;
+
+// The arguments of Transport::start_call.
+struct OutgoingCall {
+  std::string peer;
+  Method method;
+  OutgoingMessage request;
+  CallOptions options;
+  CallCallback on_result;
+};
 
 // One-way messages to a peer's handler, whose answers are discarded. They arrive in order and without gaps:
 // after a connection failure, the stream reports it once and drops every later message. The sender must bound
@@ -117,6 +129,8 @@ class Transport {
   // Requests may overtake one another.
   void start_call(std::string_view peer, const Method& method, OutgoingMessage request,
                   const CallOptions& options, CallCallback on_result);
+  // Like start_call for each, but wakes one I/O thread once.
+  void start_calls(std::vector<OutgoingCall> calls);
   // Blocks without holding a compute slot, and throws CallResult::error. Not for I/O threads.
   Message call(std::string_view peer, const Method& method, OutgoingMessage request,
                const CallOptions& options = {});

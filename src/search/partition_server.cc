@@ -1,6 +1,7 @@
 // Serves rows and accounts. Each key costs two dependent cache and TLB misses. Keys are processed in chunks,
 // with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
 // reorder window.
+#include "base/compute_pool.h"
 #include "search/partition_query.h"
 #include "search/row_kernels.h"
 #include "search/search.h"
@@ -193,6 +194,7 @@ Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelecti
   RowAnswer answer(codec, selection, keys.get_count());
   std::array<Row, kChunkSize> chunk;
   for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
+    ComputePool::run_pending_jobs();
     const std::span rows = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
     find_rows(codec, keys, first_key, rows);
     for (size_t key_index = first_key; key_index < first_key + rows.size();) {
@@ -209,6 +211,7 @@ Buffer answer_accounts(const KeyList keys) {
   AccountList accounts;
   std::array<RowLocation, kChunkSize> chunk;
   for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
+    ComputePool::run_pending_jobs();
     const std::span locations = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
     for (size_t i = 0; i < locations.size(); ++i) locations[i] = keys.locate_key(first_key + i);
     for (const RowLocation& location : locations) location.piece->accounts.prefetch_account(location.index);

@@ -36,8 +36,9 @@ class PartitionServer::Client : public PartitionClient {
     QueryFanOut fan_out(server_.transport_, server_.router_, graph_id_, stop_token_);
     for (uint32_t index = 0; index < queries.size(); ++index) {
       if (!queries[index].empty() && !partitions_.contains(index))
-        fan_out.start_query(index, queries[index], answers[index]);
+        fan_out.add_query(index, queries[index], answers[index]);
     }
+    fan_out.send_queries();
     for (const auto& [index, loaded] : partitions_) {
       if (index < queries.size() && !queries[index].empty()) {
         answers[index] = answer_partition_query(loaded->partition, queries[index]);
@@ -134,6 +135,12 @@ void PartitionServer::update_routes(const PartitionRoutes& routes, CommandOrder 
   if (order < route_order_) return;
   route_order_ = order;
   router_.set_routes(routes);
+  if (std::exchange(routed_graph_id_, routes.graph_id()) == routes.graph_id()) return;
+  // Opens the connections of the cell while the partitions load, so that no query waits for a handshake.
+  for (int index = 0; index < routes.partitions_size(); ++index) {
+    if (const auto node = router_.select_replica(index, {}, true, get_monotonic_seconds()))
+      transport_.start_call(*node, kProbeMethod, {}, {}, [](const CallResult&) {});
+  }
 }
 
 void PartitionServer::release_partitions(CommandOrder order) {
@@ -192,14 +199,16 @@ void PartitionServer::handle_query(Message request, const Responder& responder) 
     throw Error(ErrorCode::kUnavailable, "{} queries are waiting", kQueuedQueryCountMax);
   }
   ++queued_query_count_;
-  pool_.submit_job([this, loaded, query = Payload(std::move(request.body)), responder] {
+  const size_t cost = request.body.size();
+  auto answer_query = [this, loaded, query = Payload(std::move(request.body)), responder] {
     --queued_query_count_;
     try {
-      responder.send_reply({.body = answer_partition_query(loaded->partition, query.get_bytes())});
+      responder.write_reply({.body = answer_partition_query(loaded->partition, query.get_bytes())});
     } catch (const Error& error) {
       responder.send_error(error);
     }
-  });
+  };
+  pool_.submit_job(std::move(answer_query), cost);
 }
 
 }  // namespace roundtrip

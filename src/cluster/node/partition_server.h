@@ -67,6 +67,7 @@ class PartitionServer {
   uint64_t change_count_ = 0;
   CommandOrder load_order_;
   CommandOrder route_order_;
+  std::string routed_graph_id_;
   std::stop_source load_stop_source_;
 };
 

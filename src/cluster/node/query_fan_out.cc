@@ -18,6 +18,12 @@ constexpr double kSlowSiblingFactor = 3;
 // loading.
 constexpr unsigned kRoundCountMax = 5;
 constexpr double kRoundDelaySeconds = 0.1;
+// The time to send and to serve a query grows with its size. That part does not count as latency.
+constexpr double kSecondsPerQueryByte = 25e-9;
+
+double get_size_allowance_seconds(const Payload& query) {
+  return kSecondsPerQueryByte * static_cast<double>(query.get_bytes().size());
+}
 
 }  // namespace
 
@@ -28,21 +34,24 @@ QueryFanOut::QueryFanOut(Transport& transport, ReplicaRouter& router, const std:
 }
 
 QueryFanOut::~QueryFanOut() {
-  completions_->close();
+  inbox_->completions.close();
   calls_.request_stop();
 }
 
-void QueryFanOut::start_query(uint32_t partition_index, ByteSpan query, Buffer& answer) {
+void QueryFanOut::add_query(uint32_t partition_index, ByteSpan query, Buffer& answer) {
   queries_.push_back({partition_index, Buffer(query), &answer});
+  ++inbox_->missing_answer_count;
   advance_query(queries_.size() - 1, 0, get_monotonic_seconds());
 }
 
+void QueryFanOut::send_queries() { transport_.start_calls(std::exchange(unsent_calls_, {})); }
+
 void QueryFanOut::wait_for_answers() {
   std::optional<ComputePool::BlockingScope> blocking_scope;
-  const std::stop_callback on_stop(stop_token_, [this] { completions_->wake_consumer(); });
+  const std::stop_callback on_stop(stop_token_, [this] { inbox_->completions.wake_consumer(); });
   for (double wait_seconds = 0;;) {
     std::vector<Completion> completions =
-        completions_->pop_events(std::chrono::duration<double>(wait_seconds));
+        inbox_->completions.pop_events(std::chrono::duration<double>(wait_seconds));
     const double now = get_monotonic_seconds();
     for (Completion& completion : completions) handle_completion(completion, now);
     if (stop_token_.stop_requested()) throw Error(ErrorCode::kAborted, "the attempt was cancelled");
@@ -55,7 +64,8 @@ void QueryFanOut::wait_for_answers() {
         wake_time = std::min(wake_time, advance_query(index, hedge_delay_seconds, now));
     }
     wait_seconds = wake_time - now;
-    if (!blocking_scope) blocking_scope.emplace();
+    send_queries();
+    if (!blocking_scope) blocking_scope.emplace(ComputePool::Resumption::kPreempting);
   }
 }
 
@@ -67,6 +77,7 @@ double QueryFanOut::get_hedge_delay_seconds() const {
 
 double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds, double now) {
   Query& query = queries_[query_index];
+  hedge_delay_seconds += get_size_allowance_seconds(query.body);
   if (query.awaited_nodes.empty()) {
     if (now < query.call_time) return query.call_time;
     if (const auto node = router_.select_replica(query.partition_index, query.tried_nodes, true, now)) {
@@ -95,11 +106,17 @@ void QueryFanOut::call_replica(size_t query_index, const std::string& node, doub
   query.awaited_nodes.push_back(node);
   query.call_time = now;
   header_.set_partition_index(query.partition_index);
-  transport_.start_call(
-      node, kPartitionQueryMethod, encode_message(header_, query.body), {kQueryTimeout, calls_.get_token()},
-      [completions = completions_, query_index, node, now](CallResult result) {
-        completions->push_event({query_index, node, get_monotonic_seconds() - now, std::move(result)});
-      });
+  const auto on_result = [inbox = inbox_, query_index, node, now](CallResult result) {
+    const bool has_failed = result.error.has_value();
+    inbox->completions.push_deferred_event(
+        {query_index, node, get_monotonic_seconds() - now, std::move(result)});
+    if (has_failed || --inbox->missing_answer_count <= 0) inbox->completions.wake_consumer();
+  };
+  unsent_calls_.push_back({node,
+                           kPartitionQueryMethod,
+                           encode_message(header_, query.body),
+                           {kQueryTimeout, calls_.get_token()},
+                           on_result});
 }
 
 void QueryFanOut::handle_completion(Completion& completion, double now) {
@@ -117,12 +134,14 @@ void QueryFanOut::handle_completion(Completion& completion, double now) {
   }
   for (auto slower = query.awaited_nodes.begin(); slower != position; ++slower)
     router_.avoid_replica(*slower, now);
-  router_.record_answer(completion.node, completion.latency_seconds);
+  const double latency_seconds =
+      std::max(completion.latency_seconds - get_size_allowance_seconds(query.body), 0.0);
+  router_.record_answer(completion.node, latency_seconds);
   *query.answer = std::move(completion.result.reply.body);
   query.is_answered = true;
   query.body = {};
   ++answered_count_;
-  latency_sum_seconds_ += completion.latency_seconds;
+  latency_sum_seconds_ += latency_seconds;
 }
 
 }  // namespace roundtrip

@@ -20,7 +20,9 @@ class QueryFanOut {
   ~QueryFanOut();
 
   // `answer` must stay valid until wait_for_answers ends.
-  void start_query(uint32_t partition_index, ByteSpan query, Buffer& answer);
+  void add_query(uint32_t partition_index, ByteSpan query, Buffer& answer);
+  // Sends the queries that were added, if wait_for_answers will not follow at once.
+  void send_queries();
   // Releases the compute slot while it waits. Throws kUnavailable, kAborted, or kCorrupt if a replica says
   // so.
   void wait_for_answers();
@@ -44,6 +46,13 @@ class QueryFanOut {
     CallResult result;
   };
 
+  // Outlives the fan-out while calls are in flight.
+  struct Inbox {
+    EventQueue<Completion> completions;
+    // The worker sleeps through the answers that leave this positive. A hedged query may count twice.
+    std::atomic<ptrdiff_t> missing_answer_count = 0;
+  };
+
   void call_replica(size_t query_index, const std::string& node, double now);
   void handle_completion(Completion& completion, double now);
   // Returns the time at which the query needs attention again.
@@ -55,7 +64,8 @@ class QueryFanOut {
   PartitionQueryHeader header_;
   std::stop_token stop_token_;
   std::stop_source calls_;
-  std::shared_ptr<EventQueue<Completion>> completions_ = std::make_shared<EventQueue<Completion>>();
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  std::vector<OutgoingCall> unsent_calls_;
   std::vector<Query> queries_;
   size_t answered_count_ = 0;
   double latency_sum_seconds_ = 0;

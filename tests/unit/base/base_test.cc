@@ -44,6 +44,8 @@ TEST(DividerTest, MatchesHardwareDivision) {
   }
 }
 
+constexpr double kNeverOverdueSeconds = 1e9;
+
 TEST(ComputePoolTest, RunsEveryJobWithinTheSlotCount) {
   constexpr int kThreadCount = 6;
   constexpr int kIterationCount = 500;
@@ -55,7 +57,7 @@ TEST(ComputePoolTest, RunsEveryJobWithinTheSlotCount) {
     std::this_thread::yield();
     --computing_count;
   };
-  ComputePool pool(2);
+  ComputePool pool(2, kNeverOverdueSeconds);
   std::vector<std::jthread> threads(kThreadCount);
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
@@ -63,16 +65,64 @@ TEST(ComputePoolTest, RunsEveryJobWithinTheSlotCount) {
       for (int i = 0; i < kIterationCount; ++i) {
         compute();
         ComputePool::run_pending_jobs();
-        const ComputePool::BlockingScope blocking;
-        pool.submit_job([&] {
-          compute();
-          pending_jobs.count_down();
-        });
+        const ComputePool::BlockingScope blocking(i % 2 == 0 ? ComputePool::Resumption::kQueued
+                                                             : ComputePool::Resumption::kPreempting);
+        pool.submit_job(
+            [&] {
+              compute();
+              ComputePool::run_pending_jobs();
+              pending_jobs.count_down();
+            },
+            i);
       }
     });
   }
   pending_jobs.wait();
   EXPECT_FALSE(exceeded_slots);
+}
+
+TEST(ComputePoolTest, InterruptsAJobOnlyForMuchCheaperOnes) {
+  std::string order;
+  ComputePool pool(1, kNeverOverdueSeconds);
+  const ComputePool::Slot slot(pool);
+  pool.submit_job(
+      [&] {
+        ComputePool::run_pending_jobs();
+        order += 'a';
+      },
+      100);
+  pool.submit_job([&] { order += 'b'; }, 50);
+  pool.submit_job([&] { order += 'c'; }, 10);
+  ComputePool::run_pending_jobs();
+  EXPECT_EQ(order, "cab");
+}
+
+TEST(ComputePoolTest, RunsOverdueJobsWhileTheSlotHolderDoesNotYield) {
+  std::latch pending_jobs(2);
+  ComputePool pool(1, 0);
+  const ComputePool::Slot slot(pool);
+  for (int i = 0; i < 2; ++i) pool.submit_job([&] { pending_jobs.count_down(); }, 1);
+  pending_jobs.wait();
+}
+
+TEST(ComputePoolTest, LendsTheSlotToAPreemptingThread) {
+  ComputePool pool(1);
+  std::latch has_released(1);
+  std::latch is_slot_taken(1);
+  std::atomic<bool> has_resumed = false;
+  const std::jthread preempting_thread([&] {
+    const ComputePool::Slot slot(pool);
+    {
+      const ComputePool::BlockingScope blocking(ComputePool::Resumption::kPreempting);
+      has_released.count_down();
+      is_slot_taken.wait();
+    }
+    has_resumed = true;
+  });
+  has_released.wait();
+  const ComputePool::Slot slot(pool);
+  is_slot_taken.count_down();
+  while (!has_resumed) ComputePool::run_pending_jobs();
 }
 
 }  // namespace

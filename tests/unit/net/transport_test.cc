@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
 
+#include "base/blocking_pool.h"
 #include "base/compute_pool.h"
 #include "net/frame.h"
 #include "net/rpc.h"
@@ -31,6 +32,46 @@ TEST_P(TransportTest, EchoesConcurrentMessagesOfEverySize) {
         EXPECT_TRUE(as_text(result.reply.body) == as_text(make_bytes(sizes[i], seed)));
       }
     });
+  }
+}
+
+TEST_P(TransportTest, WritesRepliesFromOtherThreadsForABatchOfCalls) {
+  start_nodes();
+  BlockingPool pool(4);
+  server->register_handler(kBulkCustom, [&pool](const Message& request, const Responder& responder) {
+    pool.submit_job([size = std::stoul(request.header), responder] {
+      responder.write_reply({.body = make_bytes(size, size)});
+    });
+  });
+  const std::vector<size_t> sizes = {0, 100, 20'000, 300'000, 9'000'000, 1, 40'000, 3};
+  for (size_t call_count = 0; call_count <= sizes.size(); ++call_count) {
+    std::vector<std::promise<CallResult>> results(call_count);
+    std::vector<OutgoingCall> calls;
+    for (size_t i = 0; i < call_count; ++i) {
+      calls.push_back({server->get_address(),
+                       kBulkCustom,
+                       {std::to_string(sizes[i])},
+                       {kLongTimeout},
+                       [&promise = results[i]](CallResult result) { promise.set_value(std::move(result)); }});
+    }
+    client->start_calls(std::move(calls));
+    for (size_t i = 0; i < call_count; ++i) {
+      EXPECT_TRUE(as_text(results[i].get_future().get().reply.body) ==
+                  as_text(make_bytes(sizes[i], sizes[i])));
+    }
+  }
+  server->stop();
+}
+
+TEST_P(TransportTest, WritesAReplyAfterEitherEndHasStopped) {
+  for (const bool stops_server : {false, true}) {
+    start_nodes();
+    std::future<Responder> captured = capture_responder();
+    std::future<CallResult> result = start_call(kCustom);
+    const Responder responder = captured.get();
+    (stops_server ? server : client).reset();
+    responder.write_reply({.body = make_bytes(5'000'000)});
+    EXPECT_EQ(get_error_code(result.get()), stops_server ? ErrorCode::kUnavailable : ErrorCode::kAborted);
   }
 }
 
@@ -108,7 +149,7 @@ TEST_P(TransportTest, BlockingCallReleasesTheComputeSlot) {
   start_nodes();
   ComputePool pool(1);
   server->register_handler(kCustom, [&](Message, const Responder& responder) {
-    pool.submit_job([responder] { responder.send_reply({"computed"}); });
+    pool.submit_job([responder] { responder.send_reply({"computed"}); }, 1);
   });
   const ComputePool::Slot slot(pool);
   EXPECT_EQ(client->call(server->get_address(), kCustom, {}).header, "computed");
