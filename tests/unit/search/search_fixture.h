@@ -24,11 +24,14 @@ inline std::string get_test_account(Vertex vertex) {
 class LocalPartitions : public PartitionClient {
  public:
   // Only partition 0 counts as local, so that both routes are used.
-  LocalPartitions(const EdgeSet& edges, Vertex vertex_count, uint32_t partition_count) {
-    layout.set_vertex_count(vertex_count);
+  // Vertex v of `edges` gets the rank first_rank + v. A piece that has only lower ranks stays empty.
+  LocalPartitions(const EdgeSet& edges, Vertex vertex_count, uint32_t partition_count,
+                  Vertex first_rank = 0) {
+    constexpr uint32_t kUnusedRanksPerPiece = 1 << 15;
+    layout.set_vertex_count(first_rank + vertex_count);
     layout.set_edge_count(edges.size());
     layout.set_partition_count(partition_count);
-    layout.set_piece_count(2 * partition_count);
+    layout.set_piece_count((2 + first_rank / kUnusedRanksPerPiece) * partition_count);
     std::array<std::vector<std::vector<Vertex>>, 2> rows;
     rows.fill(std::vector<std::vector<Vertex>>(vertex_count));
     for (const auto& [source, target] : edges) {
@@ -36,17 +39,24 @@ class LocalPartitions : public PartitionClient {
       rows[kBackward][target].push_back(source);
     }
     for (uint32_t index = 0; index < partition_count; ++index) partitions_.push_back({layout, index});
-    const VertexCodec codec(vertex_count);
+    const VertexCodec codec(layout.vertex_count());
     for (uint32_t index = 0; index < layout.piece_count(); ++index) {
       GraphPiece& piece = partitions_[index % partition_count].pieces.emplace_back();
       for (PackedRows& packed : piece.rows) packed.offsets.push_back(0);
-      for (Vertex vertex = index; vertex < vertex_count; vertex += layout.piece_count()) {
+      const Vertex first_vertex =
+          (index + layout.piece_count() - first_rank % layout.piece_count()) % layout.piece_count();
+      for (Vertex rank = index; rank < first_rank && first_vertex < vertex_count;
+           rank += layout.piece_count()) {
+        piece.accounts.push_back(AccountView::from_integer(0));
+        for (PackedRows& packed : piece.rows) packed.offsets.push_back(0);
+      }
+      for (Vertex vertex = first_vertex; vertex < vertex_count; vertex += layout.piece_count()) {
         piece.accounts.push_back(AccountView::parse_text(get_test_account(vertex)));
         for (const Direction direction : {kForward, kBackward}) {
           PackedRows& packed = piece.rows[direction];
           std::ranges::sort(rows[direction][vertex], std::greater());
           for (const Vertex neighbor : rows[direction][vertex]) {
-            codec.store_vertex(packed.neighbors.extend(codec.get_width()), neighbor);
+            codec.store_vertex(packed.neighbors.extend(codec.get_width()), first_rank + neighbor);
           }
           packed.offsets.push_back(packed.neighbors.size() / codec.get_width());
         }
@@ -80,6 +90,7 @@ struct SearchOptions {
   bool count_only = false;
   size_t memory_bytes = kSearchMemoryBytesMin;
   double time_slice_seconds = 3600;
+  Vertex first_rank = 0;
 };
 
 struct SearchOutcome {
@@ -106,7 +117,7 @@ inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
 }
 
 inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, const SearchOptions& options) {
-  LocalPartitions partitions(edges, vertex_count, options.partition_count);
+  LocalPartitions partitions(edges, vertex_count, options.partition_count, options.first_rank);
   SearchRequest base_request;
   *base_request.mutable_layout() = partitions.layout;
   base_request.set_min_length(options.min_length);
@@ -115,7 +126,8 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   base_request.set_count_only(options.count_only);
   base_request.set_time_slice_seconds(options.time_slice_seconds);
   std::vector<SearchTask> tasks(1);
-  tasks[0].set_end_start(vertex_count);
+  tasks[0].set_first_start(options.first_rank);
+  tasks[0].set_end_start(options.first_rank + vertex_count);
 
   SearchOutcome outcome;
   const uint32_t worker_count = options.send_paths ? options.partition_count : 1;

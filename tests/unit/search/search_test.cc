@@ -122,6 +122,19 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
   EXPECT_GT(slice_task_count, 100);
 }
 
+TEST_P(SearchTest, HandlesRanksAbove31Bits) {
+  constexpr Vertex kVertexCount = 24;
+  std::mt19937_64 random(1);
+  const EdgeSet edges = make_random_graph(random, kVertexCount, 3 * kVertexCount);
+  for (const Vertex first_rank : {(Vertex{1} << 31) - kVertexCount / 2, kNoVertex - kVertexCount}) {
+    for (const size_t memory_bytes : {kSearchMemoryBytesMin, kTinyMemoryBytes}) {
+      const SearchOptions options{
+          .send_paths = GetParam(), .memory_bytes = memory_bytes, .first_rank = first_rank};
+      EXPECT_GT(expect_exact_search(edges, kVertexCount, options).cycles.size(), 100);
+    }
+  }
+}
+
 // These graphs make the published path-dependent blocking rules lose a cycle under some vertex order.
 TEST_P(SearchTest, FindsTheCyclesThatPathDependentBlockingLoses) {
   const std::vector<std::pair<unsigned, EdgeSet>> cases = {
