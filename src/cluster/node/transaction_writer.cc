@@ -12,8 +12,10 @@ namespace {
 
 constexpr std::chrono::seconds kIdleWait{60};
 
-// Bounds the commit rate under load, and so the metadata store's CPU time and fsync rate.
-constexpr double kCommitIntervalSecondsMin = 0.002;
+// The next commit starts this long per item of the last one after it. Under load, the interval thereby grows
+// to its limit, which bounds the metadata store's CPU time and fsync rate.
+constexpr double kCommitIntervalSecondsPerItem = 0.003;
+constexpr double kCommitIntervalSecondsMax = 0.02;
 
 bool are_overlapping(const Transaction::Operation& left, const Transaction::Operation& right) {
   constexpr auto kDeletePrefix = Transaction::Operation::Kind::kDeletePrefix;
@@ -52,8 +54,10 @@ void TransactionWriter::run_writer() {
       std::vector<Item> items = items_.pop_events(kIdleWait);
       const double start_time = get_monotonic_seconds();
       for (std::span<Item> rest = items; !rest.empty();) rest = rest.subspan(commit_group(rest));
+      const double interval_seconds = std::min(
+          kCommitIntervalSecondsPerItem * static_cast<double>(items.size()), kCommitIntervalSecondsMax);
       std::this_thread::sleep_for(
-          std::chrono::duration<double>(start_time + kCommitIntervalSecondsMin - get_monotonic_seconds()));
+          std::chrono::duration<double>(start_time + interval_seconds - get_monotonic_seconds()));
     }
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kAborted) spdlog::error("commit_failed error=\"{}\"", error.what());
