@@ -16,6 +16,8 @@ constexpr uint64_t kPhaseShareBytesMin = 48 * kMebibyte;
 // One worker computes while the other waits for answers or for fsync.
 constexpr uint32_t kSearchWorkersPerThread = 2;
 constexpr uint64_t kSearchMemoryBytesPreferred = 56 * kMebibyte;
+// A round sends one query to each partition, so a large cell needs larger batches.
+constexpr uint64_t kSearchMemoryBytesPerPartitionPreferred = 3 * kMebibyte / 2;
 // A partition exceeds its even share of the graph by about this part of the graph: the rows of one hub.
 constexpr double kHubShare = 0.005;
 constexpr double kHubBytesMax = 64.0 * kMebibyte;
@@ -26,11 +28,13 @@ constexpr double kSearchGrowthPerHop = 4;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 // A small, dense graph can take a thousand times its estimate, and is cheap to copy.
 constexpr double kSearchNodeCountMin = 32;
-constexpr double kCopyBytesPerSecond = 200e6;
+// Copying a partition is bound by the receiver's cores, up to the rate of its link.
+constexpr double kCopyBytesPerThreadSecond = 100e6;
+constexpr double kCopyBytesPerSecondMax = 1e9;
 // The extra CPU time, relative to a search in local memory, if every row is remote; and per partition
-// queried.
+// queried. See journal/separate-machines.md.
 constexpr double kRemoteRowOverhead = 0.5;
-constexpr double kOverheadPerPartition = 0.005;
+constexpr double kOverheadPerPartition = 0.04;
 constexpr double kSecondsPerPartition = 0.002;
 
 constexpr uint32_t kRangesPerWorker = 8;
@@ -77,8 +81,11 @@ class PartitionCandidate {
       return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ + hub_bytes_) +
              worker_count * get_worker_share_bytes(program_bytes, group_size_);
     };
+    const uint64_t preferred_bytes =
+        std::clamp<uint64_t>(kSearchMemoryBytesPerPartitionPreferred * partition_count_,
+                             kSearchMemoryBytesPreferred, kSearchMemoryBytesMax);
     const uint64_t bytes =
-        get_bytes(partitions_per_node_, is_preferred ? kSearchMemoryBytesPreferred : kSearchMemoryBytesMin);
+        get_bytes(partitions_per_node_, is_preferred ? preferred_bytes : kSearchMemoryBytesMin);
     // With three replicas or more, a node of another partition switches over instead of holding both.
     const bool needs_takeover =
         headroom == Headroom::kTakeover && node_count_ > 2 && node_count_ < 3 * partition_count_;
@@ -88,10 +95,11 @@ class PartitionCandidate {
 
   double estimate_seconds() const {
     const double replica_count = static_cast<double>(node_count_) / partition_count_;
-    // Two nodes store a partition, and send it to its other replicas.
-    const double copy_count = std::max(1.0, (replica_count - 2) / 2);
+    // All replicas of a partition fetch its pieces from one another at once.
     const double load_seconds =
-        partition_bytes_ * static_cast<double>(partitions_per_node_) * copy_count / kCopyBytesPerSecond;
+        partition_bytes_ * static_cast<double>(partitions_per_node_) *
+        (1 - 1 / std::max(replica_count, 2.0)) /
+        std::min(kCopyBytesPerThreadSecond * cluster_.thread_count, kCopyBytesPerSecondMax);
     const double remote_share = 1 - static_cast<double>(partitions_per_node_) / partition_count_;
     // The partitions with the fewest replicas answer the most queries per node.
     const double imbalance = replica_count < 2 ? 1 : replica_count / std::floor(replica_count);

@@ -30,9 +30,19 @@ TEST(PlannerTest, UsesFewPartitionsThatDivideTheNodes) {
   EXPECT_EQ(plan_graph(make_cluster(2, 16384, 16)).partition_count, 1);
 }
 
-TEST(PlannerTest, LimitsTheReplicasOfALargeCluster) {
-  EXPECT_THAT(1000 / plan_graph(make_cluster(1000, 4096)).partition_count,
-              testing::AllOf(testing::Ge(4), testing::Le(10)));
+TEST(PlannerTest, WeighsTheLoadingTimeAgainstTheQueriesOfALargeCell) {
+  EXPECT_THAT(plan_graph(make_cluster(1000, 4096)).partition_count,
+              testing::AllOf(testing::Ge(20), testing::Le(50)));
+}
+
+TEST(PlannerTest, LeavesTheWorkersOfALargeCellMoreMemory) {
+  constexpr uint64_t kFullGraphBytes = 342'000'000'000;
+  const ClusterShape cluster = make_cluster(1000, 3200);
+  const uint32_t partition_count = plan_graph(cluster, kFullGraphBytes, 38'500'000'000).partition_count;
+  EXPECT_LE(partition_count, 150);
+  EXPECT_GE(
+      plan_search_slots(1, cluster.work_memory_bytes, kFullGraphBytes / partition_count, 1, 1).share_bytes,
+      200 * kMebibyte);
 }
 
 TEST(PlannerTest, PlansFewerRangesPerWorkerForAShortSearchOnManyNodes) {
