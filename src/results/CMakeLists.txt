@@ -1,4 +1,4 @@
 add_module(results
   PUBLIC roundtrip::graph
-  PRIVATE hwy::hwy Arrow::arrow_shared Parquet::parquet_shared
+  PRIVATE hwy::hwy PkgConfig::zstd Arrow::arrow_shared Parquet::parquet_shared
   TEST hwy::hwy Arrow::arrow_shared Parquet::parquet_shared)

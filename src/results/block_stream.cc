@@ -7,7 +7,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr size_t kReadBytes = 2 << 20;
+constexpr size_t kReadBytes = 1 << 20;
 
 // How many bytes are known to belong to the block that `bytes` starts.
 size_t get_expected_size(ByteSpan bytes) {

@@ -2,6 +2,8 @@
 // therefore only appends its cycles unrotated, and one long loop without branches rotates a full batch.
 #include "results/cycle_lister.h"
 
+#include <numeric>
+
 namespace roundtrip {
 namespace {
 
@@ -154,21 +156,33 @@ class CycleLister {
            cycle;
   }
 
-  // Inlining makes `length` a constant, which unrolls the loops over a cycle.
-  [[gnu::always_inline]] void rotate_cycles(const uint32_t* cycle, unsigned length) {
+  // Also sorts the cycles by rotation, which keeps the accounts that they share in the same columns and so
+  // makes Parquet files 15% smaller. Inlining makes `length` a constant, which unrolls the loops over a
+  // cycle.
+  [[gnu::always_inline]] void rotate_cycles(const uint32_t* cycles, size_t count, unsigned length) {
+    std::array<uint8_t, kBatchCycleCount> rotations;
+    std::array<uint32_t, kCycleLengthMax + 1> offsets{};  // in `rotated_`, by rotation
+    for (size_t i = 0; i < count; ++i) {
+      rotations[i] = find_rotation(cycles + i * length, length);
+      offsets[rotations[i] + 1] += length;
+    }
+    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
     std::array<uint8_t, size_t{2} * kCycleLengthMax> positions{};
     for (unsigned i = 0; i < length; ++i) positions[i] = positions[length + i] = i;
-    for (uint32_t *target = rotated_.begin(), *end = rotated_.end(); target != end; cycle += length) {
-      const uint8_t* position = &positions[find_rotation(cycle, length)];
-      for (unsigned i = 0; i < length; ++i) *target++ = cycle[position[i]];
+    rotated_.resize(count * length);
+    for (size_t i = 0; i < count; ++i, cycles += length) {
+      const uint8_t* const position = &positions[rotations[i]];
+      uint32_t* const target = &rotated_[offsets[rotations[i]]];
+      offsets[rotations[i]] += length;
+      for (unsigned j = 0; j < length; ++j) target[j] = cycles[position[j]];
     }
   }
 
   void flush_batch(unsigned length) {
     constexpr unsigned kDefaultMaxLength = 6;  // nearly all cycles have the greatest length
-    rotated_.resize(std::exchange(batch_counts_[length], 0) * length);
-    length == kDefaultMaxLength ? rotate_cycles(batches_[length].data(), kDefaultMaxLength)
-                                : rotate_cycles(batches_[length].data(), length);
+    const size_t count = std::exchange(batch_counts_[length], 0);
+    length == kDefaultMaxLength ? rotate_cycles(batches_[length].data(), count, kDefaultMaxLength)
+                                : rotate_cycles(batches_[length].data(), count, length);
     visit_(length, rotated_);
   }
 

@@ -5,10 +5,6 @@
 //   bit-packed run = varint(2 * group_count + 1), groups of eight values, least significant bit first
 #include "results/cycle_parquet.h"
 
-#include <arrow/buffer.h>
-#include <arrow/memory_pool.h>
-#include <parquet/column_page.h>
-#include <parquet/column_writer.h>
 #include <parquet/file_writer.h>
 
 #include "base/compute_pool.h"
@@ -18,48 +14,30 @@
 namespace roundtrip {
 namespace {
 
-constexpr parquet::Compression::type kCodec = parquet::Compression::ZSTD;
-constexpr uint32_t kAbsent = UINT32_MAX;
-constexpr size_t kRowCountMax = 1 << 18;
-constexpr size_t kEntryBytesMax = 6 << 20;
-constexpr size_t kHashSlotCount = 1 << 19;
-constexpr size_t kEntryCountMax = kHashSlotCount / 2;
+constexpr uint16_t kAbsent = UINT16_MAX;
+// Whole bytes: zstd finds few repetitions among values that are not aligned.
+constexpr uint8_t kValueBitWidth = 16;
+constexpr size_t kValueCountMax = size_t{1} << 20;
 // The limits are checked once per step.
-constexpr size_t kStepRowCount = 256;
+constexpr size_t kStepRowCount = 512;
+constexpr size_t kDictionarySizeMax = kAbsent - kStepRowCount;
+constexpr size_t kEntryCopyBytes = 32;
 
 void append_repeated_run(Buffer& page, uint32_t count, uint8_t value) {
   append_varint(page, uint64_t{count} * 2);
   page.push_back(value);
 }
 
-void append_packed_run(Buffer& page, std::span<const uint32_t> values, unsigned bit_width) {
-  const size_t group_count = (values.size() + 7) / 8;
-  append_varint(page, group_count * 2 + 1);
-  uint8_t* target = page.extend(group_count * bit_width);
-  uint64_t bits = 0;
-  unsigned bit_count = 0;
-  for (const uint32_t value : values) {
-    bits |= uint64_t{value} << bit_count;
-    bit_count += bit_width;
-    store_unaligned(target, bits);  // may reach into the array's padding
-    target += bit_count / 8;
-    bits >>= bit_count / 8 * 8;
-    bit_count %= 8;
-  }
-  std::fill(target + (bit_count > 0), page.end(), 0);
-}
-
-std::shared_ptr<arrow::Buffer> wrap_buffer(const Buffer& bytes) {
-  return arrow::Buffer::Wrap(bytes.data(), bytes.size());
+void append_packed_run(Buffer& page, Array<uint16_t>& values) {
+  while (values.size() % 8 != 0) values.push_back(0);
+  append_varint(page, values.size() / 8 * 2 + 1);
+  page.append(as_bytes(values));
 }
 
 }  // namespace
 
 CycleParquetWriter::CycleParquetWriter(std::shared_ptr<arrow::io::OutputStream> stream, unsigned max_length)
-    : stream_(std::move(stream)),
-      columns_(max_length),
-      entry_offsets_(1, 0),
-      hash_slots_(kHashSlotCount, kAbsent) {
+    : stream_(std::move(stream)), columns_(max_length) {
   parquet::schema::NodeVector fields{parquet::schema::Int32("length", parquet::Repetition::REQUIRED)};
   for (unsigned position = 1; position <= max_length; ++position) {
     fields.push_back(parquet::schema::PrimitiveNode::Make(
@@ -68,131 +46,117 @@ CycleParquetWriter::CycleParquetWriter(std::shared_ptr<arrow::io::OutputStream> 
   }
   schema_.Init(parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, fields));
   metadata_ = parquet::FileMetaDataBuilder::Make(
-      &schema_, parquet::WriterProperties::Builder().compression(kCodec)->build());
+      &schema_, parquet::WriterProperties::Builder().compression(parquet::Compression::ZSTD)->build());
   PARQUET_THROW_NOT_OK(stream_->Write(parquet::kParquetMagic, sizeof(parquet::kParquetMagic)));
 }
 
 void CycleParquetWriter::add_block(ByteSpan block) {
   BlockReader reader(block);
-  block_entries_.assign(reader.get_accounts().size(), kAbsent);
+  while (!entries_.try_add_accounts(reader.get_accounts(), block_entries_)) {
+    write_row_group();
+    entries_.clear();
+  }
   reader.visit_cycles([&](unsigned length, std::span<const uint32_t> indexes) {
     check_cycle_length(length, columns_.size());
     while (!indexes.empty()) {
       const auto step = indexes.first(std::min(indexes.size(), kStepRowCount * length));
       indexes = indexes.subspan(step.size());
-      add_rows(length, step, reader.get_accounts());
-      if (row_count_ >= kRowCountMax || entries_.size() >= kEntryBytesMax ||
-          entry_offsets_.size() >= kEntryCountMax) {
-        write_row_group();
-      }
+      add_rows(length, step);
+      if (is_row_group_full()) write_row_group();
     }
     ComputePool::run_pending_jobs();
   });
 }
 
-void CycleParquetWriter::add_rows(unsigned length, std::span<const uint32_t> block_indexes,
-                                  const AccountList& block_accounts) {
-  const uint32_t row_count = block_indexes.size() / length;
+void CycleParquetWriter::add_rows(unsigned length, std::span<const uint32_t> block_indexes) {
+  const size_t row_count = block_indexes.size() / length;
   row_count_ += row_count;
   if (runs_.empty() || runs_.back().length != length) runs_.push_back({length, 0});
   runs_.back().row_count += row_count;
   for (unsigned position = 0; position < length; ++position) {
-    uint32_t* const target = columns_[position].extend(row_count);
-    for (uint32_t row = 0; row < row_count; ++row) {
-      const uint32_t block_index = block_indexes[row * length + position];
-      uint32_t& entry = block_entries_[block_index];
-      if (entry == kAbsent) entry = insert_account(block_accounts[block_index]);
-      target[row] = entry;
+    auto& [values, dictionary, dictionary_indexes] = columns_[position];
+    if (const size_t size = dictionary_indexes.size(); size < entries_.get_count()) {
+      std::fill_n(dictionary_indexes.extend(entries_.get_count() - size), entries_.get_count() - size,
+                  kAbsent);
+    }
+    uint16_t* const target = values.extend(row_count);
+    for (size_t row = 0; row < row_count; ++row) {
+      const uint32_t entry = block_entries_[block_indexes[row * length + position]];
+      if (dictionary_indexes[entry] == kAbsent) {
+        dictionary_indexes[entry] = static_cast<uint16_t>(dictionary.size());
+        dictionary.push_back(entry);
+      }
+      target[row] = dictionary_indexes[entry];
     }
   }
 }
 
-// Some readers misread a dictionary with duplicates, so an account of several blocks must get one entry.
-uint32_t CycleParquetWriter::insert_account(AccountView account) {
-  size_t slot = account.compute_hash() % kHashSlotCount;
-  __builtin_prefetch(&hash_slots_[slot]);
-  AccountView::DigitBuffer digits;
-  const std::string_view id = account.get_text(digits);
-  for (; hash_slots_[slot] != kAbsent; slot = (slot + 1) % kHashSlotCount) {
-    const uint32_t entry = hash_slots_[slot];
-    const size_t start = entry_offsets_[entry] + sizeof(uint32_t);
-    if (as_text(ByteSpan(entries_).subspan(start, entry_offsets_[entry + 1] - start)) == id) return entry;
+bool CycleParquetWriter::is_row_group_full() const {
+  size_t value_count = 0;
+  for (const Column& column : columns_) {
+    if (column.dictionary.size() >= kDictionarySizeMax) return true;
+    value_count += column.values.size();
   }
-  append_value(entries_, static_cast<uint32_t>(id.size()));
-  entries_.append(as_bytes(id));
-  entry_offsets_.push_back(entries_.size());
-  return hash_slots_[slot] = entry_offsets_.size() - 2;
+  return value_count >= kValueCountMax;
 }
 
-uint32_t CycleParquetWriter::encode_length_column() {
-  for (uint32_t length = 1; length <= columns_.size(); ++length) append_value(dictionary_page_, length);
-  data_page_.push_back(8);  // the bit width
-  for (const LengthRun& run : runs_) append_repeated_run(data_page_, run.row_count, run.length - 1);
-  return columns_.size();
+void CycleParquetWriter::encode_length_column() {
+  for (uint32_t length = 1; length <= columns_.size(); ++length) append_value(dictionary_page_.bytes, length);
+  dictionary_page_.value_count = columns_.size();
+  data_page_.bytes.push_back(8);  // the bit width
+  for (const LengthRun& run : runs_) append_repeated_run(data_page_.bytes, run.row_count, run.length - 1);
 }
 
-uint32_t CycleParquetWriter::encode_account_column(unsigned position) {
-  append_value(data_page_,
-               uint32_t{0});  // the size of the definition levels, which mark the rows that are not null
-  for (const LengthRun& run : runs_) append_repeated_run(data_page_, run.row_count, position < run.length);
-  store_unaligned<uint32_t>(data_page_.data(), data_page_.size() - sizeof(uint32_t));
+void CycleParquetWriter::encode_account_column(unsigned position) {
+  // The definition levels mark the rows that are not null, and follow their size.
+  Buffer& data = data_page_.bytes;
+  data.resize(sizeof(uint32_t));
+  for (const LengthRun& run : runs_) append_repeated_run(data, run.row_count, position < run.length);
+  store_unaligned<uint32_t>(data.data(), data.size() - sizeof(uint32_t));
 
-  Array<uint32_t>& values = columns_[position];
-  dictionary_indexes_.assign(entry_offsets_.size() - 1, kAbsent);
-  for (const uint32_t entry : values) dictionary_indexes_[entry] = 0;
-  uint32_t dictionary_size = 0;
-  for (size_t entry = 0; entry < dictionary_indexes_.size(); ++entry) {
-    if (dictionary_indexes_[entry] == kAbsent) continue;
-    dictionary_indexes_[entry] = dictionary_size++;
-    dictionary_page_.append(
-        {&entries_[entry_offsets_[entry]], entry_offsets_[entry + 1] - entry_offsets_[entry]});
+  auto& [values, dictionary, dictionary_indexes] = columns_[position];
+  data.push_back(kValueBitWidth);
+  if (!values.empty()) append_packed_run(data, values);
+  for (const uint32_t entry : dictionary) {
+    const ByteSpan encoded = entries_.get_encoded(entry);
+    uint8_t* const target = dictionary_page_.bytes.extend(encoded.size());
+    std::memcpy(target, encoded.data(), kEntryCopyBytes);  // may reach into the arrays' padding
+    if (encoded.size() > kEntryCopyBytes) std::memcpy(target, encoded.data(), encoded.size());
+    dictionary_indexes[entry] = kAbsent;
   }
-  for (uint32_t& value : values) value = dictionary_indexes_[value];
-
-  const unsigned bit_width = std::bit_width(dictionary_size | 1);
-  data_page_.push_back(bit_width);
-  if (!values.empty()) append_packed_run(data_page_, values, bit_width);
+  dictionary_page_.value_count = dictionary.size();
   values.clear();
-  return dictionary_size;
+  dictionary.clear();
 }
 
-int64_t CycleParquetWriter::write_column_chunk(parquet::ColumnChunkMetaDataBuilder* metadata,
-                                               uint32_t dictionary_size) {
-  arrow::MemoryPool* const pool = arrow::system_memory_pool();
-  const auto pages = parquet::PageWriter::Open(stream_, kCodec, metadata, -1, -1, pool);
-  int64_t size = pages->WriteDictionaryPage(
-      {wrap_buffer(dictionary_page_), static_cast<int32_t>(dictionary_size), parquet::Encoding::PLAIN});
-  const std::shared_ptr<arrow::ResizableBuffer> compressed = parquet::AllocateBuffer(pool);
-  pages->Compress(*wrap_buffer(data_page_), compressed.get());
-  size += pages->WriteDataPage(parquet::DataPageV1(compressed, row_count_, parquet::Encoding::RLE_DICTIONARY,
-                                                   parquet::Encoding::RLE, parquet::Encoding::RLE,
-                                                   data_page_.size()));
-  pages->Close(/*has_dictionary=*/true, /*fallback=*/false);
-  dictionary_page_.clear();
-  data_page_.clear();
+int64_t CycleParquetWriter::write_column_chunk(parquet::RowGroupMetaDataBuilder& row_group) {
+  data_page_.value_count = row_count_;
+  const int64_t size =
+      chunk_writer_.write_chunk(dictionary_page_, data_page_, *stream_, *row_group.NextColumnChunk());
+  dictionary_page_.bytes.clear();
+  data_page_.bytes.clear();
   ComputePool::run_pending_jobs();
   return size;
 }
 
 void CycleParquetWriter::write_row_group() {
+  if (row_count_ == 0) return;
   parquet::RowGroupMetaDataBuilder* const row_group = metadata_->AppendRowGroup();
   row_group->set_num_rows(row_count_);
-  int64_t size = write_column_chunk(row_group->NextColumnChunk(), encode_length_column());
+  encode_length_column();
+  int64_t size = write_column_chunk(*row_group);
   for (unsigned position = 0; position < columns_.size(); ++position) {
-    size += write_column_chunk(row_group->NextColumnChunk(), encode_account_column(position));
+    encode_account_column(position);
+    size += write_column_chunk(*row_group);
   }
   row_group->Finish(size);
 
   written_row_count_ += std::exchange(row_count_, 0);
   runs_.clear();
-  entries_.clear();
-  entry_offsets_.resize(1);
-  std::ranges::fill(hash_slots_, kAbsent);
-  std::ranges::fill(block_entries_, kAbsent);
 }
 
 uint64_t CycleParquetWriter::finish() {
-  if (row_count_ > 0) write_row_group();
+  write_row_group();
   parquet::WriteFileMetaData(*metadata_->Finish(), stream_.get());
   return written_row_count_;
 }

@@ -1,8 +1,7 @@
 // Writes cycles as a Parquet file with dictionary-encoded columns.
 //
 // Parquet's own column writers hash every value, although a block already names its accounts by index. This
-// writer builds the pages from those indexes, and leaves page headers, compression and file metadata to the
-// library.
+// writer builds the pages from those indexes, and leaves the file metadata to the library.
 #pragma once
 
 #include <arrow/io/interfaces.h>
@@ -12,7 +11,8 @@
 #include <memory>
 #include <vector>
 
-#include "graph/account.h"
+#include "results/parquet_chunk_writer.h"
+#include "results/parquet_entries.h"
 
 namespace roundtrip {
 
@@ -32,33 +32,37 @@ class CycleParquetWriter {
     uint32_t row_count;
   };
 
-  void add_rows(unsigned length, std::span<const uint32_t> block_indexes, const AccountList& block_accounts);
-  uint32_t insert_account(AccountView account);
+  // The accounts at one position of the cycles.
+  struct Column {
+    Array<uint16_t> values;              // of the rows that are not null: indexes into `dictionary`
+    Array<uint32_t> dictionary;          // entries, in order of first use
+    Array<uint16_t> dictionary_indexes;  // by entry
+  };
+
+  void add_rows(unsigned length, std::span<const uint32_t> block_indexes);
+  bool is_row_group_full() const;
   void write_row_group();
-  // Each fills `dictionary_page_` and `data_page_`, and returns the number of dictionary entries.
-  uint32_t encode_length_column();
-  uint32_t encode_account_column(unsigned position);
+  // Each fills the two pages.
+  void encode_length_column();
+  void encode_account_column(unsigned position);
   // Returns the uncompressed size.
-  int64_t write_column_chunk(parquet::ColumnChunkMetaDataBuilder* metadata, uint32_t dictionary_size);
+  int64_t write_column_chunk(parquet::RowGroupMetaDataBuilder& row_group);
 
   const std::shared_ptr<arrow::io::OutputStream> stream_;
   parquet::SchemaDescriptor schema_;
   std::unique_ptr<parquet::FileMetaDataBuilder> metadata_;
   uint64_t written_row_count_ = 0;
 
-  // The buffered row group. An entry is one of its distinct accounts.
+  // The buffered row group.
   uint32_t row_count_ = 0;
   std::vector<LengthRun> runs_;
-  std::vector<Array<uint32_t>>
-      columns_;     // by position in the cycle: the entries of the rows that are not null
-  Buffer entries_;  // in Parquet's PLAIN encoding
-  Array<uint32_t> entry_offsets_;
-  Array<uint32_t> hash_slots_;          // open addressing over the entries
-  Array<uint32_t> block_entries_;       // by index into the current block's accounts
-  Array<uint32_t> dictionary_indexes_;  // by entry, for the column being encoded
+  std::vector<Column> columns_;
+  ParquetEntries entries_;
+  Array<uint32_t> block_entries_;  // by index into the current block's accounts
 
-  Buffer dictionary_page_;
-  Buffer data_page_;
+  ParquetPage dictionary_page_;
+  ParquetPage data_page_;
+  ParquetChunkWriter chunk_writer_;
 };
 
 }  // namespace roundtrip

@@ -13,7 +13,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr int64_t kComponentRowGroupBytesMax = 8 << 20;
+constexpr int64_t kComponentRowGroupBytesMax = 2 << 20;
 
 uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
                              ExportFile& file) {

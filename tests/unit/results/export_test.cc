@@ -3,10 +3,13 @@
 #include <arrow/api.h>
 #include <gmock/gmock.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/column_page.h>
+#include <parquet/column_reader.h>
 #include <parquet/file_reader.h>
 
 #include <fstream>
 #include <ranges>
+#include <unordered_set>
 
 #include "unit/results/result_fixtures.h"
 #include "unit/support/temporary_directory.h"
@@ -44,6 +47,20 @@ class ExportTest : public testing::Test {
       }
     }
     return rows;
+  }
+  void expect_distinct_dictionary_entries() const {
+    const auto file = parquet::ParquetFileReader::OpenFile(path);
+    for (int group = 0; group < file->metadata()->num_row_groups(); ++group) {
+      for (int column = 1; column < file->metadata()->num_columns(); ++column) {
+        const auto pages = file->RowGroup(group)->GetColumnPageReader(column);
+        const std::shared_ptr<parquet::Page> page = pages->NextPage();
+        ASSERT_EQ(page->type(), parquet::PageType::DICTIONARY_PAGE);
+        std::unordered_set<std::string_view> ids;
+        for (ByteReader reader({page->data(), static_cast<size_t>(page->size())}); !reader.is_at_end();) {
+          ASSERT_TRUE(ids.insert(as_text(reader.read_bytes(reader.read_value<uint32_t>()))).second);
+        }
+      }
+    }
   }
   std::string read_text() const {
     std::ifstream stream(path);
@@ -83,13 +100,15 @@ TEST_F(ExportTest, EmptyResultIsAValidFile) {
   EXPECT_EQ(read_text(), "account,component,component_size\n");
 }
 
-// The blocks share accounts, mix lengths and cross row groups, and their dictionaries have many bit widths.
+// The blocks share accounts, mix lengths and cross row groups. At the largest scale they reach the limits
+// on shared entries, on the size of a dictionary and on the values of a row group.
 TEST_F(ExportTest, ParquetHasTheRowsOfTheCsv) {
   for (const size_t scale : {1, 2, 3, 9, 40, 300}) {
     SegmentBuilder segment;
     segment.add_block({{"500"}, make_numbered_names(1, scale), make_numbered_names(2000, 2 * scale)});
     segment.add_block({{"x"}, make_numbered_names(1, scale * scale * 3)});
     segment.add_block({{"2"}});
+    segment.add_block({{"1"}, make_numbered_names(2, 2 * scale), make_numbered_names(1000, 2 * scale)});
     segment.add_block({{"x"}, make_numbered_names(1, scale, std::string(1000, 'y')), {"3", "4"}});
     const std::array blob{blobs.write_blob(std::to_string(scale), segment.get_bytes())};
     export_cycles(blobs, blob, 4, ExportFormat::kCsv, path);
@@ -97,6 +116,7 @@ TEST_F(ExportTest, ParquetHasTheRowsOfTheCsv) {
 
     export_cycles(blobs, blob, 4, ExportFormat::kParquet, path);
     EXPECT_EQ(parquet::ParquetFileReader::OpenFile(path)->metadata()->num_row_groups() > 1, scale == 300);
+    expect_distinct_dictionary_entries();
     const auto table = read_table()->CombineChunksToBatch().ValueOrDie();
     std::string text = "length,account_1,account_2,account_3,account_4\n";
     for (int64_t row = 0; row < table->num_rows(); ++row) {
