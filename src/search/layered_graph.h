@@ -55,8 +55,8 @@ class LayeredGraph {
     return static_cast<uint32_t>(nodes_.size() - 1);
   }
 
-  // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` may
-  // belong to another graph, into which copy_node later moves the node. `layer` indexes the current layer.
+  // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` is
+  // that node. `layer` indexes the current layer.
   bool add_edge(uint32_t parent_index, const Node parent, Vertex vertex, VertexIndex& layer) {
     if (vertex == parent.vertex) return false;
     const uint32_t index = layer.find_or_insert(vertex, static_cast<uint32_t>(nodes_.size()));
@@ -70,16 +70,6 @@ class LayeredGraph {
   void merge_edge(uint32_t index, uint32_t parent_index, float parent_walk_count) {
     nodes_[index].walk_count += parent_walk_count;
     add_predecessor(nodes_[index], parent_index);
-  }
-
-  // Appends a node of `source` whose predecessors are nodes of this graph.
-  uint32_t copy_node(const LayeredGraph& source, const Node& node) {
-    nodes_.push_back(node);
-    if (node.has_links) {
-      nodes_.back().predecessor = kNoLink;
-      source.visit_predecessors(node, [this](uint32_t index) { add_predecessor(nodes_.back(), index); });
-    }
-    return static_cast<uint32_t>(nodes_.size() - 1);
   }
 
   void prefetch_predecessor(const Node& node) const {

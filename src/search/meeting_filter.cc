@@ -22,34 +22,34 @@ void MeetingFilter::reset(size_t vertex_count) {
 }
 
 template <class Visitor>
-void MeetingFilter::visit_with_prefetch(std::span<const Match> matches, Visitor visit) const {
+void MeetingFilter::visit_with_prefetch(std::span<const VertexKey> edges, Visitor visit) const {
   const View view = view_;
   const bool is_cached = words_.size_bytes() <= kCachedBytesMax;
-  while (!matches.empty()) {
+  while (!edges.empty()) {
     const std::span chunk =
-        matches.first(is_cached ? matches.size() : std::min(matches.size(), kPrefetchChunkSize));
+        edges.first(is_cached ? edges.size() : std::min(edges.size(), kPrefetchChunkSize));
     for (size_t i = 0; !is_cached && i < chunk.size(); ++i)
-      __builtin_prefetch(&view.get_word(get_meeting_vertex(chunk[i])));
-    for (const Match match : chunk) visit(view, match);
-    matches = matches.subspan(chunk.size());
+      __builtin_prefetch(&view.get_word(get_key_vertex(chunk[i])));
+    for (const VertexKey edge : chunk) visit(view, edge);
+    edges = edges.subspan(chunk.size());
   }
 }
 
-void MeetingFilter::assign(std::span<const Match> matches) {
-  reset(matches.size());
-  visit_with_prefetch(matches, [](View view, Match match) { view.insert(get_meeting_vertex(match)); });
+void MeetingFilter::assign(std::span<const VertexKey> edges) {
+  reset(edges.size());
+  visit_with_prefetch(edges, [](View view, VertexKey edge) { view.insert(get_key_vertex(edge)); });
 }
 
-void MeetingFilter::remove_absent(Array<Match>& matches, size_t first) const {
-  Match* end = matches.data() + first;
-  visit_with_prefetch({end, matches.end()}, [&end](View view, Match match) {
-    *end = match;
-    end += view.contains(get_meeting_vertex(match)) ? 1 : 0;
+void MeetingFilter::remove_absent(Array<VertexKey>& edges, size_t first) const {
+  VertexKey* end = edges.data() + first;
+  visit_with_prefetch({end, edges.end()}, [&end](View view, VertexKey edge) {
+    *end = edge;
+    end += view.contains(get_key_vertex(edge)) ? 1 : 0;
   });
-  matches.resize(end - matches.data());
+  edges.resize(end - edges.data());
 }
 
-bool MeetingFilter::try_intersect(Array<Match>& filtered, Array<Match>& unfiltered) {
+bool MeetingFilter::try_intersect(Array<VertexKey>& filtered, Array<VertexKey>& unfiltered) {
   if (filtered.empty()) return false;
   assign(filtered);
   remove_absent(unfiltered);

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "search/layered_graph.h"
+#include "search/vertex_key.h"
 
 namespace roundtrip {
 
 // A Bloom filter with one hash function over the candidate meeting vertices of one side, or an exact bitmap
 // if that is no larger. It discards most of the other side's edges before they are sorted; the merge of the
-// sorted matches is exact.
+// sorted edges is exact.
 class MeetingFilter {
  public:
   // A copy of the filter's fields that a loop can keep in registers.
@@ -27,17 +27,17 @@ class MeetingFilter {
 
   // Empties the filter, and changes its hash function so that successive filters err independently.
   void reset(size_t vertex_count);
-  void assign(std::span<const Match> matches);
+  void assign(std::span<const VertexKey> edges);
 
-  // Removes the matches from index `first` on whose vertex the filter lacks.
-  void remove_absent(Array<Match>& matches, size_t first = 0) const;
+  // Removes the edges from index `first` on whose vertex the filter lacks.
+  void remove_absent(Array<VertexKey>& edges, size_t first = 0) const;
 
-  // Removes most matches whose vertex the other list lacks. Returns false if that empties a list.
-  bool try_intersect(Array<Match>& filtered, Array<Match>& unfiltered);
+  // Removes most edges whose vertex the other list lacks. Returns false if that empties a list.
+  bool try_intersect(Array<VertexKey>& filtered, Array<VertexKey>& unfiltered);
 
  private:
   template <class Visitor>
-  void visit_with_prefetch(std::span<const Match> matches, Visitor visit) const;
+  void visit_with_prefetch(std::span<const VertexKey> edges, Visitor visit) const;
 
   uint64_t graph_vertex_count_;
   Array<uint32_t> words_;

@@ -24,7 +24,7 @@ struct RowSelection {
   VertexClass vertex_class;
 };
 
-enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2 };
+enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2, kMeetings = 3 };
 
 struct QueryHeader {
   QueryKind kind;

@@ -2,6 +2,7 @@
 // with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
 // reorder window.
 #include "base/compute_pool.h"
+#include "search/meeting_scan.h"
 #include "search/partition_query.h"
 #include "search/row_kernels.h"
 #include "search/search.h"
@@ -228,6 +229,8 @@ Buffer answer_accounts(const KeyList keys) {
 
 Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
   ByteReader reader(query);
+  if (ByteReader(query).read_value<QueryKind>() == QueryKind::kMeetings)
+    return answer_meeting_scan(partition, query);
   const auto header = reader.read_value<QueryHeader>();
   const KeyList keys(partition, reader.read_bytes(header.key_bytes));
   switch (header.kind) {
@@ -236,6 +239,8 @@ Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
                          FilterRuns(reader));
     case QueryKind::kAccounts:
       return answer_accounts(keys);
+    case QueryKind::kMeetings:
+      break;
   }
   throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<uint32_t>(header.kind));
 }

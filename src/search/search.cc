@@ -2,7 +2,6 @@
 #include "search/search.h"
 
 #include <optional>
-#include <variant>
 
 #include "search/batch_search.h"
 #include "search/path_router.h"
@@ -51,7 +50,7 @@ class SearchWorker {
              tasks_.get_tasks().size() < kStackSizeMax) {
         context_.throw_if_cancelled();
       }
-      blocking_pass_.emplace<std::monostate>();
+      batch_search_.reset();
       collector_.flush_block();
     }
     SearchResult result;
@@ -71,25 +70,22 @@ class SearchWorker {
     const SearchTask task = tasks_.pop_task();
     const GraphLayout& layout = request_.layout();
     if (!task.has_slice()) {
-      get_blocking_pass<BatchSearch>(partitions_, layout, limits_, tasks_, collector_).search_prefix(task);
+      if (!batch_search_) batch_search_.emplace(partitions_, layout, limits_, tasks_, collector_);
+      batch_search_->search_prefix(task);
     } else if (task.slice().forward_depth() == 0) {
-      blocking_pass_.emplace<std::monostate>();
-      const std::vector<Slice> slices = plan_slices(partitions_, layout, limits_, task.first_start());
+      batch_search_.reset();
+      const std::vector<Slice> slices =
+          plan_slices(partitions_, layout, limits_, task.first_start(), request_.time_slice_seconds());
       tasks_.push_slices(slices);
       return slices.size() < kSharedSliceCountMin;
     } else {
-      get_blocking_pass<SliceSearch>(context_, partitions_, layout, limits_, tasks_, collector_)
-          .search_slice(Slice::from_task(task, limits_.search_depth));
+      batch_search_.reset();
+      search_slice(context_, partitions_, layout, limits_, tasks_, collector_,
+                   Slice::from_task(task, limits_.search_depth));
     }
     // The other workers of a cell wait for this one in every wave.
     if (router_ && context_.exchange.get_worker_count() > 1) collector_.flush_block();
     return true;
-  }
-
-  template <class Pass, class... Arguments>
-  Pass& get_blocking_pass(Arguments&... arguments) {
-    Pass* pass = std::get_if<Pass>(&blocking_pass_);
-    return pass != nullptr ? *pass : blocking_pass_.emplace<Pass>(arguments...);
   }
 
   void run_path_pass(CycleGraph& block) {
@@ -137,7 +133,7 @@ class SearchWorker {
   SegmentWriter writer_;
   std::optional<PathRouter> router_;
   CycleCollector collector_;
-  std::variant<std::monostate, BatchSearch, SliceSearch> blocking_pass_;
+  std::optional<BatchSearch> batch_search_;  // released while a slice needs its memory
 };
 
 }  // namespace

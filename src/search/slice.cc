@@ -3,11 +3,6 @@
 #include <cmath>
 
 namespace roundtrip {
-namespace {
-
-constexpr double kSplitChildCountMax = 512;
-
-}  // namespace
 
 Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   const SliceRecord& record = task.slice();
@@ -21,7 +16,8 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
               record.forward_depth(),
               record.first_meeting_vertex(),
               record.backward_is_smaller() ? kBackward : kForward,
-              {record.forward_layer_size(), record.backward_layer_size()}};
+              record.meeting_modulus(),
+              record.meeting_residue()};
   for (int i = 0; i < record.classes_size(); ++i) {
     slice.classes[i] = {record.classes(i).first_key(), record.classes(i).last_key()};
   }
@@ -36,8 +32,8 @@ SearchTask Slice::to_task() const {
   record.set_forward_depth(forward_depth);
   record.set_first_meeting_vertex(first_meeting_vertex);
   record.set_backward_is_smaller(smaller_side == kBackward);
-  record.set_forward_layer_size(layer_sizes[kForward]);
-  record.set_backward_layer_size(layer_sizes[kBackward]);
+  record.set_meeting_modulus(meeting_modulus);
+  record.set_meeting_residue(meeting_residue);
   for (unsigned position = 0; position + 1 < search_depth; ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);
@@ -53,6 +49,11 @@ bool Slice::admits_length(Direction direction, unsigned length) const {
   return true;
 }
 
+bool Slice::admits_self_loop() const {
+  return first_meeting_vertex <= start && classes[get_meeting_position()].contains(start) &&
+         has_meeting_residue(start) && admits_length(kForward, 1) && admits_length(kBackward, 1);
+}
+
 std::vector<Slice> Slice::split(unsigned position, VertexClass occupied, double child_count) const {
   const uint64_t key_count = uint64_t{occupied.last_key} - occupied.first_key + 1;
   const auto count = static_cast<uint64_t>(std::ceil(std::clamp(child_count, 1.0, kSplitChildCountMax)));
@@ -61,6 +62,15 @@ std::vector<Slice> Slice::split(unsigned position, VertexClass occupied, double 
     const auto boundary = static_cast<uint32_t>(occupied.first_key + key_count * i / children.size());
     children[i - 1].classes[position].last_key = boundary - 1;
     children[i].classes[position].first_key = boundary;
+  }
+  return children;
+}
+
+std::vector<Slice> Slice::split_by_residue(uint32_t modulus) const {
+  std::vector<Slice> children(modulus, *this);
+  for (uint32_t residue = 0; residue < modulus; ++residue) {
+    children[residue].meeting_modulus = modulus;
+    children[residue].meeting_residue = residue;
   }
   return children;
 }

@@ -5,7 +5,7 @@
 // of a full-length cycle: the head's interior vertices 0, 1, ..., the meeting vertex f - 1, and the tail's
 // interior vertices k - 2, k - 3, ... An unoccupied position counts as vertex 0, and a self-loop's meeting
 // vertex is its start. A slice admits one class of vertices at each position, so splitting a class partitions
-// its cycles.
+// its cycles. The planner may also divide the meeting vertices by their residue.
 #pragma once
 
 #include <array>
@@ -42,6 +42,8 @@ struct VertexClass {
 // The class to call add_vertex on.
 inline constexpr VertexClass kNoVertices = {UINT32_MAX, 0};
 
+inline constexpr double kSplitChildCountMax = 512;
+
 struct Slice {
   // Throws kCorrupt. `search_depth` is k, or 2 if k is 1.
   static Slice from_task(const SearchTask& task, unsigned search_depth);
@@ -57,12 +59,22 @@ struct Slice {
   unsigned get_meeting_position() const { return forward_depth - 1; }
   // Whether the slice has half paths that end in the meeting vertex after `length` edges.
   bool admits_length(Direction direction, unsigned length) const;
+  bool admits_self_loop() const;
+  bool has_meeting_residue(Vertex vertex) const {
+    return meeting_modulus == 0 || vertex % meeting_modulus == meeting_residue;
+  }
+  // The lowest value from `vertex` on that leaves `meeting_residue`.
+  uint64_t find_residue_vertex(uint64_t vertex) const {
+    return vertex + (meeting_residue + meeting_modulus - vertex % meeting_modulus) % meeting_modulus;
+  }
 
   // Splits the class at `position` into about `child_count` classes that divide `occupied`, a part of it,
   // evenly.
   std::vector<Slice> split(unsigned position, VertexClass occupied, double child_count) const;
   // Splits the meeting class into `vertex`, which it contains, and the keys below and above.
   std::vector<Slice> isolate_meeting_vertex(Vertex vertex) const;
+  // For a slice that has no modulus yet.
+  std::vector<Slice> split_by_residue(uint32_t modulus) const;
   std::vector<Slice> split_meeting_class(double child_count) const {
     return split(get_meeting_position(), classes[get_meeting_position()], child_count);
   }
@@ -71,10 +83,12 @@ struct Slice {
   unsigned search_depth = 0;
   unsigned forward_depth = 0;  // 0 until the start vertex is planned
   Vertex first_meeting_vertex = 0;
-  // Estimates, which affect only how the slice is searched: the side with fewer last-hop edges, and the edges
-  // into each side's outermost layer.
+  // An estimate, which affects only how the slice is searched: the side with fewer last edges.
   Direction smaller_side = kForward;
-  std::array<float, 2> layer_sizes{};
+  // If not 0, a multiple of the partition count. The slice then admits only the meeting vertices that leave
+  // `meeting_residue`, which lie in one partition, and finds them with a scan (search/meeting_scan.h).
+  uint32_t meeting_modulus = 0;
+  uint32_t meeting_residue = 0;
   std::array<VertexClass, kCycleLengthMax - 1> classes{};
 };
 

@@ -2,22 +2,11 @@
 
 #include "base/hash.h"
 #include "base/sort.h"
-#include "search/last_hop_cost.h"
-#include "search/layered_graph.h"
 #include "search/row_stream.h"
+#include "search/slice_cost.h"
 
 namespace roundtrip {
 namespace {
-
-// In the nanoseconds of LastHopCost: the work for one match, and the work of a slice below which more slices
-// no longer help to balance the load.
-constexpr double kMatchCost = 300;
-constexpr double kSliceCostMin = 4e8;
-// What the slices of a start may repeat for the sake of balance, relative to the work that they divide.
-constexpr double kOverheadRatioMax = 0.5;
-// In a narrow slice nearly every match has a node of its own. The margin covers the nodes' links, sampling
-// error and uneven slices: a slice that overflows costs three runs.
-constexpr double kMatchBytes = 1.4 * (sizeof(Match) + sizeof(LayeredGraph::Node));
 
 // A sample of one side's frontier, in which each vertex stands for `weight_` vertices.
 class SideEstimate {
@@ -41,11 +30,12 @@ class SideEstimate {
   std::pair<double, unsigned> get_priority() const {
     return {walks_per_vertex_ * weight_ * static_cast<double>(sample_neighbor_count_), depth_};
   }
-  double get_layer_size() const { return layer_size_; }
-  double get_inner_node_count() const { return inner_node_count_; }
+  SideSize get_size() const {
+    return {depth_, inner_edge_count_, outer_edge_count_, get_frontier_neighbor_count()};
+  }
 
   void extend_frontier() {
-    inner_node_count_ += std::exchange(layer_size_, get_frontier_neighbor_count());
+    inner_edge_count_ += std::exchange(outer_edge_count_, get_frontier_neighbor_count());
     const uint64_t stride = sample_neighbor_count_ / sample_size_max_ + 1;
     const auto key_span = static_cast<uint32_t>(UINT32_MAX / stride);
     const auto first_key = static_cast<uint32_t>(select_bucket(mix_bits(depth_), UINT32_MAX - key_span));
@@ -84,15 +74,15 @@ class SideEstimate {
   double weight_ = 1;
   double walks_per_vertex_ = 1;
   uint64_t sample_neighbor_count_ = 0;
-  double layer_size_ = 0;  // the edges into the frontier
-  double inner_node_count_ = 0;
+  double outer_edge_count_ = 0;  // the edges into the frontier
+  double inner_edge_count_ = 0;
   unsigned depth_ = 1;
 };
 
 }  // namespace
 
 std::vector<Slice> plan_slices(PartitionClient& partitions, const GraphLayout& layout,
-                               const SearchLimits& limits, Vertex start) {
+                               const SearchLimits& limits, Vertex start, double time_slice_seconds) {
   SideEstimate forward(partitions, layout, limits, start, kForward);
   SideEstimate backward(partitions, layout, limits, start, kBackward);
   while (forward.get_depth() + backward.get_depth() < limits.search_depth) {
@@ -100,39 +90,14 @@ std::vector<Slice> plan_slices(PartitionClient& partitions, const GraphLayout& l
   }
   const bool forward_is_smaller =
       forward.get_frontier_neighbor_count() < backward.get_frontier_neighbor_count();
-  const double smaller_count = (forward_is_smaller ? forward : backward).get_frontier_neighbor_count();
-  const double larger_count = (forward_is_smaller ? backward : forward).get_frontier_neighbor_count();
-  // The larger side keeps only the edges that hit the smaller one. Hubs make that more likely than uniform.
-  const double hit_probability =
-      std::min(1.0, 2 * smaller_count / static_cast<double>(layout.vertex_count()));
-  const double match_count = smaller_count + larger_count * hit_probability;
-
-  const auto state_bytes = static_cast<double>(limits.slice_state_bytes_max);
-  const double inner_bytes =
-      (forward.get_inner_node_count() + backward.get_inner_node_count()) * sizeof(LayeredGraph::Node);
-  const double count_for_memory =
-      std::max(1.0, match_count * kMatchBytes / std::max(state_bytes - inner_bytes, state_bytes / 2));
-  const LastHopCost costs(layout, limits);
-  const auto get_overhead = [&](double count) {
-    return count * (costs.get_cost(forward.get_layer_size(), count) +
-                    costs.get_cost(backward.get_layer_size(), count));
-  };
-  const double count_for_bottom_up = std::max(count_for_memory, costs.get_bottom_up_slice_count_min());
-  double slice_count = get_overhead(count_for_bottom_up) < get_overhead(count_for_memory)
-                           ? count_for_bottom_up
-                           : count_for_memory;
-  const double match_cost = match_count * kMatchCost;
-  for (double count = 1.5 * slice_count; count < match_cost / kSliceCostMin; count *= 1.5) {
-    if (get_overhead(count) < kOverheadRatioMax * match_cost) slice_count = count;
-  }
-
   const Slice whole{.start = start,
                     .search_depth = limits.search_depth,
                     .forward_depth = forward.get_depth(),
-                    .smaller_side = forward_is_smaller ? kForward : kBackward,
-                    .layer_sizes = {static_cast<float>(forward.get_layer_size()),
-                                    static_cast<float>(backward.get_layer_size())}};
-  return whole.split_meeting_class(slice_count);
+                    .smaller_side = forward_is_smaller ? kForward : kBackward};
+  const SlicePlan plan = select_slice_plan(layout, SliceMemory(layout, limits),
+                                           {forward.get_size(), backward.get_size()}, time_slice_seconds);
+  return plan.uses_scan ? whole.split_by_residue(plan.slice_count)
+                        : whole.split_meeting_class(plan.slice_count);
 }
 
 }  // namespace roundtrip

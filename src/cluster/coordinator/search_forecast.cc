@@ -63,6 +63,7 @@ double SearchForecaster::estimate_range_fraction(uint32_t range_index, const Sea
   for (const VertexClassRecord& record : task.slice().classes()) {
     fraction *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
   }
+  fraction /= std::max(task.slice().meeting_modulus(), 1U);
   // A slice goes through its meeting vertices by rank. Their cycles are taken to fall as 1 / rank.
   if (const double first_meeting = task.slice().first_meeting_vertex(); first_meeting > task.first_start()) {
     const double end_rank = job_.get_layout().vertex_count() + 1.0;

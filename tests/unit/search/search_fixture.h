@@ -91,6 +91,7 @@ struct SearchOptions {
   size_t memory_bytes = kSearchMemoryBytesMin;
   double time_slice_seconds = 3600;
   Vertex first_rank = 0;
+  std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
 
 struct SearchOutcome {
@@ -125,9 +126,11 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   base_request.set_send_paths(options.send_paths);
   base_request.set_count_only(options.count_only);
   base_request.set_time_slice_seconds(options.time_slice_seconds);
-  std::vector<SearchTask> tasks(1);
-  tasks[0].set_first_start(options.first_rank);
-  tasks[0].set_end_start(options.first_rank + vertex_count);
+  std::vector<SearchTask> tasks = options.tasks;
+  if (tasks.empty()) {
+    tasks.emplace_back().set_first_start(options.first_rank);
+    tasks[0].set_end_start(options.first_rank + vertex_count);
+  }
 
   SearchOutcome outcome;
   const uint32_t worker_count = options.send_paths ? options.partition_count : 1;

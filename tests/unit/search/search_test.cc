@@ -3,6 +3,7 @@
 #include <random>
 
 #include "graph/digest.h"
+#include "search/meeting_scan.h"
 #include "search/partition_query.h"
 #include "search_fixture.h"
 
@@ -135,6 +136,69 @@ TEST_P(SearchTest, HandlesRanksAbove31Bits) {
   }
 }
 
+// Slices for every start of `edges`, whatever the planner would choose. `modulus` 0 selects top-down.
+std::vector<SearchTask> make_slices(const EdgeSet& edges, unsigned max_length, unsigned seed,
+                                    uint32_t modulus) {
+  const unsigned search_depth = std::max(max_length, 2U);
+  std::set<Vertex> starts;
+  for (const auto& [source, target] : edges) starts.insert(source);
+  std::vector<SearchTask> tasks;
+  for (const Vertex start : starts) {
+    const Slice whole{.start = start,
+                      .search_depth = search_depth,
+                      .forward_depth = 1 + (seed + start) % (search_depth - 1),
+                      .smaller_side = start % 3 == 0 ? kBackward : kForward};
+    for (const Slice& slice : modulus == 0 ? whole.split_meeting_class(2) : whole.split_by_residue(modulus))
+      tasks.push_back(slice.to_task());
+  }
+  return tasks;
+}
+
+// Small memory cuts answers and rounds, drops the retained edges, and splits inner layers and meeting
+// vertices.
+TEST_P(SearchTest, BothLastHopsAreExactAtEveryForwardDepth) {
+  for (unsigned seed = 0; seed < 36; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 6 < 4 ? 50 : 8));
+    const EdgeSet edges = make_random_graph(random, vertex_count, 3 * size_t{vertex_count});
+    SearchOptions options{.max_length = 1 + seed % 6,
+                          .partition_count = 1 + seed / 6 % 2,
+                          .send_paths = GetParam(),
+                          .memory_bytes = seed % 5 == 0 ? kSearchMemoryBytesMin : kTinyMemoryBytes,
+                          .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600};
+    options.tasks = make_slices(edges, options.max_length, seed, seed / 12 * options.partition_count);
+    expect_exact_search(edges, vertex_count, options);
+  }
+}
+
+// The planner may have had more memory than the worker that runs a slice.
+TEST(SliceTest, SearchesResiduesTopDownIfTheBitmapsDoNotFit) {
+  std::mt19937_64 random(1);
+  const EdgeSet edges = make_random_graph(random, 30, 120);
+  const SearchOptions options{
+      .partition_count = 2, .memory_bytes = kTinyMemoryBytes, .tasks = make_slices(edges, 6, 0, 4)};
+  EXPECT_FALSE(expect_exact_search(edges, 8 * kTinyMemoryBytes, options).cycles.empty());
+}
+
+// Rows and layers that span several edge blocks, scan groups and answers: 0 -> a -> b -> 1 -> 0, and a -> 1.
+TEST(SliceTest, ScansLongRows) {
+  constexpr Vertex kWidth = 20'000;
+  EdgeSet edges = {{1, 0}};
+  for (Vertex i = 0; i < kWidth; ++i) {
+    edges.insert({{0, 2 + i % 7}, {2 + i % 7, 9 + i}, {9 + i, 1}, {2 + i % 7, 1}});
+    if (i % 3 == 0) edges.emplace(2 + i % 5, 9 + i);
+  }
+  for (const size_t memory_bytes : {size_t{100} << 10, kSearchMemoryBytesMin}) {
+    for (const unsigned forward_depth : {2, 3}) {
+      SearchOptions options{.max_length = 4, .partition_count = 2, .memory_bytes = memory_bytes};
+      for (const Slice& slice : Slice{.search_depth = 4, .forward_depth = forward_depth}.split_by_residue(2))
+        options.tasks.push_back(slice.to_task());
+      expect_exact_search(edges, 9 + kWidth, options);
+    }
+  }
+}
+
 // These graphs make the published path-dependent blocking rules lose a cycle under some vertex order.
 TEST_P(SearchTest, FindsTheCyclesThatPathDependentBlockingLoses) {
   const std::vector<std::pair<unsigned, EdgeSet>> cases = {
@@ -214,6 +278,21 @@ TEST(PartitionQueryTest, RejectsMalformedQueries) {
   EXPECT_THROW(answer_key(QueryKind::kAccounts, 6), Error);
   EXPECT_THROW(answer_key(QueryKind{}, 0), Error);
   EXPECT_THROW(answer_partition_query(partition, as_bytes("short")), Error);
+}
+
+TEST(PartitionQueryTest, RejectsMalformedScans) {
+  LocalPartitions partitions(make_complete_graph(5), 5, 2);
+  const auto answer_scan = [&](const MeetingScanHeader& header, size_t bitmap_bytes) {
+    Buffer query(sizeof(header) + bitmap_bytes, 0xFF);
+    store_unaligned(query.data(), header);
+    return answer_partition_query(*partitions.find_local_partition(0), query);
+  };
+  EXPECT_FALSE(answer_scan({.stride = 2}, 2).empty());
+  EXPECT_THROW(answer_scan({.stride = 2}, 1), Error);
+  EXPECT_THROW(answer_scan({.stride = 0}, 2), Error);
+  EXPECT_THROW(answer_scan({.stride = 3}, 2), Error);
+  EXPECT_THROW(answer_scan({.first_vertex = 1, .stride = 2}, 2), Error);
+  EXPECT_THROW(answer_scan({.stride = 2, .sparser_side = 2}, 2), Error);
 }
 
 }  // namespace

@@ -1,0 +1,129 @@
+#include "search/slice_cost.h"
+
+#include <cmath>
+
+#include "search/layered_graph.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kRowReadCost = 60;
+constexpr double kInnerEdgeCost = 25;
+constexpr double kOuterEdgeCost = 3;
+constexpr double kLastEdgeCost = 5;
+constexpr double kScannedEdgeCost = 3;
+constexpr double kScannedVertexCost = 15;
+constexpr double kMatchCost = 250;  // the rounds, the collector and the writer
+// Between the 1 ns of loopback and the 13 ns of a virtual machine with one core.
+constexpr double kRemoteByteCost = 6;
+constexpr double kLocalByteCost = 0.3;
+constexpr double kRowRequestBytes = 4;
+
+// Slices should not exceed the time slice, or this cost if that is more.
+constexpr double kSliceCostMin = 3e8;
+// Each nanosecond of excess is taken to leave this many cores idle.
+constexpr double kWaitingCoreCount = 32;
+// For sampling error and uneven slices: a top-down slice that overflows costs three runs.
+constexpr double kLastEdgeBytes = 1.4 * sizeof(VertexKey);
+
+// The slices of one method cost divided_cost + slice count * repeated_cost.
+struct Method {
+  double divided_cost;
+  double repeated_cost;
+  double slice_count_min;
+  uint32_t count_step;  // divides the slice count
+};
+
+class CostModel {
+ public:
+  CostModel(const GraphLayout& layout, const SliceMemory& memory, const std::array<SideSize, 2>& sides)
+      : layout_(layout),
+        memory_(memory),
+        sides_(sides),
+        vertex_count_(static_cast<double>(layout.vertex_count())),
+        vertex_bytes_(VertexCodec(layout.vertex_count()).get_width()),
+        byte_cost_(kLocalByteCost + kRemoteByteCost * (1 - 1.0 / layout.partition_count())) {
+    for (const Direction direction : kDirections) {
+      const SideSize& side = sides[direction];
+      match_counts_[direction] = side.last_edge_count * get_coverage(get_opposite(direction));
+      layer_cost_ += side.inner_edge_count * (kInnerEdgeCost + get_row_cost()) +
+                     (side.inner_edge_count + side.outer_edge_count) * (kOuterEdgeCost + get_vertex_cost());
+      layer_bytes_ += side.inner_edge_count * sizeof(LayeredGraph::Node) +
+                      (side.depth > 2 ? side.outer_edge_count * (vertex_bytes_ + 1) : 0);
+    }
+  }
+
+  Method estimate_top_down() const {
+    Method method{get_match_count() * kMatchCost, layer_cost_, 0, 1};
+    for (const SideSize& side : sides_) {
+      method.divided_cost += side.last_edge_count * (kLastEdgeCost + get_vertex_cost());
+      method.repeated_cost += (side.inner_edge_count + side.outer_edge_count) * get_row_cost();
+    }
+    // The larger side keeps only the edges that hit the smaller one.
+    const Direction smaller = get_smaller_side();
+    const double edge_count = sides_[smaller].last_edge_count + match_counts_[get_opposite(smaller)];
+    const double free_bytes = static_cast<double>(memory_.top_down_bytes_max) -
+                              std::min(layer_bytes_, static_cast<double>(memory_.top_down_layer_bytes_max));
+    method.slice_count_min = edge_count * kLastEdgeBytes / free_bytes;
+    return method;
+  }
+
+  Method estimate_scan() const {
+    const double edge_count =
+        static_cast<double>(layout_.edge_count()) * (1 + get_coverage(get_smaller_side()));
+    const double query_cost = static_cast<double>(MeetingScan::get_query_bytes(layout_)) * byte_cost_;
+    const double query_count = std::max(
+        edge_count / MeetingScan::kScannedEdgeCountTarget,
+        get_match_count() * (vertex_bytes_ + 1) / static_cast<double>(memory_.scan_answer_bytes_target));
+    return {get_match_count() * (kMatchCost + get_vertex_cost()) + edge_count * kScannedEdgeCost +
+                vertex_count_ * kScannedVertexCost + query_count * query_cost / 2,
+            layer_cost_ + query_cost, 1, layout_.partition_count()};
+  }
+
+ private:
+  double get_row_cost() const { return kRowReadCost + kRowRequestBytes * byte_cost_; }
+  double get_vertex_cost() const { return vertex_bytes_ * byte_cost_; }
+  double get_match_count() const { return match_counts_[kForward] + match_counts_[kBackward]; }
+  Direction get_smaller_side() const {
+    return sides_[kForward].last_edge_count < sides_[kBackward].last_edge_count ? kForward : kBackward;
+  }
+  // The share of all vertices that the side's last edges reach.
+  double get_coverage(Direction direction) const {
+    return -std::expm1(-sides_[direction].last_edge_count / vertex_count_);
+  }
+
+  const GraphLayout& layout_;
+  const SliceMemory& memory_;
+  const std::array<SideSize, 2>& sides_;
+  double vertex_count_;
+  double vertex_bytes_;
+  double byte_cost_;
+  std::array<double, 2> match_counts_{};
+  double layer_cost_ = 1;
+  double layer_bytes_ = 0;
+};
+
+}  // namespace
+
+SlicePlan select_slice_plan(const GraphLayout& layout, const SliceMemory& memory,
+                            const std::array<SideSize, 2>& sides, double time_slice_seconds) {
+  const CostModel model(layout, memory, sides);
+  const double slice_cost_target = std::max(kSliceCostMin, time_slice_seconds * 1e9);
+  SlicePlan best_plan{static_cast<uint32_t>(kSplitChildCountMax), false};
+  double best_cost = HUGE_VAL;
+  for (const bool uses_scan : {false, true}) {
+    if (uses_scan && !memory.can_scan) continue;
+    const Method method = uses_scan ? model.estimate_scan() : model.estimate_top_down();
+    for (uint32_t count = method.count_step; count <= kSplitChildCountMax; count += method.count_step) {
+      const double slice_cost = method.divided_cost / count + method.repeated_cost;
+      const double cost =
+          count * slice_cost + kWaitingCoreCount * std::max(0.0, slice_cost - slice_cost_target);
+      if (count < method.slice_count_min || cost >= best_cost) continue;
+      best_plan = {count, uses_scan};
+      best_cost = cost;
+    }
+  }
+  return best_plan;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,21 @@
+// Chooses how to split a slice whose state has outgrown a worker's memory. Each function throws kOutOfMemory
+// if only one path is left.
+#pragma once
+
+#include "search/slice_side.h"
+
+namespace roundtrip {
+
+// For a slice whose inner layers are too large.
+std::vector<Slice> split_inner_layers(const Slice& slice, const std::array<SliceSide, 2>& sides);
+
+// For a slice that has too many last edges; `edges` are those found so far.
+std::vector<Slice> split_last_edges(const Slice& slice, const std::array<SliceSide, 2>& sides,
+                                    const EdgeSpans& edges);
+
+// Returns slices for the cycles of one meeting vertex, which needs too much memory mainly on `larger_side`.
+// `edges` are at least some of its last edges.
+std::vector<Slice> split_meeting_vertex(const Slice& slice, const std::array<SliceSide, 2>& sides,
+                                        const EdgeSpans& edges, Direction larger_side);
+
+}  // namespace roundtrip
