@@ -34,7 +34,8 @@ BlobRef BlobCatalog::find_blob(const std::string& job, const std::string& blob_i
 ApiContext::ApiContext(Node& node)
     : node(node),
       client(node.get_client()),
-      part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count()),
+      part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(),
+                    node.get_work_memory()),
       blob_catalog(client),
       metrics(node) {}
 

@@ -7,6 +7,7 @@
 #include "base/compute_pool.h"
 #include "cluster/cluster_client.h"
 #include "cluster/memory_plan.h"
+#include "cluster/node/memory_budget.h"
 #include "cluster/node_options.h"
 #include "net/transport.h"
 
@@ -28,6 +29,7 @@ class Node {
   BlobSource& get_blobs();
   Transport& get_transport();
   ComputePool& get_compute_pool();
+  MemoryBudget& get_work_memory();
   // With a certificate for the advertised host if the node uses TLS.
   const Credentials& get_credentials() const;
 

@@ -18,7 +18,12 @@ void require(bool condition, const char* violation) {
 // heads and tails of a group, are pushed on a stack before it is added.
 class GraphBuilder {
  public:
-  explicit GraphBuilder(size_t account_count) : account_count_(account_count) {}
+  // Reserved memory is resident only once it is used, whereas growth leaves resident gaps in the heap.
+  explicit GraphBuilder(size_t account_count) : account_count_(account_count) {
+    graph_.nodes.reserve(account_count * 5 / 4);
+    graph_.groups.reserve(account_count / 2);
+    graph_.references.reserve(account_count * 3);
+  }
 
   const CycleGraph& get_graph() const { return graph_; }
   CycleGraph take_graph() { return std::move(graph_); }

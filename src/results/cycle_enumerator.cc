@@ -52,6 +52,7 @@ template <size_t kStride>
 
 template <size_t kStride>
 void CycleEnumerator::expand_nodes() {
+  path_words_.reserve(2 * graph_->nodes.size() * codec_.get_stride());
   path_words_.assign(codec_.get_stride(), 0);  // the path of every root
   node_paths_.resize(graph_->nodes.size());
   candidate_count_ = 0;

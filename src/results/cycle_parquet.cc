@@ -17,7 +17,7 @@ namespace {
 constexpr uint16_t kAbsent = UINT16_MAX;
 // Whole bytes: zstd finds few repetitions among values that are not aligned.
 constexpr uint8_t kValueBitWidth = 16;
-constexpr size_t kValueCountMax = size_t{1} << 20;
+constexpr size_t kValueCountMax = size_t{3} << 18;
 // The limits are checked once per step.
 constexpr size_t kStepRowCount = 512;
 constexpr size_t kDictionarySizeMax = kAbsent - kStepRowCount;
@@ -38,6 +38,10 @@ void append_packed_run(Buffer& page, Array<uint16_t>& values) {
 
 CycleParquetWriter::CycleParquetWriter(std::shared_ptr<arrow::io::OutputStream> stream, unsigned max_length)
     : stream_(std::move(stream)), columns_(max_length) {
+  for (Column& column : columns_) {
+    column.values.reserve(kValueCountMax / max_length + 2 * kStepRowCount);
+    column.dictionary.reserve(kAbsent);
+  }
   parquet::schema::NodeVector fields{parquet::schema::Int32("length", parquet::Repetition::REQUIRED)};
   for (unsigned position = 1; position <= max_length; ++position) {
     fields.push_back(parquet::schema::PrimitiveNode::Make(

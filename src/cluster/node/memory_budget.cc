@@ -12,17 +12,27 @@ constexpr std::chrono::seconds kWaitMax{45};
 
 }  // namespace
 
+MemoryBudget::Lease MemoryBudget::try_acquire_bytes(uint64_t bytes) {
+  for (uint64_t used = used_bytes_; used + bytes <= capacity_bytes_;) {
+    if (used_bytes_.compare_exchange_weak(used, used + bytes)) {
+      return {this, [bytes](MemoryBudget* budget) { budget->used_bytes_ -= bytes; }};
+    }
+  }
+  return nullptr;
+}
+
+MemoryBudget::Lease MemoryBudget::try_acquire_spare_bytes(uint64_t bytes) {
+  return Clock::now() >= spare_time_.load() ? try_acquire_bytes(bytes) : nullptr;
+}
+
 MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_token& stop_token) {
   if (bytes > capacity_bytes_) {
     throw Error(ErrorCode::kOutOfMemory, "{} bytes are needed, but the node has {} bytes of work memory",
                 bytes, capacity_bytes_);
   }
   for (auto waited = std::chrono::milliseconds(0); waited < kWaitMax; waited += kPollInterval) {
-    for (uint64_t used = used_bytes_; used + bytes <= capacity_bytes_;) {
-      if (used_bytes_.compare_exchange_weak(used, used + bytes)) {
-        return {this, [bytes](MemoryBudget* budget) { budget->used_bytes_ -= bytes; }};
-      }
-    }
+    spare_time_ = Clock::now() + idle_time_;
+    if (Lease lease = try_acquire_bytes(bytes)) return lease;
     if (!sleep_unless_stopped(kPollInterval, stop_token))
       throw Error(ErrorCode::kAborted, "the work was cancelled");
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <stop_token>
@@ -14,14 +15,27 @@ class MemoryBudget {
   // Returns its bytes when the last copy is destroyed.
   using Lease = std::shared_ptr<void>;
 
-  explicit MemoryBudget(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  // A search returns its memory between tasks, so memory counts as spare only after `idle_time` without
+  // demand.
+  explicit MemoryBudget(uint64_t capacity_bytes,
+                        std::chrono::milliseconds idle_time = std::chrono::seconds(1))
+      : capacity_bytes_(capacity_bytes), idle_time_(idle_time) {}
 
   // Blocks. Throws kOutOfMemory if `bytes` exceed the capacity, kAborted after a stop request, or
   // kUnavailable after a timeout, which breaks any cycle of waiting attempts.
   Lease acquire_bytes(uint64_t bytes, const std::stop_token& stop_token);
+  // For work that must not delay a job. Returns null unless `bytes` are free and acquire_bytes has not run
+  // for the idle time.
+  Lease try_acquire_spare_bytes(uint64_t bytes);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  Lease try_acquire_bytes(uint64_t bytes);
+
   const uint64_t capacity_bytes_;
+  const std::chrono::milliseconds idle_time_;
+  std::atomic<Clock::time_point> spare_time_{Clock::time_point::min()};  // free memory is spare from then on
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

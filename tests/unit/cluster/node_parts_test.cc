@@ -58,6 +58,19 @@ TEST(MemoryBudgetTest, WaitsForALeaseToEnd) {
   EXPECT_NE(next.get(), nullptr);
 }
 
+TEST(MemoryBudgetTest, LendsSpareMemoryOnlyWhileNoJobAsksForAny) {
+  MemoryBudget budget(100, std::chrono::hours(1));
+  const MemoryBudget::Lease spare = budget.try_acquire_spare_bytes(60);
+  EXPECT_NE(spare, nullptr);
+  EXPECT_EQ(budget.try_acquire_spare_bytes(41), nullptr);
+  budget.acquire_bytes(1, {});
+  EXPECT_EQ(budget.try_acquire_spare_bytes(1), nullptr);
+
+  MemoryBudget idle_budget(100, std::chrono::milliseconds(0));
+  idle_budget.acquire_bytes(100, {});
+  EXPECT_NE(idle_budget.try_acquire_spare_bytes(100), nullptr);
+}
+
 class TransactionWriterTest : public testing::Test {
  protected:
   void wait_for_confirmation() {
