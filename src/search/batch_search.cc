@@ -1,7 +1,5 @@
 #include "search/batch_search.h"
 
-#include <cmath>
-
 #include "base/compute_pool.h"
 
 namespace roundtrip {
@@ -10,6 +8,16 @@ namespace {
 // The starts of a batch are cheap to search again, so the collector may defer them whenever time is up.
 constexpr double kBlockingTime = 0;
 constexpr double kElapsedTimeSlicesMax = 2;
+// A search has a copy in the chunk of each round, which holds fewer and fewer of them.
+constexpr size_t kSearchCopyCount = 3;
+constexpr size_t kInnerRowBytes = 28;  // the vertex, its request and its Row
+constexpr size_t kLastRowBytes = 16;   // the vertex, its request and its share of the filters
+// The share of the free memory that a chunk is expected to take, by the number of later rounds; and the share
+// that an inner round may take if the expectation is wrong, or for a single search.
+constexpr std::array kChunkShares = {0.7, 0.35, 0.15, 0.07, 0.04};
+constexpr double kInnerShareMax = 0.6;
+// How many times more starts than the previous batch completed are worth fetching the roots of.
+constexpr uint64_t kBatchGrowthMax = 8;
 // An edge into a layer may become a node of the LayeredGraph, which takes this much more memory than others.
 constexpr uint64_t kInnerEdgeExtraUnits = 2;
 
@@ -48,18 +56,9 @@ BatchSearch::BatchSearch(PartitionClient& partitions, const GraphLayout& layout,
       limits_(limits),
       tasks_(tasks),
       collector_(collector),
-      finder_(codec_) {
-  const double degree = static_cast<double>(layout.edge_count()) / static_cast<double>(layout.vertex_count());
-  const double neighbors_per_start = std::pow(degree, limits.search_depth / 2.0);
-  set_start_count(neighbors_per_start, neighbors_per_start / degree);
-}
-
-void BatchSearch::set_start_count(double neighbors_per_start, double vertices_per_start) {
-  start_count_ = static_cast<uint32_t>(
-      std::max(1.0, std::min(static_cast<double>(limits_.inner_neighbor_count_target) / neighbors_per_start,
-                             static_cast<double>(limits_.inner_row_count_target) /
-                                 (vertices_per_start + limits_.search_depth))));
-}
+      neighbors_per_row_(static_cast<double>(layout.edge_count()) /
+                         static_cast<double>(layout.vertex_count())),
+      finder_(codec_) {}
 
 std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Direction direction) {
   const size_t side = size_t{search.start - first_start_} * 2 + direction;
@@ -71,31 +70,43 @@ FetchedLayer BatchSearch::get_fetched_layer(Layer layer) const {
           layer.first < rows_.size() ? std::span(rows_).subspan(layer.first) : std::span(last_rows_)};
 }
 
+size_t BatchSearch::get_free_bytes() const {
+  const size_t used_bytes = reader_.get_retained_bytes() + rows_.size() * kInnerRowBytes +
+                            (vertices_.size() - rows_.size()) * kLastRowBytes + layers_.size_bytes() +
+                            size_t{end_start_ - first_start_} * kSearchCopyCount * sizeof(Search);
+  return limits_.batch_bytes_max - std::min(used_bytes, limits_.batch_bytes_max);
+}
+
+size_t BatchSearch::get_row_count_target(unsigned later_round_count) const {
+  const double share = kChunkShares[std::min<size_t>(later_round_count, kChunkShares.size() - 1)];
+  const double row_bytes = static_cast<double>(later_round_count == 0 ? kLastRowBytes : kInnerRowBytes) +
+                           neighbors_per_row_ * codec_.get_width();
+  const size_t bytes = std::min(static_cast<size_t>(share * static_cast<double>(get_free_bytes())),
+                                limits_.round_bytes_target);
+  return static_cast<size_t>(static_cast<double>(bytes) / row_bytes);
+}
+
 void BatchSearch::search_prefix(const SearchTask& range) {
-  if (range.batch_start_count() != 0) start_count_ = range.batch_start_count();
-  first_start_ = range.first_start();
-  end_start_ = first_start_ + std::min(start_count_, range.end_start() - first_start_);
-  start_searches();
-  for (unsigned depth = 3; depth < limits_.search_depth; ++depth) {
-    request_layers(searches_, false);
-    read_inner_layers();
-  }
-  const double start_count = end_start_ - first_start_;
-  set_start_count(static_cast<double>(neighbor_count_ + 1) / start_count,
-                  static_cast<double>(rows_.size()) / start_count);
+  first_start_ = end_start_ = range.first_start();
+  heavy_starts_.clear();
+  layers_.clear();
+  const unsigned round_count = limits_.search_depth - 2;
+  uint64_t start_count = std::min<uint64_t>(range.end_start() - first_start_,
+                                            get_row_count_target(round_count) / limits_.search_depth + 1);
+  if (range.batch_start_count() != 0)
+    start_count = std::min(start_count, kBatchGrowthMax * range.batch_start_count());
+  end_start_ += start_count;
 
   // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
   const size_t stack_position = tasks_.get_tasks().size();
-  for (std::span<const Search> rest = searches_; !rest.empty() && rest[0].start < end_start_;) {
-    const size_t count = count_chunk_searches(rest);
-    finish_searches(rest.first(count));
-    rest = rest.subspan(count);
-  }
+  run_rounds(fetch_roots(), round_count);
+  vertices_.clear();
+  rows_.clear();
   reader_.release_rows();
   if (end_start_ < range.end_start()) {
     SearchTask rest = range;
     rest.set_first_start(end_start_);
-    rest.set_batch_start_count(start_count_);
+    rest.set_batch_start_count(end_start_ - first_start_);
     tasks_.insert_task(stack_position, rest);
   }
   for (const Vertex start : heavy_starts_) {
@@ -103,95 +114,118 @@ void BatchSearch::search_prefix(const SearchTask& range) {
   }
 }
 
-// The leading searches, at least one, whose last round is expected to fit.
-size_t BatchSearch::count_chunk_searches(std::span<const Search> searches) const {
-  const double row_count_max =
-      std::min(static_cast<double>(limits_.last_row_count_target),
-               static_cast<double>(limits_.last_neighbor_count_target) / (neighbors_per_row_ + 1));
-  double row_count = 0;
-  for (size_t count = 0; count < searches.size(); ++count) {
-    const Search& search = searches[count];
-    row_count += static_cast<double>(search.sides[search.select_side()].frontier_neighbor_count);
-    if (count > 0 && row_count > row_count_max) return count;
-  }
-  return searches.size();
-}
-
-void BatchSearch::start_searches() {
-  vertices_.clear();
-  rows_.clear();
-  searches_.clear();
-  heavy_starts_.clear();
-  neighbor_count_ = 0;
+// Returns the searches that go on, and ends the batch before the first start whose rows did not fit.
+Array<BatchSearch::Search> BatchSearch::fetch_roots() {
   layers_.resize(size_t{end_start_ - first_start_} * 2 * (limits_.search_depth - 1));
   for (Vertex start = first_start_; start < end_start_; ++start) {
-    constexpr Side kRoot{.depth = 1, .walk_count = 1};
-    const Search search{start, {kRoot, kRoot}, kForward};
-    for (const Direction direction : {kBackward, kForward}) {
-      const auto index = static_cast<uint32_t>(vertices_.size());
-      get_layers(search, direction)[0] = {index, index + 1};
+    for (const Direction direction : kDirections) {
       vertices_.push_back(start);
       reader_.request_row(start, direction);
     }
-    searches_.push_back(search);
   }
-  read_inner_layers();
-}
-
-// Runs the last round of some searches, collects their cycles, and releases that round's memory.
-void BatchSearch::finish_searches(std::span<const Search> searches) {
-  const size_t inner_vertex_count = vertices_.size();
-  const size_t inner_fetch_count = reader_.get_retained_fetch_count();
-  Array<Search> chunk(searches);
-  const bool has_last_round = limits_.search_depth > 2;
-  if (has_last_round) {
-    request_layers(chunk, true);
-    fetch_layers();
-  }
-  uint64_t flush_count = collector_.get_flush_count();
-  for (Search& search : chunk) {
-    last_rows_.clear();
-    const uint32_t omitted_size = has_last_round ? read_layer(search, search.extended_side, last_rows_) : 0;
-    const Outcome outcome = check_search(search, omitted_size, &search == chunk.data());
-    if (outcome == Outcome::kEndsBatch) break;
-    if (outcome == Outcome::kContinues) collect_cycles(search);
-    ComputePool::run_pending_jobs();
-    if (std::exchange(flush_count, collector_.get_flush_count()) != collector_.get_flush_count() &&
-        tasks_.get_elapsed() > kElapsedTimeSlicesMax) {
-      end_start_ = search.start + 1;
-      break;
+  fetch_layers(first_start_, false);
+  Array<Search> searches;
+  for (Vertex start = first_start_; start < end_start_; ++start) {
+    constexpr Side kRoot{.depth = 1, .walk_count = 1};
+    Search search{start, {kRoot, kRoot}, kForward};
+    bool has_rows = true;
+    for (const Direction direction : kDirections) {
+      const auto index = static_cast<uint32_t>(rows_.size());
+      get_layers(search, direction)[0] = {index, index + 1};
+      has_rows = try_read_layer(search, direction, rows_) && has_rows;
+    }
+    if (!has_rows && is_light(search) && start > first_start_) {
+      end_start_ = start;
+    } else if (admit_search(search, has_rows)) {
+      searches.push_back(search);
     }
   }
-  vertices_.resize(inner_vertex_count);
-  reader_.release_rows(inner_fetch_count);
+  vertices_.resize(rows_.size());
+  return searches;
 }
 
-// Adds a layer to one side of each search. Marks the searches that are too large as heavy, and ends the batch
-// before the first one that does not fit.
-void BatchSearch::request_layers(Array<Search>& searches, bool is_last_round) {
-  const size_t row_count_max = is_last_round ? limits_.last_row_count_max : limits_.inner_row_count_max;
-  const size_t first_row = is_last_round ? vertices_.size() : 0;
-  size_t kept_count = 0;
-  for (Search& search : searches) {
-    search.extended_side = search.select_side();
-    const uint64_t new_row_count = search.sides[search.extended_side].frontier_neighbor_count;
-    if (vertices_.size() - first_row + new_row_count > row_count_max) {
-      if (kept_count > 0 && new_row_count < row_count_max / 4) {
-        end_start_ = search.start;
-        break;
-      }
-      heavy_starts_.push_back(search.start);
+// Completes `searches`, or those before `end_start_` if time is up.
+void BatchSearch::run_rounds(std::span<const Search> searches, unsigned round_count) {
+  while (!searches.empty() && searches[0].start < end_start_) {
+    if (round_count == 0) {
+      collect_cycles(searches[0]);
+      searches = searches.subspan(1);
       continue;
     }
-    if (is_last_round && partition_count_ > 1) {
+    const size_t vertex_count = vertices_.size();
+    const size_t fetch_count = reader_.get_retained_fetch_count();
+    searches = searches.subspan(run_chunk(searches, round_count - 1));
+    vertices_.resize(vertex_count);
+    rows_.resize(vertex_count);
+    reader_.release_rows(fetch_count);
+    // Stopping discards what the enclosing chunks have fetched for the other searches, so it waits for the
+    // end of a chunk of the largest inner round.
+    const bool can_stop = round_count >= std::min(2U, limits_.search_depth - 2);
+    if (can_stop && !searches.empty() && tasks_.get_elapsed() > 1)
+      end_start_ = std::min(end_start_, searches[0].start);
+  }
+}
+
+// Adds a layer to a non-empty prefix of `searches`, completes them, and returns their number.
+size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_round_count) {
+  const bool is_last_round = later_round_count == 0;
+  Array<Search> chunk = request_chunk(searches, later_round_count);
+  if (chunk.empty()) {
+    admit_search(searches[0], false);
+    return 1;
+  }
+  fetch_layers(chunk[0].start, is_last_round);
+  size_t read_count = 0;
+  size_t kept_count = 0;
+  uint64_t neighbor_count = 0;
+  const size_t old_row_count = rows_.size();
+  for (; read_count < chunk.size() && chunk[read_count].start < end_start_; ++read_count) {
+    Search search = chunk[read_count];
+    last_rows_.clear();
+    const bool has_rows = try_read_layer(search, search.extended_side, is_last_round ? last_rows_ : rows_);
+    // Earlier searches have taken the room for its rows, so it begins the next chunk.
+    if (!has_rows && is_light(search) && read_count > 0) break;
+    neighbor_count += std::min<uint64_t>(search.sides[search.extended_side].frontier_neighbor_count,
+                                         limits_.start_neighbor_count_max);
+    if (!admit_search(search, has_rows)) continue;
+    if (is_last_round) {
+      collect_cycles(search);
+    } else {
+      chunk[kept_count++] = search;
+    }
+  }
+  if (!is_last_round) {
+    vertices_.resize(rows_.size());
+    neighbors_per_row_ =
+        static_cast<double>(neighbor_count) / static_cast<double>(rows_.size() - old_row_count + 1);
+    run_rounds({chunk.data(), kept_count}, later_round_count);
+  }
+  return read_count;
+}
+
+// Requests the next layer of the leading searches that are expected to fit, and returns them. The result is
+// empty if the first one cannot fit.
+Array<BatchSearch::Search> BatchSearch::request_chunk(std::span<const Search> searches,
+                                                      unsigned later_round_count) {
+  const size_t row_count_target = get_row_count_target(later_round_count);
+  const size_t row_count_max =
+      get_free_bytes() / (2 * (later_round_count == 0 ? kLastRowBytes : kInnerRowBytes));
+  const size_t first_row = vertices_.size();
+  Array<Search> chunk;
+  for (Search search : searches) {
+    search.extended_side = search.select_side();
+    const uint64_t row_count =
+        vertices_.size() - first_row + search.sides[search.extended_side].frontier_neighbor_count;
+    if (row_count > row_count_max || (row_count > row_count_target && !chunk.empty())) break;
+    if (later_round_count == 0 && partition_count_ > 1) {
       request_filtered_layer(search);
     } else {
       request_layer(search);
     }
-    searches[kept_count++] = search;
+    chunk.push_back(search);
     ComputePool::run_pending_jobs();
   }
-  searches.resize(kept_count);
+  return chunk;
 }
 
 void BatchSearch::request_layer(Search& search) {
@@ -226,42 +260,14 @@ void BatchSearch::request_filtered_layer(Search& search) {
   reader_.end_filtered_requests(build_filter(neighbors_, shape, 0, filter_words_));
 }
 
-void BatchSearch::fetch_layers() {
-  const size_t free_count =
-      limits_.batch_neighbor_count_max - std::min(neighbor_count_, limits_.batch_neighbor_count_max * 2 / 3);
-  partition_share_ = static_cast<uint32_t>(free_count / partition_count_);
-  reader_.fetch_rows({.min_vertex = first_start_, .neighbor_count_max = partition_share_});
+void BatchSearch::fetch_layers(Vertex min_vertex, bool is_last_round) {
+  const double bytes = static_cast<double>(get_free_bytes()) * (is_last_round ? 1 : kInnerShareMax);
+  const auto partition_share = static_cast<uint32_t>(bytes / codec_.get_width() / partition_count_);
+  reader_.fetch_rows({.min_vertex = min_vertex, .neighbor_count_max = partition_share});
 }
 
-// Fetches and keeps the requested rows, and drops the searches that end.
-void BatchSearch::read_inner_layers() {
-  fetch_layers();
-  const size_t old_row_count = rows_.size();
-  size_t kept_count = 0;
-  uint64_t fetched_count = 0;
-  for (Search& search : searches_) {
-    uint32_t omitted_size = 0;
-    const auto read_side = [&](Direction direction) {
-      omitted_size = std::max(omitted_size, read_layer(search, direction, rows_));
-      fetched_count += std::min<uint64_t>(search.sides[direction].frontier_neighbor_count,
-                                          limits_.start_neighbor_count_max);
-    };
-    if (old_row_count == 0) read_side(kBackward);
-    read_side(search.extended_side);
-    const Outcome outcome = check_search(search, omitted_size, kept_count == 0);
-    if (outcome == Outcome::kEndsBatch) break;
-    if (outcome == Outcome::kContinues) searches_[kept_count++] = search;
-  }
-  searches_.resize(kept_count);
-  vertices_.resize(rows_.size());
-  neighbor_count_ += fetched_count;
-  neighbors_per_row_ =
-      static_cast<double>(fetched_count) / static_cast<double>(rows_.size() - old_row_count + 1);
-}
-
-// Appends the frontier's rows to `rows` and adds them to the side's counts. Returns the size of the largest
-// row that was omitted, or 0.
-uint32_t BatchSearch::read_layer(Search& search, Direction direction, Array<Row>& rows) {
+// Appends the frontier's rows to `rows` and adds them to the side's counts. Returns false if one was omitted.
+bool BatchSearch::try_read_layer(Search& search, Direction direction, Array<Row>& rows) {
   const Layer frontier = get_layers(search, direction).back();
   const RowTotals totals = reader_.read_rows({rows.extend(frontier.get_size()), frontier.get_size()});
   Side& side = search.sides[direction];
@@ -269,25 +275,23 @@ uint32_t BatchSearch::read_layer(Search& search, Direction direction, Array<Row>
       static_cast<float>(totals.neighbor_count) / static_cast<float>(std::max(frontier.get_size(), 1U));
   side.frontier_neighbor_count = totals.neighbor_count;
   side.neighbor_count += totals.neighbor_count;
-  return totals.omitted_size_max;
+  return !totals.has_omitted_row;
 }
 
-// A search ends if it cannot close a cycle, or is heavy. The batch ends before one whose rows did not fit.
-BatchSearch::Outcome BatchSearch::check_search(const Search& search, uint32_t omitted_size, bool is_first) {
+bool BatchSearch::is_light(const Search& search) const {
   uint64_t unit_count = 0;
-  for (const Side& side : search.sides) {
-    if (side.neighbor_count == 0) return Outcome::kEnds;
+  for (const Side& side : search.sides)
     unit_count +=
         side.neighbor_count + kInnerEdgeExtraUnits * (side.neighbor_count - side.frontier_neighbor_count);
-  }
-  const bool is_light = unit_count <= limits_.start_neighbor_count_max;
-  if (is_light && omitted_size == 0) return Outcome::kContinues;
-  if (!is_light || is_first || omitted_size > partition_share_ / 2) {
-    heavy_starts_.push_back(search.start);
-    return Outcome::kEnds;
-  }
-  end_start_ = search.start;
-  return Outcome::kEndsBatch;
+  return unit_count <= limits_.start_neighbor_count_max;
+}
+
+// Returns false if the search cannot close a cycle, or has been left to slices.
+bool BatchSearch::admit_search(const Search& search, bool has_rows) {
+  if (search.sides[kForward].neighbor_count == 0 || search.sides[kBackward].neighbor_count == 0) return false;
+  if (has_rows && is_light(search)) return true;
+  heavy_starts_.push_back(search.start);
+  return false;
 }
 
 void BatchSearch::collect_cycles(const Search& search) {
@@ -296,13 +300,17 @@ void BatchSearch::collect_cycles(const Search& search) {
     for (const Layer layer : get_layers(search, direction))
       fetched_sides_[direction].push_back(get_fetched_layer(layer));
   }
+  ComputePool::run_pending_jobs();
   const auto& [forward, backward] = search.sides;
   if (!finder_.try_find_meetings(fetched_sides_, {forward.neighbor_count, backward.neighbor_count}, graph_,
                                  matches_))
     return;
   const Direction smaller = forward.neighbor_count < backward.neighbor_count ? kForward : kBackward;
+  const uint64_t flush_count = collector_.get_flush_count();
   collector_.collect_cycles({search.start, limits_.search_depth, forward.depth, 0, smaller}, graph_, matches_,
                             kBlockingTime);
+  if (collector_.get_flush_count() != flush_count && tasks_.get_elapsed() > kElapsedTimeSlicesMax)
+    end_start_ = search.start + 1;
 }
 
 }  // namespace roundtrip

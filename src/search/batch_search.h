@@ -1,7 +1,10 @@
 // The blocking pass for light start vertices. A batch of consecutive starts advances in lockstep, one layer
-// per round, so that one query to each partition serves thousands of searches. The last round is about ten
-// times the size of the others, so it runs in chunks that share the earlier rounds. Each start extends
-// whichever of its two sides has fewer walks out of its frontier.
+// per round, so that one query to each partition serves thousands of searches. Each start extends whichever
+// of its two sides has fewer walks out of its frontier.
+//
+// A round is several times the size of the one before, and costs a query per partition whatever its size. So
+// the searches of one round are divided into chunks for the next, depth first, and every round is about as
+// large as its share of the memory allows.
 #pragma once
 
 #include "search/cycle_collector.h"
@@ -48,21 +51,20 @@ class BatchSearch {
     Direction extended_side;
   };
 
-  enum class Outcome { kContinues, kEnds, kEndsBatch };
-
   std::span<Layer> get_layers(const Search& search, Direction direction);
   FetchedLayer get_fetched_layer(Layer layer) const;
-  void set_start_count(double neighbors_per_start, double vertices_per_start);
-  size_t count_chunk_searches(std::span<const Search> searches) const;
-  void start_searches();
-  void finish_searches(std::span<const Search> searches);
-  void request_layers(Array<Search>& searches, bool is_last_round);
+  size_t get_free_bytes() const;
+  size_t get_row_count_target(unsigned later_round_count) const;
+  Array<Search> fetch_roots();
+  void run_rounds(std::span<const Search> searches, unsigned round_count);
+  size_t run_chunk(std::span<const Search> searches, unsigned later_round_count);
+  Array<Search> request_chunk(std::span<const Search> searches, unsigned later_round_count);
   void request_layer(Search& search);
   void request_filtered_layer(Search& search);
-  void fetch_layers();
-  void read_inner_layers();
-  uint32_t read_layer(Search& search, Direction direction, Array<Row>& rows);
-  Outcome check_search(const Search& search, uint32_t omitted_size, bool is_first);
+  void fetch_layers(Vertex min_vertex, bool is_last_round);
+  bool try_read_layer(Search& search, Direction direction, Array<Row>& rows);
+  bool admit_search(const Search& search, bool has_rows);
+  bool is_light(const Search& search) const;
   void collect_cycles(const Search& search);
 
   GraphReader reader_;
@@ -71,18 +73,15 @@ class BatchSearch {
   const SearchLimits& limits_;
   TaskStack& tasks_;
   CycleCollector& collector_;
-  uint32_t start_count_ = 0;      // for the next batch, from the size of the previous one
-  double neighbors_per_row_ = 0;  // in the latest round before the last
+  double neighbors_per_row_;  // in the latest round before a last one
 
   Vertex first_start_ = 0;
-  Vertex end_start_ = 0;          // lowered when the batch outgrows its memory
-  size_t neighbor_count_ = 0;     // fetched before the last round
-  uint32_t partition_share_ = 0;  // the neighbors that one answer of the latest fetch may hold
-  Array<Search> searches_;
+  Vertex end_start_ = 0;  // lowered when time is up
   Array<Vertex> heavy_starts_;
   Array<Layer> layers_;
+  // Stacks that grow with each round of the current chunks. The last round's rows are never stored.
   Array<Vertex> vertices_;
-  Array<Row> rows_;  // of the vertices before the last round
+  Array<Row> rows_;
 
   // Of the search at hand.
   Array<Row> last_rows_;

@@ -112,7 +112,7 @@ RowTotals GraphReader::read_rows(std::span<Row> rows) {
     const auto size = static_cast<uint32_t>(length / 2);
     totals.neighbor_count += size;
     if (length % 2 != 0) [[unlikely]] {
-      totals.omitted_size_max = std::max(totals.omitted_size_max, size);
+      totals.has_omitted_row = true;
       row = {nullptr, size};
     } else {
       row = {cursor.neighbors.read_bytes(size * vertex_width).data(), size};
@@ -124,6 +124,14 @@ RowTotals GraphReader::read_rows(std::span<Row> rows) {
 void GraphReader::fetch_rows(const RowSelection& selection, Array<Row>& rows) {
   fetch_rows(selection);
   read_rows({rows.extend(fetched_partitions_.size()), fetched_partitions_.size()});
+}
+
+size_t GraphReader::get_retained_bytes() const {
+  size_t bytes = 0;
+  for (const std::vector<Buffer>& answers : retained_answers_) {
+    for (const Buffer& answer : answers) bytes += answer.size();
+  }
+  return bytes;
 }
 
 void GraphReader::fetch_accounts(std::span<const Vertex> vertices, AccountList& accounts) {

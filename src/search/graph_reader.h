@@ -11,8 +11,8 @@
 namespace roundtrip {
 
 struct RowTotals {
-  uint64_t neighbor_count = 0;    // omitted rows included
-  uint32_t omitted_size_max = 0;  // 0 if no row was omitted
+  uint64_t neighbor_count = 0;  // omitted rows included
+  bool has_omitted_row = false;
 };
 
 class GraphReader {
@@ -35,6 +35,7 @@ class GraphReader {
   // Fetches all requested rows, and appends them to `rows`.
   void fetch_rows(const RowSelection& selection, Array<Row>& rows);
   size_t get_retained_fetch_count() const { return retained_answers_.size(); }
+  size_t get_retained_bytes() const;
   void release_rows(size_t kept_fetch_count = 0) { retained_answers_.resize(kept_fetch_count); }
 
   // No row request may be pending.

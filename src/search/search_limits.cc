@@ -7,16 +7,17 @@ namespace roundtrip {
 namespace {
 
 // Every partition gets a query per round, so these amounts grow with the partition count.
-constexpr size_t kNeighborsPerPartition = size_t{192} << 10;
+constexpr size_t kRoundBytesPerPartition = size_t{3} << 19;
 constexpr size_t kChunkNodesPerPartition = size_t{8} << 10;
 constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 
-constexpr size_t kInnerRowBytes = 28;       // the vertex, its request and its Row
-constexpr size_t kLastRowBytes = 16;        // the vertex, its request and its share of the filters
 constexpr size_t kStartNeighborBytes = 20;  // in the MeetingFinder, if all edges of a search are unblocked
-constexpr size_t kChunkNodeBytes = 96;      // the same, for the two nested chunks of a slice
+constexpr size_t kChunkNodeBytes =
+    96;  // a node, its row and its request, for the two nested chunks of a slice
 // Plus one account: a node counts five units, and its account is copied as often on its way into a block.
 constexpr size_t kBlockUnitBytes = 24;
+// A larger start vertex is searched as fast in slices.
+constexpr size_t kStartBytesMax = size_t{64} << 20;
 constexpr size_t kTravellingPathBytes = 32;
 
 }  // namespace
@@ -32,15 +33,10 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   search_depth = std::max(request.max_length(), 2U);
 
   // A tenth is left for the answers that this node owes its peers.
-  batch_neighbor_count_max = blocking_bytes * 35 / 100 / vertex_bytes;
-  inner_row_count_max = blocking_bytes * 12 / 100 / kInnerRowBytes;
-  last_row_count_max = blocking_bytes * 10 / 100 / kLastRowBytes;
-  start_neighbor_count_max = blocking_bytes * 35 / 100 / kStartNeighborBytes;
-  const size_t neighbor_count_target = (partition_count + 1) * kNeighborsPerPartition;
-  inner_neighbor_count_target = std::min(batch_neighbor_count_max * 2 / 5, 2 * neighbor_count_target);
-  inner_row_count_target = inner_row_count_max * 2 / 3;
-  last_neighbor_count_target = std::min(batch_neighbor_count_max * 2 / 5, neighbor_count_target);
-  last_row_count_target = last_row_count_max * 2 / 3;
+  const size_t start_bytes = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
+  start_neighbor_count_max = start_bytes / kStartNeighborBytes;
+  batch_bytes_max = blocking_bytes * 9 / 10 - start_bytes;
+  round_bytes_target = (partition_count + 1) * kRoundBytesPerPartition;
 
   chunk_node_count_max =
       std::min(blocking_bytes / 10 / kChunkNodeBytes, (partition_count + 2) * kChunkNodesPerPartition);

@@ -14,14 +14,8 @@ struct SearchLimits {
   unsigned search_depth;  // the sum of the two sides' depths
 
   // Batches of light start vertices.
-  // The targets are large enough for efficient messages and small enough for the caches.
-  size_t inner_neighbor_count_target;  // all rounds but the last
-  size_t inner_row_count_target;
-  size_t last_neighbor_count_target;  // one chunk of the last round
-  size_t last_row_count_target;
-  size_t batch_neighbor_count_max;
-  size_t inner_row_count_max;
-  size_t last_row_count_max;
+  size_t batch_bytes_max;           // the vertices and rows of all rounds
+  size_t round_bytes_target;        // large enough for efficient messages, and small enough for the caches
   size_t start_neighbor_count_max;  // a start vertex above it is heavy
 
   // Slices of heavy start vertices.
