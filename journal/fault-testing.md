@@ -71,14 +71,30 @@ Each needed more than one line, or another line than expected:
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
 
-## Open: full disks on a majority of the seeds
+## Full disks on a majority of the seeds
 
 A second campaign, at `c8c7f4c`, failed seed 181, which had passed at `fb8adea`. No reply was wrong, but the cluster never
 recovered. Two of the three seeds had a full disk for 7 s. Both etcd members exited with `failed to commit tx ... no space
 left on device`, and their supervisors later reported `log=damaged`. The third member's log was readable (term 7, index
 869). With a majority unusable, `decide_restart` waits for an operator, also after space is freed.
 
-Probable cause, from the logs and the code: the supervisor recognizes a full disk by etcd's message, which etcd could not
-write to that same disk (its log ended in mid-line). Three unexplained exits mark a member as damaged. Now an exit with
-under 64 KiB free does not count. Seed 181 passed once afterwards, which proves little, since it had also passed before.
-The fix still needs a test that fails without it, and a new campaign.
+The cause: the supervisor recognized a full disk by etcd's message in `etcd.log`, which is on that same disk. Once the
+file's last block is full, no message fits. Three exits then looked unexplained, which marked the intact data as damaged
+until the node restarted. The timing dependence was the room left in that block. `fill_majority_of_seed_disks` pads the
+file to a block boundary, and the old program then reported `log=damaged` in 4 of 4 runs.
+
+| Option | Verdict |
+|---|---|
+| Ignore an exit while under 64 KiB are free | The first fix (`ac74320`). It races: the supervisor polls every 250 ms, and space can be freed in between. Kept as a second check, for a page fault that names no cause |
+| Read etcd's output from a pipe | etcd would block on its log while the node alone is paused. Not built |
+| Read it from a `memfd`, and copy it to `etcd.log` | Chosen. The cause is known whatever the disk does. A killed node loses the output since the last poll |
+| Let the verdict expire after a fixed time | An admission that takes longer would never discard a really damaged database. Not built |
+| Withdraw the verdict only while too few logs are usable | Chosen. Any other cause that two seeds share now ends by itself too. It is safe because a restart of the node always had the same effect |
+
+A false verdict is more than lost availability: it uses up the one disk failure that three members tolerate.
+
+| Test | Without the fixes | With them |
+|---|---|---|
+| `fill_majority_of_seed_disks` | Failed 4 of 4 (`c8c7f4c`) | Passed |
+| `FindsTheCauseOfAnExitThatIsMissingFromTheLogFile` | Failed (`ac74320`) | Passed |
+| `RetriesTheDataOfAMajorityAfterUnexplainedExits` | Timed out after 60 s (`ac74320`) | Passed |

@@ -27,7 +27,8 @@ std::vector<char*> make_pointer_list(std::vector<std::string>& strings) {
 
 // posix_spawn cannot set a parent-death signal, and fork would copy the page tables of the whole graph. The
 // child shares this process's memory until execve, so it makes only raw system calls.
-[[gnu::noinline]] pid_t start_process(char** arguments, char** environment, int output_descriptor) {
+[[gnu::noinline]] pid_t start_process(char** arguments, char** environment, int output_descriptor,
+                                      int error_descriptor) {
   const pid_t parent_id = getpid();
   const long descriptor_limit = sysconf(_SC_OPEN_MAX);
   const pid_t process_id = vfork();
@@ -35,7 +36,7 @@ std::vector<char*> make_pointer_list(std::vector<std::string>& strings) {
   syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (syscall(SYS_getppid) != parent_id) _exit(kExecFailedStatus);
   syscall(SYS_dup2, output_descriptor, STDOUT_FILENO);
-  syscall(SYS_dup2, output_descriptor, STDERR_FILENO);
+  syscall(SYS_dup2, error_descriptor, STDERR_FILENO);
   if (syscall(kCloseRangeSystemCall, STDERR_FILENO + 1, ~0U, 0) != 0) {
     for (long descriptor = STDERR_FILENO + 1; descriptor < descriptor_limit; ++descriptor) {
       syscall(SYS_close, descriptor);
@@ -48,7 +49,7 @@ std::vector<char*> make_pointer_list(std::vector<std::string>& strings) {
 }  // namespace
 
 ChildProcess::ChildProcess(std::vector<std::string> arguments, std::vector<std::string> environment,
-                           int output_descriptor) {
+                           int output_descriptor, int error_descriptor) {
   // No signal handler of this process may run in the child. The Go runtime unblocks the signals that it
   // needs.
   sigset_t all_signals;
@@ -56,7 +57,7 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments, std::vector<std::
   sigfillset(&all_signals);
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
   process_id_ = start_process(make_pointer_list(arguments).data(), make_pointer_list(environment).data(),
-                              output_descriptor);
+                              output_descriptor, error_descriptor);
   const int error_number = errno;
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   if (process_id_ < 0) {

@@ -12,10 +12,11 @@ namespace roundtrip {
 // killed. Not thread-safe.
 class ChildProcess {
  public:
-  // `arguments` begins with the program's path. Standard output and error go to `output_descriptor`; no other
-  // descriptor is inherited. A program that cannot be executed exits with status 127. Throws kUnavailable.
+  // `arguments` begins with the program's path. Standard output goes to `output_descriptor` and standard
+  // error to `error_descriptor`; no other descriptor is inherited. A program that cannot be executed exits
+  // with status 127. Throws kUnavailable.
   ChildProcess(std::vector<std::string> arguments, std::vector<std::string> environment,
-               int output_descriptor);
+               int output_descriptor, int error_descriptor);
   ChildProcess(const ChildProcess&) = delete;
   // Sends SIGKILL, and waits for the end of the process.
   ~ChildProcess();

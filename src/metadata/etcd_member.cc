@@ -21,10 +21,10 @@ namespace fs = std::filesystem;
 
 constexpr const char* kJoinedFileName = "has-joined";
 constexpr const char* kOverrideFileName = "accept-data-loss";
-constexpr uintmax_t kOutputBytesMax = uintmax_t{16} << 20;
-constexpr uintmax_t kOutputTailBytes = uintmax_t{64} << 10;
+// With less free space, a disk counts as full.
+constexpr uintmax_t kAvailableBytesMin = uintmax_t{64} << 10;
 constexpr std::chrono::milliseconds kConnectTimeout{1000};
-constexpr unsigned kFailuresUntilDamaged = 3;
+constexpr unsigned kFailuresUntilSuspected = 3;
 // etcd's errors that say nothing about its data.
 constexpr std::string_view kEnvironmentErrors[] = {
     "address already in use",    "cannot assign requested address",
@@ -52,13 +52,7 @@ File open_locked_output(const fs::path& path) {
   return file;
 }
 
-std::string_view find_environment_error(const fs::path& output_path, uintmax_t start_offset) {
-  std::ifstream file(output_path, std::ios::ate);
-  if (!file) return {};
-  // The subtraction wraps if the file has been rotated; the tail then has only this process's output.
-  const uintmax_t size = file.tellg();
-  std::string tail(std::min({size, size - start_offset, kOutputTailBytes}), '\0');
-  file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
+std::string_view find_environment_error(std::string_view tail) {
   for (const std::string_view error : kEnvironmentErrors) {
     if (tail.find(error) != std::string::npos) return error;
   }
@@ -77,17 +71,26 @@ EtcdMember::EtcdMember(const MemberLayout& layout, unsigned member_index)
 
 LogSummary EtcdMember::read_log() const {
   const File lock = open_locked_output(output_path_);
+  const bool is_damaged = is_damaged_ || is_suspected();
   LogSummary summary;
   try {
-    if (!is_damaged_) summary = read_log_summary(log_directory_, layout_.seeds.size());
+    if (!is_damaged) summary = read_log_summary(log_directory_, layout_.seeds.size());
     if (summary.condition() == LogSummary::READABLE) return summary;
-    if (!is_damaged_ && !exists(directory_ / kJoinedFileName)) return summary;
+    if (!is_damaged && !exists(directory_ / kJoinedFileName)) return summary;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kCorrupt) throw;
     spdlog::error("metadata.log_damaged member={} error=\"{}\"", member_index_, error.what());
   }
   summary.set_condition(LogSummary::DAMAGED);
   return summary;
+}
+
+bool EtcdMember::is_suspected() const { return failure_count_ >= kFailuresUntilSuspected; }
+
+bool EtcdMember::try_withdraw_suspicion() {
+  if (is_damaged_ || !is_suspected()) return false;
+  failure_count_ = 0;
+  return true;
 }
 
 void EtcdMember::mark_joined() const { std::ofstream(directory_ / kJoinedFileName, std::ios::app); }
@@ -111,11 +114,16 @@ bool EtcdMember::has_override() const { return exists(directory_ / kOverrideFile
 void EtcdMember::remove_override() const { fs::remove(directory_ / kOverrideFileName); }
 
 void EtcdMember::start_process(std::optional<uint64_t> bootstrap_token) {
-  const File output = open_locked_output(output_path_);
-  output_start_offset_ = file_size(output_path_);
+  const File lock = open_locked_output(output_path_);
+  output_.emplace(output_path_);
   // The environment is not inherited: ETCD_* and proxy variables would change etcd's configuration.
   process_.emplace(make_etcd_command(layout_, member_index_, data_directory_, bootstrap_token),
-                   std::vector<std::string>{"GOMAXPROCS=4"}, fileno(output.get()));
+                   std::vector<std::string>{"GOMAXPROCS=4"}, fileno(lock.get()), output_->get_descriptor());
+}
+
+void EtcdMember::stop_process() {
+  process_.reset();
+  output_.reset();
 }
 
 bool EtcdMember::is_listening() const {
@@ -131,31 +139,22 @@ bool EtcdMember::is_listening() const {
 
 std::optional<std::string> EtcdMember::collect_exit() {
   const std::optional<int> status = process_->poll_wait_status();
+  output_->flush_output();
   if (!status) return std::nullopt;
+  const std::string_view environment_error = find_environment_error(output_->get_tail());
   stop_process();
   // Go reports a fault of its own with an exit status, so a signal came from outside.
   if (WIFSIGNALED(*status)) return fmt::format("etcd was ended by signal {}", WTERMSIG(*status));
-  const std::string_view environment_error = find_environment_error(output_path_, output_start_offset_);
   if (!environment_error.empty()) {
     return fmt::format("etcd failed with '{}' (see {})", environment_error, output_path_.string());
   }
-  // On a full disk etcd cannot write the message that names the cause either.
+  // A full disk can also end etcd with a page fault in its mapped database, which names no cause.
   std::error_code space_error;
-  if (fs::space(directory_, space_error).available < kOutputTailBytes) {
+  if (fs::space(directory_, space_error).available < kAvailableBytesMin) {
     return fmt::format("etcd failed on a full disk (see {})", output_path_.string());
   }
-  if (WEXITSTATUS(*status) != 0 && has_log_directory() && ++failure_count_ >= kFailuresUntilDamaged) {
-    mark_damaged();
-  }
+  if (WEXITSTATUS(*status) != 0 && has_log_directory()) ++failure_count_;
   return fmt::format("etcd exited with status {} (see {})", WEXITSTATUS(*status), output_path_.string());
-}
-
-void EtcdMember::rotate_output() const {
-  std::error_code error;
-  if (file_size(output_path_, error) < kOutputBytesMax || error) return;
-  // etcd keeps the file open for appending.
-  copy_file(output_path_, output_path_.string() + ".1", fs::copy_options::overwrite_existing, error);
-  resize_file(output_path_, 0, error);
 }
 
 }  // namespace roundtrip

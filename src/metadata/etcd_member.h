@@ -14,6 +14,7 @@
 #include <string>
 
 #include "metadata/child_process.h"
+#include "metadata/etcd_output.h"
 #include "metadata/member_layout.h"
 #include "metadata/supervisor.pb.h"
 
@@ -37,18 +38,21 @@ class EtcdMember {
 
   void start_process(std::optional<uint64_t> bootstrap_token);
   // etcd recovers from SIGKILL as it does from a power loss, whereas its orderly shutdown can take seconds.
-  void stop_process() { process_.reset(); }
+  void stop_process();
   // 0 if the member is stopped.
   int get_process_id() const { return process_ ? process_->get_process_id() : 0; }
   // Whether the next member may start. A member that starts without a log first asks the others about the
   // cluster: it fails if none listens, and waits over a second for one that is itself still asking.
   bool is_listening() const;
-  // If the process has ended by itself, stops the member and describes the cause. Repeated failures that the
-  // environment does not explain mark the data as damaged.
+  // Moves the process's output to etcd.log. If the process has ended by itself, stops the member and
+  // describes the cause. After repeated failures that the environment does not explain, the data is
+  // suspected: read_log reports damage until the data is discarded or the suspicion is withdrawn.
   std::optional<std::string> collect_exit();
-  void rotate_output() const;
+  // Returns whether read_log reported damage only on suspicion.
+  bool try_withdraw_suspicion();
 
  private:
+  bool is_suspected() const;
   bool has_log_directory() const { return exists(log_directory_); }
 
   const MemberLayout& layout_;
@@ -57,8 +61,8 @@ class EtcdMember {
   const std::filesystem::path data_directory_;
   const std::filesystem::path log_directory_;
   const std::filesystem::path output_path_;
+  std::optional<EtcdOutput> output_;  // present while `process_` is
   std::optional<ChildProcess> process_;
-  uintmax_t output_start_offset_ = 0;  // of the current process
   unsigned failure_count_ = 0;
   bool is_damaged_ = false;
 };

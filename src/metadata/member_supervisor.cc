@@ -22,6 +22,8 @@ constexpr milliseconds kRestartDelayStep{100};
 constexpr milliseconds kRestartDelayMax{2000};
 constexpr milliseconds kStartTimeoutStep{1000};
 constexpr milliseconds kStatusTimeout{1000};
+// How long a member that is only suspected of damage waits for an operator before its data is tried again.
+constexpr milliseconds kSuspicionTimeout{5000};
 constexpr std::array kLogConditionNames = {"empty", "readable", "damaged"};
 
 // Polls often at first, when the other members are probably about to act, and seldom during a long wait.
@@ -91,6 +93,7 @@ void MemberSupervisor::publish_stopped_state() {
   report_.Clear();
   *report_.mutable_log() = member_.read_log();
   report_.set_stop_id(draw_nonzero_id());
+  stopped_state_time_ = Clock::now();
   publish_report();
   spdlog::info("metadata.member_stopped member={} log={} last_term={} last_index={}", member_index_,
                kLogConditionNames.at(report_.log().condition()), report_.log().last_term(),
@@ -107,6 +110,13 @@ bool MemberSupervisor::try_start(Admission& admission) {
     return false;
   }
   set_wait_reason(refusal.empty() ? decision.wait_reason : decision.wait_reason + "; " + refusal);
+  // The failures of several members may share a cause that has ended. Reporting the log as it is on the disk
+  // is always safe; a restart of the node has the same effect.
+  if (decision.lacks_usable_logs && Clock::now() > stopped_state_time_ + kSuspicionTimeout &&
+      member_.try_withdraw_suspicion()) {
+    publish_stopped_state();
+    return false;
+  }
   if (const StartPlan* plan = find_current_plan(reports, member_index_, report_.stop_id())) {
     if (std::ranges::count(plan->start_order(), member_index_) > 0) {
       return is_next_to_start(*plan, reports, member_index_) && try_start_under_plan();
@@ -213,6 +223,7 @@ void MemberSupervisor::watch_until_stopped() {
   while (member_.get_process_id() != 0) {
     if (auto exit_cause = member_.collect_exit()) {
       exit_cause_ = std::move(*exit_cause);
+      spdlog::warn("metadata.member_exited member={} cause=\"{}\"", member_index_, exit_cause_);
       ++exit_count_;
       return;
     }
@@ -221,7 +232,6 @@ void MemberSupervisor::watch_until_stopped() {
       throw Error(ErrorCode::kUnavailable, "etcd did not start within {} ms", start_timeout.count());
     }
     publish_report();
-    member_.rotate_output();
     if (report_.is_running() && !check_health() && is_stop_needed()) return;
     if (!sleep_unless_stopped(has_joined_ ? kPollIntervalMax : get_poll_interval(start_time), stop_token_))
       return;

@@ -6,6 +6,7 @@
 // row show the same stop_id for every member, then between them no member ran or held a permission.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -58,6 +59,7 @@ class MemberSupervisor {
   EtcdMember member_;
   MemberAudit audit_;
   MemberReport report_;
+  std::chrono::steady_clock::time_point stopped_state_time_;  // when `report_` got its log
   // Why etcd last ended by itself, and how often it has since it was last part of a quorum.
   std::string exit_cause_;
   unsigned exit_count_ = 0;

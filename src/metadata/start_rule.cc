@@ -79,7 +79,8 @@ StartDecision decide_bootstrap(const MemberReports& reports, std::span<const std
     return {
         {},
         fmt::format("no member has usable metadata, and a new cluster would replace the damaged data of {}",
-                    list_members(reports, seeds, is_damaged))};
+                    list_members(reports, seeds, is_damaged)),
+        /*lacks_usable_logs=*/true};
   }
   StartPlan plan = make_plan(reports, list_indexes(reports));
   plan.set_is_bootstrap(true);
@@ -104,7 +105,8 @@ StartDecision decide_restart(const MemberReports& reports, std::span<const std::
         {},
         fmt::format("acknowledged writes may be lost, so an operator must decide: a majority has no usable "
                     "metadata ({})",
-                    list_members(reports, seeds, is_unusable))};
+                    list_members(reports, seeds, is_unusable)),
+        /*lacks_usable_logs=*/true};
   }
 
   const auto get_rank = [&](uint32_t index) {

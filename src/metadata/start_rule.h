@@ -22,6 +22,8 @@ inline size_t get_quorum_size(size_t member_count) { return member_count / 2 + 1
 struct StartDecision {
   std::optional<StartPlan> plan;  // without its id
   std::string wait_reason;        // set if there is no plan
+  // Whether the wait is for usable logs, and not for members to answer or to act.
+  bool lacks_usable_logs = false;
 };
 
 // A deterministic function of `reports`. `seeds` supplies the members' names for wait_reason.

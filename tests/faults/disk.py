@@ -55,6 +55,13 @@ class Disk:
             if subprocess.run(command, check=attempts_left == 0, capture_output=True).returncode == 0:
                 return
 
+    def fill_last_blocks(self, pattern: str) -> None:
+        """Pad the matching text files, so that on a full disk not one more byte can be appended to them."""
+        for path in self.directory.glob(pattern):
+            status = path.stat()
+            with contextlib.suppress(OSError), path.open("ab") as file:
+                file.write(b"\n" * (-status.st_size % status.st_blksize))
+
     def save_snapshot(self, snapshot: Path) -> None:
         subprocess.run(["cp", "--archive", "--sparse=always", self.directory, snapshot], check=True)
 

@@ -87,7 +87,7 @@ class Machine:
 
     def is_in_quorum(self) -> bool:
         """Whether the node's etcd member has nothing to wait for."""
-        reasons = re.findall(r"metadata.member_status .*wait_reason=(.*)", self._read_process_log())
+        reasons = re.findall(r"metadata.member_status .*wait_reason=(.*)", self.read_process_log())
         return reasons[-1:] == ['""']
 
     def send_signal(self, signal_number: signal.Signals) -> None:
@@ -116,7 +116,7 @@ class Machine:
             if process := self._process:
                 # Before that line the process may not have installed its signal handler.
                 wait_until(
-                    lambda: "node_started" in self._read_process_log() or process.poll() is not None,
+                    lambda: "node_started" in self.read_process_log() or process.poll() is not None,
                     f"{self.id} has started",
                 )
                 process.terminate()
@@ -130,7 +130,7 @@ class Machine:
                 return None
             return self._reap_process(), self._crash_point
 
-    def _read_process_log(self) -> str:
+    def read_process_log(self) -> str:
         return self.log_path.read_bytes()[self._log_offset :].decode(errors="replace")
 
     def _reap_process(self) -> int:

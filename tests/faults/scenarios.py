@@ -20,6 +20,8 @@ HELD_SYNC_MICROSECONDS = 1_000_000
 # No scrubber runs during a scenario that has it.
 NO_SCRUB_SECONDS = 86400
 OBSERVED_SEGMENT_COUNT = 10
+# More than the three unexplained exits after which a member's data counts as damaged.
+ETCD_EXIT_COUNT = 4
 LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
     *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
@@ -173,6 +175,28 @@ def fill_all_disks(testbed: Testbed) -> None:
     testbed.workload.request_until_answered("cycles", job)
     for machine in testbed.machines:
         machine.disk.set_free_bytes(None)
+
+
+def fill_majority_of_seed_disks(testbed: Testbed) -> None:
+    """etcd keeps exiting on two full disks, to which it cannot log the cause. That is no damage."""
+    job = run_complete_job(testbed)
+    seeds = testbed.machines[: SEED_COUNT // 2 + 1]
+
+    def keep_disks_full() -> bool:
+        for machine in seeds:
+            # A restarted etcd frees some space, by deleting its preallocated files.
+            machine.disk.set_free_bytes(0)
+            machine.disk.fill_last_blocks("metadata/*/etcd.log")
+        logs = [machine.read_process_log() for machine in seeds]
+        assert not any("log=damaged" in log for log in logs), "a seed reported its intact data as damaged"
+        # Without a quorum, the comparison of the logs need not restart both members.
+        exit_counts = [log.count("metadata.member_exited") for log in logs]
+        return min(exit_counts) > 0 and max(exit_counts) >= ETCD_EXIT_COUNT
+
+    testbed.workload.wait_until(keep_disks_full, f"both etcd members exit, one {ETCD_EXIT_COUNT} times", 0.5)
+    for machine in seeds:
+        machine.disk.set_free_bytes(None)
+    testbed.wait_until_healthy(job)
 
 
 def replace_every_disk(testbed: Testbed) -> None:
@@ -400,6 +424,7 @@ SCENARIOS: dict[str, Scenario] = {
             (crash_during_recovery, ("join",), 4, 2, {}),
             (inject_no_fault, ("join", "dfs"), 6, 3, {}),
             (count_copies_at_commit, ("join",), 6, 3, {}),
+            (fill_majority_of_seed_disks, ("join",), 4, 2, {}),
         ]
     )
     for strategy in strategies

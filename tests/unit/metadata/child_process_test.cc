@@ -21,7 +21,8 @@ int wait_for_status(ChildProcess& process) {
 TEST(ChildProcess, IsKilledWhenItsParentThreadEnds) {
   std::optional<ChildProcess> process;
   std::thread([&] {
-    process.emplace(std::vector<std::string>{"/bin/sleep", "600"}, std::vector<std::string>{}, STDERR_FILENO);
+    process.emplace(std::vector<std::string>{"/bin/sleep", "600"}, std::vector<std::string>{}, STDERR_FILENO,
+                    STDERR_FILENO);
     // The sanitizers turn vfork into fork, so the child may not have asked for the signal yet.
     wait_until([&] {
       std::error_code error;
@@ -38,13 +39,13 @@ TEST(ChildProcess, InheritsNoDescriptorAndOnlyTheGivenEnvironment) {
   ChildProcess process(
       {"/bin/sh", "-c",
        fmt::format("test ! -e /proc/$$/fd/{} && test -z \"$HOME\" && exit $STATUS", descriptor)},
-      {"STATUS=42"}, STDERR_FILENO);
+      {"STATUS=42"}, STDERR_FILENO, STDERR_FILENO);
   close(descriptor);
   EXPECT_EQ(WEXITSTATUS(wait_for_status(process)), 42);
 }
 
 TEST(ChildProcess, ReportsAMissingProgram) {
-  ChildProcess process({"/nonexistent/program"}, {}, STDERR_FILENO);
+  ChildProcess process({"/nonexistent/program"}, {}, STDERR_FILENO, STDERR_FILENO);
   EXPECT_EQ(WEXITSTATUS(wait_for_status(process)), 127);
 }
 

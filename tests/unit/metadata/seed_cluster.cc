@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 constexpr unsigned kFirstPort = 2100;
 constexpr unsigned kPortsPerNode = 8;
 constexpr size_t kSearchedBytesMax = size_t{4} << 20;
+constexpr std::string_view kFailureScriptName = "failure.sh";
 constexpr std::string_view kTestPrefix = "test/";
 
 std::string make_process_host() {
@@ -40,6 +41,16 @@ SeedCluster::SeedCluster(const Options& options)
     options_.credentials =
         issue_host_certificate(load_credentials(options_.directory / "credentials"),
                                {&options_.listen_host, 1}, options_.directory / "host.pem");
+  }
+  if (options.wraps_etcd) {
+    const fs::path wrapper_path = options_.directory / "etcd-wrapper";
+    // The first argument is --name=member-INDEX.
+    std::ofstream(wrapper_path) << fmt::format(
+        "#!/bin/sh\ncd '{}'/\"${{1#--name=}}\"\nif [ -s {} ]; then . ./{}; fi\nexec '{}' \"$@\"\n",
+        options_.directory.string(), kFailureScriptName, kFailureScriptName,
+        make_member_layout(options_).etcd_program.string());
+    fs::permissions(wrapper_path, fs::perms::owner_all);
+    options_.etcd_program = wrapper_path;
   }
   layout_ = make_member_layout(options_);
 }
@@ -149,6 +160,10 @@ void SeedCluster::wait_for_member_value(unsigned member_index, const std::string
     catch_error_code([&] { page = client->read_range({full_key, full_key + '\0'}, kTestRequestTimeout); });
     return find_entry(page.entries, full_key).value == value;
   });
+}
+
+void SeedCluster::set_etcd_failure(unsigned member_index, const std::string& script) const {
+  std::ofstream(get_member_directory(member_index) / kFailureScriptName) << script;
 }
 
 void SeedCluster::save_disk(unsigned member_index) const {

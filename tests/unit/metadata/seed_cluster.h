@@ -25,6 +25,8 @@ class SeedCluster {
     // By member index, the node that supervises the member.
     std::vector<unsigned> member_nodes = {0, 1, 2};
     bool uses_tls = false;
+    // Starts etcd through a shell script, which set_etcd_failure controls.
+    bool wraps_etcd = false;
   };
 
   // Starts no node. The loopback address is unique to this process, so parallel runs share no port.
@@ -60,6 +62,10 @@ class SeedCluster {
   Values read_values();
   // Waits until the member's own copy has `value` for `key`.
   void wait_for_member_value(unsigned member_index, const std::string& key, const std::string& value) const;
+
+  // While `script` is not empty, every start of the member runs it in the member's directory instead of etcd.
+  // Requires Options::wraps_etcd.
+  void set_etcd_failure(unsigned member_index, const std::string& script) const;
 
   // For a stopped member.
   void save_disk(unsigned member_index) const;

@@ -195,6 +195,32 @@ TEST(Supervisor, DiscardsADatabaseThatEtcdCannotOpen) {
   expect_all_members_have(cluster, kNewestValues);
 }
 
+TEST(EtcdMember, FindsTheCauseOfAnExitThatIsMissingFromTheLogFile) {
+  SeedCluster cluster({.wraps_etcd = true});
+  cluster.start_all_nodes();
+  cluster.stop_all_nodes();
+  // As on a disk that was full at the exit, and has free space again when the exit is collected.
+  cluster.set_etcd_failure(0, "echo 'write db: no space left on device' >&2; : > etcd.log; exit 1");
+  EtcdMember member(cluster.get_layout(), 0);
+  for (int exit_count = 0; exit_count < 5; ++exit_count) {
+    member.start_process(std::nullopt);
+    std::optional<std::string> cause;
+    wait_until([&] { return (cause = member.collect_exit()).has_value(); });
+    EXPECT_THAT(cause, testing::Optional(HasSubstr("no space left on device")));
+  }
+  EXPECT_EQ(member.read_log().condition(), LogSummary::READABLE);
+}
+
+TEST(Supervisor, RetriesTheDataOfAMajorityAfterUnexplainedExits) {
+  SeedCluster cluster({.wraps_etcd = true});
+  prepare_lagging_member(cluster, 0, 1);
+  for (const unsigned index : {0, 1}) cluster.set_etcd_failure(index, "exit 2");
+  cluster.start_nodes({0, 1, 2});
+  cluster.wait_for_reason(2, "an operator must decide");
+  for (const unsigned index : {0, 1}) cluster.set_etcd_failure(index, "");
+  expect_all_members_have(cluster, kNewestValues);
+}
+
 TEST(Supervisor, RestartsAKilledEtcd) {
   SeedCluster cluster;
   cluster.start_all_nodes();
