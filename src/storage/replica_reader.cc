@@ -109,8 +109,9 @@ class ReplicaReader::RemoteRead {
     part.replicas.clear();
     const std::string& self = reader_.transport_.get_address();
     std::ranges::remove_copy(part.read.blob->replicas(), std::back_inserter(part.replicas), self);
-    // Different readers start at different replicas.
-    const uint64_t hash = compute_checksum(as_bytes(self), part.read.blob->checksum());
+    // Different readers, and the parts of one large read, start at different replicas.
+    const uint64_t hash =
+        compute_checksum(as_bytes(self), part.read.blob->checksum() + part.read.offset / kBlobPartBytesMax);
     std::ranges::rotate(part.replicas, part.replicas.begin() + select_bucket(hash, part.replicas.size()));
     reader_.selector_.sort_nodes(part.replicas);
   }
