@@ -93,6 +93,7 @@ void MemberSupervisor::publish_stopped_state() {
   report_.Clear();
   *report_.mutable_log() = member_.read_log();
   report_.set_stop_id(draw_nonzero_id());
+  report_.set_exit_count(exit_count_);
   stopped_state_time_ = Clock::now();
   publish_report();
   spdlog::info("metadata.member_stopped member={} log={} last_term={} last_index={}", member_index_,

@@ -100,7 +100,8 @@ StartDecision decide_restart(const MemberReports& reports, std::span<const std::
     return !report || report->log().condition() != LogSummary::READABLE ||
            report->log().etcd_cluster_id() != cluster_id;
   };
-  if (!is_overridden && reports.size() - std::ranges::count_if(reports, is_unusable) < quorum_size) {
+  const size_t usable_count = reports.size() - std::ranges::count_if(reports, is_unusable);
+  if (!is_overridden && usable_count < quorum_size) {
     return {
         {},
         fmt::format("acknowledged writes may be lost, so an operator must decide: a majority has no usable "
@@ -109,17 +110,22 @@ StartDecision decide_restart(const MemberReports& reports, std::span<const std::
         /*lacks_usable_logs=*/true};
   }
 
-  const auto get_rank = [&](uint32_t index) {
+  const auto get_position = [&](uint32_t index) {
     const Report& report = reports[index];
     if (is_unusable(report)) return std::tuple(report.has_value(), uint64_t{0}, uint64_t{0});
     return std::tuple(true, report->log().last_term(), report->log().last_index());
   };
   std::vector<uint32_t> order = list_indexes(reports);
-  std::ranges::stable_sort(order, std::greater(), get_rank);
+  const auto last_position = get_position(std::ranges::max(order, {}, get_position));
+  // A member whose etcd keeps failing, as it does on a full disk, yields to any other that may start instead.
+  std::ranges::stable_sort(order, std::greater(), [&](uint32_t index) {
+    const bool is_usable = !is_unusable(reports[index]);
+    return std::tuple(get_position(index) == last_position, is_usable,
+                      is_usable ? -int64_t{reports[index]->exit_count()} : 0, get_position(index));
+  });
   // Fewer than a quorum of the members that start are behind the first.
-  const auto advanced_count =
-      static_cast<size_t>(std::ranges::count(order, get_rank(order.front()), get_rank));
-  order.resize(std::max(advanced_count, quorum_size));
+  const auto advanced_count = static_cast<size_t>(std::ranges::count(order, last_position, get_position));
+  order.resize(std::max(std::min(advanced_count + quorum_size - 1, usable_count), quorum_size));
   StartPlan plan = make_plan(reports, order);
   plan.set_etcd_cluster_id(cluster_id);
   return {plan};

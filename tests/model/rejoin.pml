@@ -45,8 +45,8 @@ byte seen_position[9];
 byte old_term[3] = NONE;
 
 #define SEEN(reader, member) seen_position[3 * (reader) + (member)]
-#define IS_AHEAD(reader, left, right) \
-  (SEEN(reader, left) > SEEN(reader, right) || (SEEN(reader, left) == SEEN(reader, right) && (left) < (right)))
+/* A tie is decided by figures that the model leaves out, so either member may win it. */
+#define IS_AHEAD(reader, left, right) (SEEN(reader, left) >= SEEN(reader, right))
 #define CAN_REPLICATE(leader, follower) \
   (is_leader[leader] && is_running[follower] && disk[follower].term <= disk[leader].term)
 #define HAS_PLAN_FOR(planner, member) \
@@ -120,15 +120,17 @@ inline withdraw_stop_id(member) {
 #endif
 }
 
-/* Includes `member` if it is the second most advanced, or as advanced as the planner. */
-inline plan_member(planner, member, other) {
+/* Includes `member`, which may be either one. `other` starts too unless both are behind the planner. */
+inline make_plan(planner, member, other) {
+  step[planner] == reread_both && REPORTED_ID(PREVIOUS(planner)) == seen_id[3 * planner + PREVIOUS(planner)] ->
+  planned_stop_id[3 * planner + member] = seen_id[3 * planner + member];
 #ifdef BUG_START_ALL
-  planned_stop_id[3 * planner + member] = seen_id[3 * planner + member]
+  planned_stop_id[3 * planner + other] = seen_id[3 * planner + other];
 #else
-  planned_stop_id[3 * planner + member] =
-      ((IS_AHEAD(planner, member, other) || SEEN(planner, member) == SEEN(planner, planner))
-       -> seen_id[3 * planner + member] : 0)
+  planned_stop_id[3 * planner + other] =
+      ((IS_AHEAD(planner, member, planner) || IS_AHEAD(planner, other, planner)) -> seen_id[3 * planner + other] : 0);
 #endif
+  step[planner] = permitted
 }
 
 /* One commit by the two other members, which admission observes. */
@@ -205,12 +207,8 @@ end:
     step[SELF] == reread_next && REPORTED_ID(NEXT(SELF)) == seen_id[3 * SELF + NEXT(SELF)] ->
     step[SELF] = reread_both
   }
-  :: d_step {
-    step[SELF] == reread_both && REPORTED_ID(PREVIOUS(SELF)) == seen_id[3 * SELF + PREVIOUS(SELF)] ->
-    plan_member(SELF, NEXT(SELF), PREVIOUS(SELF));
-    plan_member(SELF, PREVIOUS(SELF), NEXT(SELF));
-    step[SELF] = permitted
-  }
+  :: d_step { make_plan(SELF, NEXT(SELF), PREVIOUS(SELF)) }
+  :: d_step { make_plan(SELF, PREVIOUS(SELF), NEXT(SELF)) }
 
   /* Starting under another member's plan. */
   :: d_step {

@@ -51,6 +51,7 @@ TEST(StartRule, NoQuorumOfStartedMembersLacksTheMostAdvancedLog) {
       std::vector<size_t> ranks;
       for (size_t rest = code; reports.size() < member_count; rest /= logs.size()) {
         reports.push_back(logs[ranks.emplace_back(rest % logs.size())]);
+        reports.back()->set_exit_count((code + reports.size()) % 3);
       }
       const auto order = get_start_order(reports);
       const size_t readable_count = std::ranges::count_if(ranks, [](size_t rank) { return rank >= 2; });
@@ -63,6 +64,15 @@ TEST(StartRule, NoQuorumOfStartedMembersLacksTheMostAdvancedLog) {
       ASSERT_EQ(ranks[order.front()], std::ranges::max(ranks)) << code;
     }
   }
+}
+
+TEST(StartRule, AFailingMemberYieldsUnlessOnlyItHasTheMostAdvancedLog) {
+  MemberReport failing = make_stopped(2, 8);
+  failing.set_exit_count(1);
+  EXPECT_THAT(get_start_order({failing, make_stopped(2, 5), make_stopped(2, 9)}), ElementsAre(2, 1));
+  EXPECT_THAT(get_start_order({failing, make_stopped(2, 5), make_stopped(2, 8)}), ElementsAre(2, 0, 1));
+  EXPECT_THAT(get_start_order({failing, make_stopped(2, 5), make_stopped(2, 7)}), ElementsAre(0, 2));
+  EXPECT_THAT(get_start_order({failing, kEmpty, make_stopped(2, 9)}), ElementsAre(2, 0));
 }
 
 TEST(StartRule, BootstrapsOnlyIfNoSeedHasData) {

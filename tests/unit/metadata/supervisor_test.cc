@@ -221,6 +221,27 @@ TEST(Supervisor, RetriesTheDataOfAMajorityAfterUnexplainedExits) {
   expect_all_members_have(cluster, kNewestValues);
 }
 
+TEST(Supervisor, TwoMembersEndAnOutageWithoutAThirdWhoseDiskIsFull) {
+  SeedCluster cluster({.wraps_etcd = true});
+  cluster.start_all_nodes();
+  // The disks of members 2 and 1 are saved in this order, so member 1 has the second most advanced log.
+  for (const unsigned index : {2, 1}) {
+    const std::string value = std::to_string(index);
+    cluster.write_value("saved", value);
+    cluster.wait_for_member_value(index, "saved", value);
+    cluster.stop_node(index);
+    cluster.save_disk(index);
+    cluster.start_all_nodes();
+  }
+  cluster.write_value("saved", "0");
+  cluster.wait_for_member_value(0, "saved", "0");
+  cluster.stop_all_nodes();
+  for (const unsigned index : {2, 1}) cluster.restore_disk(index);
+  cluster.set_etcd_failure(1, "echo 'no space left on device' >&2; exit 1");
+  cluster.start_nodes({0, 1, 2});
+  EXPECT_EQ(cluster.read_values(), Values({{"saved", "0"}}));
+}
+
 TEST(Supervisor, RestartsAKilledEtcd) {
   SeedCluster cluster;
   cluster.start_all_nodes();
