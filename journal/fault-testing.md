@@ -67,6 +67,8 @@ Each needed more than one line, or another line than expected:
 | `04b24fb` | Seeds 57 and 80 to 299 | Seed 289 failed |
 | `48284ce` | Seeds 0 to 299 | All passed; `metadata.data_discarded` was the only crash point not hit |
 | `fb8adea` | Seeds 0 to 299 and the scenarios | All passed; `metadata.outcome_unknown` was the only crash point not hit |
+| `c8c7f4c` | The same | Seed 181 failed; see below |
+| `ac74320` | The same | All passed |
 
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
@@ -81,7 +83,7 @@ left on device`, and their supervisors later reported `log=damaged`. The third m
 The cause: the supervisor recognized a full disk by etcd's message in `etcd.log`, which is on that same disk. Once the
 file's last block is full, no message fits. Three exits then looked unexplained, which marked the intact data as damaged
 until the node restarted. The timing dependence was the room left in that block. `fill_majority_of_seed_disks` pads the
-file to a block boundary, and the old program then reported `log=damaged` in 4 of 4 runs.
+file to a block boundary, and the old program then reported `log=damaged` in 5 of 5 runs.
 
 | Option | Verdict |
 |---|---|
@@ -95,6 +97,15 @@ A false verdict is more than lost availability: it uses up the one disk failure 
 
 | Test | Without the fixes | With them |
 |---|---|---|
-| `fill_majority_of_seed_disks` | Failed 4 of 4 (`c8c7f4c`) | Passed |
+| `fill_majority_of_seed_disks` | Failed 5 of 5 (`c8c7f4c`) | Passed 5 of 5 |
 | `FindsTheCauseOfAnExitThatIsMissingFromTheLogFile` | Failed (`ac74320`) | Passed |
 | `RetriesTheDataOfAMajorityAfterUnexplainedExits` | Timed out after 60 s (`ac74320`) | Passed |
+
+The scenario first waited for four exits of both members, and timed out once with the fix. With no quorum, every plan
+had started the two most advanced logs, so the third member never ran again. The scenario now waits for one exit of each
+and four of either, which still fails on the old program.
+
+That run showed a second bug. Had only the third member's disk been freed, the plans would have kept choosing the one that
+was still full, although two healthy members could form a quorum. The safety argument allows any minority of members that
+are behind, so the plan now prefers those whose etcd has failed least often. The model now lets the planner choose either,
+and still finds no violation. `TwoMembersEndAnOutageWithoutAThirdWhoseDiskIsFull` timed out before the change.

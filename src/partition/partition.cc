@@ -5,6 +5,7 @@
 #include "partition/piece_pass.h"
 #include "partition/ranking.h"
 #include "partition/search_plan.h"
+#include "storage/content_checksum.h"
 
 namespace roundtrip {
 namespace {
@@ -81,12 +82,13 @@ void store_piece(WorkerContext& context, const PartitionRequest& request, uint32
   if (const auto entry = request.preferred_nodes().find(index); entry != request.preferred_nodes().end()) {
     nodes.assign(entry->second.addresses().begin(), entry->second.addresses().end());
   }
-  const auto writer = context.blobs.create_blob(fmt::format("piece-{}", index), nodes);
-  write_graph_piece(piece, *writer);
+  ContentChecksumWriter writer(context.blobs.create_blob(fmt::format("piece-{}", index), nodes));
+  write_graph_piece(piece, writer);
   PieceRecord& record = *result.add_pieces();
   record.set_index(index);
   record.set_memory_bytes(get_memory_bytes(piece));
-  *record.mutable_blob() = writer->finish();
+  record.set_content_checksum(writer.get_checksum());
+  *record.mutable_blob() = writer.finish();
 }
 
 void write_pieces(WorkerContext& context, const PartitionRequest& request, const RankedShard& shard,

@@ -15,6 +15,8 @@ namespace roundtrip {
 
 struct PartitionOptions {
   uint32_t partition_count = 1;
+  // A multiple of partition_count, or 0 to choose it from the sizes of the graph and the memory.
+  uint32_t piece_count = 0;
   // Returns the nodes that should store a piece. Empty for the default placement.
   std::function<std::vector<std::string>(uint32_t piece_index, uint32_t piece_count)> place_piece;
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.

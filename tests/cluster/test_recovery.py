@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import signal
 import threading
 
@@ -98,6 +99,35 @@ def test_every_node_killed_in_mid_search(own_cluster, long_search):
         segments = recorder.list_segments()
         own_cluster.kill_all_nodes()
         own_cluster.start()
+        check_recovered_job(own_cluster, recorder, segments, expected)
+
+
+@pytest.mark.sanitized
+def test_destroyed_pieces_and_table_are_recomputed_once_the_input_is_back(own_cluster, long_search, tmp_path):
+    directory, expected = long_search
+    input_directory = shutil.copytree(directory, tmp_path / "input")
+    node = own_cluster.list_nodes()[0]
+    own_cluster.client.submit_job(JOB, input_directory, partitions=2)
+    with own_cluster.connect_api(node) as api:
+        recorder = StatusRecorder(api)
+        recorder.wait_for_committed_cycles()
+        segments = recorder.list_segments()
+        own_cluster.kill_all_nodes()
+        for pattern in ("*+piece-1.blob", "*+components-0.blob"):
+            paths = list(own_cluster.data_directory.glob(f"*/blobs/{pattern}"))
+            assert len(paths) >= 2, pattern
+            for path in paths:
+                path.unlink()
+        input_directory.rename(tmp_path / "moved")
+        own_cluster.start()
+
+        status = recorder.wait_for_status(
+            lambda status: "recomputing them has failed" in (status["reason"] or ""),
+            "the job lacks its input",
+        )
+        assert (status["state"], status["missing_partitions"]) == ("stalled", [1])
+        assert str(input_directory) in status["reason"]
+        (tmp_path / "moved").rename(input_directory)
         check_recovered_job(own_cluster, recorder, segments, expected)
 
 

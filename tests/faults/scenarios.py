@@ -4,8 +4,10 @@ import contextlib
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
+from tests.faults.disk import flip_bit
 from tests.faults.history import PHASES, Event
 from tests.faults.injection import Injection
 from tests.faults.machine import Machine
@@ -116,6 +118,63 @@ def cut_off_partition(testbed: Testbed) -> None:
         time.sleep(HOLD_SECONDS)
         for machine in others:
             testbed.workload.request_until_answered("cycles", job, machine.endpoint)
+
+
+def require_recomputation(testbed: Testbed, job: str) -> None:
+    set_sync_delay(testbed, testbed.setup.sync_delay_microseconds)
+    testbed.workload.wait_for_progress(job)
+    logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
+    assert f"job_checkpoint_replaced job={job} " in logs, f"{job} is complete without a recomputation"
+
+
+def list_job_files(testbed: Testbed, job: str, blob_name: str) -> list[Path]:
+    pattern = f"{testbed.recorder.statuses[job]['job_id']}*+{blob_name}.blob"
+    paths = [path for machine in testbed.machines for path in machine.disk.list_blob_files(pattern)]
+    assert paths, f"no disk has {pattern}"
+    return paths
+
+
+@contextlib.contextmanager
+def stop_cluster(testbed: Testbed, crash_point: str = "") -> Iterator[None]:
+    testbed.kill_machines(testbed.machines)
+    yield
+    for machine in testbed.machines:
+        machine.start(crash_point)
+
+
+def destroy_graph_blobs(testbed: Testbed) -> None:
+    """In a search, a shard of the component table vanishes under running nodes, and a piece in an outage."""
+    job, _ = start_slow_search(testbed)
+    for path in list_job_files(testbed, job, "components-0"):
+        path.unlink()
+    wait_for_status(
+        testbed,
+        job,
+        testbed.machines[0],
+        "a lookup finds the loss",
+        lambda status: "destroyed" in (status["reason"] or ""),
+    )
+    require_recomputation(testbed, job)
+
+    job, _ = start_slow_search(testbed)
+    crash_point = "cluster.after_checkpoint_replacement"
+    with stop_cluster(testbed, crash_point):
+        for path in list_job_files(testbed, job, "piece-0"):
+            path.unlink()
+    require_recomputation(testbed, job)
+    testbed.wait_for_crash(crash_point)
+
+
+def corrupt_checkpoints(testbed: Testbed) -> None:
+    """All copies of a blob that the running phase reads have the same bit flipped. Only a read finds that."""
+    for phase, name in (("scc", "in-edges-0"), ("partition", "accounts-1"), ("partition", "component-ids-0")):
+        set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+        job = testbed.submit_job()
+        testbed.workload.wait_for_progress(job, PHASES.index(phase))
+        with stop_cluster(testbed):
+            for path in list_job_files(testbed, job, name):
+                flip_bit(path, random.Random(0))
+        require_recomputation(testbed, job)
 
 
 def cut_off_segment(testbed: Testbed) -> None:
@@ -425,6 +484,8 @@ SCENARIOS: dict[str, Scenario] = {
             (inject_no_fault, ("join", "dfs"), 6, 3, {}),
             (count_copies_at_commit, ("join",), 6, 3, {}),
             (fill_majority_of_seed_disks, ("join",), 4, 2, {}),
+            (destroy_graph_blobs, ("join", "dfs"), 5, 2, {}),
+            (corrupt_checkpoints, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
         ]
     )
     for strategy in strategies

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/blob_catalog.h"
@@ -48,6 +49,9 @@ class CoordinatorContext {
   // The open attempts, with the progress that each of their nodes has reported.
   std::map<std::string, std::map<NodeIndex, double>> progress_by_attempt;
   uint64_t job_list_version = 1;
+  // The committed blobs that repair cannot restore: every known copy is destroyed, not merely unreachable.
+  // Only a node that has not reported in this epoch may have another.
+  std::set<std::string> lost_blob_ids;
 
  private:
   uint64_t attempt_count_ = 0;

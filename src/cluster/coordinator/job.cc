@@ -3,17 +3,19 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <ranges>
+
+#include "cluster/coordinator/item_list.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr size_t kNamedItemCountMax = 16;
-
-template <class Items>
-std::string format_items(const Items& items) {
-  return fmt::format("{}{}", fmt::join(items | std::views::take(kNamedItemCountMax), ", "),
-                     items.size() > kNamedItemCountMax ? ", ..." : "");
+void visit_graph_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit) {
+  for (const SccResult& result : checkpoint.components()) {
+    visit(result.component_table(), BlobKind::kComponentTable, 0);
+  }
+  for (const PieceRecord& piece : checkpoint.partition().pieces()) {
+    visit(piece.blob(), BlobKind::kPiece, piece.index() % checkpoint.partition().layout().partition_count());
+  }
 }
 
 }  // namespace
@@ -38,13 +40,13 @@ void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& 
   }
 }
 
+void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit) {
+  if (!checkpoint.has_partition()) visit_checkpoint_blobs(checkpoint, visit);
+  visit_graph_blobs(checkpoint, visit);
+}
+
 void visit_result_blobs(const Job& job, const BlobVisitor& visit) {
-  for (const SccResult& result : job.checkpoint.components()) {
-    visit(result.component_table(), BlobKind::kComponentTable, 0);
-  }
-  for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
-    visit(piece.blob(), BlobKind::kPiece, job.get_partition_index(piece));
-  }
+  visit_graph_blobs(job.checkpoint, visit);
   for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
     for (const TaskCommit& commit : range.commits) {
       if (commit.result().has_segment()) visit(commit.result().segment(), BlobKind::kSegment, 0);
@@ -59,6 +61,9 @@ void MissingBlobs::operator()(const BlobRef& blob, BlobKind kind, uint32_t parti
   } else {
     other_blob_ids_.push_back(blob.id());
   }
+  // The blob's own list names its writers, which are no use once they have reported that it is gone.
+  const auto entry = catalog_.get_entries().find(blob.id());
+  if (entry != catalog_.get_entries().end() && entry->second.copies.empty()) return;
   BlobRef located = blob;
   catalog_.refresh_replicas(located);
   stall_.missing_nodes.insert(located.replicas().begin(), located.replicas().end());
@@ -71,8 +76,9 @@ std::optional<Stall> MissingBlobs::make_stall() const {
   if (!other_blob_ids_.empty()) subjects.push_back("blobs " + format_items(other_blob_ids_));
   if (subjects.empty()) return std::nullopt;
   Stall stall = stall_;
-  stall.reason = fmt::format("no replica is reachable for {}; waiting for the nodes {}",
-                             fmt::join(subjects, " and "), format_items(stall.missing_nodes));
+  stall.reason = fmt::format("no replica is reachable for {}", fmt::join(subjects, " and "));
+  if (!stall.missing_nodes.empty())
+    stall.reason += "; waiting for the nodes " + format_items(stall.missing_nodes);
   return stall;
 }
 

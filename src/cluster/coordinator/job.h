@@ -45,6 +45,8 @@ struct Job {
   SearchForecast forecast;
   std::map<std::string, NodeUsage> usage_by_node;
   std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
+  // Only in the copy of a job whose phases run again: they must repeat this one's shard count and layout.
+  const JobCheckpoint* original_checkpoint = nullptr;
 
   const std::string& get_id() const { return record.job_id(); }
   const JobSpec& get_spec() const { return checkpoint.spec(); }
@@ -59,6 +61,8 @@ using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint3
 
 // The blobs of ingest and of the SCC phase that only the next phases read.
 void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
+// The blobs of ingest, SCC and partition that `checkpoint` has not superseded.
+void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
 // The component table, the pieces and the segments, as far as they are committed.
 void visit_result_blobs(const Job& job, const BlobVisitor& visit);
 

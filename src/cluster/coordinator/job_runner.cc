@@ -17,6 +17,7 @@ void JobRunner::advance_jobs() {
       if (context_.running_job == nullptr) return;
       context_.running_job->is_running = true;
       charged_time_ = context_.get_time_seconds();
+      losses_.emplace(context_, *context_.running_job);
     }
     Job& job = *context_.running_job;
     if (!advance_job(job)) return;
@@ -30,12 +31,14 @@ void JobRunner::advance_jobs() {
 void JobRunner::stop_job(Job& job) {
   if (context_.running_job != &job) return;
   step_.reset();
+  losses_.reset();
   context_.running_job = nullptr;
   job.is_running = false;
   job.stall.reset();
   job.forecast = {};
   job.serving_nodes.clear();
-  was_stalled_ = false;
+  is_recomputing_ = false;
+  step_stall_.reset();
 }
 
 std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
@@ -49,21 +52,35 @@ bool JobRunner::advance_job(Job& job) {
   const double now = context_.get_time_seconds();
   PhaseCost& cost = job.get_phase_cost();
   cost.set_seconds(cost.seconds() + now - std::exchange(charged_time_, now));
+  job.stall = step_stall_;
   try {
-    while (!is_terminal_state(job.record.state())) {
-      if (!step_) step_ = create_step(job);
-      if (!step_->advance_step()) break;
-      step_.reset();
-      job.stall.reset();
-    }
+    advance_steps(job);
   } catch (const Error& error) {
     context_.jobs.change_state(job, JOB_FAILED, error);
   }
-  if (std::exchange(was_stalled_, job.stall.has_value()) != job.stall.has_value()) {
-    spdlog::warn("job_stall job={} is_stalled={} reason=\"{}\"", job.get_spec().name(), was_stalled_,
+  const bool was_stalled = std::exchange(step_stall_, job.stall).has_value();
+  if (job.stall) losses_->explain_stall(*job.stall);
+  if (was_stalled != job.stall.has_value()) {
+    spdlog::warn("job_stall job={} is_stalled={} reason=\"{}\"", job.get_spec().name(), !was_stalled,
                  job.stall ? job.stall->reason : "");
   }
   return is_terminal_state(job.record.state());
+}
+
+void JobRunner::advance_steps(Job& job) {
+  if (std::unique_ptr<JobStep> recomputation =
+          is_recomputing_ ? nullptr : losses_->try_create_recomputation()) {
+    step_ = std::move(recomputation);
+    is_recomputing_ = true;
+    job.serving_nodes.clear();
+  }
+  while (!is_terminal_state(job.record.state())) {
+    if (!step_) step_ = create_step(job);
+    if (!step_->advance_step()) return;
+    step_.reset();
+    is_recomputing_ = false;
+    job.stall.reset();
+  }
 }
 
 }  // namespace roundtrip

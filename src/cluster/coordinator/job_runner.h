@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/context.h"
 #include "cluster/coordinator/job_step.h"
+#include "cluster/coordinator/loss_handler.h"
 
 namespace roundtrip {
 
@@ -20,11 +21,15 @@ class JobRunner {
   std::unique_ptr<JobStep> create_step(Job& job);
   // Returns true if the job has ended.
   bool advance_job(Job& job);
+  void advance_steps(Job& job);
 
   CoordinatorContext& context_;
+  // These belong to the running job.
+  std::optional<LossHandler> losses_;
   std::unique_ptr<JobStep> step_;
+  bool is_recomputing_ = false;
+  std::optional<Stall> step_stall_;  // Job::stall as the step has set it
   double charged_time_ = 0;
-  bool was_stalled_ = false;
 };
 
 }  // namespace roundtrip

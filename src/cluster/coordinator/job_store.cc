@@ -10,7 +10,9 @@
 namespace roundtrip {
 namespace {
 
+// A record keeps the first version unless its checkpoint is replaced, which that version cannot express.
 constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
@@ -34,16 +36,21 @@ Record parse_record(const std::string& key, const std::string& bytes) {
   return record;
 }
 
+bool has_known_format(const JobRecord& record) {
+  return record.format_version() >= kFormatVersion &&
+         record.format_version() <= kReplacedCheckpointFormatVersion;
+}
+
 void check_format_version(const JobRecord& record) {
-  if (record.format_version() != kFormatVersion) {
-    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads version {}",
-                record.job_id(), record.format_version(), kFormatVersion);
+  if (!has_known_format(record)) {
+    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
+                record.job_id(), record.format_version(), kFormatVersion, kReplacedCheckpointFormatVersion);
   }
 }
 
 JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord& record) {
   std::string bytes;
-  for (uint32_t index = 0; index < record.chunk_count(); ++index) {
+  for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index) {
     const std::string key = get_chunk_key(record.job_id(), index);
     const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
     if (entry == entries.end() || entry->key != key) {
@@ -139,13 +146,14 @@ JobManifest JobStore::make_manifest(const Job& job) const {
 }
 
 bool JobStore::try_import_job(const JobManifest& manifest) {
-  if (manifest.magic() != kManifestMagic || manifest.record().format_version() != kFormatVersion ||
+  if (manifest.magic() != kManifestMagic || !has_known_format(manifest.record()) ||
       jobs_.contains(manifest.record().job_id())) {
     return false;
   }
   JobRecord record = manifest.record();
   record.clear_manifest();
   record.set_is_imported(true);
+  record.set_first_chunk_index(0);
   record.set_chunk_count(0);
   // The nodes cannot tell whether an unfinished job was cancelled later, so the operator resumes it.
   if (!is_terminal_state(record.state())) record.set_state(JOB_CANCELLED);
@@ -174,6 +182,29 @@ void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase p
   queue_chunks(job, part);
   queue_record(job, "phase_commit");
   spdlog::info("job_checkpoint job={} phase={}", job.get_spec().name(), get_phase_name(phase));
+}
+
+void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
+  std::set<std::string> old_ids;
+  visit_phase_blobs(job.checkpoint,
+                    [&](const BlobRef& blob, BlobKind, uint32_t) { old_ids.insert(blob.id()); });
+  job.checkpoint = std::move(checkpoint);
+  visit_phase_blobs(job.checkpoint, [&](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+    if (old_ids.erase(blob.id()) == 0) catalog_.commit_blob(blob, kind, partition_index);
+  });
+  for (const std::string& id : old_ids) catalog_.release_blob(id);
+
+  JobRecord& record = job.record;
+  const uint32_t old_first_index = record.first_chunk_index();
+  record.set_format_version(kReplacedCheckpointFormatVersion);
+  record.set_first_chunk_index(record.chunk_count());
+  queue_chunks(job, job.checkpoint);
+  queue_record(job, "checkpoint_replacement");
+  for (uint32_t index = old_first_index; index < record.first_chunk_index(); ++index) {
+    environment_.queue_transaction(Transaction().delete_key(get_chunk_key(job.get_id(), index)),
+                                   "chunk_deletion");
+  }
+  spdlog::info("job_checkpoint_replaced job={} blob_count={}", job.get_spec().name(), old_ids.size());
 }
 
 TaskId JobStore::commit_task(Job& job, TaskId task_id, SearchResult result) {
@@ -265,16 +296,10 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
     visit_checkpoint_blobs(job.checkpoint, [this](const BlobRef& blob, BlobKind, uint32_t) {
       catalog_.release_blob(blob.id());
     });
-  } else {
-    visit_checkpoint_blobs(
-        part, [this](const BlobRef& blob, BlobKind kind, uint32_t) { catalog_.commit_blob(blob, kind); });
   }
-  for (const SccResult& result : part.components()) {
-    catalog_.commit_blob(result.component_table(), BlobKind::kComponentTable);
-  }
-  for (const PieceRecord& piece : part.partition().pieces()) {
-    catalog_.commit_blob(piece.blob(), BlobKind::kPiece, job.get_partition_index(piece));
-  }
+  visit_phase_blobs(part, [this](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+    catalog_.commit_blob(blob, kind, partition_index);
+  });
 }
 
 void JobStore::apply_task_commit(Job& job, const TaskCommit& commit) {

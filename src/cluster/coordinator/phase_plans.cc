@@ -34,9 +34,12 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
   const ClusterShape shape = placement.get_shape();
   const uint32_t slot_count = get_phase_slot_count(shape.thread_count, shape.work_memory_bytes);
   const uint32_t worker_count_max = shape.node_count * slot_count;
-  const uint32_t worker_count = select_ingest_worker_count(
-      input, worker_count_max,
-      divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
+  const uint32_t worker_count =
+      job.original_checkpoint != nullptr
+          ? job.original_checkpoint->ingest().shards_size()
+          : select_ingest_worker_count(
+                input, worker_count_max,
+                divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
 
   std::vector<std::vector<NodeIndex>> preferred_nodes;
   for (const std::string& reader :
@@ -90,13 +93,18 @@ void plan_partition_workers(const CoordinatorContext& context, const Job& job, c
   std::vector<SccResult> components = copy_to_vector(job.checkpoint.components());
   for (SccResult& result : components) context.catalog.refresh_replicas(*result.mutable_component_ids());
   const ComponentTotals totals = merge_scc_results(components);
-  const SearchShape shape = plan_search(job.get_spec(), estimate_ranked_graph_bytes(shards, totals),
-                                        totals.cyclic_edge_count(), placement.get_shape());
+  const GraphLayout original =
+      job.original_checkpoint != nullptr ? job.original_checkpoint->partition().layout() : GraphLayout();
+  const SearchShape shape = original.partition_count() > 0
+                                ? SearchShape{original.partition_count()}
+                                : plan_search(job.get_spec(), estimate_ranked_graph_bytes(shards, totals),
+                                              totals.cyclic_edge_count(), placement.get_shape());
   const uint32_t host_count = select_search_node_count(
       estimate_search_cpu_seconds(totals.cyclic_edge_count(), job.get_spec().max_length()),
       shape.partition_count, placement.get_shape());
   const PartitionOptions options{
       .partition_count = shape.partition_count,
+      .piece_count = original.piece_count(),
       .place_piece =
           [&](uint32_t piece, uint32_t piece_count) {
             return placement.place_piece(piece, piece_count, shape.partition_count, host_count);

@@ -23,13 +23,20 @@ bool reads_local_files(const Job& job) {
 }  // namespace
 
 bool PhaseRunner::advance_step() {
+  // A listed copy of a file may have gone with its node's disk while another exists, so list them again.
+  if (!attempt_ && retries_.can_retry() && reads_local_files(job_) && retries_.make_stall() &&
+      retries_.make_stall()->code == ErrorCode::kUnavailable) {
+    context_.jobs.discard_input(job_);
+    return true;
+  }
+  const std::optional<JobCheckpoint> part = advance_phase();
+  if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
+  return part.has_value();
+}
+
+std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
   if (attempt_ && attempt_->poll_completion()) {
-    if (!attempt_->get_failure()) {
-      const JobPhase phase = job_.record.phase();
-      context_.jobs.commit_checkpoint(job_, merge_phase_results(phase, attempt_->get_results()),
-                                      static_cast<JobPhase>(phase + 1));
-      return true;
-    }
+    if (!attempt_->get_failure()) return merge_phase_results(job_.record.phase(), attempt_->get_results());
     handle_failure();
   }
   if (attempt_) {
@@ -37,15 +44,8 @@ bool PhaseRunner::advance_step() {
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
     replace_slow_node();
   }
-  if (attempt_ || !retries_.can_retry()) return false;
-  // A listed copy of a file may have gone with its node's disk while another exists, so list them again.
-  if (reads_local_files(job_) && retries_.make_stall() &&
-      retries_.make_stall()->code == ErrorCode::kUnavailable) {
-    context_.jobs.discard_input(job_);
-    return true;
-  }
-  start_attempt();
-  return false;
+  if (!attempt_ && retries_.can_retry()) start_attempt();
+  return std::nullopt;
 }
 
 void PhaseRunner::replace_slow_node() {

@@ -13,6 +13,8 @@ class PhaseRunner : public JobStep {
   PhaseRunner(CoordinatorContext& context, Job& job) : context_(context), job_(job), retries_(context) {}
 
   bool advance_step() override;
+  // The same without changing the job's record: returns what a successful attempt adds to the checkpoint.
+  std::optional<JobCheckpoint> advance_phase();
 
  private:
   void start_attempt();

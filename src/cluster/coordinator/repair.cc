@@ -26,6 +26,9 @@ constexpr unsigned kCopiesPerTargetMax = 2;
 // Bounds the work of one call; blobs that find no free target go to the back of the queue.
 constexpr size_t kSelectionsPerCallMax = 64;
 constexpr double kFailedTargetSeconds = 3;
+// A copy may be missing from an inventory that was taken while it was written, so a loss must last this many
+// heartbeat intervals.
+constexpr double kLossConfirmationIntervals = 4;
 
 }  // namespace
 
@@ -108,12 +111,14 @@ void Repairer::scan_catalog() {
                 [this](const std::string& id) { return !context_.progress_by_attempt.contains(id); });
   under_replicated_count_ = 0;
   unreachable_count_ = 0;
+  std::vector<std::string_view> irreparable_ids;
   for (const auto& [id, entry] : context_.catalog.get_entries()) {
     if (entry.kind == BlobKind::kUncommitted) continue;
     const CopyCounts counts = count_copies(entry, 0);
     if (counts.safe >= (entry.kind == BlobKind::kCheckpoint ? required_count : full_count)) continue;
     ++under_replicated_count_;
     unreachable_count_ += counts.live == 0;
+    if (counts.live == 0 && is_beyond_repair(id, entry)) irreparable_ids.push_back(id);
     if (counts.safe < required_count) {
       for (const CatalogEntry::Copy& copy : entry.copies) undrained_nodes_.insert(copy.node);
     }
@@ -127,6 +132,29 @@ void Repairer::scan_catalog() {
                count_copies(entry, kTopUpGraceSeconds).expected < full_count) {
       queued_ids_.push_back(id);
     }
+  }
+  update_lost_blobs(irreparable_ids);
+}
+
+// By decommissioning a node that is down, the operator gives up its disk.
+bool Repairer::is_beyond_repair(const std::string& id, const CatalogEntry& entry) const {
+  const auto is_given_up = [this](const CatalogEntry::Copy& copy) {
+    return context_.membership[copy.node].record.is_decommissioned();
+  };
+  return std::ranges::all_of(entry.copies, is_given_up) && !copying_ids_.contains(id) &&
+         list_sources(id, entry).empty();
+}
+
+void Repairer::update_lost_blobs(const std::vector<std::string_view>& irreparable_ids) {
+  const double now = context_.get_time_seconds();
+  const double delay_seconds =
+      kLossConfirmationIntervals * context_.membership.get_heartbeat_interval_seconds();
+  std::map<std::string, double> previous_times = std::exchange(irreparable_time_by_id_, {});
+  context_.lost_blob_ids.clear();
+  for (const std::string_view id : irreparable_ids) {
+    const auto& [key, time] = *previous_times.try_emplace(std::string(id), now).first;
+    irreparable_time_by_id_.emplace(key, time);
+    if (now >= time + delay_seconds) context_.lost_blob_ids.insert(key);
   }
 }
 
@@ -143,8 +171,12 @@ std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const Catal
     });
   }
   if (sources.empty()) {
-    std::ranges::copy_if(entry.former_holders, std::back_inserter(sources),
-                         [this](NodeIndex node) { return context_.membership[node].is_up; });
+    const std::string_view job_id = std::string_view(id).substr(0, id.find('/'));
+    // Unlike a node with a corrupt copy, one whose disk was wiped has no file left.
+    std::ranges::copy_if(entry.former_holders, std::back_inserter(sources), [&](NodeIndex node) {
+      const Member& member = context_.membership[node];
+      return member.is_up && std::ranges::count(member.jobs_of_dropped_copies, job_id) > 0;
+    });
   }
   return sources;
 }

@@ -1,5 +1,6 @@
 // Restores the number of copies of committed blobs. A blob that has fewer than a commit requires is repaired
-// at once; the third copy of a cluster of several machines waits until no job runs.
+// at once; the third copy of a cluster of several machines waits until no job runs. Also maintains
+// CoordinatorContext::lost_blob_ids.
 #pragma once
 
 #include <deque>
@@ -34,6 +35,8 @@ class Repairer {
   };
 
   void scan_catalog();
+  bool is_beyond_repair(const std::string& id, const CatalogEntry& entry) const;
+  void update_lost_blobs(const std::vector<std::string_view>& irreparable_ids);
   CopyCounts count_copies(const CatalogEntry& entry, double grace_seconds) const;
   std::vector<NodeIndex> list_sources(const std::string& id, const CatalogEntry& entry) const;
   std::optional<NodeIndex> select_target(const std::string& id, const CatalogEntry& entry) const;
@@ -49,6 +52,7 @@ class Repairer {
   std::set<std::string> copying_ids_;
   std::map<NodeIndex, unsigned> copy_count_by_target_;
   std::map<NodeIndex, double> retry_time_by_target_;
+  std::map<std::string, double> irreparable_time_by_id_;  // since when
   std::set<NodeIndex> undrained_nodes_;
   std::set<std::string> draining_attempt_ids_;
   uint64_t under_replicated_count_ = 0;

@@ -164,6 +164,7 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
     *result.mutable_scc()->mutable_component_ids() = write_checkpoint("ids");
     if (request.worker_index() == 0) {
       ComponentTotals& totals = *result.mutable_scc()->mutable_totals();
+      totals.set_component_digest(component_digest);
       totals.set_account_count(kSimulatedVertexCount);
       totals.set_cyclic_vertex_count(kSimulatedVertexCount);
       totals.set_cyclic_edge_count(kSimulatedEdgeCount);
@@ -191,6 +192,9 @@ PartitionResult SimulatedNodes::build_pieces(SimulatedNode& node, const RunWorke
     piece.set_index(index);
     piece.set_memory_bytes(kGraphBytes / request.piece_count());
     *piece.mutable_blob() = write_blob(node, get_blob_id(command, "piece", index), candidates);
+    // As in the real phase, the ranks depend on the worker count.
+    piece.set_content_checksum(mix_bits(edge_digest + mix_bits(command.worker_addresses_size())) +
+                               request.piece_count());
   }
   if (worker_request.worker_index() > 0) return result;
   GraphLayout& layout = *result.mutable_layout();

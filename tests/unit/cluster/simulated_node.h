@@ -59,6 +59,9 @@ class SimulatedNodes {
 
   // Planted behavior.
   std::optional<Error> ingest_error;
+  // Changing these changes the component digest and the pieces' checksums.
+  uint64_t component_digest = 1;
+  uint64_t edge_digest = 1;
   size_t synced_copy_count = 2;
   uint64_t segment_bytes_per_cycle = 10;
   double planned_cycle_count = kSimulatedVertexCount;
