@@ -2,19 +2,21 @@
 
 Each run starts a new cluster, whose start-up is not timed. A RUN line describes one run. A RESULT line has
 the medians of one scenario and program, and ends with median_seconds, the time from submit to complete.
+With --sweep-partitions, a SWEEP line compares the planner's partition count with the best.
 """
 
 import argparse
 import dataclasses
 import json
+import math
 import os
 import signal
 import sys
 import tempfile
 from pathlib import Path
 
-from bench import peers, reads, report
-from bench.job import check_streamed_output, measure_job
+from bench import peers, reads, report, sweep
+from bench.job import JobRefusedError, check_streamed_output, measure_job
 from bench.scenarios import SCENARIOS, Scenario
 from bench.workloads import UsageError, Workload, WorkloadSource
 from tests.harness.cluster import LocalCluster
@@ -38,6 +40,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--check-output", action="store_true", help="also stream the results through check_output")
     add("--reference", metavar="measure|SECONDS", help="R, the reference's search CPU time, for ratio_to_r")
     add("--timeout", type=float, default=3600, help="seconds after which a job or a command fails")
+    add("--peer-timeout", type=float, default=600, help="seconds after which a peer's time is inf")
+    add(
+        "--sweep-partitions",
+        type=int,
+        nargs="+",
+        metavar="G",
+        help="run with each partition count and with the planner's",
+    )
     add("--json", type=Path, help="append each run, with its full status, to this file as a JSON line")
     override = parser.add_argument_group("overrides of the scenario's settings").add_argument
     for name in ("--workload", "--node-memory", "--strategy"):
@@ -53,7 +63,21 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"unknown scenario {', '.join(sorted(unknown))}; choose from {', '.join(SCENARIOS)}")
     if arguments.repeats < 1:
         parser.error(f"--repeats must be at least 1, got {arguments.repeats}")
+    if arguments.sweep_partitions and (
+        min(arguments.sweep_partitions) < 1 or arguments.partitions is not None
+    ):
+        parser.error("--sweep-partitions takes counts of at least 1, and excludes --partitions")
     return arguments
+
+
+@dataclasses.dataclass
+class Variant:
+    """One of the configurations of a scenario that run alternately."""
+
+    program: Program
+    scenario: Scenario
+    label: JsonObject
+    runs: list[JsonObject] = dataclasses.field(default_factory=list)
 
 
 class Benchmark:
@@ -67,35 +91,57 @@ class Benchmark:
         self._checker = self._source.build_tool("check_output") if arguments.check_output else None
         self._cores = sorted(os.sched_getaffinity(0))
         self._fault_free_seconds: dict[tuple[Path, Scenario], float] = {}
+        self._timed_out_peers: set[tuple[str, Path, int]] = set()
         arguments.work_dir.mkdir(parents=True, exist_ok=True)
 
-    def run_scenario(self, name: str) -> list[JsonObject]:
-        """Return one summary per program."""
+    def run_scenario(self, name: str) -> list[str]:
+        """Return the RESULT and SWEEP lines."""
         scenario = self._apply_overrides(SCENARIOS[name])
         os.sched_setaffinity(0, self._cores)
         workload = self._source.prepare_workload(scenario.workload, scenario.max_length)
         os.sched_setaffinity(0, self._cores[: scenario.cores])
         reference_seconds = self._get_reference_seconds(workload)
-        labels = [
-            {"scenario": name, "workload": workload.name, "program": os.path.relpath(program.path)}
-            for program in self._programs
-        ]
-        runs: list[list[JsonObject]] = [[] for _ in self._programs]
+        label = {"scenario": name, "workload": workload.name}
+        variants_by_program = [self._list_variants(program, scenario, label) for program in self._programs]
         for _ in range(self._arguments.repeats):
-            for program, label, program_runs in zip(self._programs, labels, runs, strict=True):
-                figures = self._measure_run(program, scenario, workload, reference_seconds)
-                program_runs.append(figures)
-                report.print_run(label, figures)
-                if self._arguments.json:
-                    with self._arguments.json.open("a") as file:
-                        print(
-                            json.dumps(label | {"settings": dataclasses.asdict(scenario)} | figures),
-                            file=file,
-                        )
-        summaries = [report.summarize_runs(program_runs) for program_runs in runs]
-        for label, summary in zip(labels[1:], summaries[1:], strict=True):
-            label["speedup_over_first"] = summaries[0]["median_seconds"] / summary["median_seconds"]
-        return [label | summary for label, summary in zip(labels, summaries, strict=True)]
+            for variants in zip(*variants_by_program, strict=True):
+                for variant in variants:
+                    self._record_run(
+                        variant,
+                        self._measure_run(variant.program, variant.scenario, workload, reference_seconds),
+                    )
+        return self._format_results(variants_by_program)
+
+    def _list_variants(self, program: Program, scenario: Scenario, label: JsonObject) -> list[Variant]:
+        label = label | {"program": os.path.relpath(program.path)}
+        if not self._arguments.sweep_partitions:
+            return [Variant(program, scenario, label)]
+        scenarios = sweep.list_sweep_scenarios(scenario, self._arguments.sweep_partitions)
+        return [Variant(program, each, label | {"partitions": name}) for name, each in scenarios.items()]
+
+    def _record_run(self, variant: Variant, figures: JsonObject) -> None:
+        variant.runs.append(figures)
+        report.print_run(variant.label, figures)
+        if self._arguments.json:
+            with self._arguments.json.open("a") as file:
+                settings = dataclasses.asdict(variant.scenario)
+                print(json.dumps(variant.label | {"settings": settings} | figures), file=file)
+
+    def _format_results(self, variants_by_program: list[list[Variant]]) -> list[str]:
+        lines = []
+        for variants in variants_by_program:
+            summaries = []
+            for variant, first in zip(variants, variants_by_program[0], strict=True):
+                medians = report.summarize_runs(variant.runs)
+                label = dict(variant.label)
+                if variant is not first:
+                    first_seconds = report.summarize_runs(first.runs)["median_seconds"]
+                    label["speedup_over_first"] = first_seconds / medians["median_seconds"]
+                summaries.append(label | medians)
+            lines += [f"RESULT {report.format_fields(summary)}" for summary in summaries]
+            if self._arguments.sweep_partitions:
+                lines.append(f"SWEEP {report.format_fields(sweep.compare_with_planner(summaries))}")
+        return lines
 
     def _apply_overrides(self, scenario: Scenario) -> Scenario:
         values = {
@@ -127,18 +173,35 @@ class Benchmark:
         self, program: Program, scenario: Scenario, workload: Workload, reference_seconds: float | None
     ) -> JsonObject:
         figures = {}
-        if scenario.faults:
-            figures["fault_free_seconds"] = self._get_fault_free_seconds(program, scenario, workload)
-        figures |= self._measure_cluster(program, scenario, workload)
+        try:
+            if scenario.faults:
+                figures["fault_free_seconds"] = self._get_fault_free_seconds(program, scenario, workload)
+            figures |= self._measure_cluster(program, scenario, workload)
+        except JobRefusedError:
+            if not self._arguments.sweep_partitions or scenario.partitions is None:
+                raise
+            return {"seconds": math.inf}
         if scenario.faults:
             figures["slowdown"] = figures["seconds"] / figures["fault_free_seconds"]
         if reference_seconds:
             core_count = min(scenario.nodes * scenario.threads, len(os.sched_getaffinity(0)))
             figures["r_seconds"] = reference_seconds
             figures["ratio_to_r"] = figures["seconds"] * core_count / reference_seconds
-        for peer in scenario.peers:
-            figures[f"{peer}_seconds"] = peers.measure_peer(peer, workload, self._arguments.work_dir)
+        if scenario.peers:
+            peer_seconds = {f"{peer}_seconds": self._measure_peer(peer, workload) for peer in scenario.peers}
+            figures |= peer_seconds
+            figures["speedup_over_fastest_peer"] = min(peer_seconds.values()) / figures["seconds"]
         return figures
+
+    def _measure_peer(self, name: str, workload: Workload) -> float:
+        """A peer that has timed out on a workload does not run on it again."""
+        key = (name, workload.path, workload.expected["max_length"])
+        if key in self._timed_out_peers:
+            return math.inf
+        seconds = peers.measure_peer(name, workload, self._arguments.work_dir, self._arguments.peer_timeout)
+        if math.isinf(seconds):
+            self._timed_out_peers.add(key)
+        return seconds
 
     def _measure_cluster(self, program: Program, scenario: Scenario, workload: Workload) -> JsonObject:
         options = {"nodes": scenario.nodes, "threads": scenario.threads, "node_memory": scenario.node_memory}
@@ -159,12 +222,11 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # stops the cluster, as SIGINT does
     try:
         benchmark = Benchmark(arguments)
-        summaries = [summary for name in arguments.scenarios for summary in benchmark.run_scenario(name)]
+        lines = [line for name in arguments.scenarios for line in benchmark.run_scenario(name)]
     except UsageError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)
-    for summary in summaries:
-        print("RESULT", report.format_fields(summary))
+    print(*lines, sep="\n")
 
 
 if __name__ == "__main__":

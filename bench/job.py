@@ -28,6 +28,10 @@ STALL_SECONDS_MAX = 60
 FINAL_STATES = ("complete", "failed", "cancelled")
 
 
+class JobRefusedError(Exception):
+    """The job does not fit the nodes' memory."""
+
+
 def read_node_values[T](nodes: list[Node], read_value: Callable[[int], T]) -> dict[str, T]:
     """Apply `read_value` to the process ID of each node that is still running."""
     values = {}
@@ -76,6 +80,8 @@ def follow_job(
 
 
 def check_status(status: JsonObject, workload: Workload) -> None:
+    if status["state"] == "failed" and "it needs --node-memory" in status["reason"]:
+        raise JobRefusedError(status["reason"])
     assert status["state"] == "complete", f"the job is {status['state']}: {status['reason']}"
     check_figures(status, workload.expected)
 

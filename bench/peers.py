@@ -16,8 +16,6 @@ from tests.harness.oracle import check_figures
 # Takes the input directory, the maximum length and a scratch directory; returns the counts by length.
 type Peer = Callable[[Path, int, Path], list[int]]
 
-PEER_TIMEOUT_SECONDS = 600
-
 
 def read_ranked_edges(input_directory: Path) -> list[tuple[int, int]]:
     """The distinct edges, with the vertices numbered hubs first, which is the order that prunes most."""
@@ -64,13 +62,13 @@ def run_peer(name: str, workload: Workload, scratch_directory: Path) -> float:
     return seconds
 
 
-def measure_peer(name: str, workload: Workload, work_directory: Path) -> float:
-    """The seconds that the peer takes; infinity if it exceeds PEER_TIMEOUT_SECONDS."""
+def measure_peer(name: str, workload: Workload, work_directory: Path, timeout_seconds: float) -> float:
+    """The seconds that the peer takes; infinity if it exceeds `timeout_seconds`."""
     with (
         tempfile.TemporaryDirectory(prefix=f"{name}-", dir=work_directory) as directory,
         multiprocessing.get_context("spawn").Pool(1) as pool,
     ):
         try:
-            return pool.apply_async(run_peer, (name, workload, Path(directory))).get(PEER_TIMEOUT_SECONDS)
+            return pool.apply_async(run_peer, (name, workload, Path(directory))).get(timeout_seconds)
         except multiprocessing.TimeoutError:
             return float("inf")

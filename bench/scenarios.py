@@ -34,6 +34,7 @@ class Scenario:
 
 NIGHTLY = Scenario("powerlaw-300m", partitions=8)
 SMALL = Scenario("powerlaw-10m", nodes=8, partitions=8)
+PEERS = replace(SMALL, cores=8, peers=("duckdb", "igraph", "networkx"))
 
 SCENARIOS = {
     "quick": Scenario("powerlaw-1m", nodes=4, partitions=2),
@@ -52,8 +53,8 @@ SCENARIOS = {
     "integer-csv": replace(NIGHTLY, workload="generated-30m"),
     "iban-csv": replace(NIGHTLY, workload="generated-30m-iban"),
     "integer-parquet": replace(NIGHTLY, workload="generated-30m-parquet"),
-    "peers-100k": replace(SMALL, workload="powerlaw-100k", cores=8, peers=("duckdb", "igraph", "networkx")),
-    "peers-10m": replace(SMALL, cores=8, peers=("duckdb",)),
+    "peers-100k": replace(PEERS, workload="powerlaw-100k"),
+    "peers-10m": PEERS,
     "reads": replace(NIGHTLY, reads=("stream", "account", "export", "lookup", "lookup-in-search")),
     "lookups": replace(NIGHTLY, reads=("lookup", "lookup-in-failure")),
     "kill-worker": replace(NIGHTLY, faults=(Fault("kill-worker", 0.17),)),
