@@ -86,7 +86,12 @@ void AccountList::append_encoded(Buffer& buffer) const {
     for (size_t i = 0; i < size(); ++i) (*this)[i].append_encoded(buffer);
     return;
   }
-  const auto [min_key, max_key] = std::ranges::minmax(keys_);
+  uint64_t min_key = UINT64_MAX;
+  uint64_t max_key = 0;
+  for (const uint64_t key : keys_) {  // std::ranges::minmax mispredicts a branch on every second pair
+    min_key = std::min(min_key, key);
+    max_key = std::max(max_key, key);
+  }
   const unsigned width = get_byte_width(max_key - min_key);
   buffer.push_back(static_cast<uint8_t>(width));
   append_varint(buffer, min_key);
