@@ -1,7 +1,7 @@
 #include "search/meeting_scan.h"
 
 #include "base/compute_pool.h"
-#include "search/row_kernels.h"
+#include "search/partition_access.h"
 
 namespace roundtrip {
 namespace {
@@ -86,20 +86,19 @@ class MeetingScanner {
   MeetingScanner(const GraphPartition& partition, ByteReader query)
       : partition_(partition),
         codec_(partition.layout.vertex_count()),
-        piece_divider_(partition.layout.piece_count()),
-        partition_divider_(partition.layout.partition_count()),
+        locator_(partition),
         header_(query.read_value<MeetingScanHeader>()),
         previous_vertex_(header_.first_vertex) {
     for (size_t side = 0; side < 2; ++side)
       finders_.emplace_back(codec_, query.read_bytes(MeetingScan::get_bitmap_bytes(partition.layout)),
                             header_.source_count_max);
-    if (header_.stride == 0 || partition_divider_.get_remainder(header_.stride) != 0 ||
-        partition_divider_.get_remainder(header_.first_vertex) != partition.index ||
-        header_.sparser_side > kBackward) {
+    const uint32_t partition_count = partition.layout.partition_count();
+    if (header_.stride == 0 || header_.stride % partition_count != 0 ||
+        header_.first_vertex % partition_count != partition.index || header_.sparser_side > kBackward) {
       throw Error(ErrorCode::kCorrupt,
                   "scan with first_vertex {}, stride {} and sparser_side {} does not fit partition {} of {}",
                   header_.first_vertex, header_.stride, header_.sparser_side, partition.index,
-                  partition.layout.partition_count());
+                  partition_count);
     }
   }
 
@@ -135,13 +134,8 @@ class MeetingScanner {
          vertex += header_.stride) {
       if (!header_.vertex_class.contains(static_cast<Vertex>(vertex))) continue;
       vertices_.push_back(static_cast<Vertex>(vertex));
-      const uint32_t index = piece_divider_.get_quotient(vertices_.back());
-      const GraphPiece& piece =
-          partition_.pieces[partition_divider_.get_quotient(piece_divider_.get_remainder(vertices_.back()))];
       for (const Direction side : kDirections) {
-        const PackedRows& packed = piece.rows[get_opposite(side)];
-        rows_[side].push_back({packed.neighbors.data() + size_t{packed.offsets[index]} * codec_.get_width(),
-                               packed.offsets[index + 1] - packed.offsets[index]});
+        rows_[side].push_back(locator_.find_row(vertices_.back(), get_opposite(side)));
         edge_count += rows_[side].back().size;
       }
     }
@@ -185,8 +179,7 @@ class MeetingScanner {
 
   const GraphPartition& partition_;
   VertexCodec codec_;
-  Divider piece_divider_;
-  Divider partition_divider_;
+  RowLocator locator_;
   MeetingScanHeader header_;
   std::vector<SourceFinder> finders_;  // by side
 
@@ -221,17 +214,7 @@ void MeetingScan::fetch_answer() {
   if (!has_unscanned_vertices()) return;
   answer_ = {};
   store_unaligned(query_.data(), header_);
-  const uint32_t partition_index = header_.first_vertex % layout_.partition_count();
-  if (const GraphPartition* partition = partitions_.find_local_partition(partition_index)) {
-    answer_ = answer_meeting_scan(*partition, query_);
-  } else {
-    std::vector<Buffer> queries(layout_.partition_count());
-    std::vector<Buffer> answers(layout_.partition_count());
-    queries[partition_index].swap(query_);
-    partitions_.query_partitions(queries, answers, [] {});
-    queries[partition_index].swap(query_);
-    answer_ = std::move(answers[partition_index]);
-  }
+  answer_ = query_owner(partitions_, layout_, header_.first_vertex, query_);
   meetings_ = ByteReader(answer_);
   previous_vertex_ = std::exchange(header_.first_vertex, meetings_.read_value<Vertex>());
   sources_ = ByteReader(meetings_.read_bytes(meetings_.read_value<uint32_t>()));

@@ -1,4 +1,5 @@
-// The wire format of the queries that answer_partition_query serves.
+// The wire format of the queries that answer_partition_query serves, except those of search/long_row.h and
+// search/meeting_scan.h.
 //
 //   query           = QueryHeader key* run*
 //   run             = gap:varint key_count:varint shape:varint words    a VertexFilter for consecutive keys
@@ -17,21 +18,19 @@ namespace roundtrip {
 // Which part of each row is sent. The fields apply in this order.
 struct RowSelection {
   Vertex min_vertex = 0;
-  uint32_t skip_count = 0;
-  uint32_t take_count = UINT32_MAX;
   // A row is omitted if, together with the neighbors already in the answer, it would exceed this count.
   uint32_t neighbor_count_max = 0;
   VertexClass vertex_class;
 };
 
-enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2, kMeetings = 3 };
+enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2, kMeetings = 3, kLongRow = 4 };
 
 struct QueryHeader {
   QueryKind kind;
   uint32_t key_bytes;
   RowSelection selection;
 };
-static_assert(sizeof(QueryHeader) == 32);
+static_assert(sizeof(QueryHeader) == 24);
 
 inline unsigned get_key_width(const GraphLayout& layout) {
   return get_byte_width(2 * ((layout.vertex_count() - 1) / layout.partition_count()) + 1);

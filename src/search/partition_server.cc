@@ -2,6 +2,7 @@
 // with each kind of miss in a tight loop of its own: the processor overlaps page walks only within its
 // reorder window.
 #include "base/compute_pool.h"
+#include "search/long_row.h"
 #include "search/meeting_scan.h"
 #include "search/partition_query.h"
 #include "search/row_kernels.h"
@@ -136,12 +137,11 @@ class RowAnswer {
   // Rows that certainly fit are copied in one call, which finds the end of the selected prefix on the way.
   void append_rows(std::span<Row> rows, const VertexFilter& filter) {
     const NeighborPredicate predicate{selection_.min_vertex, selection_.vertex_class, filter};
-    const uint32_t size_max =
-        selection_.skip_count > 0 ? 0 : std::min(selection_.take_count, kShortRowSizeMax);
     while (!rows.empty()) {
       size_t count = 0;
       size_t size = 0;
-      while (count < rows.size() && rows[count].size <= size_max && size + rows[count].size <= free_count_)
+      while (count < rows.size() && rows[count].size <= kShortRowSizeMax &&
+             size + rows[count].size <= free_count_)
         size += rows[count++].size;
       if (count == 0) {
         count = 1;
@@ -162,9 +162,6 @@ class RowAnswer {
  private:
   void append_long_row(Row row, const NeighborPredicate& predicate) {
     row.size = count_at_least(codec_, row.neighbors, row.size, selection_.min_vertex);
-    const uint32_t skip_count = std::min(row.size, selection_.skip_count);
-    row = {row.neighbors + size_t{skip_count} * codec_.get_width(),
-           std::min(row.size - skip_count, selection_.take_count)};
     if (row.size <= free_count_) return append_selected({&row, 1}, row.size, predicate);
     lengths_end_ = write_varint(lengths_end_, 2 * uint64_t{row.size} + 1);
   }
@@ -228,21 +225,17 @@ Buffer answer_accounts(const KeyList keys) {
 }  // namespace
 
 Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
+  const auto kind = ByteReader(query).read_value<QueryKind>();
+  if (kind == QueryKind::kMeetings) return answer_meeting_scan(partition, query);
+  if (kind == QueryKind::kLongRow) return answer_long_row(partition, query);
   ByteReader reader(query);
-  if (ByteReader(query).read_value<QueryKind>() == QueryKind::kMeetings)
-    return answer_meeting_scan(partition, query);
   const auto header = reader.read_value<QueryHeader>();
   const KeyList keys(partition, reader.read_bytes(header.key_bytes));
-  switch (header.kind) {
-    case QueryKind::kRows:
-      return answer_rows(VertexCodec(partition.layout.vertex_count()), keys, header.selection,
-                         FilterRuns(reader));
-    case QueryKind::kAccounts:
-      return answer_accounts(keys);
-    case QueryKind::kMeetings:
-      break;
-  }
-  throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<uint32_t>(header.kind));
+  if (kind == QueryKind::kRows)
+    return answer_rows(VertexCodec(partition.layout.vertex_count()), keys, header.selection,
+                       FilterRuns(reader));
+  if (kind == QueryKind::kAccounts) return answer_accounts(keys);
+  throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<uint32_t>(kind));
 }
 
 }  // namespace roundtrip

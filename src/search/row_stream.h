@@ -2,29 +2,20 @@
 
 #include "base/compute_pool.h"
 #include "search/graph_reader.h"
-#include "search/search_limits.h"
+#include "search/long_row.h"
 
 namespace roundtrip {
 
-// Reads the rows of any number of vertices, of any length, in bounded memory.
+// Reads the rows of any number of vertices, of any length, in about `memory_bytes`.
 class RowStream {
  public:
-  RowStream(PartitionClient& partitions, const GraphLayout& layout, const SearchLimits& limits)
-      : reader_(partitions, layout),
-        codec_(layout.vertex_count()),
-        request_count_max_(limits.chunk_node_count_max),
-        neighbor_count_max_(static_cast<uint32_t>(limits.chunk_neighbor_count_max)),
-        partition_share_(neighbor_count_max_ / layout.partition_count() + 1) {}
+  RowStream(PartitionClient& partitions, const GraphLayout& layout, size_t memory_bytes);
 
   VertexCodec get_codec() const { return codec_; }
+  size_t get_row_count_max() const { return row_count_max_; }
 
-  uint64_t count_neighbors(std::span<const Vertex> vertices, Direction direction, Vertex min_vertex) {
-    for (const Vertex vertex : vertices) reader_.request_row(vertex, direction);
-    fetch_rows({.min_vertex = min_vertex, .neighbor_count_max = 0});
-    uint64_t neighbor_count = 0;
-    for (const Row& row : rows_) neighbor_count += row.size;
-    return neighbor_count;
-  }
+  // Takes one round, so `vertices` should not be many more than get_row_count_max.
+  uint64_t count_neighbors(std::span<const Vertex> vertices, Direction direction, Vertex min_vertex);
 
   // Calls `visit(index, row)` with the non-empty selected part of the row of `get_vertex(index)`, for each
   // index below `vertex_count`. The order is unspecified, and a long row comes in several consecutive calls.
@@ -32,60 +23,65 @@ class RowStream {
   template <class VertexSource, class Visitor>
   bool visit_rows(size_t vertex_count, VertexSource get_vertex, Direction direction, Vertex min_vertex,
                   VertexClass vertex_class, Visitor visit) {
-    const RowSelection selection{
-        .min_vertex = min_vertex, .neighbor_count_max = partition_share_, .vertex_class = vertex_class};
+    GraphReader reader(partitions_, layout_);
     Array<uint32_t> indexes;  // the rows that the last answer had no room for, then new ones
-    std::vector<std::pair<uint32_t, uint32_t>> long_rows;
-    size_t request_count = request_count_max_;
-    for (size_t next_index = 0; next_index < vertex_count || !indexes.empty();) {
-      while (next_index < vertex_count && indexes.size() < request_count) {
+    std::vector<std::pair<uint32_t, uint32_t>> long_rows;  // index and size
+    std::array<Vertex, kGroupSize> vertices{};
+    std::array<Row, kGroupSize> rows{};
+    size_t request_count = row_count_max_;
+    for (size_t next_index = 0; next_index < vertex_count || !indexes.empty(); reader.release_rows()) {
+      while (next_index < vertex_count && indexes.size() < request_count)
         indexes.push_back(static_cast<uint32_t>(next_index++));
+      for (size_t first = 0; first < indexes.size(); first += kGroupSize) {
+        const size_t count = std::min(kGroupSize, indexes.size() - first);
+        for (size_t i = 0; i < count; ++i) vertices[i] = get_vertex(indexes[first + i]);
+        reader.request_rows({vertices.data(), count}, direction);
       }
-      for (const uint32_t index : indexes) reader_.request_row(get_vertex(index), direction);
-      fetch_rows(selection);
+      reader.fetch_rows(
+          {.min_vertex = min_vertex, .neighbor_count_max = partition_share_, .vertex_class = vertex_class});
       size_t omitted_count = 0;
-      for (size_t i = 0; i < rows_.size(); ++i) {
-        if (i + kPrefetchDistance < rows_.size()) __builtin_prefetch(rows_[i + kPrefetchDistance].neighbors);
-        if (i % kRowsPerYield == 0) ComputePool::run_pending_jobs();
-        if (!rows_[i].is_omitted()) {
-          if (rows_[i].size > 0 && !visit(indexes[i], rows_[i])) return false;
-        } else if (rows_[i].size > partition_share_) {
-          long_rows.emplace_back(indexes[i], rows_[i].size);
-        } else {
-          indexes[omitted_count++] = indexes[i];
+      size_t neighbor_count = 0;
+      for (size_t first = 0; first < indexes.size(); first += kGroupSize) {
+        const size_t count = std::min(kGroupSize, indexes.size() - first);
+        reader.read_rows({rows.data(), count});
+        for (size_t i = 0; i < count; ++i) {
+          const uint32_t index = indexes[first + i];
+          if (!rows[i].is_omitted()) {
+            neighbor_count += rows[i].size;
+            if (rows[i].size > 0 && !visit(index, rows[i])) return false;
+          } else if (rows[i].size > partition_share_) {
+            long_rows.emplace_back(index, rows[i].size);
+          } else {
+            indexes[omitted_count++] = index;
+          }
         }
+        ComputePool::run_pending_jobs();
       }
-      const size_t answered_count = indexes.size() - omitted_count;
-      request_count = std::min(request_count_max_, answered_count + answered_count / 8 + 1);
+      request_count = select_request_count(indexes.size() - omitted_count, neighbor_count);
       indexes.resize(omitted_count);
     }
-    for (const auto [index, size] : long_rows) {
-      for (uint64_t skip_count = 0; skip_count < size; skip_count += neighbor_count_max_) {
-        reader_.request_row(get_vertex(index), direction);
-        fetch_rows({min_vertex, static_cast<uint32_t>(skip_count), neighbor_count_max_, neighbor_count_max_,
-                    vertex_class});
-        if (rows_[0].size > 0 && !visit(index, rows_[0])) return false;
-      }
-    }
-    return true;
+    return std::ranges::all_of(long_rows, [&](auto long_row) {
+      const LongRowQuery query{.vertex = get_vertex(long_row.first),
+                               .direction = direction,
+                               .end_index = long_row.second,
+                               .vertex_class = vertex_class,
+                               .answer_bytes_target = answer_bytes_max_};
+      return visit_long_row(partitions_, layout_, query, [&](Row row) { return visit(long_row.first, row); });
+    });
   }
 
  private:
-  static constexpr size_t kPrefetchDistance = 8;
-  static constexpr size_t kRowsPerYield = 256;
+  static constexpr size_t kGroupSize = 256;
 
-  void fetch_rows(const RowSelection& selection) {
-    reader_.release_rows();
-    rows_.clear();
-    reader_.fetch_rows(selection, rows_);
-  }
+  // The rows that are expected to fill most of the next answers, given what the last ones held.
+  size_t select_request_count(size_t row_count, size_t neighbor_count) const;
 
-  GraphReader reader_;
+  PartitionClient& partitions_;
+  const GraphLayout& layout_;
   VertexCodec codec_;
-  size_t request_count_max_;
-  uint32_t neighbor_count_max_;
-  uint32_t partition_share_;
-  Array<Row> rows_;
+  size_t row_count_max_;
+  uint32_t answer_bytes_max_;  // of all partitions together
+  uint32_t partition_share_;   // in neighbors
 };
 
 }  // namespace roundtrip

@@ -8,12 +8,9 @@ namespace {
 
 // Every partition gets a query per round, so these amounts grow with the partition count.
 constexpr size_t kRoundBytesPerPartition = size_t{3} << 19;
-constexpr size_t kChunkNodesPerPartition = size_t{8} << 10;
 constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 
 constexpr size_t kStartNeighborBytes = 20;  // in the MeetingFinder, if all edges of a search are unblocked
-constexpr size_t kChunkNodeBytes =
-    96;  // a node, its row and its request, for the two nested chunks of a slice
 // Plus one account: a node counts five units, and its account is copied as often on its way into a block.
 constexpr size_t kBlockUnitBytes = 24;
 // A larger start vertex is searched as fast in slices.
@@ -24,7 +21,6 @@ constexpr size_t kTravellingPathBytes = 32;
 
 SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, size_t account_bytes) {
   const size_t partition_count = request.layout().partition_count();
-  const size_t vertex_bytes = VertexCodec(request.layout().vertex_count()).get_width();
   memory_bytes = std::min(memory_bytes, kSearchMemoryBytesMax);
   const size_t path_bytes = request.send_paths() ? memory_bytes / 3 : 0;
   const size_t block_bytes = (memory_bytes - path_bytes) / 6;
@@ -38,9 +34,7 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   batch_bytes_max = blocking_bytes * 9 / 10 - start_bytes;
   round_bytes_target = (partition_count + 1) * kRoundBytesPerPartition;
 
-  chunk_node_count_max =
-      std::min(blocking_bytes / 10 / kChunkNodeBytes, (partition_count + 2) * kChunkNodesPerPartition);
-  chunk_neighbor_count_max = blocking_bytes / 30 / vertex_bytes;
+  slice_stream_bytes_max = blocking_bytes / 5;
   slice_state_bytes_max = blocking_bytes * 3 / 4;
 
   // The installed waves and the assembled cycles take the other half.

@@ -19,9 +19,8 @@ struct SearchLimits {
   size_t start_neighbor_count_max;  // a start vertex above it is heavy
 
   // Slices of heavy start vertices.
-  size_t slice_state_bytes_max;  // the layered graph and the matches
-  size_t chunk_node_count_max;   // the nodes whose rows are fetched together
-  size_t chunk_neighbor_count_max;
+  size_t slice_state_bytes_max;   // divided in search/slice_memory.h
+  size_t slice_stream_bytes_max;  // the rows on their way from the partitions
 
   // Output, in the units of CycleCollector.
   size_t block_size_target;

@@ -13,7 +13,7 @@ constexpr double kOuterEdgeCost = 3;
 constexpr double kLastEdgeCost = 5;
 constexpr double kScannedEdgeCost = 3;
 constexpr double kScannedVertexCost = 15;
-constexpr double kMatchCost = 250;  // the rounds, the collector and the writer
+constexpr double kMatchCost = 200;  // the rounds, the collector and the writer
 // Between the 1 ns of loopback and the 13 ns of a virtual machine with one core.
 constexpr double kRemoteByteCost = 6;
 constexpr double kLocalByteCost = 0.3;
@@ -25,6 +25,7 @@ constexpr double kSliceCostMin = 3e8;
 constexpr double kWaitingCoreCount = 32;
 // For sampling error and uneven slices: a top-down slice that overflows costs three runs.
 constexpr double kLastEdgeBytes = 1.4 * sizeof(VertexKey);
+constexpr double kQueryCountMargin = 1.25;
 
 // The slices of one method cost divided_cost + slice count * repeated_cost.
 struct Method {
@@ -65,6 +66,8 @@ class CostModel {
     const double free_bytes = static_cast<double>(memory_.top_down_bytes_max) -
                               std::min(layer_bytes_, static_cast<double>(memory_.top_down_layer_bytes_max));
     method.slice_count_min = edge_count * kLastEdgeBytes / free_bytes;
+    if (layer_bytes_ > static_cast<double>(memory_.top_down_layer_bytes_max))
+      method.divided_cost += get_refetch_cost(memory_.round_bytes_min);
     return method;
   }
 
@@ -75,12 +78,22 @@ class CostModel {
     const double query_count = std::max(
         edge_count / MeetingScan::kScannedEdgeCountTarget,
         get_match_count() * (vertex_bytes_ + 1) / static_cast<double>(memory_.scan_answer_bytes_target));
-    return {get_match_count() * (kMatchCost + get_vertex_cost()) + edge_count * kScannedEdgeCost +
-                vertex_count_ * kScannedVertexCost + query_count * query_cost / 2,
-            layer_cost_ + query_cost, 1, layout_.partition_count()};
+    Method method{get_match_count() * (kMatchCost + get_vertex_cost()) + edge_count * kScannedEdgeCost +
+                      vertex_count_ * kScannedVertexCost + query_count * query_cost / 2,
+                  layer_cost_ + query_cost, 1, layout_.partition_count()};
+    if (layer_bytes_ > static_cast<double>(memory_.scan_layer_bytes_max)) {
+      // A slice that needs one query releases the bitmaps, which leaves its rounds more memory.
+      method.slice_count_min = std::min(kQueryCountMargin * query_count, kSplitChildCountMax / 2);
+      method.divided_cost += get_refetch_cost(memory_.state_bytes_max / 2);
+    }
+    return method;
   }
 
  private:
+  // If the edges into the outermost layers do not fit, every round fetches them again.
+  double get_refetch_cost(size_t round_bytes) const {
+    return layer_cost_ * get_match_count() * kRoundBytesPerEdge / static_cast<double>(round_bytes);
+  }
   double get_row_cost() const { return kRowReadCost + kRowRequestBytes * byte_cost_; }
   double get_vertex_cost() const { return vertex_bytes_ * byte_cost_; }
   double get_match_count() const { return match_counts_[kForward] + match_counts_[kBackward]; }

@@ -6,9 +6,12 @@
 
 namespace roundtrip {
 
+// Typical; a round that needs more is repeated with fewer edges.
+inline constexpr double kRoundBytesPerEdge = 44;
+
 struct SliceMemory {
-  // While a query is sent, the worker and the transport hold up to this many copies.
-  static constexpr size_t kQueryCopyCount = 3;
+  // While a query is sent, the worker and the transport hold this many copies.
+  static constexpr size_t kQueryCopyCount = 2;
 
   SliceMemory(const GraphLayout& layout, const SearchLimits& limits)
       : state_bytes_max(limits.slice_state_bytes_max),
@@ -16,7 +19,7 @@ struct SliceMemory {
         top_down_layer_bytes_max(state_bytes_max / 2),
         top_down_bytes_max(state_bytes_max * 4 / 5),
         source_chunk_count_max(state_bytes_max / 16 / sizeof(Vertex)),
-        can_scan(MeetingScan::get_query_bytes(layout) <= state_bytes_max / 4),
+        can_scan(MeetingScan::get_query_bytes(layout) <= state_bytes_max * 2 / 5),
         scan_answer_bytes_target(state_bytes_max / 6),
         scan_source_count_max(state_bytes_max / 96),
         scan_layer_bytes_max(

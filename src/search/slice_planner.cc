@@ -8,14 +8,16 @@
 namespace roundtrip {
 namespace {
 
+constexpr size_t kSampleSizeMax = size_t{1} << 16;
+
 // A sample of one side's frontier, in which each vertex stands for `weight_` vertices.
 class SideEstimate {
  public:
   SideEstimate(PartitionClient& partitions, const GraphLayout& layout, const SearchLimits& limits,
                Vertex start, Direction direction)
-      : stream_(partitions, layout, limits),
+      : stream_(partitions, layout, limits.slice_stream_bytes_max),
         edge_count_(static_cast<double>(layout.edge_count())),
-        sample_size_max_(limits.chunk_node_count_max),
+        sample_size_max_(std::min(stream_.get_row_count_max(), kSampleSizeMax)),
         start_(start),
         direction_(direction),
         sample_(1, start) {

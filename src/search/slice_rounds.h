@@ -4,6 +4,7 @@
 #pragma once
 
 #include "search/cycle_collector.h"
+#include "search/slice_memory.h"
 #include "search/slice_splitter.h"
 
 namespace roundtrip {
@@ -34,8 +35,6 @@ class SliceRounds {
   bool try_defer_remainder(Vertex first_meeting, size_t remaining_edge_count);
 
  private:
-  static constexpr double kExpectedBytesPerEdge = 44;
-
   EdgeSpans resolve_round(const EdgeSpans& edges);
 
   const Slice& slice_;
@@ -46,7 +45,7 @@ class SliceRounds {
   double blocking_time_;
   TaskStack::Clock::time_point start_time_ = TaskStack::Clock::now();
   size_t bytes_max_ = 0;
-  double bytes_per_edge_ = kExpectedBytesPerEdge;  // in the latest round
+  double bytes_per_edge_ = kRoundBytesPerEdge;  // in the latest round
   size_t done_edge_count_ = 0;
   std::array<Array<Match>, 2> matches_;
 };

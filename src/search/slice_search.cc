@@ -2,7 +2,6 @@
 
 #include "base/sort.h"
 #include "search/meeting_filter.h"
-#include "search/slice_memory.h"
 #include "search/slice_rounds.h"
 
 namespace roundtrip {
@@ -22,7 +21,8 @@ class SliceSearch {
         collector_(collector),
         slice_(slice),
         memory_(layout, limits),
-        layer_stream_(partitions, layout, limits),
+        layer_stream_(partitions, layout,
+                      uses_scan() ? limits.slice_stream_bytes_max : limits.slice_stream_bytes_max / 3),
         sides_{SliceSide(slice, kForward, layer_stream_, graph_, scratch_),
                SliceSide(slice, kBackward, layer_stream_, graph_, scratch_)} {}
 
@@ -31,7 +31,7 @@ class SliceSearch {
       if (!side.try_build_inner_layers(memory_.inner_bytes_max))
         return tasks_.push_slices(split_inner_layers(slice_, sides_));
     }
-    if (slice_.meeting_modulus != 0 && memory_.can_scan) {
+    if (uses_scan()) {
       search_by_scan();
     } else {
       search_top_down();
@@ -39,6 +39,7 @@ class SliceSearch {
   }
 
  private:
+  bool uses_scan() const { return slice_.meeting_modulus != 0 && memory_.can_scan; }
   size_t get_layer_bytes() const {
     return graph_.get_memory_bytes() + sides_[kForward].get_memory_bytes() +
            sides_[kBackward].get_memory_bytes();
@@ -119,7 +120,7 @@ class SliceSearch {
 
   // Returns false if the edges outgrow their memory. An edge may be listed more than once.
   bool try_list_last_edges(Direction direction, const MeetingFilter* filter) {
-    RowStream stream(partitions_, layout_, limits_);
+    RowStream stream(partitions_, layout_, limits_.slice_stream_bytes_max * 2 / 3);
     const VertexCodec codec = stream.get_codec();
     Array<VertexKey>& edges = edges_[direction];
     Array<Vertex> sources;
