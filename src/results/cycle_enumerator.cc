@@ -6,6 +6,8 @@
 namespace roundtrip {
 namespace {
 
+constexpr size_t kPrefetchDistance = 12;
+
 [[noreturn, gnu::noinline]] void throw_too_many_paths() {
   throw Error(ErrorCode::kCorrupt, "segment block has more than {} paths", kBlockPathCountMax);
 }
@@ -19,20 +21,21 @@ uint64_t digest_step(Direction direction, uint64_t nearer_digest, uint64_t farth
 }  // namespace
 
 // Writes the simple extensions of the paths of `nodes` after the first `target_count` paths of `target`, and
-// returns the new count. `target` may be `path_words_`.
+// returns the new count. `target` may be `path_words_`. Adds the paths that it tests to `candidate_count`.
 template <size_t kStride>
 [[gnu::always_inline]] inline size_t CycleEnumerator::extend_paths(std::span<const uint32_t> nodes,
                                                                    Extension extension,
                                                                    Array<uint64_t>& target,
-                                                                   size_t target_count) {
+                                                                   size_t target_count,
+                                                                   size_t& candidate_count) {
   const size_t stride = kStride != 0 ? kStride : codec_.get_stride();
   const size_t field_word = kStride == PathCodec::kStrideMin ? 1 : extension.word;
   const uint64_t pattern = codec_.make_pattern(extension.account);
   const uint64_t account_digest = account_digests_[extension.account];
   for (const uint32_t node : nodes) {
     const NodePaths paths = node_paths_[node];
-    candidate_count_ += paths.path_count;
-    if (candidate_count_ > kBlockPathCountMax) throw_too_many_paths();
+    candidate_count += paths.path_count;
+    if (candidate_count > kBlockPathCountMax) throw_too_many_paths();
     target.resize((target_count + paths.path_count + kJoinLaneCountMax) * stride);
     const uint64_t step = digest_step(extension.direction, paths.account_digest, account_digest);
     const uint64_t* source = path_words_.data() + paths.first_path * stride;
@@ -50,33 +53,67 @@ template <size_t kStride>
   return target_count;
 }
 
+// Returns the greatest depth.
+unsigned CycleEnumerator::sort_nodes_by_depth() {
+  for (Array<uint32_t>& layer : layers_) layer.clear();
+  uint8_t depth_max = 0;
+  for (uint32_t index = 0; const CycleGraph::Node& node : graph_->nodes) {
+    layers_[node.depth].push_back(index++);
+    depth_max = std::max(depth_max, node.depth);
+  }
+  return depth_max;
+}
+
+// A root has the empty path, and a node of depth 1 has one path, of one edge. Returns the number of paths.
+size_t CycleEnumerator::expand_first_layers() {
+  for (const uint32_t index : layers_[0])
+    node_paths_[index] = {account_digests_[graph_->nodes[index].vertex], 0, 1};
+  const size_t stride = codec_.get_stride();
+  if (layers_[1].size() > kBlockPathCountMax) throw_too_many_paths();
+  path_words_.assign((1 + layers_[1].size()) * stride, 0);
+  uint32_t path = 1;
+  for (const uint32_t index : layers_[1]) {
+    const CycleGraph::Node& node = graph_->nodes[index];
+    const uint64_t digest = account_digests_[node.vertex];
+    const uint64_t root_digest = node_paths_[graph_->references[node.first_reference]].account_digest;
+    path_words_[path * stride] = digest_step(node.direction, root_digest, digest);
+    path_words_[path * stride + 1] = uint64_t{node.vertex} + 1;
+    node_paths_[index] = {digest, path++, 1};
+  }
+  return path;
+}
+
 template <size_t kStride>
 void CycleEnumerator::expand_nodes() {
   path_words_.reserve(2 * graph_->nodes.size() * codec_.get_stride());
-  path_words_.assign(codec_.get_stride(), 0);  // the path of every root
   node_paths_.resize(graph_->nodes.size());
-  candidate_count_ = 0;
-  size_t path_count = 1;
-  for (NodePaths* paths = node_paths_.data(); const CycleGraph::Node& node : graph_->nodes) {
-    if (node.depth == 0) {
-      *paths++ = {account_digests_[node.vertex], 0, 1};
-      continue;
+  size_t path_count = expand_first_layers();
+  size_t candidate_count = layers_[1].size();
+  for (unsigned depth = 2; !layers_[depth].empty(); ++depth) {
+    const auto [word, shift] = codec_.get_position(depth);
+    const std::span<const uint32_t> layer = layers_[depth];
+    for (size_t i = 0; i < layer.size(); ++i) {
+      if (i + 2 * kPrefetchDistance < layer.size()) {
+        __builtin_prefetch(&graph_->nodes[layer[i + 2 * kPrefetchDistance]]);
+        const CycleGraph::Node& ahead = graph_->nodes[layer[i + kPrefetchDistance]];
+        __builtin_prefetch(&account_digests_[ahead.vertex]);
+        __builtin_prefetch(&node_paths_[graph_->references[ahead.first_reference]]);
+      }
+      const CycleGraph::Node& node = graph_->nodes[layer[i]];
+      const Extension extension{node.vertex, node.direction, word, (uint64_t{node.vertex} + 1) << shift};
+      const size_t first_path = path_count;
+      path_count = extend_paths<kStride>(graph_->get_predecessors(node), extension, path_words_, path_count,
+                                         candidate_count);
+      node_paths_[layer[i]] = {account_digests_[node.vertex], static_cast<uint32_t>(first_path),
+                               static_cast<uint32_t>(path_count - first_path)};
     }
-    const auto [word, shift] = codec_.get_position(node.depth);
-    const Extension extension{node.vertex, node.direction, word, (uint64_t{node.vertex} + 1) << shift};
-    const size_t first_path = path_count;
-    path_count = extend_paths<kStride>(graph_->get_predecessors(node), extension, path_words_, path_count);
-    *paths++ = {account_digests_[node.vertex], static_cast<uint32_t>(first_path),
-                static_cast<uint32_t>(path_count - first_path)};
   }
 }
 
 void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& accounts) {
   graph_ = &graph;
   digest_accounts(accounts, account_digests_);
-  uint8_t depth_max = 0;
-  for (const CycleGraph::Node& node : graph.nodes) depth_max = std::max(depth_max, node.depth);
-  codec_ = PathCodec(static_cast<uint32_t>(accounts.size()), depth_max);
+  codec_ = PathCodec(static_cast<uint32_t>(accounts.size()), sort_nodes_by_depth());
   codec_.get_stride() == PathCodec::kStrideMin ? expand_nodes<PathCodec::kStrideMin>() : expand_nodes<0>();
 }
 
@@ -85,8 +122,9 @@ template <size_t kStride>
                                                                 uint32_t meeting, Direction direction) {
   HalfPaths& half_paths = half_paths_[direction];
   half_paths.depth = graph_->nodes[nodes[0]].depth;
-  candidate_count_ = 0;
-  half_paths.count = extend_paths<kStride>(nodes, {meeting, direction, 0, 0}, half_paths.words, 0);
+  size_t candidate_count = 0;
+  half_paths.count =
+      extend_paths<kStride>(nodes, {meeting, direction, 0, 0}, half_paths.words, 0, candidate_count);
 }
 
 const std::array<HalfPaths, 2>& CycleEnumerator::expand_group(const CycleGraph::Group& group) {

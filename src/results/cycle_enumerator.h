@@ -33,6 +33,8 @@ class CycleEnumerator {
     uint64_t field;  // 0 to store no account
   };
 
+  unsigned sort_nodes_by_depth();
+  size_t expand_first_layers();
   // kStride is the codec's stride, or 0 if that is known only at run time.
   template <size_t kStride>
   void expand_nodes();
@@ -40,14 +42,14 @@ class CycleEnumerator {
   void expand_side(std::span<const uint32_t> nodes, uint32_t meeting, Direction direction);
   template <size_t kStride>
   size_t extend_paths(std::span<const uint32_t> nodes, Extension extension, Array<uint64_t>& target,
-                      size_t target_count);
+                      size_t target_count, size_t& candidate_count);
 
   const CycleGraph* graph_ = nullptr;
   PathCodec codec_;
   Array<uint64_t> account_digests_;
+  std::array<Array<uint32_t>, kCycleLengthMax> layers_;  // node indexes by depth
   Array<NodePaths> node_paths_;
   Array<uint64_t> path_words_;
-  size_t candidate_count_ = 0;  // the paths that extend_paths has tested since this was reset
   std::array<HalfPaths, 2> half_paths_;
   Array<uint64_t> patterns_;
 };

@@ -23,10 +23,10 @@ inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
 
 struct CycleGraph {
   struct Node {
-    Vertex vertex;             // the start vertex only in a root
-    uint32_t first_reference;  // the predecessors: earlier nodes of the same start, direction and depth - 1
-    uint32_t predecessor_count;
-    uint8_t depth;  // 0 for a root
+    Vertex vertex;               // the start vertex only in a root
+    uint32_t first_reference;    // the predecessors: nodes of the same start, direction and depth - 1
+    uint32_t predecessor_count;  // 0 for a root, and 1 at depth 1
+    uint8_t depth;               // 0 for a root
     Direction direction;
   };
 
@@ -67,13 +67,12 @@ struct CycleGraph {
                       static_cast<uint32_t>(tails.size())});
     add_references(tails);
   }
-  // Adds a group whose references the caller fills in, and returns the index of the first.
-  size_t reserve_group(Vertex start, Vertex meeting, size_t head_count, size_t tail_count) {
+  // Adds a group whose references the caller fills in, and returns the first.
+  uint32_t* reserve_group(Vertex start, Vertex meeting, size_t head_count, size_t tail_count) {
     const auto first = static_cast<uint32_t>(references.size());
-    references.extend(head_count + tail_count);
     groups.push_back(
         {start, meeting, first, static_cast<uint32_t>(head_count), static_cast<uint32_t>(tail_count)});
-    return first;
+    return references.extend(head_count + tail_count);
   }
   void clear() {
     nodes.clear();

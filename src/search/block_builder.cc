@@ -4,6 +4,16 @@ namespace roundtrip {
 namespace {
 
 constexpr unsigned kAccountUnits = 4;
+// Enough for long loops, and few enough that their nodes stay in the second-level cache.
+constexpr size_t kPendingReferenceCountMax = 512;
+constexpr size_t kPrefetchChunkSize = 128;
+
+// A pending reference names a node of the LayeredGraph, and the Direction that its copy will have.
+uint32_t make_pending_reference(uint32_t node_index, Direction direction) {
+  return node_index << 1 | direction;
+}
+uint32_t get_pending_node(uint32_t reference) { return reference >> 1; }
+Direction get_pending_direction(uint32_t reference) { return static_cast<Direction>(reference & 1); }
 
 // A walk adds at most `depth` nodes to a block.
 double get_walk_units(unsigned depth) { return (kAccountUnits + 2) * depth + 1; }
@@ -22,31 +32,60 @@ double BlockBuilder::get_block_size() const {
                                              block_.references.size());
 }
 
-// Returns the node's index in the block.
-inline uint32_t BlockBuilder::find_or_copy_node(uint32_t index, Direction direction) {
-  const uint32_t copy_index = graph_->get_node(index).copy_index;
-  return copy_index != LayeredGraph::kNotCopied ? copy_index : copy_node(index, direction);
+// Replaces pending references with indexes in the block, and lists the nodes that need a copy for that.
+// Whether a node is new is not predictable, so the loop has no branch.
+void BlockBuilder::number_nodes(std::span<uint32_t> references) {
+  for (const uint32_t reference : references)
+    __builtin_prefetch(&graph_->get_node(get_pending_node(reference)));
+  auto next_index = static_cast<uint32_t>(block_.nodes.size() + copied_nodes_.size() - finished_copy_count_);
+  uint32_t* new_node = copied_nodes_.extend(references.size());
+  for (uint32_t& reference : references) {
+    LayeredGraph::Node& node = graph_->get_node(get_pending_node(reference));
+    const uint32_t copy_index = std::min<uint32_t>(node.copy_index, next_index);  // kNotCopied is above all
+    const bool is_new = copy_index == next_index;
+    node.copy_index = copy_index;
+    *new_node = std::exchange(reference, copy_index);
+    new_node += is_new;
+    next_index += is_new;
+  }
+  copied_nodes_.resize(new_node - copied_nodes_.data());
 }
 
-uint32_t BlockBuilder::copy_node(uint32_t index, Direction direction) {
-  LayeredGraph::Node& node = graph_->get_node(index);
-  uint32_t copy_index = 0;
-  if (node.has_links || node.depth == 0) {
-    const size_t first = predecessor_stack_.size();
+// Adds the next `count` nodes that number_nodes has listed, with pending references to their predecessors.
+void BlockBuilder::copy_nodes(size_t count) {
+  const std::span<const uint32_t> new_nodes(copied_nodes_.data() + finished_copy_count_, count);
+  finished_copy_count_ += count;
+  for (const uint32_t reference : new_nodes)
+    graph_->prefetch_predecessor(graph_->get_node(get_pending_node(reference)));
+  CycleGraph::Node* copy = block_.nodes.extend(count);
+  double path_count = 0;
+  for (const uint32_t reference : new_nodes) {
+    const LayeredGraph::Node node = graph_->get_node(get_pending_node(reference));
+    const Direction direction = get_pending_direction(reference);
+    const auto first = static_cast<uint32_t>(block_.references.size());
     graph_->visit_predecessors(node, [&](uint32_t predecessor) {
-      predecessor_stack_.push_back(find_or_copy_node(predecessor, direction));
+      block_.references.push_back(make_pending_reference(predecessor, direction));
     });
-    copy_index =
-        block_.add_node(node.vertex, node.depth, direction, std::span(predecessor_stack_).subspan(first));
-    predecessor_stack_.resize(first);
-  } else {
-    const uint32_t predecessor = find_or_copy_node(node.predecessor, direction);
-    copy_index = block_.add_node(node.vertex, node.depth, direction, {&predecessor, 1});
+    *copy++ = {node.vertex, first, static_cast<uint32_t>(block_.references.size() - first),
+               static_cast<uint8_t>(node.depth), direction};
+    path_count += node.walk_count;
   }
-  node.copy_index = copy_index;
-  path_count_ += node.walk_count;
-  copied_nodes_.push_back(index);
-  return copy_index;
+  path_count_ += path_count;
+}
+
+// Copies breadth-first, so that the cache misses of a whole chunk overlap.
+void BlockBuilder::resolve_references() {
+  while (resolved_count_ < block_.references.size()) {
+    for (const size_t end = block_.references.size(); resolved_count_ < end;) {
+      const size_t count = std::min(kPrefetchChunkSize, end - resolved_count_);
+      number_nodes({block_.references.data() + resolved_count_, count});
+      resolved_count_ += count;
+    }
+    while (finished_copy_count_ < copied_nodes_.size()) {
+      copy_nodes(std::min(kPrefetchChunkSize, copied_nodes_.size() - finished_copy_count_));
+    }
+  }
+  pending_size_max_ = 0;
 }
 
 inline void BlockBuilder::flush_full_block() {
@@ -64,15 +103,19 @@ void BlockBuilder::add_self_loop() {
 void BlockBuilder::add_group(Vertex meeting, const NodeList& heads, const NodeList& tails) {
   const double size_max =
       heads.walk_count * get_walk_units(heads.depth) + tails.walk_count * get_walk_units(tails.depth);
-  if (get_block_size() + size_max > static_cast<uint32_t>(limits_.block_size_max)) flush_block();
-  // The references are reserved first and filled in place; those of the nodes that are copied follow them.
-  size_t reference = block_.reserve_group(start_, meeting, heads.matches.size(), tails.matches.size());
-  for (const Direction direction : kDirections) {
-    for (const Match match : (direction == kForward ? heads : tails).matches) {
-      const uint32_t copy_index = find_or_copy_node(get_node_index(match), direction);
-      block_.references[reference++] = copy_index;
-    }
+  const auto may_overflow = [&] {
+    return get_block_size() + pending_size_max_ + size_max > static_cast<uint32_t>(limits_.block_size_max);
+  };
+  if (block_.references.size() - resolved_count_ >= kPendingReferenceCountMax || may_overflow()) {
+    resolve_references();
+    if (may_overflow()) flush_block();
   }
+  uint32_t* reference = block_.reserve_group(start_, meeting, heads.matches.size(), tails.matches.size());
+  for (const Match match : heads.matches)
+    *reference++ = make_pending_reference(get_node_index(match), kForward);
+  for (const Match match : tails.matches)
+    *reference++ = make_pending_reference(get_node_index(match), kBackward);
+  pending_size_max_ += size_max;
   pair_count_ += heads.walk_count * tails.walk_count;
   flush_full_block();
 }
@@ -108,15 +151,20 @@ void BlockBuilder::add_groups(Vertex meeting, const NodeList& heads, const NodeL
   }
 }
 
-void BlockBuilder::forget_copies() {
-  for (const uint32_t index : copied_nodes_) graph_->get_node(index).copy_index = LayeredGraph::kNotCopied;
+void BlockBuilder::release_nodes() {
+  resolve_references();
+  for (const uint32_t reference : copied_nodes_) {
+    graph_->get_node(get_pending_node(reference)).copy_index = LayeredGraph::kNotCopied;
+  }
   copied_nodes_.clear();
+  finished_copy_count_ = 0;
 }
 
 void BlockBuilder::flush_block() {
-  forget_copies();
+  release_nodes();
   run_path_pass_(block_);
   block_.clear();
+  resolved_count_ = 0;
   path_count_ = 0;
   pair_count_ = 0;
   ++flush_count_;

@@ -23,8 +23,8 @@ class BlockBuilder {
     graph_ = &graph;
     start_ = start;
   }
-  // Resets the `copy_index` of the graph's nodes. Call it before any of them is removed.
-  void forget_copies();
+  // Finishes copying the graph's nodes and resets their `copy_index`. Call it before any of them is removed.
+  void release_nodes();
 
   // The most walks that one side of a group may have, so that a group adds at most half a block.
   double get_chunk_walk_count_max(unsigned depth) const { return chunk_walk_count_maxima_[depth]; }
@@ -40,8 +40,9 @@ class BlockBuilder {
   void add_group(Vertex meeting, const NodeList& heads, const NodeList& tails);
   double get_block_size() const;
   void flush_full_block();
-  uint32_t find_or_copy_node(uint32_t index, Direction direction);
-  uint32_t copy_node(uint32_t index, Direction direction);
+  void resolve_references();
+  void number_nodes(std::span<uint32_t> references);
+  void copy_nodes(size_t count);
 
   const SearchLimits& limits_;
   PathPass run_path_pass_;
@@ -49,10 +50,12 @@ class BlockBuilder {
 
   LayeredGraph* graph_ = nullptr;
   Vertex start_ = kNoVertex;
-  Array<uint32_t> copied_nodes_;
-  Array<uint32_t> predecessor_stack_;
+  Array<uint32_t> copied_nodes_;    // as pending references, in the order of their copies
+  size_t finished_copy_count_ = 0;  // the later ones have only a `copy_index` so far
 
   CycleGraph block_;
+  size_t resolved_count_ = 0;    // the later references of the block are pending
+  double pending_size_max_ = 0;  // the most that resolving them can add
   double path_count_ = 0;
   double pair_count_ = 0;
   uint64_t flush_count_ = 0;

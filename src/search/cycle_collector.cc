@@ -10,8 +10,7 @@ constexpr unsigned kExpandedDepthMin = 4;
 constexpr double kNodeChunkCountMax = 256;
 constexpr size_t kScratchBytesPerUnit = 8;
 
-// Sorted matches visit the nodes in random order. This loads the nodes two chunks ahead of the merge, and
-// their predecessors one chunk ahead.
+// Sorted matches visit the nodes in random order. This loads the nodes a chunk or more ahead of the merge.
 class NodePrefetcher {
  public:
   NodePrefetcher(const LayeredGraph& graph, std::span<const Match> matches)
@@ -19,27 +18,20 @@ class NodePrefetcher {
 
   void advance_to(const Match* match) {
     const auto position = static_cast<size_t>(match - matches_.data());
-    if (position + 2 * kChunkSize <= node_end_) return;
-    const size_t predecessor_begin = std::max(position, predecessor_end_);
-    predecessor_end_ = std::min(node_end_, matches_.size());
-    for (size_t i = predecessor_begin; i < predecessor_end_; ++i) graph_.prefetch_predecessor(get_node(i));
-    const size_t node_begin = std::max(position, node_end_);
-    node_end_ = position + 3 * kChunkSize;
-    for (size_t i = node_begin; i < std::min(node_end_, matches_.size()); ++i)
-      __builtin_prefetch(&get_node(i));
+    if (position + kChunkSize <= end_) return;
+    const size_t begin = std::max(position, end_);
+    end_ = position + 2 * kChunkSize;
+    for (size_t i = begin; i < std::min(end_, matches_.size()); ++i) {
+      __builtin_prefetch(&graph_.get_node(get_node_index(matches_[i])));
+    }
   }
 
  private:
   static constexpr size_t kChunkSize = 64;
 
-  const LayeredGraph::Node& get_node(size_t position) const {
-    return graph_.get_node(get_node_index(matches_[position]));
-  }
-
   const LayeredGraph& graph_;
   std::span<const Match> matches_;
-  size_t node_end_ = 0;
-  size_t predecessor_end_ = 0;
+  size_t end_ = 0;
 };
 
 }  // namespace
@@ -163,7 +155,7 @@ NodeList CycleCollector::divide_nodes(NodeList list, Direction direction) {
 }
 
 void CycleCollector::discard_scratch_nodes() {
-  builder_.forget_copies();
+  builder_.release_nodes();
   rewriter_.discard_nodes();
 }
 
