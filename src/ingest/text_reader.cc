@@ -1,4 +1,4 @@
-// Delimited text, through Arrow's block parser.
+// Delimited text, through PlainRows or else Arrow's block parser.
 //
 // A line end inside a quoted field cannot be recognized without reading the file from its start. The two
 // readers that meet at a split boundary therefore agree on a probable row start, and the first one verifies
@@ -11,6 +11,7 @@
 #include "ingest/field_text.h"
 #include "ingest/file_format.h"
 #include "ingest/input_file.h"
+#include "ingest/plain_rows.h"
 #include "ingest/row_reader.h"
 #include "ingest/text_layout.h"
 #include "ingest/text_rows.h"
@@ -59,19 +60,24 @@ class TextReader : public RowReader {
   }
 
   const RowBatch* read_batch() override {
-    line_count_ += count_line_ends(block_);
+    line_count_ += is_block_plain_ && !block_.empty() ? batch_.size : count_line_ends(block_);
     position_ += block_.size();
     block_ = {};
     if (!layout_ || failure_ || peek_text(kBlockBytes).empty()) return nullptr;
-    if (!try_parse_block(kBlockBytes) && !try_parse_block(kRowBytesMax)) {
+    is_block_plain_ = try_split_plain_block();
+    if (!is_block_plain_ && !try_parse_block(kBlockBytes) && !try_parse_block(kRowBytesMax)) {
       failure_ = describe_incomplete_row();
       return nullptr;
     }
-    batch_.size = parser_->num_rows();
+    batch_.size = is_block_plain_ ? plain_rows_.get_row_count() : parser_->num_rows();
+    batch_.ignored_rows.clear();
+    const bool has_integer_accounts = try_parse_integer_accounts();
     for (const ColumnRole role : kColumnRoles) {
-      if (layout_->columns[role]) get_column(*layout_->columns[role], batch_.columns[role].texts);
+      if (layout_->columns[role] && batch_.columns[role].integers.empty())
+        get_column(*layout_->columns[role], batch_.columns[role].texts);
     }
-    find_ignored_rows();
+    // A plain row with integer accounts is not blank, a comment or a header.
+    if (!has_integer_accounts) find_ignored_rows();
     return &batch_;
   }
 
@@ -136,6 +142,30 @@ class TextReader : public RowReader {
     return rest.substr(0, size + (rest.size() > size && rest[size] == '\n' ? 1 : 0));
   }
 
+  bool try_split_plain_block() {
+    const std::string_view text = peek_text(kBlockBytes);
+    block_ = text.substr(0, text.rfind('\n') + 1);
+    batch_.malformed_rows.clear();
+    // With one column, an empty line would count as a row.
+    return layout_->column_count > 1 &&
+           plain_rows_.try_split_text(block_, layout_->delimiter, layout_->column_count);
+  }
+
+  // Sets the integers of both account columns, or of neither.
+  bool try_parse_integer_accounts() {
+    const auto try_parse_column = [&](ColumnRole role) {
+      const uint32_t column = *layout_->columns[role];
+      const bool has_numeric_name = !layout_->header.empty() && try_parse_unsigned(layout_->header[column]);
+      return !has_numeric_name && plain_rows_.try_parse_integers(column, integers_[role]);
+    };
+    const bool is_parsed =
+        is_block_plain_ && try_parse_column(kSourceColumn) && try_parse_column(kTargetColumn);
+    for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+      batch_.columns[role].integers = {integers_[role].data(), is_parsed ? batch_.size : 0};
+    }
+    return is_parsed;
+  }
+
   // Parses the complete rows among the next `size` bytes. Returns false if there is none.
   bool try_parse_block(size_t size) {
     block_ = peek_text(size);
@@ -176,6 +206,10 @@ class TextReader : public RowReader {
   template <class Visitor>
   void visit_column(uint32_t column, Visitor visit) const {
     uint32_t index = 0;
+    if (is_block_plain_) {
+      for (; index < batch_.size; ++index) visit(index, plain_rows_.get_field(index, column), false);
+      return;
+    }
     const arrow::Status status =
         parser_->VisitColumn(column, [&](const uint8_t* data, uint32_t size, bool is_quoted) {
           visit(index++, as_text({data, size}), is_quoted);
@@ -201,7 +235,6 @@ class TextReader : public RowReader {
 
   void find_ignored_rows() {
     std::vector<uint32_t>& ignored = batch_.ignored_rows;
-    ignored.clear();
     std::vector<uint32_t> blank_rows;
     visit_column(0, [&](uint32_t index, std::string_view text, bool is_quoted) {
       if (trim_spaces(text).empty()) {
@@ -234,6 +267,9 @@ class TextReader : public RowReader {
 
   std::optional<TextLayout> layout_;
   std::optional<arrow::csv::BlockParser> parser_;
+  PlainRows plain_rows_;
+  bool is_block_plain_ = false;
+  std::array<Array<int64_t>, kColumnRoles.size()> integers_;
   RowBatch batch_;
   std::optional<ReadFailure> failure_;
 };
