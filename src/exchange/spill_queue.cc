@@ -34,15 +34,24 @@ SpillQueue::SpillQueue(WorkerContext& context, size_t memory_bytes)
       write_buffer_bytes_(std::min(memory_bytes / 4, kWriteBufferBytesMax)),
       free_memory_bytes_(memory_bytes - write_buffer_bytes_) {}
 
+bool SpillQueue::try_reserve_memory(size_t batch_size) {
+  if (!files_.empty() || batch_size + kBatchOverheadBytes > free_memory_bytes_) return false;
+  free_memory_bytes_ -= batch_size + kBatchOverheadBytes;
+  return true;
+}
+
 void SpillQueue::push_batch(ByteSpan batch) {
-  if (files_.empty() && batch.size() + kBatchOverheadBytes <= free_memory_bytes_) {
-    batches_.emplace_back().reserve(batch.size());
-    batches_.back().append(batch);
-    free_memory_bytes_ -= batch.size() + kBatchOverheadBytes;
-  } else {
-    spill_batch(batch);
-  }
   size_bytes_ += batch.size();
+  if (!try_reserve_memory(batch.size())) return spill_batch(batch);
+  batches_.emplace_back().reserve(batch.size());
+  batches_.back().append(batch);
+}
+
+void SpillQueue::move_batch(Buffer& batch) {
+  size_bytes_ += batch.size();
+  if (try_reserve_memory(batch.size())) return batches_.push_back(std::exchange(batch, {}));
+  spill_batch(batch);
+  batch.clear();
 }
 
 bool SpillQueue::try_pop_batch(Buffer& batch) {

@@ -17,6 +17,8 @@ class SpillQueue {
   SpillQueue(SpillQueue&&) = default;
 
   void push_batch(ByteSpan batch);
+  // Like push_batch, but takes the memory of `batch` unless it spills. Leaves `batch` empty.
+  void move_batch(Buffer& batch);
   // Moves the oldest batch to `batch`, or returns false if the queue is empty.
   bool try_pop_batch(Buffer& batch);
   uint64_t get_size_bytes() const { return size_bytes_; }
@@ -33,6 +35,7 @@ class SpillQueue {
     uint64_t read_offset = 0;
   };
 
+  bool try_reserve_memory(size_t batch_size);
   void spill_batch(ByteSpan batch);
   void write_bytes(ByteSpan bytes);
   void flush_write_buffer();

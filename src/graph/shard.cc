@@ -58,6 +58,20 @@ void ShardWriter::append_account(AccountView account) {
   if (accounts_.get_memory_bytes() >= kAccountFrameBytes) flush_accounts();
 }
 
+void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
+  while (!keys.empty()) {
+    const size_t count = std::min(keys.size(), kFrameEdgeCount - sources_.size());
+    uint32_t* targets = targets_.extend(count);
+    Vertex* sources = sources_.extend(count);
+    for (size_t i = 0; i < count; ++i) {
+      targets[i] = static_cast<uint32_t>(keys[i] >> 32);
+      sources[i] = static_cast<Vertex>(keys[i]);
+    }
+    keys = keys.subspan(count);
+    if (sources_.size() == kFrameEdgeCount) flush_edges();
+  }
+}
+
 void ShardWriter::flush_accounts() {
   if (accounts_.size() == 0) return;
   frame_.clear();

@@ -40,10 +40,10 @@ class ShardWriter {
   // `target_index` is a local index and never decreases. The sources of one target are distinct and in any
   // order; a self-loop is an ordinary edge.
   void append_in_edge(uint32_t target_index, Vertex source) {
-    targets_.push_back(target_index);
-    sources_.push_back(source);
-    if (sources_.size() == kFrameEdgeCount) flush_edges();
+    append_in_edges({{uint64_t{target_index} << 32 | source}});
   }
+  // The same for keys (target_index << 32 | source).
+  void append_in_edges(std::span<const uint64_t> keys);
   GraphShard finish();
 
  private:

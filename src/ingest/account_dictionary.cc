@@ -118,10 +118,9 @@ void AccountDictionary::rebuild_slots(size_t slot_count) {
 }
 
 Array<uint32_t> AccountDictionary::sort_accounts() {
-  // Each element is the low half of an account's hash, then its old index.
+  // Each element is an account's sort key, then its old index.
   Array<uint64_t> order(size());
-  for (size_t index = 0; index < size(); ++index)
-    order[index] = get_account(index).compute_hash() << 32 | index;
+  for (size_t index = 0; index < size(); ++index) order[index] = get_sort_key(get_account(index)) | index;
   sort_keys(order);
   for (auto* first = order.begin(); first != order.end();) {
     auto* last =

@@ -25,8 +25,10 @@ class AccountDictionary {
   // Sets indices[i] to the index of accounts[i], which is added if it is new.
   void intern_accounts(std::span<const AccountView> accounts, uint32_t* indices);
 
-  // Renumbers the accounts in an order that does not depend on the order in which they were added. Returns
-  // the new index of each old one.
+  // Only the high 32 bits are used.
+  static uint64_t get_sort_key(AccountView account) { return account.compute_hash() << 32; }
+  // Renumbers the accounts by ascending sort key, and independently of the order in which they were added.
+  // Returns the new index of each old one.
   Array<uint32_t> sort_accounts();
 
  private:

@@ -3,21 +3,22 @@
 //   1. Its reader sends (source ID, target ID) to the source's owner, which interns the source and queues
 //      (source index, target ID).
 //   2. Once every source is known and numbered, that owner sends the pair on to the target's owner, which
-//   interns
-//      the target and sorts the edges by (target index, source vertex) to remove duplicates.
+//      interns the target and sorts the edges by (target index, source vertex) to remove duplicates.
 //
-// Accounts with an out-edge are numbered in an order that does not depend on timing. The others follow them
-// in order of arrival.
+// Accounts with an out-edge are numbered in an order that does not depend on timing. The others, the sinks,
+// follow them in order of arrival.
+//
+// Step 2 may take several passes, each for the targets in one interval of that order. The edges of one pass
+// then go to the disks while the next is shuffled.
 #include "ingest/ingest.h"
 
 #include <spdlog/spdlog.h>
 
-#include "base/compute_pool.h"
-#include "exchange/spill_queue.h"
 #include "graph/shard.h"
 #include "ingest/account_dictionary.h"
 #include "ingest/account_stream.h"
 #include "ingest/distinct_sorter.h"
+#include "ingest/edge_queue.h"
 #include "ingest/input_scan.h"
 #include "ingest/input_warnings.h"
 
@@ -28,31 +29,31 @@ namespace {
 constexpr double kQueueMemoryShare = 0.5;
 constexpr double kDictionaryMemoryShare = 0.42;
 constexpr double kBufferMemoryShare = 0.04;  // of the file readers and the shard writer
+// With several passes, this part of the sorter's memory is for the edges into sinks.
+constexpr double kSinkSorterShare = 0.25;
 
-// Shares of the phase's time, for progress reports.
-constexpr double kReadProgressShare = 0.6;
-constexpr double kForwardProgressShare = 0.25;
+constexpr double kReadProgressShare = 0.55;
 
-// An Array of this size has its own mapping, so the queue's memory is free for the sorter as soon as it is
-// popped.
-constexpr size_t kQueueBatchBytesMax = (6 << 20) - kArrayPaddingBytes;
-constexpr size_t kQueueBatchCountMin = 8;
 // Edges forwarded between two checks for cancellation and for received batches.
 constexpr size_t kForwardCount = 2048;
 constexpr size_t kChunkSize = AccountDictionary::kBatchSizeMax;
 
-// The state of one pass over the input.
+// The state of one scan of the input.
 class ShardBuilder {
  public:
-  explicit ShardBuilder(WorkerContext& context)
+  ShardBuilder(WorkerContext& context, uint32_t pass_count_max)
       : context_(context),
         worker_count_(context.exchange.get_worker_count()),
         numbering_(worker_count_),
-        queue_batch_bytes_(std::min<size_t>(context.memory_bytes * kQueueMemoryShare / kQueueBatchCountMin,
-                                            kQueueBatchBytesMax)),
-        queue_memory_bytes_(context.memory_bytes * kQueueMemoryShare - queue_batch_bytes_),
-        queue_(context, queue_memory_bytes_),
-        sorter_(context) {}
+        sorter_(context),
+        sink_sorter_(context) {
+    // All workers have the same memory, so they agree.
+    const auto queue_bytes = static_cast<size_t>(context.memory_bytes * kQueueMemoryShare);
+    pass_count_ = std::max<size_t>(
+        std::min<size_t>(pass_count_max, queue_bytes / EdgeQueue::kPreferredMemoryBytesMin), 1);
+    for (uint32_t pass = 0; pass < pass_count_; ++pass)
+      queues_.emplace_back(context, queue_bytes / pass_count_);
+  }
 
   // Returns whether the scan of any worker has problems.
   bool shuffle_by_source(InputScan& scan) {
@@ -74,51 +75,21 @@ class ShardBuilder {
     });
     fraction_read_ = 1;
     const uint64_t problem_count = round.finish(scan.has_problems());
-    flush_queue_batch();
+    for (EdgeQueue& queue : queues_) queue.finish_appending();
     return problem_count > 0;
   }
 
-  void shuffle_by_target() {
+  GraphShard write_shard(InputAnomalies& anomalies) {
     const Array<uint32_t> source_indices = dictionary_.sort_accounts();
     // The receiver knows the source's shard, so its local index is enough.
     index_codec_ = VertexCodec(context_.exchange.reduce_all(dictionary_.size(), Reduction::kMax));
-    std::vector<AccountStream> outputs(worker_count_);
-    inputs_.assign(worker_count_, {});
-    Round round(context_.exchange,
-                {[this](uint32_t sender, ByteSpan batch) { receive_edges(sender, batch); }});
-
-    const uint64_t queued_bytes = queue_.get_size_bytes();
-    AccountStream queue_input;
-    while (queue_.try_pop_batch(queue_batch_)) {
-      const uint8_t* input = queue_batch_.begin();
-      while (input != queue_batch_.end()) {
-        forward_edges(input, queue_input, source_indices, outputs, round);
-        context_.throw_if_cancelled();
-        ComputePool::run_pending_jobs();
-        round.poll();
-      }
-      context_.counters.progress = kReadProgressShare + kForwardProgressShare *
-                                                            (queued_bytes - queue_.get_size_bytes()) /
-                                                            queued_bytes;
-    }
-    queue_batch_ = {};
-    round.finish();
-  }
-
-  GraphShard write_shard(InputAnomalies& anomalies) {
     ShardWriter writer(context_.blobs, context_.exchange.get_worker_index());
-    const size_t account_count = dictionary_.size();
-    for (size_t index = 0; index < account_count; ++index) {
-      const AccountView account = dictionary_.get_account(index);
-      writer.append_account(account);
-      count_account_form(account, anomalies);
+    for (uint32_t pass = 0; pass < pass_count_; ++pass) {
+      shuffle_by_target(pass, source_indices);
+      if (pass + 1 == pass_count_) write_accounts(writer, anomalies);
+      write_edges(writer, sorter_, pass_count_ == 1 ? kNoVertex : source_indices.size());
     }
-    dictionary_ = {};
-    sorter_.drain_keys([&](std::span<const uint64_t> keys) {
-      for (const uint64_t key : keys) writer.append_in_edge(key >> 32, static_cast<Vertex>(key));
-      context_.counters.progress = std::lerp(kReadProgressShare + kForwardProgressShare, 1.0,
-                                             static_cast<double>(keys.back() >> 32) / account_count);
-    });
+    write_edges(writer, sink_sorter_, kNoVertex);
     return writer.finish();
   }
 
@@ -126,47 +97,66 @@ class ShardBuilder {
   uint32_t get_owner(AccountView account) const {
     return select_bucket(account.compute_hash(), worker_count_);
   }
+  uint32_t get_pass(AccountView target) const {
+    return pass_count_ == 1 ? 0 : select_bucket(AccountDictionary::get_sort_key(target), pass_count_);
+  }
+
+  void shuffle_by_target(uint32_t pass, const Array<uint32_t>& source_indices) {
+    std::vector<AccountStream> outputs(worker_count_);
+    inputs_.assign(worker_count_, {});
+    Round round(context_.exchange,
+                {[this](uint32_t sender, ByteSpan batch) { receive_edges(sender, batch); }});
+    EdgeQueue& queue = queues_[pass];
+    const auto queued_bytes = static_cast<double>(queue.get_size_bytes());
+    while (const size_t count = queue.pop_edges(forwarded_sources_, forwarded_targets_)) {
+      forward_edges(count, source_indices, outputs, round);
+      context_.throw_if_cancelled();
+      round.poll();
+      context_.counters.progress = std::lerp(
+          kReadProgressShare, 1.0, (pass + 1 - queue.get_size_bytes() / queued_bytes) / (pass_count_ + 1));
+    }
+    round.finish();
+  }
+
+  void write_accounts(ShardWriter& writer, InputAnomalies& anomalies) {
+    for (size_t index = 0; index < dictionary_.size(); ++index) {
+      const AccountView account = dictionary_.get_account(index);
+      writer.append_account(account);
+      count_account_form(account, anomalies);
+    }
+    dictionary_ = {};
+  }
+
+  // Drains `sorter`. The edges into targets from `first_deferred_index` on move to `sink_sorter_`.
+  void write_edges(ShardWriter& writer, DistinctSorter& sorter, uint64_t first_deferred_index) {
+    sorter.drain_keys([&](std::span<const uint64_t> keys) {
+      const size_t count = std::ranges::lower_bound(keys, first_deferred_index << 32) - keys.begin();
+      writer.append_in_edges(keys.first(count));
+      if (count == keys.size()) return;
+      std::ranges::copy(
+          keys.subspan(count),
+          sink_sorter_.append_keys(keys.size() - count, get_sorter_memory_bytes() * kSinkSorterShare));
+    });
+  }
 
   void receive_transfers(uint32_t sender, ByteSpan batch) {
     AccountStream stream = inputs_[sender];
     const uint8_t* end = batch.data() + batch.size();
     for (const uint8_t* input = batch.data(); input != end;) {
-      const uint8_t* chunk_begin = input;
       size_t count = 0;
       for (; count < kChunkSize && input != end; ++count) {
         accounts_[count] = stream.read_account(input, end);
         targets_[count] = stream.read_account(input, end);
       }
       intern_chunk(count);
-      const size_t size_max =
-          (input - chunk_begin) + count * (sizeof(uint32_t) + AccountStream::kTokenBytesMax);
-      if (queue_batch_.size() + size_max > queue_batch_bytes_) flush_queue_batch();
-      uint8_t* output = queue_batch_.extend(size_max);
-      AccountStream queue_output = queue_output_;
-      for (size_t i = 0; i < count; ++i) {
-        store_unaligned(output, indices_[i]);
-        output = queue_output.write_account(output + sizeof(uint32_t), targets_[i]);
-      }
-      queue_output_ = queue_output;
-      queue_batch_.resize(output - queue_batch_.data());
+      for (size_t i = 0; i < count; ++i) queues_[get_pass(targets_[i])].append_edge(indices_[i], targets_[i]);
     }
     inputs_[sender] = stream;
   }
 
-  // Sends the next records of `queue_batch_`, from `input` on, to the owners of their targets.
-  void forward_edges(const uint8_t*& input, AccountStream& queue_input, const Array<uint32_t>& source_indices,
-                     std::span<AccountStream> outputs, Round& round) {
-    const uint8_t* position = input;
-    const uint8_t* end = queue_batch_.end();
-    AccountStream stream = queue_input;
-    size_t count = 0;
-    for (; count < kForwardCount && position != end; ++count) {
-      forwarded_sources_[count] = load_unaligned<uint32_t>(position);
-      position += sizeof(uint32_t);
-      forwarded_targets_[count] = stream.read_account(position, end);
-    }
-    input = position;
-    queue_input = stream;
+  // Sends the first `count` popped edges to the owners of their targets.
+  void forward_edges(size_t count, const Array<uint32_t>& source_indices, std::span<AccountStream> outputs,
+                     Round& round) {
     // In a loop of their own, the cache misses of these lookups overlap.
     for (size_t i = 0; i < count; ++i) forwarded_sources_[i] = source_indices[forwarded_sources_[i]];
     const VertexCodec codec = index_codec_;
@@ -191,7 +181,8 @@ class ShardBuilder {
         accounts_[count] = stream.read_account(input, end);
       }
       intern_chunk(count);
-      uint64_t* keys = sorter_.append_keys(count, get_sorter_memory_bytes());
+      uint64_t* keys = sorter_.append_keys(
+          count, get_sorter_memory_bytes() * (pass_count_ == 1 ? 1 : 1 - kSinkSorterShare));
       for (size_t i = 0; i < count; ++i) keys[i] = uint64_t{indices_[i]} << 32 | sources[i];
     }
     inputs_[sender] = stream;
@@ -223,15 +214,9 @@ class ShardBuilder {
         context_.memory_bytes, dictionary_.size(), 100 * fraction_read_);
   }
 
-  void flush_queue_batch() {
-    if (!queue_batch_.empty()) queue_.push_batch(queue_batch_);
-    queue_batch_.clear();
-  }
-
   size_t get_sorter_memory_bytes() const {
-    const size_t used_bytes = context_.memory_bytes * kBufferMemoryShare + queue_batch_.capacity() +
-                              std::min<uint64_t>(queue_.get_size_bytes(), queue_memory_bytes_) +
-                              dictionary_.get_peak_memory_bytes(0);
+    size_t used_bytes = context_.memory_bytes * kBufferMemoryShare + dictionary_.get_peak_memory_bytes(0);
+    for (const EdgeQueue& queue : queues_) used_bytes += queue.get_memory_bytes();
     return context_.memory_bytes - std::min(used_bytes, context_.memory_bytes);
   }
 
@@ -243,14 +228,12 @@ class ShardBuilder {
   double fraction_read_ = 0;
   AccountDictionary dictionary_;
 
-  size_t queue_batch_bytes_;
-  size_t queue_memory_bytes_;
-  SpillQueue queue_;  // of a 32-bit source index and a target account per edge
-  AccountStream queue_output_;
-  Buffer queue_batch_;
+  uint32_t pass_count_;
+  std::vector<EdgeQueue> queues_;  // by pass
   Array<uint32_t> forwarded_sources_{kForwardCount};
   Array<AccountView> forwarded_targets_{kForwardCount};
   DistinctSorter sorter_;
+  DistinctSorter sink_sorter_;
 
   // The chunk of records that a handler is working on.
   Array<AccountView> accounts_{kChunkSize};
@@ -262,9 +245,8 @@ class ShardBuilder {
 std::optional<IngestResult> try_ingest(WorkerContext& context, const IngestRequest& request,
                                        bool is_text_split) {
   InputScan scan(context, request, is_text_split);
-  ShardBuilder builder(context);
+  ShardBuilder builder(context, request.pass_count_max());
   if (builder.shuffle_by_source(scan) && !scan.try_resolve_problems()) return std::nullopt;
-  builder.shuffle_by_target();
   IngestResult result;
   *result.mutable_shard() = builder.write_shard(*result.mutable_anomalies());
   scan.check_files_unchanged();

@@ -55,6 +55,17 @@ TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyWorkerCount) {
   }
 }
 
+TEST_F(IngestTest, BuildsTheSameGraphInSeveralPasses) {
+  // Many of these accounts have no out-edge.
+  const EdgeSet expected = write_random_rows(20'000, 15'000);
+  std::vector<IngestRequest> requests = split_evenly(directory.get_path() / "input.csv", 3);
+  const uint64_t one_pass_packet_count = run_requests(requests).totals.packet_count;
+  for (IngestRequest& request : requests) request.set_pass_count_max(3);
+  const IngestOutcome outcome = run_requests(requests);
+  EXPECT_EQ(outcome.edges, expected);
+  EXPECT_GT(outcome.totals.packet_count, one_pass_packet_count);
+}
+
 TEST_F(IngestTest, KeepsIdsExactlyApartFromSurroundingSpaces) {
   const IngestOutcome outcome = ingest_text(
       "src,dst\n007, 7 \n7,7\n0,00\nNA,-1\n\"a,\"\"b\"\"\",=1+1\n#1,a b\n1234567:,123456789/\n"
