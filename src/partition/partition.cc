@@ -53,8 +53,10 @@ uint32_t choose_pieces_per_pass(WorkerContext& context, const RankedShard& shard
        piece += context.exchange.get_worker_count()) {
     piece_bytes_max = std::max(piece_bytes_max, piece_bytes[piece]);
   }
-  const uint64_t used_bytes = kFixedBytes + shard.ranks.size_bytes() + shard.out_degrees.size_bytes() +
-                              shard.in_edges.offsets.size_bytes() + shard.in_edges.neighbors.size_bytes();
+  // A pass also orders the vertices by rank, with a 64-bit key each.
+  const uint64_t used_bytes = kFixedBytes + shard.ranks.size() * sizeof(uint64_t) + shard.ranks.size_bytes() +
+                              shard.out_degrees.size_bytes() + shard.in_edges.offsets.size_bytes() +
+                              shard.in_edges.neighbors.size_bytes();
   check_memory(context, used_bytes + piece_bytes_max);
   return static_cast<uint32_t>(context.exchange.reduce_all(
       std::min<uint64_t>((context.memory_bytes - used_bytes) / piece_bytes_max, layout.piece_count()),

@@ -23,11 +23,18 @@ class PieceBuilder {
   void allocate_rows();
 
   void add_out_edge(uint32_t row, Vertex target) {
-    const size_t entry_bytes = codec_.get_width() + 1;
+    const size_t width = codec_.get_width();
     uint8_t* entry =
-        piece_.rows[kForward].neighbors.data() + --bucket_offsets_[row / kBucketRowCount] * entry_bytes;
-    const uint64_t later_bytes = load_unaligned<uint64_t>(entry) & UINT64_MAX << 8 * entry_bytes;
-    store_unaligned(entry, later_bytes | uint64_t{target} << 8 | row % kBucketRowCount);
+        piece_.rows[kForward].neighbors.data() + --bucket_offsets_[row / kBucketRowCount] * (width + 1);
+    __builtin_prefetch(entry - kPrefetchDistanceBytes, 1);
+    // Stores of the exact size need not wait for the cache line, as a merge with the later bytes would.
+    const auto value = static_cast<uint32_t>(target << 8 | row % kBucketRowCount);
+    if (width < 3) {
+      std::memcpy(entry, &value, width + 1);
+    } else {
+      entry[width] = static_cast<uint8_t>(target >> 24);
+      store_unaligned(entry, value);
+    }
   }
   // `sources` holds `count` vertices in the piece's codec.
   void add_in_edges(uint32_t row, const uint8_t* sources, uint32_t count) {
@@ -41,6 +48,7 @@ class PieceBuilder {
 
  private:
   static constexpr uint32_t kBucketRowCount = 256;
+  static constexpr size_t kPrefetchDistanceBytes = 64;
 
   void finish_out_edges();
   void finish_in_edges();

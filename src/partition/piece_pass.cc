@@ -1,5 +1,7 @@
 #include "partition/piece_pass.h"
 
+#include "base/sort.h"
+#include "partition/out_edge_codec.h"
 #include "partition/piece_builder.h"
 
 namespace roundtrip {
@@ -9,20 +11,48 @@ constexpr uint32_t kNoWorker = UINT32_MAX;
 constexpr size_t kFragmentNeighborCountMax = 128;
 // The rows between two checks for cancellation.
 constexpr uint32_t kCancellationRowCount = 1 << 14;
+constexpr size_t kPrefetchRowCount = 4;
+constexpr size_t kVerticesPerCacheLine = 16;
+
+// Where a piece is built.
+struct PieceRoute {
+  uint32_t worker = kNoWorker;  // if the piece is not in this pass
+  uint32_t builder_index = 0;
+};
+
+// A source's position is its row, then `builder_bits` bits of its builder's index.
+OutEdgeCodec make_out_edge_codec(const GraphLayout& layout, uint64_t worker_count, unsigned builder_bits) {
+  const uint64_t edge_count_per_pair = (layout.edge_count() / worker_count / layout.piece_count()) + 1;
+  return {static_cast<unsigned>(std::bit_width(layout.vertex_count() / layout.piece_count())) + builder_bits,
+          layout.vertex_count() / edge_count_per_pair >> builder_bits};
+}
+
+// Returns keys (rank << 32 | local index), ascending.
+Array<uint64_t> sort_by_rank(const Array<Vertex>& ranks) {
+  Array<uint64_t> keys;
+  keys.reserve(ranks.size());
+  for (uint32_t index = 0; index < ranks.size(); ++index) {
+    if (ranks[index] != kNoVertex) keys.push_back(uint64_t{ranks[index]} << 32 | index);
+  }
+  sort_keys(keys);
+  return keys;
+}
 
 class PiecePass {
  public:
   PiecePass(WorkerContext& context, const GraphLayout& layout, uint32_t first_piece, uint32_t end_piece)
       : context_(context),
+        worker_count_(context.exchange.get_worker_count()),
         codec_(layout.vertex_count()),
         piece_divider_(layout.piece_count()),
-        workers_(layout.piece_count(), kNoWorker),
-        builder_indexes_(layout.piece_count()) {
-    const uint32_t worker_count = context.exchange.get_worker_count();
+        builder_bits_(std::bit_width((end_piece - first_piece - 1) / worker_count_)),
+        out_edge_codec_(make_out_edge_codec(layout, worker_count_, builder_bits_)),
+        routes_(layout.piece_count()),
+        sent_targets_(worker_count_),
+        received_targets_(worker_count_) {
     for (uint32_t piece = first_piece; piece < end_piece; ++piece) {
-      workers_[piece] = piece % worker_count;
-      if (workers_[piece] != context.exchange.get_worker_index()) continue;
-      builder_indexes_[piece] = static_cast<uint32_t>(builders_.size());
+      routes_[piece] = {piece % worker_count_, (piece - first_piece) / worker_count_};
+      if (routes_[piece].worker != context.exchange.get_worker_index()) continue;
       const uint64_t row_count =
           (layout.vertex_count() + layout.piece_count() - 1 - piece) / layout.piece_count();
       builders_.emplace_back(static_cast<uint32_t>(row_count), codec_);
@@ -52,13 +82,22 @@ class PiecePass {
 
   // The channel is the Direction.
   void send_edges(const RankedShard& shard) {
-    Round round(context_.exchange, {[this](uint32_t, ByteSpan batch) { receive_out_edges(batch); },
-                                    [this](uint32_t, ByteSpan batch) { receive_in_edges(batch); }});
-    for (uint32_t index = 0; index < shard.ranks.size(); ++index) {
-      if (index % kCancellationRowCount == 0) context_.throw_if_cancelled();
-      if (shard.ranks[index] == kNoVertex) continue;
-      send_out_edges(round, shard.in_edges.get_row(index), shard.ranks[index]);
-      send_in_edges(round, shard.in_edges.get_row(index), shard.ranks[index]);
+    const Array<uint64_t> keys = sort_by_rank(shard.ranks);
+    const auto get_index = [&](size_t i) {
+      return static_cast<uint32_t>(keys[std::min(i, keys.size() - 1)]);
+    };
+    Round round(context_.exchange,
+                {[this](uint32_t sender, ByteSpan batch) { receive_out_edges(sender, batch); },
+                 [this](uint32_t, ByteSpan batch) { receive_in_edges(batch); }});
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (i % kCancellationRowCount == 0) context_.throw_if_cancelled();
+      __builtin_prefetch(&shard.in_edges.offsets[get_index(i + 2 * kPrefetchRowCount)]);
+      const Vertex* later_row = shard.in_edges.get_row(get_index(i + kPrefetchRowCount)).data();
+      __builtin_prefetch(later_row);
+      __builtin_prefetch(later_row + kVerticesPerCacheLine);
+      const auto rank = static_cast<Vertex>(keys[i] >> 32);
+      send_out_edges(round, shard.in_edges.get_row(get_index(i)), rank);
+      send_in_edges(round, shard.in_edges.get_row(get_index(i)), rank);
     }
     round.finish();
   }
@@ -73,9 +112,9 @@ class PiecePass {
   }
 
  private:
-  uint32_t get_worker(Vertex rank) const { return workers_[piece_divider_.get_remainder(rank)]; }
+  uint32_t get_worker(Vertex rank) const { return routes_[piece_divider_.get_remainder(rank)].worker; }
   PieceBuilder& get_builder(Vertex rank) {
-    return builders_[builder_indexes_[piece_divider_.get_remainder(rank)]];
+    return builders_[routes_[piece_divider_.get_remainder(rank)].builder_index];
   }
   uint32_t get_row(Vertex rank) const { return piece_divider_.get_quotient(rank); }
 
@@ -88,25 +127,28 @@ class PiecePass {
     }
   }
 
-  // A record is a source and a target.
-  void send_out_edges(Round& round, std::span<const Vertex> sources, Vertex target) const {
-    const size_t record_bytes = size_t{2} * codec_.get_width();
-    const uint64_t shifted_target = uint64_t{target} << 8 * codec_.get_width();
+  void send_out_edges(Round& round, std::span<const Vertex> sources, Vertex target) {
+    const OutEdgeCodec codec = out_edge_codec_;
+    const Divider divider = piece_divider_;
     for (const Vertex source : sources) {
-      const uint32_t worker = get_worker(source);
+      const auto [worker, builder_index] = routes_[divider.get_remainder(source)];
       if (worker == kNoWorker) continue;
-      uint8_t* record = round.reserve(worker, record_bytes, kForward);
-      round.commit(worker, record + record_bytes, kForward);
-      store_unaligned(record, shifted_target | source);
+      const uint64_t position = uint64_t{divider.get_quotient(source)} << builder_bits_ | builder_index;
+      uint8_t* record = round.reserve(worker, OutEdgeCodec::kRecordBytesMax, kForward);
+      round.commit(worker, codec.write_edge(record, position, target, sent_targets_[worker]), kForward);
     }
   }
 
-  void receive_out_edges(ByteSpan batch) {
-    const VertexCodec codec = codec_;
-    for (size_t offset = 0; offset < batch.size(); offset += size_t{2} * codec.get_width()) {
-      const Vertex source = codec.load_vertex(&batch[offset]);
-      get_builder(source).add_out_edge(get_row(source), codec.load_vertex(&batch[offset], 1));
+  void receive_out_edges(uint32_t sender, ByteSpan batch) {
+    const OutEdgeCodec codec = out_edge_codec_;
+    const unsigned builder_bits = builder_bits_;
+    PieceBuilder* builders = builders_.data();
+    Vertex target = received_targets_[sender];
+    for (const uint8_t* input = batch.data(); input < batch.data() + batch.size();) {
+      const uint64_t position = codec.read_edge(input, target);
+      builders[position & ((1u << builder_bits) - 1)].add_out_edge(position >> builder_bits, target);
     }
+    received_targets_[sender] = target;
   }
 
   // A record is a target, one byte with a number of sources, and those sources.
@@ -135,10 +177,15 @@ class PiecePass {
   }
 
   WorkerContext& context_;
+  uint32_t worker_count_;
   VertexCodec codec_;
   Divider piece_divider_;
-  std::vector<uint32_t> workers_;          // by piece; kNoWorker if the piece is not in this pass
-  std::vector<uint32_t> builder_indexes_;  // by piece; only this worker's
+  unsigned builder_bits_;
+  OutEdgeCodec out_edge_codec_;
+  std::vector<PieceRoute> routes_;  // by piece
+  // The last target of an out-edge, by peer.
+  std::vector<Vertex> sent_targets_;
+  std::vector<Vertex> received_targets_;
   std::vector<PieceBuilder> builders_;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "partition/out_edge_codec.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
 
@@ -16,6 +17,22 @@ std::vector<Vertex> unpack_neighbors(const PackedRows& rows, VertexCodec codec) 
   for (size_t i = 0; i < rows.offsets.back(); ++i)
     neighbors.push_back(codec.load_vertex(rows.neighbors.data(), i));
   return neighbors;
+}
+
+TEST(OutEdgeCodecTest, EscapesDistancesThatDoNotFit) {
+  const OutEdgeCodec codec(20, 100);
+  const std::vector<Vertex> targets = {0, 0, 4094, 8189, 8190, kNoVertex - 1};
+  Buffer bytes(targets.size() * OutEdgeCodec::kRecordBytesMax);
+  uint8_t* output = bytes.data();
+  Vertex state = 0;
+  for (const Vertex target : targets) output = codec.write_edge(output, ~target & 0xFFFFF, target, state);
+  EXPECT_EQ(output - bytes.data(), 4 * (targets.size() + 2));
+  const uint8_t* input = bytes.data();
+  state = 0;
+  for (const Vertex target : targets) {
+    EXPECT_EQ(codec.read_edge(input, state), ~target & 0xFFFFF);
+    EXPECT_EQ(state, target);
+  }
 }
 
 // A layout with as many pieces as 2^31 vertices would need, of which one pass builds one.
