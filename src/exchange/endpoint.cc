@@ -17,7 +17,7 @@ constexpr size_t kBatchesPerWindow = 3;
 // batch, so in an all-to-all round the reports mostly travel with the batches of the opposite direction.
 constexpr size_t kReportsPerWindow = 2;
 // Sending this many bytes a second time costs about as much as a packet does, or as opening a connection.
-constexpr size_t kBytesPerPacketCost = size_t{12} << 10;
+constexpr size_t kBytesPerPacketCost = size_t{32} << 10;
 constexpr size_t kBytesPerConnectionCost = size_t{96} << 10;
 constexpr size_t kAbortReasonBytesMax = 512;
 
