@@ -19,7 +19,8 @@ constexpr double kRemoteByteCost = 6;
 constexpr double kLocalByteCost = 0.3;
 constexpr double kRowRequestBytes = 4;
 
-// Slices should not exceed the time slice, or this cost if that is more.
+// Two workers share a core, so slices should not exceed this share of the time slice, or kSliceCostMin.
+constexpr double kTimeSliceShare = 0.6;
 constexpr double kSliceCostMin = 3e8;
 // Each nanosecond of excess is taken to leave this many cores idle.
 constexpr double kWaitingCoreCount = 32;
@@ -121,7 +122,7 @@ class CostModel {
 SlicePlan select_slice_plan(const GraphLayout& layout, const SliceMemory& memory,
                             const std::array<SideSize, 2>& sides, double time_slice_seconds) {
   const CostModel model(layout, memory, sides);
-  const double slice_cost_target = std::max(kSliceCostMin, time_slice_seconds * 1e9);
+  const double slice_cost_target = std::max(kSliceCostMin, kTimeSliceShare * time_slice_seconds * 1e9);
   SlicePlan best_plan{static_cast<uint32_t>(kSplitChildCountMax), false};
   double best_cost = HUGE_VAL;
   for (const bool uses_scan : {false, true}) {
