@@ -1,6 +1,7 @@
 #include "search/slice_cost.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "search/layered_graph.h"
 
@@ -13,6 +14,8 @@ constexpr double kOuterEdgeCost = 3;
 constexpr double kLastEdgeCost = 5;
 constexpr double kScannedEdgeCost = 3;
 constexpr double kScannedVertexCost = 15;
+constexpr double kSkippedRowCost = 8;
+constexpr uint32_t kSkippedRowCountMax = 8;
 constexpr double kMatchCost = 200;  // the rounds, the collector and the writer
 // Between the 1 ns of loopback and the 13 ns of a virtual machine with one core.
 constexpr double kRemoteByteCost = 6;
@@ -90,6 +93,12 @@ class CostModel {
     return method;
   }
 
+  // A scan reads every stride-th row of some pieces. With a stride of 1 it has no cache miss for a row.
+  double get_stride_cost(uint32_t slice_count) const {
+    const uint32_t stride = slice_count / std::gcd(slice_count, layout_.piece_count());
+    return vertex_count_ * kSkippedRowCost * std::min(stride - 1, kSkippedRowCountMax);
+  }
+
  private:
   // If the edges into the outermost layers do not fit, every round fetches them again.
   double get_refetch_cost(size_t round_bytes) const {
@@ -129,7 +138,8 @@ SlicePlan select_slice_plan(const GraphLayout& layout, const SliceMemory& memory
     if (uses_scan && !memory.can_scan) continue;
     const Method method = uses_scan ? model.estimate_scan() : model.estimate_top_down();
     for (uint32_t count = method.count_step; count <= kSplitChildCountMax; count += method.count_step) {
-      const double slice_cost = method.divided_cost / count + method.repeated_cost;
+      const double divided_cost = method.divided_cost + (uses_scan ? model.get_stride_cost(count) : 0);
+      const double slice_cost = divided_cost / count + method.repeated_cost;
       const double cost =
           count * slice_cost + kWaitingCoreCount * std::max(0.0, slice_cost - slice_cost_target);
       if (count < method.slice_count_min || cost >= best_cost) continue;
