@@ -14,7 +14,7 @@ constexpr RpcMethod<PartRequest, PartResult> kRunPart{{600, "api.run_part"}};
 constexpr std::chrono::minutes kPartTimeout{30};
 constexpr size_t kPendingPartCountMax = 512;
 // Enough for the largest blocks of a segment, or for ordinary ones and the buffer of an S3 upload.
-constexpr uint64_t kPartMemoryBytes = uint64_t{48} << 20;
+constexpr uint64_t kPartMemoryBytes = uint64_t{64} << 20;
 constexpr std::chrono::milliseconds kMemoryPollInterval{50};
 
 void verify_components(BlobSource& blobs, const BlobRef& shard, PartResult& result) {

@@ -9,6 +9,9 @@ namespace {
 // Every partition gets a query per round, so these amounts grow with the partition count.
 constexpr size_t kRoundBytesPerPartition = size_t{3} << 19;
 constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
+// Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
+// saves.
+constexpr size_t kBlockUnitsBase = size_t{576} << 10;
 
 constexpr size_t kStartNeighborBytes = 20;  // in the MeetingFinder, if all edges of a search are unblocked
 // Plus one account: a node counts five units, and its account is copied as often on its way into a block.
@@ -40,7 +43,7 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   // The installed waves and the assembled cycles take the other half.
   path_queue_bytes = path_bytes / 4;
   block_size_max = std::min(block_bytes / (kBlockUnitBytes + account_bytes), kBlockPathCountMax / 2);
-  block_size_target = std::min(block_size_max, (partition_count + 8) * kBlockUnitsPerPartition);
+  block_size_target = std::min(block_size_max, kBlockUnitsBase + partition_count * kBlockUnitsPerPartition);
   block_pair_count_target =
       request.send_paths() ? static_cast<double>(path_queue_bytes) / kTravellingPathBytes : 0x1p27;
   meeting_pair_count_max = request.send_paths() ? 0x1p26 : 0x1p31;

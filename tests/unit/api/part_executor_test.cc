@@ -56,9 +56,9 @@ void expect_concurrent_part_count(MemoryBudget* work_memory, unsigned expected_c
 
 TEST(LocalPartExecutorTest, RunsAsManyPartsAsTheMemoryAllows) {
   expect_concurrent_part_count(nullptr, kThreadCount);
-  MemoryBudget work_memory(100 * kMebibyte, std::chrono::milliseconds(0));
+  MemoryBudget work_memory(130 * kMebibyte, std::chrono::milliseconds(0));
   expect_concurrent_part_count(&work_memory, 3);
-  const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(100 * kMebibyte, {});
+  const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
   expect_concurrent_part_count(&work_memory, 1);
 }
 
