@@ -1,9 +1,9 @@
 #include "base/array.h"
 
+#include <sys/mman.h>
+
 #include <cstdlib>
 #include <new>
-
-#include "base/mapping_cache.h"
 
 namespace roundtrip {
 namespace {
@@ -14,12 +14,6 @@ constexpr size_t kMappedBytesMin = SIZE_MAX;
 #else
 constexpr size_t kMappedBytesMin = 2 * kHugePageBytes;
 #endif
-
-// Never destroyed, because static arrays may outlive it.
-MappingCache& get_mapping_cache() {
-  static MappingCache& cache = *new MappingCache();
-  return cache;
-}
 
 size_t get_mapping_bytes(size_t bytes) {
   return (bytes + kArrayPaddingBytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
@@ -32,21 +26,25 @@ void* resize_allocation(void* memory, size_t old_bytes, size_t new_bytes) {
     if (result == nullptr) throw std::bad_alloc();
     return result;
   }
-  return get_mapping_cache().resize_mapping(memory, get_mapping_bytes(old_bytes),
-                                            get_mapping_bytes(new_bytes));
+  const size_t mapping_bytes = get_mapping_bytes(new_bytes);
+  void* result =
+      memory != nullptr
+          ? mremap(memory, get_mapping_bytes(old_bytes), mapping_bytes, MREMAP_MAYMOVE)
+          : mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (result == MAP_FAILED) throw std::bad_alloc();
+  madvise(result, mapping_bytes, MADV_HUGEPAGE);
+  return result;
 }
 
 void free_allocation(void* memory, size_t bytes) {
   if (bytes < kMappedBytesMin) {
     std::free(memory);
   } else {
-    get_mapping_cache().release_mapping(memory, get_mapping_bytes(bytes));
+    munmap(memory, get_mapping_bytes(bytes));
   }
 }
 
 }  // namespace
-
-void set_array_cache_limit(size_t bytes_max) { get_mapping_cache().set_limit(bytes_max); }
 
 void* reallocate_array(void* memory, size_t old_bytes, size_t new_bytes) {
   if (new_bytes == 0) {

@@ -1,7 +1,6 @@
 // A growable array for bulk data. Unlike std::vector it leaves new elements uninitialized, and a large
 // one lives in its own huge-page mapping: growth remaps instead of copying, so the peak resident size is
-// the size in use, and release returns the memory to the operating system at once, unless
-// set_array_cache_limit says otherwise.
+// the size in use, and release returns the memory to the operating system at once.
 #pragma once
 
 #include <algorithm>
@@ -22,10 +21,6 @@ inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 // Resizes an allocation of `old_bytes` to `new_bytes` and keeps its contents. Zero `new_bytes` frees it.
 void* reallocate_array(void* memory, size_t old_bytes, size_t new_bytes);
-
-// Keeps up to `bytes_max` of the memory that large arrays release, for the next large arrays. The kernel then
-// need not clear it again. It is 0 at first, and applies to the whole process.
-void set_array_cache_limit(size_t bytes_max);
 
 template <class T>
 class Array {

@@ -39,7 +39,6 @@ std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& comma
   if (!is_search) partitions_.release_partitions(order);
   const MemoryBudget::Lease lease =
       memory_.acquire_bytes(command.worker_share_bytes() * command.workers_size(), stop_token);
-  set_array_cache_limit(is_search ? command.worker_share_bytes() / 2 : 0);
   const ScopeExit trim([is_search] {
     if (!is_search) release_free_memory();
   });
