@@ -1,5 +1,6 @@
 #include "net/listener.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -25,8 +26,13 @@ tcp::endpoint resolve_listen_address(boost::asio::io_context& context, const Add
 
 int create_tcp_socket(int address_family) {
   const int descriptor = socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor >= 0) return descriptor;
-  throw Error(ErrorCode::kUnavailable, "cannot create a socket: {}", std::system_category().message(errno));
+  if (descriptor < 0)
+    throw Error(ErrorCode::kUnavailable, "cannot create a socket: {}", std::system_category().message(errno));
+  // BBR, the default of some kernels, paces the short bursts of a cluster's traffic. Accepted sockets inherit
+  // the choice, and a refusal leaves the default.
+  constexpr std::string_view kCongestionControl = "cubic";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  return descriptor;
 }
 
 Listener::Listener(boost::asio::io_context& context, const Address& address)
