@@ -5,6 +5,7 @@
 
 #include "search/batch_search.h"
 #include "search/path_router.h"
+#include "search/range_split.h"
 #include "search/slice_planner.h"
 #include "search/slice_search.h"
 
@@ -14,7 +15,7 @@ namespace {
 // With this many planned slices of one start vertex, the worker stops so that others can share them at once.
 constexpr size_t kSharedSliceCountMin = 4;
 constexpr size_t kStackSizeMax = 512;
-constexpr double kRangeChildCountMax = 8;
+constexpr uint64_t kProbeGrowthMin = 2;
 
 // Accounts are spread over the pieces regardless of their length, so any local piece is a fair sample.
 size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& layout) {
@@ -46,8 +47,8 @@ class SearchWorker {
   SearchResult run_task() {
     if (request_.has_task()) {
       tasks_.push_task(request_.task());
-      while (run_next_step() && !tasks_.get_tasks().empty() && tasks_.get_elapsed() < 1 &&
-             tasks_.get_tasks().size() < kStackSizeMax) {
+      while (run_next_step() && !tasks_.get_tasks().empty() &&
+             (tasks_.get_elapsed() < 1 || has_only_probed()) && tasks_.get_tasks().size() < kStackSizeMax) {
         context_.throw_if_cancelled();
       }
       batch_search_.reset();
@@ -67,11 +68,12 @@ class SearchWorker {
  private:
   // Returns false if the attempt should end.
   bool run_next_step() {
+    ++step_count_;
     const SearchTask task = tasks_.pop_task();
     const GraphLayout& layout = request_.layout();
     if (!task.has_slice()) {
       if (!batch_search_) batch_search_.emplace(partitions_, layout, limits_, tasks_, collector_);
-      batch_search_->search_prefix(task);
+      batch_search_->search_prefix(balance_batches(task));
     } else if (task.slice().forward_depth() == 0) {
       batch_search_.reset();
       const std::vector<Slice> slices =
@@ -103,23 +105,20 @@ class SearchWorker {
     segment_->append(block);
   }
 
-  // The rest of a range is divided into parts of about one time slice, at the rate achieved so far, but
-  // not into parts smaller than what this attempt achieved or than a batch, whichever is less.
+  // Whether the attempt has run only the first batch of a root task, and that batch was far too small. Its
+  // time was spent in round trips then, and says nothing about the rest of the range.
+  bool has_only_probed() const {
+    const std::vector<SearchTask>& tasks = tasks_.get_tasks();
+    return step_count_ == 1 && request_.task().batch_start_count() == 0 && tasks.size() == 1 &&
+           tasks[0].batch_start_count() >
+               kProbeGrowthMin * (tasks[0].first_start() - request_.task().first_start());
+  }
+
   void list_children(SearchResult& result) const {
     for (const SearchTask& task : tasks_.get_tasks()) {
-      const uint64_t start_count = task.end_start() - task.first_start();
-      const double done_count = task.first_start() - request_.task().first_start();
-      const double time_slice_count =
-          static_cast<double>(start_count) * tasks_.get_elapsed() / std::max(done_count, 1.0);
-      const double child_size_min = std::max(1.0, std::min<double>(done_count, task.batch_start_count()));
-      const auto child_count = static_cast<uint64_t>(
-          std::clamp(std::min(time_slice_count + 0.5, static_cast<double>(start_count) / child_size_min), 1.0,
-                     kRangeChildCountMax));
-      for (uint64_t i = 0; i < child_count; ++i) {
-        SearchTask& child = *result.add_children() = task;
-        child.set_first_start(task.first_start() + start_count * i / child_count);
-        child.set_end_start(task.first_start() + start_count * (i + 1) / child_count);
-      }
+      const uint32_t done_count = task.first_start() - request_.task().first_start();
+      for (SearchTask& child : split_range(task, done_count, tasks_.get_elapsed()))
+        *result.add_children() = std::move(child);
     }
   }
 
@@ -128,6 +127,7 @@ class SearchWorker {
   const SearchRequest& request_;
   SearchLimits limits_;
   TaskStack tasks_;
+  uint64_t step_count_ = 0;
   GraphReader account_reader_;
   std::unique_ptr<BlobWriter> segment_;
   SegmentWriter writer_;

@@ -44,6 +44,9 @@ constexpr double kCpuSecondsPerRangeMin = 0.01;
 constexpr double kTimeSliceSeconds = 0.5;
 constexpr double kTimeSliceSecondsMin = 0.1;
 constexpr double kTimeSliceSecondsMax = 20;
+// The least that a task's queries take on a one-core machine, and how many times that a usual slice lasts.
+constexpr double kTaskSecondsPerPartition = 0.008;
+constexpr double kTaskOverheadDivisor = 4;
 constexpr double kCommitsPerSecond = 1500;
 constexpr double kCommitsPerSecondMax = 4000;
 constexpr double kRemainingSlicesMin = 100;
@@ -198,12 +201,13 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
           static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max))};
 }
 
-double select_time_slice_seconds(uint64_t worker_count, uint64_t pending_task_count,
+double select_time_slice_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
                                  double remaining_seconds) {
   const auto workers = static_cast<double>(worker_count);
+  const double query_seconds = kTaskSecondsPerPartition * partition_count;
   if (pending_task_count < worker_count)
-    return std::max(kTimeSliceSecondsMin, workers / kCommitsPerSecondMax);
-  return std::max({kTimeSliceSeconds, workers / kCommitsPerSecond,
+    return std::max({kTimeSliceSecondsMin, query_seconds, workers / kCommitsPerSecondMax});
+  return std::max({kTimeSliceSeconds, kTaskOverheadDivisor * query_seconds, workers / kCommitsPerSecond,
                    std::min(remaining_seconds / kRemainingSlicesMin, kTimeSliceSecondsMax)});
 }
 

@@ -11,9 +11,12 @@ namespace {
 constexpr size_t kQueuedTransactionCountMax = 8192;
 // The interval of the checks that visit every group or node.
 constexpr double kSweepSeconds = 0.1;
-// A task gets a second attempt on an idle node after this many time slices plus this many seconds.
+// A task gets a second attempt on an idle node after this many time slices, or mean attempt times if those
+// are longer, plus this many seconds. A batch of starts is indivisible, so most attempts may overrun their
+// slice.
 constexpr double kStragglerSliceCount = 2;
 constexpr double kStragglerSeconds = 0.5;
+constexpr double kAttemptTimeWeight = 1.0 / 64;
 
 }  // namespace
 
@@ -116,6 +119,7 @@ void SearchScheduler::finish_group(GroupId group_id) {
     return remove_group(group_id);
   }
   retries_.record_success(attempt.get_worker_nodes());
+  mean_attempt_seconds_ += kAttemptTimeWeight * (attempt.get_elapsed_seconds() - mean_attempt_seconds_);
   std::set<GroupId> competing_groups;
   for (size_t worker = 0; worker < group.task_ids.size(); ++worker) {
     const TaskId task_id = group.task_ids[worker];
@@ -195,7 +199,8 @@ void SearchScheduler::dispatch_stragglers() {
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first < end_id; ++entry) {
     const Group& group = entry->second;
     if (group.attempt->get_elapsed_seconds() <
-        kStragglerSliceCount * group.time_slice_seconds + kStragglerSeconds) {
+        kStragglerSliceCount * std::max(group.time_slice_seconds, mean_attempt_seconds_) +
+            kStragglerSeconds) {
       continue;
     }
     std::vector<TaskId> task_ids = group.task_ids;
@@ -214,8 +219,9 @@ void SearchScheduler::dispatch_stragglers() {
 void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids) {
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
-  const double time_slice_seconds = select_time_slice_seconds(
-      worker_count_, pending_tasks_.size(), job_.forecast.is_measured ? job_.forecast.seconds : 0);
+  const double time_slice_seconds =
+      select_time_slice_seconds(worker_count_, job_.get_layout().partition_count(), pending_tasks_.size(),
+                                job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (size_t worker = 0; worker < nodes.size(); ++worker) {
     NodeSlots& state = nodes_[nodes[worker]];

@@ -67,6 +67,7 @@ class SearchScheduler : public JobStep {
   std::set<GroupId> answered_groups_;
   GroupId next_group_id_ = 0;
   double sweep_time_ = 0;
+  double mean_attempt_seconds_ = 0;  // of the recent successful attempts
   std::optional<Stall> disk_stall_;
 };
 

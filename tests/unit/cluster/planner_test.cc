@@ -107,10 +107,12 @@ TEST(PlannerTest, SearchSlotsFitTheFreeMemory) {
 }
 
 TEST(PlannerTest, TimeSlicesGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
-  const double usual_seconds = select_time_slice_seconds(64, 500, 20);
-  EXPECT_GT(select_time_slice_seconds(2000, 5000, 20), usual_seconds);
-  EXPECT_GT(select_time_slice_seconds(64, 500, 900), usual_seconds);
-  EXPECT_LT(select_time_slice_seconds(64, 10, 20), usual_seconds);
+  const double usual_seconds = select_time_slice_seconds(64, 8, 500, 20);
+  EXPECT_GT(select_time_slice_seconds(2000, 8, 5000, 20), usual_seconds);
+  EXPECT_GT(select_time_slice_seconds(64, 8, 500, 900), usual_seconds);
+  EXPECT_LT(select_time_slice_seconds(64, 8, 10, 20), usual_seconds);
+  EXPECT_GT(select_time_slice_seconds(64, 250, 500, 20), select_time_slice_seconds(64, 250, 10, 20));
+  EXPECT_GT(select_time_slice_seconds(64, 250, 10, 20), usual_seconds);
 }
 
 }  // namespace
