@@ -91,10 +91,58 @@ size, and their slow rate made them split the rest of the range still finer. Now
 several last rounds share one set of inner rounds, and a block fills its whole budget before its accounts are fetched.
 Together: 49,796 queries fell to 32,900 on `powerlaw-10m` at G = 16. `separate-machines.md` has the effect on time.
 
-## Not tried yet: fingerprints
+## Vector kernels
 
-Of 16.7M starts, those after the first 3,000 cause 46 GB of rows and close only 4.6M cycles. For their last fetch the
-server could send a sorted, delta-coded set of fingerprints (about 7 bits per edge), and send whole vertices only for
-the fingerprints that the worker finds on its other side. That is about 11 bits per edge instead of 24, for a second
-read of each row. Plain 16-bit fingerprints do not pay: with 300 to 3,000 vertices on the other side, 5% to 40% of
-the rows would need a second fetch. Unlike the filter, fingerprints would also help at the full job's G.
+The starts after the first 3,000 cause most rows and close only 4.6M cycles. Their profile was half serving and half
+the worker's own loops, all scalar. Timing on a shared machine varied by 1.6 times between runs, until I pinned the
+builds under comparison **to the same core at the same time**: they then see the same neighbors, and two repetitions
+agree on every ratio within 3%. Starts 100,000 to 115,000 of `powerlaw-300m`, one process, G = 8, 70 MiB, AVX-512:
+
+| Step, each on top of the one before | CPU seconds | Of which remote serving | Rounds |
+|---|--:|--:|--:|
+| Scalar | 3.12, 3.38 | 1.89, 2.05 | 470 |
+| One vector loop finds a row's prefix, tests the filter and packs the answer; flat vector matching | 2.03, 2.14 | 1.21, 1.27 | 470 |
+| Bare vertices instead of nodes; the layered graph only for searches that meet | 1.95, 2.01 | 1.20, 1.24 | 400 |
+| Prefetch 512 bytes along an answer instead of 16 rows ahead | 1.92, 1.98 | 1.19, 1.23 | 400 |
+| Chunks for every round (below) | 1.92, 1.96 | 1.18, 1.21 | 264 |
+| Dropped: decode a run's rows first, so that every gather has 16 useful lanes | 1.87, 1.93 | 1.15, 1.18 | 264 |
+
+- **Wrong guess: a software pipeline.** The first vector version prefetched 16 rows ahead inside the copy loop, and
+  serving was 5% faster than scalar. In a micro-benchmark over 2 GB, a random access took 15 to 18 ns in a tight loop
+  and 80 ns with 60 instructions between the prefetches; over 256 MB the difference was small. Page walks overlap only
+  within the reorder window. With the prefetches back in a loop of their own, the same kernel gained a third.
+- The earlier SIMD compare gained nothing, most likely because it was measured in that noise and left the filter scalar.
+- Prefetching a third line of rows with more than 16 neighbors was kept (2.6 against 3.6 s, unpinned, so uncertain).
+  Up to four or eight lines, and prefetching the filter, changed nothing (pinned: 3.19, 3.22, 3.27, 3.29 s).
+- Building nodes lazily gained only 5% in time, but a row of the last round now takes 16 bytes instead of 48.
+- A third probe in the filter saved 1% of the bytes.
+
+Serving is now about 45 ns a row, of which two thirds wait for the offset and the row.
+
+## Fuller rounds
+
+On 283 machines a packet cost about 150 us of a core and a byte about 5 ns, so a round costs 0.6 ms times G whatever it
+carries. A batch used to be sized so that its largest inner round fitted, which left its first rounds nearly empty, and an
+overflow ended it. Now each round's searches are divided into chunks for the next, depth first, with memory shares that
+fall roughly with the square root of a round's size. A chunk that overflows is retried from the first search that lost
+its rows.
+
+| Starts, G, memory | Rounds before | Chunks | Batch size from the previous batch's bytes | Larger early shares; no round for a small remainder |
+|---|--:|--:|--:|--:|
+| 100,000 to 130,000, G = 8, 70 MiB | 784 | 522 | 510 | 486 |
+| The same, G = 128, 512 MiB, 4-byte vertices | 127 | 72 | 66 (3 s time slice) | 60 (3 s) |
+| 1M to 2M, G = 28, 170 MiB | | | 1,035 | 798 |
+| 3M to 16M, G = 8, 70 MiB | | 9,471 | 3,369 | 2,954 |
+
+## What would cut the bytes further
+
+All but the first three starts move 42 GB at G = 8. In a sample of 397,000 searches, the side fetched last has 3.4 times
+the edges of the other, and the bytes are: that side with its filters 46%, the other side 25%, inner layers 12%, keys 12%,
+row lengths 4%. Most edges belong to searches whose smaller side has 500 to 30,000.
+
+| Option | Bytes | Why it is not in |
+|---|---|---|
+| Out-rows on the even partitions and in-rows on the odd ones, so that a filter goes to G/2 of them | **Measured** in one process: 1,394 to 1,189 MB at G = 8, 1,740 to 1,494 at 16, 2,020 to 1,798 at 32; CPU time 6% to 27% higher, unpinned | The scan of heavy starts (`heavy-starts.md`) needs both rows of a vertex on one node, and saves more. The partition phase would move 1 GB more |
+| Fingerprints: the last fetch sends the low 1 to 3 bytes, and matching rows are fetched again | Estimated from the sample: 3% to 5% fewer for 3-byte vertices; 17% for 4-byte ones at G = 250 | The extra round costs about as much in packets at that G. With 2,000 vertices on the other side, 16 bits would refetch 30% of the rows |
+| Sorted, delta-coded sets per search and partition, without row lengths | Estimated: a quarter fewer | Sorting and coding would add about half to the CPU time, which is what the bytes cost on the VMs, and far more than on a real network |
+| A cache of hot rows on every node | | A row is fetched 57 times on average, so at most twice per node, and hubs rank too low to be fetched often |

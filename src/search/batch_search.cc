@@ -12,12 +12,16 @@ constexpr double kElapsedTimeSlicesMax = 2;
 constexpr size_t kSearchCopyCount = 3;
 constexpr size_t kInnerRowBytes = 28;  // the vertex, its request and its Row
 constexpr size_t kLastRowBytes = 16;   // the vertex, its request and its share of the filters
-// The share of the free memory that a chunk is expected to take, by the number of later rounds; and the share
-// that an inner round may take if the expectation is wrong, or for a single search.
-constexpr std::array kChunkShares = {0.7, 0.35, 0.15, 0.07, 0.04};
+// The share of the free memory that a chunk is expected to take, by the number of later rounds.
+constexpr std::array kChunkShares = {0.6, 0.33, 0.18, 0.1, 0.08, 0.04};
+// A chunk grows by up to this factor if that saves a round for the remainder.
+constexpr double kChunkGrowthMax = 1.35;
+// The share that an inner round may take if the expectation is wrong, or for a single search.
 constexpr double kInnerShareMax = 0.6;
-// How many times more starts than the previous batch completed are worth fetching the roots of.
-constexpr uint64_t kBatchGrowthMax = 8;
+// The share of the memory that the starts and their own rows take; and the share that a whole batch fills if
+// its starts have so little work that it needs no chunks.
+constexpr double kRootShare = 0.12;
+constexpr double kBatchShare = 0.6;
 // An edge into a layer may become a node of the LayeredGraph, which takes this much more memory than others.
 constexpr uint64_t kInnerEdgeExtraUnits = 2;
 
@@ -67,34 +71,62 @@ std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Dire
 
 FetchedLayer BatchSearch::get_fetched_layer(Layer layer) const {
   return {{vertices_.data() + layer.first, layer.get_size()},
-          layer.first < rows_.size() ? std::span(rows_).subspan(layer.first) : std::span(last_rows_)};
+          {layer.first < rows_.size() ? &rows_[layer.first] : last_rows_.data(), layer.get_size()}};
+}
+
+size_t BatchSearch::get_start_bytes() const {
+  return kSearchCopyCount * sizeof(Search) + size_t{2} * (limits_.search_depth - 1) * sizeof(Layer);
 }
 
 size_t BatchSearch::get_free_bytes() const {
   const size_t used_bytes = reader_.get_retained_bytes() + rows_.size() * kInnerRowBytes +
-                            (vertices_.size() - rows_.size()) * kLastRowBytes + layers_.size_bytes() +
-                            size_t{end_start_ - first_start_} * kSearchCopyCount * sizeof(Search);
+                            (vertices_.size() - rows_.size()) * kLastRowBytes +
+                            (end_start_ - first_start_) * get_start_bytes();
   return limits_.batch_bytes_max - std::min(used_bytes, limits_.batch_bytes_max);
 }
 
-size_t BatchSearch::get_row_count_target(unsigned later_round_count) const {
+double BatchSearch::estimate_row_bytes(bool is_last_round) const {
+  return static_cast<double>(is_last_round ? kLastRowBytes : kInnerRowBytes) +
+         neighbors_per_row_ * codec_.get_width();
+}
+
+// The leading searches whose next layers are expected to fit; 0 if even the first one cannot.
+size_t BatchSearch::count_chunk_searches(std::span<const Search> searches, unsigned later_round_count) const {
+  const bool is_last_round = later_round_count == 0;
+  const auto free_bytes = static_cast<double>(get_free_bytes());
   const double share = kChunkShares[std::min<size_t>(later_round_count, kChunkShares.size() - 1)];
-  const double row_bytes = static_cast<double>(later_round_count == 0 ? kLastRowBytes : kInnerRowBytes) +
-                           neighbors_per_row_ * codec_.get_width();
-  const size_t bytes = std::min(static_cast<size_t>(share * static_cast<double>(get_free_bytes())),
-                                limits_.round_bytes_target);
-  return static_cast<size_t>(static_cast<double>(bytes) / row_bytes);
+  const double row_count_target =
+      std::min(share * free_bytes, static_cast<double>(limits_.round_bytes_target)) /
+      estimate_row_bytes(is_last_round);
+  const double row_count_max =
+      free_bytes / 2 / static_cast<double>(is_last_round ? kLastRowBytes : kInnerRowBytes);
+  size_t count_at_target = 0;
+  double row_count = 0;
+  for (size_t index = 0; index < searches.size(); ++index) {
+    const Search& search = searches[index];
+    row_count += static_cast<double>(search.sides[search.select_side()].frontier_neighbor_count);
+    if (row_count > row_count_max || (index > 0 && row_count > kChunkGrowthMax * row_count_target))
+      return count_at_target;
+    if (index == 0 || row_count <= row_count_target) count_at_target = index + 1;
+  }
+  return searches.size();
 }
 
 void BatchSearch::search_prefix(const SearchTask& range) {
   first_start_ = end_start_ = range.first_start();
   heavy_starts_.clear();
-  layers_.clear();
+  fetched_bytes_ = 0;
   const unsigned round_count = limits_.search_depth - 2;
-  uint64_t start_count = std::min<uint64_t>(range.end_start() - first_start_,
-                                            get_row_count_target(round_count) / limits_.search_depth + 1);
-  if (range.batch_start_count() != 0)
-    start_count = std::min(start_count, kBatchGrowthMax * range.batch_start_count());
+  const auto count_starts = [this](double share, double row_bytes_per_start) {
+    return static_cast<size_t>(share * static_cast<double>(limits_.batch_bytes_max) /
+                               (static_cast<double>(get_start_bytes()) + row_bytes_per_start));
+  };
+  const size_t default_start_count = count_starts(kRootShare, 2 * estimate_row_bytes(false));
+  const size_t start_count =
+      std::clamp<size_t>(range.batch_start_count() == 0
+                             ? default_start_count
+                             : std::min<size_t>(range.batch_start_count(), count_starts(kBatchShare, 0)),
+                         1, range.end_start() - first_start_);
   end_start_ += start_count;
 
   // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
@@ -106,7 +138,11 @@ void BatchSearch::search_prefix(const SearchTask& range) {
   if (end_start_ < range.end_start()) {
     SearchTask rest = range;
     rest.set_first_start(end_start_);
-    rest.set_batch_start_count(end_start_ - first_start_);
+    const size_t done_count = end_start_ - first_start_;
+    const size_t full_count = std::max(
+        default_start_count,
+        count_starts(kBatchShare, static_cast<double>(fetched_bytes_) / static_cast<double>(done_count)));
+    rest.set_batch_start_count(static_cast<uint32_t>(done_count < start_count ? done_count : full_count));
     tasks_.insert_task(stack_position, rest);
   }
   for (const Vertex start : heavy_starts_) {
@@ -169,10 +205,19 @@ void BatchSearch::run_rounds(std::span<const Search> searches, unsigned round_co
 // Adds a layer to a non-empty prefix of `searches`, completes them, and returns their number.
 size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_round_count) {
   const bool is_last_round = later_round_count == 0;
-  Array<Search> chunk = request_chunk(searches, later_round_count);
+  Array<Search> chunk(searches.first(count_chunk_searches(searches, later_round_count)));
   if (chunk.empty()) {
     admit_search(searches[0], false);
     return 1;
+  }
+  for (Search& search : chunk) {
+    search.extended_side = search.select_side();
+    if (is_last_round && partition_count_ > 1) {
+      request_filtered_layer(search);
+    } else {
+      request_layer(search);
+    }
+    ComputePool::run_pending_jobs();
   }
   fetch_layers(chunk[0].start, is_last_round);
   size_t read_count = 0;
@@ -201,31 +246,6 @@ size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_r
     run_rounds({chunk.data(), kept_count}, later_round_count);
   }
   return read_count;
-}
-
-// Requests the next layer of the leading searches that are expected to fit, and returns them. The result is
-// empty if the first one cannot fit.
-Array<BatchSearch::Search> BatchSearch::request_chunk(std::span<const Search> searches,
-                                                      unsigned later_round_count) {
-  const size_t row_count_target = get_row_count_target(later_round_count);
-  const size_t row_count_max =
-      get_free_bytes() / (2 * (later_round_count == 0 ? kLastRowBytes : kInnerRowBytes));
-  const size_t first_row = vertices_.size();
-  Array<Search> chunk;
-  for (Search search : searches) {
-    search.extended_side = search.select_side();
-    const uint64_t row_count =
-        vertices_.size() - first_row + search.sides[search.extended_side].frontier_neighbor_count;
-    if (row_count > row_count_max || (row_count > row_count_target && !chunk.empty())) break;
-    if (later_round_count == 0 && partition_count_ > 1) {
-      request_filtered_layer(search);
-    } else {
-      request_layer(search);
-    }
-    chunk.push_back(search);
-    ComputePool::run_pending_jobs();
-  }
-  return chunk;
 }
 
 void BatchSearch::request_layer(Search& search) {
@@ -261,9 +281,11 @@ void BatchSearch::request_filtered_layer(Search& search) {
 }
 
 void BatchSearch::fetch_layers(Vertex min_vertex, bool is_last_round) {
-  const double bytes = static_cast<double>(get_free_bytes()) * (is_last_round ? 1 : kInnerShareMax);
+  const size_t free_bytes = get_free_bytes();
+  const double bytes = static_cast<double>(free_bytes) * (is_last_round ? 1 : kInnerShareMax);
   const auto partition_share = static_cast<uint32_t>(bytes / codec_.get_width() / partition_count_);
   reader_.fetch_rows({.min_vertex = min_vertex, .neighbor_count_max = partition_share});
+  fetched_bytes_ += free_bytes - get_free_bytes() + (vertices_.size() - rows_.size()) * kInnerRowBytes;
 }
 
 // Appends the frontier's rows to `rows` and adds them to the side's counts. Returns false if one was omitted.

@@ -53,12 +53,13 @@ class BatchSearch {
 
   std::span<Layer> get_layers(const Search& search, Direction direction);
   FetchedLayer get_fetched_layer(Layer layer) const;
+  size_t get_start_bytes() const;
   size_t get_free_bytes() const;
-  size_t get_row_count_target(unsigned later_round_count) const;
+  double estimate_row_bytes(bool is_last_round) const;
+  size_t count_chunk_searches(std::span<const Search> searches, unsigned later_round_count) const;
   Array<Search> fetch_roots();
   void run_rounds(std::span<const Search> searches, unsigned round_count);
   size_t run_chunk(std::span<const Search> searches, unsigned later_round_count);
-  Array<Search> request_chunk(std::span<const Search> searches, unsigned later_round_count);
   void request_layer(Search& search);
   void request_filtered_layer(Search& search);
   void fetch_layers(Vertex min_vertex, bool is_last_round);
@@ -76,7 +77,8 @@ class BatchSearch {
   double neighbors_per_row_;  // in the latest round before a last one
 
   Vertex first_start_ = 0;
-  Vertex end_start_ = 0;  // lowered when time is up
+  Vertex end_start_ = 0;      // lowered when time is up
+  size_t fetched_bytes_ = 0;  // the memory that all rounds of the batch have taken
   Array<Vertex> heavy_starts_;
   Array<Layer> layers_;
   // Stacks that grow with each round of the current chunks. The last round's rows are never stored.

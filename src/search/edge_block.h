@@ -40,7 +40,7 @@ class EdgeBlock {
   void decode_vertices(Array<Vertex>& vertices) const {
     vertices.resize(edge_count_);
     const Row row{vertices_.data(), edge_count_};
-    decode_rows(codec_, {&row, 1}, 1, vertices.data());
+    decode_rows(codec_, {&row, 1}, vertices.data());
   }
   uint32_t get_parent(uint32_t edge_index) const {
     const RowStarts starts = row_starts_[edge_index / kWordBits];

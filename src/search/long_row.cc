@@ -80,7 +80,7 @@ Buffer answer_long_row(const GraphPartition& partition, ByteSpan query_bytes) {
   do {
     const Row group{row.neighbors + size_t{index} * codec.get_width(),
                     std::min(query.end_index - index, kGroupSize)};
-    Vertex* end = decode_rows(codec, {&group, 1}, 1, vertices.data());
+    Vertex* end = decode_rows(codec, {&group, 1}, vertices.data());
     if (!query.vertex_class.contains_all())
       end = std::remove_if(vertices.data(), end,
                            [&](Vertex vertex) { return !query.vertex_class.contains(vertex); });

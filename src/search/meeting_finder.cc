@@ -25,7 +25,7 @@ void visit_sources(const FetchedLayer& layer, size_t first_index, std::span<cons
 void append_neighbors(VertexCodec codec, const FetchedLayer& layer, size_t neighbor_count_max,
                       Array<Vertex>& neighbors) {
   Vertex* target = neighbors.extend(neighbor_count_max);
-  neighbors.resize(decode_rows(codec, layer.rows, layer.vertices.size(), target) - neighbors.data());
+  neighbors.resize(decode_rows(codec, layer.rows, target) - neighbors.data());
 }
 
 bool MeetingFinder::try_find_meetings(const std::array<FetchedSide, 2>& sides,

@@ -12,7 +12,7 @@ namespace roundtrip {
 // The distinct vertices at one depth of one side.
 struct FetchedLayer {
   std::span<const Vertex> vertices;
-  std::span<const Row> rows;  // one per vertex, then any rows that are worth prefetching
+  std::span<const Row> rows;  // one per vertex
 };
 
 // The layers of one side, from the start vertex outward.

@@ -30,7 +30,7 @@ class SourceFinder {
       if (row_count == 0) {
         find_in_long_row(rows[row_count++]);
       } else {
-        find_in_group(rows, row_count);
+        find_in_group(rows.first(row_count));
         for (size_t i = 0, end = 0; i < row_count; ++i)
           offsets_.push_back(earlier_counts_[end += rows[i].size]);
       }
@@ -48,16 +48,16 @@ class SourceFinder {
          first += kGroupEdgeCountMax) {
       const Row part{row.neighbors + size_t{first} * codec_.get_width(),
                      std::min<uint32_t>(row.size - first, kGroupEdgeCountMax)};
-      find_in_group({&part, 1}, 1);
+      find_in_group({&part, 1});
     }
     offsets_.push_back(static_cast<uint32_t>(sources_.size()));
   }
 
-  void find_in_group(std::span<const Row> rows, size_t row_count) {
+  void find_in_group(std::span<const Row> rows) {
     const Vertex* vertices = vertices_.data();
     const uint8_t* bitmap = bitmap_;
     uint32_t* earlier_counts = earlier_counts_.data();
-    const size_t edge_count = decode_rows(codec_, rows, row_count, vertices_.data()) - vertices;
+    const size_t edge_count = decode_rows(codec_, rows, vertices_.data()) - vertices;
     auto count = static_cast<uint32_t>(sources_.size());
     for (size_t i = 0; i < edge_count; ++i) __builtin_prefetch(&bitmap[vertices[i] / 8], 0, 2);
     for (size_t i = 0; i < edge_count; ++i) {

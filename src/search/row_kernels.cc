@@ -137,10 +137,9 @@ uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredica
                                         : copy_selected_rows<true>(codec, rows, predicate, target);
 }
 
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, size_t row_count, Vertex* target) {
+Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target) {
   const VectorCodec vector_codec(codec);
-  for (size_t i = 0; i < row_count; ++i) {
-    const Row row = rows[i];
+  for (const Row row : rows) {
     size_t index = 0;
     do {
       __builtin_prefetch(row.neighbors + index * codec.get_width() + kStreamPrefetchBytes);
@@ -197,8 +196,8 @@ uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredica
   return HWY_DYNAMIC_DISPATCH(copy_rows)(codec, rows, predicate, target);
 }
 
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, size_t row_count, Vertex* target) {
-  return HWY_DYNAMIC_DISPATCH(decode_rows)(codec, rows, row_count, target);
+Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target) {
+  return HWY_DYNAMIC_DISPATCH(decode_rows)(codec, rows, target);
 }
 
 VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, unsigned seed,

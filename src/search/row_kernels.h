@@ -26,9 +26,8 @@ struct NeighborPredicate {
 uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
                    uint8_t* target);
 
-// Writes the neighbors of the first `row_count` rows to `target`, and returns their end. The other rows are
-// only prefetched.
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, size_t row_count, Vertex* target);
+// Writes the neighbors of `rows` to `target`, and returns their end.
+Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target);
 
 // Replaces the contents of `words` with a filter of `vertices`.
 VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, unsigned seed,

@@ -48,7 +48,7 @@ std::vector<Vertex> copy_row(VertexCodec codec, const std::vector<Vertex>& row,
   EXPECT_EQ(end - copy.data(), copied.size * codec.get_width());
   copied.neighbors = copy.data();
   Array<Vertex> decoded(row.size() + 1);
-  return {decoded.data(), decode_rows(codec, {&copied, 1}, 1, decoded.data())};
+  return {decoded.data(), decode_rows(codec, {&copied, 1}, decoded.data())};
 }
 
 TEST_P(RowKernelsTest, CopiesTheSelectedNeighborsAtEveryWidthAndSize) {

@@ -123,6 +123,20 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
   EXPECT_GT(slice_task_count, 100);
 }
 
+// Between the extremes, rounds are divided into chunks, chunks overflow, and time runs out between them.
+TEST(BatchSearchTest, IsExactAtEveryMemorySize) {
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto vertex_count = static_cast<Vertex>(200 + random() % 300);
+    expect_exact_search(make_random_graph(random, vertex_count, 3 * size_t{vertex_count}), vertex_count,
+                        {.max_length = 2 + seed / 10,
+                         .partition_count = 1 + static_cast<uint32_t>(random() % 40),
+                         .memory_bytes = kTinyMemoryBytes << (2 + seed % 3),
+                         .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600});
+  }
+}
+
 TEST_P(SearchTest, HandlesRanksAbove31Bits) {
   constexpr Vertex kVertexCount = 24;
   std::mt19937_64 random(1);
