@@ -564,7 +564,7 @@ components:
             partition_count: {type: integer}
             phase_seconds:
               type: object
-              description: Omits some seconds around a coordinator failover.
+              description: Includes stalls and outages. The interval of a coordinator failover is measured by the two machines' wall clocks.
               additionalProperties: {type: number}
             network_bytes: {type: integer}
             spilled_bytes: {type: integer}

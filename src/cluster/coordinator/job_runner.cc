@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ratio>
+
 #include "cluster/coordinator/completion_check.h"
 #include "cluster/coordinator/input_freezer.h"
 #include "cluster/coordinator/phase_runner.h"
@@ -9,15 +12,19 @@
 #include "cluster/job_spec.h"
 
 namespace roundtrip {
+namespace {
+
+// A coordinator failure loses the byte counts of at most this interval.
+constexpr double kCostCommitSeconds = 1;
+
+}  // namespace
 
 void JobRunner::advance_jobs() {
   while (true) {
     if (context_.running_job == nullptr) {
-      context_.running_job = context_.jobs.find_next_job();
-      if (context_.running_job == nullptr) return;
-      context_.running_job->is_running = true;
-      charged_time_ = context_.get_time_seconds();
-      losses_.emplace(context_, *context_.running_job);
+      Job* next_job = context_.jobs.find_next_job();
+      if (next_job == nullptr) return;
+      start_job(*next_job);
     }
     Job& job = *context_.running_job;
     if (!advance_job(job)) return;
@@ -25,6 +32,31 @@ void JobRunner::advance_jobs() {
     if (job.record.state() == JOB_COMPLETE) {
       context_.environment.confirm_writes([&context = context_] { context.invalidate_job_caches(); });
     }
+  }
+}
+
+void JobRunner::start_job(Job& job) {
+  context_.running_job = &job;
+  job.is_running = true;
+  losses_.emplace(context_, job);
+  cost_commit_time_ = charged_time_ = context_.get_time_seconds();
+  // Only the wall clocks relate this moment to the previous coordinator's last commit.
+  if (const int64_t running_unix_ms = job.record.running_unix_ms(); running_unix_ms != 0) {
+    const int64_t gap_ms = std::max<int64_t>(context_.environment.get_unix_time_ms() - running_unix_ms, 0);
+    charged_time_ -= static_cast<double>(gap_ms) / std::milli::den;
+  }
+}
+
+void JobRunner::charge_time(Job& job) {
+  const double now = context_.get_time_seconds();
+  PhaseCost& cost = job.get_phase_cost();
+  cost.set_seconds(cost.seconds() + now - std::exchange(charged_time_, now));
+  if (now < cost_commit_time_) return;
+  cost_commit_time_ = now + kCostCommitSeconds;
+  // The queue must not grow while the metadata store is unreachable.
+  if (!std::exchange(is_cost_commit_pending_, true)) {
+    context_.jobs.commit_costs(job);
+    context_.environment.confirm_writes([this] { is_cost_commit_pending_ = false; });
   }
 }
 
@@ -49,9 +81,7 @@ std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
 }
 
 bool JobRunner::advance_job(Job& job) {
-  const double now = context_.get_time_seconds();
-  PhaseCost& cost = job.get_phase_cost();
-  cost.set_seconds(cost.seconds() + now - std::exchange(charged_time_, now));
+  charge_time(job);
   job.stall = step_stall_;
   try {
     advance_steps(job);

@@ -18,6 +18,8 @@ class JobRunner {
   void stop_job(Job& job);
 
  private:
+  void start_job(Job& job);
+  void charge_time(Job& job);
   std::unique_ptr<JobStep> create_step(Job& job);
   // Returns true if the job has ended.
   bool advance_job(Job& job);
@@ -30,6 +32,8 @@ class JobRunner {
   bool is_recomputing_ = false;
   std::optional<Stall> step_stall_;  // Job::stall as the step has set it
   double charged_time_ = 0;
+  double cost_commit_time_ = 0;
+  bool is_cost_commit_pending_ = false;
 };
 
 }  // namespace roundtrip

@@ -326,7 +326,9 @@ void JobStore::queue_task_commit(const Job& job, const TaskCommit& commit) {
   environment_.queue_transaction(std::move(transaction), "task_commit");
 }
 
-void JobStore::queue_record(const Job& job, std::string_view step) {
+void JobStore::queue_record(Job& job, std::string_view step) {
+  const bool is_running = job.is_running && !is_terminal_state(job.record.state());
+  job.record.set_running_unix_ms(is_running ? environment_.get_unix_time_ms() : 0);
   environment_.queue_transaction(
       Transaction().put_value(get_record_key(job.get_id()), job.record.SerializeAsString()), step);
 }

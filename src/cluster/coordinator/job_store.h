@@ -46,6 +46,8 @@ class JobStore {
   // `task_id` is open. Returns the ID of the first child.
   TaskId commit_task(Job& job, TaskId task_id, SearchResult result);
   void commit_manifest(Job& job, const BlobRef& manifest);
+  // Stores the running job's costs, for a later coordinator.
+  void commit_costs(Job& job) { queue_record(job, "cost_update"); }
   // Only before ingest has committed. The input is then listed and frozen again.
   void discard_input(Job& job);
   // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
@@ -63,7 +65,7 @@ class JobStore {
   void apply_task_commit(Job& job, const TaskCommit& commit);
   void queue_chunks(Job& job, const JobCheckpoint& part);
   void queue_task_commit(const Job& job, const TaskCommit& commit);
-  void queue_record(const Job& job, std::string_view step);
+  void queue_record(Job& job, std::string_view step);
 
   CoordinatorEnvironment& environment_;
   BlobCatalog& catalog_;

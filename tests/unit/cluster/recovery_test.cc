@@ -77,6 +77,23 @@ TEST_P(PhaseFaultTest, SurvivesTheLossOfPowerEverywhere) {
   job.expect_exact_completion();
 }
 
+TEST_P(PhaseFaultTest, CountsAFailoverInThePhaseTimesButNoCancellation) {
+  constexpr double kCancelledSeconds = 20;
+  job.call_action(ACTION_CANCEL);
+  cluster.run_for(kCancelledSeconds);
+  job.call_action(ACTION_RESUME);
+  cluster.run_for(0.1);
+  cluster.set_metadata_stalled(true);
+  cluster.run_for(2);
+  cluster.replace_coordinator();
+  cluster.set_metadata_stalled(false);
+  job.expect_exact_completion();
+  const JobStatus status = job.fetch_status();
+  double seconds = kCancelledSeconds;
+  for (const PhaseCost& cost : status.phase_costs()) seconds += cost.seconds();
+  EXPECT_NEAR(seconds, static_cast<double>(status.finished_unix_ms() - status.submitted_unix_ms()) / 1000, 0.2);
+}
+
 TEST_P(PhaseFaultTest, StallsWithoutSpinningWhileTheDisksAreFull) {
   for (auto& [address, node] : cluster.get_nodes()) node.is_disk_full = true;
   ASSERT_TRUE(job.wait_for_state(JOB_STALLED));
