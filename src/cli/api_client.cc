@@ -12,6 +12,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kConnectTimeout{3};
 // A paused node still accepts connections, so a node is probed before it gets a request with a long timeout.
 constexpr std::chrono::seconds kProbeTimeout{1};
+constexpr std::chrono::hours kBulkRequestTimeout{24};
 // No further node is tried after this time.
 constexpr std::chrono::seconds kFailoverTimeout{30};
 // One node may be cut off, but if a second one also answers `unavailable`, the cluster or the data is.
@@ -71,12 +72,14 @@ void ApiClient::add_endpoint(const std::string& endpoint) {
   }
 }
 
+std::unique_ptr<HttpClient> ApiClient::create_http_client(std::chrono::milliseconds connect_timeout) const {
+  const Endpoint endpoint = parse_endpoint(access_.endpoints[endpoint_index_]);
+  return std::make_unique<HttpClient>(
+      HttpClientOptions{endpoint.address, endpoint.is_https ? tls_context_ : nullptr, connect_timeout});
+}
+
 HttpClient& ApiClient::get_http_client() {
-  if (!http_client_) {
-    const Endpoint endpoint = parse_endpoint(access_.endpoints[endpoint_index_]);
-    http_client_ = std::make_unique<HttpClient>(
-        HttpClientOptions{endpoint.address, endpoint.is_https ? tls_context_ : nullptr, kConnectTimeout});
-  }
+  if (!http_client_) http_client_ = create_http_client(kConnectTimeout);
   http_client_->ensure_connected();
   has_connected_ = true;
   return *http_client_;
@@ -100,18 +103,34 @@ NodeHealth ApiClient::probe_health() {
   }
 }
 
-// The first round over the nodes skips those that are not ready. The second tries every node, and so waits in
-// the server for an election that is under way.
-void ApiClient::send_call(const ApiCall& call,
-                          const std::function<void(const HttpResponseHeader&)>& receive) {
-  const HttpClientRequest request = {
+HttpClientRequest ApiClient::make_request(const ApiCall& call) const {
+  HttpClientRequest request = {
       .method = call.method,
       .target = format_request_target(call.target),
       .headers = {{"Authorization", "Bearer " + access_.token}, {"Content-Type", "application/json"}},
       .body = call.body,
-      .timeout = call.timeout};
+      .timeout = call.is_bulk ? kBulkRequestTimeout : call.timeout};
+  if (!call.is_bulk) return request;
+  request.is_server_alive = [this, timeout = call.timeout, answer_time = Clock::now()]() mutable {
+    try {
+      // Any status shows that the node runs.
+      create_http_client(timeout)->send_request({.target = "/health", .timeout = timeout});
+      answer_time = Clock::now();
+      return true;
+    } catch (const Error&) {
+      // A busy node may refuse a connection.
+      return Clock::now() < answer_time + timeout;
+    }
+  };
+  return request;
+}
+
+// The first round over the nodes skips those that are not ready. The second tries every node, and so waits in
+// the server for an election that is under way.
+void ApiClient::send_call(const ApiCall& call,
+                          const std::function<void(const HttpResponseHeader&)>& receive) {
   const size_t node_count = access_.endpoints.size();
-  const Clock::time_point deadline = Clock::now() + kFailoverTimeout;
+  Clock::time_point deadline = Clock::now() + kFailoverTimeout;
   ApiError failure(ApiErrorKind::kUnavailable, "no node is ready");
   unsigned unavailable_reply_count = 0;
   sent_count_ = 0;
@@ -123,7 +142,7 @@ void ApiClient::send_call(const ApiCall& call,
     try {
       HttpClient& client = get_http_client();
       ++sent_count_;
-      const HttpResponseHeader header = client.send_request(request);
+      const HttpResponseHeader header = client.send_request(make_request(call));
       is_node_confirmed_ = true;
       if (header.status != 200) throw parse_error_json(header.status, client.read_body(kResponseBytesMax));
       receive(header);
@@ -134,6 +153,8 @@ void ApiClient::send_call(const ApiCall& call,
       ++unavailable_reply_count;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) throw;
+      // The first node may have worked for any time before it fell silent.
+      if (call.is_bulk && sent_count_ == 1) deadline = std::max(deadline, Clock::now() + kFailoverTimeout);
       if (unavailable_reply_count == 0)
         failure = {ApiErrorKind::kUnavailable, "the cluster does not answer: {}", error.what()};
     }

@@ -20,9 +20,6 @@ struct ApiAccess {
   std::filesystem::path ca_certificate_path;  // required for https
 };
 
-// For requests that the server answers only after it has read all of a job's results.
-inline constexpr std::chrono::hours kBulkRequestTimeout{24};
-
 struct ApiCall {
   std::string method = "GET";
   RequestTarget target;
@@ -31,6 +28,9 @@ struct ApiCall {
   std::chrono::milliseconds timeout{20'000};
   // If false, the request goes to no other node once one may have received it.
   bool is_repeatable = true;
+  // For a request that the node answers only after it has read all of a job's results. `timeout` then bounds
+  // the health probes that are sent meanwhile.
+  bool is_bulk = false;
 };
 
 // /v1/jobs/JOB, or /v1/jobs/JOB/OPERATION.
@@ -63,7 +63,9 @@ class ApiClient {
   bool was_repeated() const { return sent_count_ > 1; }
 
  private:
+  std::unique_ptr<HttpClient> create_http_client(std::chrono::milliseconds connect_timeout) const;
   HttpClient& get_http_client();
+  HttpClientRequest make_request(const ApiCall& call) const;
   void select_next_node();
   // Returns once a node has answered with status 200 and `receive` has returned.
   void send_call(const ApiCall& call, const std::function<void(const HttpResponseHeader&)>& receive);

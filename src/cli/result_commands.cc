@@ -194,7 +194,7 @@ struct VerifyCommand {
                                     : connect_client(invocation.connection)
                                           .fetch_json({.method = "POST",
                                                        .target = make_job_target(job, "verify", parameters),
-                                                       .timeout = kBulkRequestTimeout});
+                                                       .is_bulk = true});
     write_output(invocation.json ? format_json(report, 2)
                                  : fmt::format("verified {} cycles in {} segments; digest {}\n",
                                                format_count(report.at("cycle_count")),

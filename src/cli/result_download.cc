@@ -16,8 +16,8 @@ Json request_export(ApiClient& client, const std::string& job, const Json& body)
   return client.fetch_json({.method = "POST",
                             .target = make_job_target(job, "export"),
                             .body = format_json(body),
-                            .timeout = kBulkRequestTimeout,
-                            .is_repeatable = false});
+                            .is_repeatable = false,
+                            .is_bulk = true});
 }
 
 Json export_through_client(ApiClient& client, const std::string& job, const ExportDirectory& directory,

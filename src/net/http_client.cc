@@ -20,6 +20,7 @@ namespace http = boost::beast::http;
 
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 constexpr uint32_t kHeaderBytesMax = uint32_t{1} << 20;
+constexpr std::chrono::seconds kLivenessCheckInterval{1};
 
 asio::ssl::context share_context(ssl_ctx_st* context) {
   SSL_CTX_up_ref(context);
@@ -68,9 +69,10 @@ class HttpClient::Connection {
     parser_->header_limit(kHeaderBytesMax);
     parser_->body_limit(std::numeric_limits<uint64_t>::max());
     parser_->skip(message.method() == http::verb::head);
-    run_stream_step("read a response from", [&](auto& stream, auto done) {
-      http::async_read_header(stream, buffer_, *parser_, done);
-    });
+    run_stream_step(
+        "read a response from",
+        [&](auto& stream, auto done) { http::async_read_header(stream, buffer_, *parser_, done); },
+        request.is_server_alive);
     HttpResponseHeader header{parser_->get().result_int()};
     for (const auto& field : parser_->get()) header.headers.emplace_back(field.name_string(), field.value());
     return header;
@@ -91,18 +93,31 @@ class HttpClient::Connection {
 
  private:
   template <class Start>
-  void run_step(const char* action, Start start) {
+  void run_step(const char* action, Start start, const std::function<bool()>& is_server_alive = {}) {
     beast::error_code result;
     tcp_.expires_after(timeout_);
     start([&result](beast::error_code error, auto&&...) { result = error; });
     io_context_.restart();
+    const bool is_given_up = is_server_alive && !run_while_alive(is_server_alive);
+    if (is_given_up) tcp_.close();
     io_context_.run();
+    if (is_given_up) result = beast::error::timeout;
     if (result != http::error::need_buffer) check_step(action, result);
   }
 
+  // Returns whether the step has ended.
+  bool run_while_alive(const std::function<bool()>& is_server_alive) {
+    do {
+      io_context_.run_for(kLivenessCheckInterval);
+    } while (!io_context_.stopped() && is_server_alive());
+    // The response may have arrived during the last check.
+    io_context_.poll();
+    return io_context_.stopped();
+  }
+
   template <class Start>
-  void run_stream_step(const char* action, Start start) {
-    run_step(action, [&](auto done) { tls_ ? start(*tls_, done) : start(tcp_, done); });
+  void run_stream_step(const char* action, Start start, const std::function<bool()>& is_server_alive = {}) {
+    run_step(action, [&](auto done) { tls_ ? start(*tls_, done) : start(tcp_, done); }, is_server_alive);
   }
 
   void check_step(const char* action, beast::error_code error) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -32,6 +33,8 @@ struct HttpClientRequest {
   std::string body;
   // Bounds each wait for the server: sending, the response header, and every part of the body.
   std::chrono::milliseconds timeout{30000};
+  // If set, it is called every second until the response header arrives. False fails the request.
+  std::function<bool()> is_server_alive;
 };
 
 struct HttpResponseHeader {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <thread>
 
 #include "api/http_server.h"
 
@@ -17,15 +18,22 @@ class FakeNode {
   explicit FakeNode(HttpHandler handler, bool is_ready = true)
       : server_({}, [=, this](const ServerRequest& request) {
           if (request.target.path_segments == std::vector<std::string>{"health"}) {
+            is_paused.wait(true);
             return ServerResponse{.status = is_ready ? 200U : 503U};
           }
           ++request_count;
           return handler(request);
         }) {}
 
+  ~FakeNode() {
+    is_paused = false;
+    is_paused.notify_all();
+  }
+
   std::string get_endpoint() const { return fmt::format("http://127.0.0.1:{}", server_.get_port()); }
 
   std::atomic<int> request_count = 0;
+  std::atomic<bool> is_paused = false;
 
  private:
   HttpServer server_;
@@ -65,6 +73,36 @@ TEST(ApiClientTest, DoesNotRepeatADefiniteErrorOrAnUnrepeatableCall) {
                 testing::Throws<ApiError>(testing::Property(&ApiError::get_kind, kind)));
   }
   EXPECT_EQ(healthy.request_count, 0);
+}
+
+TEST(ApiClientTest, ABulkCallOutlastsItsTimeoutWhileTheNodeAnswersProbes) {
+  constexpr std::chrono::milliseconds kTimeout{1500};
+  const FakeNode node([&](const ServerRequest& request) {
+    std::this_thread::sleep_for(2 * kTimeout);
+    return echo_authorization(request);
+  });
+  EXPECT_EQ(ApiClient({{node.get_endpoint()}, "token"}).fetch_body({.timeout = kTimeout, .is_bulk = true}),
+            "Bearer token");
+}
+
+TEST(ApiClientTest, ABulkCallLeavesANodeThatPausesAfterItHasReceivedTheRequest) {
+  const FakeNode healthy(echo_authorization);
+  for (const bool is_repeatable : {true, false}) {
+    FakeNode pausing([&pausing](const ServerRequest&) {
+      pausing.is_paused = true;
+      pausing.is_paused.wait(true);
+      return ServerResponse();
+    });
+    ApiClient client({{pausing.get_endpoint(), healthy.get_endpoint()}, "token"});
+    const ApiCall call{.timeout = std::chrono::seconds(1), .is_repeatable = is_repeatable, .is_bulk = true};
+    if (is_repeatable) {
+      EXPECT_EQ(client.fetch_body(call), "Bearer token");
+    } else {
+      EXPECT_THAT([&] { client.fetch_body(call); }, ThrowsMessage<ApiError>(HasSubstr("does not answer")));
+    }
+    EXPECT_EQ(pausing.request_count, 1);
+  }
+  EXPECT_EQ(healthy.request_count, 1);
 }
 
 TEST(ApiClientTest, ABrokenStreamThrowsItsErrorAndKeepsItOutOfTheLines) {

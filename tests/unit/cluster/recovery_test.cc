@@ -91,7 +91,8 @@ TEST_P(PhaseFaultTest, CountsAFailoverInThePhaseTimesButNoCancellation) {
   const JobStatus status = job.fetch_status();
   double seconds = kCancelledSeconds;
   for (const PhaseCost& cost : status.phase_costs()) seconds += cost.seconds();
-  EXPECT_NEAR(seconds, static_cast<double>(status.finished_unix_ms() - status.submitted_unix_ms()) / 1000, 0.2);
+  EXPECT_NEAR(seconds, static_cast<double>(status.finished_unix_ms() - status.submitted_unix_ms()) / 1000,
+              0.2);
 }
 
 TEST_P(PhaseFaultTest, StallsWithoutSpinningWhileTheDisksAreFull) {
