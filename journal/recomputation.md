@@ -44,3 +44,7 @@ coordinator does not know where repair has put copies, so it also waits for ever
 
 In `corrupt_checkpoints`, on a loaded machine, a recomputation began 2.4 and 3.4 s after the last copy was found corrupt.
 It takes as long as the phases that it repeats.
+
+On a graph of 30 million edges and 8 local nodes of 256 MiB, both holders of a partition were wiped after 3 of 128 ranges.
+The three phases ran again from 2.3 to 4.9 s after the nodes' restart began, and the job completed with the digest of an
+undisturbed run (one run, at a load average over 100).
