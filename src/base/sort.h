@@ -4,9 +4,18 @@
 #include <cstdint>
 #include <span>
 
+#include "base/array.h"
+
 namespace roundtrip {
 
 void sort_keys(std::span<uint32_t> keys);
 void sort_keys(std::span<uint64_t> keys);
+
+// Also removes duplicates.
+template <class Key>
+void sort_unique_keys(Array<Key>& keys) {
+  sort_keys(keys);
+  keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
+}
 
 }  // namespace roundtrip

@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t kDuplicateMemberCountMax = size_t{1} << 18;
 
-void remove_duplicates(Array<uint64_t>& keys) {
-  sort_keys(keys);
-  keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
-}
-
 }  // namespace
 
 void CycleAssembler::start_graph(const CycleGraph& wave) {
@@ -51,13 +46,13 @@ void CycleAssembler::add_cycle(uint32_t group_index, std::span<const Vertex> cyc
   members_.push_back((2 * uint64_t{group_index} + kBackward) << 32 | tail);
   ++cycle_count_;
   if (members_.size() > 2 * distinct_member_count_ + kDuplicateMemberCountMax) {
-    remove_duplicates(members_);
+    sort_unique_keys(members_);
     distinct_member_count_ = members_.size();
   }
 }
 
 CycleGraph& CycleAssembler::finish_graph() {
-  remove_duplicates(members_);
+  sort_unique_keys(members_);
   const uint64_t* member = members_.begin();
   std::array<Array<uint32_t>, 2> sides;
   for (size_t index = 0; index < wave_->groups.size(); ++index) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "graph/vertex_index.h"
+#include "search/vertex_key.h"
 
 namespace roundtrip {
 
@@ -110,9 +111,11 @@ class LayeredGraph {
 };
 
 // An edge from a node to a candidate meeting vertex. Sorting groups matches by vertex, then by depth.
-using Match = uint64_t;
-inline Match make_match(Vertex meeting, size_t node_index) { return uint64_t{meeting} << 32 | node_index; }
-inline Vertex get_meeting_vertex(Match match) { return static_cast<Vertex>(match >> 32); }
-inline uint32_t get_node_index(Match match) { return static_cast<uint32_t>(match); }
+using Match = VertexKey;
+inline Match make_match(Vertex meeting, size_t node_index) {
+  return make_vertex_key(meeting, static_cast<uint32_t>(node_index));
+}
+inline Vertex get_meeting_vertex(Match match) { return get_key_vertex(match); }
+inline uint32_t get_node_index(Match match) { return get_key_value(match); }
 
 }  // namespace roundtrip

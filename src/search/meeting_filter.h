@@ -9,6 +9,18 @@ namespace roundtrip {
 // sorted edges is exact.
 class MeetingFilter {
  public:
+  explicit MeetingFilter(uint64_t graph_vertex_count) : graph_vertex_count_(graph_vertex_count) {}
+
+  // Also changes the hash function, so that successive filters err independently.
+  void assign(std::span<const VertexKey> edges);
+
+  // Removes the edges from index `first` on whose vertex the filter lacks.
+  void remove_absent(Array<VertexKey>& edges, size_t first = 0) const;
+
+  // Removes most edges whose vertex the other list lacks. Returns false if that empties a list.
+  bool try_intersect(Array<VertexKey>& filtered, Array<VertexKey>& unfiltered);
+
+ private:
   // A copy of the filter's fields that a loop can keep in registers.
   struct View {
     uint32_t get_bit(Vertex vertex) const { return vertex * multiplier >> shift; }
@@ -21,21 +33,7 @@ class MeetingFilter {
     unsigned shift;
   };
 
-  explicit MeetingFilter(uint64_t graph_vertex_count) : graph_vertex_count_(graph_vertex_count) {}
-
-  View get_view() const { return view_; }
-
-  // Empties the filter, and changes its hash function so that successive filters err independently.
   void reset(size_t vertex_count);
-  void assign(std::span<const VertexKey> edges);
-
-  // Removes the edges from index `first` on whose vertex the filter lacks.
-  void remove_absent(Array<VertexKey>& edges, size_t first = 0) const;
-
-  // Removes most edges whose vertex the other list lacks. Returns false if that empties a list.
-  bool try_intersect(Array<VertexKey>& filtered, Array<VertexKey>& unfiltered);
-
- private:
   template <class Visitor>
   void visit_with_prefetch(std::span<const VertexKey> edges, Visitor visit) const;
 

@@ -11,6 +11,7 @@ class RowStream {
  public:
   RowStream(PartitionClient& partitions, const GraphLayout& layout, size_t memory_bytes);
 
+  const GraphLayout& get_layout() const { return layout_; }
   VertexCodec get_codec() const { return codec_; }
   size_t get_row_count_max() const { return row_count_max_; }
 

@@ -57,6 +57,8 @@ struct Slice {
     return direction == kForward ? depth - 1 : search_depth - 1 - depth;
   }
   unsigned get_meeting_position() const { return forward_depth - 1; }
+  // Of the cycles other than the self-loop.
+  Vertex get_min_meeting_vertex() const { return std::max(start + 1, first_meeting_vertex); }
   // Whether the slice has half paths that end in the meeting vertex after `length` edges.
   bool admits_length(Direction direction, unsigned length) const;
   bool admits_self_loop() const;

@@ -1,4 +1,4 @@
-// How a slice divides SearchLimits::slice_state_bytes_max. The planner and the search must agree on it.
+// How a slice divides the memory that SearchLimits gives it. The planner and the search must agree on it.
 #pragma once
 
 #include "search/meeting_scan.h"
@@ -26,7 +26,9 @@ struct SliceMemory {
             can_scan ? std::min(state_bytes_max * 2 / 3,
                                 state_bytes_max - kQueryCopyCount * MeetingScan::get_query_bytes(layout))
                      : 0),
-        round_bytes_min(state_bytes_max / 5) {}
+        round_bytes_min(state_bytes_max / 5),
+        stream_bytes_max(limits.slice_stream_bytes_max),
+        top_down_stream_bytes_max(stream_bytes_max * 2 / 3) {}
 
   size_t state_bytes_max;
   size_t inner_bytes_max;  // the nodes of the inner layers
@@ -41,6 +43,9 @@ struct SliceMemory {
   size_t scan_layer_bytes_max;
 
   size_t round_bytes_min;  // a round also gets what the others leave
+
+  size_t stream_bytes_max;
+  size_t top_down_stream_bytes_max;  // for the last hop, which runs inside the stream of the layers
 };
 
 }  // namespace roundtrip

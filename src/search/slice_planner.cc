@@ -53,8 +53,7 @@ class SideEstimate {
           return true;
         });
     const auto edge_count = static_cast<double>(next_sample.size());
-    sort_keys(next_sample);
-    next_sample.resize(std::unique(next_sample.begin(), next_sample.end()) - next_sample.begin());
+    sort_unique_keys(next_sample);
     walks_per_vertex_ *= (edge_count + 1) / static_cast<double>(next_sample.size() + 1);
     sample_ = std::move(next_sample);
     weight_ *= static_cast<double>(stride);

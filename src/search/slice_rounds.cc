@@ -46,33 +46,33 @@ EdgeSpans select_round(const EdgeSpans& edges, size_t edge_count_max) {
 
 size_t SliceRounds::get_edge_count_target() const {
   const size_t outer_edge_count =
-      sides_[kForward].get_outer_edge_count() + sides_[kBackward].get_outer_edge_count();
+      layers_.sides[kForward].get_outer_edge_count() + layers_.sides[kBackward].get_outer_edge_count();
   return std::min(static_cast<size_t>(kMemoryFillTarget * static_cast<double>(bytes_max_) / bytes_per_edge_),
                   std::max(kCachedEdgeCount, outer_edge_count / kOuterEdgesPerLastEdge));
 }
 
 void SliceRounds::collect_self_loop() {
   for (const Direction direction : kDirections)
-    matches_[direction].assign(1,
-                               make_match(slice_.start, sides_[direction].get_inner_layers()[0].first_node));
-  collector_.collect_cycles(slice_, graph_, matches_, blocking_time_);
+    matches_[direction].assign(
+        1, make_match(layers_.slice.start, layers_.sides[direction].get_inner_layers()[0].first_node));
+  collector_.collect_cycles(layers_.slice, layers_.graph, matches_, blocking_time_);
 }
 
 bool SliceRounds::try_defer_remainder(Vertex first_meeting, size_t remaining_edge_count) {
   return done_edge_count_ > 0 &&
          tasks_.try_defer_remainder(
-             slice_, first_meeting, blocking_time_, tasks_.get_elapsed_since(start_time_),
+             layers_.slice, first_meeting, blocking_time_, tasks_.get_elapsed_since(start_time_),
              static_cast<double>(remaining_edge_count) / static_cast<double>(done_edge_count_));
 }
 
 bool SliceRounds::collect_edges(EdgeSpans edges, size_t later_edge_count) {
-  const LayeredGraph::Size inner_size = graph_.get_size();
+  const LayeredGraph::Size inner_size = layers_.graph.get_size();
   while (skip_unpaired_edges(edges)) {
     if (try_defer_remainder(get_key_vertex(edges[kForward][0]), count_edges(edges) + later_edge_count))
       return false;
     const EdgeSpans round = resolve_round(edges);
-    if (!collector_.collect_cycles(slice_, graph_, matches_, blocking_time_)) return false;
-    graph_.truncate(inner_size);
+    if (!collector_.collect_cycles(layers_.slice, layers_.graph, matches_, blocking_time_)) return false;
+    layers_.graph.truncate(inner_size);
     for (const Direction direction : kDirections)
       edges[direction] = edges[direction].subspan(round[direction].size());
     done_edge_count_ += count_edges(round);
@@ -83,26 +83,26 @@ bool SliceRounds::collect_edges(EdgeSpans edges, size_t later_edge_count) {
 // Fills `matches_` for a non-empty prefix of `edges`, and returns that prefix. If the first meeting vertex
 // alone is too large, pushes its cycles as slices, and returns its edges with no matches.
 EdgeSpans SliceRounds::resolve_round(const EdgeSpans& edges) {
-  const LayeredGraph::Size inner_size = graph_.get_size();
+  const LayeredGraph::Size inner_size = layers_.graph.get_size();
   const size_t first_meeting_edge_count = count_edges(select_round(edges, 0));
   for (EdgeSpans round = select_round(edges, get_edge_count_target());;
        round = select_round(edges, count_edges(round) / 2)) {
     const size_t forward_bytes =
-        sides_[kForward].resolve_edges(round[kForward], bytes_max_, matches_[kForward]);
+        layers_.sides[kForward].resolve_edges(round[kForward], bytes_max_, matches_[kForward]);
     const size_t backward_bytes =
         forward_bytes > bytes_max_ ? 0
-                                   : sides_[kBackward].resolve_edges(
+                                   : layers_.sides[kBackward].resolve_edges(
                                          round[kBackward], bytes_max_ - forward_bytes, matches_[kBackward]);
     if (forward_bytes + backward_bytes <= bytes_max_) {
       bytes_per_edge_ =
           static_cast<double>(forward_bytes + backward_bytes) / static_cast<double>(count_edges(round));
       return round;
     }
-    graph_.truncate(inner_size);
+    layers_.graph.truncate(inner_size);
     if (count_edges(round) > first_meeting_edge_count) continue;
     for (Array<Match>& side : matches_) side.clear();
     const Direction larger_side = forward_bytes < backward_bytes ? kBackward : kForward;
-    tasks_.push_slices(split_meeting_vertex(slice_, sides_, round, larger_side));
+    tasks_.push_slices(split_meeting_vertex(layers_, round, larger_side));
     return round;
   }
 }

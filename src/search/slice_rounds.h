@@ -12,17 +12,14 @@ namespace roundtrip {
 class SliceRounds {
  public:
   // `blocking_time` is what the slice has cost so far, in time slices.
-  SliceRounds(const Slice& slice, LayeredGraph& graph, std::array<SliceSide, 2>& sides, TaskStack& tasks,
-              CycleCollector& collector, double blocking_time)
-      : slice_(slice),
-        graph_(graph),
-        sides_(sides),
-        tasks_(tasks),
-        collector_(collector),
-        blocking_time_(blocking_time) {}
+  SliceRounds(SliceLayers& layers, TaskStack& tasks, CycleCollector& collector, double blocking_time)
+      : layers_(layers), tasks_(tasks), collector_(collector), blocking_time_(blocking_time) {}
 
   void set_memory_limit(size_t bytes_max) { bytes_max_ = bytes_max; }
-  void release_memory() { matches_ = {}; }
+  void release_memory() {
+    matches_ = {};
+    layers_.scratch = {};
+  }
   // The last edges that the next round should have.
   size_t get_edge_count_target() const;
   size_t get_done_edge_count() const { return done_edge_count_; }
@@ -37,9 +34,7 @@ class SliceRounds {
  private:
   EdgeSpans resolve_round(const EdgeSpans& edges);
 
-  const Slice& slice_;
-  LayeredGraph& graph_;
-  std::array<SliceSide, 2>& sides_;
+  SliceLayers& layers_;
   TaskStack& tasks_;
   CycleCollector& collector_;
   double blocking_time_;

@@ -1,10 +1,12 @@
 // The blocking pass for one slice of a heavy start vertex, in three steps.
 //
 // 1. Fetch the layers of both sides (search/slice_side.h). Every slice of a start repeats this.
-// 2. Find the last edges into the slice's meeting vertices. Top-down reads the row of every vertex of every
-//    layer, which the partitions filter by the meeting class. A scan reads the rows of the meeting vertices
-//    instead (search/meeting_scan.h), so all slices together read the graph once.
-// 3. In rounds of ascending meeting vertices, turn those edges into matches and pass them to the collector.
+// 2. Find the last edges into the slice's meeting vertices. Top-down reads the rows of the layers, in every
+// slice
+//    (search/top_down_hop.h). A scan reads the rows of the meeting vertices instead, so all slices together
+//    read the graph once (search/meeting_scan.h).
+// 3. In rounds of ascending meeting vertices, turn those edges into matches and pass them to the collector
+//    (search/slice_rounds.h).
 #pragma once
 
 #include "search/cycle_collector.h"

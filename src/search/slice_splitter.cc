@@ -30,15 +30,16 @@ std::optional<Vertex> find_dominant_vertex(std::span<const VertexKey> edges) {
 
 }  // namespace
 
-std::vector<Slice> split_inner_layers(const Slice& slice, const std::array<SliceSide, 2>& sides) {
+std::vector<Slice> split_inner_layers(const SliceLayers& layers) {
+  const Slice& slice = layers.slice;
   const SliceSide::Layer* largest = nullptr;
   unsigned position = 0;
   for (const Direction direction : kDirections) {
-    const std::vector<SliceSide::Layer>& layers = sides[direction].get_inner_layers();
-    for (unsigned depth = 1; depth < layers.size(); ++depth) {
-      if (!layers[depth].vertices.is_divisible()) continue;
-      if (largest != nullptr && layers[depth].edge_count <= largest->edge_count) continue;
-      largest = &layers[depth];
+    const std::vector<SliceSide::Layer>& inner_layers = layers.sides[direction].get_inner_layers();
+    for (unsigned depth = 1; depth < inner_layers.size(); ++depth) {
+      if (!inner_layers[depth].vertices.is_divisible()) continue;
+      if (largest != nullptr && inner_layers[depth].edge_count <= largest->edge_count) continue;
+      largest = &inner_layers[depth];
       position = slice.get_position(direction, depth);
     }
   }
@@ -46,15 +47,15 @@ std::vector<Slice> split_inner_layers(const Slice& slice, const std::array<Slice
   return slice.split(position, largest->vertices, kOverflowChildCount);
 }
 
-std::vector<Slice> split_last_edges(const Slice& slice, const std::array<SliceSide, 2>& sides,
-                                    const EdgeSpans& edges) {
+std::vector<Slice> split_last_edges(const SliceLayers& layers, const EdgeSpans& edges) {
+  const Slice& slice = layers.slice;
   const Direction larger_side = get_larger_side(edges);
   VertexClass meetings = kNoVertices;
   for (const std::span<const VertexKey> side : edges) {
     for (const VertexKey edge : side) meetings.add_vertex(get_key_vertex(edge));
   }
   const unsigned position = slice.get_meeting_position();
-  if (!slice.classes[position].is_divisible()) return split_meeting_vertex(slice, sides, edges, larger_side);
+  if (!slice.classes[position].is_divisible()) return split_meeting_vertex(layers, edges, larger_side);
   if (!meetings.is_divisible()) return slice.isolate_meeting_vertex(get_key_vertex(edges[larger_side][0]));
   if (const auto dominant = find_dominant_vertex(edges[larger_side]))
     return slice.isolate_meeting_vertex(*dominant);
@@ -62,8 +63,9 @@ std::vector<Slice> split_last_edges(const Slice& slice, const std::array<SliceSi
 }
 
 // Splits at the divisible position nearest to the meeting vertex.
-std::vector<Slice> split_meeting_vertex(const Slice& slice, const std::array<SliceSide, 2>& sides,
-                                        const EdgeSpans& edges, Direction larger_side) {
+std::vector<Slice> split_meeting_vertex(const SliceLayers& layers, const EdgeSpans& edges,
+                                        Direction larger_side) {
+  const Slice& slice = layers.slice;
   Slice single = slice;
   single.classes[slice.get_meeting_position()] =
       VertexClass::from_vertex(get_key_vertex(edges[larger_side][0]));
@@ -76,10 +78,11 @@ std::vector<Slice> split_meeting_vertex(const Slice& slice, const std::array<Sli
         sources.add_vertex(get_key_value(edge));
     }
     if (sources.is_divisible()) return single.split(outermost_position, sources, kMeetingChildCount);
-    const std::vector<SliceSide::Layer>& layers = sides[direction].get_inner_layers();
-    for (auto depth = static_cast<unsigned>(layers.size() - 1); depth > 0; --depth) {
-      if (layers[depth].vertices.is_divisible())
-        return single.split(slice.get_position(direction, depth), layers[depth].vertices, kMeetingChildCount);
+    const std::vector<SliceSide::Layer>& inner_layers = layers.sides[direction].get_inner_layers();
+    for (auto depth = static_cast<unsigned>(inner_layers.size() - 1); depth > 0; --depth) {
+      if (inner_layers[depth].vertices.is_divisible())
+        return single.split(slice.get_position(direction, depth), inner_layers[depth].vertices,
+                            kMeetingChildCount);
     }
   }
   throw_indivisible(slice);

@@ -2,20 +2,19 @@
 // if only one path is left.
 #pragma once
 
-#include "search/slice_side.h"
+#include "search/slice_layers.h"
 
 namespace roundtrip {
 
 // For a slice whose inner layers are too large.
-std::vector<Slice> split_inner_layers(const Slice& slice, const std::array<SliceSide, 2>& sides);
+std::vector<Slice> split_inner_layers(const SliceLayers& layers);
 
 // For a slice that has too many last edges; `edges` are those found so far.
-std::vector<Slice> split_last_edges(const Slice& slice, const std::array<SliceSide, 2>& sides,
-                                    const EdgeSpans& edges);
+std::vector<Slice> split_last_edges(const SliceLayers& layers, const EdgeSpans& edges);
 
 // Returns slices for the cycles of one meeting vertex, which needs too much memory mainly on `larger_side`.
 // `edges` are at least some of its last edges.
-std::vector<Slice> split_meeting_vertex(const Slice& slice, const std::array<SliceSide, 2>& sides,
-                                        const EdgeSpans& edges, Direction larger_side);
+std::vector<Slice> split_meeting_vertex(const SliceLayers& layers, const EdgeSpans& edges,
+                                        Direction larger_side);
 
 }  // namespace roundtrip
