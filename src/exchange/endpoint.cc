@@ -29,9 +29,21 @@ constexpr size_t kAbortReasonBytesMax = 512;
 }  // namespace
 
 Endpoint::Endpoint(const EndpointOptions& options, Mailbox& mailbox, PacketSender sender)
-    : options_(options), mailbox_(mailbox), sender_(std::move(sender)), links_(options.worker_count) {
+    : options_(options),
+      grid_(options.worker_index, options.worker_count),
+      mailbox_(mailbox),
+      sender_(std::move(sender)),
+      links_(options.worker_count) {
   check_invariant(options.worker_index < options.worker_count, "worker_index is below worker_count");
   window_bytes_ = std::max(options.buffer_bytes / 3 / options.worker_count, kWindowBytesMin);
+}
+
+void Endpoint::forward_unused_links() {
+  for (uint32_t peer = 0; peer < links_.size(); ++peer) {
+    const uint32_t relay = grid_.get_relay(peer);
+    if (links_[peer].sent_packet_count == 0)
+      links_[peer].is_forwarded = relay != peer && relay != options_.worker_index;
+  }
 }
 
 size_t Endpoint::get_batch_bytes(uint32_t destination, size_t channel_count) const {
@@ -43,7 +55,7 @@ size_t Endpoint::get_batch_bytes(uint32_t destination, size_t channel_count) con
 // Relayed batches need no credit, but at most a window per pair of workers is relayed in a round.
 size_t Endpoint::get_relayed_bytes_max(uint32_t destination, size_t channel_count) const {
   if (options_.worker_count <= kDirectWorkerCountMax) return 0;
-  const bool is_connected = links_[destination].sent_packet_count > 0;
+  const bool is_connected = links_[destination].sent_packet_count > 0 && !links_[destination].is_forwarded;
   return std::min(window_bytes_ / channel_count,
                   is_connected ? kBytesPerPacketCost : kBytesPerConnectionCost);
 }
@@ -156,10 +168,26 @@ void Endpoint::send_packet(PacketHeader header, Buffer body) {
   header.step_index = step_index_;
   header.consumed_bytes = link.reported_bytes = link.consumed_bytes;
   link.needs_probe = true;
+  if (link.is_forwarded && header.kind != PacketKind::kAbort) {
+    header.is_forwarded = 1;
+    header.final_destination = std::exchange(header.destination, grid_.get_relay(header.destination));
+  }
   sender_({header, std::move(body)});
 }
 
+// The sequence number and the credit concern the sender and the final destination alone.
+void Endpoint::forward_packet(Packet packet) {
+  PacketHeader& header = packet.header;
+  if (header.final_destination >= links_.size() || header.final_destination == options_.worker_index) {
+    throw_protocol_error(header, "invalid final destination");
+  }
+  header.destination = header.final_destination;
+  header.is_forwarded = 0;
+  sender_(std::move(packet));
+}
+
 void Endpoint::accept_packet(Packet packet) {
+  if (packet.header.is_forwarded != 0) return forward_packet(std::move(packet));
   const PacketHeader header = packet.header;
   if (header.sender >= links_.size() || header.sender == options_.worker_index) {
     throw_protocol_error(header, "invalid sender");

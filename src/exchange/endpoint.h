@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "exchange/exchange.h"
+#include "exchange/grid.h"
 #include "exchange/mailbox.h"
 
 namespace roundtrip {
@@ -39,6 +40,10 @@ class Endpoint {
 
   uint32_t get_worker_index() const { return options_.worker_index; }
   uint32_t get_worker_count() const { return options_.worker_count; }
+  const Grid& get_grid() const { return grid_; }
+  // From now on, a link that has carried no packet yet leads through the grid. Its relay forwards a packet
+  // when it polls. It cannot end too early, because the packets that close a round take the same hops later.
+  void forward_unused_links();
   // The capacity of the next batch for `destination`.
   size_t get_batch_bytes(uint32_t destination, size_t channel_count) const;
   // Up to this size, a round's last batch for `destination` is cheaper to relay than to send directly.
@@ -80,9 +85,11 @@ class Endpoint {
     uint64_t consumed_bytes = 0;
     uint64_t reported_bytes = 0;  // of consumed_bytes, those that the peer has been told of
     bool needs_probe = false;
+    bool is_forwarded = false;
   };
 
   void send_packet(PacketHeader header, Buffer body);
+  void forward_packet(Packet packet);
   void accept_packet(Packet packet);
   void handle_batch(const Packet& packet);
   void call_handler(uint32_t sender, uint32_t channel, ByteSpan batch);
@@ -91,6 +98,7 @@ class Endpoint {
   void wait_until_complete(Function get_missing_count);
 
   EndpointOptions options_;
+  Grid grid_;
   Mailbox& mailbox_;
   PacketSender sender_;
   size_t window_bytes_;

@@ -3,31 +3,13 @@
 #include <algorithm>
 
 #include "exchange/endpoint.h"
-#include "exchange/grid_step.h"
 
 namespace roundtrip {
 namespace {
 
-// Two levels span 1,057 workers, and a parent's packets cost about as much as one network hop.
-constexpr uint32_t kTreeFanout = 32;
-// Long vectors are bound by bandwidth, so they use a binary tree instead.
-constexpr size_t kShortVectorSizeMax = 16384;
+// With fewer records per pair of workers, opening a connection costs more than forwarding them all does.
+constexpr uint64_t kRecordsPerConnectionMin = 10'000;
 constexpr size_t kDirectVectorSizeMax = 256;
-
-// A worker's neighbors in the complete tree of the given fanout whose root is worker 0.
-struct TreePosition {
-  TreePosition(const Endpoint& endpoint, uint32_t fanout) {
-    const uint64_t index = endpoint.get_worker_index();
-    const uint64_t worker_count = endpoint.get_worker_count();
-    if (index > 0) parent = (index - 1) / fanout;
-    children_begin = std::min(index * fanout + 1, worker_count);
-    children_end = std::min(index * fanout + 1 + fanout, worker_count);
-  }
-
-  std::optional<uint32_t> parent;
-  uint32_t children_begin;
-  uint32_t children_end;
-};
 
 // Sends `bytes` to every other worker and returns their packets.
 std::vector<Packet> run_direct_step(Endpoint& endpoint, ByteSpan bytes) {
@@ -41,17 +23,14 @@ std::vector<Packet> run_direct_step(Endpoint& endpoint, ByteSpan bytes) {
 }
 
 // `combine` turns the children's packets into this subtree's value. Returns the root's value.
-Buffer run_tree_step(Endpoint& endpoint, uint32_t fanout,
-                     const std::function<Buffer(const std::vector<Packet>&)>& combine) {
-  const TreePosition position(endpoint, fanout);
-  Buffer value = combine(endpoint.receive_step_packets(position.children_end - position.children_begin));
-  if (position.parent) {
-    endpoint.send_step_packet(*position.parent, std::move(value));
+Buffer run_tree_step(Endpoint& endpoint, const std::function<Buffer(const std::vector<Packet>&)>& combine) {
+  const std::vector<uint32_t> children = endpoint.get_grid().list_tree_children();
+  Buffer value = combine(endpoint.receive_step_packets(children.size()));
+  if (const std::optional<uint32_t> parent = endpoint.get_grid().get_tree_parent()) {
+    endpoint.send_step_packet(*parent, std::move(value));
     value = std::move(endpoint.receive_step_packets(1).front().body);
   }
-  for (uint32_t child = position.children_begin; child < position.children_end; ++child) {
-    endpoint.send_step_packet(child, Buffer(ByteSpan(value)));
-  }
+  for (const uint32_t child : children) endpoint.send_step_packet(child, Buffer(ByteSpan(value)));
   endpoint.finish_step();
   return value;
 }
@@ -88,8 +67,7 @@ void Exchange::reduce_all(std::span<uint64_t> values, Reduction reduction) {
   if (get_worker_count() <= kDirectWorkerCountMax && values.size() <= kDirectVectorSizeMax) {
     return reduce_packets(run_direct_step(endpoint_, encode_values(values)), values, reduction);
   }
-  const uint32_t fanout = values.size() <= kShortVectorSizeMax ? kTreeFanout : 2;
-  const Buffer result = run_tree_step(endpoint_, fanout, [&](const std::vector<Packet>& packets) {
+  const Buffer result = run_tree_step(endpoint_, [&](const std::vector<Packet>& packets) {
     reduce_packets(packets, values, reduction);
     return encode_values(values);
   });
@@ -112,7 +90,7 @@ std::vector<Buffer> Exchange::gather_all(ByteSpan bytes) {
     return results;
   }
   // A subtree's value is a sequence of (worker index, size, bytes).
-  const Buffer entries = run_tree_step(endpoint_, kTreeFanout, [&](const std::vector<Packet>& packets) {
+  const Buffer entries = run_tree_step(endpoint_, [&](const std::vector<Packet>& packets) {
     Buffer subtree_entries;
     append_varint(subtree_entries, get_worker_index());
     append_varint(subtree_entries, bytes.size());
@@ -131,15 +109,27 @@ std::vector<Buffer> Exchange::gather_all(ByteSpan bytes) {
 }
 
 void Exchange::open_links() {
-  if (get_worker_count() > kDirectWorkerCountMax) GridStep::open_links(endpoint_);
+  if (get_worker_count() <= kDirectWorkerCountMax) return;
+  const Grid& grid = endpoint_.get_grid();
+  for (const std::vector<uint32_t>& peers : {grid.list_relays(), grid.list_column_members()}) {
+    for (const uint32_t peer : peers) {
+      if (peer != get_worker_index()) endpoint_.send_probe(peer);
+    }
+  }
+}
+
+void Exchange::select_routes(uint64_t record_count) {
+  const uint64_t worker_count = get_worker_count();
+  if (worker_count > kDirectWorkerCountMax &&
+      record_count < kRecordsPerConnectionMin * worker_count * worker_count) {
+    endpoint_.forward_unused_links();
+  }
 }
 
 void Exchange::propagate_abort(std::string_view reason) {
-  const TreePosition position(endpoint_, kTreeFanout);
-  if (position.parent) endpoint_.send_abort(*position.parent, reason);
-  for (uint32_t child = position.children_begin; child < position.children_end; ++child) {
-    endpoint_.send_abort(child, reason);
-  }
+  const Grid& grid = endpoint_.get_grid();
+  if (const std::optional<uint32_t> parent = grid.get_tree_parent()) endpoint_.send_abort(*parent, reason);
+  for (const uint32_t child : grid.list_tree_children()) endpoint_.send_abort(child, reason);
 }
 
 }  // namespace roundtrip

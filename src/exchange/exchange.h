@@ -38,6 +38,10 @@ class Exchange {
 
   // Starts to connect to the workers that every round needs. Optional.
   void open_links();
+  // `record_count` estimates the records of the whole group's largest round. If they are few per pair of
+  // workers, this worker connects only to its neighbors in the grid, even when one pair has much to send, as
+  // those with the owner of a hub do. Optional, and not collective.
+  void select_routes(uint64_t record_count);
   // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
   void propagate_abort(std::string_view reason);
 

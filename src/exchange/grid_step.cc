@@ -1,42 +1,7 @@
 #include "exchange/grid_step.h"
 
-#include <cmath>
-
 namespace roundtrip {
 namespace {
-
-uint32_t get_column_count(const Endpoint& endpoint) {
-  return static_cast<uint32_t>(std::ceil(std::sqrt(endpoint.get_worker_count())));
-}
-
-// The worker that forwards this one's messages, by column. The row above fills in for a short last row.
-std::vector<uint32_t> list_relays(const Endpoint& endpoint) {
-  const uint32_t column_count = get_column_count(endpoint);
-  const uint32_t row_begin = endpoint.get_worker_index() / column_count * column_count;
-  std::vector<uint32_t> relays;
-  for (uint32_t index = row_begin; index < row_begin + column_count; ++index) {
-    relays.push_back(index < endpoint.get_worker_count() ? index : index - column_count);
-  }
-  return relays;
-}
-
-// The workers that have this one among their relays.
-size_t count_relay_sources(const Endpoint& endpoint) {
-  const uint32_t column_count = get_column_count(endpoint);
-  const uint32_t index = endpoint.get_worker_index();
-  const bool is_last_in_column = index + column_count >= endpoint.get_worker_count();
-  return is_last_in_column ? endpoint.get_worker_count() - index / column_count * column_count : column_count;
-}
-
-std::vector<uint32_t> list_column_members(const Endpoint& endpoint) {
-  const uint32_t column_count = get_column_count(endpoint);
-  std::vector<uint32_t> members;
-  for (uint32_t index = endpoint.get_worker_index() % column_count; index < endpoint.get_worker_count();
-       index += column_count) {
-    members.push_back(index);
-  }
-  return members;
-}
 
 void append_message(Buffer& body, const GridMessage& message) {
   for (const uint64_t value : {uint64_t{message.peer}, message.tag, uint64_t{message.bytes.size()}}) {
@@ -65,16 +30,8 @@ uint64_t visit_messages(const Packet& packet, uint32_t worker_count, Visitor vis
 }  // namespace
 
 GridStep::GridStep(Endpoint& endpoint, uint64_t contribution)
-    : endpoint_(endpoint), column_count_(get_column_count(endpoint)), bodies_(column_count_) {
+    : endpoint_(endpoint), column_count_(endpoint.get_grid().get_column_count()), bodies_(column_count_) {
   for (Buffer& body : bodies_) append_value(body, contribution);
-}
-
-void GridStep::open_links(Endpoint& endpoint) {
-  for (const std::vector<uint32_t>& peers : {list_relays(endpoint), list_column_members(endpoint)}) {
-    for (const uint32_t peer : peers) {
-      if (peer != endpoint.get_worker_index()) endpoint.send_probe(peer);
-    }
-  }
 }
 
 void GridStep::add_message(const GridMessage& message) {
@@ -97,9 +54,10 @@ std::vector<Packet> GridStep::run_hop(const std::vector<uint32_t>& destinations,
 
 uint64_t GridStep::exchange_messages() {
   const uint32_t worker_count = endpoint_.get_worker_count();
-  std::vector<Packet> packets = run_hop(list_relays(endpoint_), count_relay_sources(endpoint_));
+  const Grid& grid = endpoint_.get_grid();
+  std::vector<Packet> packets = run_hop(grid.list_relays(), grid.count_relay_sources());
 
-  const std::vector<uint32_t> members = list_column_members(endpoint_);
+  const std::vector<uint32_t> members = grid.list_column_members();
   bodies_ = std::vector<Buffer>(members.size());
   for (Buffer& body : bodies_) body.resize(sizeof(uint64_t));
   uint64_t row_sum = 0;

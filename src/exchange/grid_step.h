@@ -1,6 +1,5 @@
 // An all-to-all collective step that takes about 2 * sqrt(W) packets and connections per worker instead of W,
-// at the price of sending each byte twice. The workers form a grid, row by row. A message travels along its
-// sender's row to the column of its destination, and then along that column.
+// at the price of sending each byte twice. Messages take the two hops of grid.h, bundled per hop.
 #pragma once
 
 #include <vector>
@@ -18,9 +17,6 @@ struct GridMessage {
 class GridStep {
  public:
   GridStep(Endpoint& endpoint, uint64_t contribution);
-
-  // Sends a probe to each worker to which a step will send, so that the connections open in the background.
-  static void open_links(Endpoint& endpoint);
 
   // Copies the bytes.
   void add_message(const GridMessage& message);

@@ -31,8 +31,12 @@ struct PacketHeader {
   uint64_t consumed_bytes = 0;
   // For kLastBatch, the argument of Round::finish.
   uint64_t contribution = 0;
+  // If nonzero, `destination` only passes the packet on to `final_destination`, which the other fields
+  // concern.
+  uint32_t is_forwarded = 0;
+  uint32_t final_destination = 0;
 };
-static_assert(sizeof(PacketHeader) == 48);
+static_assert(sizeof(PacketHeader) == 56);
 
 struct Packet {
   PacketHeader header;

@@ -258,6 +258,7 @@ std::optional<IngestResult> try_ingest(WorkerContext& context, const IngestReque
 }  // namespace
 
 IngestResult run_ingest(WorkerContext& context, const IngestRequest& request) {
+  context.exchange.select_routes(request.estimated_row_count());
   if (auto result = try_ingest(context, request, /*is_text_split=*/true)) return *std::move(result);
   if (context.exchange.get_worker_index() == 0) {
     spdlog::warn("ingest_restarted_unsplit cause=split_boundary_inside_quoted_field");

@@ -25,8 +25,8 @@ constexpr uint64_t kMemoryBytesPerRow = 24;
 constexpr uint64_t kFixedMemoryBytes = 16 << 20;
 
 // The phases before the search take about rows / W + kRowsPerPeer * W row times on W workers, because the
-// owner of a hub connects to every other worker, and the coordinator commands each. That is least at W =
-// sqrt(rows / kRowsPerPeer).
+// coordinator commands each, and the owner of a hub exchanges packets with each. That is least at
+// W = sqrt(rows / kRowsPerPeer).
 constexpr double kRowsPerPeer = 2500;
 
 // A pass of the second shuffle should fill a few batches per pair of workers, and a few parts of a blob.
@@ -167,10 +167,11 @@ std::vector<IngestRequest> plan_ingest(const InputSpec& spec, const FrozenInput&
   worker_spec.clear_paths();
   worker_spec.clear_manifest();
   std::vector<IngestRequest> requests(worker_nodes.size());
+  const uint64_t row_count = estimate_row_count(input);
   const uint64_t pass_rows = std::max(kPassRowsPerWorkerMin, kPassRowsPerPairMin * requests.size());
-  const uint64_t pass_count =
-      std::min(estimate_row_count(input) / requests.size() / pass_rows, kPassCountMax);
+  const uint64_t pass_count = std::min(row_count / requests.size() / pass_rows, kPassCountMax);
   for (uint32_t worker = 0; worker < requests.size(); ++worker) {
+    requests[worker].set_estimated_row_count(row_count);
     requests[worker].set_pass_count_max(pass_count);
     *requests[worker].mutable_spec() = worker_spec;
     for (InputSplit& split : assigner.get_splits(worker)) *requests[worker].add_splits() = std::move(split);

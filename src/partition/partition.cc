@@ -121,6 +121,7 @@ uint64_t estimate_partition_memory_bytes(const GraphShard& shard) {
 PartitionResult run_partition(WorkerContext& context, const PartitionRequest& request) {
   const uint64_t needed_bytes = estimate_partition_memory_bytes(request.shard());
   check_memory(context, needed_bytes);
+  context.exchange.select_routes(request.estimated_edge_count());
   ComponentEdges edges(context, request, context.memory_bytes - needed_bytes);
   context.counters.progress = kProgressAfterFilter;
   const Ranking ranking = rank_vertices(context.exchange, edges.get_in_edges(), edges.get_out_degrees());

@@ -91,10 +91,9 @@ void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const Gath
 
 void find_representatives(SccWorker& worker, Adjacency in_edges, std::optional<uint64_t> gather_edge_limit) {
   const GatherLimits gather_limits = choose_gather_limits(worker, gather_edge_limit);
-  if (worker.exchange.reduce_all(in_edges.neighbors.size(), Reduction::kSum) <=
-      gather_limits.eager_edge_count) {
-    return gather_components(worker, std::move(in_edges));
-  }
+  const uint64_t edge_count = worker.exchange.reduce_all(in_edges.neighbors.size(), Reduction::kSum);
+  worker.exchange.select_routes(edge_count);
+  if (edge_count <= gather_limits.eager_edge_count) return gather_components(worker, std::move(in_edges));
   ResidualGraph graph;
   const std::vector<bool> is_in_core = contract_core(worker, std::move(in_edges), graph);
   log_step(worker, "core", graph);

@@ -25,7 +25,7 @@ std::optional<ErrorCode> get_group_error(const WorkerGroupOptions& options,
 // Most pairs exchange nothing, some a few records, and a few several batches.
 uint32_t get_record_count(uint32_t round, uint32_t sender, uint32_t destination, uint32_t channel) {
   const uint64_t hash = mix_bits(mix_bits(round * 4 + channel) + (uint64_t{sender} << 32 | destination));
-  if (sender == 0 && destination < 3) return 3000;
+  if (sender < 2 && (destination < 3 || destination == 14)) return 3000;
   return hash % 4 == 0 ? hash / 4 % 20 : 0;
 }
 
@@ -38,6 +38,7 @@ TEST_P(GroupSizeTest, RoundsDeliverEveryRecordOnceInOrder) {
   run_group({.worker_count = worker_count, .buffer_bytes = 16384}, [&](Exchange& exchange) {
     const uint32_t self = exchange.get_worker_index();
     for (uint32_t round_index = 0; round_index < 4; ++round_index) {
+      if (self % 2 == 0) exchange.select_routes(0);
       std::vector<uint32_t> received_counts(worker_count * kChannelCount);
       std::vector<BatchHandler> handlers;
       for (uint32_t channel = 0; channel < kChannelCount; ++channel) {
@@ -162,6 +163,38 @@ TEST(Exchange, SparseAllToAllRoundOfALargeGroupUsesFewLinks) {
   for (const std::set<uint32_t>& used : peers) EXPECT_EQ(used.size(), kLinksPerWorker);
   // On each link the opening probe, one packet per round, and at most one probe after each of those.
   EXPECT_LE(totals.packet_count, kWorkerCount * kLinksPerWorker * (1 + 2 * kRoundCount));
+}
+
+TEST(Exchange, ForwardsTheTrafficOfAHubOverTheLinksOfTheGrid) {
+  static constexpr uint32_t kWorkerCount = 23, kHub = 21, kRecordCount = 5000;
+  std::vector<std::set<uint32_t>> neighbors(kWorkerCount);
+  for (uint32_t index = 0; index < kWorkerCount; ++index) {
+    const Grid grid(index, kWorkerCount);
+    for (const auto& peers : {grid.list_relays(), grid.list_column_members()})
+      neighbors[index].insert(peers.begin(), peers.end());
+  }
+  static thread_local uint32_t self;
+  const auto check_link = [&](Packet packet, const PacketSender& deliver) {
+    EXPECT_TRUE(neighbors[self].contains(packet.header.destination));
+    deliver(std::move(packet));
+  };
+  run_group({.worker_count = kWorkerCount, .buffer_bytes = 16384, .intercept_packet = check_link},
+            [](Exchange& exchange) {
+              self = exchange.get_worker_index();
+              exchange.select_routes(2 * kWorkerCount * kRecordCount);
+              std::vector<uint32_t> counts(kWorkerCount);
+              Round round(exchange, {[&](uint32_t sender, ByteSpan batch) {
+                            for (ByteReader reader(batch); !reader.is_at_end();)
+                              ASSERT_EQ(reader.read_value<uint32_t>(), counts[sender]++);
+                          }});
+              for (uint32_t i = 0; i < kRecordCount * kWorkerCount; ++i) {
+                if (self == kHub || i % kWorkerCount == kHub) round.send(i % kWorkerCount, i / kWorkerCount);
+              }
+              round.finish();
+              for (uint32_t sender = 0; sender < kWorkerCount; ++sender)
+                EXPECT_EQ(counts[sender], self == kHub || sender == kHub ? kRecordCount : 0);
+              exchange.reduce_all(0, Reduction::kSum);
+            });
 }
 
 struct DeliveryFault {
