@@ -17,9 +17,10 @@ constexpr double kScannedVertexCost = 15;
 constexpr double kSkippedRowCost = 8;
 constexpr uint32_t kSkippedRowCountMax = 8;
 constexpr double kMatchCost = 200;  // the rounds, the collector and the writer
-// Between the 1 ns of loopback and the 13 ns of a virtual machine with one core.
+// Between the costs of loopback and those of a virtual machine with one core.
 constexpr double kRemoteByteCost = 6;
 constexpr double kLocalByteCost = 0.3;
+constexpr double kRemoteQueryCost = 1e5;
 constexpr double kRowRequestBytes = 4;
 
 // Two workers share a core, so slices should not exceed this share of the time slice, or kSliceCostMin.
@@ -53,6 +54,8 @@ class CostModel {
       match_counts_[direction] = side.last_edge_count * get_coverage(get_opposite(direction));
       layer_cost_ += side.inner_edge_count * (kInnerEdgeCost + get_row_cost()) +
                      (side.inner_edge_count + side.outer_edge_count) * (kOuterEdgeCost + get_vertex_cost());
+      // Each layer after the root's takes at least one query to every partition.
+      layer_cost_ += (side.depth - 1) * (layout.partition_count() - 1) * kRemoteQueryCost;
       layer_bytes_ += side.inner_edge_count * sizeof(LayeredGraph::Node) +
                       (side.depth > 2 ? side.outer_edge_count * (vertex_bytes_ + 1) : 0);
     }
@@ -142,9 +145,13 @@ SlicePlan select_slice_plan(const GraphLayout& layout, const SliceMemory& memory
       const double slice_cost = divided_cost / count + method.repeated_cost;
       const double cost =
           count * slice_cost + kWaitingCoreCount * std::max(0.0, slice_cost - slice_cost_target);
-      if (count < method.slice_count_min || cost >= best_cost) continue;
-      best_plan = {count, uses_scan};
-      best_cost = cost;
+      if (count < method.slice_count_min) continue;
+      if (cost < best_cost) {
+        best_plan = {count, uses_scan};
+        best_cost = cost;
+      }
+      // More slices would repeat more work than they divide.
+      if ((count + method.count_step) * method.repeated_cost > method.divided_cost) break;
     }
   }
   return best_plan;
