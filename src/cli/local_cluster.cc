@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/core_binding.h"
 #include "cli/connection.h"
 #include "cli/files.h"
 #include "cli/machine.h"
@@ -70,6 +71,16 @@ ClusterLayout prepare_layout(const fs::path& directory, const LaunchOptions& opt
   return layout;
 }
 
+// Nodes that use every core between them get cores of their own. Otherwise the kernel leaves some cores idle
+// while two nodes share another. See journal/query-latency.md.
+std::vector<unsigned> select_node_cores(const ClusterLayout& layout, unsigned index) {
+  const std::vector<unsigned> cores = list_allowed_cores();
+  const size_t thread_count = layout.resources.thread_count;
+  if (layout.node_count == 1 || layout.node_count * thread_count != cores.size()) return {};
+  const std::span node_cores = std::span(cores).subspan(index * thread_count, thread_count);
+  return {node_cores.begin(), node_cores.end()};
+}
+
 pid_t spawn_node(const ClusterLayout& layout, unsigned index, bool is_attached) {
   std::vector<std::string> seeds;
   for (unsigned seed = 0; seed < layout.seed_node_count; ++seed)
@@ -84,6 +95,8 @@ pid_t spawn_node(const ClusterLayout& layout, unsigned index, bool is_attached) 
   add_option("--credentials", layout.get_credentials_directory().string());
   add_option("--threads", resources.thread_count);
   add_option("--node-memory", resources.memory_bytes);
+  if (const std::vector<unsigned> cores = select_node_cores(layout, index); !cores.empty())
+    add_option("--cores", fmt::to_string(fmt::join(cores, ",")));
   if (resources.disk_bytes > 0) add_option("--node-disk", resources.disk_bytes);
   if (!resources.etcd_path.empty()) add_option("--etcd", resources.etcd_path);
   if (layout.node_count == 1) options.emplace_back("--single-copy");

@@ -1,6 +1,5 @@
 #include "cli/machine.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +8,8 @@
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "base/core_binding.h"
 
 namespace roundtrip {
 namespace {
@@ -39,9 +40,8 @@ uint64_t to_core_count(uint64_t quota, uint64_t period) {
 }  // namespace
 
 unsigned get_usable_core_count() {
-  cpu_set_t cores;
-  uint64_t count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
-                                                                    : std::thread::hardware_concurrency();
+  uint64_t count = list_allowed_cores().size();
+  if (count == 0) count = std::thread::hardware_concurrency();
   for (const std::filesystem::path& group : list_control_groups()) {
     uint64_t quota = 0;
     uint64_t period = 0;

@@ -28,6 +28,7 @@ struct NodeCommand {
   std::vector<std::string> etcd_endpoints;
   uint16_t api_port = 0;
   NodeResources resources;
+  std::vector<unsigned> cores;
   std::string machine;
   bool is_single_copy = false;
   unsigned scrub_period_seconds = 0;
@@ -47,6 +48,9 @@ struct NodeCommand {
     app.add_option("--api-port", api_port, "Port of the HTTP API; the peer port + 1 by default")
         ->option_text("PORT");
     add_resource_options(app, resources);
+    app.add_option("--cores", cores, "Run the workers and the peer traffic only on these cores")
+        ->delimiter(',')
+        ->option_text("CORE,...");
     app.add_option("--etcd-endpoints", etcd_endpoints,
                    "Use this etcd cluster instead of running one on the seeds")
         ->delimiter(',')
@@ -93,6 +97,7 @@ struct NodeCommand {
     if (scrub_period_seconds > 0) options.scrub_period = std::chrono::seconds(scrub_period_seconds);
     if (is_single_copy) options.copy_count = 1;
     options.etcd_endpoints = etcd_endpoints;
+    options.cores = cores;
     options.machine = machine;
     return options;
   }

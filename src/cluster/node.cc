@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core_binding.h"
 #include "cluster/node/command_handler.h"
 #include "cluster/node/coordinator_host.h"
 #include "cluster/node/heartbeat_sender.h"
@@ -59,7 +60,12 @@ struct Node::State {
   std::once_flag stop_flag;
 };
 
-Node::Node(NodeOptions options) : state_(std::make_unique<State>(options)) {
+Node::Node(NodeOptions options) {
+  {
+    // The workers' threads descend from the I/O threads, which start here.
+    const CoreBinding binding(options.cores);
+    state_ = std::make_unique<State>(options);
+  }
   NodeServices& services = state_->services;
   if (services.info.is_metadata_member()) {
     state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services.credentials),

@@ -29,6 +29,8 @@ struct NodeOptions {
   uint16_t api_port = 0;
   std::string api_scheme = "http";
   unsigned thread_count = 1;
+  // Confines the workers and the peer traffic, but not the API, the coordinator or etcd. Empty means any.
+  std::vector<unsigned> cores;
   // Bounds the peak resident size of the process.
   uint64_t memory_bytes = uint64_t{512} << 20;
   // Bounds the bytes in the blob store, beside the free space of its file system.

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import json
+import os
 import shutil
 import signal
 import socket
@@ -59,6 +60,25 @@ def test_start_keeps_its_options_replaces_a_wiped_node_and_grows(own_cluster, tm
     assert [node["coordinator"] for node in grown].count(True) == 1
     jobs.check_result(jobs.client.get_status(job), edges)
     own_cluster.client.run("cluster", "start", "--nodes", 4, expected_exit_code=2)
+
+
+def test_nodes_that_fill_the_machine_get_cores_of_their_own(program, tmp_path):
+    all_cores = os.sched_getaffinity(0)
+    cores = sorted(all_cores)[-2:]
+    if len(cores) < 2:
+        pytest.skip("needs two cores")
+    os.sched_setaffinity(0, cores)
+    try:
+        with LocalCluster(program, tmp_path / "cluster", nodes=2, node_memory="600MiB") as cluster:
+            JobRunner(cluster.client, tmp_path).check_graph(draw_sample_edges())
+            for node, core in zip(cluster.list_nodes(), cores, strict=True):
+                core_sets = set()
+                for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        core_sets.add(frozenset(os.sched_getaffinity(int(thread_id))))
+                assert core_sets == {frozenset([core]), frozenset(cores)}
+    finally:
+        os.sched_setaffinity(0, all_cores)
 
 
 def test_start_names_a_node_that_fails(own_cluster):
