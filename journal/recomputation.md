@@ -39,6 +39,9 @@ coordinator does not know where repair has put copies, so it also waits for ever
   expired before each retry. A stall must now last 30 s.
 - Repair gave every former holder one try, in case it had a partly intact file, and each failed try blocks a target for
   3 s. A wiped node has no file, so only nodes that report a dropped copy of the job now count.
+- 2,000 simulated schedules mixed destroyed blobs with the other faults, and 9 stalled. The simulated node could restore a
+  piece from memory only if it served one partition; with that corrected, all pass. The stall was real for another
+  cause, though: a node that has the piece in memory but a full disk counted as a source for ever. It no longer does.
 
 ## Measured
 

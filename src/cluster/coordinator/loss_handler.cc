@@ -80,8 +80,7 @@ void LossHandler::explain_stall(Stall& stall) const {
     stall.code = ErrorCode::kCorrupt;
     stall.reason += fmt::format(
         "; every copy of {} segments is destroyed, and a committed segment is never recomputed: restore a "
-        "disk, "
-        "or delete the job and submit it again",
+        "disk, or delete the job and submit it again",
         segment_count);
   }
 }

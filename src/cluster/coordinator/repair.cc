@@ -158,15 +158,15 @@ void Repairer::update_lost_blobs(const std::vector<std::string_view>& irreparabl
   }
 }
 
-// Without a stored copy, a node that has the piece in memory can write it again; select_target prefers such a
-// node.
+// Without a stored copy, a node that has the piece in memory can write it to its own disk; select_target
+// prefers such a node.
 std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const CatalogEntry& entry) const {
   std::vector<NodeIndex> sources = context_.catalog.list_live_holders(id);
   if (sources.empty() && entry.kind == BlobKind::kPiece) {
     const std::string_view graph_id = std::string_view(id).substr(0, id.rfind('/'));
     std::ranges::copy_if(usable_nodes_, std::back_inserter(sources), [&](NodeIndex node) {
       const ServingState& serving = context_.membership[node].serving;
-      return serving.graph_id() == graph_id &&
+      return serving.graph_id() == graph_id && has_disk_space(context_.membership[node], entry.size) &&
              std::ranges::count(serving.partitions(), entry.partition_index) > 0;
     });
   }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/cluster/job_client.h"
+#include "unit/cluster/random_faults.h"
 
 namespace roundtrip {
 namespace {
@@ -240,6 +241,18 @@ TEST_F(RecomputationTest, ReportsFullDisksAndResumes) {
   job.expect_exact_completion();
 }
 
+TEST_F(RecomputationTest, DoesNotWaitForANodeThatHasThePieceInMemoryButNoDiskSpace) {
+  job.spec.set_partition_count(2);
+  reach_phase(PHASE_SEARCH);
+  const JobStatus status = job.fetch_status();
+  const std::set<std::string> holders = destroy_blob("/piece-0");
+  for (const std::string& address : status.partitions(0).serving_nodes()) {
+    cluster.get_node(address).is_disk_full = !holders.contains(address);
+  }
+  job.expect_exact_completion();
+  EXPECT_THAT(list_phase_programs(), ElementsAre(kIngest, kScc, kPartition));
+}
+
 TEST_F(RecomputationTest, SaysThatADestroyedSegmentIsNotRecomputed) {
   reach_phase(PHASE_SEARCH);
   destroy_blob(job.fetch_results().ranges(0).segments(0).blob().id());
@@ -247,6 +260,39 @@ TEST_F(RecomputationTest, SaysThatADestroyedSegmentIsNotRecomputed) {
   EXPECT_FALSE(job.wait_for_state(JOB_COMPLETE));
   EXPECT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kCorrupt));
   EXPECT_THAT(list_phase_programs(), ElementsAre());
+}
+
+// Destroys every copy of one blob of the first three phases, if there is one.
+void destroy_random_blob(SimulatedCluster& cluster, std::mt19937_64& random) {
+  std::vector<std::string> ids;
+  for (const auto& [id, holders] : list_copies(cluster)) {
+    if (id.find("/segment") == id.npos && id.find("/manifest") == id.npos) ids.push_back(id);
+  }
+  if (ids.empty()) return;
+  const std::string& id = ids[random() % ids.size()];
+  for (auto& [address, node] : cluster.get_nodes()) {
+    if (node.blobs.erase(id) > 0) cluster.restart_node(address);
+  }
+}
+
+TEST(RandomRecomputationTest, StaysExactWhenBlobsAreDestroyedAmongOtherFaults) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    SimulatedCluster cluster(3 + seed % 7, 1 + seed % 3, seed);
+    JobClient job(cluster);
+    job.spec.set_strategy(seed % 2 == 0 ? STRATEGY_JOIN : STRATEGY_DFS);
+    job.spec.set_partition_count(1 + seed % 5);
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_for_phase(std::min(static_cast<JobPhase>(PHASE_SCC + seed / 2 % 4), PHASE_SEARCH)));
+    for (int step = 0; step < 12 && job.fetch_status().state() != JOB_COMPLETE; ++step) {
+      step % 4 == 0 ? destroy_random_blob(cluster, random) : inject_random_fault(cluster, random);
+      cluster.run_for(static_cast<double>(random() % 400) / 100);
+    }
+    remove_faults(cluster);
+    cluster.run_for(1);
+    job.expect_exact_completion();
+  }
 }
 
 }  // namespace

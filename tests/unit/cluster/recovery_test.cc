@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/cluster/job_client.h"
+#include "unit/cluster/random_faults.h"
 #include "unit/support/error_code.h"
 
 namespace roundtrip {
@@ -359,40 +360,6 @@ TEST(RepairTest, DrainsADecommissionedNode) {
   EXPECT_EQ(catch_error_code([&] { cluster.call_coordinator(request); }), ErrorCode::kConflict);
 }
 
-// Faults that lose no data overlap freely; progress is required only after they end.
-void inject_random_fault(SimulatedCluster& cluster, std::mt19937_64& random) {
-  const auto pick_node = [&]() -> SimulatedNode& {
-    return std::next(cluster.get_nodes().begin(),
-                     static_cast<ptrdiff_t>(random() % cluster.get_nodes().size()))
-        ->second;
-  };
-  SimulatedNode& node = pick_node();
-  switch (random() % 10) {
-    case 0:
-      node.is_dead = true;
-      break;
-    case 1:
-      node.is_silent = !node.is_silent;
-      break;
-    case 2:
-      node.is_disk_full = !node.is_disk_full;
-      break;
-    case 3:
-      if (const SimulatedNode& peer = pick_node(); &peer != &node) node.cut_peers.insert(peer.info.address());
-      break;
-    case 4:
-      cluster.set_metadata_stalled(true);
-      cluster.run_for(1);
-      cluster.set_metadata_stalled(false);
-      [[fallthrough]];
-    case 5:
-      cluster.replace_coordinator();
-      break;
-    default:
-      cluster.restart_node(node.info.address());
-  }
-}
-
 TEST(RecoveryTest, StaysExactUnderRandomFaults) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -408,11 +375,7 @@ TEST(RecoveryTest, StaysExactUnderRandomFaults) {
       cluster.run_for(static_cast<double>(random() % 100) / 100);
       ASSERT_NE(job.fetch_status().state(), JOB_FAILED) << job.fetch_status().reason();
     }
-    for (auto& [address, node] : cluster.get_nodes()) {
-      if (node.is_dead) cluster.restart_node(address);
-      node.is_silent = node.is_disk_full = false;
-      node.cut_peers.clear();
-    }
+    remove_faults(cluster);
     job.expect_exact_completion();
   }
 }

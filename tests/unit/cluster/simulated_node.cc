@@ -114,8 +114,9 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   if (command.has_copy_blob()) {
     const std::string& id = command.copy_blob().id();
     const bool is_in_memory =
-        id.starts_with(node.serving.graph_id() + "/") && node.serving.partitions_size() == 1 &&
-        std::stoul(id.substr(id.rfind('-') + 1)) % partition_count_ == node.serving.partitions(0);
+        id.starts_with(node.serving.graph_id() + "/") &&
+        std::ranges::count(node.serving.partitions(),
+                           std::stoul(id.substr(id.rfind('-') + 1)) % partition_count_) > 0;
     const SimulatedNode& source = is_in_memory ? node : find_source(node, command.copy_blob());
     if (node.is_disk_full) throw Error(ErrorCode::kDiskFull, "the disk is full");
     node.blobs[id] = is_in_memory ? std::vector<uint32_t>() : source.blobs.at(id);
