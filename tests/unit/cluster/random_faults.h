@@ -2,9 +2,15 @@
 
 #include <random>
 
-#include "unit/cluster/simulated_cluster.h"
+#include "unit/cluster/job_client.h"
 
 namespace roundtrip {
+
+inline void submit_seeded_job(JobClient& job, uint64_t seed) {
+  job.spec.set_strategy(seed % 2 == 0 ? STRATEGY_JOIN : STRATEGY_DFS);
+  job.spec.set_partition_count(1 + seed % 5);
+  job.call_action(ACTION_SUBMIT);
+}
 
 // Faults that lose no data overlap freely; progress is required only after they end.
 inline void inject_random_fault(SimulatedCluster& cluster, std::mt19937_64& random) {

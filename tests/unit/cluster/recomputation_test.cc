@@ -281,9 +281,7 @@ TEST(RandomRecomputationTest, StaysExactWhenBlobsAreDestroyedAmongOtherFaults) {
     std::mt19937_64 random(seed);
     SimulatedCluster cluster(3 + seed % 7, 1 + seed % 3, seed);
     JobClient job(cluster);
-    job.spec.set_strategy(seed % 2 == 0 ? STRATEGY_JOIN : STRATEGY_DFS);
-    job.spec.set_partition_count(1 + seed % 5);
-    job.call_action(ACTION_SUBMIT);
+    submit_seeded_job(job, seed);
     ASSERT_TRUE(job.wait_for_phase(std::min(static_cast<JobPhase>(PHASE_SCC + seed / 2 % 4), PHASE_SEARCH)));
     for (int step = 0; step < 12 && job.fetch_status().state() != JOB_COMPLETE; ++step) {
       step % 4 == 0 ? destroy_random_blob(cluster, random) : inject_random_fault(cluster, random);
