@@ -10,6 +10,7 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from tests.cluster.jobs import JobRunner, draw_sample_edges
@@ -73,9 +74,9 @@ def test_nodes_that_fill_the_machine_get_cores_of_their_own(program, tmp_path):
             JobRunner(cluster.client, tmp_path).check_graph(draw_sample_edges())
             for node, core in zip(cluster.list_nodes(), cores, strict=True):
                 core_sets = set()
-                for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+                for thread in psutil.Process(node.pid).threads():
                     with contextlib.suppress(ProcessLookupError):
-                        core_sets.add(frozenset(os.sched_getaffinity(int(thread_id))))
+                        core_sets.add(frozenset(os.sched_getaffinity(thread.id)))
                 assert core_sets == {frozenset([core]), frozenset(cores)}
     finally:
         os.sched_setaffinity(0, all_cores)
