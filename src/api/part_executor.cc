@@ -13,7 +13,7 @@ constexpr RpcMethod<PartRequest, PartResult> kRunPart{{600, "api.run_part"}};
 // The transport detects a dead or paused node much sooner; this covers a part that hangs on a live one.
 constexpr std::chrono::minutes kPartTimeout{30};
 constexpr size_t kPendingPartCountMax = 512;
-// Enough for the largest blocks of a segment, or for ordinary ones and the buffer of an S3 upload.
+// Enough for the largest blocks of a segment and the buffer of an S3 upload.
 constexpr uint64_t kPartMemoryBytes = uint64_t{64} << 20;
 constexpr std::chrono::milliseconds kMemoryPollInterval{50};
 

@@ -1,5 +1,5 @@
 // Writes results as files that other tools read. One call writes one file from a group of blobs, on the
-// calling thread and in about 16 MiB of memory, so that nodes and threads export in parallel.
+// calling thread and in 20 to 46 MiB of memory, so that nodes and threads export in parallel.
 //
 // `location` is a local path or an s3:// URI. Parent directories are created, and the file appears only when
 // it is complete. Failures to write throw kInvalidInput for a malformed location, kDiskFull or kUnavailable.

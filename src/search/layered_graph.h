@@ -20,7 +20,7 @@ class LayeredGraph {
     Vertex vertex;
     uint32_t predecessor;      // the only predecessor, or the first link if `has_links`
     float walk_count;          // an upper bound on the simple paths, up to rounding
-    uint32_t copy_index : 27;  // for the CycleCollector
+    uint32_t copy_index : 27;  // for the BlockBuilder
     uint32_t depth : 4;
     uint32_t has_links : 1;
   };

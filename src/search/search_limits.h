@@ -22,7 +22,7 @@ struct SearchLimits {
   size_t slice_state_bytes_max;   // divided in search/slice_memory.h
   size_t slice_stream_bytes_max;  // the rows on their way from the partitions
 
-  // Output, in the units of CycleCollector.
+  // Output, in the units of BlockBuilder.
   size_t block_size_target;
   size_t block_size_max;
   double block_pair_count_target;  // pairs of a head and a tail

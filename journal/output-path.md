@@ -1,0 +1,94 @@
+# From matched half paths to segment blocks
+
+## Problem
+
+The collector, the account fetch and the segment writer took 32% of the CPU time of the eight heaviest starts of
+`powerlaw-300m`, and over 60% of the three heaviest once their slices had become cheaper. Counting and digesting the
+individual cycles was not the cost: the join of heads and tails was 0.7%. The cost follows the accounts of a block.
+Every 40th block of those starts, per account:
+
+| Cycles | Nodes | Groups | References | Half paths | Bytes |
+|--:|--:|--:|--:|--:|--:|
+| 3.2 | 0.91 | 0.12 | 1.9 | 1.4 | 5 for the ID, 3.1 for the records |
+
+A block has about 50,000 accounts, and 83% of its nodes are used once.
+
+## Method
+
+The machine was shared (load average 50 to 160), its speed varied by a factor of 2 within minutes, and it has no
+hardware counters. Versions that are compared therefore ran **at the same time on the same cores**. Times are CPU
+time: either `perf` samples in the functions of this path, from a search in one process (G = 8, 70 MiB per worker),
+or the fastest of seven replays of each stored block. Only figures in one table are comparable. Every run's digest was
+equal.
+
+## Roofline
+
+An estimate per account, for a core that retires about 10 instructions per nanosecond:
+
+| Step | Floor | Derivation | Before | Now |
+|---|--:|---|--:|--:|
+| Sort and merge the matches | 5 ns | 0.7 keys at 5 ns, and one pass | 11 | 9 |
+| Copy the nodes | 6 ns | one overlapped cache miss and 30 instructions per node | 29 | 14 |
+| Number the distinct vertices | 3 ns | one probe in the second-level cache | 5 | 6 |
+| Fetch the IDs | 7 ns | one overlapped miss in memory, and three copies | 17 | 13 |
+| Digest the IDs, expand and join | 9 ns | 1.9 edge digests and 2.4 paths at 15 instructions; 0.3 ns per cycle | 42 | 22 |
+| Encode | 4 ns | 1.9 references at 15 instructions | 13 | 12 |
+| Sum | 34 ns | | 119 | 77 |
+
+The measured columns are the second start of `powerlaw-300m`, with 94M block accounts. What remains above the floor is
+mispredicted ends of short loops and misses of the second-level cache, spread evenly.
+
+## What each change gained
+
+| Change | Second start of `powerlaw-300m` | `hub-50m`, two runs | Segment bytes |
+|---|--:|--:|---|
+| Before | 11.2 s | 24.0, 26.2 s | 755 MB; 1,113 MB |
+| Packed paths, vector digests of IDs, bit-field records | 8.7 s | | 629 MB |
+| No chunking pass for groups that fit; no branch in the range of an ID list | 8.2 s | 19.0, 19.3 s | 633 MB; 990 MB |
+| Breadth-first copy, expansion by depth | 7.3 s | 12.6, 13.8 s | the same |
+
+The slice search was rewritten between the second and third rows; it is not in these sums, but it changes the order of
+the nodes in memory. The first step by parts, replaying blocks through the writer alone:
+
+| Change | Heavy starts of `powerlaw-300m` | `powerlaw-30m` |
+|---|--:|--:|
+| Before | 57.6 ns per account | 63.3 |
+| Packed paths and vector digests | 42.0 | 47.7 |
+| Bit-field records (`segment-encoding.md`) | 40.4 | 45.5 |
+
+- **Packed paths.** A half path was a chain of parent pointers, followed once to test it and once to copy it. It is now
+  its edge sum and one word of account indexes, and a zero-field test finds a repeated vertex. The join pays three
+  operations per account instead of one, and is no slower: the search of `Wiki-Vote.txt` fell from 0.84 and 0.90 to 0.51
+  CPU seconds, with all changes.
+- **Vector digests.** `to_chars` and a serial FNV-1a took over 10 ns per ID; one ID per lane takes 4.
+- **Breadth-first copy.** Two thirds of the recursive copy were single cache misses on predecessors. Copying chunks of
+  128 references cut it from 2.56 to 1.8 s, but the first version lost all of that again: the enumerator had to sort the
+  nodes by depth and missed the cache more (1.19 to 1.58 s), as did the encoder (1.09 to 1.31 s). A prefetch, and a loop
+  of its own for depth 1, made it a gain.
+- `std::ranges::minmax` compares elements in pairs, with a branch: 1 to 2 ns per account and call.
+
+## Block size
+
+Larger blocks share more accounts and nodes. The second start again, with the size limit scaled:
+
+| Block size | CPU seconds | Segment | Account fetch | Account queries |
+|---|--:|--:|--:|--:|
+| 1/4 | 8.9 | 787 MB | 902 MB | 78,449 |
+| 1 (380,000 units) | 7.9 | 633 MB | 660 MB | 14,532 |
+| 2 | 7.9 | 547 MB | 542 MB | 6,160 |
+| 4 | 8.2 | 473 MB | 438 MB | 2,730 |
+
+The target is now twice the old one at G = 8. A block may still take only a sixth of a worker's memory, so workers of
+70 MiB gain nothing: **the account fetch of `powerlaw-300m` at 512 MiB is unchanged**, at 8 bytes per account.
+
+## What failed, or was not built
+
+- **Wrong guess:** that the depth-first expansion waited for memory. Prefetching its references changed nothing (51.8
+  against 51.3 ns); the samples followed mispredicted branches.
+- A four-stage prefetch ahead of the recursive copy moved the time instead of saving it: 9.44 against 9.36 s.
+- Delta-coded keys would save about 1.5 of the fetch's 8 bytes, but need a sort of about 5 ns per account, which is what
+  those bytes cost at 5 ns each. Not built.
+- A cache of IDs across the blocks of a task would save at most what a block of the task's size saves in the fetch, for
+  memory that a larger block uses better, since that also shrinks the segment. Not built.
+- Records stored layer by layer would let the encoder and the decoder run without branches. The estimate is 8 ns per
+  account, but small starts would need wider indexes. Not built.
