@@ -46,3 +46,28 @@ The suite's own figure for such a join on `powerlaw-10m` is 24-29 s, so I looked
 The differences are within the noise of that machine. The profile shows no repeated work: loading takes 2 s,
 planning 1.3 s, and the heaviest start vertex alone 20 CPU seconds, 12 of them in one hash join whose build side
 has 45M rows. A claim against DuckDB should use the better of this benchmark's figure and 24 s.
+
+## All peers beside the product
+
+`./dev bench peers-100k peers-10m --workloads DIR` on the suite's graphs, with 8 nodes and the peers confined to the same
+8 cores. Every peer that finished had the expected counts by length. Seconds, load included:
+
+| Graph | Priority | `roundtrip` | DuckDB | igraph | NetworkX |
+|---|---|--:|--:|--:|--:|
+| `powerlaw-100k` | normal; three runs | 0.080 to 0.091 | 0.135 to 0.138 | 2.3 to 2.4 | not run |
+| `powerlaw-100k` | lowest; one run | 0.29 | 1.2 | 5.5 | 226 |
+| `powerlaw-10m` | normal; one run | 1.64 | 16.9 | not run | not run |
+| `powerlaw-10m` | lowest; one run | 2.57 | 34.9 | over 600 | over 600 |
+
+Builds of the lowest priority kept the load average at 50 to 160 throughout, so only the rows at normal priority are
+timings; the others show the order of magnitude. igraph and NetworkX use one core. A separate run of igraph on
+`powerlaw-10m` was stopped unfinished after 2,378 CPU seconds, and one of NetworkX on `powerlaw-100k` took 261. A peer
+that times out is not repeated, so `peers-10m` takes about 21 minutes, or under one with `--peers duckdb`.
+
+## Sweeping the partition count
+
+`--sweep-partitions` alternates the planner's choice with given counts. The planner's own runs count as a candidate for
+the best, so `planned_over_best` is never below 1, and it includes noise: give the planned count too, and the two
+identical configurations show how much. On `generated-1m` under load they differed by 5%. A first real use, on
+`powerlaw-30m` and 8 nodes of 200 MiB under load, one run each: G = 1 was refused for memory, the planner chose 5
+(7.7 s), and 8 took 7.3 s.

@@ -60,7 +60,7 @@ the nodes in memory. The first step by parts, replaying blocks through the write
   its edge sum and one word of account indexes, and a zero-field test finds a repeated vertex. The join pays three
   operations per account instead of one, and is no slower: the search of `Wiki-Vote.txt` fell from 0.84 and 0.90 to 0.51
   CPU seconds, with all changes.
-- **Vector digests.** `to_chars` and a serial FNV-1a took over 10 ns per ID; one ID per lane takes 4.
+- **Vector digests.** `to_chars` alone took 6 ns per ID, before a serial FNV-1a; one ID per lane takes 4 in all.
 - **Breadth-first copy.** Two thirds of the recursive copy were single cache misses on predecessors. Copying chunks of
   128 references cut it from 2.56 to 1.8 s, but the first version lost all of that again: the enumerator had to sort the
   nodes by depth and missed the cache more (1.19 to 1.58 s), as did the encoder (1.09 to 1.31 s). A prefetch, and a loop

@@ -48,7 +48,7 @@ of one table sharing one core (`output-path.md` has the method), in ns and bytes
 - **Packed paths** and rotating whole batches cut decoding and listing from 32 to 21 ns, in another run.
 - **Wrong guess:** that numbering the dictionary without a branch would be faster. Consecutive rows repeat an account, so
   each load waits for the previous store.
-- **Sorting by rotation** keeps a group's shared accounts in the same columns. It costs 3 ns and saves 10 in zstd.
+- **Sorting by rotation** keeps a group's shared accounts in the same columns. It costs 3 ns and saves 10 later.
 - **A level per page** needed page headers of our own, 25 lines, because the library has one level per column:
 
 | zstd, heavy starts | Dictionary pages | Index pages |
