@@ -67,3 +67,35 @@ W = 1 takes 2.0 ns per record, hash and handler included.
 
 Ten minutes each under ASan and UBSan, with no finding: 4.2 million inputs to `exchange_fuzzer` and 0.56 million
 to `frame_fuzzer`.
+
+## The grid
+
+On 283 one-core machines (W = 280, `powerlaw-300m`), SCC sent 8,000 packets a node for 6 MB, with 5% user time, and took
+3.1 s against 1.9 s on 64 machines. A packet costs about 150 us there and a byte 5 ns. The first job also spent about
+2 s on 560 TLS handshakes a node. Each round sent a packet between almost every pair of workers, however little it held.
+
+| Option | Verdict |
+|---|---|
+| Fewer workers | Gives up cores, and node-local input needs a worker on every node that has files |
+| Route everything through a two-dimensional grid | Doubles the bytes of the dense rounds, which are the cost of the full job |
+| **Full batches go directly; each pair's small last batch goes through the grid** | Chosen. It needs no estimate, and the same two hops carry the batch counts, so they replace the closing reduction |
+
+So only bytes that are cheaper than a packet are sent twice. A last
+batch is relayed up to 32 KiB (first 12 KiB, before the costs above were measured), or 96 KiB if that avoids a connection.
+
+That left the owner of the 4M-edge hub and the builder of its piece, whose batches do fill. They still connected to every
+worker. So a phase with fewer than 10,000 edges per pair now forwards full batches and credit along the grid's links,
+unbundled, with sequence numbers and credit still end to end. Reductions moved to a tree on the same links.
+
+`powerlaw-300m` on 356 local nodes, one run each, on an overloaded machine, so only the counts mean anything. Open files
+are counted just after the search began, and include the connections for its 128 partitions:
+
+| Version | W | Wire: ingest, SCC, partition | Open files: the two busiest nodes after the first; median |
+|---|--:|---|---|
+| Before | 287 | 6.5, 1.7, 6.9 GB | 952, 952; 628 |
+| Relayed last batches | 353 | 11.1, 2.9, 11.0 GB | 722, 545; 323 |
+| ... and forwarding | 353 | 11.1, 2.9, 11.0 GB | 380, 380; 310 |
+
+With relayed last batches a worker sent 181, 810 and 489 exchange packets in the three phases: 2, 17 and 7 rounds of 36
+packets, and the reductions. The price is 10 GB more on the wire, which is 28 MB or about 0.15 s a machine. A nearly empty
+round now takes 2 sqrt(W) packets a worker where the tree took 2, but in two hops instead of four.

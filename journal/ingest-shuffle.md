@@ -75,6 +75,20 @@ encoding and decoding 18%, sort 8%, zeroing fresh pages 4%.
 | integer | 4.8, 5.2, 7.0 | 4.6, 5.0, 6.8 |
 | IBAN, 22 bytes | 7.9, 8.4, 10.6 | 11.0, 11.9, 14.2 |
 
+## Passes that overlap the disk
+
+The disks were idle until the second shuffle had ended, and then the cores waited for 2.1 GB of shards. Local indices are
+already ordered by hash, so the queue is now split by the target's hash into up to four passes, and each pass is sorted and
+written while the next is shuffled. Edges into accounts without an out-edge have no such order, and wait in a second sorter.
+Queue batches are also moved instead of copied.
+
+`powerlaw-300m` on 32 local nodes, adjacent single runs at a load average above 60: ingest took 2.88 s before and 2.08 s
+after, with 30.1 user seconds in both. System time fell from 37.5 to 14.6 s, but it varies that much between equal runs,
+so the gain is not established to better than that noise.
+
+Rejected on paper: laying out the dictionary by the same hash bits, so that a pass stays in the cache. A pass would then
+insert all its new accounts into a quarter of the table, and linear probing would collapse on a graph with many sinks.
+
 ## Left
 
 - Text IDs take 1.5 to 1.7 times the user time of integers in this phase, and four times the bytes. The three-message

@@ -51,3 +51,14 @@ The layout fuzzer ran twice for ten minutes, on 1.0 and 0.46 million inputs, wit
 file of two members each were cut at every byte: only the cut between the members is accepted, as the formats allow.
 Twelve random files with quotes and rows inside memos gave the expected row and edge counts on 7 workers; two of
 them took the unsplit restart.
+
+## A parser for plain blocks
+
+Arrow's parser, its column visits and the conversion of digits were 11% of the CPU time of the three phases before the
+search. `PlainRows` finds the field ends of 64 bytes at a time with SSE compares and converts up to 16 digits in one
+vector. It declines any block with a quote, a NUL, a lone CR, a comment character or a ragged row, so Arrow still decides
+every hard case and every error message.
+
+Ingest of `powerlaw-300m` on 32 local nodes, adjacent single runs on a loaded machine: 45.4 user seconds before, 30.1
+after. On a generated graph of 30M edges, whole jobs took 2.26 and 2.14 s with integer CSV, 2.12 and 1.99 s with Parquet,
+and 2.63 and 2.86 s with IBAN-like IDs, so the faster integers did not open those gaps.

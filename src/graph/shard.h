@@ -30,6 +30,11 @@ class VertexNumbering {
   Divider divider_;
 };
 
+// `target_index` is a local index. Keys sort by target.
+inline uint64_t make_in_edge_key(uint32_t target_index, Vertex source) {
+  return uint64_t{target_index} << 32 | source;
+}
+
 // Writes one shard and buffers under a megabyte. Accounts and edges may be appended in any interleaving.
 class ShardWriter {
  public:
@@ -37,12 +42,8 @@ class ShardWriter {
 
   // Appends the account with the next local index.
   void append_account(AccountView account);
-  // `target_index` is a local index and never decreases. The sources of one target are distinct and in any
-  // order; a self-loop is an ordinary edge.
-  void append_in_edge(uint32_t target_index, Vertex source) {
-    append_in_edges({{uint64_t{target_index} << 32 | source}});
-  }
-  // The same for keys (target_index << 32 | source).
+  // The keys are from make_in_edge_key, and their targets never decrease. The sources of one target are
+  // distinct and in any order; a self-loop is an ordinary edge.
   void append_in_edges(std::span<const uint64_t> keys);
   GraphShard finish();
 

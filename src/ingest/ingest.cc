@@ -32,6 +32,7 @@ constexpr double kBufferMemoryShare = 0.04;  // of the file readers and the shar
 // With several passes, this part of the sorter's memory is for the edges into sinks.
 constexpr double kSinkSorterShare = 0.25;
 
+// Of the phase's time, for progress reports.
 constexpr double kReadProgressShare = 0.55;
 
 // Edges forwarded between two checks for cancellation and for received batches.
@@ -128,9 +129,10 @@ class ShardBuilder {
   }
 
   // Drains `sorter`. The edges into targets from `first_deferred_index` on move to `sink_sorter_`.
-  void write_edges(ShardWriter& writer, DistinctSorter& sorter, uint64_t first_deferred_index) {
+  void write_edges(ShardWriter& writer, DistinctSorter& sorter, uint32_t first_deferred_index) {
     sorter.drain_keys([&](std::span<const uint64_t> keys) {
-      const size_t count = std::ranges::lower_bound(keys, first_deferred_index << 32) - keys.begin();
+      const size_t count =
+          std::ranges::lower_bound(keys, make_in_edge_key(first_deferred_index, 0)) - keys.begin();
       writer.append_in_edges(keys.first(count));
       if (count == keys.size()) return;
       std::ranges::copy(
@@ -183,7 +185,7 @@ class ShardBuilder {
       intern_chunk(count);
       uint64_t* keys = sorter_.append_keys(
           count, get_sorter_memory_bytes() * (pass_count_ == 1 ? 1 : 1 - kSinkSorterShare));
-      for (size_t i = 0; i < count; ++i) keys[i] = uint64_t{indices_[i]} << 32 | sources[i];
+      for (size_t i = 0; i < count; ++i) keys[i] = make_in_edge_key(indices_[i], sources[i]);
     }
     inputs_[sender] = stream;
   }

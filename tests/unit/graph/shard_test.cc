@@ -32,7 +32,7 @@ class ShardTest : public testing::Test {
       rows.emplace_back(index == 100 ? 400000 : random() % 4);
       for (Vertex& source : rows.back()) {
         source = random() % (index < 30000 ? 70000 : kNoVertex);
-        writer.append_in_edge(index, source);
+        writer.append_in_edges({{make_in_edge_key(index, source)}});
       }
     }
     shard = writer.finish();

@@ -197,9 +197,12 @@ TEST(SccTest, HandlesVerticesAbove31Bits) {
                        writer.append_account(AccountView::from_integer(index));
                      }
                      if (shard == 0) {
-                       writer.append_in_edge(kFirstIndex, numbering.make_vertex(kFirstIndex + 1, 0));
-                       writer.append_in_edge(kFirstIndex + 1, numbering.make_vertex(kFirstIndex, 0));
-                       writer.append_in_edge(kFirstIndex + 2, numbering.make_vertex(kFirstIndex + 1, 0));
+                       writer.append_in_edges(
+                           {{make_in_edge_key(kFirstIndex, numbering.make_vertex(kFirstIndex + 1, 0))}});
+                       writer.append_in_edges(
+                           {{make_in_edge_key(kFirstIndex + 1, numbering.make_vertex(kFirstIndex, 0))}});
+                       writer.append_in_edges(
+                           {{make_in_edge_key(kFirstIndex + 2, numbering.make_vertex(kFirstIndex + 1, 0))}});
                      }
                      SccRequest request;
                      *request.mutable_shard() = writer.finish();

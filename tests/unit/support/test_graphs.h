@@ -148,7 +148,8 @@ inline std::vector<GraphShard> write_shards(const TestGraph& graph, uint32_t sha
   std::ranges::sort(in_edges);
   in_edges.erase(std::unique(in_edges.begin(), in_edges.end()), in_edges.end());
   for (const auto& [target, source] : in_edges) {
-    writers[numbering.get_shard(target)]->append_in_edge(numbering.get_local_index(target), source);
+    writers[numbering.get_shard(target)]->append_in_edges(
+        {{make_in_edge_key(numbering.get_local_index(target), source)}});
   }
   std::vector<GraphShard> shards;
   for (const auto& writer : writers) shards.push_back(writer->finish());
