@@ -23,7 +23,7 @@ constexpr double kHubShare = 0.005;
 constexpr double kHubBytesMax = 64.0 * kMebibyte;
 
 // Measured on power-law graphs at length 6.
-constexpr double kSearchCpuSecondsPerEdge = 1.4e-6;
+constexpr double kSearchCpuSecondsPerEdge = 0.8e-6;
 constexpr double kSearchGrowthPerHop = 4;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 // A small, dense graph can take a thousand times its estimate, and is cheap to copy.
@@ -34,7 +34,7 @@ constexpr double kCopyBytesPerSecondMax = 1e9;
 // The extra CPU time, relative to a search in local memory, if every row is remote; and per partition
 // queried. See journal/separate-machines.md.
 constexpr double kRemoteRowOverhead = 0.5;
-constexpr double kOverheadPerPartition = 0.04;
+constexpr double kOverheadPerPartition = 0.05;
 constexpr double kSecondsPerPartition = 0.002;
 
 constexpr uint32_t kRangesPerWorker = 8;
@@ -192,9 +192,11 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
   const uint32_t partition_count = select_partition_count(spec, graph_bytes, cpu_seconds, cluster);
   const uint64_t worker_count = uint64_t{select_search_node_count(cpu_seconds, partition_count, cluster)} *
                                 cluster.thread_count * kSearchWorkersPerThread;
-  // A short search on many nodes would otherwise wait for the coordinator.
+  // A short search on many nodes would otherwise wait for the coordinator, or send mostly tiny queries.
   const auto workers = static_cast<double>(worker_count);
-  const double affordable_count = kCommitsPerSecond * cpu_seconds * kSearchWorkersPerThread / workers;
+  const double affordable_count =
+      cpu_seconds * std::min(kCommitsPerSecond * kSearchWorkersPerThread / workers,
+                             1 / (kTaskSecondsPerPartition * partition_count));
   const double range_count_max =
       std::min<double>(std::clamp(affordable_count, workers, workers * kRangesPerWorker), kRangeCountMax);
   return {partition_count,
