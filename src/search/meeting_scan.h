@@ -47,7 +47,6 @@ class MeetingScan {
   void add_sources(Direction direction, std::span<const Vertex> vertices);
 
   bool has_unscanned_vertices() const { return header_.first_vertex < layout_.vertex_count(); }
-  Vertex get_first_unscanned_vertex() const { return header_.first_vertex; }
   // Scans the next vertices, if any are left. The previous answer must have been read.
   void fetch_answer();
   size_t get_unread_edge_count() const { return sources_.get_remaining_size() / codec_.get_width(); }

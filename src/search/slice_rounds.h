@@ -28,10 +28,10 @@ class SliceRounds {
   // `edges` are in the order of their meeting vertices, which follow those of earlier calls. Returns false if
   // it has deferred the rest of the slice, which has about `later_edge_count` edges beyond these.
   bool collect_edges(EdgeSpans edges, size_t later_edge_count);
-  // Pushes the cycles from `first_meeting` on as slices, if they would take too long.
-  bool try_defer_remainder(Vertex first_meeting, size_t remaining_edge_count);
 
  private:
+  // Pushes the cycles from `first_meeting` on as slices, if they would take too long.
+  bool try_defer_remainder(Vertex first_meeting, size_t remaining_edge_count);
   EdgeSpans resolve_round(const EdgeSpans& edges);
 
   SliceLayers& layers_;

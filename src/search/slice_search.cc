@@ -55,8 +55,6 @@ class SliceSearch {
     for (SliceRounds rounds = begin_rounds();; scan.fetch_answer()) {
       rounds.set_memory_limit(get_round_bytes_max(scan.get_memory_bytes()));
       if (!collect_answer(scan, rounds) || !scan.has_unscanned_vertices()) return;
-      // The unscanned vertices are taken to have as many edges as those done.
-      if (rounds.try_defer_remainder(scan.get_first_unscanned_vertex(), rounds.get_done_edge_count())) return;
       context_.throw_if_cancelled();
       rounds.release_memory();
     }
@@ -68,6 +66,7 @@ class SliceSearch {
     while (scan.get_unread_edge_count() > 0) {
       const bool is_complete = scan.read_edges(rounds.get_edge_count_target(), edges);
       const EdgeSpans spans = view_edges(edges);
+      // The unscanned vertices are taken to have as many edges as those done.
       const size_t unscanned_count = scan.has_unscanned_vertices() ? rounds.get_done_edge_count() : 0;
       if (!is_complete) {
         tasks_.push_slices(split_meeting_vertex(layers_, spans, get_larger_side(spans)));

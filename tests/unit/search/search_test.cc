@@ -162,8 +162,10 @@ std::vector<SearchTask> make_slices(const EdgeSet& edges, unsigned max_length, u
                       .search_depth = search_depth,
                       .forward_depth = 1 + (seed + start) % (search_depth - 1),
                       .smaller_side = start % 3 == 0 ? kBackward : kForward};
-    for (const Slice& slice : modulus == 0 ? whole.split_meeting_class(2) : whole.split_by_residue(modulus))
-      tasks.push_back(slice.to_task());
+    for (const Slice& half : whole.split((seed / 2 + start) % (search_depth - 1), VertexClass(), 2)) {
+      for (const Slice& slice : modulus == 0 ? std::vector{half} : half.split_by_residue(modulus))
+        tasks.push_back(slice.to_task());
+    }
   }
   return tasks;
 }
@@ -174,8 +176,9 @@ TEST_P(SearchTest, BothLastHopsAreExactAtEveryForwardDepth) {
   for (unsigned seed = 0; seed < 36; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 6 < 4 ? 50 : 8));
-    const EdgeSet edges = make_random_graph(random, vertex_count, 3 * size_t{vertex_count});
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 6 < 4 ? 30 : 6));
+    EdgeSet edges = make_random_graph(random, vertex_count, 3 * size_t{vertex_count});
+    edges.insert({{0, 0}, {1, 1}});
     SearchOptions options{.max_length = 1 + seed % 6,
                           .partition_count = 1 + seed / 6 % 2,
                           .send_paths = GetParam(),
@@ -183,6 +186,45 @@ TEST_P(SearchTest, BothLastHopsAreExactAtEveryForwardDepth) {
                           .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600};
     options.tasks = make_slices(edges, options.max_length, seed, seed / 12 * options.partition_count);
     expect_exact_search(edges, vertex_count, options);
+  }
+}
+
+// Every cycle passes through vertex 0. Its slices have many rounds and answers, and their time is always up,
+// so they defer their rest between rounds and in the collector.
+TEST(SliceTest, DefersItsRemainderExactlyOnce) {
+  constexpr Vertex kVertexCount = 400;
+  std::mt19937_64 random(1);
+  EdgeSet edges;
+  for (Vertex i = 1; i < kVertexCount; ++i) {
+    if (i % 4 == 0) edges.insert({{0, i}, {i - 1, 0}});
+    for (unsigned j = 0; j < 4; ++j) edges.emplace(i, std::min<Vertex>(i + 1 + random() % 40, kVertexCount));
+  }
+  for (const size_t memory_kib : {20, 40, 80, 160, 320}) {
+    for (const uint32_t modulus : {0, 1}) {
+      SearchOptions options{
+          .partition_count = 1, .memory_bytes = memory_kib << 10, .time_slice_seconds = 1e-9};
+      options.tasks = {Slice{.search_depth = 6, .forward_depth = 3, .meeting_modulus = modulus}.to_task()};
+      expect_exact_search(edges, kVertexCount + 1, options);
+    }
+  }
+}
+
+// 0 -> a -> b -> c -> 0, where the edges into the vertices b fill several blocks, but not all of them fit.
+TEST(SliceTest, FetchesTheOutermostEdgesAgainIfTheyDoNotFit) {
+  constexpr Vertex kWidth = 30'000;
+  constexpr Vertex kFirstMeeting = 8 + kWidth;
+  constexpr Vertex kMeetingCount = 50;
+  EdgeSet edges;
+  for (Vertex i = 0; i < kWidth; ++i) {
+    edges.insert({{0, 1 + i % 7}, {1 + i % 7, 8 + i}, {kFirstMeeting + i % kMeetingCount, 0}});
+    if (i % 11 == 0) edges.emplace(8 + i, kFirstMeeting + i % kMeetingCount);
+  }
+  for (const uint32_t modulus : {0, 2}) {
+    const Slice whole{.search_depth = 4, .forward_depth = 3};
+    SearchOptions options{.max_length = 4, .partition_count = 2, .memory_bytes = size_t{100} << 10};
+    for (const Slice& slice : modulus == 0 ? std::vector{whole} : whole.split_by_residue(modulus))
+      options.tasks.push_back(slice.to_task());
+    expect_exact_search(edges, kFirstMeeting + kMeetingCount, options);
   }
 }
 
