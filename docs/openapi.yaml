@@ -468,6 +468,7 @@ components:
         partitions: {type: integer, description: Chosen by the planner if absent.}
         strategy: {type: string, enum: [dfs, join], default: join}
         count_only: {type: boolean}
+        ranges: {type: integer, description: For tests. Chosen by the planner if absent.}
         scc_gather_limit: {type: integer, description: For tests.}
         source_column: {type: string}
         target_column: {type: string}

@@ -31,6 +31,7 @@ JobSpec parse_job_spec(const std::string& name, const Json& document) {
                  {"min_length", take_value(input, "min_length", 1)},
                  {"max_length", take_value(input, "max_length", kDefaultMaxLength)},
                  {"partition_count", take_value(input, "partitions", 0)},
+                 {"range_count", take_value(input, "ranges", 0)},
                  {"strategy", strategy == "dfs" ? STRATEGY_DFS : STRATEGY_JOIN},
                  {"count_only", take_value(input, "count_only", false)},
                  {"scc_gather_limit", take_value(input, "scc_gather_limit", nullptr)}};
@@ -61,6 +62,7 @@ Json describe_job_spec(const JobSpec& spec) {
                    {"strategy", spec.strategy() == STRATEGY_DFS ? "dfs" : "join"},
                    {"count_only", spec.count_only()}};
   if (spec.partition_count() != 0) document["partitions"] = spec.partition_count();
+  if (spec.range_count() != 0) document["ranges"] = spec.range_count();
   if (spec.has_scc_gather_limit()) document["scc_gather_limit"] = spec.scc_gather_limit();
   document.update(input);
   return document;

@@ -44,6 +44,10 @@ void validate_job_spec(const JobSpec& spec) {
     throw Error(ErrorCode::kInvalidInput, "--partitions is {}; it must be at most {}", spec.partition_count(),
                 kPartitionCountMax);
   }
+  if (spec.range_count() > kRangeCountMax) {
+    throw Error(ErrorCode::kInvalidInput, "ranges is {}; it must be at most {}", spec.range_count(),
+                kRangeCountMax);
+  }
   if (!SearchStrategy_IsValid(spec.strategy())) {
     throw Error(ErrorCode::kInvalidInput, "--strategy must be dfs or join");
   }

@@ -6,6 +6,7 @@ namespace roundtrip {
 
 inline constexpr size_t kJobNameBytesMax = 128;
 inline constexpr uint32_t kPartitionCountMax = 4096;
+inline constexpr uint32_t kRangeCountMax = 1 << 16;
 
 // Throws kInvalidInput, naming the option. A name has letters, digits, ".", "_" and "-", starts with a letter
 // or a digit, and is not "latest". No field has a default: 1 <= min_length <= max_length <= kCycleLengthMax.

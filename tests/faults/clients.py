@@ -25,6 +25,8 @@ READ_INTERVAL_SECONDS = 0.2
 LOOKUP_CLIENT_COUNT = 3
 READ_CLIENT_COUNT = 3
 NEWEST_JOB_PROBABILITY = 0.75
+# A job can stall with all of its ranges finished, so only the phase `done` has the next index.
+SEARCH_FRACTION_MAX = 0.999
 # Large, and no promise is about them.
 OMITTED_KEYS = (
     "estimate",
@@ -52,7 +54,7 @@ ROUTES = {
 
 def get_progress(status: dict[str, Any]) -> float:
     """The index of the job's phase, plus the finished fraction of its ranges during the search."""
-    fraction = status["finished_range_count"] / max(status["range_count"], 1)
+    fraction = min(status["finished_range_count"] / max(status["range_count"], 1), SEARCH_FRACTION_MAX)
     return PHASES.index(status["phase"]) + (fraction if status["phase"] == "search" else 0.0)
 
 

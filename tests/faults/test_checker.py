@@ -5,7 +5,9 @@ import random
 import pytest
 
 from tests.faults.checker import check_history
+from tests.faults.clients import get_progress
 from tests.faults.oracle import solve_graph, summarize_rows
+from tests.faults.workload import COMPLETE
 from tests.harness import graphs
 from tests.harness.digest import compute_cycle_digest
 from tests.harness.oracle import solve_by_brute_force
@@ -211,3 +213,8 @@ def test_oracle_agrees_with_brute_force(max_length):
     expected = solve_by_brute_force([(str(source), str(target)) for source, target in edges], max_length)
     assert sorted(oracle.cycles) == expected.cycles
     assert oracle.components == expected.components
+
+
+def test_job_with_all_ranges_finished_is_not_yet_complete():
+    status = {"phase": "search", "finished_range_count": 2, "range_count": 2}
+    assert get_progress(status) < COMPLETE == get_progress(status | {"phase": "done"})

@@ -24,6 +24,8 @@ SEED_COUNT = 3
 MONITOR_INTERVAL_SECONDS = 0.2
 SCRUB_PERIOD_SECONDS = 10
 JOB_COUNT_MAX = 50
+# The planner would give each worker one range of so small a graph, and all would finish at the same moment.
+RANGE_COUNT = 43
 # The ports of etcd follow those of the node.
 ETCD_PORTS = f"{PEER_PORT + 2}-{PEER_PORT + 9}"
 
@@ -124,6 +126,7 @@ class Testbed:
             "max_length": MAX_LENGTH,
             "strategy": self.setup.strategy,
             "partitions": self.setup.partition_count,
+            "ranges": RANGE_COUNT,
         }
         # Half of the graphs go through the distributed rounds of the SCC phase to their end.
         self.workload.submit_job(
@@ -264,6 +267,8 @@ class Testbed:
         self.wait_until_all_up()
         for job in self.clients.jobs:
             self.workload.wait_for_progress(job)
+            range_count = self.recorder.statuses[job]["range_count"]
+            assert range_count == RANGE_COUNT, f"{job} has {range_count} ranges, expected {RANGE_COUNT}"
         self.wait_until_repaired()
         # Only a coordinator that has loaded its state shows what the metadata store holds.
         self.kill_machines(self.machines)

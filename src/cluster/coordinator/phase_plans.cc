@@ -109,7 +109,7 @@ void plan_partition_workers(const CoordinatorContext& context, const Job& job, c
           [&](uint32_t piece, uint32_t piece_count) {
             return placement.place_piece(piece, piece_count, shape.partition_count, host_count);
           },
-      .range_count = shape.range_count,
+      .range_count = job.get_spec().range_count() != 0 ? job.get_spec().range_count() : shape.range_count,
       .max_length = job.get_spec().max_length(),
       .worker_memory_bytes = divide_worker_share(plan.worker_share_bytes, shards.size()).program_bytes};
   std::vector<PartitionRequest> requests = plan_partition_requests(shards, components, options);

@@ -38,7 +38,6 @@ constexpr double kOverheadPerPartition = 0.05;
 constexpr double kSecondsPerPartition = 0.002;
 
 constexpr uint32_t kRangesPerWorker = 8;
-constexpr uint32_t kRangeCountMax = 1 << 16;
 constexpr double kCpuSecondsPerRangeMin = 0.01;
 
 constexpr double kTimeSliceSeconds = 0.5;

@@ -14,7 +14,7 @@ TEST(JobSpecJsonTest, AppliesTheDefaults) {
 
 TEST(JobSpecJsonTest, DescribesWhatItParsed) {
   const auto document = nlohmann::json::parse(R"({
-      "inputs": ["a", "b"], "min_length": 2, "max_length": 9, "strategy": "dfs", "count_only": true,
+      "inputs": ["a", "b"], "min_length": 2, "max_length": 9, "strategy": "dfs", "count_only": true, "ranges": 43,
       "partitions": 4, "scc_gather_limit": 0, "node_local": true, "manifest": [{"name": "a", "size": 7}],
       "header": false, "max_rejected_rows": 3, "min_amount": "0.5", "excluded_accounts": ["007"]})");
   EXPECT_EQ(nlohmann::json(describe_job_spec(parse_job_spec("job", document))), document);
@@ -23,7 +23,7 @@ TEST(JobSpecJsonTest, DescribesWhatItParsed) {
 TEST(JobSpecJsonTest, RefusesUnknownKeysAndBadValues) {
   for (const char* change :
        {R"({"min_ammount": "5"})", R"({"max_length": -1})", R"({"max_length": 99})", R"({"max_length": 2.5})",
-        R"({"strategy": "bfs"})", R"({"inputs": []})", R"({"paths": ["/b"]})"}) {
+        R"({"strategy": "bfs"})", R"({"inputs": []})", R"({"paths": ["/b"]})", R"({"ranges": 65537})"}) {
     Json document = {{"inputs", {"/a"}}};
     document.update(Json::parse(change));
     EXPECT_EQ(catch_error_code([&] { parse_job_spec("job", document); }), ErrorCode::kInvalidInput) << change;
