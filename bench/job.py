@@ -17,7 +17,7 @@ from bench.workloads import Workload
 from tests.harness import processes
 from tests.harness.api import REQUEST_ERRORS, ApiClient
 from tests.harness.cluster import LocalCluster, Node
-from tests.harness.oracle import check_figures
+from tests.harness.oracle import check_fields
 from tests.harness.program import JsonObject
 
 JOB = "bench"
@@ -83,7 +83,7 @@ def check_status(status: JsonObject, workload: Workload) -> None:
     if status["state"] == "failed" and "it needs --node-memory" in status["reason"]:
         raise JobRefusedError(status["reason"])
     assert status["state"] == "complete", f"the job is {status['state']}: {status['reason']}"
-    check_figures(status, workload.expected)
+    check_fields(status, workload.expected)
 
 
 def check_fault_kept_segments(
@@ -155,4 +155,4 @@ def check_streamed_output(cluster: LocalCluster, workload: Workload, checker: Pa
         assert reader.returncode == 0, f"`roundtrip {command}` exited with {reader.returncode}"
     counts = figures["cycle_count_by_length"]
     counts += [0] * (workload.expected["max_length"] - len(counts))
-    check_figures(figures, {key: value for key, value in workload.expected.items() if key in figures})
+    check_fields(figures, {key: value for key, value in workload.expected.items() if key in figures})

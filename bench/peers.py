@@ -11,7 +11,7 @@ from pathlib import Path
 
 from bench import duckdb_join
 from bench.workloads import Workload
-from tests.harness.oracle import check_figures
+from tests.harness.oracle import check_fields
 
 # Takes the input directory, the maximum length and a scratch directory; returns the counts by length.
 type Peer = Callable[[Path, int, Path], list[int]]
@@ -58,7 +58,7 @@ def run_peer(name: str, workload: Workload, scratch_directory: Path) -> float:
     start = time.monotonic()
     counts = PEERS[name](workload.path, workload.expected["max_length"], scratch_directory)
     seconds = time.monotonic() - start
-    check_figures({name: counts}, {name: workload.expected["cycle_count_by_length"]})
+    check_fields({name: counts}, {name: workload.expected["cycle_count_by_length"]})
     return seconds
 
 

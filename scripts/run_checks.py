@@ -11,12 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-type Lane = Literal["compile", "test", "light"]
+type Category = Literal["compile", "test", "light"]
 
 LOG_DIRECTORY = Path("build/logs")
 JOB_COUNT = int(os.environ["ROUNDTRIP_JOBS"])
-# How many stages of each lane run at once. A compile stage uses every core, at a low priority.
-LANE_WIDTHS: dict[Lane, int] = {"compile": 1, "test": 1 + JOB_COUNT // 16, "light": 1}
+# How many stages of each category run at once. A compile stage uses every core, at a low priority.
+CONCURRENCY_LIMITS: dict[Category, int] = {"compile": 1, "test": 1 + JOB_COUNT // 16, "light": 1}
 # Each pytest process runs clusters of several nodes.
 CLUSTER_PROCESS_COUNT = max(2, min(JOB_COUNT // 4, 8))
 # A fault test mostly waits: it needs about 0.4 cores and 1 GiB.
@@ -31,7 +31,7 @@ FAILURE_LINES_MAX = 200
 class Stage:
     # A name is GROUP-VARIANT, and either word selects the stage.
     name: str
-    lane: Lane
+    category: Category
     command: str
     prerequisite: str | None = None
 
@@ -140,11 +140,14 @@ def run_stages(stages: list[Stage]) -> dict[str, str]:
         while waiting or running:
             for stage in list(waiting):
                 prerequisite_outcome = outcomes.get(stage.prerequisite) if stage.prerequisite else "PASSED"
-                lane_use = Counter(run.stage.lane for run in running)
+                running_counts = Counter(run.stage.category for run in running)
                 if prerequisite_outcome not in (None, "PASSED"):
                     outcomes[stage.name] = "SKIPPED"
                     waiting.remove(stage)
-                elif prerequisite_outcome and lane_use[stage.lane] < LANE_WIDTHS[stage.lane]:
+                elif (
+                    prerequisite_outcome
+                    and running_counts[stage.category] < CONCURRENCY_LIMITS[stage.category]
+                ):
                     running.append(StageRun(stage))
                     waiting.remove(stage)
             time.sleep(0.2)

@@ -58,3 +58,10 @@ def cluster(shared_cluster):
 @pytest.fixture
 def jobs(cluster, tmp_path):
     return JobRunner(cluster.client, tmp_path)
+
+
+@pytest.fixture
+def private_cluster(program, tmp_path):
+    """A cluster of three seeds and two workers for one test, which may inject faults."""
+    with LocalCluster(program, tmp_path / "cluster", nodes=5, threads=1, node_memory="600MiB") as cluster:
+        yield cluster

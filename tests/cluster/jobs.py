@@ -4,7 +4,7 @@ import random
 import uuid
 
 from tests.harness.graphs import assign_ids, draw_graph, write_edges
-from tests.harness.oracle import check_answer, check_figures, solve_by_brute_force
+from tests.harness.oracle import check_answer, check_fields, solve_by_brute_force
 from tests.harness.program import format_options
 
 STRATEGIES = ("dfs", "join")
@@ -20,7 +20,7 @@ def draw_sample_edges(id_kind="mixed", seed=1):
 
 
 def check_complete(status):
-    check_figures(status, {"state": "complete", "phase": "done", "partial": False})
+    check_fields(status, {"state": "complete", "phase": "done", "partial": False})
     assert status["finished_range_count"] == status["range_count"]
 
 
@@ -39,7 +39,7 @@ class JobRunner:
         expected = expected or solve_by_brute_force(edges, max_length)
         check_complete(status)
         check_answer(self.client.read_answer(status["job"]), expected)
-        check_figures(status, expected.summarize(max_length) | {"edge_count": len(set(edges))})
+        check_fields(status, expected.compute_status_fields(max_length) | {"edge_count": len(set(edges))})
 
     def check_graph(self, edges, expected=None, max_length=6, **options):
         path = write_edges(self.directory / f"{create_job_name()}.csv", edges)
@@ -47,7 +47,7 @@ class JobRunner:
         self.check_result(status, edges, expected, max_length)
         return status
 
-    def expect_refusal(self, *inputs, **options):
+    def expect_rejection(self, *inputs, **options):
         """Check that the job ends with exit code 2 and is not complete, and return the message."""
         job = create_job_name()
         arguments = format_options(job=job, wait=True, **options)

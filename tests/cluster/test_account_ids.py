@@ -5,27 +5,15 @@ import json
 import pyarrow.dataset
 import pytest
 
-from tests.cluster.test_export import read_export
-from tests.cluster.test_input import write_input
+from tests.cluster.files import read_export, write_input
 from tests.harness.client import parse_csv, parse_cycles
 from tests.harness.oracle import check_answer, solve_by_brute_force
 
 pytestmark = pytest.mark.sanitized
 
 ACCOUNTS = (
-    *(
-        '"',
-        '"quoted"',
-        "it's",
-        "a,b",
-        ",",
-        "a;b|c",
-        "tab\there",
-        "line\nfeed",
-        "cr\r\nlf",
-        "\n",
-        "back\\slash",
-    ),
+    *('"', '"quoted"', "it's", "a,b", ",", "a;b|c"),
+    *("tab\there", "line\nfeed", "cr\r\nlf", "\n", "back\\slash"),
     *("<script>alert(1)</script>", "&amp;", "=1+1", '=HYPERLINK("x","y")', "@SUM(A1)", "+1", "-x", "--help"),
     *("a&b=c", "50%25", "a+b c", "../x?y#z", "[a,b]", "{}", "\x1b[31m", "\u202eabc", "👩‍🎨", "x" * 1024),
 )

@@ -12,7 +12,7 @@ import pytest
 from tests.cluster.jobs import create_job_name, draw_sample_edges
 from tests.harness.client import Client, parse_csv, parse_cycles
 from tests.harness.graphs import AMBIGUOUS_IDS, write_edges
-from tests.harness.oracle import check_figures, check_same_items, solve_by_brute_force
+from tests.harness.oracle import check_fields, check_same_items, solve_by_brute_force
 from tests.harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitized
@@ -59,7 +59,7 @@ def test_unknown_command_is_named(program):
     assert '"cycle" is not a command' in program.run("cycle", "latest", expected_exit_code=2).stderr
 
 
-def test_ways_to_name_the_cluster(jobs, cluster, program, tmp_path, monkeypatch):
+def test_connection_options(jobs, cluster, program, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_edges(tmp_path / "edges.csv", [("a", "a")])
     job, node = jobs.run_job("edges.csv")["job"], cluster.list_nodes()[-1]
@@ -135,7 +135,7 @@ def test_wait_cancel_and_resume(jobs, stalled_job, tmp_path):
     assert jobs.client.run_json("cancel", stalled_job)["state"] == "cancelled"
     jobs.client.run("wait", stalled_job, expected_exit_code=3)
     write_edges(tmp_path / "input/second.csv", [("b", "a")])
-    check_figures(
+    check_fields(
         jobs.client.run_json("resume", stalled_job, "--wait"), {"state": "complete", "cycle_count": 1}
     )
 
@@ -168,7 +168,7 @@ def test_streams_as_one_json_document(jobs):
 def test_count_only(jobs, tmp_path):
     edges = draw_sample_edges()
     status = jobs.run_job(write_edges(tmp_path / "edges.csv", edges), count_only=True)
-    check_figures(status, solve_by_brute_force(edges, 6).summarize(6) | {"segment_bytes": 0})
+    check_fields(status, solve_by_brute_force(edges, 6).compute_status_fields(6) | {"segment_bytes": 0})
     assert "--count-only" in jobs.client.run("cycles", status["job"], expected_exit_code=2).stderr
     jobs.client.run("verify", status["job"])
 
@@ -180,7 +180,7 @@ def test_verify_segment_files_offline(jobs, program, tmp_path):
     )
     path.write_bytes(segments)
     report = json.loads(program.run("verify", "--files", path, "--json").stdout)
-    check_figures(report, {key: status[key] for key in ("cycle_count", "cycle_digest")})
+    check_fields(report, {key: status[key] for key in ("cycle_count", "cycle_digest")})
     for damaged in (segments[:-1], segments[:-1] + bytes([segments[-1] ^ 1])):
         path.write_bytes(damaged)
         assert str(path) in program.run("verify", "--files", path, expected_exit_code=1).stderr

@@ -22,9 +22,8 @@ SHAPES = [
 @pytest.mark.parametrize("build_shape", SHAPES)
 def test_large_diameter(jobs, build_shape, gather_limit, length):
     edges = graphs.assign_ids(random.Random(length), build_shape(length), "integer")
-    max_length = 6 if length < 1000 else 1
-    expected = solve_by_brute_force(edges, 6) if length < 1000 else solve_with_networkx(edges, 1)
-    jobs.check_graph(edges, expected, max_length, scc_gather_limit=gather_limit)
+    solve, max_length = (solve_by_brute_force, 6) if length < 1000 else (solve_with_networkx, 1)
+    jobs.check_graph(edges, solve(edges, max_length), max_length, scc_gather_limit=gather_limit)
 
 
 @pytest.mark.parametrize("seed", range(3))

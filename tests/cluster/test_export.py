@@ -3,16 +3,16 @@
 import dataclasses
 import json
 
-import duckdb
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
 
+from tests.cluster.files import read_export
 from tests.cluster.jobs import JobRunner, create_job_name
 from tests.harness.client import Client
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import AMBIGUOUS_IDS, write_edges
-from tests.harness.oracle import Answer, Component, check_answer, check_figures, solve_by_brute_force
+from tests.harness.oracle import check_answer, check_fields, solve_by_brute_force
 from tests.harness.s3_server import BUCKET, start_s3_server
 
 pytestmark = pytest.mark.sanitized
@@ -26,24 +26,10 @@ EDGES = [
 EXPECTED = solve_by_brute_force(EDGES, 6)
 
 
-def read_export(directory, file_format="parquet"):
-    def read_table(name):
-        pattern = str(directory / name / f"*.{file_format}")
-        with duckdb.connect() as database:
-            if file_format == "csv":
-                return database.read_csv(pattern, all_varchar=True, quotechar='"', escapechar='"').fetchall()
-            return database.read_parquet(pattern).fetchall()
-
-    cycles = sorted(tuple(accounts[: int(length)]) for length, *accounts in read_table("cycles"))
-    return Answer(
-        cycles, {account: Component(label, int(size)) for account, label, size in read_table("components")}
-    )
-
-
 def check_export(directory, file_format="parquet"):
     check_answer(read_export(directory, file_format), EXPECTED)
     manifest = json.loads((directory / "manifest.json").read_text())
-    check_figures(manifest, EXPECTED.summarize(6) | {"partial": False, "format": file_format})
+    check_fields(manifest, EXPECTED.compute_status_fields(6) | {"partial": False, "format": file_format})
     sizes = {
         str(path.relative_to(directory)): path.stat().st_size
         for path in directory.rglob("*")
@@ -67,7 +53,7 @@ def test_export_to_a_relative_path(jobs, job, tmp_path, monkeypatch, file_format
     assert [file["path"] for file in manifest["input_files"]] == manifest["specification"]["inputs"]
 
 
-def test_directory_that_the_nodes_do_not_see(jobs, job, tmp_path, monkeypatch):
+def test_directory_that_the_nodes_cannot_access(jobs, job, tmp_path, monkeypatch):
     # This path names another directory in every process that has another working directory.
     monkeypatch.chdir(tmp_path)
     result = jobs.client.run("export", job, "/proc/self/cwd/private-export")
@@ -125,7 +111,7 @@ def test_unfinished_job_has_no_success_file(jobs, tmp_path):
     jobs.client.submit_job(job, path, node_local=True, expect_files=2)
     jobs.client.run("cancel", job)
     jobs.client.run("export", job, tmp_path / "out", expected_exit_code=3)
-    check_figures(
+    check_fields(
         json.loads((tmp_path / "out/manifest.json").read_text()), {"partial": True, "finished_ranges": []}
     )
     assert not (tmp_path / "out/_SUCCESS").exists()
@@ -154,4 +140,4 @@ def test_filters_are_applied_and_recorded(jobs, tmp_path):
         "until": "2025-01-01",
         "excluded_accounts": ["e"],
     }
-    check_figures(manifest["specification"], expected_filters)
+    check_fields(manifest["specification"], expected_filters)

@@ -1,32 +1,17 @@
 """File formats, and bad input."""
 
-import gzip
 import re
 
-import pyarrow
-import pyarrow.parquet
 import pytest
 
+from tests.cluster.files import INPUT_SUFFIXES, write_input
 from tests.cluster.jobs import STRATEGIES, draw_sample_edges
 from tests.harness.graphs import AMBIGUOUS_IDS, build_ring, write_edges
 
 pytestmark = pytest.mark.sanitized
 
-COMPRESSORS = {".gz": gzip.compress, ".zst": lambda data: pyarrow.compress(data, "zstd", asbytes=True)}
-SUFFIXES = (".csv", ".csv.gz", ".csv.zst", ".parquet")
 
-
-def write_input(path, edges):
-    if path.suffix == ".parquet":
-        columns = {"source": [edge[0] for edge in edges], "target": [edge[1] for edge in edges]}
-        pyarrow.parquet.write_table(pyarrow.table(columns), path, row_group_size=100)
-    else:
-        write_edges(path, edges)
-        path.write_bytes(COMPRESSORS.get(path.suffix, bytes)(path.read_bytes()))
-    return path
-
-
-@pytest.mark.parametrize("suffix", SUFFIXES)
+@pytest.mark.parametrize("suffix", INPUT_SUFFIXES)
 def test_file_format(jobs, tmp_path, suffix):
     edges = draw_sample_edges()
     jobs.check_result(jobs.run_job(write_input(tmp_path / f"edges{suffix}", edges)), edges)
@@ -41,7 +26,7 @@ def test_integer_columns_and_text_name_the_same_accounts(jobs, tmp_path):
 
 def test_files_directories_and_globs(jobs, tmp_path):
     edges = draw_sample_edges()
-    for index, suffix in enumerate(SUFFIXES):
+    for index, suffix in enumerate(INPUT_SUFFIXES):
         write_input(tmp_path / f"part-{index}{suffix}", edges[index::6])
     write_edges(tmp_path / "directory/part.csv", edges[4::6])
     write_edges(tmp_path / "file.csv", edges[5::6])
@@ -60,7 +45,7 @@ def test_ambiguous_ids_stay_distinct_and_unchanged(jobs, strategy):
     jobs.check_graph(edges, strategy=strategy, partitions=2)
 
 
-def test_suspect_input_gives_warnings(jobs, tmp_path):
+def test_suspicious_input_gives_warnings(jobs, tmp_path):
     directory = tmp_path / "input"
     directory.mkdir()
     write_edges(directory / "rows.csv", [("1", "NULL"), ("NULL", "2.0"), ("2", "1")])
@@ -96,36 +81,36 @@ def test_bad_row_is_named_by_file_line_and_cause(jobs, tmp_path, row, cause):
     write_edges(tmp_path / "good.csv", build_ring(3))
     path = write_edges(tmp_path / "bad.csv", build_ring(5000))
     path.write_text(f"{path.read_text()}{row}\n1,2\n")
-    message = jobs.expect_refusal(tmp_path)
+    message = jobs.expect_rejection(tmp_path)
     assert str(path) in message
     details = message.replace(str(tmp_path), "")
     assert re.search(r"\b5002\b", details) and re.search(cause, details), message
 
 
-@pytest.mark.parametrize("suffix", SUFFIXES[1:])
+@pytest.mark.parametrize("suffix", INPUT_SUFFIXES[1:])
 @pytest.mark.parametrize("missing_bytes", [3, 2000])
 def test_truncated_file(jobs, tmp_path, suffix, missing_bytes):
     path = write_input(tmp_path / f"edges{suffix}", build_ring(20_000))
     path.write_bytes(path.read_bytes()[:-missing_bytes])
-    assert str(path) in jobs.expect_refusal(path)
+    assert str(path) in jobs.expect_rejection(path)
 
 
 @pytest.mark.parametrize("name", ["missing.csv", "missing-*.csv"])
 def test_missing_input_beside_a_good_file(jobs, tmp_path, name):
     good_path = write_edges(tmp_path / "good.csv", build_ring(3))
-    assert str(tmp_path / name) in jobs.expect_refusal(good_path, tmp_path / name)
+    assert str(tmp_path / name) in jobs.expect_rejection(good_path, tmp_path / name)
 
 
 def test_ambiguous_header(jobs, tmp_path):
     path = tmp_path / "edges.csv"
     path.write_text("source,src,target\n1,2,3\n")
-    message = jobs.expect_refusal(path)
+    message = jobs.expect_rejection(path)
     assert str(path) in message and "--source-column" in message
 
 
 def test_unknown_column(jobs, tmp_path):
     path = write_edges(tmp_path / "edges.csv", build_ring(3))
-    assert "payer" in jobs.expect_refusal(path, source_column="payer", target_column="target")
+    assert "payer" in jobs.expect_rejection(path, source_column="payer", target_column="target")
 
 
 @pytest.mark.parametrize(
@@ -134,4 +119,4 @@ def test_unknown_column(jobs, tmp_path):
 )
 def test_option_out_of_range(jobs, tmp_path, option, value):
     path = write_edges(tmp_path / "edges.csv", build_ring(3))
-    assert option in jobs.expect_refusal(path, **{option: value})
+    assert option in jobs.expect_rejection(path, **{option: value})

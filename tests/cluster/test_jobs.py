@@ -6,10 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.cluster.jobs import check_complete, create_job_name, draw_sample_edges
-from tests.harness import processes
 from tests.harness.client import parse_cycles
 from tests.harness.graphs import write_edges
-from tests.harness.oracle import check_figures, check_same_items, solve_by_brute_force
+from tests.harness.oracle import check_fields, check_same_items, solve_by_brute_force
 
 pytestmark = pytest.mark.sanitized
 
@@ -25,12 +24,12 @@ def test_submit_is_idempotent(jobs, cluster, tmp_path):
     assert all(status["phase_seconds"] == repeated["phase_seconds"] for status in statuses)
     assert [status["job"] for status in cluster.client.run_json("jobs")["jobs"]].count(job) == 1
 
-    conflict = cluster.client.run("submit", path, "--job", job, "--max-length", 3, expected_exit_code=None)
-    assert conflict.exit_code in (1, 2) and job in conflict.stderr and "(in max_length)" in conflict.stderr
+    conflict = cluster.client.run("submit", path, "--job", job, "--max-length", 3, expected_exit_code=2)
+    assert job in conflict.stderr and "(in max_length)" in conflict.stderr
     jobs.check_result(cluster.client.get_status(job), edges)
 
 
-def test_queued_jobs_keep_their_results_apart(jobs, tmp_path):
+def test_queued_jobs_have_separate_results(jobs, tmp_path):
     graphs = {create_job_name(): draw_sample_edges(seed=seed) for seed in range(4)}
     for job, edges in graphs.items():
         jobs.client.submit_job(job, write_edges(tmp_path / f"{job}.csv", edges))
@@ -52,8 +51,8 @@ def test_cycle_queries_and_verify(jobs):
     through_account = parse_cycles(jobs.client.run("cycles", job, "--account", account).stdout)
     check_same_items(account, through_account, (cycle for cycle in expected.cycles if account in cycle))
 
-    figures = {key: status[key] for key in ("cycle_count", "cycle_digest")}
-    check_figures(jobs.client.run_json("verify", job), figures | {"verified": True, "partial": False})
+    fields = {key: status[key] for key in ("cycle_count", "cycle_digest")}
+    check_fields(jobs.client.run_json("verify", job), fields | {"verified": True, "partial": False})
 
 
 def test_deleted_job_is_unknown(jobs):
@@ -61,22 +60,6 @@ def test_deleted_job_is_unknown(jobs):
     jobs.client.run("delete", job)
     for command in ("status", "wait", "cycles", "components", "verify"):
         jobs.client.run(command, job, expected_exit_code=4)
-
-
-@pytest.mark.parametrize("node_count", [1, 2])
-def test_run_starts_and_stops_its_own_cluster(program, tmp_path, node_count):
-    edges = draw_sample_edges()
-    path = write_edges(tmp_path / "edges.csv", edges)
-    options = ["--data-dir", tmp_path / "cluster", "--nodes", node_count, "--output", tmp_path / "output"]
-    try:
-        status = program.run("run", path, *options, "--json").parse_json()
-    finally:
-        remaining = processes.find_cluster_processes(tmp_path)
-        processes.kill_processes(remaining)
-    assert not remaining
-    check_complete(status)
-    check_figures(status, solve_by_brute_force(edges, 6).summarize(6))
-    assert (tmp_path / "output/_SUCCESS").exists()
 
 
 def test_status_counts_the_cycles_of_each_heavy_account(jobs, tmp_path):

@@ -8,7 +8,7 @@ import pytest
 
 from tests.cluster.jobs import STRATEGIES
 from tests.harness.graphs import ID_KINDS, assign_ids, read_edges
-from tests.harness.oracle import check_figures, solve_by_brute_force, solve_with_networkx
+from tests.harness.oracle import check_fields, solve_by_brute_force, solve_with_networkx
 
 CASE_DIRECTORY = Path(__file__).with_name("cases")
 EXPECTED = json.loads((CASE_DIRECTORY / "expected.json").read_text())
@@ -19,7 +19,9 @@ SMALL_CASES = [name for name, expected in EXPECTED.items() if expected["account_
 @pytest.mark.parametrize("solve", [solve_by_brute_force, solve_with_networkx])
 def test_oracle_matches_the_recorded_answer(name, solve):
     max_length = EXPECTED[name]["max_length"]
-    check_figures(EXPECTED[name], solve(read_edges(CASE_DIRECTORY / name), max_length).summarize(max_length))
+    check_fields(
+        EXPECTED[name], solve(read_edges(CASE_DIRECTORY / name), max_length).compute_status_fields(max_length)
+    )
 
 
 @pytest.mark.parametrize(
@@ -30,7 +32,7 @@ def test_oracle_matches_the_recorded_answer(name, solve):
 def test_case(jobs, strategy, name):
     max_length = EXPECTED[name]["max_length"]
     status = jobs.run_job(CASE_DIRECTORY / name, max_length=max_length, strategy=strategy, partitions=3)
-    check_figures(status, EXPECTED[name])
+    check_fields(status, EXPECTED[name])
     jobs.check_result(status, read_edges(CASE_DIRECTORY / name), max_length=max_length)
 
 

@@ -8,7 +8,7 @@ from tests.harness.graphs import write_edges
 
 
 @pytest.mark.parametrize("node_count", [200, pytest.param(1000, marks=pytest.mark.extended)])
-def test_every_node_takes_part_in_an_exact_job(program, tmp_path, node_count):
+def test_exact_job_with_a_worker_on_every_node(program, tmp_path, node_count):
     edges = draw_sample_edges()
     with LocalCluster(program, tmp_path / "cluster", nodes=node_count, threads=1) as cluster:
         nodes = cluster.list_nodes()

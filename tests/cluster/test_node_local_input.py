@@ -16,8 +16,8 @@ def test_input_is_the_union_of_equally_named_files(jobs, cluster):
         write_edges(node.data_directory / name, edges[index::5])
     write_edges(nodes[5].data_directory / name, edges[0::5])  # a copy, which does not count
     jobs.check_result(jobs.run_job(name, node_local=True, expect_files=5), edges)
-    assert "--expect-files" in jobs.expect_refusal(name, node_local=True)
-    assert "--expect-files" in jobs.expect_refusal(name, node_local=True, expect_files=4)
+    assert "--expect-files" in jobs.expect_rejection(name, node_local=True)
+    assert "--expect-files" in jobs.expect_rejection(name, node_local=True, expect_files=4)
 
 
 def test_job_waits_for_a_missing_file(jobs, cluster, tmp_path):

@@ -139,7 +139,7 @@ def test_operation_needs_its_token(cluster, operation_id):
     )
 
 
-def test_errors_name_their_kind(jobs, cluster):
+def test_error_codes(jobs, cluster):
     job = jobs.check_graph([("a", "b")])["job"]
     cases = [
         ("GET", "/v1/absent", None, 404, "not_found"),

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from tests.harness.oracle import check_figures
+from tests.harness.oracle import check_fields
 from tests.harness.program import REPOSITORY_ROOT
 
-DIRECTORY = Path(os.environ.get("ROUNDTRIP_PUBLIC_DATA", REPOSITORY_ROOT.parent / "shared/real"))
+DIRECTORY = Path(os.environ.get("ROUNDTRIP_PUBLIC_DATA", REPOSITORY_ROOT / "data/public"))
 
 pytestmark = pytest.mark.skipif(not DIRECTORY.is_dir(), reason=f"no public data in {DIRECTORY}")
 
@@ -23,19 +23,19 @@ def read_expected(name):
 )
 def test_full_result(jobs, name):
     status = jobs.run_job(DIRECTORY / name)
-    check_figures(status, read_expected(name))
-    check_figures(read_expected(name), jobs.client.read_answer(status["job"]).summarize(6))
+    check_fields(status, read_expected(name))
+    check_fields(read_expected(name), jobs.client.read_answer(status["job"]).compute_status_fields(6))
 
 
 @pytest.mark.parametrize("name", ["Wiki-Vote.txt", "soc-sign-bitcoinotc.csv.gz"])
 def test_billion_cycles(jobs, name):
     status = jobs.run_job(DIRECTORY / name)
     jobs.client.run("delete", status["job"])
-    check_figures(status, read_expected(name))
+    check_fields(status, read_expected(name))
 
 
 def test_row_without_recipient(jobs):
     name = "ethereum-transactions.csv"
-    message = jobs.expect_refusal(DIRECTORY / name)
+    message = jobs.expect_rejection(DIRECTORY / name)
     assert name in message and "233" in message
-    check_figures(jobs.run_job(DIRECTORY / name, max_rejected_rows=1), read_expected(name))
+    check_fields(jobs.run_job(DIRECTORY / name, max_rejected_rows=1), read_expected(name))

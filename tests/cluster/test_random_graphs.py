@@ -5,7 +5,7 @@ import random
 import pytest
 
 from tests.cluster.jobs import STRATEGIES
-from tests.harness.graphs import ID_KINDS, assign_ids, draw_cluster, draw_graph, read_edges
+from tests.harness.graphs import ID_KINDS, assign_ids, draw_graph, draw_subgraph, read_edges
 from tests.harness.oracle import check_answer, solve_by_brute_force, solve_with_networkx
 
 
@@ -61,7 +61,7 @@ def test_further_seeds(jobs, seed):
 @pytest.mark.parametrize("strategy", STRATEGIES)
 def test_hub_on_most_cycles(jobs, strategy):
     generator = random.Random(1)
-    edges = draw_cluster(generator, range(1, 3000), 1)
+    edges = draw_subgraph(generator, range(1, 3000), 1)
     edges += [(0, vertex) for vertex in range(1, 3000)] + [(vertex, 0) for vertex in range(1, 3000, 7)]
     edges = assign_ids(generator, edges, "mixed")
     jobs.check_graph(edges, solve_with_networkx(edges, 4), 4, strategy=strategy, partitions=4)

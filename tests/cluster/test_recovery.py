@@ -14,7 +14,7 @@ from tests.harness.api import REQUEST_ERRORS
 from tests.harness.cluster import LocalCluster
 from tests.harness.generated import find_recorded_answer, generate_graph
 from tests.harness.graphs import write_edges
-from tests.harness.oracle import check_figures
+from tests.harness.oracle import check_fields
 from tests.harness.waiting import wait_until
 
 JOB = "recovery"
@@ -28,7 +28,8 @@ def long_search(program, tmp_path_factory):
 
 
 @pytest.fixture
-def own_cluster(program, tmp_path):
+def private_cluster(program, tmp_path):
+    """Overrides the fixture of conftest.py with one more worker."""
     with LocalCluster(program, tmp_path / "cluster", nodes=6, threads=1) as cluster:
         yield cluster
 
@@ -39,12 +40,12 @@ class StatusRecorder:
         self.history = []
 
     def wait_for_status(self, is_expected, description):
-        def probe():
+        def poll_status():
             with contextlib.suppress(*REQUEST_ERRORS):
                 self.history.append(status := self.api.get_status(JOB))
                 return status if is_expected(status) or status["state"] in ("complete", "failed") else None
 
-        return wait_until(probe, description, interval_seconds=0.01)
+        return wait_until(poll_status, description, interval_seconds=0.01)
 
     def wait_for_committed_cycles(self):
         status = self.wait_for_status(lambda status: status["cycle_count"] > 0, "cycles are committed")
@@ -62,23 +63,23 @@ def check_in_search(status):
 def check_recovered_job(cluster, recorder, earlier_segments, expected):
     status = recorder.wait_for_status(lambda _: False, "the job ends")
     check_complete(status)
-    check_figures(status, expected)
+    check_fields(status, expected)
     progress = [status["finished_range_count"] for status in recorder.history]
     assert all(earlier <= later for earlier, later in itertools.pairwise(progress))
     assert earlier_segments and earlier_segments <= recorder.list_segments()
     verified = cluster.client.run_json("verify", JOB)
-    check_figures(verified, {key: expected[key] for key in ("cycle_count", "cycle_digest")})
+    check_fields(verified, {key: expected[key] for key in ("cycle_count", "cycle_digest")})
 
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("role", ["worker", "coordinator"])
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_kill_in_mid_search(own_cluster, long_search, strategy, role):
+def test_kill_in_mid_search(private_cluster, long_search, strategy, role):
     directory, expected = long_search
-    coordinator, workers = own_cluster.find_coordinator(), own_cluster.list_workers()
-    observer = next(node for node in own_cluster.list_nodes() if node not in (coordinator, *workers))
-    own_cluster.client.submit_job(JOB, directory, strategy=strategy, partitions=2)
-    with own_cluster.connect_api(observer) as api:
+    coordinator, workers = private_cluster.find_coordinator(), private_cluster.list_workers()
+    observer = next(node for node in private_cluster.list_nodes() if node not in (coordinator, *workers))
+    private_cluster.client.submit_job(JOB, directory, strategy=strategy, partitions=2)
+    with private_cluster.connect_api(observer) as api:
         recorder = StatusRecorder(api)
         recorder.wait_for_committed_cycles()
         segments = recorder.list_segments()
@@ -86,40 +87,42 @@ def test_kill_in_mid_search(own_cluster, long_search, strategy, role):
         (coordinator if role == "coordinator" else busiest_worker).kill()
         # Progress never goes backward, so an unfinished search now proves that the kill came before its end.
         check_in_search(recorder.wait_for_status(lambda _: True, "a coordinator answers"))
-        check_recovered_job(own_cluster, recorder, segments, expected)
+        check_recovered_job(private_cluster, recorder, segments, expected)
 
 
-def test_every_node_killed_in_mid_search(own_cluster, long_search):
+def test_every_node_killed_in_mid_search(private_cluster, long_search):
     directory, expected = long_search
-    node = own_cluster.list_nodes()[0]
-    own_cluster.client.submit_job(JOB, directory, partitions=2)
-    with own_cluster.connect_api(node) as api:
+    node = private_cluster.list_nodes()[0]
+    private_cluster.client.submit_job(JOB, directory, partitions=2)
+    with private_cluster.connect_api(node) as api:
         recorder = StatusRecorder(api)
         recorder.wait_for_committed_cycles()
         segments = recorder.list_segments()
-        own_cluster.kill_all_nodes()
-        own_cluster.start()
-        check_recovered_job(own_cluster, recorder, segments, expected)
+        private_cluster.kill_all_nodes()
+        private_cluster.start()
+        check_recovered_job(private_cluster, recorder, segments, expected)
 
 
 @pytest.mark.sanitized
-def test_destroyed_pieces_and_table_are_recomputed_once_the_input_is_back(own_cluster, long_search, tmp_path):
+def test_destroyed_pieces_and_table_are_recomputed_when_the_input_is_restored(
+    private_cluster, long_search, tmp_path
+):
     directory, expected = long_search
     input_directory = shutil.copytree(directory, tmp_path / "input")
-    node = own_cluster.list_nodes()[0]
-    own_cluster.client.submit_job(JOB, input_directory, partitions=2)
-    with own_cluster.connect_api(node) as api:
+    node = private_cluster.list_nodes()[0]
+    private_cluster.client.submit_job(JOB, input_directory, partitions=2)
+    with private_cluster.connect_api(node) as api:
         recorder = StatusRecorder(api)
         recorder.wait_for_committed_cycles()
         segments = recorder.list_segments()
-        own_cluster.kill_all_nodes()
+        private_cluster.kill_all_nodes()
         for pattern in ("*+piece-1.blob", "*+components-0.blob"):
-            paths = list(own_cluster.data_directory.glob(f"*/blobs/{pattern}"))
+            paths = list(private_cluster.data_directory.glob(f"*/blobs/{pattern}"))
             assert len(paths) >= 2, pattern
             for path in paths:
                 path.unlink()
         input_directory.rename(tmp_path / "moved")
-        own_cluster.start()
+        private_cluster.start()
 
         status = recorder.wait_for_status(
             lambda status: "recomputing them has failed" in (status["reason"] or ""),
@@ -128,45 +131,33 @@ def test_destroyed_pieces_and_table_are_recomputed_once_the_input_is_back(own_cl
         assert (status["state"], status["missing_partitions"]) == ("stalled", [1])
         assert str(input_directory) in status["reason"]
         (tmp_path / "moved").rename(input_directory)
-        check_recovered_job(own_cluster, recorder, segments, expected)
+        check_recovered_job(private_cluster, recorder, segments, expected)
 
 
 @pytest.mark.sanitized
-def test_restart_keeps_results(own_cluster, tmp_path):
-    jobs, edges = JobRunner(own_cluster.client, tmp_path), draw_sample_edges()
+def test_restart_keeps_results(private_cluster, tmp_path):
+    jobs, edges = JobRunner(private_cluster.client, tmp_path), draw_sample_edges()
     path = write_edges(tmp_path / "edges.csv", edges)
     job = jobs.run_job(path, partitions=2)["job"]
     path.unlink()
-    own_cluster.stop()
-    assert not processes.find_cluster_processes(own_cluster.data_directory)
-    assert {node.state for node in own_cluster.list_nodes()} == {"down"}
+    private_cluster.stop()
+    assert not processes.find_cluster_processes(private_cluster.data_directory)
+    assert {node.state for node in private_cluster.list_nodes()} == {"down"}
     jobs.client.run("status", job, expected_exit_code=5)
 
-    own_cluster.start()
+    private_cluster.start()
     jobs.check_result(jobs.client.get_status(job), edges)
     jobs.check_graph(draw_sample_edges(seed=2))
 
 
-def test_start_restarts_only_the_nodes_that_are_down(own_cluster, tmp_path):
-    nodes = own_cluster.list_nodes()
-    killed_nodes = [own_cluster.find_coordinator(), own_cluster.list_workers()[0]]
-    for node in killed_nodes:
-        node.kill()
-    own_cluster.start()
-    for before, after in zip(nodes, own_cluster.list_nodes(), strict=True):
-        assert (after.id, after.state) == (before.id, "up")
-        assert (after.pid != before.pid) == (before in killed_nodes)
-    JobRunner(own_cluster.client, tmp_path).check_graph(draw_sample_edges(), partitions=3)
-
-
-def test_node_that_missed_a_deletion_does_not_answer_from_the_deleted_job(own_cluster, tmp_path):
-    client, worker = own_cluster.client, own_cluster.list_workers()[0]
-    coordinator = own_cluster.find_coordinator()
+def test_node_that_missed_a_deletion_does_not_answer_from_the_deleted_job(private_cluster, tmp_path):
+    client, worker = private_cluster.client, private_cluster.list_workers()[0]
+    coordinator = private_cluster.find_coordinator()
     client.submit_job(JOB, write_edges(tmp_path / "old.csv", [("1", "2"), ("2", "1")]), wait=True)
-    with own_cluster.connect_api(worker) as api:
+    with private_cluster.connect_api(worker) as api:
         assert api.get_components(JOB, "2")[0]["component"] == "1"
         worker.send_signal(signal.SIGSTOP)
-        with own_cluster.connect_api(coordinator) as observer:
+        with private_cluster.connect_api(coordinator) as observer:
             wait_until(
                 lambda: any(node["state"] == "down" for node in observer.get_json("/v1/cluster")["nodes"]),
                 "the worker is down, and so gets no invalidation",
@@ -179,12 +170,18 @@ def test_node_that_missed_a_deletion_does_not_answer_from_the_deleted_job(own_cl
         assert api.get_components(JOB, "2")[0]["component"] == "2"
 
 
-def test_deletion_removes_the_files_of_corrupt_copies(own_cluster, tmp_path):
-    own_cluster.client.submit_job(JOB, write_edges(tmp_path / "edges.csv", draw_sample_edges()), wait=True)
-    node = next(node for node in own_cluster.list_nodes() if any(node.data_directory.glob("blobs/*segment*")))
+def test_deletion_removes_the_files_of_corrupt_copies(private_cluster, tmp_path):
+    private_cluster.client.submit_job(
+        JOB, write_edges(tmp_path / "edges.csv", draw_sample_edges()), wait=True
+    )
+    node = next(
+        node for node in private_cluster.list_nodes() if any(node.data_directory.glob("blobs/*segment*"))
+    )
     node.kill()
     for path in node.data_directory.glob("blobs/*.blob"):
         path.write_bytes(b"damaged")
-    own_cluster.client.run("delete", JOB)
-    own_cluster.start()
-    wait_until(lambda: not any(own_cluster.data_directory.glob("*/blobs/*+*")), "no file of the job remains")
+    private_cluster.client.run("delete", JOB)
+    private_cluster.start()
+    wait_until(
+        lambda: not any(private_cluster.data_directory.glob("*/blobs/*+*")), "no file of the job remains"
+    )

@@ -18,11 +18,11 @@ def input_directory(program, tmp_path):
 
 
 def wait_for_status(client, job, is_expected):
-    def probe():
+    def poll_status():
         status = client.get_status(job)
         return status if is_expected(status) else None
 
-    return wait_until(probe, "the job has the expected status", interval_seconds=0.01)
+    return wait_until(poll_status, "the job has the expected status", interval_seconds=0.01)
 
 
 def cancel_after_ingest(client, input_directory):
@@ -48,7 +48,7 @@ def test_file_may_be_moved_after_ingest(jobs, input_directory, tmp_path):
     check_complete(jobs.client.run_json("resume", job, "--wait"))
 
 
-def test_job_that_would_overrun_the_disks_stalls_with_space_left(program, tmp_path, input_directory):
+def test_job_that_would_exceed_the_disk_space_stalls_early(program, tmp_path, input_directory):
     with LocalCluster(program, tmp_path / "cluster", nodes=3, threads=1, node_disk="1GiB") as cluster:
         cluster.client.submit_job("oversized", input_directory, max_length=OVERSIZED_SEARCH_LENGTH)
         status = wait_for_status(cluster.client, "oversized", lambda status: status["state"] == "stalled")

@@ -1,32 +1,20 @@
 """Input from an S3 server."""
 
 import dataclasses
-import gzip
-import io
 
-import pyarrow
-import pyarrow.parquet
-
+from tests.cluster.files import write_input
 from tests.cluster.jobs import JobRunner, draw_sample_edges
 from tests.harness.cluster import LocalCluster
-from tests.harness.graphs import write_edges
 from tests.harness.s3_server import BUCKET, start_s3_server
-
-
-def encode_parquet(edges):
-    columns = {"source": [edge[0] for edge in edges], "target": [edge[1] for edge in edges]}
-    output = io.BytesIO()
-    pyarrow.parquet.write_table(pyarrow.table(columns), output)
-    return output.getvalue()
 
 
 def test_objects_prefixes_and_globs(program, tmp_path, tmp_path_factory):
     edges = draw_sample_edges()
     objects = {
-        "one.csv": write_edges(tmp_path / "one.csv", edges[0::3]).read_bytes(),
-        "prefix/day=1/two.csv.gz": gzip.compress(write_edges(tmp_path / "two.csv", edges[1::3]).read_bytes()),
+        "one.csv": write_input(tmp_path / "one.csv", edges[0::3]).read_bytes(),
+        "prefix/day=1/two.csv.gz": write_input(tmp_path / "two.csv.gz", edges[1::3]).read_bytes(),
         "prefix/_SUCCESS": b"not a table",
-        "three.parquet": encode_parquet(edges[2::3]),
+        "three.parquet": write_input(tmp_path / "three.parquet", edges[2::3]).read_bytes(),
         "unrelated.csv": b"source,target\nother,other\n",
     }
     with start_s3_server(tmp_path_factory.mktemp("s3")) as server:
@@ -38,4 +26,4 @@ def test_objects_prefixes_and_globs(program, tmp_path, tmp_path_factory):
             jobs = JobRunner(cluster.client, tmp_path)
             inputs = [f"s3://{BUCKET}/{key}" for key in ("one.csv", "prefix/", "*.parquet")]
             jobs.check_result(jobs.run_job(*inputs), edges)
-            assert f"s3://{BUCKET}/missing.csv" in jobs.expect_refusal(f"s3://{BUCKET}/missing.csv")
+            assert f"s3://{BUCKET}/missing.csv" in jobs.expect_rejection(f"s3://{BUCKET}/missing.csv")

@@ -65,8 +65,7 @@ def test_api_needs_tls_and_a_token(tls_cluster, foreign_credentials):
 
 def test_client_refuses_a_server_of_another_cluster(tls_cluster, program, foreign_credentials):
     options = ["--endpoint", tls_cluster.get_endpoint(0), "--credentials", foreign_credentials]
-    result = program.run("jobs", *options, expected_exit_code=None)
-    assert result.exit_code != 0 and "certificate" in result.stderr
+    assert "certificate" in program.run("jobs", *options, expected_exit_code=1).stderr
 
 
 def test_peer_and_etcd_ports_need_a_cluster_certificate(tls_cluster, foreign_credentials):
@@ -89,9 +88,7 @@ def test_node_with_other_credentials_cannot_join(tls_cluster, foreign_credential
     log_path = tls_cluster.get_data_directory(tls_cluster.add_node(foreign_credentials)) / "node.log"
     wait_until(lambda: "certificate" in log_path.read_text(), "the node reports a refused certificate")
     nodes = tls_cluster.get_client(0).run_json("cluster", "status")["nodes"]
-    assert {node["id"] for node in nodes} == {
-        f"127.0.0.1:{port}" for port in tls_cluster.peer_ports[:NODE_COUNT]
-    }
+    assert {node["id"] for node in nodes} == set(map(tls_cluster.get_address, range(NODE_COUNT)))
 
 
 def test_public_address_needs_credentials(tls_cluster, program, tmp_path):

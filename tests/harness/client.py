@@ -2,7 +2,9 @@
 
 import csv
 import io
+import subprocess
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 from tests.harness.oracle import Answer, Component, Cycle
@@ -42,6 +44,9 @@ class Client:
 
     def run(self, *arguments: Argument, expected_exit_code: int | None = 0) -> CommandResult:
         return self.program.run(*arguments, *self.connection_options, expected_exit_code=expected_exit_code)
+
+    def start(self, *arguments: Argument) -> AbstractContextManager[subprocess.Popen[str]]:
+        return self.program.start(*arguments, *self.connection_options)
 
     def get_command(self, *arguments: Argument) -> list[str]:
         return self.program.get_command(*arguments, *self.connection_options)

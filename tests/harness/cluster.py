@@ -10,10 +10,9 @@ from typing import Self
 from tests.harness import processes
 from tests.harness.api import ApiClient
 from tests.harness.client import Client
-from tests.harness.program import Program, check_no_sanitizer_report, format_options
+from tests.harness.logs import check_logs, print_log_tails
+from tests.harness.program import Program, format_options
 from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
-
-LOG_TAIL_LINES = 15
 
 
 @dataclass(frozen=True)
@@ -53,18 +52,6 @@ def list_nodes(client: Client) -> list[Node]:
         )
         for node in client.run_json("cluster", "status")["nodes"]
     ]
-
-
-def check_logs(directory: Path) -> None:
-    """Fail on a sanitizer report in a log file below `directory`."""
-    for path in directory.rglob("*.log"):
-        check_no_sanitizer_report(path.read_text(errors="replace"), path)
-
-
-def print_log_tails(directory: Path) -> None:
-    for path in sorted(directory.rglob("node.log")):
-        lines = path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINES:]
-        print(f"--- {path}", *lines, sep="\n", file=sys.stderr)
 
 
 class LocalCluster:

@@ -47,7 +47,7 @@ def assign_ids[V](generator: random.Random, edges: Iterable[tuple[V, V]], kind: 
     return renamed
 
 
-def draw_cluster(generator: random.Random, vertices: range, degree: float) -> list[NumberedEdge]:
+def draw_subgraph(generator: random.Random, vertices: range, degree: float) -> list[NumberedEdge]:
     """Random edges, uniform or skewed to a few hubs, of which none, some or half have a reverse."""
     skew = generator.choice((0, 0.5, 1))
     reciprocity = generator.choice((0, 0.2, 0.5))
@@ -62,7 +62,7 @@ def draw_cluster(generator: random.Random, vertices: range, degree: float) -> li
 def draw_graph(generator: random.Random, max_length: int) -> list[NumberedEdge]:
     """A graph on which a brute force up to `max_length` is fast.
 
-    It has several dense clusters, one-way edges between them, self-loops, repeated edges, and rings with
+    It has several dense subgraphs, one-way edges between them, self-loops, repeated edges, and rings with
     chords whose lengths are around `max_length`.
     """
     edges: list[NumberedEdge] = []
@@ -70,7 +70,7 @@ def draw_graph(generator: random.Random, max_length: int) -> list[NumberedEdge]:
     for _ in range(generator.randint(2, 4)):
         size = generator.randint(5, 60 if max_length <= 6 else 24 if max_length <= 10 else 18)
         degree = generator.uniform(1.5, 2.5 + 12 / max(max_length, 3))
-        edges += draw_cluster(generator, range(vertex_count, vertex_count + size), degree)
+        edges += draw_subgraph(generator, range(vertex_count, vertex_count + size), degree)
         vertex_count += size
     for length in range(max(max_length - 1, 1), max_length + 2):
         ring = [generator.randrange(vertex_count), *range(vertex_count, vertex_count + length - 1)]

@@ -25,8 +25,8 @@ class Answer:
     cycles: list[Cycle]
     components: dict[str, Component]
 
-    def summarize(self, max_length: int) -> JsonObject:
-        """The figures that a job's status reports about this answer."""
+    def compute_status_fields(self, max_length: int) -> JsonObject:
+        """The fields that a job's status reports about this answer."""
         counts = Counter(map(len, self.cycles))
         return {
             "max_length": max_length,
@@ -122,7 +122,7 @@ def check_answer(actual: Answer, expected: Answer) -> None:
     check_same_items("components", actual.components.items(), expected.components.items())
 
 
-def check_figures(actual: JsonObject, expected: JsonObject) -> None:
+def check_fields(actual: JsonObject, expected: JsonObject) -> None:
     """Check that `actual` has every key of `expected`, with the same value."""
     differences = [
         f"{key} is {actual.get(key)!r}, expected {value!r}"

@@ -1,20 +1,20 @@
 """Runs commands of the `roundtrip` program."""
 
+import contextlib
 import json
 import os
 import re
 import shlex
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from tests.harness.logs import REPORT_CHARACTERS_MAX, check_no_sanitizer_report
 from tests.harness.waiting import TIMEOUT_SECONDS
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING|FATAL): \w+Sanitizer|: runtime error: ")
-REPORT_CHARACTERS_MAX = 8000
 
 type Argument = str | int | Path
 type JsonObject = dict[str, Any]
@@ -33,12 +33,6 @@ def format_options(**options: object) -> list[str]:
             if value is not True:
                 arguments.append(str(value))
     return arguments
-
-
-def check_no_sanitizer_report(text: str, origin: object) -> None:
-    if match := SANITIZER_REPORT.search(text):
-        start = text.rfind("\n", 0, match.start()) + 1
-        raise AssertionError(f"sanitizer report in {origin}:\n{text[start : start + REPORT_CHARACTERS_MAX]}")
 
 
 @dataclass(frozen=True)
@@ -87,3 +81,18 @@ class Program:
                 f"{result.stdout[-REPORT_CHARACTERS_MAX:]}{result.stderr[-REPORT_CHARACTERS_MAX:]}"
             )
         return result
+
+    @contextlib.contextmanager
+    def start(self, *arguments: Argument) -> Iterator[subprocess.Popen[str]]:
+        """Start one command with piped output. The end of the `with` statement kills it."""
+        with subprocess.Popen(
+            self.get_command(*arguments),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=self.get_environment(),
+        ) as process:
+            try:
+                yield process
+            finally:
+                process.kill()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pyarrow.fs
 
-from tests.harness.node_cluster import reserve_peer_port
+from tests.harness.ports import reserve_port_block
 from tests.harness.waiting import wait_until
 
 SERVICES = ("master", "volume", "filer", "s3")
@@ -35,7 +35,7 @@ def start_s3_server(directory: Path) -> Iterator[S3Server]:
     # The AWS SDK in this process would otherwise query the instance metadata service.
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     with contextlib.ExitStack() as resources:
-        first_port = reserve_peer_port(resources)
+        first_port = reserve_port_block(resources)
         ports = {service: first_port + 2 * index for index, service in enumerate(SERVICES)}
         environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{ports['s3']}",

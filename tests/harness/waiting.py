@@ -1,7 +1,7 @@
-"""Polling with a timeout."""
+"""Waits for a condition."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 # Ends a hang. It is far above any expected duration, also under a sanitizer on a busy machine.
 TIMEOUT_SECONDS = 300.0
@@ -20,3 +20,8 @@ def wait_until[T](
             raise TimeoutError(f"timeout after {timeout_seconds} s waiting until {description}")
         time.sleep(interval_seconds)
     return value
+
+
+def wait_for_line(stream: Iterable[str], prefix: str) -> None:
+    """Consume `stream` through the first line that starts with `prefix`."""
+    assert any(line.startswith(prefix) for line in stream), f"no line starts with {prefix!r}"

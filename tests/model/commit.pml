@@ -1,7 +1,7 @@
 /*
  * Task commits, splits, fencing and garbage collection.
  *
- * One root task owes two cycles. An attempt either finds all of its task's cycles, or finds one and returns the
+ * One root task covers two cycles. An attempt either finds all of its task's cycles, or finds one and returns the
  * other as a child task. Two coordinators run in successive epochs; the first never learns of the second except
  * from a failed comparison. Any attempt may be duplicated or abandoned, any request or reply lost, and any
  * request delayed without bound. A committed segment must survive the loss of either of two disks.
@@ -21,7 +21,7 @@
 /* The metadata store. */
 byte stored_epoch = 1;
 byte stored_attempt[2] = NONE; /* by task: the attempt whose segment is committed */
-byte stored_child_cycles;      /* what the child task owes; 0 without a child */
+byte stored_child_cycles;      /* the cycles of the child task; 0 without a child */
 byte stored_writer;            /* the writer key: 2 * submission if committed, plus 1 if cancelled */
 
 /* By attempt. An attempt's segment is one blob. */
@@ -82,7 +82,7 @@ proctype Coordinator(byte epoch) {
   byte view_child_cycles;
   byte next_attempt = (epoch - 1) * ATTEMPTS_PER_EPOCH;
   byte open_attempts; /* a bit per attempt, as in the next two */
-  byte doomed_blobs;  /* garbage once the queued commit is durable */
+  byte garbage_blobs; /* garbage once the queued commit is durable */
   byte deleted_blobs; /* their deletion has been sent */
   byte queued_attempt = NONE;
   bool is_outcome_unknown;
@@ -91,7 +91,7 @@ proctype Coordinator(byte epoch) {
   byte delayed_attempt = NONE;
   byte delayed_writer, delayed_submission;
   bool is_deposed;
-  byte index, owed_cycles;
+  byte index, required_cycles;
 
 #ifdef BUG_DELETE_BEFORE_FENCE
   if
@@ -111,12 +111,12 @@ end:
   :: atomic {
     !is_deposed && next_attempt < epoch * ATTEMPTS_PER_EPOCH && !IS_FINISHED(view_attempt, view_child_cycles) ->
     task_of[next_attempt] = (view_attempt[ROOT] == NONE -> ROOT : CHILD);
-    owed_cycles = (view_attempt[ROOT] == NONE -> ALL_CYCLES : view_child_cycles);
+    required_cycles = (view_attempt[ROOT] == NONE -> ALL_CYCLES : view_child_cycles);
     if
-    :: found_cycles[next_attempt] = owed_cycles
-    :: owed_cycles == ALL_CYCLES -> found_cycles[next_attempt] = 1 + next_attempt % 2 /* duplicates split differently */
+    :: found_cycles[next_attempt] = required_cycles
+    :: required_cycles == ALL_CYCLES -> found_cycles[next_attempt] = 1 + next_attempt % 2 /* duplicates split differently */
     fi;
-    remaining_cycles[next_attempt] = owed_cycles & ~found_cycles[next_attempt];
+    remaining_cycles[next_attempt] = required_cycles & ~found_cycles[next_attempt];
 #ifdef BUG_ONE_COPY
     copies[next_attempt] = 1;
 #else
@@ -124,7 +124,7 @@ end:
 #endif
     open_attempts = open_attempts | (1 << next_attempt);
     next_attempt++;
-    owed_cycles = 0
+    required_cycles = 0
   }
 
   /* Close an attempt: accept its result, or abandon it. */
@@ -199,16 +199,16 @@ end:
     select(index : 0 .. 3);
     if
     :: copies[index] != 0 && EPOCH_OF(index) <= epoch && !(open_attempts & (1 << index)) &&
-       view_attempt[ROOT] != index && view_attempt[CHILD] != index && (doomed_blobs | deleted_blobs) == 0 ->
-      doomed_blobs = 1 << index
+       view_attempt[ROOT] != index && view_attempt[CHILD] != index && (garbage_blobs | deleted_blobs) == 0 ->
+      garbage_blobs = 1 << index
     :: else
     fi;
     index = 0
   }
   :: atomic {
-    doomed_blobs != 0 && !is_deposed && queued_attempt == NONE && IS_EPOCH_ACCEPTED ->
-    deleted_blobs = doomed_blobs;
-    doomed_blobs = 0
+    garbage_blobs != 0 && !is_deposed && queued_attempt == NONE && IS_EPOCH_ACCEPTED ->
+    deleted_blobs = garbage_blobs;
+    garbage_blobs = 0
   }
   :: atomic {
     deleted_blobs != 0 ->

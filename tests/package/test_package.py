@@ -9,7 +9,7 @@ from scripts.package import ENVIRONMENT, get_package_path
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.generated import find_recorded_answer, generate_graph
-from tests.harness.oracle import check_figures
+from tests.harness.oracle import check_fields
 from tests.harness.program import REPOSITORY_ROOT, Program
 
 
@@ -34,7 +34,7 @@ def test_job_uses_only_the_package(package_root, tmp_path):
     graph = generate_graph(program, "generated-100k", tmp_path / "graph", format="parquet")
     with LocalCluster(program, tmp_path / "cluster", nodes=3) as cluster:
         status = cluster.client.submit_job("package", graph, partitions=2, wait=True)
-        check_figures(status, find_recorded_answer("generated-100k", 6))
+        check_fields(status, find_recorded_answer("generated-100k", 6))
         cluster.client.run("export", "package", tmp_path / "export")
         running = processes.find_cluster_processes(cluster.data_directory)
         assert {Path(process.exe()) for process in running} == set((package_root / "bin").iterdir())
