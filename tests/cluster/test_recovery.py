@@ -38,6 +38,7 @@ class StatusRecorder:
     def __init__(self, api):
         self.api = api
         self.history = []
+        self.earlier_segments = set()
 
     def wait_for_status(self, is_expected, description):
         def poll_status():
@@ -46,10 +47,6 @@ class StatusRecorder:
                 return status if is_expected(status) or status["state"] in ("complete", "failed") else None
 
         return wait_until(poll_status, description, interval_seconds=0.01)
-
-    def wait_for_committed_cycles(self):
-        status = self.wait_for_status(lambda status: status["cycle_count"] > 0, "cycles are committed")
-        check_in_search(status)
 
     def list_segments(self):
         segments = self.api.get_json(f"/v1/jobs/{JOB}/segments")["segments"]
@@ -60,13 +57,26 @@ def check_in_search(status):
     assert status["phase"] == "search" and status["finished_range_count"] < status["range_count"], status
 
 
-def check_recovered_job(cluster, recorder, earlier_segments, expected):
+@contextlib.contextmanager
+def start_search(cluster, observer, directory, **options):
+    """Submit JOB, and yield a StatusRecorder on the node `observer` once some cycles are committed."""
+    cluster.client.submit_job(JOB, directory, partitions=2, **options)
+    with cluster.connect_api(observer) as api:
+        recorder = StatusRecorder(api)
+        check_in_search(
+            recorder.wait_for_status(lambda status: status["cycle_count"] > 0, "cycles are committed")
+        )
+        recorder.earlier_segments = recorder.list_segments()
+        yield recorder
+
+
+def check_recovered_job(cluster, recorder, expected):
     status = recorder.wait_for_status(lambda _: False, "the job ends")
     check_complete(status)
     check_fields(status, expected)
     progress = [status["finished_range_count"] for status in recorder.history]
     assert all(earlier <= later for earlier, later in itertools.pairwise(progress))
-    assert earlier_segments and earlier_segments <= recorder.list_segments()
+    assert recorder.earlier_segments and recorder.earlier_segments <= recorder.list_segments()
     verified = cluster.client.run_json("verify", JOB)
     check_fields(verified, {key: expected[key] for key in ("cycle_count", "cycle_digest")})
 
@@ -78,29 +88,21 @@ def test_kill_in_mid_search(private_cluster, long_search, strategy, role):
     directory, expected = long_search
     coordinator, workers = private_cluster.find_coordinator(), private_cluster.list_workers()
     observer = next(node for node in private_cluster.list_nodes() if node not in (coordinator, *workers))
-    private_cluster.client.submit_job(JOB, directory, strategy=strategy, partitions=2)
-    with private_cluster.connect_api(observer) as api:
-        recorder = StatusRecorder(api)
-        recorder.wait_for_committed_cycles()
-        segments = recorder.list_segments()
+    with start_search(private_cluster, observer, directory, strategy=strategy) as recorder:
         busiest_worker = max(workers, key=lambda node: processes.read_cpu_seconds(node.pid))
         (coordinator if role == "coordinator" else busiest_worker).kill()
         # Progress never goes backward, so an unfinished search now proves that the kill came before its end.
         check_in_search(recorder.wait_for_status(lambda _: True, "a coordinator answers"))
-        check_recovered_job(private_cluster, recorder, segments, expected)
+        check_recovered_job(private_cluster, recorder, expected)
 
 
 def test_every_node_killed_in_mid_search(private_cluster, long_search):
     directory, expected = long_search
     node = private_cluster.list_nodes()[0]
-    private_cluster.client.submit_job(JOB, directory, partitions=2)
-    with private_cluster.connect_api(node) as api:
-        recorder = StatusRecorder(api)
-        recorder.wait_for_committed_cycles()
-        segments = recorder.list_segments()
+    with start_search(private_cluster, node, directory) as recorder:
         private_cluster.kill_all_nodes()
         private_cluster.start()
-        check_recovered_job(private_cluster, recorder, segments, expected)
+        check_recovered_job(private_cluster, recorder, expected)
 
 
 @pytest.mark.sanitized
@@ -110,11 +112,7 @@ def test_destroyed_pieces_and_table_are_recomputed_when_the_input_is_restored(
     directory, expected = long_search
     input_directory = shutil.copytree(directory, tmp_path / "input")
     node = private_cluster.list_nodes()[0]
-    private_cluster.client.submit_job(JOB, input_directory, partitions=2)
-    with private_cluster.connect_api(node) as api:
-        recorder = StatusRecorder(api)
-        recorder.wait_for_committed_cycles()
-        segments = recorder.list_segments()
+    with start_search(private_cluster, node, input_directory) as recorder:
         private_cluster.kill_all_nodes()
         for pattern in ("*+piece-1.blob", "*+components-0.blob"):
             paths = list(private_cluster.data_directory.glob(f"*/blobs/{pattern}"))
@@ -131,7 +129,7 @@ def test_destroyed_pieces_and_table_are_recomputed_when_the_input_is_restored(
         assert (status["state"], status["missing_partitions"]) == ("stalled", [1])
         assert str(input_directory) in status["reason"]
         (tmp_path / "moved").rename(input_directory)
-        check_recovered_job(private_cluster, recorder, segments, expected)
+        check_recovered_job(private_cluster, recorder, expected)
 
 
 @pytest.mark.sanitized
