@@ -1,36 +1,19 @@
 // What the route handlers of one node share.
 #pragma once
 
-#include <mutex>
 #include <semaphore>
-#include <unordered_map>
 
 #include "api/http_server.h"
 #include "api/json.h"
 #include "api/lookup_cache.h"
 #include "api/metrics.h"
 #include "api/part_scheduler.h"
+#include "api/result_blob_cache.h"
 #include "cluster/node.h"
 
 namespace roundtrip {
 
 inline constexpr size_t kLookupCacheGenerationSize = 8192;
-
-// Resolves the blob IDs of one job's segments and component table, so that a client can read nothing else,
-// and so that reading many blobs costs the coordinator one snapshot.
-class BlobCatalog {
- public:
-  explicit BlobCatalog(ClusterClient& client) : client_(client) {}
-
-  // `refresh` fetches the current replicas. Throws kNotFound.
-  BlobRef find_blob(const std::string& job, const std::string& blob_id, bool refresh);
-
- private:
-  ClusterClient& client_;
-  std::mutex mutex_;
-  std::string job_;
-  std::unordered_map<std::string, BlobRef> blobs_;
-};
 
 struct ApiContext {
   explicit ApiContext(Node& node);
@@ -46,7 +29,7 @@ struct ApiContext {
   Node& node;
   ClusterClient& client;
   ClusterPartExecutor part_executor;
-  BlobCatalog blob_catalog;
+  ResultBlobCache blob_cache;
   LookupCache lookup_cache{kLookupCacheGenerationSize};
   Metrics metrics;
   std::counting_semaphore<> stream_slots{kStreamCountMax};

@@ -149,7 +149,7 @@ ServerResponse list_segments(const RouteCall& call) {
 }
 
 ServerResponse read_blob(const RouteCall& call) {
-  BlobRef blob = call.context.blob_catalog.find_blob(call.subject, call.target.require_text("id"), false);
+  BlobRef blob = call.context.blob_cache.find_blob(call.subject, call.target.require_text("id"), false);
   const uint64_t begin = call.target.get_integer("offset", 0, 0, blob.size());
   const uint64_t end = begin + call.target.get_integer("size", blob.size() - begin, 0, blob.size() - begin);
   return make_stream_response(
@@ -161,7 +161,7 @@ ServerResponse read_blob(const RouteCall& call) {
           try {
             context.node.get_blobs().read_range(blob, offset, chunk);
           } catch (const Error&) {
-            blob = context.blob_catalog.find_blob(job, blob.id(), true);
+            blob = context.blob_cache.find_blob(job, blob.id(), true);
             context.node.get_blobs().read_range(blob, offset, chunk);
           }
           sink(as_text(chunk));
