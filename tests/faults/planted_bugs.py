@@ -89,7 +89,7 @@ PLANTED_BUGS = {
         "P3",
         [
             (
-                "cluster/coordinator/coordinator.cc",
+                "cluster/coordinator/client_request_handler.cc",
                 "context_.environment.confirm_writes(\n      [on_reply",
                 "std::invoke([on_reply",
             )

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_client.h"
+#include "cluster/coordinator/stored_record.h"
 #include "cluster/job_spec.h"
 
 namespace roundtrip {
@@ -27,14 +28,6 @@ std::string get_chunk_key(const std::string& job_id, uint32_t index) {
   return fmt::format("{}chunk/{:08x}", get_data_prefix(job_id), index);
 }
 std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
-
-template <class Record>
-Record parse_record(const std::string& key, const std::string& bytes) {
-  Record record;
-  if (!record.ParseFromString(bytes))
-    throw Error(ErrorCode::kCorrupt, "the metadata at {} is malformed", key);
-  return record;
-}
 
 bool has_known_format(const JobRecord& record) {
   return record.format_version() >= kFormatVersion &&

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include "cluster/coordinator/stored_record.h"
 
 namespace roundtrip {
 namespace {
@@ -32,6 +33,20 @@ constexpr double kExclusionSecondsMax = 30;
 constexpr double kRepeatedFailureSeconds = 15;
 
 }  // namespace
+
+void Membership::load_records(std::span<const KeyValue> entries) {
+  for (const KeyValue& entry : entries) {
+    const auto record = parse_record<NodeRecord>(entry.key, entry.value);
+    members_[find_or_add_node(record.info().address())].record = record;
+  }
+}
+
+void Membership::store_record(NodeIndex node) {
+  const Member& member = members_[node];
+  environment_.queue_transaction(Transaction().put_value(std::string(kNodeKeyPrefix) + member.get_address(),
+                                                         member.record.SerializeAsString()),
+                                 "node_record");
+}
 
 std::optional<NodeIndex> Membership::find_node(const std::string& address) const {
   const auto entry = index_by_address_.find(address);

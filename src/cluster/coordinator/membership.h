@@ -13,6 +13,8 @@
 
 namespace roundtrip {
 
+inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+
 // Valid within one epoch.
 using NodeIndex = uint32_t;
 
@@ -39,6 +41,11 @@ struct Member {
 class Membership {
  public:
   explicit Membership(CoordinatorEnvironment& environment) : environment_(environment) {}
+
+  // `entries` has every key under kNodeKeyPrefix. Throws kCorrupt.
+  void load_records(std::span<const KeyValue> entries);
+  // Queues the transaction that stores Member::record.
+  void store_record(NodeIndex node);
 
   size_t size() const { return members_.size(); }
   const Member& operator[](NodeIndex node) const { return members_[node]; }

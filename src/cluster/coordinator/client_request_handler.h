@@ -1,0 +1,51 @@
+// Executes the requests that the nodes forward for their clients. Every answer, an error too, waits until the
+// state that it describes is committed and the epoch confirmed.
+#pragma once
+
+#include <functional>
+#include <vector>
+#include "cluster/coordinator/job_runner.h"
+#include "cluster/coordinator/repair.h"
+
+namespace roundtrip {
+
+using ClientCallback = std::function<void(std::optional<Error> error, ClientReply reply)>;
+
+class ClientRequestHandler {
+ public:
+  ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer)
+      : context_(context), runner_(runner), repairer_(repairer) {}
+
+  void queue_request(ClientRequest request, ClientCallback on_reply);
+  // With a `halt_error`, refuses them with kUnavailable instead.
+  void execute_new_requests(const std::optional<Error>& halt_error);
+  void answer_due_requests();
+
+ private:
+  struct WaitingRequest {
+    ClientRequest request;
+    ClientCallback on_reply;
+    double deadline;
+  };
+
+  void execute_request(WaitingRequest waiting);
+  bool is_answer_due(const WaitingRequest& waiting);
+  void apply_action(ClientRequest& request);
+  ClientReply make_reply(const ClientRequest& request);
+  void answer_request(const WaitingRequest& waiting, std::optional<Error> error);
+
+  Job& get_job(const ClientRequest& request);
+  Job& submit_job(const JobSpec& spec);
+  void resume_job(Job& job);
+  void decommission_node(const std::string& address);
+  NodeStatus make_node_status(NodeIndex node) const;
+  ClusterStatus make_cluster_status() const;
+
+  CoordinatorContext& context_;
+  JobRunner& runner_;
+  Repairer& repairer_;
+  std::vector<WaitingRequest> new_requests_;
+  std::vector<WaitingRequest> waiting_requests_;
+};
+
+}  // namespace roundtrip
