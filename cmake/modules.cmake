@@ -1,6 +1,6 @@
 # add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...])
 #
-# Builds the .cc and .proto files of src/NAME as the library roundtrip::NAME, and the files of
+# Builds the .cc and .proto files below src/NAME as the library roundtrip::NAME, and the files of
 # tests/unit/NAME as the program NAME_tests, which also links the TEST libraries.
 function(add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "PUBLIC;PRIVATE;TEST")
@@ -8,7 +8,7 @@ function(add_module name)
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
 
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(${target} STATIC ${sources})
   add_library(roundtrip::${name} ALIAS ${target})
@@ -17,10 +17,11 @@ function(add_module name)
   target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${target} PUBLIC ${module_PUBLIC} PRIVATE ${module_PRIVATE})
 
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   foreach(proto IN LISTS protos)
-    cmake_path(GET proto STEM stem)
-    set(outputs ${generated_directory}/${name}/${stem}.pb.cc ${generated_directory}/${name}/${stem}.pb.h)
+    cmake_path(RELATIVE_PATH proto BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h)
     add_custom_command(
       OUTPUT ${outputs}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${proto}

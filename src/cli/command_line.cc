@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope_exit.h"
-#include "cli/command.h"
+#include "cli/commands/command.h"
 #include "cli/output.h"
 #include "cli/termination.h"
 #include "results/export.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/api_error.h"
+#include "api/protocol/api_error.h"
 
 namespace roundtrip {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "api/json.h"
+#include "api/protocol/json.h"
 
 namespace roundtrip {
 

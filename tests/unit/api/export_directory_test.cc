@@ -1,4 +1,4 @@
-#include "api/export_directory.h"
+#include "api/bulk/export_directory.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "api/export_run.h"
+#include "api/bulk/export_run.h"
 
 #include <gmock/gmock.h>
 

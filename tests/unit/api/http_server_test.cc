@@ -1,10 +1,10 @@
-#include "api/http_server.h"
+#include "api/server/http_server.h"
 
 #include <gmock/gmock.h>
 
 #include <deque>
 
-#include "api/api_error.h"
+#include "api/protocol/api_error.h"
 #include "net/http_client.h"
 
 namespace roundtrip {

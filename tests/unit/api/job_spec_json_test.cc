@@ -1,4 +1,4 @@
-#include "api/job_spec_json.h"
+#include "api/protocol/job_spec_json.h"
 
 #include <gmock/gmock.h>
 

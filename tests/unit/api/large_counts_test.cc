@@ -1,7 +1,7 @@
 // The full nightly job has more cycles and segment bytes than 32 bits hold.
 #include <gtest/gtest.h>
 
-#include "api/status_json.h"
+#include "api/protocol/status_json.h"
 #include "cluster/coordinator/task_ledger.h"
 
 namespace roundtrip {

@@ -1,4 +1,4 @@
-#include "api/lookup_cache.h"
+#include "api/server/lookup_cache.h"
 
 #include <gtest/gtest.h>
 

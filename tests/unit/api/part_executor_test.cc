@@ -1,4 +1,4 @@
-#include "api/part_executor.h"
+#include "api/bulk/part_executor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "api/part_scheduler.h"
+#include "api/bulk/part_scheduler.h"
 
 #include <gmock/gmock.h>
 

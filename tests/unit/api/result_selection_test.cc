@@ -1,8 +1,8 @@
-#include "api/result_selection.h"
+#include "api/protocol/result_selection.h"
 
 #include <gmock/gmock.h>
 
-#include "api/coverage_headers.h"
+#include "api/protocol/coverage_headers.h"
 #include "base/error.h"
 
 namespace roundtrip {

@@ -1,4 +1,4 @@
-#include "api/url.h"
+#include "api/protocol/url.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "cli/api_client.h"
+#include "cli/client/api_client.h"
 
 #include <gmock/gmock.h>
 
 #include <atomic>
 #include <thread>
 
-#include "api/http_server.h"
+#include "api/server/http_server.h"
 
 namespace roundtrip {
 namespace {

@@ -1,8 +1,8 @@
-#include "cli/json_stream.h"
+#include "cli/commands/json_stream.h"
 
 #include <gtest/gtest.h>
 
-#include "api/json.h"
+#include "api/protocol/json.h"
 
 namespace roundtrip {
 namespace {

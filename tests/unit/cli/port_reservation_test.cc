@@ -1,10 +1,10 @@
-#include "cli/port_reservation.h"
+#include "cli/local/port_reservation.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "cli/cluster_layout.h"
+#include "cli/local/cluster_layout.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {

@@ -1,0 +1,66 @@
+// Export, verification and the search for an account's cycles read all of a job's results. They are divided
+// into parts, which run on the nodes that store the blobs.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <semaphore>
+#include <stop_token>
+#include <string>
+
+#include "api/bulk/part.pb.h"
+#include "base/blocking_pool.h"
+#include "cluster/node/memory_budget.h"
+#include "net/transport.h"
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+// Runs exactly once, on any thread, and must not block.
+using PartCallback = std::function<void(std::optional<Error> error, PartResult result)>;
+
+class PartExecutor {
+ public:
+  virtual ~PartExecutor() = default;
+  virtual void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                          PartCallback on_result) = 0;
+};
+
+// Runs parts in this process, whatever node they name. A node reserves memory for one export or verification
+// part (cluster/memory_plan.h); a further one runs beside it only in work memory that no job is using.
+class LocalPartExecutor : public PartExecutor {
+ public:
+  // Without `work_memory`, all threads run at once.
+  LocalPartExecutor(BlobSource& blobs, unsigned thread_count, MemoryBudget* work_memory = nullptr);
+
+  void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                  PartCallback on_result) override;
+
+ private:
+  MemoryBudget::Lease acquire_part_memory();
+
+  BlobSource& blobs_;
+  MemoryBudget* const work_memory_;
+  std::binary_semaphore reserved_memory_{1};
+  std::atomic<size_t> pending_part_count_ = 0;
+  // Separate, so that an investigator's query does not wait for an export.
+  BlockingPool bulk_threads_;
+  BlockingPool query_threads_;
+};
+
+// Sends parts to other nodes, and runs those that they send. Stop `transport` before destroying it.
+class ClusterPartExecutor : public PartExecutor {
+ public:
+  ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count,
+                      MemoryBudget& work_memory);
+
+  void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
+                  PartCallback on_result) override;
+
+ private:
+  Transport& transport_;
+  LocalPartExecutor local_;
+};
+
+}  // namespace roundtrip

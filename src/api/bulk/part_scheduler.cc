@@ -1,0 +1,183 @@
+#include "api/bulk/part_scheduler.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <numeric>
+#include <unordered_map>
+
+#include "api/protocol/api_error.h"
+#include "api/protocol/result_selection.h"
+#include "base/scope_exit.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr uint64_t kPartsPerSlot = 4;
+constexpr unsigned kPartAttemptCountMax = 4;
+
+uint64_t compute_weight(const RangeSegment& input) {
+  return std::max(count_cycles(input.totals()), input.blob().size());
+}
+
+struct Completion {
+  size_t part_index;
+  size_t node_index;
+  std::optional<Error> error;
+  PartResult result;
+};
+
+// Hands results from the executor's threads to the thread that started the parts.
+class PartCalls {
+ public:
+  explicit PartCalls(const PartCluster& cluster) : cluster_(cluster) {}
+  ~PartCalls() {
+    stop_source_.request_stop();
+    wait_for_all();
+  }
+
+  bool has_calls() const { return call_count_ > 0; }
+
+  void start_call(size_t part_index, size_t node_index, const PartRequest& request) {
+    cluster_.executor.start_part(cluster_.nodes[node_index].address, request, stop_source_.get_token(),
+                                 [=, this](std::optional<Error> error, PartResult result) {
+                                   const std::lock_guard lock(mutex_);
+                                   completions_.push_back({part_index, node_index, error, std::move(result)});
+                                   completed_.notify_one();
+                                 });
+    ++call_count_;
+  }
+
+  Completion wait_for_completion() {
+    std::unique_lock lock(mutex_);
+    completed_.wait(lock, [&] { return !completions_.empty(); });
+    const ScopeExit remove_completion([&] { completions_.pop_front(); });
+    --call_count_;
+    return std::move(completions_.front());
+  }
+
+  void wait_for_all() {
+    while (has_calls()) wait_for_completion();
+  }
+
+ private:
+  const PartCluster& cluster_;
+  std::stop_source stop_source_;
+  size_t call_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable completed_;
+  std::deque<Completion> completions_;
+};
+
+struct NodeQueue {
+  std::deque<size_t> part_indexes;
+  unsigned free_slot_count = 0;
+  bool has_failed = false;
+};
+
+// Every node starts its own parts before any takes over those of another.
+void fill_free_slots(std::vector<NodeQueue>& queues, std::span<const Part> parts, PartCalls& calls) {
+  const auto get_length = [](const NodeQueue& queue) { return queue.part_indexes.size(); };
+  for (const bool may_take_over : {false, true}) {
+    for (size_t node_index = 0; node_index < queues.size(); ++node_index) {
+      NodeQueue& own = queues[node_index];
+      for (; !own.has_failed && own.free_slot_count > 0; --own.free_slot_count) {
+        NodeQueue& source = may_take_over ? *std::ranges::max_element(queues, {}, get_length) : own;
+        if (source.part_indexes.empty() && may_take_over) return;
+        if (source.part_indexes.empty()) break;
+        const size_t part_index = source.part_indexes.front();
+        source.part_indexes.pop_front();
+        calls.start_call(part_index, node_index, parts[part_index].request);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prototype,
+                             std::span<const RangeSegment> inputs, PartWeightLimits limits) {
+  std::unordered_map<std::string_view, size_t> index_by_address;
+  uint64_t slot_count = 0;
+  for (size_t index = 0; index < cluster.nodes.size(); ++index) {
+    index_by_address[cluster.nodes[index].address] = index;
+    slot_count += cluster.nodes[index].slot_count;
+  }
+  const uint64_t total_weight =
+      std::transform_reduce(inputs.begin(), inputs.end(), uint64_t{0}, std::plus(), compute_weight);
+  const uint64_t part_weight =
+      std::clamp(total_weight / (slot_count * kPartsPerSlot), limits.min, limits.max);
+
+  std::vector<Part> parts;
+  std::vector<uint64_t> node_weights(cluster.nodes.size());
+  std::vector<uint64_t> open_part_weights(cluster.nodes.size(), part_weight);
+  std::vector<size_t> open_part_indexes(cluster.nodes.size());
+  // Heaviest first, so that no long part starts last.
+  std::vector<std::reference_wrapper<const RangeSegment>> sorted_inputs(inputs.begin(), inputs.end());
+  std::ranges::stable_sort(sorted_inputs, std::greater(), compute_weight);
+  for (const RangeSegment& input : sorted_inputs) {
+    std::optional<size_t> lightest;
+    for (const std::string& replica : input.blob().replicas()) {
+      const auto entry = index_by_address.find(replica);
+      if (entry == index_by_address.end()) continue;
+      if (!lightest || node_weights[entry->second] < node_weights[*lightest]) lightest = entry->second;
+    }
+    const size_t node_index =
+        lightest ? *lightest : std::ranges::min_element(node_weights) - node_weights.begin();
+    if (open_part_weights[node_index] >= part_weight) {
+      open_part_weights[node_index] = 0;
+      open_part_indexes[node_index] = parts.size();
+      parts.push_back({prototype, node_index});
+    }
+    *parts[open_part_indexes[node_index]].request.add_inputs() = input;
+    open_part_weights[node_index] += compute_weight(input);
+    node_weights[node_index] += compute_weight(input);
+  }
+  return parts;
+}
+
+void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit) {
+  std::vector<NodeQueue> queues;
+  for (const PartNode& node : cluster.nodes) queues.push_back({.free_slot_count = node.slot_count});
+  for (size_t index = 0; index < parts.size(); ++index) {
+    queues[parts[index].node_index].part_indexes.push_back(index);
+  }
+  std::vector<unsigned> failure_counts(parts.size());
+  PartCalls calls(cluster);
+  for (fill_free_slots(queues, parts, calls); calls.has_calls(); fill_free_slots(queues, parts, calls)) {
+    const Completion completion = calls.wait_for_completion();
+    NodeQueue& queue = queues[completion.node_index];
+    ++queue.free_slot_count;
+    if (!completion.error) {
+      if (!visit(parts[completion.part_index].request, completion.result)) return;
+      continue;
+    }
+    queue.has_failed = true;
+    queue.part_indexes.push_front(completion.part_index);
+    if (to_api_error_kind(completion.error->get_code()) != ApiErrorKind::kUnavailable ||
+        ++failure_counts[completion.part_index] == kPartAttemptCountMax ||
+        std::ranges::all_of(queues, &NodeQueue::has_failed)) {
+      calls.wait_for_all();
+      throw Error(*completion.error);
+    }
+  }
+}
+
+std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory,
+                                  const std::string& marker_name) {
+  PartRequest request;
+  request.set_kind(PART_PROBE);
+  request.set_directory(directory);
+  request.set_marker_name(marker_name);
+  PartCalls calls(cluster);
+  for (size_t index = 0; index < cluster.nodes.size(); ++index) calls.start_call(0, index, request);
+  std::vector<PartNode> nodes;
+  while (calls.has_calls()) {
+    const Completion completion = calls.wait_for_completion();
+    if (!completion.error) nodes.push_back(cluster.nodes[completion.node_index]);
+  }
+  return nodes;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,50 @@
+// Divides blobs into parts and runs them on a set of nodes, preferably where the blobs are stored.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "api/bulk/part_executor.h"
+
+namespace roundtrip {
+
+struct PartNode {
+  std::string address;
+  unsigned slot_count = 1;  // parts that it runs at once
+};
+
+// Where parts may run; `nodes` is not empty.
+struct PartCluster {
+  PartExecutor& executor;
+  std::vector<PartNode> nodes;
+};
+
+struct Part {
+  PartRequest request;
+  size_t node_index = 0;  // the preferred node
+};
+
+// An input weighs its cycle count or its size in bytes, whichever is larger.
+struct PartWeightLimits {
+  uint64_t min = 1;
+  uint64_t max = UINT64_MAX;
+};
+
+// Copies `prototype` once per group of `inputs`. Groups are sized to give every slot a few parts, within
+// `limits`; a single input is never divided.
+std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prototype,
+                             std::span<const RangeSegment> inputs, PartWeightLimits limits);
+
+// Returns false to cancel the remaining parts.
+using PartResultVisitor = std::function<bool(const PartRequest& request, const PartResult& result)>;
+
+// Calls `visit` on the calling thread, once per part. An idle node takes over queued parts of the others. A
+// part that fails with kUnavailable is repeated on other nodes; any other error, or the last such one, is
+// thrown once the parts in progress have ended.
+void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit);
+
+// The nodes that answer now and, unless `marker_name` is empty, see that file in `directory`.
+std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory = {},
+                                  const std::string& marker_name = {});
+
+}  // namespace roundtrip

@@ -1,0 +1,71 @@
+#include "api/protocol/job_spec_json.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include "base/error.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// Removes `key` from `object`, and returns its value.
+Json take_value(Json& object, const char* key, Json default_value) {
+  Json value = object.contains(key) ? std::move(object[key]) : Json();
+  object.erase(key);
+  return value.is_null() ? std::move(default_value) : std::move(value);
+}
+
+}  // namespace
+
+JobSpec parse_job_spec(const std::string& name, const Json& document) {
+  if (!document.is_object() || document.contains("paths")) {
+    throw Error(ErrorCode::kInvalidInput, "a job specification is a JSON object with its files in `inputs`");
+  }
+  // What remains after the job's own keys are taken out are the fields of InputSpec.
+  Json input = document;
+  const Json strategy = take_value(input, "strategy", "join");
+  if (strategy != "join" && strategy != "dfs") {
+    throw Error(ErrorCode::kInvalidInput, "strategy must be dfs or join, not {}", strategy.dump());
+  }
+  Json fields = {{"name", name},
+                 {"min_length", take_value(input, "min_length", 1)},
+                 {"max_length", take_value(input, "max_length", kDefaultMaxLength)},
+                 {"partition_count", take_value(input, "partitions", 0)},
+                 {"range_count", take_value(input, "ranges", 0)},
+                 {"strategy", strategy == "dfs" ? STRATEGY_DFS : STRATEGY_JOIN},
+                 {"count_only", take_value(input, "count_only", false)},
+                 {"scc_gather_limit", take_value(input, "scc_gather_limit", nullptr)}};
+  Json paths = take_value(input, "inputs", Json::array());
+  fields["input"] = std::move(input);
+  fields["input"]["paths"] = std::move(paths);
+
+  JobSpec spec;
+  if (const auto status = google::protobuf::util::JsonStringToMessage(format_json(fields), &spec);
+      !status.ok()) {
+    throw Error(ErrorCode::kInvalidInput, "malformed job specification: {}", std::string(status.message()));
+  }
+  validate_job_spec(spec);
+  return spec;
+}
+
+Json describe_job_spec(const JobSpec& spec) {
+  std::string text;
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.unquote_int64_if_possible = true;
+  check_invariant(google::protobuf::util::MessageToJsonString(spec.input(), &text, options).ok(),
+                  "an InputSpec has a JSON form");
+  Json input = Json::parse(text);
+  Json document = {{"inputs", take_value(input, "paths", Json::array())},
+                   {"min_length", spec.min_length()},
+                   {"max_length", spec.max_length()},
+                   {"strategy", spec.strategy() == STRATEGY_DFS ? "dfs" : "join"},
+                   {"count_only", spec.count_only()}};
+  if (spec.partition_count() != 0) document["partitions"] = spec.partition_count();
+  if (spec.range_count() != 0) document["ranges"] = spec.range_count();
+  if (spec.has_scc_gather_limit()) document["scc_gather_limit"] = spec.scc_gather_limit();
+  document.update(input);
+  return document;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,92 @@
+#include "api/server/api_context.h"
+
+#include <unordered_set>
+
+#include "api/protocol/api_error.h"
+#include "base/scope_exit.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::chrono::seconds kStreamSlotTimeout{10};
+constexpr int kJsonDepthMax = 8;
+
+}  // namespace
+
+ApiContext::ApiContext(Node& node)
+    : node(node),
+      client(node.get_client()),
+      part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(),
+                    node.get_work_memory()),
+      blob_cache(client),
+      metrics(node) {}
+
+PartCluster ApiContext::find_part_cluster() {
+  const NodeInfo& self = node.get_info();
+  PartCluster cluster{part_executor, {{self.address(), self.thread_count()}}};
+  const ClusterStatus status = client.get_cluster_status();
+  for (const NodeStatus& peer : status.nodes()) {
+    if ((peer.state() == NODE_UP || peer.state() == NODE_DECOMMISSIONING) &&
+        peer.info().address() != self.address()) {
+      cluster.nodes.push_back({peer.info().address(), peer.info().thread_count()});
+    }
+  }
+  return cluster;
+}
+
+ResultSnapshot ApiContext::get_results(const std::string& job, bool reachable_only) {
+  ResultSnapshot snapshot = client.get_results(job);
+  if (!reachable_only) return snapshot;
+  std::unordered_set<std::string> live_nodes;
+  for (const PartNode& live : probe_nodes(find_part_cluster())) live_nodes.insert(live.address);
+  const auto is_live = [&](const std::string& address) { return live_nodes.contains(address); };
+  for (FinishedRange& range : *snapshot.mutable_ranges()) {
+    for (const RangeSegment& segment : range.segments()) {
+      if (segment.has_blob() && std::ranges::none_of(segment.blob().replicas(), is_live))
+        range.set_is_reachable(false);
+    }
+  }
+  return snapshot;
+}
+
+void ApiContext::run_stream(const std::function<void()>& stream) {
+  if (!stream_slots.try_acquire_for(kStreamSlotTimeout)) {
+    throw Error(ErrorCode::kUnavailable, "this node already serves {} streams; ask another node",
+                kStreamCountMax);
+  }
+  const ScopeExit release_slot([&] { stream_slots.release(); });
+  stream();
+}
+
+Json parse_json_body(const ServerRequest& request) {
+  // Copying and printing a document recurse, so its depth must be bounded.
+  return Json::parse(request.body, [](int depth, Json::parse_event_t, const Json&) {
+    if (depth > kJsonDepthMax) {
+      throw Error(ErrorCode::kInvalidInput, "the request body is nested deeper than {} levels",
+                  kJsonDepthMax);
+    }
+    return true;
+  });
+}
+
+void query_components(const RouteCall& call, const std::function<void(const JobComponents&)>& query) {
+  const auto find_components = [&](const JobComponents* stale) {
+    auto components = call.context.client.find_components(call.subject, stale);
+    if (components) return components;
+    throw ApiError(ApiErrorKind::kNotFinished, "job {} has not finished its SCC phase", call.subject);
+  };
+  const auto components = find_components(nullptr);
+  try {
+    query(*components);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    query(*find_components(components.get()));
+  }
+}
+
+void throw_unknown_account(std::string_view job, std::string_view account) {
+  throw ApiError(ApiErrorKind::kUnknownAccount, "account {:?} is on no kept transfer of job {}", account,
+                 job);
+}
+
+}  // namespace roundtrip

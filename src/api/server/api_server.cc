@@ -1,0 +1,161 @@
+#include "api/server/api_server.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "api/protocol/api_error.h"
+#include "api/server/routes.h"
+
+namespace roundtrip {
+namespace {
+
+enum class Role : uint8_t { kAnonymous, kReader, kOperator };
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // a segment in braces matches any
+  Role role;
+  ServerResponse (*handler)(const RouteCall&);
+  std::vector<std::string_view> parameters;
+};
+
+const std::vector<Route>& get_routes() {
+  using enum Role;
+  static const std::vector<Route> table = {
+      {"GET", "/", kAnonymous, routes::get_status_page},
+      {"GET", "/health", kAnonymous, routes::get_health},
+      {"GET", "/metrics", kReader, routes::get_metrics},
+      {"GET", "/v1/cluster", kReader, routes::get_cluster},
+      {"POST", "/v1/nodes/{node}/decommission", kOperator, routes::decommission_node},
+      {"GET", "/v1/jobs", kReader, routes::list_jobs},
+      {"PUT", "/v1/jobs/{job}", kOperator, routes::submit_job},
+      {"GET", "/v1/jobs/{job}", kReader, routes::get_job, {"wait_seconds"}},
+      {"DELETE", "/v1/jobs/{job}", kOperator, routes::delete_job},
+      {"POST", "/v1/jobs/{job}/cancel", kOperator, routes::cancel_job},
+      {"POST", "/v1/jobs/{job}/resume", kOperator, routes::resume_job},
+      {"POST", "/v1/jobs/{job}/verify", kReader, routes::verify_job, {"reachable_only"}},
+      {"POST", "/v1/jobs/{job}/export", kOperator, routes::export_job},
+      {"GET", "/v1/jobs/{job}/component", kReader, routes::get_component, {"account"}},
+      {"POST", "/v1/jobs/{job}/component", kReader, routes::get_component_batch},
+      {"GET", "/v1/jobs/{job}/members", kReader, routes::list_members, {"account", "limit", "cursor"}},
+      {"GET", "/v1/jobs/{job}/largest-components", kReader, routes::list_largest_components, {"limit"}},
+      {"GET",
+       "/v1/jobs/{job}/cycles",
+       kReader,
+       routes::stream_cycles,
+       {"format", "account", "limit", "reachable_only"}},
+      {"GET", "/v1/jobs/{job}/components", kReader, routes::stream_components},
+      {"GET", "/v1/jobs/{job}/ranks", kReader, routes::stream_ranks},
+      {"GET", "/v1/jobs/{job}/segments", kReader, routes::list_segments, {"reachable_only", "format"}},
+      {"GET", "/v1/jobs/{job}/blob", kReader, routes::read_blob, {"id", "offset", "size"}},
+  };
+  return table;
+}
+
+// Returns the variable segment, which is empty if `pattern` has none.
+std::optional<std::string_view> match_path(std::string_view pattern, std::span<const std::string> segments) {
+  std::string_view subject;
+  size_t index = 0;
+  for (const auto part : std::views::split(pattern, '/')) {
+    if (part.empty()) continue;
+    if (index == segments.size()) return std::nullopt;
+    const std::string& segment = segments[index++];
+    if (part.front() == '{') {
+      subject = segment;
+    } else if (!std::ranges::equal(part, segment)) {
+      return std::nullopt;
+    }
+  }
+  return index == segments.size() ? std::optional(subject) : std::nullopt;
+}
+
+std::pair<const Route&, std::string_view> find_route(const ServerRequest& request) {
+  bool is_known_path = false;
+  for (const Route& route : get_routes()) {
+    const auto subject = match_path(route.path, request.target.path_segments);
+    if (subject && route.method == request.method) return {route, *subject};
+    is_known_path |= subject.has_value();
+  }
+  throw ApiError(is_known_path ? ApiErrorKind::kMethodNotAllowed : ApiErrorKind::kNotFound,
+                 "there is no operation {} {}", request.method,
+                 format_request_target({request.target.path_segments}));
+}
+
+void authorize_request(const ServerRequest& request, Role role, const Credentials& credentials) {
+  if (role == Role::kAnonymous) return;
+  constexpr std::string_view kScheme = "bearer ";
+  const std::string_view header = request.authorization;
+  const auto to_lower = [](unsigned char letter) { return std::tolower(letter); };
+  if (!std::ranges::equal(header.substr(0, kScheme.size()), kScheme, {}, to_lower)) {
+    throw ApiError(ApiErrorKind::kUnauthorized, "the request has no header 'Authorization: Bearer TOKEN'");
+  }
+  const std::string_view token = header.substr(kScheme.size());
+  if (is_same_secret(token, credentials.operator_token)) return;
+  if (!is_same_secret(token, credentials.read_only_token)) {
+    throw ApiError(ApiErrorKind::kUnauthorized, "the token is not valid for this cluster");
+  }
+  if (role == Role::kOperator)
+    throw ApiError(ApiErrorKind::kForbidden, "this operation needs the operator token");
+}
+
+ServerResponse call_handler(const Route& route, const RouteCall& call) {
+  authorize_request(call.request, route.role, call.context.node.get_credentials());
+  for (const auto& [name, value] : call.target.parameters) {
+    if (route.role != Role::kAnonymous &&
+        std::ranges::find(route.parameters, name) == route.parameters.end()) {
+      throw Error(ErrorCode::kInvalidInput, "{} {} has no parameter '{}'", route.method, route.path, name);
+    }
+  }
+  try {
+    return route.handler(call);
+  } catch (const ApiError&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound || !route.path.starts_with("/v1/jobs/")) throw;
+    throw ApiError(ApiErrorKind::kUnknownJob, "{}", error.what());
+  } catch (const Json::exception& error) {
+    throw Error(ErrorCode::kInvalidInput, "malformed request body: {}", error.what());
+  }
+}
+
+ServerResponse handle_request(ApiContext& context, const ServerRequest& request) {
+  const auto [route, subject] = find_route(request);
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto record_request = [&](unsigned status) {
+    context.metrics.record_request(route.method, route.path, status,
+                                   std::chrono::steady_clock::now() - start_time);
+  };
+  try {
+    ServerResponse response = call_handler(route, {context, request, request.target, std::string(subject)});
+    record_request(response.status);
+    return response;
+  } catch (const std::exception& exception) {
+    record_request(get_traits(to_api_error(exception).get_kind()).http_status);
+    throw;
+  }
+}
+
+}  // namespace
+
+struct ApiServer::State {
+  explicit State(Node& node) : context(node) {}
+  // Also after a failed construction, the transport must stop before the context that its handlers use.
+  ~State() { context.node.stop(); }
+
+  ApiContext context;
+  std::optional<HttpServer> server;
+};
+
+ApiServer::ApiServer(Node& node, const Address& listen_address) : state_(std::make_unique<State>(node)) {
+  HttpServerOptions options{.listen_address = listen_address};
+  if (!is_loopback_host(listen_address.host)) {
+    options.tls_context = create_server_tls_context(node.get_credentials());
+  }
+  state_->server.emplace(std::move(options), [&context = state_->context](const ServerRequest& request) {
+    return handle_request(context, request);
+  });
+}
+
+ApiServer::~ApiServer() = default;
+
+}  // namespace roundtrip

@@ -1,0 +1,118 @@
+// The routes that control a job, or run over all of its results.
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "api/bulk/export_run.h"
+#include "api/bulk/verification_run.h"
+#include "api/protocol/api_error.h"
+#include "api/protocol/job_spec_json.h"
+#include "api/protocol/status_json.h"
+#include "api/server/routes.h"
+
+namespace roundtrip::routes {
+namespace {
+
+void log_request(std::string_view event, const RouteCall& call) {
+  spdlog::info("{} job={:?} client={}", event, call.subject, call.request.client_address);
+}
+
+ExportDirectory open_export_directory(const Json& body) {
+  const auto location = body.at("directory").get<std::string>();
+  if (!body.contains("claim"))
+    return ExportDirectory::claim_directory(location, body.value("overwrite", false));
+  try {
+    return ExportDirectory::adopt_claim(location, body["claim"]);
+  } catch (const Error& error) {
+    throw to_api_error(error);
+  }
+}
+
+// Names the options of `spec` that differ from those of `existing`, a status's specification without its
+// lists.
+std::string describe_differences(JobSpec spec, const JobSpec& existing) {
+  spec.mutable_input()->clear_manifest();
+  spec.mutable_input()->clear_excluded_accounts();
+  std::set<std::string> keys;
+  for (const Json& change : Json::diff(describe_job_spec(existing), describe_job_spec(spec))) {
+    const std::string path = change.at("path");
+    keys.insert(path.substr(1, path.find('/', 1) - 1));
+  }
+  return keys.empty() ? "manifest or excluded_accounts" : fmt::to_string(fmt::join(keys, ", "));
+}
+
+}  // namespace
+
+ServerResponse list_jobs(const RouteCall& call) {
+  const JobList list = call.context.client.list_jobs();
+  Json jobs = Json::array();
+  for (const JobStatus& status : list.jobs()) {
+    jobs.push_back(describe_job(status));
+    for (const char* key : {"finished_ranges", "partitions", "node_usage"}) jobs.back().erase(key);
+  }
+  return make_json_response({{"jobs", std::move(jobs)}});
+}
+
+ServerResponse submit_job(const RouteCall& call) {
+  const JobSpec spec = parse_job_spec(call.subject, parse_json_body(call.request));
+  log_request("submit_requested", call);
+  try {
+    return make_json_response(describe_job(call.context.client.submit_job(spec)));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    throw Error(ErrorCode::kConflict, "{} (in {}); delete it or use another name", error.what(),
+                describe_differences(spec, call.context.client.get_job_status(call.subject).spec()));
+  }
+}
+
+ServerResponse get_job(const RouteCall& call) {
+  const std::chrono::duration<double> wait(call.target.get_number("wait_seconds", kStatusWaitMax.count()));
+  return make_json_response(
+      describe_job(call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait))));
+}
+
+ServerResponse delete_job(const RouteCall& call) {
+  // A repeated request would delete one job after another.
+  if (call.subject == kLatestJobName) {
+    throw Error(ErrorCode::kInvalidInput, "a job is deleted by its name, not as '{}'", kLatestJobName);
+  }
+  log_request("delete_requested", call);
+  call.context.client.delete_job(call.subject);
+  return make_json_response({{"deleted", call.subject}});
+}
+
+ServerResponse cancel_job(const RouteCall& call) {
+  log_request("cancel_requested", call);
+  return make_json_response(describe_job(call.context.client.cancel_job(call.subject)));
+}
+
+ServerResponse resume_job(const RouteCall& call) {
+  log_request("resume_requested", call);
+  return make_json_response(describe_job(call.context.client.resume_job(call.subject)));
+}
+
+ServerResponse verify_job(const RouteCall& call) {
+  const bool reachable_only = call.target.get_flag("reachable_only");
+  const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
+  return make_json_response(verify_results(call.context.find_part_cluster(), snapshot, reachable_only));
+}
+
+ServerResponse export_job(const RouteCall& call) {
+  const Json body = parse_json_body(call.request);
+  const ExportFormat format = parse_export_format(body.value("format", "parquet"));
+  const bool reachable_only = body.value("reachable_only", false);
+  const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
+  const PartCluster cluster = call.context.find_part_cluster();
+  const ExportDirectory directory = open_export_directory(body);
+  spdlog::info("export_started job={:?} directory={:?} client={}", call.subject, directory.get_location(),
+               call.request.client_address);
+  try {
+    return make_json_response(export_results(cluster, snapshot, directory, format, reachable_only));
+  } catch (...) {
+    directory.discard_files();
+    throw;
+  }
+}
+
+}  // namespace roundtrip::routes

@@ -1,0 +1,196 @@
+#include "cli/client/api_client.h"
+
+#include <algorithm>
+
+#include "cli/termination.h"
+
+namespace roundtrip {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kConnectTimeout{3};
+// A paused node still accepts connections, so a node is probed before it gets a request with a long timeout.
+constexpr std::chrono::seconds kProbeTimeout{1};
+constexpr std::chrono::hours kBulkRequestTimeout{24};
+// No further node is tried after this time.
+constexpr std::chrono::seconds kFailoverTimeout{30};
+// One node may be cut off, but if a second one also answers `unavailable`, the cluster or the data is.
+constexpr unsigned kUnavailableReplyCountMax = 2;
+constexpr size_t kResponseBytesMax = size_t{2} << 30;
+constexpr size_t kStreamBufferBytes = size_t{256} << 10;
+
+struct Endpoint {
+  Address address;
+  bool is_https = false;
+};
+
+Endpoint parse_endpoint(std::string_view url) {
+  const bool is_https = url.starts_with("https://");
+  if (!is_https && !url.starts_with("http://")) {
+    throw Error(ErrorCode::kInvalidInput, "endpoint '{}' is not of the form http[s]://HOST:PORT", url);
+  }
+  std::string_view authority = url.substr(url.find("//") + 2);
+  if (authority.ends_with('/')) authority.remove_suffix(1);
+  const Address address = parse_address(authority);
+  if (!is_https && !is_loopback_host(address.host)) {
+    throw Error(ErrorCode::kInvalidInput, "endpoint '{}' is not on loopback, so it must use https", url);
+  }
+  return {address, is_https};
+}
+
+}  // namespace
+
+RequestTarget make_job_target(const std::string& job, const std::string& operation,
+                              QueryParameters parameters) {
+  RequestTarget target{{"v1", "jobs", job}, std::move(parameters)};
+  if (!operation.empty()) target.path_segments.push_back(operation);
+  return target;
+}
+
+ApiClient::ApiClient(ApiAccess access) : access_(std::move(access)) {
+  for (const std::string& url : access_.endpoints) {
+    if (!parse_endpoint(url).is_https || tls_context_) continue;
+    if (access_.ca_certificate_path.empty()) {
+      throw Error(ErrorCode::kInvalidInput, "endpoint '{}' needs --credentials DIR with the cluster's {}",
+                  url, kCaCertificateFileName);
+    }
+    tls_context_ = create_client_tls_context(access_.ca_certificate_path);
+  }
+}
+
+ApiAccess ApiClient::get_access() const {
+  ApiAccess access = access_;
+  std::ranges::rotate(access.endpoints, access.endpoints.begin() + static_cast<ptrdiff_t>(endpoint_index_));
+  return access;
+}
+
+void ApiClient::add_endpoint(const std::string& endpoint) {
+  const bool is_usable = endpoint.starts_with(tls_context_ ? "https://" : "http://");
+  if (is_usable && std::ranges::find(access_.endpoints, endpoint) == access_.endpoints.end()) {
+    access_.endpoints.push_back(endpoint);
+  }
+}
+
+std::unique_ptr<HttpClient> ApiClient::create_http_client(std::chrono::milliseconds connect_timeout) const {
+  const Endpoint endpoint = parse_endpoint(access_.endpoints[endpoint_index_]);
+  return std::make_unique<HttpClient>(
+      HttpClientOptions{endpoint.address, endpoint.is_https ? tls_context_ : nullptr, connect_timeout});
+}
+
+HttpClient& ApiClient::get_http_client() {
+  if (!http_client_) http_client_ = create_http_client(kConnectTimeout);
+  http_client_->ensure_connected();
+  has_connected_ = true;
+  return *http_client_;
+}
+
+void ApiClient::select_next_node() {
+  endpoint_index_ = (endpoint_index_ + 1) % access_.endpoints.size();
+  http_client_.reset();
+  is_node_confirmed_ = false;
+}
+
+NodeHealth ApiClient::probe_health() {
+  try {
+    HttpClient& client = get_http_client();
+    const unsigned status = client.send_request({.target = "/health", .timeout = kProbeTimeout}).status;
+    client.read_body(kResponseBytesMax);
+    return status == 200 ? NodeHealth::kReady : NodeHealth::kNotReady;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    return NodeHealth::kSilent;
+  }
+}
+
+HttpClientRequest ApiClient::make_request(const ApiCall& call) const {
+  HttpClientRequest request = {
+      .method = call.method,
+      .target = format_request_target(call.target),
+      .headers = {{"Authorization", "Bearer " + access_.token}, {"Content-Type", "application/json"}},
+      .body = call.body,
+      .timeout = call.is_bulk ? kBulkRequestTimeout : call.timeout};
+  if (!call.is_bulk) return request;
+  request.is_server_alive = [this, timeout = call.timeout, answer_time = Clock::now()]() mutable {
+    try {
+      // Any status shows that the node runs.
+      create_http_client(timeout)->send_request({.target = "/health", .timeout = timeout});
+      answer_time = Clock::now();
+      return true;
+    } catch (const Error&) {
+      // A busy node may refuse a connection.
+      return Clock::now() < answer_time + timeout;
+    }
+  };
+  return request;
+}
+
+// The first round over the nodes skips those that are not ready. The second tries every node, and so waits in
+// the server for an election that is under way.
+void ApiClient::send_call(const ApiCall& call,
+                          const std::function<void(const HttpResponseHeader&)>& receive) {
+  const size_t node_count = access_.endpoints.size();
+  Clock::time_point deadline = Clock::now() + kFailoverTimeout;
+  ApiError failure(ApiErrorKind::kUnavailable, "no node is ready");
+  unsigned unavailable_reply_count = 0;
+  sent_count_ = 0;
+  for (size_t attempt = node_count == 1 ? 1 : 0; attempt < 2 * node_count; ++attempt, select_next_node()) {
+    throw_if_terminated();
+    if (Clock::now() > deadline || unavailable_reply_count == kUnavailableReplyCountMax) break;
+    if (sent_count_ > 0 && !call.is_repeatable) break;
+    if (attempt < node_count && !is_node_confirmed_ && probe_health() != NodeHealth::kReady) continue;
+    try {
+      HttpClient& client = get_http_client();
+      ++sent_count_;
+      const HttpResponseHeader header = client.send_request(make_request(call));
+      is_node_confirmed_ = true;
+      if (header.status != 200) throw parse_error_json(header.status, client.read_body(kResponseBytesMax));
+      receive(header);
+      return;
+    } catch (const ApiError& error) {
+      if (error.get_kind() != ApiErrorKind::kUnavailable) throw;
+      failure = error;
+      ++unavailable_reply_count;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      // The first node may have worked for any time before it fell silent.
+      if (call.is_bulk && sent_count_ == 1) deadline = std::max(deadline, Clock::now() + kFailoverTimeout);
+      if (unavailable_reply_count == 0)
+        failure = {ApiErrorKind::kUnavailable, "the cluster does not answer: {}", error.what()};
+    }
+  }
+  throw ApiError(failure);
+}
+
+std::string ApiClient::fetch_body(const ApiCall& call) {
+  std::string body;
+  send_call(call, [&](const HttpResponseHeader&) { body = http_client_->read_body(kResponseBytesMax); });
+  return body;
+}
+
+Json ApiClient::fetch_json(const ApiCall& call) { return Json::parse(fetch_body(call)); }
+
+void ApiClient::stream_lines(const ApiCall& call, const std::function<void(const HttpHeaders&)>& on_header,
+                             const std::function<void(std::string_view)>& on_lines) {
+  send_call(call, [&](const HttpResponseHeader& header) { on_header(header.headers); });
+  // The last line is held back until more follows, because in a stream that breaks off it is the error.
+  std::string pending;
+  std::vector<char> buffer(kStreamBufferBytes);
+  while (true) {
+    size_t size = 0;
+    try {
+      size = http_client_->read_body_part(buffer);
+    } catch (const Error& error) {
+      if (pending.starts_with("{\"error\":")) throw parse_error_json(0, pending);
+      throw Error(error.get_code(), "the stream broke off, so the output is incomplete: {}", error.what());
+    }
+    if (size == 0) break;
+    pending.append(buffer.data(), size);
+    const size_t whole_size = std::string_view(pending).substr(0, pending.size() - 1).rfind('\n') + 1;
+    on_lines(std::string_view(pending).substr(0, whole_size));
+    pending.erase(0, whole_size);
+  }
+  on_lines(pending);
+}
+
+}  // namespace roundtrip

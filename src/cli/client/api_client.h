@@ -1,0 +1,82 @@
+// A client of the HTTP API that fails over among nodes. It keeps to one node while that answers.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "api/protocol/api_error.h"
+#include "api/protocol/json.h"
+#include "api/protocol/url.h"
+#include "net/credentials.h"
+#include "net/http_client.h"
+
+namespace roundtrip {
+
+struct ApiAccess {
+  std::vector<std::string> endpoints;  // http:// or https:// URLs, in the order to try them
+  std::string token;
+  std::filesystem::path ca_certificate_path;  // required for https
+};
+
+struct ApiCall {
+  std::string method = "GET";
+  RequestTarget target;
+  std::string body;
+  // For each wait on one node. The default exceeds the time for which a node waits for a coordinator.
+  std::chrono::milliseconds timeout{20'000};
+  // If false, the request goes to no other node once one may have received it.
+  bool is_repeatable = true;
+  // For a request that the node answers only after it has read all of a job's results. `timeout` then bounds
+  // the health probes that are sent meanwhile.
+  bool is_bulk = false;
+};
+
+// /v1/jobs/JOB, or /v1/jobs/JOB/OPERATION.
+RequestTarget make_job_target(const std::string& job, const std::string& operation = {},
+                              QueryParameters parameters = {});
+
+enum class NodeHealth : uint8_t { kSilent, kNotReady, kReady };
+
+// Not thread-safe. An error response is thrown as ApiError; if no node answers, the error is kUnavailable.
+class ApiClient {
+ public:
+  // Throws kInvalidInput for a malformed URL, and for one that would send the token in clear off this
+  // machine.
+  explicit ApiClient(ApiAccess access);
+
+  std::string fetch_body(const ApiCall& call);
+  Json fetch_json(const ApiCall& call);
+  // Passes whole lines to `on_lines`. A stream that breaks off is not repeated; its error is thrown.
+  void stream_lines(const ApiCall& call, const std::function<void(const HttpHeaders&)>& on_header,
+                    const std::function<void(std::string_view)>& on_lines);
+  // Asks the current node.
+  NodeHealth probe_health();
+
+  // With the current node first.
+  ApiAccess get_access() const;
+  void add_endpoint(const std::string& endpoint);
+  // Whether any node has ever accepted a connection.
+  bool has_connected() const { return has_connected_; }
+  // Whether the last call was sent to more than one node.
+  bool was_repeated() const { return sent_count_ > 1; }
+
+ private:
+  std::unique_ptr<HttpClient> create_http_client(std::chrono::milliseconds connect_timeout) const;
+  HttpClient& get_http_client();
+  HttpClientRequest make_request(const ApiCall& call) const;
+  void select_next_node();
+  // Returns once a node has answered with status 200 and `receive` has returned.
+  void send_call(const ApiCall& call, const std::function<void(const HttpResponseHeader&)>& receive);
+
+  ApiAccess access_;
+  std::shared_ptr<ssl_ctx_st> tls_context_;
+  size_t endpoint_index_ = 0;
+  std::unique_ptr<HttpClient> http_client_;
+  bool is_node_confirmed_ = false;
+  bool has_connected_ = false;
+  unsigned sent_count_ = 0;
+};
+
+}  // namespace roundtrip

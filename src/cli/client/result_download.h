@@ -1,0 +1,42 @@
+// Reads of a job's results that take more than one request.
+#pragma once
+
+#include <mutex>
+
+#include "cli/client/api_client.h"
+#include "cluster/status.pb.h"
+#include "storage/blob_access.h"
+
+namespace roundtrip {
+
+ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool reachable_only);
+
+// Reads a job's segments and component table through the API. Each read fails over by itself, so a long
+// download survives the node that it began with.
+class ApiBlobSource : public BlobSource {
+ public:
+  ApiBlobSource(ApiAccess access, std::string job) : access_(std::move(access)), job_(std::move(job)) {}
+
+  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override;
+
+ private:
+  ApiClient take_client();
+
+  ApiAccess access_;
+  std::string job_;
+  std::mutex mutex_;
+  std::vector<ApiClient> idle_clients_;
+};
+
+struct ExportOptions {
+  std::string directory;
+  std::string format = "parquet";
+  bool overwrite = false;
+  bool reachable_only = false;
+};
+
+// Lets the nodes write the files if they see the same directory as this process, and otherwise downloads the
+// results and writes them here. Returns the manifest.
+Json export_job(ApiClient& client, const std::string& job, const ExportOptions& options);
+
+}  // namespace roundtrip

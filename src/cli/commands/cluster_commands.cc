@@ -1,0 +1,162 @@
+// The commands `cluster ...` and `credentials create`.
+#include <thread>
+
+#include "cli/commands/command.h"
+#include "cli/files.h"
+#include "cli/output.h"
+#include "cluster/node_options.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr unsigned kThreadCountMax = 1024;
+constexpr std::chrono::milliseconds kDecommissionPollInterval{500};
+
+std::string require_data_directory(const Invocation& invocation) {
+  std::string directory = apply_environment(invocation.connection).data_directory;
+  if (directory.empty()) throw Error(ErrorCode::kInvalidInput, "--data-dir is required");
+  return directory;
+}
+
+Json describe_cluster(const ConnectionOptions& connection) {
+  ApiClient client = connect_client(connection);
+  const std::string directory = apply_environment(connection).data_directory;
+  if (const auto layout = directory.empty() ? std::nullopt : read_cluster_layout(directory)) {
+    return describe_local_cluster(*layout, client.get_access());
+  }
+  return client.fetch_json({.target = {{"v1", "cluster"}}});
+}
+
+struct StartCommand {
+  LaunchOptions options;
+
+  void add_options(CLI::App& app) { add_launch_options(app, options); }
+
+  ExitCode run(const Invocation& invocation) const {
+    const std::string directory = require_data_directory(invocation);
+    start_local_cluster(directory, options);
+    const ClusterLayout layout = read_cluster_layout(directory).value();
+    print_message("The cluster is ready: --nodes {} --threads {} --node-memory {}MiB", layout.node_count,
+                  layout.resources.thread_count, layout.resources.memory_bytes >> 20);
+    print_message("Status page: {}/ (token in {})", layout.get_endpoint(0),
+                  (layout.get_credentials_directory() / kReadOnlyTokenFileName).string());
+    if (invocation.json) write_json(describe_cluster({directory}));
+    return ExitCode::kSuccess;
+  }
+};
+
+struct StatusCommand {
+  void add_options(CLI::App& /*app*/) {}
+
+  ExitCode run(const Invocation& invocation) const {
+    write_json(describe_cluster(invocation.connection));
+    return ExitCode::kSuccess;
+  }
+};
+
+struct StopCommand {
+  void add_options(CLI::App& /*app*/) {}
+
+  ExitCode run(const Invocation& invocation) const {
+    const std::string directory = require_data_directory(invocation);
+    const std::optional<ClusterLayout> layout = read_cluster_layout(directory);
+    const size_t stopped_count = stop_local_cluster(directory);
+    if (!layout && stopped_count == 0) throw_no_cluster(directory);
+    print_message("Stopped {} nodes.", stopped_count);
+    if (invocation.json) write_json(describe_local_cluster(layout.value_or(ClusterLayout()), {}));
+    return ExitCode::kSuccess;
+  }
+};
+
+struct DecommissionCommand {
+  std::string node_id;
+  bool should_wait = false;
+
+  void add_options(CLI::App& app) {
+    app.add_option("NODE", node_id, "The node's id in `cluster status`")->required();
+    app.add_flag("--wait", should_wait, "Return when the node may be turned off");
+  }
+
+  ExitCode run(const Invocation& invocation) const {
+    ApiClient client = connect_client(invocation.connection);
+    const ApiCall call = {.method = "POST", .target = {{"v1", "nodes", node_id, "decommission"}}};
+    Json node = client.fetch_json(call);
+    for (; should_wait && node.at("state") != "decommissioned"; node = client.fetch_json(call)) {
+      std::this_thread::sleep_for(kDecommissionPollInterval);
+    }
+    print_message("Node {} is {}.", node_id, node.value("state", ""));
+    if (invocation.json) write_json(node);
+    return ExitCode::kSuccess;
+  }
+};
+
+struct CreateCredentialsCommand {
+  std::string directory;
+
+  void add_options(CLI::App& app) {
+    app.add_option("DIR", directory, "A new or empty directory")->required();
+  }
+
+  ExitCode run(const Invocation& invocation) const {
+    const std::string location = make_absolute_location(directory);
+    create_credentials(location);
+    print_message("Copy {} to every node. A client needs only {} and one of {} and {}.", location,
+                  kCaCertificateFileName, kOperatorTokenFileName, kReadOnlyTokenFileName);
+    if (invocation.json) write_json({{"credentials", location}});
+    return ExitCode::kSuccess;
+  }
+};
+
+CLI::Option* add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes, uint64_t bytes_min,
+                             const std::string& description) {
+  const auto check_minimum = [bytes_min](const std::string& text) {
+    return std::stoull(text) >= bytes_min
+               ? ""
+               : fmt::format("{} bytes is below the minimum of {}", text, format_size(bytes_min));
+  };
+  return app.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(true))
+      ->check(check_minimum)
+      ->option_text("SIZE");
+}
+
+}  // namespace
+
+void add_resource_options(CLI::App& app, NodeResources& resources) {
+  app.add_option("--threads", resources.thread_count,
+                 "Computing threads per node; by default, its share of the cores")
+      ->check(CLI::Range(1U, kThreadCountMax))
+      ->option_text("T");
+  add_size_option(app, "--node-memory", resources.memory_bytes, kNodeMemoryBytesMin,
+                  "Peak resident memory per node, such as 512MiB; by default, its share of half the memory");
+  add_size_option(app, "--node-disk", resources.disk_bytes, 1,
+                  "Stored bytes per node; by default, the free space");
+  app.add_option("--etcd", resources.etcd_path,
+                 "The etcd program; by default, the bundled one or that on PATH")
+      ->check(CLI::ExistingFile)
+      ->transform(make_absolute_location)
+      ->option_text("FILE");
+}
+
+void add_launch_options(CLI::App& app, LaunchOptions& options) {
+  app.add_option("--nodes", options.node_count, "Node processes; 4 by default")
+      ->check(CLI::Range(1U, kLocalNodeCountMax))
+      ->option_text("N");
+  add_resource_options(app, options.resources);
+}
+
+void add_cluster_commands(CLI::App& app, Invocation& invocation) {
+  CLI::App& cluster = add_subcommand(app, invocation, "cluster", "Start, inspect, shrink or stop a cluster");
+  add_command<StartCommand>(cluster, invocation, "start",
+                            "Start a local cluster, or those of its nodes that are down");
+  add_command<StatusCommand>(cluster, invocation, "status", "Print the nodes as JSON");
+  add_command<StopCommand>(cluster, invocation, "stop", "Stop a local cluster and keep its data");
+  add_command<DecommissionCommand>(cluster, invocation, "decommission",
+                                   "Move a node's data to the other nodes");
+  CLI::App& credentials =
+      add_subcommand(app, invocation, "credentials", "Make the secrets of a real cluster");
+  add_command<CreateCredentialsCommand>(credentials, invocation, "create",
+                                        "Write certificates and tokens to DIR");
+}
+
+}  // namespace roundtrip

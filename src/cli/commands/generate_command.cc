@@ -1,0 +1,59 @@
+// The command `generate`.
+#include "cli/commands/command.h"
+#include "cli/output.h"
+#include "generator/generator.h"
+
+namespace roundtrip {
+namespace {
+
+struct GenerateCommand {
+  std::string directory;
+  GeneratorOptions options;
+  std::string id_format = "integer";
+  std::string file_format = "csv";
+
+  void add_options(CLI::App& app) {
+    app.add_option("DIR,-o,--output", directory, "Directory for the part files")->required();
+    app.option_defaults()->always_capture_default();
+    GraphModelOptions& graph = options.graph;
+    app.add_option("--seed", graph.seed, "The same options and seed give the same files");
+    app.add_option("--vertices", graph.vertex_count, "Accounts to draw from");
+    app.add_option("--edges", graph.edge_count, "Transfers, without those of the hub");
+    app.add_option("--exponent", graph.exponent, "Of the degree distribution; above 2");
+    app.add_option("--correlation", graph.correlation,
+                   "From 0 to 1: how far large senders are large receivers");
+    app.add_option("--reciprocity", graph.reciprocity,
+                   "From 0 to 1: the share of transfers that are returned");
+    app.add_option("--hub-out-degree", graph.hub_out_degree, "Transfers from one further account");
+    app.add_option("--hub-in-degree", graph.hub_in_degree, "Transfers to that account");
+    app.add_option("--id-format", id_format)->check(CLI::IsMember({"integer", "iban"}));
+    app.add_option("--format", file_format)->check(CLI::IsMember({"csv", "parquet"}));
+    app.add_option("--parts", options.part_count, "Number of files");
+    app.add_option("--first-part", options.first_part, "With --part-stride, writes one machine's share");
+    app.add_option("--part-stride", options.part_stride, "Write only every N-th part");
+    app.add_option("--threads", options.thread_count, "0 uses every core");
+  }
+
+  ExitCode run(const Invocation& invocation) {
+    options.id_format = id_format == "iban" ? GeneratedIdFormat::kIban : GeneratedIdFormat::kInteger;
+    options.file_format =
+        file_format == "parquet" ? GeneratedFileFormat::kParquet : GeneratedFileFormat::kCsv;
+    const GeneratorSummary summary = generate_graph(options, directory);
+    print_message("Wrote {} transfers ({}) in {} files to {}", format_count(summary.row_count),
+                  format_size(summary.file_bytes), summary.file_count, directory);
+    if (invocation.json) {
+      write_json({{"file_count", summary.file_count},
+                  {"row_count", summary.row_count},
+                  {"file_bytes", summary.file_bytes}});
+    }
+    return ExitCode::kSuccess;
+  }
+};
+
+}  // namespace
+
+void add_generate_command(CLI::App& app, Invocation& invocation) {
+  add_command<GenerateCommand>(app, invocation, "generate", "Write a seeded power-law graph");
+}
+
+}  // namespace roundtrip

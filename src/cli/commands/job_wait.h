@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/client/api_client.h"
+
+namespace roundtrip {
+
+// Returns the status once the job is complete, failed or cancelled, or after `timeout_seconds` if that is
+// positive. Shows progress on stderr: a bar on a terminal, and otherwise a line per change. It outlasts the
+// failure of any node and an election, and throws kUnavailable only if the cluster gives no answer for
+// minutes, or if no node accepts the first connection.
+Json wait_for_job(ApiClient& client, std::string job, double timeout_seconds);
+
+}  // namespace roundtrip

@@ -1,0 +1,135 @@
+// The command `node`.
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "api/server/api_server.h"
+#include "cli/commands/command.h"
+#include "cli/machine.h"
+#include "cli/termination.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr uint16_t kDefaultPeerPort = 7400;
+
+// Parses HOST or HOST:PORT.
+Address parse_host_or_address(const std::string& text, uint16_t default_port) {
+  const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
+  return parse_address(has_port ? text : fmt::format("{}:{}", text, default_port));
+}
+
+struct NodeCommand {
+  std::string listen_address = "127.0.0.1";
+  std::string advertised_address;
+  std::vector<std::string> seeds;
+  std::vector<std::string> etcd_endpoints;
+  uint16_t api_port = 0;
+  NodeResources resources;
+  std::vector<unsigned> cores;
+  std::string machine;
+  bool is_single_copy = false;
+  unsigned scrub_period_seconds = 0;
+  pid_t parent_pid = 0;
+  std::string log_level = "info";
+
+  void add_options(CLI::App& app) {
+    app.add_option("--seeds", seeds, "The three or five nodes that run etcd, in the same order on every node")
+        ->required()
+        ->delimiter(',')
+        ->option_text("HOST[:PORT],...");
+    app.add_option("--listen", listen_address,
+                   "Peer address; 127.0.0.1:7400 by default. Off loopback, all traffic uses TLS")
+        ->option_text("HOST[:PORT]");
+    app.add_option("--advertise", advertised_address, "The address at which others reach this node")
+        ->option_text("HOST[:PORT]");
+    app.add_option("--api-port", api_port, "Port of the HTTP API; the peer port + 1 by default")
+        ->option_text("PORT");
+    add_resource_options(app, resources);
+    app.add_option("--cores", cores, "Run the workers and the peer traffic only on these cores")
+        ->delimiter(',')
+        ->option_text("CORE,...");
+    app.add_option("--etcd-endpoints", etcd_endpoints,
+                   "Use this etcd cluster instead of running one on the seeds")
+        ->delimiter(',')
+        ->option_text("URL,...");
+    app.add_option("--machine", machine, "Failure domain: the copies of a blob go to different ones")
+        ->option_text("NAME");
+    app.add_flag("--single-copy", is_single_copy, "For a cluster of one node: commit results with one copy");
+    app.add_option("--scrub-period", scrub_period_seconds,
+                   "Verify each stored copy this often; 6 hours by default")
+        ->check(CLI::PositiveNumber)
+        ->option_text("SECONDS");
+    app.add_option("--log-level", log_level, "debug, info (default), warning or error")
+        ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+        ->option_text("LEVEL");
+    app.add_option("--exit-with-parent", parent_pid)->group("");
+  }
+
+  NodeOptions make_options(const ConnectionOptions& connection) const {
+    if (connection.data_directory.empty()) throw Error(ErrorCode::kInvalidInput, "--data-dir is required");
+    if (connection.credentials_directory.empty()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--credentials is required: run `roundtrip credentials create DIR` once, and copy DIR to "
+                  "every node");
+    }
+    NodeOptions options;
+    options.data_directory = std::filesystem::absolute(connection.data_directory);
+    options.listen_address = parse_host_or_address(listen_address, kDefaultPeerPort);
+    const uint16_t port = options.listen_address.port;
+    if (!advertised_address.empty())
+      options.advertised_address = parse_host_or_address(advertised_address, port);
+    // With one or two seeds, a node supervises several of the three members.
+    for (size_t index = 0; index < std::max<size_t>(seeds.size(), kLocalMetadataMemberCount); ++index) {
+      options.seeds.push_back(format_address(parse_host_or_address(seeds[index % seeds.size()], port)));
+    }
+    options.credentials = load_credentials(std::filesystem::absolute(connection.credentials_directory));
+    options.api_port = api_port > 0 ? api_port : port + 1;
+    options.api_scheme = is_loopback_host(options.listen_address.host) ? "http" : "https";
+    options.thread_count = resources.thread_count > 0 ? resources.thread_count : get_usable_core_count();
+    options.memory_bytes = resources.memory_bytes > 0
+                               ? resources.memory_bytes
+                               : std::max(kNodeMemoryBytesMin, get_usable_memory_bytes() / 2);
+    if (resources.disk_bytes > 0) options.disk_bytes = resources.disk_bytes;
+    if (!resources.etcd_path.empty()) options.etcd_path = resources.etcd_path;
+    if (scrub_period_seconds > 0) options.scrub_period = std::chrono::seconds(scrub_period_seconds);
+    if (is_single_copy) options.copy_count = 1;
+    options.etcd_endpoints = etcd_endpoints;
+    options.cores = cores;
+    options.machine = machine;
+    return options;
+  }
+
+  ExitCode run(const Invocation& invocation) const {
+    if (parent_pid != 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      if (getppid() != parent_pid)
+        throw Error(ErrorCode::kAborted, "the parent process {} has exited", parent_pid);
+    }
+    spdlog::set_level(spdlog::level::from_str(log_level));
+    intercept_termination_signals();
+    const NodeOptions options = make_options(invocation.connection);
+    Node node(options);
+    const ApiServer server(node, {options.listen_address.host, options.api_port});
+    const std::string& endpoint = node.get_info().api_endpoint();
+    try {
+      record_node_access(options.data_directory, endpoint, invocation.connection.credentials_directory);
+    } catch (const Error& error) {
+      // A node with a full disk must still start: it serves the data that it holds.
+      spdlog::warn("node_access_not_recorded error={:?}", error.what());
+    }
+    spdlog::info("api_listening endpoint={} version={}", endpoint, ROUNDTRIP_VERSION);
+    spdlog::info("node_stopping signal={}", wait_for_termination_signal());
+    return ExitCode::kSuccess;
+  }
+};
+
+}  // namespace
+
+void add_node_command(CLI::App& app, Invocation& invocation) {
+  add_command<NodeCommand>(app, invocation, "node", "Run one node of a real cluster in the foreground");
+}
+
+}  // namespace roundtrip
