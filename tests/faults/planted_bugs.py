@@ -29,7 +29,7 @@ PLANTED_BUGS = {
         "P2",
         [
             ("cluster/node/node_services.cc", "{.copy_count = options.copy_count,", "{.copy_count = 1,"),
-            ("cluster/coordinator/attempt.cc", "replicas.size() < copy_count", "replicas.empty()"),
+            ("cluster/coordinator/steps/attempt.cc", "replicas.size() < copy_count", "replicas.empty()"),
         ],
     ),
     "commit_without_fencing": PlantedBug(

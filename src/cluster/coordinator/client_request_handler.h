@@ -4,8 +4,8 @@
 
 #include <functional>
 #include <vector>
-#include "cluster/coordinator/job_runner.h"
-#include "cluster/coordinator/repair.h"
+#include "cluster/coordinator/maintenance/repair.h"
+#include "cluster/coordinator/steps/job_runner.h"
 
 namespace roundtrip {
 

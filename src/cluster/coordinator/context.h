@@ -5,11 +5,11 @@
 #include <set>
 #include <string>
 
-#include "cluster/coordinator/blob_catalog.h"
 #include "cluster/coordinator/environment.h"
-#include "cluster/coordinator/job_store.h"
-#include "cluster/coordinator/membership.h"
-#include "cluster/coordinator/slow_node_detector.h"
+#include "cluster/coordinator/state/blob_catalog.h"
+#include "cluster/coordinator/state/job_store.h"
+#include "cluster/coordinator/state/membership.h"
+#include "cluster/coordinator/state/slow_node_detector.h"
 
 namespace roundtrip {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/coordinator/partition_assigner.h"
+#include "cluster/coordinator/steps/partition_assigner.h"
 
 namespace roundtrip {
 namespace {

@@ -6,11 +6,11 @@
 
 #include <set>
 #include "cluster/coordinator/client_request_handler.h"
-#include "cluster/coordinator/garbage_collector.h"
-#include "cluster/coordinator/job_runner.h"
-#include "cluster/coordinator/manifest_keeper.h"
-#include "cluster/coordinator/name_releaser.h"
-#include "cluster/coordinator/repair.h"
+#include "cluster/coordinator/maintenance/garbage_collector.h"
+#include "cluster/coordinator/maintenance/manifest_keeper.h"
+#include "cluster/coordinator/maintenance/name_releaser.h"
+#include "cluster/coordinator/maintenance/repair.h"
+#include "cluster/coordinator/steps/job_runner.h"
 
 namespace roundtrip {
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/coordinator/phase_plans.h"
+#include "cluster/coordinator/steps/phase_plans.h"
 #include "ingest/input_warnings.h"
 
 namespace roundtrip {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "api/protocol/status_json.h"
-#include "cluster/coordinator/task_ledger.h"
+#include "cluster/coordinator/state/task_ledger.h"
 
 namespace roundtrip {
 namespace {

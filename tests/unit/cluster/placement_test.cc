@@ -1,9 +1,9 @@
-#include "cluster/coordinator/placement.h"
+#include "cluster/coordinator/planning/placement.h"
 
 #include <gmock/gmock.h>
 
-#include "cluster/coordinator/blob_catalog.h"
-#include "cluster/coordinator/replica_balancer.h"
+#include "cluster/coordinator/planning/replica_balancer.h"
+#include "cluster/coordinator/state/blob_catalog.h"
 
 namespace roundtrip {
 namespace {

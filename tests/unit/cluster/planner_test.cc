@@ -1,4 +1,4 @@
-#include "cluster/coordinator/planner.h"
+#include "cluster/coordinator/planning/planner.h"
 
 #include <gmock/gmock.h>
 

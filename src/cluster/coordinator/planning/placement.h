@@ -1,0 +1,54 @@
+// Chooses the nodes for workers and for the copies of blobs.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/planning/planner.h"
+#include "cluster/coordinator/state/membership.h"
+
+namespace roundtrip {
+
+// A snapshot of the nodes that get work, in the ring order of Membership::list_work_nodes.
+class Placement {
+ public:
+  Placement(const Membership& membership, unsigned copy_count);
+
+  const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
+  ClusterShape get_shape() const;
+  // Empty if the usable nodes can store the required copies; otherwise the reason why not.
+  std::string find_copy_shortage() const;
+
+  // One node per worker, spread by the nodes' slots. Worker i runs on one of preferred_nodes[i] if that keeps
+  // the load even.
+  std::vector<NodeIndex> place_workers(std::span<const std::vector<NodeIndex>> preferred_nodes) const;
+
+  // The candidates for the copies of a blob that `writer` creates: itself, then other nodes, all on different
+  // machines if the cluster has several. Where possible no two of them share an element of
+  // partitions_by_node, so that the loss of one partition's replicas leaves a copy.
+  std::vector<std::string> place_copies(NodeIndex writer,
+                                        std::span<const std::vector<uint32_t>> partitions_by_node = {}) const;
+
+  // The candidates for the copies of a piece. Of the first `host_count` nodes of the ring, node i is to serve
+  // partition i % partition_count. A partition's pieces are spread over all of its hosts, starting with node
+  // `piece_index`, so that every host both sends and receives while they load the rest from each other.
+  std::vector<std::string> place_piece(uint32_t piece_index, uint32_t piece_count, uint32_t partition_count,
+                                       uint32_t host_count) const;
+  // Orders workers by going round the ring, so that worker i, which builds piece i, also stores it.
+  std::vector<NodeIndex> sort_workers(std::span<const NodeIndex> worker_nodes) const;
+
+ private:
+  bool can_store_together(NodeIndex left, NodeIndex right) const;
+
+  const Membership& membership_;
+  unsigned copy_count_;
+  bool has_several_machines_;
+  std::vector<NodeIndex> nodes_;
+  std::vector<size_t> position_by_node_;
+};
+
+// Whether the node's disk has room for `bytes` and then some.
+bool has_disk_space(const Member& member, uint64_t bytes = 0);
+
+}  // namespace roundtrip

@@ -1,0 +1,92 @@
+// Which blobs are committed, and which nodes have a copy of which blob. The first follows from the job
+// records. The second is soft state: the nodes' inventories, plus the replicas that a writer listed until
+// their inventories can have caught up.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/state/membership.h"
+
+namespace roundtrip {
+
+enum class BlobKind : uint8_t { kUncommitted, kCheckpoint, kComponentTable, kPiece, kSegment, kManifest };
+
+struct CatalogEntry {
+  struct Copy {
+    NodeIndex node;
+    bool is_in_inventory;
+  };
+
+  BlobKind kind = BlobKind::kUncommitted;
+  uint32_t partition_index = 0;  // of a piece
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  std::vector<Copy> copies;
+  // Nodes that dropped their copy of a committed blob. The intact parts of damaged copies still serve reads.
+  std::vector<NodeIndex> former_holders;
+
+  bool has_copy(NodeIndex node) const;
+};
+
+// The parts of "JOB_ID/ATTEMPT_ID/NAME", where an attempt ID is "eEPOCH-COUNTER-CLUSTER_ID". Epochs start
+// again when the metadata is lost, but the cluster ID then changes.
+struct BlobId {
+  std::string job_id;
+  std::string attempt_id;
+  std::string name;
+  uint64_t epoch = 0;
+};
+std::optional<BlobId> try_parse_blob_id(const std::string& id);
+std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter);
+
+class BlobCatalog {
+ public:
+  explicit BlobCatalog(Membership& membership) : membership_(membership) {}
+
+  void commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index = 0);
+  // Makes a committed blob garbage.
+  void release_blob(const std::string& id);
+  void release_job_blobs(const std::string& job_id);
+  // Records a copy that `node` has just synced.
+  void add_copy(const std::string& id, NodeIndex node);
+  void forget_former_holders(const std::string& id);
+  // Call it for every heartbeat, in order.
+  void apply_inventory(NodeIndex node, const InventoryUpdate& update);
+
+  const std::map<std::string, CatalogEntry>& get_entries() const { return entries_; }
+  // The blobs that have a copy and are not committed.
+  const std::set<std::string>& get_uncommitted_ids() const { return uncommitted_ids_; }
+  // Changes whenever a committed blob is added or loses a copy.
+  uint64_t get_version() const { return version_; }
+
+  // The nodes that are up and have a copy.
+  std::vector<NodeIndex> list_live_holders(const std::string& id) const;
+  bool is_reachable(const BlobRef& blob) const { return !list_live_holders(blob.id()).empty(); }
+  // Replaces the replicas with the live holders or, if there is none, with the nodes that last had a copy.
+  // Returns whether the blob is reachable.
+  bool refresh_replicas(BlobRef& blob) const;
+  // Lists every known holder in `blob`, also those that are down.
+  void list_all_replicas(BlobRef& blob) const;
+
+ private:
+  // Listed copies that the node's next inventory update, or the one after it, has to confirm.
+  struct UnconfirmedCopies {
+    std::vector<std::string> recent_ids;
+    std::vector<std::string> due_ids;
+  };
+
+  void remove_copy(const std::string& id, NodeIndex node);
+
+  Membership& membership_;
+  std::map<std::string, CatalogEntry> entries_;
+  std::set<std::string> uncommitted_ids_;
+  // The keys of `entries_` of which each node has a copy.
+  std::map<NodeIndex, std::set<std::string_view>> ids_by_node_;
+  std::map<NodeIndex, UnconfirmedCopies> unconfirmed_by_node_;
+  uint64_t version_ = 1;
+};
+
+}  // namespace roundtrip

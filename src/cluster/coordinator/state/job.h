@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "cluster/coordinator/state/blob_catalog.h"
+#include "cluster/coordinator/state/task_ledger.h"
+
+namespace roundtrip {
+
+// Why a running job makes no progress. It is not stored, and ends by itself with its cause.
+struct Stall {
+  ErrorCode code = ErrorCode::kUnavailable;
+  std::string reason;
+  std::set<uint32_t> missing_partitions;
+  std::set<std::string> missing_nodes;
+};
+
+// A stall that names the nodes that are down.
+Stall make_node_stall(const Membership& membership, ErrorCode code, std::string reason);
+
+// What is still to come of a running search.
+struct SearchForecast {
+  uint64_t cycle_count = 0;
+  uint64_t segment_bytes = 0;  // of one copy
+  double seconds = 0;
+  bool is_measured = false;  // false while the figures come from a model of the degrees
+};
+
+struct Job {
+  // Stored. Only JobStore changes the last two.
+  JobRecord record;
+  JobCheckpoint checkpoint;
+  TaskLedger ledger;
+
+  // Known only to the coordinator that runs the job.
+  bool is_submit_pending = false;  // blobs of a job without a durable record could never be collected
+  bool is_running = false;
+  std::optional<Stall> stall;
+  double phase_progress = 0;
+  SearchForecast forecast;
+  std::map<std::string, NodeUsage> usage_by_node;
+  std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
+  // Only in the copy of a job whose phases run again: they must repeat this one's shard count and layout.
+  const JobCheckpoint* original_checkpoint = nullptr;
+
+  const std::string& get_id() const { return record.job_id(); }
+  const JobSpec& get_spec() const { return checkpoint.spec(); }
+  const GraphLayout& get_layout() const { return checkpoint.partition().layout(); }
+  PhaseCost& get_phase_cost();
+  uint32_t get_partition_index(const PieceRecord& piece) const {
+    return piece.index() % get_layout().partition_count();
+  }
+};
+
+using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint32_t partition_index)>;
+
+// The blobs of ingest and of the SCC phase that only the next phases read.
+void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
+// The blobs of ingest, SCC and partition that `checkpoint` has not superseded.
+void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
+// The component table, the pieces and the segments, as far as they are committed.
+void visit_result_blobs(const Job& job, const BlobVisitor& visit);
+
+// Describes the blobs that have no copy on a node that is up.
+class MissingBlobs {
+ public:
+  explicit MissingBlobs(const BlobCatalog& catalog) : catalog_(catalog) {}
+
+  // Has the signature of a BlobVisitor.
+  void operator()(const BlobRef& blob, BlobKind kind, uint32_t partition_index);
+  // Nothing if every blob is reachable.
+  std::optional<Stall> make_stall() const;
+
+ private:
+  const BlobCatalog& catalog_;
+  Stall stall_;
+  std::vector<std::string> other_blob_ids_;
+};
+
+}  // namespace roundtrip

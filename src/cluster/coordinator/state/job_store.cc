@@ -1,0 +1,329 @@
+#include "cluster/coordinator/state/job_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/cluster_client.h"
+#include "cluster/coordinator/state/stored_record.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// A record keeps the first version unless its checkpoint is replaced, which that version cannot express.
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
+constexpr std::string_view kManifestMagic = "roundtrip manifest";
+constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
+constexpr size_t kReasonBytesMax = 4096;
+
+std::string get_record_key(const std::string& job_id) {
+  return fmt::format("{}{}/record", kJobKeyPrefix, job_id);
+}
+std::string get_data_prefix(const std::string& job_id) {
+  return fmt::format("{}{}/data/", kJobKeyPrefix, job_id);
+}
+std::string get_chunk_key(const std::string& job_id, uint32_t index) {
+  return fmt::format("{}chunk/{:08x}", get_data_prefix(job_id), index);
+}
+std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
+
+bool has_known_format(const JobRecord& record) {
+  return record.format_version() >= kFormatVersion &&
+         record.format_version() <= kReplacedCheckpointFormatVersion;
+}
+
+void check_format_version(const JobRecord& record) {
+  if (!has_known_format(record)) {
+    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
+                record.job_id(), record.format_version(), kFormatVersion, kReplacedCheckpointFormatVersion);
+  }
+}
+
+JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord& record) {
+  std::string bytes;
+  for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index) {
+    const std::string key = get_chunk_key(record.job_id(), index);
+    const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
+    if (entry == entries.end() || entry->key != key) {
+      throw Error(ErrorCode::kCorrupt, "the metadata at {} is missing", key);
+    }
+    bytes += entry->value;
+  }
+  return parse_record<JobCheckpoint>(get_data_prefix(record.job_id()), bytes);
+}
+
+}  // namespace
+
+void JobStore::load_jobs(std::span<const KeyValue> entries) {
+  for (const KeyValue& entry : entries) {
+    if (!entry.key.ends_with("/record")) continue;
+    Job& job = add_job(parse_record<JobRecord>(entry.key, entry.value));
+    if (!job.record.reserved_name().empty()) deleted_job_by_name_.emplace(job.record.reserved_name(), &job);
+    if (job.record.is_deleted()) continue;
+    apply_checkpoint(job, read_checkpoint(entries, job.record));
+    if (job.record.has_manifest()) catalog_.commit_blob(job.record.manifest(), BlobKind::kManifest);
+    const std::string task_prefix = get_task_prefix(job.get_id());
+    for (auto task = std::ranges::lower_bound(entries, task_prefix, {}, &KeyValue::key);
+         task != entries.end() && task->key.starts_with(task_prefix); ++task) {
+      apply_task_commit(job, parse_record<TaskCommit>(task->key, task->value));
+    }
+  }
+}
+
+Job* JobStore::find_job_by_id(const std::string& job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+Job* JobStore::find_job_by_name(const std::string& name) {
+  if (name != kLatestJobName) {
+    const auto entry = job_by_name_.find(name);
+    return entry == job_by_name_.end() ? nullptr : entry->second;
+  }
+  Job* latest = nullptr;
+  for (const auto& [other_name, job] : job_by_name_) {
+    if (job->record.state() != JOB_COMPLETE) continue;
+    if (latest == nullptr || job->record.submit_sequence() > latest->record.submit_sequence()) latest = job;
+  }
+  return latest;
+}
+
+std::vector<Job*> JobStore::list_jobs() {
+  std::vector<Job*> jobs;
+  for (const auto& [name, job] : job_by_name_) jobs.push_back(job);
+  std::ranges::sort(jobs, {}, [](const Job* job) { return job->record.submit_sequence(); });
+  return jobs;
+}
+
+Job* JobStore::find_next_job() {
+  Job* next = nullptr;
+  for (const auto& [name, job] : job_by_name_) {
+    if (is_terminal_state(job->record.state())) continue;
+    if (next == nullptr || job->record.state_sequence() < next->record.state_sequence()) next = job;
+  }
+  return next != nullptr && next->is_submit_pending ? nullptr : next;
+}
+
+Job& JobStore::create_job(const JobSpec& spec) {
+  JobRecord record;
+  record.set_format_version(kFormatVersion);
+  record.set_job_id(fmt::format("{:016x}", environment_.generate_random_id()));
+  record.set_submit_sequence(++sequence_);
+  record.set_state_sequence(sequence_);
+  record.set_submitted_unix_ms(environment_.get_unix_time_ms());
+  for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
+  Job& job = add_job(record);
+  JobCheckpoint part;
+  *part.mutable_spec() = spec;
+  apply_checkpoint(job, part);
+  queue_chunks(job, part);
+  job.record.set_spec_chunk_count(job.record.chunk_count());
+  queue_record(job, "submit");
+  job.is_submit_pending = true;
+  environment_.confirm_writes([&job] { job.is_submit_pending = false; });
+  spdlog::info("job_submitted job={} job_id={}", spec.name(), job.get_id());
+  return job;
+}
+
+JobManifest JobStore::make_manifest(const Job& job) const {
+  JobManifest manifest;
+  manifest.set_magic(kManifestMagic);
+  *manifest.mutable_record() = job.record;
+  *manifest.mutable_checkpoint() = job.checkpoint;
+  for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
+    manifest.mutable_commits()->Add(range.commits.begin(), range.commits.end());
+  }
+  return manifest;
+}
+
+bool JobStore::try_import_job(const JobManifest& manifest) {
+  if (manifest.magic() != kManifestMagic || !has_known_format(manifest.record()) ||
+      jobs_.contains(manifest.record().job_id())) {
+    return false;
+  }
+  JobRecord record = manifest.record();
+  record.clear_manifest();
+  record.set_is_imported(true);
+  record.set_first_chunk_index(0);
+  record.set_chunk_count(0);
+  // The nodes cannot tell whether an unfinished job was cancelled later, so the operator resumes it.
+  if (!is_terminal_state(record.state())) record.set_state(JOB_CANCELLED);
+  JobCheckpoint checkpoint = manifest.checkpoint();
+  if (job_by_name_.contains(checkpoint.spec().name())) {
+    checkpoint.mutable_spec()->mutable_name()->append("-" + record.job_id());
+  }
+  Job& job = add_job(record);
+  apply_checkpoint(job, checkpoint);
+  // An interrupted import leaves data without a record.
+  environment_.queue_transaction(Transaction().delete_prefix(get_data_prefix(job.get_id())), "import");
+  queue_chunks(job, checkpoint);
+  for (const TaskCommit& commit : manifest.commits()) {
+    apply_task_commit(job, commit);
+    queue_task_commit(job, commit);
+  }
+  queue_record(job, "import");
+  spdlog::warn("job_imported job={} job_id={}", job.get_spec().name(), job.get_id());
+  return true;
+}
+
+void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase) {
+  job.record.set_phase(phase);
+  job.phase_progress = 0;
+  apply_checkpoint(job, part);
+  queue_chunks(job, part);
+  queue_record(job, "phase_commit");
+  spdlog::info("job_checkpoint job={} phase={}", job.get_spec().name(), get_phase_name(phase));
+}
+
+void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
+  std::set<std::string> old_ids;
+  visit_phase_blobs(job.checkpoint,
+                    [&](const BlobRef& blob, BlobKind, uint32_t) { old_ids.insert(blob.id()); });
+  job.checkpoint = std::move(checkpoint);
+  visit_phase_blobs(job.checkpoint, [&](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+    if (old_ids.erase(blob.id()) == 0) catalog_.commit_blob(blob, kind, partition_index);
+  });
+  for (const std::string& id : old_ids) catalog_.release_blob(id);
+
+  JobRecord& record = job.record;
+  const uint32_t old_first_index = record.first_chunk_index();
+  record.set_format_version(kReplacedCheckpointFormatVersion);
+  record.set_first_chunk_index(record.chunk_count());
+  queue_chunks(job, job.checkpoint);
+  queue_record(job, "checkpoint_replacement");
+  for (uint32_t index = old_first_index; index < record.first_chunk_index(); ++index) {
+    environment_.queue_transaction(Transaction().delete_key(get_chunk_key(job.get_id(), index)),
+                                   "chunk_deletion");
+  }
+  spdlog::info("job_checkpoint_replaced job={} blob_count={}", job.get_spec().name(), old_ids.size());
+}
+
+TaskId JobStore::commit_task(Job& job, TaskId task_id, SearchResult result) {
+  const TaskCommit commit = job.ledger.make_commit(task_id, std::move(result));
+  queue_task_commit(job, commit);
+  apply_task_commit(job, commit);
+  return commit.first_child_id();
+}
+
+void JobStore::commit_manifest(Job& job, const BlobRef& manifest) {
+  catalog_.release_blob(job.record.manifest().id());
+  catalog_.commit_blob(manifest, BlobKind::kManifest);
+  *job.record.mutable_manifest() = manifest;
+  queue_record(job, "manifest_commit");
+}
+
+void JobStore::discard_input(Job& job) {
+  check_invariant(job.record.phase() == PHASE_INGEST, "no commit depends on the discarded input");
+  job.checkpoint.clear_input();
+  job.record.set_chunk_count(job.record.spec_chunk_count());
+  queue_record(job, "input_discard");
+}
+
+void JobStore::change_state(Job& job, JobState state, const std::optional<Error>& error) {
+  JobRecord& record = job.record;
+  record.set_state(state);
+  record.set_state_sequence(++sequence_);
+  record.set_reason(error ? std::string(error->what()).substr(0, kReasonBytesMax) : "");
+  record.set_error_code(error ? static_cast<uint32_t>(error->get_code()) : 0);
+  record.set_finished_unix_ms(is_terminal_state(state) ? environment_.get_unix_time_ms() : 0);
+  if (state == JOB_COMPLETE) {
+    record.set_phase(PHASE_DONE);
+    JobCheckpoint part;
+    for (const auto& [address, usage] : job.usage_by_node) *part.add_node_usage() = usage;
+    apply_checkpoint(job, part);
+    queue_chunks(job, part);
+  }
+  queue_record(job, state == JOB_COMPLETE ? "complete" : "state_change");
+  spdlog::info("job_state job={} state={} reason=\"{}\"", job.get_spec().name(), get_state_name(state),
+               record.reason());
+}
+
+void JobStore::delete_job(Job& job) {
+  const std::string job_id = job.get_id();
+  spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job_id,
+               job.ledger.get_segment_bytes());
+  const std::string name = job.get_spec().name();
+  job_by_name_.erase(name);
+  deleted_job_by_name_.emplace(name, &job);
+  catalog_.release_job_blobs(job_id);
+  job = Job();
+  job.record.set_format_version(kFormatVersion);
+  job.record.set_job_id(job_id);
+  job.record.set_is_deleted(true);
+  job.record.set_reserved_name(name);
+  Transaction transaction;
+  transaction.put_value(get_record_key(job_id), job.record.SerializeAsString())
+      .delete_prefix(get_data_prefix(job_id));
+  environment_.queue_transaction(std::move(transaction), "delete");
+}
+
+void JobStore::release_name(Job& deleted_job) {
+  std::erase_if(deleted_job_by_name_, [&](const auto& entry) { return entry.second == &deleted_job; });
+  deleted_job.record.clear_reserved_name();
+  queue_record(deleted_job, "name_release");
+}
+
+std::vector<Job*> JobStore::list_reserving_jobs() const {
+  std::vector<Job*> jobs;
+  for (const auto& [name, job] : deleted_job_by_name_) jobs.push_back(job);
+  return jobs;
+}
+
+Job& JobStore::add_job(const JobRecord& record) {
+  check_format_version(record);
+  const auto [entry, is_new] = jobs_.try_emplace(record.job_id());
+  check_invariant(is_new, "job IDs are unique");
+  entry->second.record = record;
+  sequence_ = std::max(sequence_, record.state_sequence());
+  return entry->second;
+}
+
+void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
+  job.checkpoint.MergeFrom(part);
+  if (part.has_spec()) job_by_name_[part.spec().name()] = &job;
+  if (part.has_partition()) {
+    const auto& range_ends = part.partition().plan().range_ends();
+    job.ledger = TaskLedger({range_ends.data(), static_cast<size_t>(range_ends.size())});
+    visit_checkpoint_blobs(job.checkpoint, [this](const BlobRef& blob, BlobKind, uint32_t) {
+      catalog_.release_blob(blob.id());
+    });
+  }
+  visit_phase_blobs(part, [this](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+    catalog_.commit_blob(blob, kind, partition_index);
+  });
+}
+
+void JobStore::apply_task_commit(Job& job, const TaskCommit& commit) {
+  job.ledger.apply_commit(commit);
+  if (commit.result().has_segment()) catalog_.commit_blob(commit.result().segment(), BlobKind::kSegment);
+}
+
+void JobStore::queue_chunks(Job& job, const JobCheckpoint& part) {
+  const std::string bytes = part.SerializeAsString();
+  for (size_t offset = 0; offset < bytes.size(); offset += kChunkBytesMax) {
+    const uint32_t index = job.record.chunk_count();
+    environment_.queue_transaction(
+        Transaction().put_value(get_chunk_key(job.get_id(), index), bytes.substr(offset, kChunkBytesMax)),
+        "chunk_write");
+    job.record.set_chunk_count(index + 1);
+  }
+}
+
+void JobStore::queue_task_commit(const Job& job, const TaskCommit& commit) {
+  const std::string key = fmt::format("{}{:016x}", get_task_prefix(job.get_id()), commit.task_id());
+  Transaction transaction;
+  transaction.require_absent(key).put_value(key, commit.SerializeAsString());
+  validate_transaction(transaction);
+  environment_.queue_transaction(std::move(transaction), "task_commit");
+}
+
+void JobStore::queue_record(Job& job, std::string_view step) {
+  const bool is_running = job.is_running && !is_terminal_state(job.record.state());
+  job.record.set_running_unix_ms(is_running ? environment_.get_unix_time_ms() : 0);
+  environment_.queue_transaction(
+      Transaction().put_value(get_record_key(job.get_id()), job.record.SerializeAsString()), step);
+}
+
+}  // namespace roundtrip

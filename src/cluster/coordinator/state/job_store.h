@@ -1,0 +1,78 @@
+// All jobs, in memory and in the metadata store. Each change takes effect in memory at once and queues its
+// transaction (see CoordinatorEnvironment::queue_transaction). The keys are:
+//
+//   jobs/JOB_ID/record            JobRecord
+//   jobs/JOB_ID/data/chunk/INDEX  a part of the JobCheckpoint; valid if the record counts it
+//   jobs/JOB_ID/data/task/ID      TaskCommit; written once
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/environment.h"
+#include "cluster/coordinator/state/job.h"
+
+namespace roundtrip {
+
+inline constexpr std::string_view kJobKeyPrefix = "jobs/";
+
+class JobStore {
+ public:
+  JobStore(CoordinatorEnvironment& environment, BlobCatalog& catalog)
+      : environment_(environment), catalog_(catalog) {}
+
+  // `entries` has every key under kJobKeyPrefix, in key order. Throws kCorrupt.
+  void load_jobs(std::span<const KeyValue> entries);
+
+  // These return deleted jobs too. A job stays at its address.
+  Job* find_job_by_id(const std::string& job_id);
+  // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
+  Job* find_job_by_name(const std::string& name);
+  std::vector<Job*> list_jobs();
+  // The job that was queued first and has not ended, once its submission is durable.
+  Job* find_next_job();
+
+  Job& create_job(const JobSpec& spec);
+  // Recreates a job whose records were lost with the metadata. Returns false if the format is unknown.
+  bool try_import_job(const JobManifest& manifest);
+  JobManifest make_manifest(const Job& job) const;
+
+  // Appends `part` to the checkpoint and enters `phase`, atomically. Releases the blobs that this supersedes.
+  void commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase);
+  // `checkpoint` differs from the job's only in its blobs. Releases those that it no longer names.
+  void replace_checkpoint(Job& job, JobCheckpoint checkpoint);
+  // `task_id` is open. Returns the ID of the first child.
+  TaskId commit_task(Job& job, TaskId task_id, SearchResult result);
+  void commit_manifest(Job& job, const BlobRef& manifest);
+  // Stores the running job's costs, for a later coordinator.
+  void commit_costs(Job& job) { queue_record(job, "cost_update"); }
+  // Only before ingest has committed. The input is then listed and frozen again.
+  void discard_input(Job& job);
+  // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
+  void change_state(Job& job, JobState state, const std::optional<Error>& error = std::nullopt);
+  // The name stays reserved until release_name.
+  void delete_job(Job& job);
+  void release_name(Job& deleted_job);
+  bool is_name_reserved(const std::string& name) const { return deleted_job_by_name_.contains(name); }
+  // The deleted jobs whose names are reserved.
+  std::vector<Job*> list_reserving_jobs() const;
+
+ private:
+  Job& add_job(const JobRecord& record);
+  void apply_checkpoint(Job& job, const JobCheckpoint& part);
+  void apply_task_commit(Job& job, const TaskCommit& commit);
+  void queue_chunks(Job& job, const JobCheckpoint& part);
+  void queue_task_commit(const Job& job, const TaskCommit& commit);
+  void queue_record(Job& job, std::string_view step);
+
+  CoordinatorEnvironment& environment_;
+  BlobCatalog& catalog_;
+  std::map<std::string, Job> jobs_;
+  std::map<std::string, Job*> job_by_name_;
+  std::multimap<std::string, Job*> deleted_job_by_name_;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,209 @@
+#include "cluster/coordinator/state/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include "cluster/coordinator/state/stored_record.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kHeartbeatIntervalSecondsMin = 0.2;
+// On a virtual network a heartbeat costs the coordinator's machine about 0.5 ms, and the first three phases
+// wait for the busiest machine. So the interval grows early, as long as failures are still detected quickly.
+constexpr double kHeartbeatsPerSecondPreferred = 100;
+constexpr double kHeartbeatIntervalSecondsPreferredMax = 0.6;
+constexpr double kHeartbeatsPerSecondMax = 500;
+// A node is down after this long plus two heartbeat intervals without a heartbeat.
+constexpr double kSilenceSeconds = 2;
+// A longer gap between two checks means that the coordinator itself did not run.
+constexpr double kCheckGapSecondsMax = 1;
+// When most heartbeats are late, the coordinator or the network is overloaded, and more nodes make that
+// likelier. The timeout then grows by a multiple of the median delay, up to a limit per node, and shrinks
+// again slowly.
+constexpr double kMedianDelayFactor = 8;
+constexpr double kExtraSilenceSecondsPerNode = 0.02;
+constexpr double kExtraSilenceDecaySeconds = 20;
+// From this many usable nodes on, the seeds get no work: every round and every cell would wait for them.
+constexpr size_t kDedicatedSeedsNodeCountMin = 100;
+constexpr double kExclusionSecondsMax = 30;
+// A failure within this time after an exclusion counts as a repetition.
+constexpr double kRepeatedFailureSeconds = 15;
+
+}  // namespace
+
+void Membership::load_records(std::span<const KeyValue> entries) {
+  for (const KeyValue& entry : entries) {
+    const auto record = parse_record<NodeRecord>(entry.key, entry.value);
+    members_[find_or_add_node(record.info().address())].record = record;
+  }
+}
+
+void Membership::store_record(NodeIndex node) {
+  const Member& member = members_[node];
+  environment_.queue_transaction(Transaction().put_value(std::string(kNodeKeyPrefix) + member.get_address(),
+                                                         member.record.SerializeAsString()),
+                                 "node_record");
+}
+
+std::optional<NodeIndex> Membership::find_node(const std::string& address) const {
+  const auto entry = index_by_address_.find(address);
+  return entry == index_by_address_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+NodeIndex Membership::find_or_add_node(const std::string& address) {
+  const auto [entry, is_new] = index_by_address_.try_emplace(address, members_.size());
+  if (is_new) {
+    Member& member = members_.emplace_back();
+    member.record.mutable_info()->set_address(address);
+    member.heartbeat_time = environment_.get_time_seconds();
+  }
+  return entry->second;
+}
+
+std::vector<NodeIndex> Membership::list_usable_nodes() const {
+  std::map<std::string_view, std::map<std::string_view, NodeIndex>> nodes_by_machine;
+  for (NodeIndex node = 0; node < size(); ++node) {
+    const Member& member = members_[node];
+    if (member.is_usable()) nodes_by_machine[member.get_info().machine()][member.get_address()] = node;
+  }
+  std::vector<NodeIndex> nodes;
+  while (!nodes_by_machine.empty()) {
+    for (auto& [machine, local_nodes] : nodes_by_machine) {
+      nodes.push_back(local_nodes.extract(local_nodes.begin()).mapped());
+    }
+    std::erase_if(nodes_by_machine, [](const auto& entry) { return entry.second.empty(); });
+  }
+  return nodes;
+}
+
+std::vector<NodeIndex> Membership::list_work_nodes() const {
+  std::vector<NodeIndex> nodes = list_usable_nodes();
+  if (nodes.size() >= kDedicatedSeedsNodeCountMin) {
+    std::erase_if(nodes, [this](NodeIndex node) { return members_[node].get_info().is_metadata_member(); });
+  }
+  return nodes;
+}
+
+std::vector<std::string> Membership::list_addresses(std::span<const NodeIndex> nodes) const {
+  std::vector<std::string> addresses;
+  for (const NodeIndex node : nodes) addresses.push_back(members_[node].get_address());
+  return addresses;
+}
+
+std::vector<std::string> Membership::list_down_addresses() const {
+  std::vector<std::string> addresses;
+  for (const Member& member : members_) {
+    if (!member.is_up && !member.record.is_decommissioned()) addresses.push_back(member.get_address());
+  }
+  return addresses;
+}
+
+bool Membership::are_all_nodes_usable() const {
+  return std::ranges::all_of(
+      members_, [](const Member& member) { return member.is_usable() || member.record.is_decommissioned(); });
+}
+
+bool Membership::has_several_machines() const {
+  std::string_view first_machine;
+  for (const Member& member : members_) {
+    const std::string& machine = member.get_info().machine();
+    if (member.record.is_decommissioned() || machine.empty()) continue;
+    if (first_machine.empty()) first_machine = machine;
+    if (machine != first_machine) return true;
+  }
+  return false;
+}
+
+double Membership::get_heartbeat_interval_seconds() const {
+  const auto node_count = static_cast<double>(size());
+  return std::max(std::clamp(node_count / kHeartbeatsPerSecondPreferred, kHeartbeatIntervalSecondsMin,
+                             kHeartbeatIntervalSecondsPreferredMax),
+                  node_count / kHeartbeatsPerSecondMax);
+}
+
+void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
+  Member& member = members_[node];
+  member.heartbeat_time = environment_.get_time_seconds();
+  if (member.get_info().incarnation() != info.incarnation()) {
+    mark_down(node, "it restarted");
+    *member.record.mutable_info() = info;
+    // A machine that replaces a decommissioned one may reuse its address.
+    if (info.has_new_disk()) member.record.set_is_decommissioned(false);
+    member.load.Clear();
+    member.is_excluded = false;
+    member.exclusion_seconds = 0;
+  }
+  if (member.is_up) return;
+  member.is_up = true;
+  ++member.session;
+  ++version_;
+  spdlog::info("node_up node={}", member.get_address());
+}
+
+void Membership::mark_down(NodeIndex node, std::string_view cause) {
+  Member& member = members_[node];
+  if (!member.is_up) return;
+  member.is_up = false;
+  ++version_;
+  spdlog::warn("node_down node={} cause=\"{}\"", member.get_address(), cause);
+}
+
+void Membership::exclude_node(NodeIndex node, double seconds_min, std::string_view cause) {
+  Member& member = members_[node];
+  const double now = environment_.get_time_seconds();
+  if (member.is_excluded && member.exclusion_seconds >= seconds_min) return;
+  if (now > member.exclusion_end_time + kRepeatedFailureSeconds) member.exclusion_seconds = 0;
+  member.exclusion_seconds = std::clamp(2 * member.exclusion_seconds, seconds_min, kExclusionSecondsMax);
+  member.exclusion_end_time = now + member.exclusion_seconds;
+  member.is_excluded = true;
+  ++version_;
+  spdlog::warn("node_excluded node={} seconds={} cause=\"{}\"", member.get_address(),
+               member.exclusion_seconds, cause);
+}
+
+void Membership::exclude_slow_node(NodeIndex node) {
+  exclude_node(node, kExclusionSecondsMax, "it is much slower than the other nodes");
+}
+
+void Membership::decommission_node(NodeIndex node) {
+  members_[node].record.set_is_decommissioned(true);
+  ++version_;
+  spdlog::info("node_decommissioning node={}", members_[node].get_address());
+}
+
+double Membership::find_median_delay_seconds(double now) const {
+  std::vector<double> ages;
+  for (const Member& member : members_) {
+    if (member.is_up) ages.push_back(now - member.heartbeat_time);
+  }
+  if (ages.empty()) return 0;
+  const auto median = ages.begin() + static_cast<ptrdiff_t>(ages.size() / 2);
+  std::ranges::nth_element(ages, median);
+  return std::max(*median - get_heartbeat_interval_seconds(), 0.0);
+}
+
+void Membership::check_timeouts() {
+  const double now = environment_.get_time_seconds();
+  const double gap_seconds = now - std::exchange(check_time_, now);
+  const bool was_paused = gap_seconds > kCheckGapSecondsMax;
+  extra_silence_seconds_ =
+      std::min(std::max(extra_silence_seconds_ * std::exp(-gap_seconds / kExtraSilenceDecaySeconds),
+                        kMedianDelayFactor * find_median_delay_seconds(now)),
+               kExtraSilenceSecondsPerNode * static_cast<double>(size()));
+  const double silence_seconds_max =
+      kSilenceSeconds + 2 * get_heartbeat_interval_seconds() + extra_silence_seconds_;
+  for (NodeIndex node = 0; node < size(); ++node) {
+    Member& member = members_[node];
+    if (was_paused && member.is_up) member.heartbeat_time = now;
+    if (now - member.heartbeat_time > silence_seconds_max) mark_down(node, "no heartbeat");
+    if (member.is_excluded && now >= member.exclusion_end_time) {
+      member.is_excluded = false;
+      ++version_;
+    }
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,55 @@
+#include "cluster/coordinator/state/slow_node_detector.h"
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kNodeCountMin = 4;
+constexpr double kWindowIntervals = 2.5;
+// One window may show a single stall, so more than one must be slow.
+constexpr double kSlowWindowCountMin = 1.9;
+constexpr double kSlowBusyShareMin = 0.6;
+constexpr double kSlowSpeedRatioMax = 0.25;
+
+struct Sample {
+  NodeIndex node;
+  double busy_share;  // of the time of the slots that its workers can use
+  double speed;       // CPU seconds per busy second
+};
+
+}  // namespace
+
+std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double seconds_min) {
+  const double window_seconds = kWindowIntervals * membership_.get_heartbeat_interval_seconds();
+  if (now < window_start_time_ + window_seconds) return std::nullopt;
+  window_start_time_ = now;
+  hosts_.resize(membership_.size());
+  std::vector<Sample> samples;
+  for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+    const Member& member = membership_[node];
+    const NodeLoad previous = std::exchange(hosts_[node].load, member.load);
+    const double seconds = member.load.uptime_seconds() - previous.uptime_seconds();
+    const double busy_seconds = member.load.busy_slot_seconds() - previous.busy_slot_seconds();
+    const double cpu_seconds = member.load.cpu_seconds() - previous.cpu_seconds();
+    if (!member.is_usable() || previous.uptime_seconds() == 0 || seconds <= 0 || busy_seconds <= 0) continue;
+    const uint32_t slot_count = std::clamp(member.load.worker_count(), 1U, member.get_info().thread_count());
+    samples.push_back({node, busy_seconds / seconds / slot_count, std::min(cpu_seconds / busy_seconds, 1.0)});
+  }
+  if (samples.size() < kNodeCountMin) return std::nullopt;
+
+  std::ranges::sort(samples, {}, &Sample::speed);
+  const double slow_speed_max = kSlowSpeedRatioMax * samples[samples.size() / 2].speed;
+  for (const Sample& sample : samples) {
+    double& slow_seconds = hosts_[sample.node].slow_seconds;
+    const bool is_slow = sample.busy_share >= kSlowBusyShareMin && sample.speed <= slow_speed_max;
+    slow_seconds = is_slow ? slow_seconds + window_seconds : 0;
+    if (slow_seconds >= std::max(kSlowWindowCountMin * window_seconds, seconds_min)) {
+      slow_seconds = 0;
+      return sample.node;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace roundtrip

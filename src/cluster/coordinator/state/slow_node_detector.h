@@ -1,0 +1,31 @@
+// Finds a node that holds up the others because it gets little CPU time. Such a node is busy, and uses far
+// less CPU time per busy second than most nodes do. A node that merely has more work uses as much, and is not
+// reported.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/coordinator/state/membership.h"
+
+namespace roundtrip {
+
+class SlowNodeDetector {
+ public:
+  explicit SlowNodeDetector(const Membership& membership) : membership_(membership) {}
+
+  // Call it periodically. Returns a usable node that has been slow for about a second, and for `seconds_min`.
+  std::optional<NodeIndex> find_slow_node(double now, double seconds_min = 0);
+
+ private:
+  struct Host {
+    NodeLoad load;  // at the start of the window
+    double slow_seconds = 0;
+  };
+
+  const Membership& membership_;
+  std::vector<Host> hosts_;
+  double window_start_time_ = 0;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,79 @@
+#include "cluster/coordinator/state/task_ledger.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "results/segment_reader.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kHeavyStartCountMax = 16;
+
+}  // namespace
+
+CycleTotals TaskLedger::Range::compute_totals() const {
+  CycleTotals totals;
+  for (const TaskCommit& commit : commits) add_totals(totals, commit.result().totals());
+  return totals;
+}
+
+TaskLedger::TaskLedger(std::span<const uint32_t> range_ends) {
+  uint32_t first_rank = 0;
+  for (const uint32_t end_rank : range_ends) {
+    OpenTask root{static_cast<uint32_t>(ranges_.size())};
+    root.task.set_first_start(first_rank);
+    root.task.set_end_start(end_rank);
+    open_tasks_.emplace(next_task_id_++, std::move(root));
+    ranges_.push_back({std::exchange(first_rank, end_rank), end_rank});
+  }
+}
+
+TaskCommit TaskLedger::make_commit(TaskId task_id, SearchResult result) const {
+  TaskCommit commit;
+  commit.set_task_id(task_id);
+  commit.set_first_child_id(next_task_id_);
+  *commit.mutable_result() = std::move(result);
+  return commit;
+}
+
+void TaskLedger::apply_commit(const TaskCommit& commit) {
+  const auto closed = open_tasks_.extract(commit.task_id());
+  if (closed.empty()) throw Error(ErrorCode::kCorrupt, "task {} is committed but not open", commit.task_id());
+  const uint32_t range_index = closed.mapped().range_index;
+  const SearchResult& result = commit.result();
+
+  TaskId child_id = commit.first_child_id();
+  for (const SearchTask& child : result.children()) {
+    if (child_id <= commit.task_id() || !open_tasks_.emplace(child_id, OpenTask{range_index, child}).second) {
+      throw Error(ErrorCode::kCorrupt, "task {} has a child with the used ID {}", commit.task_id(), child_id);
+    }
+    ++child_id;
+  }
+  next_task_id_ = std::max(next_task_id_, child_id);
+
+  Range& range = ranges_[range_index];
+  range.commits.push_back(commit);
+  range.open_task_count += result.children().size();
+  if (--range.open_task_count == 0) {
+    ++finished_range_count_;
+    add_totals(finished_totals_, range.compute_totals());
+  }
+  ++commit_count_;
+  for (const uint64_t count : result.totals().count_by_length()) {
+    range.cycle_count += count;
+    cycle_count_ += count;
+  }
+  segment_bytes_ += result.segment().size();
+  count_heavy_starts(result);
+}
+
+void TaskLedger::count_heavy_starts(const SearchResult& result) {
+  for (const auto& [start, count] : result.cycle_count_by_start()) heavy_start_cycle_counts_[start] += count;
+  while (heavy_start_cycle_counts_.size() > kHeavyStartCountMax) {
+    heavy_start_cycle_counts_.erase(std::ranges::min_element(heavy_start_cycle_counts_, {},
+                                                             [](const auto& entry) { return entry.second; }));
+  }
+}
+
+}  // namespace roundtrip

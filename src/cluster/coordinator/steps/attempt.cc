@@ -1,0 +1,137 @@
+#include "cluster/coordinator/steps/attempt.h"
+
+#include <set>
+
+namespace roundtrip {
+namespace {
+
+// One worker's failure aborts the others, whose reports may arrive first. The cause is awaited this long.
+constexpr double kCauseTimeoutSeconds = 0.5;
+
+std::vector<const BlobRef*> list_result_blobs(const WorkerResult& result) {
+  switch (result.program_case()) {
+    case WorkerResult::kIngest:
+      return {&result.ingest().shard().accounts(), &result.ingest().shard().in_edges()};
+    case WorkerResult::kScc:
+      return {&result.scc().component_table(), &result.scc().component_ids()};
+    case WorkerResult::kSearch:
+      return {&result.search().segment()};
+    default:
+      std::vector<const BlobRef*> blobs;
+      for (const PieceRecord& piece : result.partition().pieces()) blobs.push_back(&piece.blob());
+      return blobs;
+  }
+}
+
+std::optional<Error> check_results(const CommandReply& reply, size_t worker_count, unsigned copy_count) {
+  if (static_cast<size_t>(reply.results_size()) != worker_count) {
+    return Error(ErrorCode::kInternal, "{} workers returned {} results", worker_count, reply.results_size());
+  }
+  for (const WorkerResult& result : reply.results()) {
+    for (const BlobRef* blob : list_result_blobs(result)) {
+      const std::set<std::string_view> replicas(blob->replicas().begin(), blob->replicas().end());
+      if (!blob->id().empty() && replicas.size() < copy_count) {
+        return Error(ErrorCode::kInternal, "blob {} has {} synced copies; a commit requires {}", blob->id(),
+                     replicas.size(), copy_count);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_consequence(const AttemptFailure& failure) {
+  return !failure.is_node_lost && failure.error.get_code() == ErrorCode::kAborted;
+}
+
+}  // namespace
+
+Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<void()> on_reply)
+    : context_(context),
+      id_(context.open_attempt()),
+      worker_nodes_(std::move(plan.worker_nodes)),
+      start_time_(context.get_time_seconds()),
+      checked_membership_version_(context.membership.get_version()),
+      results_(worker_nodes_.size()) {
+  RunWorkersCommand common;
+  common.set_job_id(plan.job_id);
+  common.set_attempt_id(id_);
+  common.set_graph_id(plan.graph_id);
+  common.set_worker_share_bytes(plan.worker_share_bytes);
+  for (uint32_t worker = 0; worker < worker_nodes_.size(); ++worker) {
+    const Member& member = context.membership[worker_nodes_[worker]];
+    common.add_worker_addresses(member.get_address());
+    Host& host = running_hosts_[worker_nodes_[worker]];
+    host.session = member.session;
+    host.worker_indexes.push_back(worker);
+  }
+  for (const auto& [node, host] : running_hosts_) {
+    NodeCommand command;
+    RunWorkersCommand& run = *command.mutable_run_workers() = common;
+    for (const uint32_t worker : host.worker_indexes) {
+      plan.requests[worker].set_worker_index(worker);
+      *run.add_workers() = std::move(plan.requests[worker]);
+    }
+    for (std::string& address : plan.place_copies(node)) run.add_placement(std::move(address));
+    context.send_command(
+        node, std::move(command), kLongCommandTimeoutSeconds,
+        guard_.wrap_callback([this, node, on_reply](std::optional<Error> error, CommandReply reply) {
+          handle_reply(node, std::move(error), std::move(reply));
+          if (on_reply) on_reply();
+        }));
+  }
+}
+
+Attempt::~Attempt() {
+  cancel_workers();
+  context_.close_attempt(id_);
+}
+
+bool Attempt::poll_completion() {
+  const Membership& membership = context_.membership;
+  if (std::exchange(checked_membership_version_, membership.get_version()) != membership.get_version()) {
+    for (const auto& [node, host] : running_hosts_) {
+      const Member& member = membership[node];
+      if (member.is_up && member.session == host.session) continue;
+      record_failure({Error(ErrorCode::kUnavailable, "node {} is down", member.get_address()), node, true});
+    }
+  }
+  if (running_hosts_.empty()) return true;
+  return failure_ &&
+         (!is_consequence(*failure_) || context_.get_time_seconds() > failure_time_ + kCauseTimeoutSeconds);
+}
+
+double Attempt::get_progress() const {
+  double sum = 0;
+  for (const auto& [node, progress] : context_.progress_by_attempt.at(id_)) sum += progress;
+  return sum / static_cast<double>(worker_nodes_.size());
+}
+
+void Attempt::handle_reply(NodeIndex node, std::optional<Error> error, CommandReply reply) {
+  const Host host = std::move(running_hosts_.extract(node).mapped());
+  if (!error) error = check_results(reply, host.worker_indexes.size(), context_.copy_count);
+  if (error) {
+    const Member& member = context_.membership[node];
+    return record_failure({*error, node, !member.is_up || member.session != host.session});
+  }
+  for (int index = 0; index < reply.results_size(); ++index) {
+    results_[host.worker_indexes[index]] = std::move(*reply.mutable_results(index));
+  }
+}
+
+void Attempt::record_failure(AttemptFailure failure) {
+  if (!failure_) failure_time_ = context_.get_time_seconds();
+  if (!failure_ || (is_consequence(*failure_) && !is_consequence(failure))) failure_ = std::move(failure);
+  cancel_workers();
+}
+
+void Attempt::cancel_workers() {
+  if (std::exchange(is_cancelled_, true)) return;
+  NodeCommand command;
+  command.set_cancel_attempt(id_);
+  // A node that misses this learns it from the reply to its next heartbeat.
+  for (const auto& [node, host] : running_hosts_) {
+    if (context_.membership[node].is_up) context_.send_command(node, command, kCommandTimeoutSeconds);
+  }
+}
+
+}  // namespace roundtrip

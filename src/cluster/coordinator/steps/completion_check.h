@@ -1,0 +1,34 @@
+// The last step of a job. It completes the job once every piece, component table and segment has a copy on a
+// node that has answered since the last task was committed, because the failure detector lags.
+#pragma once
+
+#include <set>
+
+#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/steps/input_check.h"
+#include "cluster/coordinator/steps/job_step.h"
+
+namespace roundtrip {
+
+class CompletionCheck : public JobStep {
+ public:
+  CompletionCheck(CoordinatorContext& context, Job& job)
+      : context_(context), job_(job), input_check_(context, job) {}
+
+  bool advance_step() override;
+
+ private:
+  void start_pings();
+  bool are_all_blobs_confirmed() const;
+
+  CoordinatorContext& context_;
+  Job& job_;
+  InputCheck input_check_;
+  double round_end_time_ = 0;
+  double check_time_ = 0;
+  size_t pending_count_ = 0;
+  std::set<NodeIndex> answered_nodes_;
+  std::unique_ptr<CallbackGuard> round_guard_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,116 @@
+#include "cluster/coordinator/steps/job_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ratio>
+
+#include "cluster/coordinator/steps/completion_check.h"
+#include "cluster/coordinator/steps/input_freezer.h"
+#include "cluster/coordinator/steps/phase_runner.h"
+#include "cluster/coordinator/steps/search_scheduler.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// A coordinator failure loses the byte counts of at most this interval.
+constexpr double kCostCommitSeconds = 1;
+
+}  // namespace
+
+void JobRunner::advance_jobs() {
+  while (true) {
+    if (context_.running_job == nullptr) {
+      Job* next_job = context_.jobs.find_next_job();
+      if (next_job == nullptr) return;
+      start_job(*next_job);
+    }
+    Job& job = *context_.running_job;
+    if (!advance_job(job)) return;
+    stop_job(job);
+    if (job.record.state() == JOB_COMPLETE) {
+      context_.environment.confirm_writes([&context = context_] { context.invalidate_job_caches(); });
+    }
+  }
+}
+
+void JobRunner::start_job(Job& job) {
+  context_.running_job = &job;
+  job.is_running = true;
+  losses_.emplace(context_, job);
+  cost_commit_time_ = charged_time_ = context_.get_time_seconds();
+  // Only the wall clocks relate this moment to the previous coordinator's last commit.
+  if (const int64_t running_unix_ms = job.record.running_unix_ms(); running_unix_ms != 0) {
+    const int64_t gap_ms = std::max<int64_t>(context_.environment.get_unix_time_ms() - running_unix_ms, 0);
+    charged_time_ -= static_cast<double>(gap_ms) / std::milli::den;
+  }
+}
+
+void JobRunner::charge_time(Job& job) {
+  const double now = context_.get_time_seconds();
+  PhaseCost& cost = job.get_phase_cost();
+  cost.set_seconds(cost.seconds() + now - std::exchange(charged_time_, now));
+  if (now < cost_commit_time_) return;
+  cost_commit_time_ = now + kCostCommitSeconds;
+  // The queue must not grow while the metadata store is unreachable.
+  if (!std::exchange(is_cost_commit_pending_, true)) {
+    context_.jobs.commit_costs(job);
+    context_.environment.confirm_writes([this] { is_cost_commit_pending_ = false; });
+  }
+}
+
+void JobRunner::stop_job(Job& job) {
+  if (context_.running_job != &job) return;
+  step_.reset();
+  losses_.reset();
+  context_.running_job = nullptr;
+  job.is_running = false;
+  job.stall.reset();
+  job.forecast = {};
+  job.serving_nodes.clear();
+  is_recomputing_ = false;
+  step_stall_.reset();
+}
+
+std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
+  if (!job.checkpoint.has_input()) return std::make_unique<InputFreezer>(context_, job);
+  if (job.record.phase() < PHASE_SEARCH) return std::make_unique<PhaseRunner>(context_, job);
+  if (!job.ledger.get_open_tasks().empty()) return std::make_unique<SearchScheduler>(context_, job);
+  return std::make_unique<CompletionCheck>(context_, job);
+}
+
+bool JobRunner::advance_job(Job& job) {
+  charge_time(job);
+  job.stall = step_stall_;
+  try {
+    advance_steps(job);
+  } catch (const Error& error) {
+    context_.jobs.change_state(job, JOB_FAILED, error);
+  }
+  const bool was_stalled = std::exchange(step_stall_, job.stall).has_value();
+  if (job.stall) losses_->explain_stall(*job.stall);
+  if (was_stalled != job.stall.has_value()) {
+    spdlog::warn("job_stall job={} is_stalled={} reason=\"{}\"", job.get_spec().name(), !was_stalled,
+                 job.stall ? job.stall->reason : "");
+  }
+  return is_terminal_state(job.record.state());
+}
+
+void JobRunner::advance_steps(Job& job) {
+  if (std::unique_ptr<JobStep> recomputation =
+          is_recomputing_ ? nullptr : losses_->try_create_recomputation()) {
+    step_ = std::move(recomputation);
+    is_recomputing_ = true;
+    job.serving_nodes.clear();
+  }
+  while (!is_terminal_state(job.record.state())) {
+    if (!step_) step_ = create_step(job);
+    if (!step_->advance_step()) return;
+    step_.reset();
+    is_recomputing_ = false;
+    job.stall.reset();
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,39 @@
+// Runs the queued jobs one at a time, each from its last commit.
+#pragma once
+
+#include <memory>
+
+#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/steps/job_step.h"
+#include "cluster/coordinator/steps/loss_handler.h"
+
+namespace roundtrip {
+
+class JobRunner {
+ public:
+  explicit JobRunner(CoordinatorContext& context) : context_(context) {}
+
+  void advance_jobs();
+  // Cancels the attempts of `job`, if it runs. Call it before ending or deleting a job.
+  void stop_job(Job& job);
+
+ private:
+  void start_job(Job& job);
+  void charge_time(Job& job);
+  std::unique_ptr<JobStep> create_step(Job& job);
+  // Returns true if the job has ended.
+  bool advance_job(Job& job);
+  void advance_steps(Job& job);
+
+  CoordinatorContext& context_;
+  // These belong to the running job.
+  std::optional<LossHandler> losses_;
+  std::unique_ptr<JobStep> step_;
+  bool is_recomputing_ = false;
+  std::optional<Stall> step_stall_;  // Job::stall as the step has set it
+  double charged_time_ = 0;
+  double cost_commit_time_ = 0;
+  bool is_cost_commit_pending_ = false;
+};
+
+}  // namespace roundtrip

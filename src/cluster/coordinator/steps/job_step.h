@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/coordinator/state/job.h"
+
+namespace roundtrip {
+
+// The work between two commits of a job's record. A step keeps nothing that a later coordinator needs, and
+// destroying it cancels its attempts.
+class JobStep {
+ public:
+  virtual ~JobStep() = default;
+
+  // Reacts to everything that happened since the last call. Returns true once the step has changed the
+  // job's record. Otherwise it sets Job::stall. An exception fails the job.
+  virtual bool advance_step() = 0;
+};
+
+}  // namespace roundtrip

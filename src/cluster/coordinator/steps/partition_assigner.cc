@@ -1,0 +1,245 @@
+#include "cluster/coordinator/steps/partition_assigner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/memory_plan.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kLoadFailureExclusionSeconds = 0.5;
+// Copies also appear and vanish without a change of the membership.
+constexpr double kRecheckSeconds = 1;
+// Whatever its estimate was, a search gets twice the nodes after each such interval.
+constexpr double kHostDoublingSeconds = 2;
+
+}  // namespace
+
+std::string get_graph_id(const Job& job) {
+  const auto& pieces = job.checkpoint.partition().pieces();
+  if (pieces.empty()) return {};
+  const std::string& blob_id = pieces[0].blob().id();
+  return blob_id.substr(0, blob_id.rfind('/'));
+}
+
+PartitionAssigner::PartitionAssigner(CoordinatorContext& context, Job& job)
+    : context_(context),
+      job_(job),
+      graph_id_(get_graph_id(job)),
+      partition_bytes_(job.get_layout().partition_count()) {
+  for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
+    partition_bytes_[job.get_partition_index(piece)] += piece.memory_bytes();
+  }
+}
+
+uint32_t PartitionAssigner::get_group_size() const {
+  return job_.get_spec().strategy() == STRATEGY_DFS ? job_.get_layout().partition_count() : 1;
+}
+
+uint32_t PartitionAssigner::select_host_count(const ClusterShape& cluster) const {
+  const double cpu_seconds =
+      estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
+  const double growth =
+      std::exp2(std::floor(job_.record.phase_costs(PHASE_SEARCH).seconds() / kHostDoublingSeconds));
+  const uint32_t planned_count = select_search_node_count(cpu_seconds, partition_bytes_.size(), cluster);
+  return static_cast<uint32_t>(std::min<double>(cluster.node_count, growth * planned_count));
+}
+
+SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_bytes,
+                                          uint32_t partition_count) const {
+  const NodeInfo& info = context_.membership[node].get_info();
+  return plan_search_slots(info.thread_count(), get_work_memory_bytes(info.memory_bytes()), partition_bytes,
+                           partition_count, get_group_size());
+}
+
+SearchSlots PartitionAssigner::get_search_slots(NodeIndex node) const {
+  if (node >= hosts_.size() || !hosts_[node].is_ready || !context_.membership[node].is_usable()) return {};
+  uint64_t bytes = 0;
+  for (const uint32_t partition : partitions_by_node_[node]) bytes += partition_bytes_[partition];
+  return plan_slots(node, bytes, partitions_by_node_[node].size());
+}
+
+void PartitionAssigner::update_assignment() {
+  const uint64_t membership_version = context_.membership.get_version();
+  const double now = context_.get_time_seconds();
+  if (membership_version != membership_version_ || now >= recheck_time_) {
+    membership_version_ = membership_version;
+    recheck_time_ = now + kRecheckSeconds;
+    reset_changed_hosts();
+    const std::vector<bool> needs_load = rebalance_partitions();
+    NodeCommand route_command;
+    const PartitionRoutes& routes = *route_command.mutable_update_routes() = make_routes();
+    const std::string previous_routes = std::exchange(serialized_routes_, routes.SerializeAsString());
+    for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+      if (needs_load[node]) {
+        send_load_command(node, routes);
+      } else if (!partitions_by_node_[node].empty() && previous_routes != serialized_routes_) {
+        context_.send_command(node, route_command, kCommandTimeoutSeconds);
+      }
+    }
+    is_coverage_stale_ = true;
+  }
+  if (std::exchange(is_coverage_stale_, false)) update_coverage();
+}
+
+void PartitionAssigner::reset_changed_hosts() {
+  const Membership& membership = context_.membership;
+  hosts_.resize(membership.size());
+  partitions_by_node_.resize(membership.size());
+  for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+    const Member& member = membership[node];
+    Host& host = hosts_[node];
+    const bool can_serve = member.is_up && !member.record.is_decommissioned();
+    if (can_serve && host.session == member.session) continue;
+    host = {.load_count = host.load_count + 1};
+    if (can_serve) {
+      host.session = member.session;
+      if (member.serving.graph_id() == graph_id_) {
+        host.loaded_partitions.assign(member.serving.partitions().begin(), member.serving.partitions().end());
+      }
+    }
+    partitions_by_node_[node] = host.loaded_partitions;
+  }
+}
+
+std::vector<PartitionDemand> PartitionAssigner::describe_partitions(std::span<const NodeIndex> nodes) const {
+  std::vector<std::optional<size_t>> host_by_node(hosts_.size());
+  for (size_t host = 0; host < nodes.size(); ++host) host_by_node[nodes[host]] = host;
+  std::vector<PartitionDemand> partitions;
+  for (const uint64_t bytes : partition_bytes_) partitions.push_back({bytes});
+  for (const PieceRecord& piece : job_.checkpoint.partition().pieces()) {
+    PartitionDemand& partition = partitions[job_.get_partition_index(piece)];
+    const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(piece.blob().id());
+    partition.is_loadable &= !holders.empty();
+    for (const NodeIndex node : holders) {
+      if (host_by_node[node]) partition.storing_hosts.push_back(*host_by_node[node]);
+    }
+  }
+  return partitions;
+}
+
+// Returns, by node, whether it needs a load command.
+std::vector<bool> PartitionAssigner::rebalance_partitions() {
+  const Placement placement(context_.membership, context_.copy_count);
+  // An excluded node keeps what it has, and gets nothing more.
+  std::vector<NodeIndex> nodes = placement.get_nodes();
+  for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+    if (!context_.membership[node].is_usable() && !partitions_by_node_[node].empty()) nodes.push_back(node);
+  }
+  std::vector<std::vector<uint32_t>> partitions_by_host;
+  for (const NodeIndex node : nodes) partitions_by_host.push_back(partitions_by_node_[node]);
+  const std::vector<PartitionDemand> partitions = describe_partitions(nodes);
+  balance_replicas(
+      partitions, select_host_count(placement.get_shape()),
+      [&](size_t host, uint64_t bytes, uint32_t count) {
+        return host < placement.get_nodes().size() && plan_slots(nodes[host], bytes, count).worker_count > 0;
+      },
+      partitions_by_host);
+
+  std::vector<bool> needs_load(hosts_.size());
+  for (size_t host = 0; host < nodes.size(); ++host) {
+    const NodeIndex node = nodes[host];
+    needs_load[node] = partitions_by_host[host] != partitions_by_node_[node] ||
+                       (!partitions_by_host[host].empty() && !hosts_[node].has_command);
+    partitions_by_node_[node] = std::move(partitions_by_host[host]);
+  }
+  check_memory_shortage(partitions);
+  return needs_load;
+}
+
+void PartitionAssigner::check_memory_shortage(std::span<const PartitionDemand> partitions) {
+  std::vector<bool> is_assigned(partitions.size());
+  for (const std::vector<uint32_t>& assigned : partitions_by_node_) {
+    for (const uint32_t partition : assigned) is_assigned[partition] = true;
+  }
+  memory_stall_.reset();
+  for (uint32_t partition = 0; partition < partitions.size(); ++partition) {
+    if (is_assigned[partition] || !partitions[partition].is_loadable) continue;
+    const Error error(ErrorCode::kOutOfMemory,
+                      "partition {} takes {} MiB, and no usable node has room for it", partition,
+                      partitions[partition].memory_bytes / kMebibyte + 1);
+    if (context_.membership.are_all_nodes_usable()) throw error;
+    if (!memory_stall_) memory_stall_ = make_node_stall(context_.membership, error.get_code(), error.what());
+    memory_stall_->missing_partitions.insert(partition);
+  }
+}
+
+PartitionRoutes PartitionAssigner::make_routes() const {
+  PartitionRoutes routes;
+  routes.set_graph_id(graph_id_);
+  for (size_t partition = 0; partition < partition_bytes_.size(); ++partition) routes.add_partitions();
+  for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+    if (partitions_by_node_[node].empty()) continue;
+    for (const uint32_t partition : partitions_by_node_[node]) {
+      routes.mutable_partitions(static_cast<int>(partition))->add_node_indexes(routes.nodes_size());
+    }
+    routes.add_nodes(context_.membership[node].get_address());
+  }
+  return routes;
+}
+
+void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes& routes) {
+  const std::vector<uint32_t>& partitions = partitions_by_node_[node];
+  const auto is_assigned = [&](uint32_t partition) {
+    return std::ranges::binary_search(partitions, partition);
+  };
+  NodeCommand command;
+  LoadPartitionsCommand& load = *command.mutable_load_partitions();
+  *load.mutable_layout() = job_.get_layout();
+  *load.mutable_routes() = routes;
+  for (const PieceRecord& piece : job_.checkpoint.partition().pieces()) {
+    if (!is_assigned(job_.get_partition_index(piece))) continue;
+    context_.catalog.refresh_replicas(*(*load.add_pieces() = piece).mutable_blob());
+  }
+  Host& host = hosts_[node];
+  host.has_command = true;
+  host.is_ready = false;
+  std::erase_if(host.loaded_partitions, std::not_fn(is_assigned));
+  const auto on_reply = [this, node, load_count = ++host.load_count](const std::optional<Error>& error,
+                                                                     const CommandReply&) {
+    Host& loader = hosts_[node];
+    if (loader.load_count != load_count) return;
+    is_coverage_stale_ = true;
+    load_error_ = error;
+    if (error) {
+      // The next update gives the partitions to other nodes, and later some to this one again.
+      partitions_by_node_[node].clear();
+      loader.loaded_partitions.clear();
+      recheck_time_ = 0;
+      context_.membership.exclude_node(node, kLoadFailureExclusionSeconds, error->what());
+    } else {
+      loader.loaded_partitions = partitions_by_node_[node];
+      loader.is_ready = !loader.loaded_partitions.empty();
+    }
+  };
+  context_.send_command(node, std::move(command), kLongCommandTimeoutSeconds, guard_.wrap_callback(on_reply));
+}
+
+void PartitionAssigner::update_coverage() {
+  ++version_;
+  std::vector<std::vector<NodeIndex>> serving_nodes(partition_bytes_.size());
+  for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+    for (const uint32_t partition : hosts_[node].loaded_partitions) serving_nodes[partition].push_back(node);
+  }
+  job_.serving_nodes = std::move(serving_nodes);
+  are_all_served_ = std::ranges::none_of(job_.serving_nodes, &std::vector<NodeIndex>::empty);
+  stall_.reset();
+  if (are_all_served_) return;
+
+  MissingBlobs missing_blobs(context_.catalog);
+  for (const PieceRecord& piece : job_.checkpoint.partition().pieces()) {
+    const uint32_t partition = job_.get_partition_index(piece);
+    if (job_.serving_nodes[partition].empty()) missing_blobs(piece.blob(), BlobKind::kPiece, partition);
+  }
+  stall_ = missing_blobs.make_stall();
+  if (!stall_ && load_error_) {
+    stall_ = make_node_stall(context_.membership, load_error_->get_code(),
+                             fmt::format("retrying to load a partition after: {}", load_error_->what()));
+  }
+  if (!stall_) stall_ = memory_stall_;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,73 @@
+// Keeps the partitions of a running search in the memory of nodes that are up, and tells the nodes where they
+// are. The assignment is soft state: a new coordinator adopts what the nodes report.
+#pragma once
+
+#include <vector>
+
+#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/planning/placement.h"
+#include "cluster/coordinator/planning/replica_balancer.h"
+
+namespace roundtrip {
+
+// Names the pieces of one attempt of the partition phase, which an uncommitted attempt cannot share.
+std::string get_graph_id(const Job& job);
+
+class PartitionAssigner {
+ public:
+  PartitionAssigner(CoordinatorContext& context, Job& job);
+
+  // Reacts to changes of the membership. Throws kOutOfMemory if a partition fits on no node.
+  void update_assignment();
+
+  // Changes whenever any of the following does.
+  uint64_t get_version() const { return version_; }
+  // Whether every partition is in the memory of a node that is up.
+  bool are_all_partitions_served() const { return are_all_served_; }
+  // Present if a partition is not served and cannot be loaded.
+  const std::optional<Stall>& get_stall() const { return stall_; }
+  const std::vector<std::vector<uint32_t>>& get_partitions_by_node() const { return partitions_by_node_; }
+  // No workers unless the node is usable and has loaded its partitions.
+  SearchSlots get_search_slots(NodeIndex node) const;
+  // The nodes that should search now.
+  uint32_t select_host_count(const ClusterShape& cluster) const;
+  // The workers of one attempt.
+  uint32_t get_group_size() const;
+
+ private:
+  struct Host {
+    uint64_t session = 0;
+    std::vector<uint32_t> loaded_partitions;
+    uint64_t load_count = 0;   // identifies the latest command
+    bool has_command = false;  // an adopted node still needs the routes of this epoch
+    bool is_ready = false;
+  };
+
+  void reset_changed_hosts();
+  std::vector<PartitionDemand> describe_partitions(std::span<const NodeIndex> nodes) const;
+  std::vector<bool> rebalance_partitions();
+  SearchSlots plan_slots(NodeIndex node, uint64_t partition_bytes, uint32_t partition_count) const;
+  PartitionRoutes make_routes() const;
+  void send_load_command(NodeIndex node, const PartitionRoutes& routes);
+  void update_coverage();
+  void check_memory_shortage(std::span<const PartitionDemand> partitions);
+
+  CoordinatorContext& context_;
+  Job& job_;
+  const std::string graph_id_;
+  std::vector<uint64_t> partition_bytes_;
+  std::vector<Host> hosts_;
+  std::vector<std::vector<uint32_t>> partitions_by_node_;
+  std::string serialized_routes_;
+  uint64_t membership_version_ = 0;
+  double recheck_time_ = 0;
+  uint64_t version_ = 1;
+  bool is_coverage_stale_ = true;
+  bool are_all_served_ = false;
+  std::optional<Error> load_error_;
+  std::optional<Stall> memory_stall_;
+  std::optional<Stall> stall_;
+  CallbackGuard guard_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,109 @@
+#include "cluster/coordinator/steps/phase_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/coordinator/steps/phase_plans.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// A retry ends a stall once it has run this much longer than the attempt that failed.
+constexpr double kRecoverySeconds = 2;
+// An attempt is given up for a slow node at most this often, and only while most of its work is ahead.
+constexpr unsigned kReplacedNodeCountMax = 2;
+constexpr double kReplacementProgressMax = 0.7;
+// The node must also have been slow for this share of the time that a restart discards.
+constexpr double kDelayedShareMin = 0.5;
+
+bool reads_local_files(const Job& job) {
+  return job.record.phase() == PHASE_INGEST && job.get_spec().input().node_local();
+}
+
+}  // namespace
+
+bool PhaseRunner::advance_step() {
+  // A listed copy of a file may have gone with its node's disk while another exists, so list them again.
+  if (!attempt_ && retries_.can_retry() && reads_local_files(job_) && retries_.make_stall() &&
+      retries_.make_stall()->code == ErrorCode::kUnavailable) {
+    context_.jobs.discard_input(job_);
+    return true;
+  }
+  const std::optional<JobCheckpoint> part = advance_phase();
+  if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
+  return part.has_value();
+}
+
+std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
+  if (attempt_ && attempt_->poll_completion()) {
+    if (!attempt_->get_failure()) return merge_phase_results(job_.record.phase(), attempt_->get_results());
+    handle_failure();
+  }
+  if (attempt_) {
+    job_.phase_progress = attempt_->get_progress();
+    if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
+    replace_slow_node();
+  }
+  if (!attempt_ && retries_.can_retry()) start_attempt();
+  return std::nullopt;
+}
+
+void PhaseRunner::replace_slow_node() {
+  if (replaced_node_count_ == kReplacedNodeCountMax || job_.phase_progress > kReplacementProgressMax ||
+      reads_local_files(job_)) {
+    return;
+  }
+  const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
+      context_.get_time_seconds(), kDelayedShareMin * attempt_->get_elapsed_seconds());
+  if (!node || std::ranges::count(attempt_->get_worker_nodes(), *node) == 0) return;
+  context_.membership.exclude_slow_node(*node);
+  ++replaced_node_count_;
+  attempt_.reset();
+}
+
+void PhaseRunner::start_attempt() {
+  MissingBlobs missing_blobs(context_.catalog);
+  visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
+  job_.stall = missing_blobs.make_stall();
+  if (job_.stall) return;
+
+  const Placement placement(context_.membership, context_.copy_count);
+  try {
+    if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
+      throw Error(ErrorCode::kUnavailable, "{}", shortage);
+    }
+    attempt_ = std::make_unique<Attempt>(context_, plan_phase_attempt(context_, job_, placement));
+  } catch (const Error& error) {
+    const bool can_recover =
+        error.get_code() == ErrorCode::kUnavailable ||
+        (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
+    if (!can_recover) throw;
+    job_.stall = retries_.make_stall();
+    if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
+    return;
+  }
+  job_.stall = retries_.make_stall();
+
+  PhaseCost& cost = job_.get_phase_cost();
+  cost.set_attempt_count(cost.attempt_count() + 1);
+  cost.set_worker_count(attempt_->get_worker_nodes().size());
+  spdlog::info("attempt_started job={} phase={} attempt={} worker_count={}", job_.get_spec().name(),
+               get_phase_name(job_.record.phase()), attempt_->get_id(), cost.worker_count());
+}
+
+void PhaseRunner::handle_failure() {
+  const std::unique_ptr<Attempt> attempt = std::move(attempt_);
+  const AttemptFailure& failure = *attempt->get_failure();
+  spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(),
+               attempt->get_id(), context_.membership[failure.node].get_address(), failure.error.what());
+  std::set<NodeIndex> blob_holders;
+  visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
+    for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);
+  });
+  retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  failed_attempt_seconds_ = attempt->get_elapsed_seconds();
+  job_.stall = retries_.make_stall();
+  job_.phase_progress = 0;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,161 @@
+#include "cluster/coordinator/steps/recomputation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/coordinator/steps/phase_plans.h"
+#include "cluster/job_spec.h"
+
+namespace roundtrip {
+namespace {
+
+// A longer stall ends the recomputation, so that a search that needs none of the destroyed blobs continues.
+constexpr double kStallSecondsMax = 30;
+
+bool have_same_shards(const IngestSummary& left, const IngestSummary& right) {
+  const auto get_counts = [](const GraphShard& shard) {
+    return std::pair(shard.account_count(), shard.edge_count());
+  };
+  return std::ranges::equal(left.shards(), right.shards(), {}, get_counts, get_counts);
+}
+
+// A piece holds its accounts in rank order, so equal checksums mean equal ranks.
+bool have_same_pieces(const PartitionResult& left, const PartitionResult& right) {
+  return std::ranges::equal(left.pieces(), right.pieces(), {}, &PieceRecord::content_checksum,
+                            &PieceRecord::content_checksum);
+}
+
+bool matches_original(JobPhase phase, const JobCheckpoint& part, const JobCheckpoint& original) {
+  switch (phase) {
+    case PHASE_INGEST:
+      return have_same_shards(part.ingest(), original.ingest());
+    case PHASE_SCC:
+      return get_component_totals(part).component_digest() ==
+             get_component_totals(original).component_digest();
+    default:
+      return have_same_pieces(part.partition(), original.partition());
+  }
+}
+
+}  // namespace
+
+std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& context, const Job& job) {
+  // This runs after every event, and usually finds nothing.
+  const auto first_id = context.lost_blob_ids.lower_bound(job.get_id());
+  if (first_id == context.lost_blob_ids.end() || !first_id->starts_with(job.get_id())) return std::nullopt;
+  const auto is_destroyed = [&](const BlobRef& blob) { return context.lost_blob_ids.contains(blob.id()); };
+  bool has_destroyed_blob = false;
+  bool has_destroyed_piece = false;
+  visit_phase_blobs(job.checkpoint, [&](const BlobRef& blob, BlobKind kind, uint32_t) {
+    if (!is_destroyed(blob)) return;
+    has_destroyed_blob = true;
+    has_destroyed_piece |= kind == BlobKind::kPiece;
+  });
+  if (!has_destroyed_blob) return std::nullopt;
+  // The partition phase's commit has released the shards.
+  const bool has_shards =
+      !job.checkpoint.has_partition() &&
+      std::ranges::none_of(job.checkpoint.ingest().shards(), [&](const GraphShard& shard) {
+        return is_destroyed(shard.accounts()) || is_destroyed(shard.in_edges());
+      });
+  // New shards need new component IDs, because accounts without an out-edge are numbered in order of arrival.
+  const JobPhase last_phase = job.checkpoint.components().empty() ? PHASE_INGEST : PHASE_SCC;
+  return PhaseInterval{has_shards ? PHASE_SCC : PHASE_INGEST,
+                       has_destroyed_piece ? PHASE_PARTITION : last_phase};
+}
+
+Recomputation::Recomputation(CoordinatorContext& context, Job& job, JobPhase first_phase,
+                             FailureCallback on_failure)
+    : context_(context), job_(job), on_failure_(std::move(on_failure)) {
+  rerun_job_.record = job.record;
+  rerun_job_.record.set_phase(first_phase);
+  rerun_job_.original_checkpoint = &job.checkpoint;
+  *rerun_job_.checkpoint.mutable_spec() = job.get_spec();
+  *rerun_job_.checkpoint.mutable_input() = job.checkpoint.input();
+  if (first_phase > PHASE_INGEST) *rerun_job_.checkpoint.mutable_ingest() = job.checkpoint.ingest();
+  spdlog::warn("recomputation_started job={} phase={}", job.get_spec().name(), get_phase_name(first_phase));
+}
+
+Recomputation::~Recomputation() { release_results(); }
+
+bool Recomputation::advance_step() {
+  try {
+    return advance_phases();
+  } catch (const Error& error) {
+    spdlog::error("recomputation_failed job={} error=\"{}\"", job_.get_spec().name(), error.what());
+    on_failure_(error);
+    return true;
+  }
+}
+
+bool Recomputation::advance_phases() {
+  while (const std::optional<PhaseInterval> phases = find_phases_to_recompute(context_, job_)) {
+    if (rerun_job_.record.phase() > phases->last) {
+      commit_results();
+      break;
+    }
+    if (phases->last == PHASE_PARTITION && !job_.checkpoint.partition().pieces(0).has_content_checksum()) {
+      throw Error(ErrorCode::kConflict,
+                  "an older version wrote the pieces, without the checksums that confirm equal ranks");
+    }
+    if (!runner_) runner_ = std::make_unique<PhaseRunner>(context_, rerun_job_);
+    const std::optional<JobCheckpoint> part = runner_->advance_phase();
+    if (!part) {
+      update_stall();
+      return false;
+    }
+    accept_result(*part);
+  }
+  return true;
+}
+
+void Recomputation::accept_result(const JobCheckpoint& part) {
+  const JobPhase phase = rerun_job_.record.phase();
+  if (!matches_original(phase, part, job_.checkpoint)) {
+    throw Error(ErrorCode::kConflict,
+                "the {} phase gave another result than before, so the input has changed",
+                get_phase_name(phase));
+  }
+  visit_phase_blobs(part, [this](const BlobRef& blob, BlobKind, uint32_t) {
+    context_.catalog.commit_blob(blob, BlobKind::kCheckpoint);
+    result_blob_ids_.push_back(blob.id());
+  });
+  rerun_job_.checkpoint.MergeFrom(part);
+  rerun_job_.record.set_phase(static_cast<JobPhase>(phase + 1));
+  rerun_job_.stall.reset();
+  runner_.reset();
+}
+
+void Recomputation::update_stall() {
+  const double now = context_.get_time_seconds();
+  const std::optional<Stall>& stall = rerun_job_.stall;
+  stall_start_time_ = stall ? std::optional(stall_start_time_.value_or(now)) : std::nullopt;
+  if (stall && now > *stall_start_time_ + kStallSecondsMax) throw Error(stall->code, "{}", stall->reason);
+  job_.stall = stall.value_or(Stall());
+  job_.stall->reason =
+      fmt::format("running the {} phase again{}{}", get_phase_name(rerun_job_.record.phase()),
+                  stall ? ": " : "", job_.stall->reason);
+}
+
+void Recomputation::commit_results() {
+  const JobCheckpoint& rerun = rerun_job_.checkpoint;
+  JobCheckpoint checkpoint = job_.checkpoint;
+  *checkpoint.mutable_ingest()->mutable_shards() = rerun.ingest().shards();
+  for (int shard = 0; shard < checkpoint.components_size(); ++shard) {
+    const BlobRef table = checkpoint.components(shard).component_table();
+    SccResult& result = *checkpoint.mutable_components(shard) = rerun.components(shard);
+    // Both versions of a table's shard have the same rows, and nodes have cached the old one's ID.
+    if (context_.catalog.is_reachable(table)) *result.mutable_component_table() = table;
+  }
+  // The pieces of one graph share a prefix, so all are replaced.
+  if (rerun.has_partition()) *checkpoint.mutable_partition()->mutable_pieces() = rerun.partition().pieces();
+  release_results();
+  context_.jobs.replace_checkpoint(job_, std::move(checkpoint));
+}
+
+void Recomputation::release_results() {
+  for (const std::string& id : std::exchange(result_blob_ids_, {})) context_.catalog.release_blob(id);
+}
+
+}  // namespace roundtrip

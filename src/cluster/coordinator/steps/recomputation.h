@@ -1,0 +1,55 @@
+// Replaces destroyed shards, component tables and pieces by running the phases that wrote them again, from
+// the latest phase whose inputs exist. The job keeps its phase, its ranges and its task commits.
+//
+// Nothing is stored until one commit swaps the blobs, so a later coordinator starts over. The worker count
+// and the layout are the original ones, which gives the same ranks; the results are compared with the
+// originals.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/coordinator/steps/phase_runner.h"
+
+namespace roundtrip {
+
+// The earliest and the latest phase that must run again.
+struct PhaseInterval {
+  JobPhase first;
+  JobPhase last;
+};
+
+// Nothing unless CoordinatorContext::lost_blob_ids has a blob of `job` that a phase can write again.
+std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& context, const Job& job);
+
+class Recomputation : public JobStep {
+ public:
+  // Runs unless the step commits or has become unnecessary. kConflict means that the results differ from the
+  // originals.
+  using FailureCallback = std::function<void(const Error& error)>;
+
+  Recomputation(CoordinatorContext& context, Job& job, JobPhase first_phase, FailureCallback on_failure);
+  ~Recomputation() override;
+
+  // Also returns true without a commit, after a failure or if a copy has reappeared.
+  bool advance_step() override;
+
+ private:
+  bool advance_phases();
+  void accept_result(const JobCheckpoint& part);
+  void update_stall();
+  void commit_results();
+  void release_results();
+
+  CoordinatorContext& context_;
+  Job& job_;
+  FailureCallback on_failure_;
+  // The job as it was before the phase that now runs again. It is not stored.
+  Job rerun_job_;
+  std::unique_ptr<PhaseRunner> runner_;
+  // The catalog counts these as committed, so they are repaired and not collected.
+  std::vector<std::string> result_blob_ids_;
+  std::optional<double> stall_start_time_;
+};
+
+}  // namespace roundtrip

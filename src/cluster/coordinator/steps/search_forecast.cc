@@ -1,0 +1,166 @@
+#include "cluster/coordinator/steps/search_forecast.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "cluster/coordinator/planning/planner.h"
+#include "cluster/memory_plan.h"
+#include "search/slice.h"
+
+namespace roundtrip {
+namespace {
+
+// Until the sample is measured.
+constexpr double kDefaultBytesPerCycle = 3;
+constexpr double kForecastMax = 1e17;
+// The sample has this many evenly spaced ranges. Cycles fall steeply over the first ranges, so it also has
+// those whose position is a power of two.
+constexpr size_t kEvenSampleCount = 6;
+constexpr double kRoundingError = 1e-9;
+// Bounds the error from a narrow slice that holds a hub.
+constexpr double kExtrapolationFactorMax = 1e4;
+// The least factor by which the forecast must exceed the free space.
+constexpr double kDiskMarginMin = 2;
+
+uint64_t to_count(double value) { return static_cast<uint64_t>(std::clamp(value, 0.0, kForecastMax)); }
+
+uint64_t sum_available_bytes(const Membership& membership) {
+  std::unordered_map<std::string_view, uint64_t> bytes_by_volume;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    const Member& member = membership[node];
+    if (member.record.is_decommissioned()) continue;
+    uint64_t& bytes = bytes_by_volume[member.get_info().volume()];
+    if (member.is_up) bytes = std::max(bytes, member.load.available_disk_bytes());
+  }
+  uint64_t sum = 0;
+  for (const auto& [volume, bytes] : bytes_by_volume) sum += bytes;
+  return sum;
+}
+
+}  // namespace
+
+SearchForecaster::SearchForecaster(const Job& job) : job_(job), ranges_(job.ledger.get_ranges().size()) {
+  std::vector<uint32_t> open_indexes;
+  for (const auto& [task_id, open] : job.ledger.get_open_tasks()) {
+    ranges_[open.range_index].open_fraction += estimate_range_fraction(open.range_index, open.task);
+  }
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    if (!job.ledger.get_ranges()[index].is_finished()) open_indexes.push_back(index);
+  }
+  const size_t stride = open_indexes.size() / kEvenSampleCount + 1;
+  for (size_t position = 0; position < open_indexes.size(); ++position) {
+    ranges_[open_indexes[position]].is_sample = position % stride == 0 ||
+                                                (position < stride && std::has_single_bit(position)) ||
+                                                position + 1 == open_indexes.size();
+  }
+}
+
+double SearchForecaster::estimate_range_fraction(uint32_t range_index, const SearchTask& task) const {
+  const TaskLedger::Range& range = job_.ledger.get_ranges()[range_index];
+  double fraction =
+      static_cast<double>(task.end_start() - task.first_start()) / (range.end_rank - range.first_rank);
+  for (const VertexClassRecord& record : task.slice().classes()) {
+    fraction *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
+  }
+  fraction /= std::max(task.slice().meeting_modulus(), 1U);
+  // A slice goes through its meeting vertices by rank. Their cycles are taken to fall as 1 / rank.
+  if (const double first_meeting = task.slice().first_meeting_vertex(); first_meeting > task.first_start()) {
+    const double end_rank = job_.get_layout().vertex_count() + 1.0;
+    fraction *= std::log(end_rank / (first_meeting + 1)) / std::log(end_rank / (task.first_start() + 1.0));
+  }
+  return fraction;
+}
+
+bool SearchForecaster::needs_sample(uint32_t range_index) const {
+  return ranges_[range_index].is_sample && !ranges_[range_index].is_measured;
+}
+
+void SearchForecaster::record_result(TaskId task_id, const WorkerResult& result, double elapsed_seconds) {
+  const auto& [range_index, task] = job_.ledger.get_open_tasks().at(task_id);
+  const SearchResult& search = result.search();
+  const double task_fraction = estimate_range_fraction(range_index, task);
+  double fraction = task_fraction;
+  for (const SearchTask& child : search.children()) fraction -= estimate_range_fraction(range_index, child);
+  RangeProgress& range = ranges_[range_index];
+  range.is_measured |= search.children().empty() || fraction > kRoundingError * task_fraction;
+  range.open_fraction -= fraction;
+  range.measured_fraction += fraction;
+  for (const uint64_t count : search.totals().count_by_length())
+    range.cycle_count += static_cast<double>(count);
+  range.segment_bytes += static_cast<double>(search.segment().size());
+  range.cpu_seconds += result.cpu_seconds();
+  total_cpu_seconds_ += result.cpu_seconds();
+  total_elapsed_seconds_ += elapsed_seconds;
+}
+
+double SearchForecaster::extrapolate_rest(double RangeProgress::* total) const {
+  double rest = 0;
+  size_t gap_begin = 0;
+  std::optional<double> previous_logarithm;
+  for (size_t index = 0; index < ranges_.size(); ++index) {
+    const RangeProgress& range = ranges_[index];
+    if (!range.is_measured) continue;
+    const double whole = range.*total / std::max(range.measured_fraction, 1 / kExtrapolationFactorMax);
+    const double logarithm = std::log1p(whole);
+    rest += whole * range.open_fraction;
+    for (size_t gap_index = gap_begin; gap_index < index; ++gap_index) {
+      const double weight =
+          static_cast<double>(gap_index - gap_begin + 1) / static_cast<double>(index - gap_begin + 1);
+      rest += ranges_[gap_index].open_fraction *
+              std::expm1(std::lerp(previous_logarithm.value_or(logarithm), logarithm, weight));
+    }
+    gap_begin = index + 1;
+    previous_logarithm = logarithm;
+  }
+  return std::max(rest, 0.0);
+}
+
+SearchForecast SearchForecaster::compute_planned_forecast(uint64_t thread_count) const {
+  const auto& counts = job_.checkpoint.partition().plan().estimated_cycle_count_by_length();
+  double cycle_count = -static_cast<double>(job_.ledger.get_cycle_count());
+  for (int index = static_cast<int>(job_.get_spec().min_length()) - 1; index < counts.size(); ++index) {
+    cycle_count += counts[index];
+  }
+  const double open_fraction =
+      1 - job_.ledger.get_finished_range_count() / static_cast<double>(ranges_.size());
+  const double cpu_seconds =
+      estimate_search_cpu_seconds(job_.get_layout().edge_count(), job_.get_spec().max_length());
+  return {.cycle_count = to_count(cycle_count),
+          .segment_bytes = job_.get_spec().count_only() ? 0 : to_count(cycle_count * kDefaultBytesPerCycle),
+          .seconds = open_fraction * cpu_seconds / static_cast<double>(std::max<uint64_t>(thread_count, 1))};
+}
+
+SearchForecast SearchForecaster::compute_forecast(uint64_t thread_count, uint64_t worker_count) const {
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    if (needs_sample(index)) return compute_planned_forecast(thread_count);
+  }
+  const double slowdown = total_cpu_seconds_ > 0 ? total_elapsed_seconds_ / total_cpu_seconds_ : 1;
+  return {.cycle_count = to_count(extrapolate_rest(&RangeProgress::cycle_count)),
+          .segment_bytes = to_count(extrapolate_rest(&RangeProgress::segment_bytes)),
+          .seconds = extrapolate_rest(&RangeProgress::cpu_seconds) * slowdown /
+                     static_cast<double>(std::max<uint64_t>(worker_count, 1)),
+          .is_measured = true};
+}
+
+// The margin shrinks as the job writes. A job that fits therefore stalls only if its forecast is too high by
+// more than the ratio of its remaining to its written bytes, and one that does not fit stalls while space is
+// left, because its shortfall grows relative to the free space.
+std::optional<Stall> check_disk_projection(const Membership& membership, const Job& job,
+                                           unsigned copy_count) {
+  const auto written_bytes = static_cast<double>(job.ledger.get_segment_bytes() * copy_count);
+  if (job.record.ignores_disk_projection() || !job.forecast.is_measured || written_bytes == 0)
+    return std::nullopt;
+  const uint64_t available_bytes = sum_available_bytes(membership);
+  const uint64_t remaining_bytes = job.forecast.segment_bytes * copy_count;
+  const double margin = std::max(kDiskMarginMin, static_cast<double>(available_bytes) / written_bytes);
+  if (static_cast<double>(remaining_bytes) <= margin * static_cast<double>(available_bytes))
+    return std::nullopt;
+  return Stall{
+      ErrorCode::kDiskFull,
+      fmt::format("the remaining cycles are projected to take {} MiB, but the disks have {} MiB free; delete "
+                  "old jobs, add nodes, or resume the job to continue regardless",
+                  remaining_bytes / kMebibyte, available_bytes / kMebibyte)};
+}
+
+}  // namespace roundtrip

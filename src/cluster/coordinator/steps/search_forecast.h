@@ -1,0 +1,54 @@
+// Estimates what a running search will produce and how long it will take. Only progress reports, time slices
+// and the disk projection depend on it.
+//
+// A model of the degrees is off by orders of magnitude on graphs with local structure, and a few hubs may
+// hold most cycles. The scheduler therefore starts one task of each of a few sample ranges first. A range
+// with committed work is extrapolated from the fraction of it that is done, and the others are interpolated.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/control.pb.h"
+#include "cluster/coordinator/state/job.h"
+
+namespace roundtrip {
+
+class SearchForecaster {
+ public:
+  explicit SearchForecaster(const Job& job);
+
+  // Whether the range is in the sample and has no measurement yet.
+  bool needs_sample(uint32_t range_index) const;
+  // Call it before `result` is committed. `elapsed_seconds` is how long its attempt took.
+  void record_result(TaskId task_id, const WorkerResult& result, double elapsed_seconds);
+  // `thread_count` compute slots run `worker_count` workers.
+  SearchForecast compute_forecast(uint64_t thread_count, uint64_t worker_count) const;
+
+ private:
+  // The totals cover the results that this object has recorded.
+  struct RangeProgress {
+    bool is_sample = false;
+    bool is_measured = false;
+    double open_fraction = 0;
+    double measured_fraction = 0;
+    double cycle_count = 0;
+    double segment_bytes = 0;
+    double cpu_seconds = 0;  // unlike elapsed time, independent of the tasks that ran beside it
+  };
+
+  double estimate_range_fraction(uint32_t range_index, const SearchTask& task) const;
+  double extrapolate_rest(double RangeProgress::* total) const;
+  SearchForecast compute_planned_forecast(uint64_t thread_count) const;
+
+  const Job& job_;
+  std::vector<RangeProgress> ranges_;
+  double total_cpu_seconds_ = 0;
+  double total_elapsed_seconds_ = 0;
+};
+
+// Stalls a search whose forecast output clearly exceeds the free disk space. Resuming the stalled job
+// overrides it.
+std::optional<Stall> check_disk_projection(const Membership& membership, const Job& job, unsigned copy_count);
+
+}  // namespace roundtrip
