@@ -11,7 +11,7 @@ constexpr double kElapsedTimeSlicesMax = 2;
 // A search has a copy in the chunk of each round, which holds fewer and fewer of them.
 constexpr size_t kSearchCopyCount = 3;
 constexpr size_t kInnerRowBytes = 28;  // the vertex, its request and its Row
-constexpr size_t kLastRowBytes = 16;   // the vertex, its request and its share of the filters
+constexpr size_t kLastRowBytes = 14;   // the vertex and its request
 // The share of the free memory that a chunk is expected to take, by the number of later rounds.
 constexpr std::array kChunkShares = {0.6, 0.33, 0.18, 0.1, 0.08, 0.04};
 // A chunk grows by up to this factor if that saves a round for the remainder.
@@ -22,6 +22,11 @@ constexpr double kInnerShareMax = 0.6;
 // its starts have so little work that it needs no chunks.
 constexpr double kRootShare = 0.12;
 constexpr double kBatchShare = 0.6;
+// The share of the memory at which the MeetingQueue gets a round of its own.
+constexpr double kQueueShareMax = 0.125;
+// Fingerprints rule out extending their side again, so they require that the side is expected to have this
+// many times the walks of the other.
+constexpr float kFinalWalkRatioMin = 1.3F;
 // An edge into a layer may become a node of the LayeredGraph, which takes this much more memory than others.
 constexpr uint64_t kInnerEdgeExtraUnits = 2;
 
@@ -54,24 +59,37 @@ size_t append_distinct(std::span<const Vertex> neighbors, Vertex start, Array<Ve
 
 BatchSearch::BatchSearch(PartitionClient& partitions, const GraphLayout& layout, const SearchLimits& limits,
                          TaskStack& tasks, CycleCollector& collector)
-    : reader_(partitions, layout),
-      codec_(layout.vertex_count()),
-      partition_count_(layout.partition_count()),
+    : partitions_(partitions),
+      layout_(layout),
+      reader_(partitions, layout),
+      encoder_(VertexCodec(layout.vertex_count()), layout.partition_count()),
       limits_(limits),
       tasks_(tasks),
       collector_(collector),
       neighbors_per_row_(static_cast<double>(layout.edge_count()) /
-                         static_cast<double>(layout.vertex_count())),
-      finder_(codec_) {}
+                         static_cast<double>(layout.vertex_count())) {}
 
 std::span<BatchSearch::Layer> BatchSearch::get_layers(const Search& search, Direction direction) {
   const size_t side = size_t{search.start - first_start_} * 2 + direction;
   return {&layers_[side * (limits_.search_depth - 1)], search.sides[direction].depth};
 }
 
-FetchedLayer BatchSearch::get_fetched_layer(Layer layer) const {
+FetchedLayer BatchSearch::get_fetched_layer(Layer layer, bool has_fingerprints) const {
   return {{vertices_.data() + layer.first, layer.get_size()},
-          {layer.first < rows_.size() ? &rows_[layer.first] : last_rows_.data(), layer.get_size()}};
+          {layer.first < rows_.size() ? &rows_[layer.first] : last_rows_.data(), layer.get_size()},
+          reader_.get_row_codec(has_fingerprints)};
+}
+
+// The result is valid until the next call for `direction`.
+const FetchedSide& BatchSearch::load_fetched_side(const Search& search, Direction direction) {
+  FetchedSide& side = fetched_sides_[direction];
+  side.neighbor_count = search.sides[direction].neighbor_count;
+  side.has_fingerprints = search.sides[direction].has_fingerprints;
+  side.layers.clear();
+  const std::span layers = get_layers(search, direction);
+  for (const Layer& layer : layers)
+    side.layers.push_back(get_fetched_layer(layer, side.has_fingerprints && &layer == &layers.back()));
+  return side;
 }
 
 size_t BatchSearch::get_start_bytes() const {
@@ -81,35 +99,85 @@ size_t BatchSearch::get_start_bytes() const {
 size_t BatchSearch::get_free_bytes() const {
   const size_t used_bytes = reader_.get_retained_bytes() + rows_.size() * kInnerRowBytes +
                             (vertices_.size() - rows_.size()) * kLastRowBytes +
-                            (end_start_ - first_start_) * get_start_bytes();
+                            (end_start_ - first_start_) * get_start_bytes() + queue_.get_memory_bytes();
   return limits_.batch_bytes_max - std::min(used_bytes, limits_.batch_bytes_max);
 }
 
-double BatchSearch::estimate_row_bytes(bool is_last_round) const {
-  return static_cast<double>(is_last_round ? kLastRowBytes : kInnerRowBytes) +
-         neighbors_per_row_ * codec_.get_width();
+// Whether the last round is expected to extend the other side than the round before it does.
+bool BatchSearch::is_final_extension(const Search& search) const {
+  const Direction direction = search.select_side();
+  return search.sides[direction].walk_count * neighbors_per_row_ >
+         kFinalWalkRatioMin * search.sides[get_opposite(direction)].walk_count;
 }
 
-// The leading searches whose next layers are expected to fit; 0 if even the first one cannot.
-size_t BatchSearch::count_chunk_searches(std::span<const Search> searches, unsigned later_round_count) const {
-  const bool is_last_round = later_round_count == 0;
+// Of the next layer, if the other side gets `later_round_count` more, which is at most 1.
+LayerSizes BatchSearch::estimate_layer_sizes(const Search& search, unsigned later_round_count) const {
+  const Direction direction = search.select_side();
+  const Side& other = search.sides[get_opposite(direction)];
+  return {static_cast<double>(search.sides[direction].frontier_neighbor_count) * neighbors_per_row_,
+          static_cast<double>(other.neighbor_count) +
+              static_cast<double>(later_round_count * other.frontier_neighbor_count) * neighbors_per_row_};
+}
+
+// Both sides of a search have the same bit count, so it must suit the layers of the last round.
+void BatchSearch::tune_fingerprints(std::span<const Search> searches, unsigned later_round_count) {
+  Array<LayerSizes> last_layers;
+  for (const Search& search : searches) {
+    if (later_round_count == 0) {
+      last_layers.push_back(estimate_layer_sizes(search, 0));
+    } else if (is_final_extension(search)) {
+      const LayerSizes sizes = estimate_layer_sizes(search, 1);
+      last_layers.push_back({sizes.other_edge_count, sizes.edge_count});
+    } else {
+      const LayerSizes sizes = estimate_layer_sizes(search, 0);
+      last_layers.push_back({sizes.edge_count * neighbors_per_row_, sizes.other_edge_count});
+    }
+  }
+  encoder_.tune_fingerprints(last_layers,
+                             static_cast<double>(meeting_edge_count_) / static_cast<double>(edge_count_ + 1));
+}
+
+LayerEncoding BatchSearch::select_encoding(const Search& search, unsigned later_round_count) const {
+  if (later_round_count == 0) {
+    return encoder_.select_last_encoding(estimate_layer_sizes(search, 0),
+                                         search.sides[get_opposite(search.select_side())].has_fingerprints);
+  }
+  if (later_round_count == 1 && is_final_extension(search))
+    return encoder_.select_unfiltered_encoding(estimate_layer_sizes(search, 1));
+  return encoder_.get_plain_encoding();
+}
+
+// Returns the leading searches whose next layers are expected to fit, with the side and the encoding of those
+// layers; none if even the first one cannot.
+Array<BatchSearch::Search> BatchSearch::plan_chunk(std::span<const Search> searches,
+                                                   unsigned later_round_count) const {
+  const auto row_bytes = static_cast<double>(later_round_count == 0 ? kLastRowBytes : kInnerRowBytes);
   const auto free_bytes = static_cast<double>(get_free_bytes());
   const double share = kChunkShares[std::min<size_t>(later_round_count, kChunkShares.size() - 1)];
-  const double row_count_target =
-      std::min(share * free_bytes, static_cast<double>(limits_.round_bytes_target)) /
-      estimate_row_bytes(is_last_round);
-  const double row_count_max =
-      free_bytes / 2 / static_cast<double>(is_last_round ? kLastRowBytes : kInnerRowBytes);
+  const double bytes_target = std::min(share * free_bytes, static_cast<double>(limits_.round_bytes_target));
+  Array<Search> chunk;
   size_t count_at_target = 0;
   double row_count = 0;
-  for (size_t index = 0; index < searches.size(); ++index) {
-    const Search& search = searches[index];
-    row_count += static_cast<double>(search.sides[search.select_side()].frontier_neighbor_count);
-    if (row_count > row_count_max || (index > 0 && row_count > kChunkGrowthMax * row_count_target))
-      return count_at_target;
-    if (index == 0 || row_count <= row_count_target) count_at_target = index + 1;
+  double bytes = 0;
+  for (Search search : searches) {
+    const LayerEncoding encoding = select_encoding(search, later_round_count);
+    search.extended_side = search.select_side();
+    search.filter_shape = encoding.filter_shape;
+    Side& side = search.sides[search.extended_side];
+    side.has_fingerprints = encoding.has_fingerprints;
+    row_count += static_cast<double>(side.frontier_neighbor_count);
+    bytes += static_cast<double>(side.frontier_neighbor_count) *
+                 (row_bytes + neighbors_per_row_ * encoding.bytes_per_edge) +
+             static_cast<double>(encoding.filter_shape.size_bytes * layout_.partition_count());
+    if (row_count * row_bytes > free_bytes / 2 ||
+        (!chunk.empty() && bytes > kChunkGrowthMax * bytes_target)) {
+      chunk.resize(count_at_target);
+      break;
+    }
+    chunk.push_back(search);
+    if (chunk.size() == 1 || bytes <= bytes_target) count_at_target = chunk.size();
   }
-  return searches.size();
+  return chunk;
 }
 
 void BatchSearch::search_prefix(const SearchTask& range) {
@@ -121,7 +189,8 @@ void BatchSearch::search_prefix(const SearchTask& range) {
     return static_cast<size_t>(share * static_cast<double>(limits_.batch_bytes_max) /
                                (static_cast<double>(get_start_bytes()) + row_bytes_per_start));
   };
-  const size_t default_start_count = count_starts(kRootShare, 2 * estimate_row_bytes(false));
+  const size_t default_start_count = count_starts(
+      kRootShare, 2 * (kInnerRowBytes + neighbors_per_row_ * encoder_.get_plain_encoding().bytes_per_edge));
   const size_t start_count =
       std::clamp<size_t>(range.batch_start_count() == 0
                              ? default_start_count
@@ -132,6 +201,7 @@ void BatchSearch::search_prefix(const SearchTask& range) {
   // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
   const size_t stack_position = tasks_.get_tasks().size();
   run_rounds(fetch_roots(), round_count);
+  flush_queue();
   vertices_.clear();
   rows_.clear();
   reader_.release_rows();
@@ -152,6 +222,7 @@ void BatchSearch::search_prefix(const SearchTask& range) {
 
 // Returns the searches that go on, and ends the batch before the first start whose rows did not fit.
 Array<BatchSearch::Search> BatchSearch::fetch_roots() {
+  reader_.set_fingerprint_bit_count(0);
   layers_.resize(size_t{end_start_ - first_start_} * 2 * (limits_.search_depth - 1));
   for (Vertex start = first_start_; start < end_start_; ++start) {
     for (const Direction direction : kDirections) {
@@ -162,8 +233,8 @@ Array<BatchSearch::Search> BatchSearch::fetch_roots() {
   fetch_layers(first_start_, false);
   Array<Search> searches;
   for (Vertex start = first_start_; start < end_start_; ++start) {
-    constexpr Side kRoot{.depth = 1, .walk_count = 1};
-    Search search{start, {kRoot, kRoot}, kForward};
+    constexpr Side kRoot{.walk_count = 1, .depth = 1};
+    Search search{.start = start, .sides = {kRoot, kRoot}};
     bool has_rows = true;
     for (const Direction direction : kDirections) {
       const auto index = static_cast<uint32_t>(rows_.size());
@@ -182,9 +253,11 @@ Array<BatchSearch::Search> BatchSearch::fetch_roots() {
 
 // Completes `searches`, or those before `end_start_` if time is up.
 void BatchSearch::run_rounds(std::span<const Search> searches, unsigned round_count) {
+  const unsigned final_round_count = std::min(2U, limits_.search_depth - 2);
+  if (round_count > 0 && round_count == final_round_count) tune_fingerprints(searches, round_count - 1);
   while (!searches.empty() && searches[0].start < end_start_) {
     if (round_count == 0) {
-      collect_cycles(searches[0]);
+      find_meetings(searches[0]);
       searches = searches.subspan(1);
       continue;
     }
@@ -196,7 +269,7 @@ void BatchSearch::run_rounds(std::span<const Search> searches, unsigned round_co
     reader_.release_rows(fetch_count);
     // Stopping discards what the enclosing chunks have fetched for the other searches, so it waits for the
     // end of a chunk of the largest inner round.
-    const bool can_stop = round_count >= std::min(2U, limits_.search_depth - 2);
+    const bool can_stop = round_count >= final_round_count;
     if (can_stop && !searches.empty() && tasks_.get_elapsed() > 1)
       end_start_ = std::min(end_start_, searches[0].start);
   }
@@ -205,14 +278,14 @@ void BatchSearch::run_rounds(std::span<const Search> searches, unsigned round_co
 // Adds a layer to a non-empty prefix of `searches`, completes them, and returns their number.
 size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_round_count) {
   const bool is_last_round = later_round_count == 0;
-  Array<Search> chunk(searches.first(count_chunk_searches(searches, later_round_count)));
+  Array<Search> chunk = plan_chunk(searches, later_round_count);
   if (chunk.empty()) {
     admit_search(searches[0], false);
     return 1;
   }
+  reader_.set_fingerprint_bit_count(later_round_count <= 1 ? encoder_.get_fingerprint_bit_count() : 0);
   for (Search& search : chunk) {
-    search.extended_side = search.select_side();
-    if (is_last_round && partition_count_ > 1) {
+    if (search.filter_shape.size_bytes > 0) {
       request_filtered_layer(search);
     } else {
       request_layer(search);
@@ -234,7 +307,7 @@ size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_r
                                          limits_.start_neighbor_count_max);
     if (!admit_search(search, has_rows)) continue;
     if (is_last_round) {
-      collect_cycles(search);
+      find_meetings(search);
     } else {
       chunk[kept_count++] = search;
     }
@@ -252,11 +325,11 @@ void BatchSearch::request_layer(Search& search) {
   const Direction direction = search.extended_side;
   Side& side = search.sides[direction];
   neighbors_.clear();
-  append_neighbors(codec_, get_fetched_layer(get_layers(search, direction).back()),
+  append_neighbors(get_fetched_layer(get_layers(search, direction).back(), false),
                    side.frontier_neighbor_count, neighbors_);
   const auto first = static_cast<uint32_t>(vertices_.size());
   const size_t edge_count = append_distinct(neighbors_, search.start, vertex_slots_, vertices_);
-  reader_.request_rows(std::span(vertices_).subspan(first), direction);
+  reader_.request_rows(std::span(vertices_).subspan(first), direction, side.has_fingerprints);
   side.walk_count *=
       static_cast<float>(edge_count) / static_cast<float>(std::max<size_t>(neighbors_.size(), 1));
   ++side.depth;
@@ -265,34 +338,34 @@ void BatchSearch::request_layer(Search& search) {
 
 // The other side is complete in the last round, so the partitions can drop the neighbors that miss it.
 void BatchSearch::request_filtered_layer(Search& search) {
-  const Direction other = get_opposite(search.extended_side);
-  const uint64_t other_count = search.sides[other].neighbor_count;
-  const double fetched_bytes =
-      static_cast<double>(search.sides[search.extended_side].frontier_neighbor_count) * neighbors_per_row_ *
-      codec_.get_width() / partition_count_;
-  const VertexFilter::Shape shape = VertexFilter::select_shape(other_count, fetched_bytes);
-  if (shape.size_bytes == 0) return request_layer(search);
   reader_.begin_filtered_requests();
   request_layer(search);
+  const FetchedSide& other = load_fetched_side(search, get_opposite(search.extended_side));
   neighbors_.clear();
-  for (const Layer layer : get_layers(search, other))
-    append_neighbors(codec_, get_fetched_layer(layer), other_count - neighbors_.size(), neighbors_);
-  reader_.end_filtered_requests(build_filter(neighbors_, shape, 0, filter_words_));
+  for (const FetchedLayer& layer : other.layers)
+    append_neighbors(layer, other.neighbor_count - neighbors_.size(), neighbors_);
+  const VertexHash hash{.vertex_mask = other.layers.back().codec.get_mask()};
+  reader_.end_filtered_requests(build_filter(neighbors_, search.filter_shape, hash, filter_words_));
 }
 
+// Also completes the searches of the queue.
 void BatchSearch::fetch_layers(Vertex min_vertex, bool is_last_round) {
   const size_t free_bytes = get_free_bytes();
   const double bytes = static_cast<double>(free_bytes) * (is_last_round ? 1 : kInnerShareMax);
-  const auto partition_share = static_cast<uint32_t>(bytes / codec_.get_width() / partition_count_);
-  reader_.fetch_rows({.min_vertex = min_vertex, .neighbor_count_max = partition_share});
+  queue_.request_targets(reader_);
+  reader_.fetch_rows({.min_vertex = min_vertex,
+                      .neighbor_bytes_max = static_cast<uint32_t>(bytes / layout_.partition_count())});
+  queue_.read_targets(reader_);
   fetched_bytes_ += free_bytes - get_free_bytes() + (vertices_.size() - rows_.size()) * kInnerRowBytes;
+  collect_cycles();
 }
 
 // Appends the frontier's rows to `rows` and adds them to the side's counts. Returns false if one was omitted.
 bool BatchSearch::try_read_layer(Search& search, Direction direction, Array<Row>& rows) {
   const Layer frontier = get_layers(search, direction).back();
-  const RowTotals totals = reader_.read_rows({rows.extend(frontier.get_size()), frontier.get_size()});
   Side& side = search.sides[direction];
+  const RowTotals totals =
+      reader_.read_rows({rows.extend(frontier.get_size()), frontier.get_size()}, side.has_fingerprints);
   side.walk_count *=
       static_cast<float>(totals.neighbor_count) / static_cast<float>(std::max(frontier.get_size(), 1U));
   side.frontier_neighbor_count = totals.neighbor_count;
@@ -316,23 +389,44 @@ bool BatchSearch::admit_search(const Search& search, bool has_rows) {
   return false;
 }
 
-void BatchSearch::collect_cycles(const Search& search) {
-  for (const Direction direction : kDirections) {
-    fetched_sides_[direction].clear();
-    for (const Layer layer : get_layers(search, direction))
-      fetched_sides_[direction].push_back(get_fetched_layer(layer));
-  }
+void BatchSearch::find_meetings(const Search& search) {
   ComputePool::run_pending_jobs();
-  const auto& [forward, backward] = search.sides;
-  if (!finder_.try_find_meetings(fetched_sides_, {forward.neighbor_count, backward.neighbor_count}, graph_,
-                                 matches_))
-    return;
-  const Direction smaller = forward.neighbor_count < backward.neighbor_count ? kForward : kBackward;
-  const uint64_t flush_count = collector_.get_flush_count();
-  collector_.collect_cycles({search.start, limits_.search_depth, forward.depth, 0, smaller}, graph_, matches_,
-                            kBlockingTime);
-  if (collector_.get_flush_count() != flush_count && tasks_.get_elapsed() > kElapsedTimeSlicesMax)
-    end_start_ = search.start + 1;
+  for (const Direction direction : kDirections)
+    edge_count_ += load_fetched_side(search, direction).neighbor_count;
+  finder_.find_meetings(fetched_sides_, queue_);
+  const double queue_bytes_max = kQueueShareMax * static_cast<double>(limits_.batch_bytes_max);
+  if (!queue_.has_unknown_targets() || static_cast<double>(queue_.get_memory_bytes()) > queue_bytes_max)
+    flush_queue();
+}
+
+// Completes the searches of the queue now, with a round of their own if they need one.
+void BatchSearch::flush_queue() {
+  if (queue_.has_unknown_targets()) {
+    GraphReader reader(partitions_, layout_);  // reader_ may have rows left to read
+    queue_.request_targets(reader);
+    reader.fetch_rows({});
+    queue_.read_targets(reader);
+  }
+  collect_cycles();
+}
+
+// Empties the queue, and ends the batch after one of its searches if time is up.
+void BatchSearch::collect_cycles() {
+  for (const MeetingQueue::Search& search : queue_.get_searches()) {
+    ComputePool::run_pending_jobs();
+    queue_.build_graph(search, graph_, matches_);
+    const uint64_t flush_count = collector_.get_flush_count();
+    const uint64_t paired_match_count = collector_.get_paired_match_count();
+    collector_.collect_cycles(
+        {search.start, limits_.search_depth, search.depths[kForward], 0, search.smaller_side}, graph_,
+        matches_, kBlockingTime);
+    meeting_edge_count_ += collector_.get_paired_match_count() - paired_match_count;
+    if (collector_.get_flush_count() != flush_count && tasks_.get_elapsed() > kElapsedTimeSlicesMax) {
+      end_start_ = search.start + 1;
+      break;
+    }
+  }
+  queue_.clear();
 }
 
 }  // namespace roundtrip

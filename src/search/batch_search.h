@@ -9,6 +9,7 @@
 
 #include "search/cycle_collector.h"
 #include "search/graph_reader.h"
+#include "search/layer_encoding.h"
 #include "search/meeting_finder.h"
 
 namespace roundtrip {
@@ -31,9 +32,10 @@ class BatchSearch {
   };
 
   struct Side {
-    uint32_t depth;  // the number of layers
     // An estimate of the walks that end with an edge out of the frontier; until its rows arrive, in it.
     float walk_count;
+    uint8_t depth;          // the number of layers
+    bool has_fingerprints;  // in the frontier's rows, so the side is complete
     uint64_t frontier_neighbor_count;
     uint64_t neighbor_count;
   };
@@ -41,22 +43,29 @@ class BatchSearch {
   struct Search {
     Direction select_side() const {
       const auto& [forward, backward] = sides;
+      if (forward.has_fingerprints || backward.has_fingerprints)
+        return forward.has_fingerprints ? kBackward : kForward;
       return std::pair(forward.walk_count, forward.depth) < std::pair(backward.walk_count, backward.depth)
                  ? kForward
                  : kBackward;
     }
 
     Vertex start;
-    std::array<Side, 2> sides;
     Direction extended_side;
+    std::array<Side, 2> sides;
+    VertexFilter::Shape filter_shape;  // for the last round
   };
 
   std::span<Layer> get_layers(const Search& search, Direction direction);
-  FetchedLayer get_fetched_layer(Layer layer) const;
+  FetchedLayer get_fetched_layer(Layer layer, bool has_fingerprints) const;
+  const FetchedSide& load_fetched_side(const Search& search, Direction direction);
   size_t get_start_bytes() const;
   size_t get_free_bytes() const;
-  double estimate_row_bytes(bool is_last_round) const;
-  size_t count_chunk_searches(std::span<const Search> searches, unsigned later_round_count) const;
+  bool is_final_extension(const Search& search) const;
+  LayerSizes estimate_layer_sizes(const Search& search, unsigned later_round_count) const;
+  void tune_fingerprints(std::span<const Search> searches, unsigned later_round_count);
+  LayerEncoding select_encoding(const Search& search, unsigned later_round_count) const;
+  Array<Search> plan_chunk(std::span<const Search> searches, unsigned later_round_count) const;
   Array<Search> fetch_roots();
   void run_rounds(std::span<const Search> searches, unsigned round_count);
   size_t run_chunk(std::span<const Search> searches, unsigned later_round_count);
@@ -66,15 +75,21 @@ class BatchSearch {
   bool try_read_layer(Search& search, Direction direction, Array<Row>& rows);
   bool admit_search(const Search& search, bool has_rows);
   bool is_light(const Search& search) const;
-  void collect_cycles(const Search& search);
+  void find_meetings(const Search& search);
+  void flush_queue();
+  void collect_cycles();
 
+  PartitionClient& partitions_;
+  const GraphLayout& layout_;
   GraphReader reader_;
-  VertexCodec codec_;
-  uint32_t partition_count_;
+  LayerEncoder encoder_;
   const SearchLimits& limits_;
   TaskStack& tasks_;
   CycleCollector& collector_;
   double neighbors_per_row_;  // in the latest round before a last one
+  // The edges of all completed searches, and those among them that ended in a meeting vertex.
+  uint64_t edge_count_ = 0;
+  uint64_t meeting_edge_count_ = 0;
 
   Vertex first_start_ = 0;
   Vertex end_start_ = 0;      // lowered when time is up
@@ -84,6 +99,7 @@ class BatchSearch {
   // Stacks that grow with each round of the current chunks. The last round's rows are never stored.
   Array<Vertex> vertices_;
   Array<Row> rows_;
+  MeetingQueue queue_;  // by ascending start
 
   // Of the search at hand.
   Array<Row> last_rows_;

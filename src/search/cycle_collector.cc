@@ -69,8 +69,10 @@ bool CycleCollector::collect_cycles(const Slice& slice, LayeredGraph& graph,
     }
     prefetchers[kForward].advance_to(forward.data());
     prefetchers[kBackward].advance_to(backward.data());
+    const size_t match_count = forward.size() + backward.size();
     take_node_lists(graph, forward, lists_[kForward]);
     take_node_lists(graph, backward, lists_[kBackward]);
+    paired_match_count_ += match_count - forward.size() - backward.size();
     collect_meeting(meeting);
   }
   discard_scratch_nodes();

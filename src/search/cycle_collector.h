@@ -23,6 +23,8 @@ class CycleCollector {
                       double blocking_time);
   void flush_block() { builder_.flush_block(); }
   uint64_t get_flush_count() const { return builder_.get_flush_count(); }
+  // The matches so far whose meeting vertex was on both sides.
+  uint64_t get_paired_match_count() const { return paired_match_count_; }
 
  private:
   // What the requested cycles of one meeting vertex cost.
@@ -42,6 +44,7 @@ class CycleCollector {
   const SearchLimits& limits_;
   TaskStack& tasks_;
   BlockBuilder builder_;
+  uint64_t paired_match_count_ = 0;
 
   const Slice* slice_ = nullptr;
   LayeredGraph* graph_ = nullptr;

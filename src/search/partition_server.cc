@@ -5,6 +5,7 @@
 #include "search/long_row.h"
 #include "search/meeting_scan.h"
 #include "search/partition_query.h"
+#include "search/query_keys.h"
 #include "search/row_kernels.h"
 #include "search/search.h"
 
@@ -14,49 +15,6 @@ namespace {
 constexpr size_t kChunkSize = 128;
 constexpr uint32_t kShortRowSizeMax = 512;
 constexpr size_t kRowBytesExpected = 48;
-
-struct RowLocation {
-  const GraphPiece* piece;
-  uint32_t index;
-  Direction direction;
-};
-
-class KeyList {
- public:
-  KeyList(const GraphPartition& partition, ByteSpan keys)
-      : pieces_(partition.pieces.data()),
-        piece_divider_(static_cast<uint32_t>(partition.pieces.size())),
-        vertex_count_(
-            (partition.layout.vertex_count() + partition.layout.partition_count() - 1 - partition.index) /
-            partition.layout.partition_count()),
-        width_(get_key_width(partition.layout)),
-        keys_(keys) {
-    if (keys.size() % width_ != 0) {
-      throw Error(ErrorCode::kCorrupt, "query has {} bytes of {}-byte keys", keys.size(), width_);
-    }
-  }
-
-  size_t get_count() const { return keys_.size() / width_; }
-
-  RowLocation locate_key(size_t index) const {
-    // The load ends at the key's last byte; the query's header precedes the first key.
-    const uint64_t key =
-        load_unaligned<uint64_t>(keys_.data() + (index + 1) * width_ - 8) >> (64 - 8 * width_);
-    if (key / 2 >= vertex_count_) [[unlikely]] {
-      throw Error(ErrorCode::kCorrupt, "query names vertex {} of a partition of {}", key / 2, vertex_count_);
-    }
-    const auto vertex = static_cast<uint32_t>(key / 2);
-    return {pieces_ + piece_divider_.get_remainder(vertex), piece_divider_.get_quotient(vertex),
-            static_cast<Direction>(key % 2)};
-  }
-
- private:
-  const GraphPiece* pieces_;
-  Divider piece_divider_;
-  uint64_t vertex_count_;
-  size_t width_;
-  ByteSpan keys_;
-};
 
 // The length of the prefix of a descending row that is at least `min_vertex`.
 uint32_t count_at_least(VertexCodec codec, const uint8_t* row, uint32_t size, Vertex min_vertex) {
@@ -71,7 +29,8 @@ uint32_t count_at_least(VertexCodec codec, const uint8_t* row, uint32_t size, Ve
 // Steps through the filter runs of a query.
 class FilterRuns {
  public:
-  explicit FilterRuns(ByteReader reader) : reader_(reader) {}
+  FilterRuns(ByteReader reader, Vertex fingerprint_mask)
+      : reader_(reader), fingerprint_mask_(fingerprint_mask) {}
 
   // Returns the filter of a key, and lowers `end_key` to the end of the keys that share it. `key_index` must
   // not decrease from call to call.
@@ -90,132 +49,183 @@ class FilterRuns {
     first_key_ = end_key_ + reader_.read_varint();
     end_key_ = first_key_ + reader_.read_varint();
     const uint64_t shape = reader_.read_varint();
-    filter_ = {reader_.read_bytes(shape - shape % VertexFilter::kWordBytes),
-               static_cast<unsigned>(shape % VertexFilter::kWordBytes)};
+    const auto probe_count = static_cast<unsigned>(shape / 2 % VertexFilter::kWordBytes);
+    filter_ = {reader_.read_bytes(shape / 2 - probe_count),
+               probe_count,
+               {.vertex_mask = shape % 2 != 0 ? fingerprint_mask_ : UINT32_MAX}};
   }
 
   ByteReader reader_;
+  Vertex fingerprint_mask_;
   size_t first_key_ = 0;
   size_t end_key_ = 0;
   VertexFilter filter_;
 };
 
-// Fills `rows` with those of the keys from `first_key` on.
-void find_rows(const VertexCodec codec, const KeyList keys, size_t first_key, std::span<Row> rows) {
-  std::array<const uint32_t*, kChunkSize> offsets;
-  for (size_t i = 0; i < rows.size(); ++i) {
-    const RowLocation location = keys.locate_key(first_key + i);
-    const PackedRows& packed = location.piece->rows[location.direction];
-    offsets[i] = &packed.offsets[location.index];
-    rows[i].neighbors = packed.neighbors.data();
+// The rows of up to kChunkSize consecutive keys.
+struct RowChunk {
+  void find_rows(const VertexCodec codec, const KeyReader keys, size_t first_key) {
+    ComputePool::run_pending_jobs();
+    const size_t count = size = std::min(kChunkSize, keys.get_count() - first_key);
+    std::array<const uint32_t*, kChunkSize> offsets;
+    for (size_t i = 0; i < count; ++i) {
+      const RowKey key = keys.read_key(first_key + i);
+      const PackedRows& packed = key.piece->rows[key.direction];
+      offsets[i] = &packed.offsets[key.index];
+      rows[i].neighbors = packed.neighbors.data();
+      wants_fingerprints[i] = key.wants_fingerprints;
+    }
+    for (size_t i = 0; i < count; ++i) __builtin_prefetch(offsets[i]);
+    for (size_t i = 0; i < count; ++i) {
+      rows[i] = {rows[i].neighbors + size_t{offsets[i][0]} * codec.get_width(),
+                 offsets[i][1] - offsets[i][0]};
+    }
   }
-  for (size_t i = 0; i < rows.size(); ++i) __builtin_prefetch(offsets[i]);
-  for (size_t i = 0; i < rows.size(); ++i) {
-    rows[i] = {rows[i].neighbors + size_t{offsets[i][0]} * codec.get_width(), offsets[i][1] - offsets[i][0]};
+
+  // Loads the lines that the first one or two vectors of a copy touch.
+  void prefetch_rows(const VertexCodec codec) const {
+    const size_t second_vector_end = 16 * codec.get_width() + 63;
+    for (const Row& row : std::span(rows).first(size)) {
+      __builtin_prefetch(row.neighbors);
+      __builtin_prefetch(row.neighbors + 63);
+      __builtin_prefetch(row.neighbors + (row.size > 16 ? second_vector_end : 63));
+    }
   }
-  // The lines that the first one or two vectors of copy_rows touch.
-  const size_t second_vector_end = 16 * codec.get_width() + 63;
-  for (const Row& row : rows) {
-    __builtin_prefetch(row.neighbors);
-    __builtin_prefetch(row.neighbors + 63);
-    __builtin_prefetch(row.neighbors + (row.size > 16 ? second_vector_end : 63));
+
+  size_t size = 0;
+  std::array<Row, kChunkSize> rows;
+  std::array<bool, kChunkSize> wants_fingerprints;
+};
+
+void append_targets(const VertexCodec codec, const KeyReader keys, ByteReader& indexes, Buffer& answer) {
+  uint8_t* target = answer.extend(keys.get_count() * codec.get_width());
+  RowChunk chunk;
+  for (size_t first_key = 0; first_key < keys.get_count(); first_key += chunk.size) {
+    chunk.find_rows(codec, keys, first_key);
+    const std::span rows = std::span(chunk.rows).first(chunk.size);
+    for (Row& row : rows) {
+      const uint64_t index = indexes.read_varint();
+      if (index >= row.size) [[unlikely]] {
+        throw Error(ErrorCode::kCorrupt, "query names neighbor {} of a row of {}", index, row.size);
+      }
+      row.neighbors += index * codec.get_width();
+    }
+    for (const Row& row : rows) __builtin_prefetch(row.neighbors);
+    for (const Row& row : rows) target = codec.store_vertex(target, codec.load_vertex(row.neighbors));
   }
 }
 
-class RowAnswer {
+// Appends rows to an answer, and at last their lengths.
+class RowWriter {
  public:
-  RowAnswer(VertexCodec codec, const RowSelection& selection, size_t key_count)
+  RowWriter(VertexCodec codec, const QueryHeader& header, Buffer& answer)
       : codec_(codec),
-        selection_(selection),
-        free_count_(selection.neighbor_count_max),
-        lengths_(key_count * kVarintBytesMax / 2),
-        lengths_end_(lengths_.data()) {
-    answer_.reserve(sizeof(uint32_t) + key_count * kRowBytesExpected);
-    answer_.resize(sizeof(uint32_t));
-  }
+        fingerprint_codec_(RowCodec::for_fingerprints(header.fingerprint_bit_count)),
+        selection_(header.selection),
+        answer_(answer),
+        answer_size_max_(answer.size() + selection_.neighbor_bytes_max),
+        lengths_(size_t{header.row_count} * kVarintBytesMax / 2),
+        lengths_end_(lengths_.data()) {}
 
   // Rows that certainly fit are copied in one call, which finds the end of the selected prefix on the way.
-  void append_rows(std::span<Row> rows, const VertexFilter& filter) {
+  void append_rows(std::span<Row> rows, const VertexFilter& filter, bool wants_fingerprints) {
     const NeighborPredicate predicate{selection_.min_vertex, selection_.vertex_class, filter};
+    const RowCodec codec = wants_fingerprints ? fingerprint_codec_ : codec_;
     while (!rows.empty()) {
+      const size_t free_bytes = answer_size_max_ - answer_.size();
       size_t count = 0;
-      size_t size = 0;
-      while (count < rows.size() && rows[count].size <= kShortRowSizeMax &&
-             size + rows[count].size <= free_count_)
-        size += rows[count++].size;
+      size_t bytes = 0;
+      for (; count < rows.size() && rows[count].size <= kShortRowSizeMax; ++count) {
+        const size_t row_bytes = codec.get_row_bytes(rows[count].size);
+        if (bytes + row_bytes > free_bytes) break;
+        bytes += row_bytes;
+      }
       if (count == 0) {
         count = 1;
-        append_long_row(rows[0], predicate);
+        rows[0].size = count_at_least(codec_, rows[0].neighbors, rows[0].size, selection_.min_vertex);
+        bytes = codec.get_row_bytes(rows[0].size);
+      }
+      if (bytes <= free_bytes) {
+        append_selected(rows.first(count), bytes, predicate, wants_fingerprints);
       } else {
-        append_selected(rows.first(count), size, predicate);
+        lengths_end_ = write_varint(lengths_end_, 2 * uint64_t{rows[0].size} + 1);
       }
       rows = rows.subspan(count);
     }
   }
 
-  Buffer finish() {
-    store_unaligned(answer_.data(), static_cast<uint32_t>(answer_.size() - sizeof(uint32_t)));
-    answer_.append({lengths_.data(), lengths_end_});
-    return std::move(answer_);
-  }
+  void append_lengths() { answer_.append({lengths_.data(), lengths_end_}); }
 
  private:
-  void append_long_row(Row row, const NeighborPredicate& predicate) {
-    row.size = count_at_least(codec_, row.neighbors, row.size, selection_.min_vertex);
-    if (row.size <= free_count_) return append_selected({&row, 1}, row.size, predicate);
-    lengths_end_ = write_varint(lengths_end_, 2 * uint64_t{row.size} + 1);
-  }
-
-  void append_selected(std::span<Row> rows, size_t size, const NeighborPredicate& predicate) {
-    uint8_t* target = answer_.extend(size * codec_.get_width());
-    answer_.resize(copy_rows(codec_, rows, predicate, target) - answer_.data());
+  void append_selected(std::span<Row> rows, size_t bytes_max, const NeighborPredicate& predicate,
+                       bool wants_fingerprints) {
+    uint8_t* target = answer_.extend(bytes_max);
+    const uint8_t* end =
+        wants_fingerprints ? copy_fingerprints(codec_, rows, predicate.min_vertex, fingerprint_codec_, target)
+                           : copy_rows(codec_, rows, predicate, target);
+    answer_.resize(end - answer_.data());
     uint8_t* lengths_end = lengths_end_;
-    uint32_t copied_count = 0;
-    for (const Row& row : rows) {
-      copied_count += row.size;
-      lengths_end = write_varint(lengths_end, 2 * uint64_t{row.size});
-    }
+    for (const Row& row : rows) lengths_end = write_varint(lengths_end, 2 * uint64_t{row.size});
     lengths_end_ = lengths_end;
-    free_count_ -= copied_count;
   }
 
   VertexCodec codec_;
+  RowCodec fingerprint_codec_;
   RowSelection selection_;
-  uint32_t free_count_;
-  Buffer answer_;
+  Buffer& answer_;
+  size_t answer_size_max_;
   Buffer lengths_;
   uint8_t* lengths_end_;
 };
 
-Buffer answer_rows(const VertexCodec codec, const KeyList keys, const RowSelection selection,
-                   FilterRuns filters) {
-  RowAnswer answer(codec, selection, keys.get_count());
-  std::array<Row, kChunkSize> chunk;
-  for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
-    ComputePool::run_pending_jobs();
-    const std::span rows = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
-    find_rows(codec, keys, first_key, rows);
-    for (size_t key_index = first_key; key_index < first_key + rows.size();) {
-      size_t end_key = first_key + rows.size();
-      const VertexFilter filter = filters.get_filter(key_index, end_key);
-      answer.append_rows(rows.subspan(key_index - first_key, end_key - key_index), filter);
-      key_index = end_key;
+void write_rows(const VertexCodec codec, const KeyReader keys, FilterRuns filters, RowWriter& writer) {
+  RowChunk chunk;
+  for (size_t first_key = 0; first_key < keys.get_count(); first_key += chunk.size) {
+    chunk.find_rows(codec, keys, first_key);
+    chunk.prefetch_rows(codec);
+    for (size_t first = 0, end = 0; first < chunk.size; first = end) {
+      size_t end_key = first_key + chunk.size;
+      const VertexFilter filter = filters.get_filter(first_key + first, end_key);
+      const bool wants_fingerprints = chunk.wants_fingerprints[first];
+      while (end < end_key - first_key && chunk.wants_fingerprints[end] == wants_fingerprints) ++end;
+      writer.append_rows(std::span(chunk.rows).subspan(first, end - first), filter, wants_fingerprints);
     }
   }
-  return answer.finish();
 }
 
-Buffer answer_accounts(const KeyList keys) {
+Buffer answer_rows(const GraphPartition& partition, const QueryHeader& header, ByteReader query) {
+  const unsigned bit_count = header.fingerprint_bit_count;
+  if (bit_count != 0 &&
+      (bit_count % 2 != 0 || bit_count < kFingerprintBitCountMin || bit_count > kFingerprintBitCountMax)) {
+    throw Error(ErrorCode::kCorrupt, "query has unsupported fingerprint_bit_count {}", bit_count);
+  }
+  const VertexCodec codec(partition.layout.vertex_count());
+  const KeyReader row_keys(partition, query, header.row_count, bit_count != 0);
+  const KeyReader edge_keys(partition, query, header.edge_count, false);
+  Buffer answer;
+  answer.reserve(sizeof(RowAnswerHeader) + edge_keys.get_count() * codec.get_width() +
+                 row_keys.get_count() * kRowBytesExpected);
+  answer.resize(sizeof(RowAnswerHeader));
+  append_targets(codec, edge_keys, query, answer);
+  const size_t rows_offset = answer.size();
+  RowWriter writer(codec, header, answer);
+  write_rows(codec, row_keys, FilterRuns(query, RowCodec::for_fingerprints(bit_count).get_mask()), writer);
+  store_unaligned(answer.data(), RowAnswerHeader{static_cast<uint32_t>(rows_offset - sizeof(RowAnswerHeader)),
+                                                 static_cast<uint32_t>(answer.size() - rows_offset)});
+  writer.append_lengths();
+  return answer;
+}
+
+Buffer answer_accounts(const KeyReader keys) {
   AccountList accounts;
-  std::array<RowLocation, kChunkSize> chunk;
+  std::array<RowKey, kChunkSize> chunk;
   for (size_t first_key = 0; first_key < keys.get_count(); first_key += kChunkSize) {
     ComputePool::run_pending_jobs();
     const std::span locations = std::span(chunk).first(std::min(kChunkSize, keys.get_count() - first_key));
-    for (size_t i = 0; i < locations.size(); ++i) locations[i] = keys.locate_key(first_key + i);
-    for (const RowLocation& location : locations) location.piece->accounts.prefetch_account(location.index);
-    for (const RowLocation& location : locations) location.piece->accounts.prefetch_text(location.index);
-    for (const RowLocation& location : locations)
-      accounts.push_back(location.piece->accounts[location.index]);
+    for (size_t i = 0; i < locations.size(); ++i) locations[i] = keys.read_key(first_key + i);
+    for (const RowKey& location : locations) location.piece->accounts.prefetch_account(location.index);
+    for (const RowKey& location : locations) location.piece->accounts.prefetch_text(location.index);
+    for (const RowKey& location : locations) accounts.push_back(location.piece->accounts[location.index]);
   }
   Buffer answer;
   accounts.append_encoded(answer);
@@ -230,11 +240,9 @@ Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
   if (kind == QueryKind::kLongRow) return answer_long_row(partition, query);
   ByteReader reader(query);
   const auto header = reader.read_value<QueryHeader>();
-  const KeyList keys(partition, reader.read_bytes(header.key_bytes));
-  if (kind == QueryKind::kRows)
-    return answer_rows(VertexCodec(partition.layout.vertex_count()), keys, header.selection,
-                       FilterRuns(reader));
-  if (kind == QueryKind::kAccounts) return answer_accounts(keys);
+  if (kind == QueryKind::kRows) return answer_rows(partition, header, reader);
+  if (kind == QueryKind::kAccounts)
+    return answer_accounts(KeyReader(partition, reader, header.row_count, false));
   throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<uint32_t>(kind));
 }
 

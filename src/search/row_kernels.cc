@@ -21,66 +21,157 @@ constexpr size_t kStreamPrefetchBytes = 512;
 constexpr size_t kLaneCount = hn::MaxLanes(kTag);
 static_assert(kLaneCount * sizeof(Vertex) <= kArrayPaddingBytes);
 
-// Four vertices of `width` bytes are `width` lanes. So a lane shuffle moves them into or out of one 16-byte
-// block, and a byte shuffle spreads or packs them there.
-struct ShuffleTable {
-  constexpr explicit ShuffleTable(uint32_t width) {
-    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      load_lanes[lane] = lane / 4 * width + lane % 4;
-      store_lanes[lane] = (lane / width * 4 + lane % width) % kLaneCount;
-    }
-    for (uint32_t index = 0; index < 4 * kLaneCount; ++index) {
-      const uint32_t byte = index % 16;
-      load_bytes[index] = byte % 4 < width ? byte / 4 * width + byte % 4 : 0x80;
-      store_bytes[index] = (byte / width * 4 + byte % width) % 16;
-    }
-  }
+using LaneTable = std::array<uint32_t, kLaneCount>;
+using ByteTable = std::array<uint8_t, 4 * kLaneCount>;
+using LaneIndexes = decltype(hn::IndicesFromVec(kTag, Vector()));
 
-  std::array<uint32_t, kLaneCount> load_lanes{}, store_lanes{};
-  std::array<uint8_t, 4 * kLaneCount> load_bytes{}, store_bytes{};
-};
-constexpr std::array kShuffleTables = {ShuffleTable(1), ShuffleTable(2), ShuffleTable(3), ShuffleTable(4)};
+LaneIndexes load_lane_indexes(const LaneTable& table) { return hn::SetTableIndices(kTag, table.data()); }
 
-// A VertexCodec for whole vectors.
-class VectorCodec {
+// Element i is the Table for fields of 2 * i bits.
+template <class Table>
+constexpr auto kTables = [] {
+  std::array<Table, 17> tables{};
+  for (uint32_t bit_count = 8; bit_count <= 32; bit_count += 2)
+    tables[bit_count / 2] = Table::make(bit_count);
+  return tables;
+}();
+
+// Spreads the fields of a RowCodec over the lanes. A lane shuffle moves four fields into each 16-byte block,
+// a byte shuffle moves each into its lane, and a shift aligns it there.
+class Unpacker {
  public:
-  explicit VectorCodec(VertexCodec codec) : VectorCodec(kShuffleTables[codec.get_width() - 1]) {}
+  struct Table {
+    static constexpr Table make(uint32_t bit_count) {
+      Table table;
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        const uint32_t first_lane = lane / 4 * 4 * bit_count / 32;
+        table.lanes[lane] = first_lane + lane % 4;
+        for (uint32_t byte = 0; byte < 4; ++byte)
+          table.bytes[4 * lane + byte] = (lane * bit_count / 8 + byte - 4 * first_lane) % 16;
+        table.shifts[lane] = lane * bit_count % 8;
+      }
+      return table;
+    }
 
-  Vector load_vertices(const uint8_t* source) const {
-    const Vector lanes = hn::TableLookupLanes(hn::BitCast(kTag, hn::LoadU(ByteTag(), source)), load_lanes_);
-    return hn::BitCast(kTag, hn::TableLookupBytesOr0(lanes, load_bytes_));
-  }
-  void store_vertices(Vector vertices, uint8_t* target) const {
-    const Vector lanes = hn::BitCast(kTag, hn::TableLookupBytes(vertices, store_bytes_));
-    hn::StoreU(hn::BitCast(ByteTag(), hn::TableLookupLanes(lanes, store_lanes_)), ByteTag(), target);
+    LaneTable lanes{}, shifts{};
+    ByteTable bytes{};
+  };
+
+  explicit Unpacker(RowCodec codec) : Unpacker(kTables<Table>[codec.get_bit_count() / 2], codec.get_mask()) {}
+
+  Vector load_fields(const uint8_t* source) const {
+    const Vector lanes = hn::TableLookupLanes(hn::BitCast(kTag, hn::LoadU(ByteTag(), source)), lanes_);
+    return hn::And(hn::Shr(hn::BitCast(kTag, hn::TableLookupBytes(lanes, bytes_)), shifts_), mask_);
   }
 
  private:
-  explicit VectorCodec(const ShuffleTable& table)
-      : load_lanes_(hn::SetTableIndices(kTag, table.load_lanes.data())),
-        store_lanes_(hn::SetTableIndices(kTag, table.store_lanes.data())),
-        load_bytes_(hn::LoadU(ByteTag(), table.load_bytes.data())),
-        store_bytes_(hn::LoadU(ByteTag(), table.store_bytes.data())) {}
+  Unpacker(const Table& table, uint32_t mask)
+      : lanes_(load_lane_indexes(table.lanes)),
+        bytes_(hn::LoadU(ByteTag(), table.bytes.data())),
+        shifts_(hn::LoadU(kTag, table.shifts.data())),
+        mask_(hn::Set(kTag, mask)) {}
 
-  decltype(hn::IndicesFromVec(kTag, Vector())) load_lanes_, store_lanes_;
-  hn::Vec<ByteTag> load_bytes_, store_bytes_;
+  LaneIndexes lanes_;
+  hn::Vec<ByteTag> bytes_;
+  Vector shifts_, mask_;
+};
+
+// Packs whole vertices. A byte shuffle packs four of `width` bytes into `width` lanes of their block, and a
+// lane shuffle joins the blocks.
+class VertexPacker {
+ public:
+  struct Table {
+    static constexpr Table make(uint32_t bit_count) {
+      const uint32_t width = bit_count / 8;
+      Table table;
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane)
+        table.lanes[lane] = (lane / width * 4 + lane % width) % kLaneCount;
+      for (uint32_t index = 0; index < 4 * kLaneCount; ++index)
+        table.bytes[index] = (index % 16 / width * 4 + index % 16 % width) % 16;
+      return table;
+    }
+
+    LaneTable lanes{};
+    ByteTable bytes{};
+  };
+
+  explicit VertexPacker(RowCodec codec) : VertexPacker(kTables<Table>[codec.get_bit_count() / 2]) {}
+
+  void store_vertices(Vector vertices, uint8_t* target) const {
+    const Vector lanes = hn::BitCast(kTag, hn::TableLookupBytes(vertices, bytes_));
+    hn::StoreU(hn::BitCast(ByteTag(), hn::TableLookupLanes(lanes, lanes_)), ByteTag(), target);
+  }
+
+ private:
+  explicit VertexPacker(const Table& table)
+      : lanes_(load_lane_indexes(table.lanes)), bytes_(hn::LoadU(ByteTag(), table.bytes.data())) {}
+
+  LaneIndexes lanes_;
+  hn::Vec<ByteTag> bytes_;
+};
+
+// Packs fingerprints. An output lane is the union of the end of one field and of up to three that start in
+// it.
+class FingerprintPacker {
+ public:
+  static constexpr size_t kTermCount = 4;
+  static_assert((kTermCount - 1) * kFingerprintBitCountMin >= 32);
+
+  struct Table {
+    static constexpr Table make(uint32_t bit_count) {
+      Table table;
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        const uint32_t last_field = (32 * lane + 31) / bit_count;
+        for (uint32_t term = 0; term < kTermCount; ++term) {
+          const uint32_t field = std::min(32 * lane / bit_count + term, last_field);  // a repeat is harmless
+          table.lanes[term][lane] = field % kLaneCount;
+          table.shifts[term][lane] = term == 0 ? 32 * lane % bit_count : field * bit_count % 32;
+        }
+      }
+      return table;
+    }
+
+    std::array<LaneTable, kTermCount> lanes{}, shifts{};
+  };
+
+  explicit FingerprintPacker(RowCodec codec)
+      : table_(kTables<Table>[codec.get_bit_count() / 2]), mask_(hn::Set(kTag, codec.get_mask())) {}
+
+  void store_fingerprints(Vector vertices, uint8_t* target) const {
+    const Vector fields = hn::And(vertices, mask_);
+    Vector lanes = hn::Shr(select_fields(fields, 0), hn::LoadU(kTag, table_.shifts[0].data()));
+    for (size_t term = 1; term < kTermCount; ++term)
+      lanes =
+          hn::Or(lanes, hn::Shl(select_fields(fields, term), hn::LoadU(kTag, table_.shifts[term].data())));
+    hn::StoreU(hn::BitCast(ByteTag(), lanes), ByteTag(), target);
+  }
+
+ private:
+  Vector select_fields(Vector fields, size_t term) const {
+    return hn::TableLookupLanes(fields, load_lane_indexes(table_.lanes[term]));
+  }
+
+  const Table& table_;
+  Vector mask_;
 };
 
 class VectorFilter {
  public:
   explicit VectorFilter(const VertexFilter& filter)
       : words_(filter.words.data()),
+        vertex_mask_(hn::Set(kTag, filter.hash.vertex_mask)),
         word_count_(hn::Set(kTag, static_cast<uint32_t>(filter.words.size() / VertexFilter::kWordBytes))),
-        word_multiplier_(hn::Set(kTag, kMultipliers[filter.seed])),
-        bit_multiplier_(hn::Set(kTag, kMultipliers[filter.seed + 1])),
+        word_multiplier_(hn::Set(kTag, kMultipliers[filter.hash.seed])),
+        bit_multiplier_(hn::Set(kTag, kMultipliers[filter.hash.seed + 1])),
         second_shift_(hn::Set(kTag, filter.probe_count >= 2 ? 5 : 0)),
         third_shift_(hn::Set(kTag, filter.probe_count >= 3 ? 10 : 0)) {}
 
   Vector get_word_offsets(Vector vertices) const {
-    return hn::ShiftLeft<2>(hn::MulHigh(hn::Mul(vertices, word_multiplier_), word_count_));
+    return hn::ShiftLeft<2>(
+        hn::MulHigh(hn::Mul(hn::And(vertices, vertex_mask_), word_multiplier_), word_count_));
   }
   Vector get_bits(Vector vertices) const {
-    const Vector hash = hn::Mul(vertices, bit_multiplier_);
+    const Vector hash = hn::Mul(hn::And(vertices, vertex_mask_), bit_multiplier_);
     return hn::Or3(select_bit(hash), select_bit(hn::Shl(hash, second_shift_)),
                    select_bit(hn::Shl(hash, third_shift_)));
   }
@@ -91,13 +182,13 @@ class VectorFilter {
   }
 
  private:
-  static constexpr std::array<uint32_t, VertexFilter::kSeedCount + 1> kMultipliers = {0xD6E8FEB9, 0x2C1B3C6D,
-                                                                                      0x85EBCA6B, 0xC2B2AE35};
+  static constexpr std::array<uint32_t, VertexHash::kSeedCount + 1> kMultipliers = {0xD6E8FEB9, 0x2C1B3C6D,
+                                                                                    0x85EBCA6B, 0xC2B2AE35};
 
   static Vector select_bit(Vector hash) { return hn::Shl(hn::Set(kTag, 1), hn::ShiftRight<27>(hash)); }
 
   const uint8_t* words_;
-  Vector word_count_, word_multiplier_, bit_multiplier_, second_shift_, third_shift_;
+  Vector vertex_mask_, word_count_, word_multiplier_, bit_multiplier_, second_shift_, third_shift_;
 };
 
 Mask select_first(size_t count) { return hn::FirstN(kTag, std::min(count, kLaneCount)); }
@@ -105,7 +196,8 @@ Mask select_first(size_t count) { return hn::FirstN(kTag, std::min(count, kLaneC
 template <bool HasFilter>
 uint8_t* copy_selected_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
                             uint8_t* target) {
-  const VectorCodec vector_codec(codec);
+  const Unpacker unpacker(codec);
+  const VertexPacker packer(codec);
   const VectorFilter filter(predicate.filter);
   const size_t width = codec.get_width();
   const Vector min_vertex = hn::Set(kTag, predicate.min_vertex);
@@ -116,12 +208,12 @@ uint8_t* copy_selected_rows(VertexCodec codec, std::span<Row> rows, const Neighb
     const Row row = stored;
     size_t copied_count = 0;
     for (size_t index = 0; index < row.size; index += kLaneCount) {
-      const Vector vertices = vector_codec.load_vertices(row.neighbors + index * width);
+      const Vector vertices = unpacker.load_fields(row.neighbors + index * width);
       const Mask in_prefix = hn::And(select_first(row.size - index), hn::Ge(vertices, min_vertex));
       const Mask selected = hn::And(
           in_prefix, HasFilter ? filter.contains(vertices)
                                : hn::Le(hn::Sub(hn::Mul(vertices, key_multiplier), first_key), key_range));
-      vector_codec.store_vertices(hn::Compress(vertices, selected), target + copied_count * width);
+      packer.store_vertices(hn::Compress(vertices, selected), target + copied_count * width);
       copied_count += hn::CountTrue(kTag, selected);
       if (!hn::AllTrue(kTag, in_prefix)) break;
     }
@@ -137,13 +229,35 @@ uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredica
                                         : copy_selected_rows<true>(codec, rows, predicate, target);
 }
 
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target) {
-  const VectorCodec vector_codec(codec);
+uint8_t* copy_fingerprints(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
+                           uint8_t* target) {
+  const Unpacker unpacker(codec);
+  const FingerprintPacker packer(target_codec);
+  const Vector min_vertices = hn::Set(kTag, min_vertex);
+  for (Row& stored : rows) {
+    const Row row = stored;
+    size_t count = 0;
+    for (size_t index = 0; count == index && index < row.size; index += kLaneCount) {
+      const Vector vertices = unpacker.load_fields(row.neighbors + index * codec.get_width());
+      packer.store_fingerprints(vertices, target + target_codec.get_row_bytes(index));
+      count += hn::CountTrue(kTag, hn::And(select_first(row.size - index), hn::Ge(vertices, min_vertices)));
+    }
+    stored.size = static_cast<uint32_t>(count);
+    target += target_codec.get_row_bytes(count);
+  }
+  return target;
+}
+
+Vertex* decode_rows(RowCodec codec, std::span<const Row> rows, Vertex* target) {
+  const Unpacker unpacker(codec);
+  const size_t vector_bytes = codec.get_row_bytes(kLaneCount);
   for (const Row row : rows) {
+    const uint8_t* source = row.neighbors;
     size_t index = 0;
     do {
-      __builtin_prefetch(row.neighbors + index * codec.get_width() + kStreamPrefetchBytes);
-      hn::StoreU(vector_codec.load_vertices(row.neighbors + index * codec.get_width()), kTag, target + index);
+      __builtin_prefetch(source + kStreamPrefetchBytes);
+      hn::StoreU(unpacker.load_fields(source), kTag, target + index);
+      source += vector_bytes;
       index += kLaneCount;
     } while (index < row.size);
     target += row.size;
@@ -187,6 +301,7 @@ HWY_AFTER_NAMESPACE();
 namespace roundtrip {
 
 HWY_EXPORT(copy_rows);
+HWY_EXPORT(copy_fingerprints);
 HWY_EXPORT(decode_rows);
 HWY_EXPORT(insert_vertices);
 HWY_EXPORT(write_contained);
@@ -196,14 +311,19 @@ uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredica
   return HWY_DYNAMIC_DISPATCH(copy_rows)(codec, rows, predicate, target);
 }
 
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target) {
+uint8_t* copy_fingerprints(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
+                           uint8_t* target) {
+  return HWY_DYNAMIC_DISPATCH(copy_fingerprints)(codec, rows, min_vertex, target_codec, target);
+}
+
+Vertex* decode_rows(RowCodec codec, std::span<const Row> rows, Vertex* target) {
   return HWY_DYNAMIC_DISPATCH(decode_rows)(codec, rows, target);
 }
 
-VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, unsigned seed,
+VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, VertexHash hash,
                           Buffer& words) {
   words.assign(shape.size_bytes, 0);
-  const VertexFilter filter{words, shape.probe_count, seed};
+  const VertexFilter filter{words, shape.probe_count, hash};
   HWY_DYNAMIC_DISPATCH(insert_vertices)(filter, vertices, words.data());
   return filter;
 }

@@ -2,7 +2,7 @@
 // and write whole vectors, so every array must be padded, as the memory of an Array is.
 #pragma once
 
-#include "graph/vertex.h"
+#include "search/row_codec.h"
 #include "search/slice.h"
 #include "search/vertex_filter.h"
 
@@ -11,7 +11,7 @@ namespace roundtrip {
 struct Row {
   bool is_omitted() const { return neighbors == nullptr; }
 
-  const uint8_t* neighbors;  // descending, in the graph's VertexCodec
+  const uint8_t* neighbors;  // by descending vertex, in a RowCodec
   uint32_t size;             // of an omitted row: before the class and the filter
 };
 
@@ -26,11 +26,15 @@ struct NeighborPredicate {
 uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
                    uint8_t* target);
 
+// Like copy_rows, but writes the fingerprints of the neighbors from `min_vertex` on.
+uint8_t* copy_fingerprints(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
+                           uint8_t* target);
+
 // Writes the neighbors of `rows` to `target`, and returns their end.
-Vertex* decode_rows(VertexCodec codec, std::span<const Row> rows, Vertex* target);
+Vertex* decode_rows(RowCodec codec, std::span<const Row> rows, Vertex* target);
 
 // Replaces the contents of `words` with a filter of `vertices`.
-VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, unsigned seed,
+VertexFilter build_filter(std::span<const Vertex> vertices, VertexFilter::Shape shape, VertexHash hash,
                           Buffer& words);
 
 // Replaces the contents of `indexes` with those of the vertices that `filter` may contain, in ascending

@@ -25,7 +25,7 @@ uint64_t RowStream::count_neighbors(std::span<const Vertex> vertices, Direction 
                                     Vertex min_vertex) {
   GraphReader reader(partitions_, layout_);
   reader.request_rows(vertices, direction);
-  reader.fetch_rows({.min_vertex = min_vertex, .neighbor_count_max = 0});
+  reader.fetch_rows({.min_vertex = min_vertex, .neighbor_bytes_max = 0});
   std::array<Row, kGroupSize> rows{};
   uint64_t neighbor_count = 0;
   for (size_t first = 0; first < vertices.size(); first += kGroupSize)

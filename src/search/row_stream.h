@@ -38,8 +38,9 @@ class RowStream {
         for (size_t i = 0; i < count; ++i) vertices[i] = get_vertex(indexes[first + i]);
         reader.request_rows({vertices.data(), count}, direction);
       }
-      reader.fetch_rows(
-          {.min_vertex = min_vertex, .neighbor_count_max = partition_share_, .vertex_class = vertex_class});
+      reader.fetch_rows({.min_vertex = min_vertex,
+                         .neighbor_bytes_max = partition_share_ * codec_.get_width(),
+                         .vertex_class = vertex_class});
       size_t omitted_count = 0;
       size_t neighbor_count = 0;
       for (size_t first = 0; first < indexes.size(); first += kGroupSize) {

@@ -176,7 +176,7 @@ bool SliceSide::try_find_parents(size_t count_max) {
   }
   const size_t filter_bytes =
       std::max(kFilterBytesMin, VertexFilter::get_size_bytes(source_count, kFilterBitsPerSource));
-  const VertexFilter filter = build_filter(vertices, {filter_bytes}, 0, scratch_.filter_words);
+  const VertexFilter filter = build_filter(vertices, {filter_bytes}, {}, scratch_.filter_words);
   const auto find_in_block = [&](const EdgeBlock& block) {
     block.decode_vertices(vertices);
     list_contained(filter, vertices, scratch_.indexes);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 #include <vector>
 
 #include "results/segment_reader.h"
+#include "search/partition_query.h"
 #include "search/search.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
@@ -71,12 +73,15 @@ class LocalPartitions : public PartitionClient {
                         const std::function<void()>& while_waiting) override {
     while_waiting();
     for (size_t index = 0; index < queries.size(); ++index) {
-      if (!queries[index].empty())
-        answers[index] = answer_partition_query(partitions_[index], queries[index]);
+      if (queries[index].empty()) continue;
+      answers[index] = answer_partition_query(partitions_[index], queries[index]);
+      if (ByteReader(queries[index]).read_value<QueryKind>() == QueryKind::kRows)
+        requested_edge_count += ByteReader(queries[index]).read_value<QueryHeader>().edge_count;
     }
   }
 
   GraphLayout layout;
+  std::atomic<uint64_t> requested_edge_count = 0;
 
  private:
   std::vector<GraphPartition> partitions_;
@@ -100,6 +105,7 @@ struct SearchOutcome {
   CycleTotals stored_totals;
   size_t slice_task_count = 0;
   uint64_t spilled_bytes = 0;
+  uint64_t requested_edge_count = 0;  // after their fingerprints matched
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
@@ -157,6 +163,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
     }
   }
   std::ranges::sort(outcome.cycles);
+  outcome.requested_edge_count = partitions.requested_edge_count;
   return outcome;
 }
 

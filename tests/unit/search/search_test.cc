@@ -5,6 +5,7 @@
 #include "graph/digest.h"
 #include "search/meeting_scan.h"
 #include "search/partition_query.h"
+#include "search/row_codec.h"
 #include "search_fixture.h"
 
 namespace roundtrip {
@@ -135,6 +136,54 @@ TEST(BatchSearchTest, IsExactAtEveryMemorySize) {
                          .memory_bytes = kTinyMemoryBytes << (2 + seed % 3),
                          .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600});
   }
+}
+
+// Many vertices share their low bits, so most matches of fingerprints are false. With few partitions the last
+// round has a filter of fingerprints; with little memory the queue needs rounds of its own.
+TEST_P(SearchTest, IsExactWhenFingerprintsCollide) {
+  constexpr Vertex kClassCount = 40;
+  constexpr Vertex kClassSize = 9;
+  constexpr Vertex kStride = 1U << 14;
+  constexpr std::array kPartitionCounts = {2U, 5U, 24U};
+  for (unsigned seed = 0; seed < (GetParam() ? 4 : 18); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const unsigned max_length = 4 + seed / 3 % 3;
+    const auto draw_vertex = [&] {
+      const auto index = static_cast<Vertex>(random() % kClassCount);
+      return index + static_cast<Vertex>(random() % kClassSize) * kStride;
+    };
+    EdgeSet edges;
+    while (edges.size() < size_t{max_length == 4 ? 8U : 4U} * kClassCount * kClassSize) {
+      const Vertex source = draw_vertex();
+      edges.emplace(source, draw_vertex());
+    }
+    SearchOptions options{.max_length = max_length,
+                          .partition_count = kPartitionCounts[seed % 3],
+                          .send_paths = GetParam(),
+                          .memory_bytes = seed % 5 < 2 ? size_t{200} << 10 : kSearchMemoryBytesMin,
+                          .time_slice_seconds = seed % 7 == 6 ? 1e-9 : 3600,
+                          .first_rank = seed % 2 == 0 ? 0 : 1U << 24};
+    for (Vertex index = 0; index < kClassSize; ++index) {
+      options.tasks.emplace_back().set_first_start(options.first_rank + index * kStride);
+      options.tasks.back().set_end_start(options.first_rank + index * kStride + kClassCount);
+    }
+    EXPECT_GT(expect_exact_search(edges, kClassSize * kStride, options).requested_edge_count, 0);
+  }
+}
+
+// The only round after the roots is the last one.
+TEST(BatchSearchTest, FindsTrianglesByFingerprints) {
+  constexpr Vertex kVertexCount = 6000;
+  std::mt19937_64 random(1);
+  EdgeSet edges;
+  while (edges.size() < size_t{12} * kVertexCount) {
+    const auto source = static_cast<Vertex>(random() % kVertexCount);
+    edges.emplace(source, random() % kVertexCount);
+  }
+  EXPECT_GT(
+      expect_exact_search(edges, kVertexCount, {.max_length = 3, .partition_count = 24}).requested_edge_count,
+      0);
 }
 
 TEST_P(SearchTest, HandlesRanksAbove31Bits) {
@@ -325,7 +374,7 @@ TEST(PartitionQueryTest, RejectsMalformedQueries) {
   const GraphPartition& partition = *partitions.find_local_partition(0);
   const auto answer_key = [&](QueryKind kind, uint8_t key) {
     Buffer query;
-    append_value(query, QueryHeader{kind, 1, {}});
+    append_value(query, QueryHeader{.kind = kind, .row_count = 1});
     query.push_back(key);
     return answer_partition_query(partition, query);
   };
@@ -334,6 +383,21 @@ TEST(PartitionQueryTest, RejectsMalformedQueries) {
   EXPECT_THROW(answer_key(QueryKind::kAccounts, 6), Error);
   EXPECT_THROW(answer_key(QueryKind{}, 0), Error);
   EXPECT_THROW(answer_partition_query(partition, as_bytes("short")), Error);
+}
+
+TEST(PartitionQueryTest, RejectsMalformedEdgesAndFingerprints) {
+  LocalPartitions partitions(make_complete_graph(5), 5, 2);
+  const auto answer_edge = [&](uint8_t index, uint32_t fingerprint_bit_count) {
+    Buffer query;
+    append_value(query, QueryHeader{QueryKind::kRows, 0, 1, fingerprint_bit_count});
+    query.push_back(0);
+    query.push_back(index);
+    return answer_partition_query(*partitions.find_local_partition(0), query);
+  };
+  EXPECT_EQ(answer_edge(1, 0).back(), 3);
+  EXPECT_THROW(answer_edge(5, 0), Error);
+  for (const uint32_t bit_count : {kFingerprintBitCountMin - 2, 17U, kFingerprintBitCountMax + 2})
+    EXPECT_THROW(answer_edge(1, bit_count), Error);
 }
 
 TEST(PartitionQueryTest, RejectsMalformedScans) {
