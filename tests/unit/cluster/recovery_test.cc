@@ -1,6 +1,7 @@
 // The coordinator under faults.
 #include <gmock/gmock.h>
 
+#include "cluster/coordinator/scan_limiter.h"
 #include "unit/cluster/job_client.h"
 #include "unit/cluster/random_faults.h"
 #include "unit/support/error_code.h"
@@ -116,24 +117,94 @@ TEST_P(PhaseFaultTest, IsNotHeldUpByASlowNode) {
   EXPECT_LT(cluster.get_time_seconds() - start_time, 20);
 }
 
+// Each piece is on two of the partition's three nodes, so any two must return, and no single one suffices.
 TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
-  SimulatedCluster cluster(12);
+  std::array<int, 3> return_order = {0, 1, 2};
+  do {
+    SimulatedCluster cluster(12);
+    JobClient job(cluster);
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+    std::set<std::string> missing_nodes = list_replica_nodes(job.fetch_status().partitions(2));
+    const std::vector<std::string> replicas(missing_nodes.begin(), missing_nodes.end());
+    ASSERT_EQ(replicas.size(), return_order.size());
+    for (const std::string& address : replicas) cluster.get_node(address).is_silent = true;
+
+    for (const int index : std::span(return_order).first(2)) {
+      cluster.run_for(60);
+      const JobStatus status = job.fetch_status();
+      EXPECT_EQ(status.state(), JOB_STALLED);
+      EXPECT_THAT(status.missing_partitions(), testing::ElementsAre(2));
+      EXPECT_THAT(status.missing_nodes(), testing::UnorderedElementsAreArray(missing_nodes));
+      job.expect_exact_results();
+      cluster.restart_node(replicas[index]);
+      missing_nodes.erase(replicas[index]);
+    }
+    job.expect_exact_completion();
+  } while (std::ranges::next_permutation(return_order).found);
+}
+
+TEST(RecoveryTest, CompletesAlthoughPingsTakeSeconds) {
+  SimulatedCluster cluster(4);
+  cluster.ping_delay_seconds = 8;
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
-  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
-  const std::set<std::string> replicas = list_replica_nodes(job.fetch_status().partitions(2));
-  EXPECT_EQ(replicas.size(), 3);
-  for (const std::string& address : replicas) cluster.get_node(address).is_silent = true;
-  cluster.run_for(60);
-
-  const JobStatus status = job.fetch_status();
-  EXPECT_EQ(status.state(), JOB_STALLED);
-  EXPECT_THAT(status.missing_partitions(), testing::ElementsAre(2));
-  EXPECT_THAT(status.missing_nodes(), testing::UnorderedElementsAreArray(replicas));
-  job.expect_exact_results();
-  // Each piece is on two of the three nodes, so one node may stay away.
-  for (const int index : {0, 1}) cluster.restart_node(status.missing_nodes(index));
   job.expect_exact_completion();
+}
+
+TEST(RecoveryTest, RetriesAnAttemptThatLackedMemoryWhileANodeWasDown) {
+  SimulatedCluster cluster(5);
+  cluster.get_node(kSecondNode).is_silent = true;
+  cluster.run_for(5);
+  cluster.get_node(kFirstNode).worker_error_code = ErrorCode::kOutOfMemory;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(cluster.run_until([&] { return count_attempt_commands(cluster) > 0; }));
+  cluster.get_node(kSecondNode).is_silent = false;
+  cluster.run_for(kSimulatedPhaseSeconds + 0.5);
+  EXPECT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kOutOfMemory));
+  cluster.get_node(kFirstNode).worker_error_code.reset();
+  job.expect_exact_completion();
+}
+
+TEST(RecoveryTest, FailsAJobThatLacksMemoryOnAllNodes) {
+  SimulatedCluster cluster(5);
+  cluster.get_node(kFirstNode).worker_error_code = ErrorCode::kOutOfMemory;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  EXPECT_TRUE(job.wait_for_state(JOB_FAILED, 2 * kSimulatedPhaseSeconds));
+}
+
+TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReported) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  cluster.run_for(10);
+  const auto fetch_count = [&] {
+    return job.call_action(ACTION_GET_CLUSTER).cluster().under_replicated_blob_count();
+  };
+  // The second loss follows the scan that found the first one repaired.
+  for (const char* address : {kFirstNode, kSecondNode}) {
+    ASSERT_TRUE(cluster.run_until([&] { return fetch_count() == 0; }));
+    SimulatedNode& node = cluster.get_node(address);
+    ASSERT_FALSE(node.blobs.empty());
+    node.blobs.erase(node.blobs.begin());
+    cluster.send_heartbeat(cluster.make_heartbeat(node));
+    EXPECT_EQ(fetch_count(), 1);
+  }
+}
+
+TEST(ScanLimiterTest, PausesForSeveralTimesTheDurationOfAScan) {
+  SimulatedCluster cluster(1);
+  ScanLimiter limiter(cluster.get_environment());
+  EXPECT_TRUE(limiter.is_due(1));
+  limiter.run_scan([&] { cluster.run_for(2); });
+  cluster.run_for(7);
+  EXPECT_FALSE(limiter.is_due(1));
+  cluster.run_for(2);
+  EXPECT_TRUE(limiter.is_due(1));
+  EXPECT_FALSE(limiter.is_due(10));
 }
 
 TEST(RecoveryTest, DoesNotCompleteWhileASegmentIsUnreachable) {

@@ -24,6 +24,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   // While the store is stalled, no transaction commits and no epoch is confirmed.
   void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }
 
+  const CoordinatorEnvironment& get_environment() const { return *this; }
   double get_time_seconds() const override { return now_; }
   void run_for(double seconds);
   // Returns false if `condition` is still false after `timeout_seconds`.

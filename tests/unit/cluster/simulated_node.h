@@ -63,6 +63,7 @@ class SimulatedNodes {
   uint64_t component_digest = 1;
   uint64_t edge_digest = 1;
   size_t synced_copy_count = 2;
+  double ping_delay_seconds = 0;
   uint64_t segment_bytes_per_cycle = 10;
   double planned_cycle_count = kSimulatedVertexCount;
   uint64_t available_disk_bytes = uint64_t{1} << 40;

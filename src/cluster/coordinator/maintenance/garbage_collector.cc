@@ -12,10 +12,11 @@ constexpr double kInventoryDelayIntervals = 3;
 }  // namespace
 
 void GarbageCollector::collect_garbage() {
-  const double now = context_.get_time_seconds();
-  if (now < scan_time_) return;
-  scan_time_ = now + kScanSeconds;
+  if (scan_limiter_.is_due(kScanSeconds)) scan_limiter_.run_scan([this] { request_deletions(); });
+}
 
+void GarbageCollector::request_deletions() {
+  const double now = context_.get_time_seconds();
   std::map<NodeIndex, NodeCommand> commands;
   for (const std::string& id : context_.catalog.get_uncommitted_ids()) {
     const std::optional<BlobId> parts = try_parse_blob_id(id);

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "cluster/coordinator/context.h"
+#include "cluster/coordinator/scan_limiter.h"
 
 namespace roundtrip {
 
@@ -19,8 +20,10 @@ class GarbageCollector {
   void collect_garbage();
 
  private:
+  void request_deletions();
+
   CoordinatorContext& context_;
-  double scan_time_ = 0;
+  ScanLimiter scan_limiter_{context_.environment};
   // By node. Until then its inventory may still list what it was told to delete.
   std::map<NodeIndex, double> quiet_end_times_;
 };

@@ -33,19 +33,8 @@ constexpr double kLossConfirmationIntervals = 4;
 }  // namespace
 
 void Repairer::repair_blobs() {
-  const double now = context_.get_time_seconds();
-  const bool has_membership_changed = scanned_membership_version_ != context_.membership.get_version();
-  const bool has_work = under_replicated_count_ > 0 || !draining_attempt_ids_.empty() ||
-                        scanned_catalog_version_ != context_.catalog.get_version();
+  if (is_scan_due()) scan_limiter_.run_scan([this] { scan_catalog(); });
   const auto& entries = context_.catalog.get_entries();
-  const double scan_seconds = std::max(
-      kScanSeconds,
-      context_.running_job == nullptr ? 0 : static_cast<double>(entries.size()) / kScannedBlobsPerSecondMax);
-  if (has_membership_changed ? now >= scan_time_ + kPromptScanSeconds
-                             : has_work && now >= scan_time_ + scan_seconds) {
-    scan_time_ = now;
-    scan_catalog();
-  }
   for (size_t count = std::min(queued_ids_.size(), kSelectionsPerCallMax); count > 0; --count) {
     const std::string id = std::move(queued_ids_.front());
     queued_ids_.pop_front();
@@ -59,6 +48,28 @@ void Repairer::repair_blobs() {
       queued_ids_.push_back(id);
     }
   }
+}
+
+bool Repairer::is_scan_due() const {
+  if (under_replicated_count_ == 0 && is_scan_outdated()) return scan_limiter_.is_due(0);
+  if (scanned_membership_version_ != context_.membership.get_version()) {
+    return scan_limiter_.is_due(kPromptScanSeconds);
+  }
+  const bool has_work = under_replicated_count_ > 0 || !draining_attempt_ids_.empty() ||
+                        scanned_catalog_version_ != context_.catalog.get_version();
+  const size_t blob_count = context_.running_job == nullptr ? 0 : context_.catalog.get_entries().size();
+  return has_work && scan_limiter_.is_due(
+                         std::max(kScanSeconds, static_cast<double>(blob_count) / kScannedBlobsPerSecondMax));
+}
+
+// A running job changes the catalog with every commit, which only the routine scans follow.
+bool Repairer::is_scan_outdated() const {
+  return scanned_membership_version_ != context_.membership.get_version() ||
+         (context_.running_job == nullptr && scanned_catalog_version_ != context_.catalog.get_version());
+}
+
+uint64_t Repairer::get_under_replicated_count() const {
+  return std::max<uint64_t>(under_replicated_count_, is_scan_outdated() ? 1 : 0);
 }
 
 void Repairer::start_draining() {

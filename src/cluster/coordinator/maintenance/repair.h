@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/coordinator/context.h"
+#include "cluster/coordinator/scan_limiter.h"
 
 namespace roundtrip {
 
@@ -20,8 +21,8 @@ class Repairer {
   // Call it when a node is decommissioned: the attempts that are open may still commit blobs on it.
   void start_draining();
 
-  // As of the last scan.
-  uint64_t get_under_replicated_count() const { return under_replicated_count_; }
+  // As of the last scan. An operator relies on 0, so an outdated scan gives at least 1.
+  uint64_t get_under_replicated_count() const;
   uint64_t get_unreachable_count() const { return unreachable_count_; }
   // Whether a decommissioned node holds no blob that lacks copies elsewhere. False until the next scan after
   // a change of the membership.
@@ -34,6 +35,8 @@ class Repairer {
     unsigned expected = 0;  // the same, plus nodes that are down only since a moment
   };
 
+  bool is_scan_due() const;
+  bool is_scan_outdated() const;
   void scan_catalog();
   bool is_beyond_repair(const std::string& id, const CatalogEntry& entry) const;
   void update_lost_blobs(const std::vector<std::string_view>& irreparable_ids);
@@ -43,7 +46,7 @@ class Repairer {
   void start_copy(const std::string& id, const CatalogEntry& entry, NodeIndex target);
 
   CoordinatorContext& context_;
-  double scan_time_ = 0;
+  ScanLimiter scan_limiter_{context_.environment};
   uint64_t scanned_membership_version_ = 0;
   uint64_t scanned_catalog_version_ = 0;
   bool has_several_machines_ = false;

@@ -50,7 +50,8 @@ Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<vo
       id_(context.open_attempt()),
       worker_nodes_(std::move(plan.worker_nodes)),
       start_time_(context.get_time_seconds()),
-      checked_membership_version_(context.membership.get_version()),
+      start_membership_version_(context.membership.get_version()),
+      checked_membership_version_(start_membership_version_),
       results_(worker_nodes_.size()) {
   RunWorkersCommand common;
   common.set_job_id(plan.job_id);
@@ -119,6 +120,9 @@ void Attempt::handle_reply(NodeIndex node, std::optional<Error> error, CommandRe
 }
 
 void Attempt::record_failure(AttemptFailure failure) {
+  const Membership& membership = context_.membership;
+  failure.had_all_nodes =
+      membership.get_version() == start_membership_version_ && membership.are_all_nodes_usable();
   if (!failure_) failure_time_ = context_.get_time_seconds();
   if (!failure_ || (is_consequence(*failure_) && !is_consequence(failure))) failure_ = std::move(failure);
   cancel_workers();

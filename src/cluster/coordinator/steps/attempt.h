@@ -27,6 +27,8 @@ struct AttemptFailure {
   NodeIndex node;
   // Whether the cause is a node that went down. Otherwise all nodes may still be up.
   bool is_node_lost = false;
+  // Whether every node was usable from the attempt's start until now, so that no other plan has more memory.
+  bool had_all_nodes = false;
 };
 
 // The attempt is open for as long as the object exists; destroying it cancels the workers that still run.
@@ -61,6 +63,7 @@ class Attempt {
   const std::string id_;
   const std::vector<NodeIndex> worker_nodes_;
   const double start_time_;
+  const uint64_t start_membership_version_;
   std::map<NodeIndex, Host> running_hosts_;
   uint64_t checked_membership_version_;
   std::vector<WorkerResult> results_;

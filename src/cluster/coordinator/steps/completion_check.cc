@@ -5,51 +5,51 @@
 namespace roundtrip {
 namespace {
 
-// An answer counts for this long.
+// Between the rounds while a blob is unreachable or its holders do not answer.
 constexpr double kRoundSeconds = 1;
 // While some nodes have not answered, the others' answers are evaluated at this interval.
 constexpr double kCheckSeconds = 0.1;
 
 }  // namespace
 
+// A round has no time limit of its own: every ping is answered, or fails and marks its node down.
 bool CompletionCheck::advance_step() {
   if (!input_check_.advance_step()) return false;
-  const double now = context_.get_time_seconds();
-  if (round_guard_ && now >= check_time_) {
-    if (now < round_end_time_ + kRoundSeconds && are_all_blobs_confirmed()) {
-      context_.jobs.change_state(job_, JOB_COMPLETE);
-      return true;
-    }
-    check_time_ = now + kCheckSeconds;
+  if (!round_guard_) {
+    if (scan_limiter_.is_due(kRoundSeconds)) scan_limiter_.run_scan([this] { start_round(); });
+    return false;
   }
-  if (now >= round_end_time_) {
-    MissingBlobs missing_blobs(context_.catalog);
-    visit_result_blobs(job_, std::ref(missing_blobs));
-    job_.stall = missing_blobs.make_stall();
-    round_end_time_ = now + kRoundSeconds;
-    check_time_ = now + kCheckSeconds;
-    round_guard_.reset();
-    if (!job_.stall) start_pings();
-  }
-  return false;
+  std::erase_if(pending_nodes_, [this](NodeIndex node) { return !context_.membership[node].is_up; });
+  if (!pending_nodes_.empty() && !scan_limiter_.is_due(kCheckSeconds)) return false;
+  bool is_confirmed = false;
+  scan_limiter_.run_scan([&] { is_confirmed = are_all_blobs_confirmed(); });
+  if (is_confirmed) context_.jobs.change_state(job_, JOB_COMPLETE);
+  if (pending_nodes_.empty()) round_guard_.reset();
+  return is_confirmed;
 }
 
-void CompletionCheck::start_pings() {
+void CompletionCheck::start_round() {
+  MissingBlobs missing_blobs(context_.catalog);
+  std::set<NodeIndex> all_holders;
+  visit_result_blobs(job_, [&](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+    const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(blob.id());
+    all_holders.insert(holders.begin(), holders.end());
+    if (holders.empty()) missing_blobs(blob, kind, partition_index);
+  });
+  job_.stall = missing_blobs.make_stall();
+  if (job_.stall) return;
+
   round_guard_ = std::make_unique<CallbackGuard>();
   answered_nodes_.clear();
-  std::set<NodeIndex> holders;
-  visit_result_blobs(job_, [&](const BlobRef& blob, BlobKind, uint32_t) {
-    for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) holders.insert(node);
-  });
-  pending_count_ = holders.size();
+  pending_nodes_ = all_holders;
   NodeCommand command;
   command.mutable_ping();
-  for (const NodeIndex node : holders) {
+  for (const NodeIndex node : all_holders) {
     context_.send_command(
         node, command, kCommandTimeoutSeconds,
         round_guard_->wrap_callback([this, node](const std::optional<Error>& error, const CommandReply&) {
           if (!error) answered_nodes_.insert(node);
-          if (--pending_count_ == 0) check_time_ = 0;
+          pending_nodes_.erase(node);
         }));
   }
 }

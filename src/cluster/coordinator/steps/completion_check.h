@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/coordinator/context.h"
+#include "cluster/coordinator/scan_limiter.h"
 #include "cluster/coordinator/steps/input_check.h"
 #include "cluster/coordinator/steps/job_step.h"
 
@@ -18,15 +19,15 @@ class CompletionCheck : public JobStep {
   bool advance_step() override;
 
  private:
-  void start_pings();
+  void start_round();
   bool are_all_blobs_confirmed() const;
 
   CoordinatorContext& context_;
   Job& job_;
   InputCheck input_check_;
-  double round_end_time_ = 0;
-  double check_time_ = 0;
-  size_t pending_count_ = 0;
+  ScanLimiter scan_limiter_{context_.environment};
+  // One round of pings.
+  std::set<NodeIndex> pending_nodes_;
   std::set<NodeIndex> answered_nodes_;
   std::unique_ptr<CallbackGuard> round_guard_;
 };

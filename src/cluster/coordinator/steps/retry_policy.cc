@@ -28,8 +28,8 @@ void RetryPolicy::record_failure(const AttemptFailure& failure, const std::vecto
     case ErrorCode::kInvalidInput:
       throw error;
     case ErrorCode::kOutOfMemory:
-      // The work may fit once the missing nodes return.
-      if (membership.are_all_nodes_usable()) throw error;
+      // The work may fit once the missing nodes return, or on those that have returned meanwhile.
+      if (failure.had_all_nodes) throw error;
       break;
     case ErrorCode::kDiskFull:
       membership.exclude_node(failure.node, kFullDiskExclusionSeconds, error.what());
