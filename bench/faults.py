@@ -46,6 +46,9 @@ class FaultInjector:
         if self._pending and not exception_type:
             raise AssertionError(f"the job completed before {self._pending[0][0]}; use a larger workload")
 
+    def find_unaffected_node(self) -> Node:
+        return next(node for node in self._nodes if node.id not in self.target_ids)
+
     def inject_due_fault(self, status: JsonObject) -> None:
         if not self._pending or status["phase"] != "search":
             return

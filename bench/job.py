@@ -1,20 +1,14 @@
 """Times one job from submit to complete, and checks its answer."""
 
-import contextlib
-import json
 import statistics
-import subprocess
 import time
 from collections.abc import Callable
-from pathlib import Path
-
-import psutil
 
 from bench.faults import FaultInjector
+from bench.node_usage import read_cpu_seconds, read_cpu_seconds_since, read_peak_rss_bytes
 from bench.scenarios import Scenario
 from bench.segments import check_earlier_segments
 from bench.workloads import Workload
-from tests.harness import processes
 from tests.harness.api import REQUEST_ERRORS, ApiClient
 from tests.harness.cluster import LocalCluster, Node
 from tests.harness.oracle import check_fields
@@ -30,21 +24,6 @@ FINAL_STATES = ("complete", "failed", "cancelled")
 
 class JobRefusedError(Exception):
     """The job does not fit the nodes' memory."""
-
-
-def read_node_values[T](nodes: list[Node], read_value: Callable[[int], T]) -> dict[str, T]:
-    """Apply `read_value` to the process ID of each node that is still running."""
-    values = {}
-    for node in nodes:
-        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
-            if node.is_running():
-                values[node.id] = read_value(node.pid)
-    return values
-
-
-def read_cpu_seconds_since(nodes: list[Node], start: dict[str, float]) -> list[float]:
-    end = read_node_values(nodes, processes.read_cpu_seconds)
-    return [round(seconds - start[node_id], 2) for node_id, seconds in end.items()]
 
 
 def submit_job(cluster: LocalCluster, job: str, scenario: Scenario, workload: Workload) -> None:
@@ -90,7 +69,7 @@ def check_fault_kept_segments(
     cluster: LocalCluster, injector: FaultInjector, nodes: list[Node]
 ) -> JsonObject:
     survivors = [node for node in nodes if node.is_running()]
-    with cluster.connect_api(next(node for node in nodes if node.id not in injector.target_ids)) as api:
+    with cluster.connect_api(injector.find_unaffected_node()) as api:
         segments = api.get_json(f"/v1/jobs/{JOB}/segments")["segments"]
     cycle_count = injector.cycle_count_at_fault or 0
     return check_earlier_segments(injector.hashes_at_fault, cycle_count, segments, survivors)
@@ -105,18 +84,18 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         def on_status(status: JsonObject) -> None:
             if status["phase"] == "search" and not cpu_at_search:
                 status_at_search.update(status)
-                cpu_at_search.update(read_node_values(nodes, processes.read_cpu_seconds))
+                cpu_at_search.update(read_cpu_seconds(nodes))
             injector.inject_due_fault(status)
 
-        with cluster.connect_api(next(node for node in nodes if node.id not in injector.target_ids)) as api:
-            cpu_at_submit = read_node_values(nodes, processes.read_cpu_seconds)
+        with cluster.connect_api(injector.find_unaffected_node()) as api:
+            cpu_at_submit = read_cpu_seconds(nodes)
             start = time.monotonic()
             submit_job(cluster, JOB, scenario, workload)
             status = follow_job(api, JOB, cluster.program.timeout_seconds, on_status)
             seconds = time.monotonic() - start
         node_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_submit)
         search_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_search) if cpu_at_search else []
-        peak_rss = read_node_values(nodes, processes.read_peak_rss_bytes)
+        peak_rss = read_peak_rss_bytes(nodes)
     check_status(status, workload)
     exited_ids = {node.id for node in nodes} - set(peak_rss) - injector.target_ids
     assert not exited_ids, f"nodes {sorted(exited_ids)} exited during the job"
@@ -144,15 +123,3 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         figures["search_cpu_max_over_mean"] = max(search_cpu_seconds) / mean_seconds
         figures["search_busy_share"] = mean_seconds / scenario.threads / status["phase_seconds"]["search"]
     return figures
-
-
-def check_streamed_output(cluster: LocalCluster, workload: Workload, checker: Path) -> None:
-    """Pipe `roundtrip cycles` and `roundtrip components` through the independent `checker`."""
-    figures: JsonObject = {}
-    for command in ("cycles", "components"):
-        with subprocess.Popen(cluster.client.get_command(command, JOB), stdout=subprocess.PIPE) as reader:
-            figures |= json.loads(subprocess.check_output([checker, command], stdin=reader.stdout))
-        assert reader.returncode == 0, f"`roundtrip {command}` exited with {reader.returncode}"
-    counts = figures["cycle_count_by_length"]
-    counts += [0] * (workload.expected["max_length"] - len(counts))
-    check_fields(figures, {key: value for key, value in workload.expected.items() if key in figures})

@@ -45,6 +45,9 @@ SCENARIOS = {
     "two-nodes": Scenario("powerlaw-300m", nodes=2, threads=16, node_memory="32GiB"),
     "four-nodes": Scenario("powerlaw-300m", nodes=4, threads=8, node_memory="4GiB"),
     "explosive": replace(NIGHTLY, workload="explosive-300m"),
+    "explosive-dfs": replace(NIGHTLY, workload="explosive-300m", strategy="dfs"),
+    "layered": replace(SMALL, workload="layered", strategy="dfs"),
+    "wiki-vote": replace(SMALL, workload="Wiki-Vote.txt"),
     "hub": replace(NIGHTLY, workload="hub-50m"),
     "chains": replace(NIGHTLY, workload="chains-20m"),
     "cell-16": Scenario("powerlaw-30m", partitions=16),
@@ -63,3 +66,6 @@ SCENARIOS = {
     "kill-three": replace(NIGHTLY, faults=tuple(Fault("kill-worker", share) for share in (0.1, 0.2, 0.3))),
     "slow-worker": replace(NIGHTLY, workload="hub-50m", faults=(Fault("slow-worker", 0),)),
 }
+
+# What the scenario name `targets` stands for: every scenario of docs/performance.md.
+TARGET_SCENARIOS = [name for name in SCENARIOS if name not in ("quick", "small")]

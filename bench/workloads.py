@@ -9,7 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench import layered
 from tests.harness.generated import GENERATED_GRAPHS, find_recorded_answer, generate_graph
+from tests.harness.graphs import write_edges
 from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program
 
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build/bench/tools"
@@ -44,6 +46,13 @@ class WorkloadSource:
         if self.files_directory and (self.files_directory / name).exists():
             path = self.files_directory / name
             expected = read_answers(self.files_directory / "expected.json").get(name)
+        elif name == "layered":
+            path = self._fill_cache(
+                f"layered-{max_length}", lambda path: layered.write_graph(path, max_length)
+            )
+            expected = layered.compute_answer(max_length)
+        elif Path(name).suffix:
+            raise UsageError(f"the workload {name} is a file: pass its directory as --files")
         elif self.workloads_directory and not name.startswith("generated-"):
             expected = read_answers(self.workloads_directory / "expected.json").get(name)
             if not expected:
@@ -57,6 +66,9 @@ class WorkloadSource:
 
     def run_reference(self, path: Path, max_length: int) -> tuple[JsonObject, float]:
         """Return the reference program's answer and the CPU seconds of its search."""
+        if path.is_file():
+            edges = read_integer_edges(path)
+            path = self._fill_cache(f"{path.name}-csv", lambda path: write_edges(path / "edges.csv", edges))
         print(f"running the reference on {path}, max_length={max_length}", file=sys.stderr)
         result = self._run_tool("reference", path, max_length)
         match = re.search(r"search_cpu_seconds\W+([\d.]+)", result.stderr)
@@ -107,6 +119,18 @@ class WorkloadSource:
             write_files(temporary_path)
             temporary_path.rename(path)
         return path
+
+
+def read_integer_edges(path: Path) -> list[tuple[str, str]]:
+    """Read an edge list in SNAP's layout, for the reference, which takes only a directory of CSV files."""
+    rows = [
+        line.split() for line in path.read_text(errors="replace").splitlines() if not line.startswith("#")
+    ]
+    if not all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
+        raise UsageError(
+            f"the reference cannot read {path}: expected two integers and whitespace on each line"
+        )
+    return [(source, target) for source, target in rows]
 
 
 def read_answers(path: Path) -> dict[str, JsonObject]:
