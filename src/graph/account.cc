@@ -68,8 +68,7 @@ std::strong_ordering AccountView::compare_text(const AccountView& other) const {
 }
 
 void AccountList::push_text(AccountView account) {
-  AccountView::DigitBuffer unused_digits;
-  const std::string_view text = account.get_text(unused_digits);
+  const std::string_view text = account.get_non_integer();
   if (text.empty() || text.size() > kAccountIdBytesMax) {
     throw Error(ErrorCode::kCorrupt, "account ID has {} bytes; the limits are 1 and {}", text.size(),
                 kAccountIdBytesMax);

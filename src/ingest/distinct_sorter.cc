@@ -12,11 +12,6 @@ namespace {
 constexpr size_t kBatchKeyCount = 4096;
 constexpr size_t kRunCountMax = 64;
 
-void sort_distinct(Array<uint64_t>& keys) {
-  sort_keys(keys);
-  keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
-}
-
 void append_to_run(SpillQueue& run, std::span<const uint64_t> keys) {
   for (size_t first = 0; first < keys.size(); first += kBatchKeyCount) {
     const auto batch = keys.subspan(first, std::min(kBatchKeyCount, keys.size() - first));
@@ -42,7 +37,7 @@ struct RunCursor {
 }  // namespace
 
 void DistinctSorter::release_memory(size_t memory_bytes) {
-  sort_distinct(keys_);
+  sort_unique_keys(keys_);
   if (keys_.size_bytes() > memory_bytes / 2) {
     SpillQueue run(context_, /*memory_bytes=*/0);
     if (runs_.size() < kRunCountMax) {
@@ -59,7 +54,7 @@ void DistinctSorter::release_memory(size_t memory_bytes) {
 // Each step takes from every run the keys up to the smallest of their batches' last keys, and sorts those:
 // the vectorized sort is several times faster than a heap.
 void DistinctSorter::drain_keys(const KeyVisitor& visit) {
-  sort_distinct(keys_);
+  sort_unique_keys(keys_);
   std::list<RunCursor> cursors;
   cursors.push_back({nullptr, keys_, {}});
   for (SpillQueue& run : runs_) cursors.push_back({&run, {}, {}});
@@ -78,7 +73,7 @@ void DistinctSorter::drain_keys(const KeyVisitor& visit) {
       merged.append(keys.first(count));
       cursor.keys = cursor.keys.subspan(count);
     }
-    if (cursors.size() > 1) sort_distinct(merged);
+    if (cursors.size() > 1) sort_unique_keys(merged);
     visit(merged);
   }
   keys_ = {};

@@ -8,6 +8,8 @@
 
 namespace roundtrip {
 
+inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
 inline std::string_view trim_spaces(std::string_view text) {
   while (!text.empty() && text.front() == ' ') text.remove_prefix(1);
   while (!text.empty() && text.back() == ' ') text.remove_suffix(1);

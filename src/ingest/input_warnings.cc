@@ -16,8 +16,6 @@ constexpr std::string_view kMissingValueMarkers[] = {"null",  "none",    "nil", 
 // Text IDs are an anomaly if there are at least this many numeric IDs for each.
 constexpr uint64_t kNumericIdsPerTextIdMin = 4;
 
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
-
 bool is_missing_value_marker(std::string_view id) {
   return std::ranges::any_of(kMissingValueMarkers, [id](std::string_view marker) {
     return marker.size() == id.size() && strncasecmp(marker.data(), id.data(), id.size()) == 0;

@@ -22,7 +22,6 @@ constexpr uint64_t kCompressedBytesPerRow = 10;
 
 // The pending edges, the sorted edges and the dictionary at once, with the shares that run_ingest gives them.
 constexpr uint64_t kMemoryBytesPerRow = 24;
-constexpr uint64_t kFixedMemoryBytes = 16 << 20;
 
 // The phases before the search take about rows / W + kRowsPerPeer * W row times on W workers, because the
 // coordinator commands each, and the owner of a hub exchanges packets with each. That is least at
@@ -121,10 +120,6 @@ uint64_t estimate_row_count(const FrozenInput& input) {
   uint64_t row_count = 0;
   for (const FrozenFile& file : input.files()) row_count += file.size() / get_bytes_per_row(file);
   return row_count;
-}
-
-uint64_t estimate_ingest_memory_bytes(const FrozenInput& input, uint32_t worker_count) {
-  return kFixedMemoryBytes + estimate_row_count(input) * kMemoryBytesPerRow / worker_count;
 }
 
 uint32_t select_ingest_worker_count(const FrozenInput& input, uint32_t worker_count_max,

@@ -12,10 +12,6 @@ namespace roundtrip {
 // From file sizes and formats alone; the true count may be several times smaller.
 uint64_t estimate_row_count(const FrozenInput& input);
 
-// The WorkerContext::memory_bytes with which each of `worker_count` workers is expected not to spill. Less is
-// no reason to refuse a job: run_ingest spills, and refuses what cannot fit.
-uint64_t estimate_ingest_memory_bytes(const FrozenInput& input, uint32_t worker_count);
-
 // The worker count, from 1 to `worker_count_max`, beyond which all-to-all overhead outweighs parallelism.
 // The caller raises it to the size of select_reader_nodes.
 uint32_t select_ingest_worker_count(const FrozenInput& input, uint32_t worker_count_max,

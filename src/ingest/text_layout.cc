@@ -14,8 +14,6 @@ constexpr size_t kExaminedLineCountMax = 32;
 // Column names such as "node1" have fewer digits than this.
 constexpr ptrdiff_t kIdDigitCountMin = 4;
 
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
-
 // Replaces each run of digits with one "0", so that "ACC17" and "ACC204" have the same shape.
 std::string get_shape(std::string_view text) {
   std::string shape;

@@ -13,8 +13,7 @@ void append_decimal(Text& text, uint64_t value) {
 
 void append_csv_field(Text& text, AccountView account) {
   if (account.is_integer()) return append_decimal(text, account.get_integer());
-  AccountView::DigitBuffer unused_digits;
-  const std::string_view id = account.get_text(unused_digits);
+  const std::string_view id = account.get_non_integer();
   const auto needs_quotes = [](char character) {
     return character == ',' || character == '"' || character == '\n' || character == '\r';
   };

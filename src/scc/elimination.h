@@ -29,8 +29,6 @@ class VertexEliminator {
   // Assigns the representatives of all eliminated vertices. Those of the other vertices must be final.
   void restore_vertices();
 
-  size_t get_step_count() const { return steps_.size(); }
-
  private:
   // A batch is a sequence of 32-bit values. Per vertex: its local index, its out-degree, its in-degree, its
   // successors and its predecessors.

@@ -26,7 +26,7 @@ void trim_graph(SccWorker& worker, ResidualGraph& graph, uint64_t sparse_round_l
   {
     Traversal traversal(worker, graph.rows, 0);
     for (const Direction direction : kDirections) {
-      const Adjacency& senders = graph.rows[direction == kForward ? kBackward : kForward];
+      const Adjacency& senders = graph.rows[get_opposite(direction)];
       policy.sender_counts[direction].resize(worker.row_count);
       for (uint32_t index = 0; index < worker.row_count; ++index) {
         policy.sender_counts[direction][index] = senders.get_degree(index);

@@ -5,20 +5,11 @@
 #include <random>
 
 #include "graph/adjacency.h"
+#include "unit/support/error_code.h"
 #include "unit/support/memory_blobs.h"
 
 namespace roundtrip {
 namespace {
-
-template <class Function>
-void expect_corrupt(Function function) {
-  try {
-    function();
-    ADD_FAILURE() << "no error was thrown";
-  } catch (const Error& error) {
-    EXPECT_EQ(error.get_code(), ErrorCode::kCorrupt) << error.what();
-  }
-}
 
 // Several frames of both kinds, with empty rows, a row that spans frames, and sources up to 2^32 - 2.
 class ShardTest : public testing::Test {
@@ -60,17 +51,17 @@ TEST_F(ShardTest, ReadsBackAccountsAndEdges) {
 
 TEST_F(ShardTest, RejectsATruncatedBlob) {
   shard.mutable_in_edges()->set_size(shard.in_edges().size() - 1);
-  expect_corrupt([&] { load_in_edges(blobs, shard); });
+  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
 }
 
 TEST_F(ShardTest, RejectsTheWrongKindOfBlob) {
   *shard.mutable_in_edges() = shard.accounts();
-  expect_corrupt([&] { load_in_edges(blobs, shard); });
+  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
 }
 
 TEST_F(ShardTest, RejectsATargetWithoutAnAccount) {
   shard.set_account_count(50);
-  expect_corrupt([&] { load_in_edges(blobs, shard); });
+  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
 }
 
 }  // namespace
