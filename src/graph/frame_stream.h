@@ -28,7 +28,7 @@ class FrameReader {
   // `blobs` must outlive the reader.
   FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic);
 
-  bool is_at_end() const { return position_ == buffer_.size() && next_offset_ == blob_.size(); }
+  const BlobRef& get_blob() const { return blob_; }
   // The payload is valid until the next call, and followed by kArrayPaddingBytes readable bytes.
   ByteSpan read_frame();
 

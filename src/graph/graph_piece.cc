@@ -1,22 +1,23 @@
 // A piece is a frame stream of: a header frame (varint vertex count, then varint neighbor bytes of each
-// direction); the accounts, as frames of one AccountList each; then per direction the offsets and the
+// direction); the accounts (graph/account_frames.h); then per direction the offsets and the
 // neighbors, as arrays.
 #include "graph/graph_piece.h"
 
+#include "graph/account_frames.h"
 #include "graph/frame_stream.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr std::string_view kMagic = "RTPIECE1";
-constexpr size_t kAccountFrameBytes = size_t{128} << 10;
 
 struct PieceHeader {
   uint64_t vertex_count = 0;
   std::array<uint64_t, 2> neighbor_bytes{};
 };
 
-PieceHeader read_header(FrameReader& reader, const BlobRef& blob) {
+PieceHeader read_header(FrameReader& reader) {
+  const BlobRef& blob = reader.get_blob();
   ByteReader frame(reader.read_frame());
   PieceHeader header{.vertex_count = frame.read_varint()};
   for (uint64_t& bytes : header.neighbor_bytes) bytes = frame.read_varint();
@@ -27,32 +28,6 @@ PieceHeader read_header(FrameReader& reader, const BlobRef& blob) {
   return header;
 }
 
-void write_accounts(const AccountList& accounts, FrameWriter& writer) {
-  AccountList run;
-  Buffer frame;
-  for (size_t i = 0; i < accounts.size(); ++i) {
-    run.push_back(accounts[i]);
-    if (run.get_memory_bytes() < kAccountFrameBytes && i + 1 < accounts.size()) continue;
-    frame.clear();
-    run.append_encoded(frame);
-    writer.write_frame(frame);
-    run.clear();
-  }
-}
-
-AccountList read_accounts(FrameReader& reader, uint64_t count) {
-  AccountList accounts;
-  while (accounts.size() < count) {
-    ByteReader frame(reader.read_frame());
-    const AccountList run = AccountList::read_encoded(frame);
-    for (size_t i = 0; i < run.size(); ++i) accounts.push_back(run[i]);
-  }
-  if (accounts.size() != count) {
-    throw Error(ErrorCode::kCorrupt, "piece has {} accounts; {} expected", accounts.size(), count);
-  }
-  return accounts;
-}
-
 }  // namespace
 
 void write_graph_piece(const GraphPiece& piece, BlobWriter& writer) {
@@ -61,7 +36,9 @@ void write_graph_piece(const GraphPiece& piece, BlobWriter& writer) {
   append_varint(header, piece.accounts.size());
   for (const PackedRows& rows : piece.rows) append_varint(header, rows.neighbors.size());
   frames.write_frame(header);
-  write_accounts(piece.accounts, frames);
+  AccountFrameWriter account_writer(frames);
+  for (size_t i = 0; i < piece.accounts.size(); ++i) account_writer.append_account(piece.accounts[i]);
+  account_writer.finish();
   for (const PackedRows& rows : piece.rows) {
     check_invariant(rows.offsets.size() == piece.accounts.size() + 1, "a piece has one row per account");
     write_array(frames, rows.offsets);
@@ -71,9 +48,9 @@ void write_graph_piece(const GraphPiece& piece, BlobWriter& writer) {
 
 GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob) {
   FrameReader reader(blobs, blob, kMagic);
-  const PieceHeader header = read_header(reader, blob);
+  const PieceHeader header = read_header(reader);
   GraphPiece piece;
-  piece.accounts = read_accounts(reader, header.vertex_count);
+  piece.accounts = read_account_frames(reader, header.vertex_count);
   for (const Direction direction : kDirections) {
     piece.rows[direction].offsets = read_array<uint32_t>(reader, header.vertex_count + 1);
     piece.rows[direction].neighbors = read_array<uint8_t>(reader, header.neighbor_bytes[direction]);
@@ -83,7 +60,7 @@ GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob) {
 
 AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob) {
   FrameReader reader(blobs, blob, kMagic);
-  return read_accounts(reader, read_header(reader, blob).vertex_count);
+  return read_account_frames(reader, read_header(reader).vertex_count);
 }
 
 }  // namespace roundtrip

@@ -8,16 +8,12 @@
 
 #include "base/divider.h"
 #include "graph/account.h"
+#include "graph/direction.h"
 #include "graph/graph.pb.h"
 #include "graph/vertex.h"
 #include "storage/blob_access.h"
 
 namespace roundtrip {
-
-enum Direction : uint8_t { kForward = 0, kBackward = 1 };  // out-edges, in-edges
-
-inline Direction get_opposite(Direction direction) { return direction == kForward ? kBackward : kForward; }
-inline constexpr std::array<Direction, 2> kDirections = {kForward, kBackward};
 
 // Each row holds distinct neighbors in descending order, so those ranked above a start vertex are a prefix.
 // A self-loop appears in both rows of its vertex.

@@ -1,4 +1,4 @@
-// An account frame is one encoded AccountList. An edge frame is
+// The account blob has the frames of graph/account_frames.h. An edge frame is
 //
 //   varint edge count, varint largest source, the sources in the VertexCodec of that bound,
 //   then per target: varint difference from the previous target in the frame (or from 0), varint edge count.
@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::string_view kAccountMagic = "RTSHACC1";
 constexpr std::string_view kEdgeMagic = "RTSHEDG1";
-constexpr size_t kAccountFrameBytes = size_t{128} << 10;
 
 void decode_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& targets,
                        Array<Vertex>& sources) {
@@ -50,13 +49,8 @@ void decode_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& 
 ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index)
     : account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
       edge_blob_(blobs.create_blob(fmt::format("in-edges-{}", shard_index))),
-      account_writer_(*account_blob_, kAccountMagic),
+      account_writer_(FrameWriter(*account_blob_, kAccountMagic)),
       edge_writer_(*edge_blob_, kEdgeMagic) {}
-
-void ShardWriter::append_account(AccountView account) {
-  accounts_.push_back(account);
-  if (accounts_.get_memory_bytes() >= kAccountFrameBytes) flush_accounts();
-}
 
 void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
   while (!keys.empty()) {
@@ -70,15 +64,6 @@ void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
     keys = keys.subspan(count);
     if (sources_.size() == kFrameEdgeCount) flush_edges();
   }
-}
-
-void ShardWriter::flush_accounts() {
-  if (accounts_.size() == 0) return;
-  frame_.clear();
-  accounts_.append_encoded(frame_);
-  account_writer_.write_frame(frame_);
-  shard_.set_account_count(shard_.account_count() + accounts_.size());
-  accounts_.clear();
 }
 
 void ShardWriter::flush_edges() {
@@ -106,7 +91,7 @@ void ShardWriter::flush_edges() {
 }
 
 GraphShard ShardWriter::finish() {
-  flush_accounts();
+  shard_.set_account_count(account_writer_.finish());
   flush_edges();
   check_invariant(shard_.edge_count() == 0 || last_target_ < shard_.account_count(),
                   "every target has an account");
@@ -115,19 +100,14 @@ GraphShard ShardWriter::finish() {
   return shard_;
 }
 
-void scan_accounts(BlobSource& blobs, const GraphShard& shard,
-                   const std::function<void(uint32_t first_index, const AccountList& accounts)>& visit) {
+void scan_accounts(BlobSource& blobs, const GraphShard& shard, const AccountRunVisitor& visit) {
   FrameReader reader(blobs, shard.accounts(), kAccountMagic);
-  for (uint64_t first_index = 0; first_index < shard.account_count();) {
-    ByteReader frame(reader.read_frame());
-    const AccountList accounts = AccountList::read_encoded(frame);
-    if (accounts.size() > shard.account_count() - first_index) {
-      throw Error(ErrorCode::kCorrupt, "blob {} has more than {} accounts", shard.accounts().id(),
-                  shard.account_count());
-    }
-    visit(static_cast<uint32_t>(first_index), accounts);
-    first_index += accounts.size();
-  }
+  scan_account_frames(reader, shard.account_count(), visit);
+}
+
+AccountList load_accounts(BlobSource& blobs, const GraphShard& shard) {
+  FrameReader reader(blobs, shard.accounts(), kAccountMagic);
+  return read_account_frames(reader, shard.account_count());
 }
 
 void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit) {

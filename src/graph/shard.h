@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/divider.h"
-#include "graph/account.h"
+#include "graph/account_frames.h"
 #include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
 #include "graph/vertex.h"
@@ -41,7 +41,7 @@ class ShardWriter {
   ShardWriter(BlobAccess& blobs, uint32_t shard_index);
 
   // Appends the account with the next local index.
-  void append_account(AccountView account);
+  void append_account(AccountView account) { account_writer_.append_account(account); }
   // The keys are from make_in_edge_key, and their targets never decrease. The sources of one target are
   // distinct and in any order; a self-loop is an ordinary edge.
   void append_in_edges(std::span<const uint64_t> keys);
@@ -50,14 +50,12 @@ class ShardWriter {
  private:
   static constexpr size_t kFrameEdgeCount = size_t{1} << 15;
 
-  void flush_accounts();
   void flush_edges();
 
   std::unique_ptr<BlobWriter> account_blob_;
   std::unique_ptr<BlobWriter> edge_blob_;
-  FrameWriter account_writer_;
+  AccountFrameWriter account_writer_;
   FrameWriter edge_writer_;
-  AccountList accounts_;
   Array<uint32_t> targets_;
   Array<Vertex> sources_;
   Buffer frame_;
@@ -67,9 +65,9 @@ class ShardWriter {
 
 // The readers stream the blob through about two megabytes, and throw kCorrupt or what `blobs` throws.
 
-// Calls `visit` with consecutive runs of accounts; `first_index` is the local index of accounts[0].
-void scan_accounts(BlobSource& blobs, const GraphShard& shard,
-                   const std::function<void(uint32_t first_index, const AccountList& accounts)>& visit);
+// The accounts are in the order of their local indexes.
+void scan_accounts(BlobSource& blobs, const GraphShard& shard, const AccountRunVisitor& visit);
+AccountList load_accounts(BlobSource& blobs, const GraphShard& shard);
 
 // Edge i is sources[i] -> the vertex with local index targets[i].
 using InEdgeVisitor = std::function<void(std::span<const uint32_t> targets, std::span<const Vertex> sources)>;

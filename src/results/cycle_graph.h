@@ -11,7 +11,7 @@
 
 #include <span>
 
-#include "graph/graph_piece.h"
+#include "graph/direction.h"
 #include "graph/vertex.h"
 
 namespace roundtrip {

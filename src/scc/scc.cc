@@ -24,14 +24,6 @@ EdgeSummary summarize_edges(const SccWorker& worker, const Adjacency& in_edges) 
   return summary;
 }
 
-AccountList load_accounts(BlobSource& blobs, const GraphShard& shard) {
-  AccountList accounts;
-  scan_accounts(blobs, shard, [&](uint32_t, const AccountList& run) {
-    for (size_t i = 0; i < run.size(); ++i) accounts.push_back(run[i]);
-  });
-  return accounts;
-}
-
 uint64_t compute_component_digest(const AccountList& accounts, const ShardComponents& components) {
   Array<uint64_t> label_digests(components.labels.size());
   for (size_t i = 0; i < label_digests.size(); ++i) label_digests[i] = digest_account(components.labels[i]);

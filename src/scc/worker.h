@@ -5,7 +5,7 @@
 
 #include "exchange/worker_context.h"
 #include "graph/adjacency.h"
-#include "graph/graph_piece.h"
+#include "graph/direction.h"
 #include "scc/memory_plan.h"
 
 namespace roundtrip {
