@@ -58,8 +58,8 @@ void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
     uint32_t* targets = targets_.extend(count);
     Vertex* sources = sources_.extend(count);
     for (size_t i = 0; i < count; ++i) {
-      targets[i] = static_cast<uint32_t>(keys[i] >> 32);
-      sources[i] = static_cast<Vertex>(keys[i]);
+      targets[i] = get_high_half(keys[i]);
+      sources[i] = get_low_half(keys[i]);
     }
     keys = keys.subspan(count);
     if (sources_.size() == kFrameEdgeCount) flush_edges();

@@ -11,6 +11,7 @@
 #include "graph/account_frames.h"
 #include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
+#include "graph/packed_key.h"
 #include "graph/vertex.h"
 
 namespace roundtrip {
@@ -32,7 +33,7 @@ class VertexNumbering {
 
 // `target_index` is a local index. Keys sort by target.
 inline uint64_t make_in_edge_key(uint32_t target_index, Vertex source) {
-  return uint64_t{target_index} << 32 | source;
+  return pack_key(target_index, source);
 }
 
 // Writes one shard and buffers under a megabyte. Accounts and edges may be appended in any interleaving.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/sort.h"
+#include "graph/packed_key.h"
 
 namespace roundtrip {
 namespace {
@@ -123,16 +124,16 @@ Array<uint32_t> AccountDictionary::sort_accounts() {
   for (size_t index = 0; index < size(); ++index) order[index] = get_sort_key(get_account(index)) | index;
   sort_keys(order);
   for (auto* first = order.begin(); first != order.end();) {
-    auto* last =
-        std::find_if(first, order.end(), [&](uint64_t entry) { return entry >> 32 != *first >> 32; });
+    auto* last = std::find_if(first, order.end(),
+                              [&](uint64_t entry) { return get_high_half(entry) != get_high_half(*first); });
     if (last - first > 1) {
-      std::ranges::sort(first, last, {}, [&](uint64_t entry) { return get_account(entry & UINT32_MAX); });
+      std::ranges::sort(first, last, {}, [&](uint64_t entry) { return get_account(get_low_half(entry)); });
     }
     first = last;
   }
   Array<uint32_t> new_indices(size());
   for (size_t index = 0; index < size(); ++index) {
-    const uint32_t old_index = order[index] & UINT32_MAX;
+    const uint32_t old_index = get_low_half(order[index]);
     new_indices[old_index] = index;
     order[index] = keys_[old_index];
   }

@@ -1,6 +1,7 @@
 #include "partition/piece_pass.h"
 
 #include "base/sort.h"
+#include "graph/packed_key.h"
 #include "partition/out_edge_codec.h"
 #include "partition/piece_builder.h"
 
@@ -27,12 +28,12 @@ OutEdgeCodec make_out_edge_codec(const GraphLayout& layout, uint64_t worker_coun
           layout.vertex_count() / edge_count_per_pair >> builder_bits};
 }
 
-// Returns keys (rank << 32 | local index), ascending.
+// Returns packed keys (rank, local index), ascending.
 Array<uint64_t> sort_by_rank(const Array<Vertex>& ranks) {
   Array<uint64_t> keys;
   keys.reserve(ranks.size());
   for (uint32_t index = 0; index < ranks.size(); ++index) {
-    if (ranks[index] != kNoVertex) keys.push_back(uint64_t{ranks[index]} << 32 | index);
+    if (ranks[index] != kNoVertex) keys.push_back(pack_key(ranks[index], index));
   }
   sort_keys(keys);
   return keys;
@@ -83,9 +84,7 @@ class PiecePass {
   // The channel is the Direction.
   void send_edges(const RankedShard& shard) {
     const Array<uint64_t> keys = sort_by_rank(shard.ranks);
-    const auto get_index = [&](size_t i) {
-      return static_cast<uint32_t>(keys[std::min(i, keys.size() - 1)]);
-    };
+    const auto get_index = [&](size_t i) { return get_low_half(keys[std::min(i, keys.size() - 1)]); };
     Round round(context_.exchange,
                 {[this](uint32_t sender, ByteSpan batch) { receive_out_edges(sender, batch); },
                  [this](uint32_t, ByteSpan batch) { receive_in_edges(batch); }});
@@ -95,7 +94,7 @@ class PiecePass {
       const Vertex* later_row = shard.in_edges.get_row(get_index(i + kPrefetchRowCount)).data();
       __builtin_prefetch(later_row);
       __builtin_prefetch(later_row + kVerticesPerCacheLine);
-      const auto rank = static_cast<Vertex>(keys[i] >> 32);
+      const Vertex rank = get_high_half(keys[i]);
       send_out_edges(round, shard.in_edges.get_row(get_index(i)), rank);
       send_in_edges(round, shard.in_edges.get_row(get_index(i)), rank);
     }

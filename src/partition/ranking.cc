@@ -4,6 +4,7 @@
 
 #include "base/sort.h"
 #include "exchange/all_to_all.h"
+#include "graph/packed_key.h"
 
 namespace roundtrip {
 namespace {
@@ -20,7 +21,7 @@ uint32_t get_bucket(uint32_t order_key) { return order_key >> kBucketShift; }
 double get_largest_product(uint32_t bucket) {
   return std::bit_cast<float>(kProductBitsMax - (bucket << kBucketShift));
 }
-uint32_t get_order_key(uint64_t key) { return static_cast<uint32_t>(key >> 32); }
+uint32_t get_order_key(uint64_t key) { return get_high_half(key); }
 
 // The vertices of one shard that have one order key.
 struct Run {
@@ -31,19 +32,19 @@ struct Run {
 // Returns, for each sender, the first rank of each of its runs. `next_ranks` has each bucket's first rank.
 std::vector<Buffer> assign_first_ranks(const std::vector<Buffer>& requests,
                                        std::vector<uint64_t> next_ranks) {
-  Array<uint64_t> keys;  // order key << 32 | position in `values`
+  Array<uint64_t> keys;  // (order key, position in `values`)
   Array<uint32_t> values;
   for (const Buffer& request : requests) {
     for (ByteReader reader(request); !reader.is_at_end();) {
       const Run run = reader.read_value<Run>();
-      keys.push_back(uint64_t{run.order_key} << 32 | values.size());
+      keys.push_back(pack_key(run.order_key, values.size()));
       values.push_back(run.vertex_count);
     }
   }
   sort_keys(keys);
   for (const uint64_t key : keys) {
     uint64_t& next_rank = next_ranks[get_bucket(get_order_key(key))];
-    next_rank += std::exchange(values[static_cast<uint32_t>(key)], static_cast<Vertex>(next_rank));
+    next_rank += std::exchange(values[get_low_half(key)], static_cast<Vertex>(next_rank));
   }
   std::vector<Buffer> replies;
   ByteReader first_ranks(as_bytes(values));
@@ -56,10 +57,10 @@ std::vector<Buffer> assign_first_ranks(const std::vector<Buffer>& requests,
 }  // namespace
 
 Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array<uint32_t>& out_degrees) {
-  Array<uint64_t> keys;  // order key << 32 | local index
+  Array<uint64_t> keys;  // (order key, local index)
   for (uint32_t index = 0; index < out_degrees.size(); ++index) {
     const uint64_t degree_product = uint64_t{in_edges.get_degree(index)} * out_degrees[index];
-    if (degree_product > 0) keys.push_back(uint64_t{make_order_key(degree_product)} << 32 | index);
+    if (degree_product > 0) keys.push_back(pack_key(make_order_key(degree_product), index));
   }
   sort_keys(keys);
 
@@ -91,8 +92,7 @@ Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array
   const uint64_t* key = keys.data();
   for (const Run& run : runs) {
     const Vertex first_rank = replies[get_bucket(run.order_key) % worker_count].read_value<Vertex>();
-    for (uint32_t i = 0; i < run.vertex_count; ++i)
-      ranking.ranks[static_cast<uint32_t>(*key++)] = first_rank + i;
+    for (uint32_t i = 0; i < run.vertex_count; ++i) ranking.ranks[get_low_half(*key++)] = first_rank + i;
   }
   return ranking;
 }

@@ -3,6 +3,7 @@
 
 #include "base/compute_pool.h"
 #include "base/sort.h"
+#include "graph/packed_key.h"
 #include "results/component_format.h"
 
 namespace roundtrip {
@@ -95,17 +96,17 @@ class ShardWriter {
     keys_.clear();
     for (const uint32_t row : rows) {
       accounts_.prefetch_account(row);
-      keys_.push_back(uint64_t{component_indexes_[row]} << 32 | row);
+      keys_.push_back(pack_key(component_indexes_[row], row));
     }
     if (!std::ranges::is_sorted(keys_)) sort_keys(keys_);
     for (const uint64_t* key = keys_.begin(); key != keys_.end();) {
-      const uint32_t component = *key >> 32;
-      const uint64_t* const end = std::find_if(key, std::as_const(keys_).end(),
-                                               [&](uint64_t other) { return other >> 32 != component; });
+      const uint32_t component = get_high_half(*key);
+      const uint64_t* const end = std::find_if(
+          key, std::as_const(keys_).end(), [&](uint64_t other) { return get_high_half(other) != component; });
       append_varint(output_, end - key);
       append_varint(output_, get_size(component));
       if (get_size(component) != 1) labels_[component].append_encoded(output_);
-      for (; key != end; ++key) accounts_[static_cast<uint32_t>(*key)].append_encoded(output_);
+      for (; key != end; ++key) accounts_[get_low_half(*key)].append_encoded(output_);
     }
   }
 

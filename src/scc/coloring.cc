@@ -1,5 +1,6 @@
 #include "scc/coloring.h"
 
+#include "graph/packed_key.h"
 #include "scc/transpose.h"
 #include "scc/traversal.h"
 
@@ -55,7 +56,7 @@ bool try_split_by_colors(SccWorker& worker, ResidualGraph& graph, uint64_t spars
       worker.representatives[index] = permute_bits(forward_color, kInverseMultiplier);
     } else {
       // Pairs that collide only keep an edge that could have been removed.
-      const uint64_t hash = mix_bits(uint64_t{forward_color} << 32 | backward_color);
+      const uint64_t hash = mix_bits(pack_key(forward_color, backward_color));
       groups[index] = static_cast<EdgeGroup>(kDefaultGroup + select_bucket(hash, UINT8_MAX));
     }
   }

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/sort.h"
+#include "graph/packed_key.h"
 #include "scc/tarjan.h"
 
 namespace roundtrip {
@@ -15,17 +16,13 @@ struct Assignment {
   Vertex representative;
 };
 
-uint64_t make_key(uint32_t high, uint32_t low) { return uint64_t{high} << 32 | low; }
-uint32_t get_high(uint64_t key) { return static_cast<uint32_t>(key >> 32); }
-uint32_t get_low(uint64_t key) { return static_cast<uint32_t>(key); }
-
 // Returns (target, source) keys on the root, and nothing elsewhere.
 Array<uint64_t> gather_edges(SccWorker& worker, Adjacency in_edges) {
   Array<uint64_t> edges;
   Round round(worker.exchange, {handle_records<uint64_t>([&](uint64_t edge) { edges.push_back(edge); })});
   for (uint32_t index = 0; index < in_edges.get_row_count(); ++index) {
     for (const Vertex source : in_edges.get_row(index)) {
-      round.send(kRootWorker, make_key(worker.get_vertex(index), source));
+      round.send(kRootWorker, pack_key(worker.get_vertex(index), source));
     }
   }
   in_edges = {};
@@ -38,17 +35,17 @@ Array<uint64_t> gather_edges(SccWorker& worker, Adjacency in_edges) {
 Adjacency compact_graph(Array<uint64_t> edges, Array<Vertex>& vertices) {
   sort_keys(edges);
   for (uint64_t& edge : edges) {
-    if (vertices.empty() || vertices.back() != get_high(edge)) vertices.push_back(get_high(edge));
-    edge = make_key(get_low(edge), static_cast<uint32_t>(vertices.size() - 1));
+    if (vertices.empty() || vertices.back() != get_high_half(edge)) vertices.push_back(get_high_half(edge));
+    edge = pack_key(get_low_half(edge), static_cast<uint32_t>(vertices.size() - 1));
   }
   sort_keys(edges);
   Adjacency graph{.offsets = Array<uint32_t>(vertices.size() + 1, 0)};
   size_t source = 0;
   for (const uint64_t edge : edges) {
-    while (source < vertices.size() && vertices[source] < get_high(edge)) ++source;
-    if (source == vertices.size() || vertices[source] != get_high(edge)) continue;
+    while (source < vertices.size() && vertices[source] < get_high_half(edge)) ++source;
+    if (source == vertices.size() || vertices[source] != get_high_half(edge)) continue;
     ++graph.offsets[source + 1];
-    graph.neighbors.push_back(get_low(edge));
+    graph.neighbors.push_back(get_low_half(edge));
   }
   std::inclusive_scan(graph.offsets.begin(), graph.offsets.end(), graph.offsets.begin());
   return graph;

@@ -2,16 +2,17 @@
 
 #include "base/sort.h"
 #include "exchange/all_to_all.h"
+#include "graph/packed_key.h"
 #include "results/component_table.h"
 
 namespace roundtrip {
 namespace {
 
-// The local accounts of one component, as keys (representative << 32 | local index).
+// The local accounts of one component, as packed keys (representative, local index).
 using MemberKeys = std::span<const uint64_t>;
 
-Vertex get_representative(uint64_t key) { return static_cast<Vertex>(key >> 32); }
-uint32_t get_index(uint64_t key) { return static_cast<uint32_t>(key); }
+Vertex get_representative(uint64_t key) { return get_high_half(key); }
+uint32_t get_index(uint64_t key) { return get_low_half(key); }
 
 template <class Visitor>
 void visit_components(MemberKeys keys, Visitor visit) {
@@ -75,7 +76,7 @@ std::vector<Buffer> answer_requests(const SccWorker& worker, std::vector<Buffer>
 ShardComponents label_components(SccWorker& worker, const AccountList& accounts, SccResult& result) {
   Array<uint64_t> keys(accounts.size());
   for (uint32_t index = 0; index < keys.size(); ++index) {
-    keys[index] = uint64_t{worker.representatives[index]} << 32 | index;
+    keys[index] = pack_key(worker.representatives[index], index);
   }
   sort_keys(keys);
   std::vector<Buffer> messages = exchange_buffers(worker.exchange, make_requests(worker, accounts, keys));
