@@ -2,17 +2,12 @@
 
 #include <arrow/filesystem/localfs.h>
 #include <arrow/filesystem/s3fs.h>
-#include <arrow/io/buffered.h>
-#include <arrow/io/compressed.h>
 #include <arrow/util/io_util.h>
 
 #include <cerrno>
 #include <filesystem>
-#include <optional>
 
-#include "base/compute_pool.h"
 #include "base/error.h"
-#include "ingest/file_format.h"
 
 namespace roundtrip {
 namespace {
@@ -112,42 +107,6 @@ void check_same_version(const ListedFile& file, const ListedFile& current) {
         "(if each machine has its own files, submit with --node-local)",
         file.path(), file.size(), current.size(), file.modified_ns(), current.modified_ns());
   }
-}
-
-InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path,
-                         uint64_t begin, uint64_t end)
-    : path_(std::move(path)), range_bytes_(end - begin) {
-  arrow::MemoryPool* pool = arrow::system_memory_pool();
-  stream_ = range_ =
-      get_read_result(arrow::io::RandomAccessFile::GetStream(file, begin, range_bytes_), path_);
-  if (is_s3_path(path_)) {
-    const int64_t buffer_bytes = std::clamp<int64_t>(range_bytes_, 1, kS3ReadBytes);
-    stream_ = get_read_result(arrow::io::BufferedInputStream::Create(buffer_bytes, pool, stream_), path_);
-  }
-  const FileFormat format = get_file_format(path_);
-  if (!is_compressed_text(format)) return;
-  if (range_bytes_ == 0) throw Error(ErrorCode::kInvalidInput, "{}: the compressed file has 0 bytes", path_);
-  const auto compression =
-      format == FileFormat::kGzipText ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
-  codec_ = get_read_result(arrow::util::Codec::Create(compression), path_);
-  stream_ = get_read_result(arrow::io::CompressedInputStream::Make(codec_.get(), stream_, pool), path_);
-}
-
-bool InputStream::try_append(Buffer& buffer, size_t size) {
-  std::optional<ComputePool::BlockingScope> blocking;
-  if (is_s3_path(path_)) blocking.emplace();
-  while (size > 0) {
-    const size_t old_size = buffer.size();
-    const size_t read_size = get_read_result(stream_->Read(size, buffer.extend(size)), path_);
-    buffer.resize(old_size + read_size);
-    if (read_size == 0) return false;
-    size -= read_size;
-  }
-  return true;
-}
-
-double InputStream::get_fraction_read() const {
-  return range_bytes_ == 0 ? 1 : static_cast<double>(range_->Tell().ValueOr(0)) / range_bytes_;
 }
 
 }  // namespace roundtrip

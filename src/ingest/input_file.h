@@ -4,7 +4,6 @@
 #include <arrow/filesystem/filesystem.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/memory_pool.h>
-#include <arrow/util/compression.h>
 
 #include <map>
 #include <memory>
@@ -12,7 +11,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/array.h"
 #include "ingest/ingest.pb.h"
 
 namespace roundtrip {
@@ -54,24 +52,6 @@ class InputFileSystem {
   arrow::fs::FileSystem& get_file_system(std::string_view path);
 
   std::map<std::string, std::shared_ptr<arrow::fs::FileSystem>> file_systems_;  // by "s3://BUCKET", or ""
-};
-
-// Reads a byte range of a file in order, decompressing it if the file's name says so.
-class InputStream {
- public:
-  InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path, uint64_t begin,
-              uint64_t end);
-
-  // Appends `size` bytes to `buffer`, or appends the rest and returns false.
-  bool try_append(Buffer& buffer, size_t size);
-  double get_fraction_read() const;
-
- private:
-  std::string path_;
-  uint64_t range_bytes_;
-  std::unique_ptr<arrow::util::Codec> codec_;
-  std::shared_ptr<arrow::io::InputStream> range_;
-  std::shared_ptr<arrow::io::InputStream> stream_;
 };
 
 }  // namespace roundtrip

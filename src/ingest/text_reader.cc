@@ -1,18 +1,12 @@
 // Delimited text, through PlainRows or else Arrow's block parser.
-//
-// A line end inside a quoted field cannot be recognized without reading the file from its start. The two
-// readers that meet at a split boundary therefore agree on a probable row start, and the first one verifies
-// it: if its last row ends exactly there, then by induction from the first split every reader has started on
-// a row.
 #include <arrow/csv/parser.h>
 #include <fmt/format.h>
 
 #include "base/bytes.h"
 #include "ingest/field_text.h"
-#include "ingest/file_format.h"
-#include "ingest/input_file.h"
 #include "ingest/plain_rows.h"
 #include "ingest/row_reader.h"
+#include "ingest/split_boundary.h"
 #include "ingest/text_layout.h"
 #include "ingest/text_rows.h"
 
@@ -21,32 +15,19 @@ namespace {
 
 // A block, its parsed copy and the batch stay in the second-level cache.
 constexpr size_t kBlockBytes = 64 << 10;
-constexpr size_t kProbedRowCount = 4;
-constexpr size_t kProbedLineCountMax = 256;
-
-// Whether the first rows of `text` are well-formed, as they rarely are when read from inside a quoted field.
-bool is_probable_row_start(std::string_view text, const TextLayout& layout) {
-  for (size_t index = 0; index < kProbedRowCount && !text.empty(); ++index) {
-    const auto row = try_parse_row(text, layout.delimiter);
-    if (!row) return index > 0;
-    if (row->fields.size() != layout.column_count) return false;
-    if (std::ranges::count(text.substr(0, row->size), '"') % 2 != 0) return false;
-    text.remove_prefix(row->size);
-  }
-  return true;
-}
 
 class TextReader : public RowReader {
  public:
   TextReader(InputFileSystem& file_system, const InputSpec& spec, const InputSplit& split)
-      : listed_(split.file()), file_(file_system.open_file(listed_)) {
-    const bool is_whole_file = split.begin() == 0 && split.end() == listed_.size();
-    open_range(0, is_whole_file ? listed_.size() : std::min<uint64_t>(listed_.size(), kRowBytesMax + 1));
-    const std::string_view sample = peek_text(kRowBytesMax);
-    layout_ = select_text_layout(spec, listed_.path(), sample, is_stream_finished_);
+      : window_(file_system, split.file()) {
+    const uint64_t file_size = split.file().size();
+    const bool is_whole_file = split.begin() == 0 && split.end() == file_size;
+    window_.open_range(0, is_whole_file ? file_size : std::min<uint64_t>(file_size, kRowBytesMax + 1));
+    const std::string_view sample = window_.peek_text(kRowBytesMax);
+    layout_ = select_text_layout(spec, window_.get_file().path(), sample, window_.is_range_buffered());
     if (!layout_) return;
     if (split.begin() == 0) line_count_ = count_line_ends(sample.substr(0, layout_->data_offset));
-    position_ = layout_->data_offset;
+    window_.skip_text(layout_->data_offset);
     if (!is_whole_file) open_split(split);
 
     arrow::csv::ParseOptions options;
@@ -61,9 +42,9 @@ class TextReader : public RowReader {
 
   const RowBatch* read_batch() override {
     line_count_ += is_block_plain_ && !block_.empty() ? batch_.size : count_line_ends(block_);
-    position_ += block_.size();
+    window_.skip_text(block_.size());
     block_ = {};
-    if (!layout_ || failure_ || peek_text(kBlockBytes).empty()) return nullptr;
+    if (!layout_ || failure_ || window_.peek_text(kBlockBytes).empty()) return nullptr;
     is_block_plain_ = try_split_plain_block();
     if (!is_block_plain_ && !try_parse_block(kBlockBytes) && !try_parse_block(kRowBytesMax)) {
       failure_ = describe_incomplete_row();
@@ -90,60 +71,20 @@ class TextReader : public RowReader {
     return line_count_ + count_line_ends(block_.substr(0, offset));
   }
 
-  double get_fraction_read() const override { return stream_->get_fraction_read(); }
+  double get_fraction_read() const override { return window_.get_fraction_read(); }
   uint64_t get_line_count() const override { return line_count_; }
   std::optional<ReadFailure> get_failure() const override { return failure_; }
 
  private:
-  void open_range(uint64_t begin, uint64_t end) {
-    stream_.emplace(file_, listed_.path(), begin, end);
-    buffer_.clear();
-    position_ = 0;
-    is_stream_finished_ = false;
-    is_last_range_ = end == listed_.size();
-  }
-
   void open_split(const InputSplit& split) {
-    const uint64_t begin = find_row_start(split.begin());
-    const uint64_t end = find_row_start(split.end());
+    const uint64_t begin = find_row_start(window_, *layout_, split.begin());
+    const uint64_t end = find_row_start(window_, *layout_, split.end());
     if (begin > end) failure_ = ReadFailure{.is_misaligned = true};
-    open_range(begin, std::max(begin, end));
-  }
-
-  // A probable row start after `offset`. It depends on nothing but the file and `offset`.
-  uint64_t find_row_start(uint64_t offset) {
-    if (offset >= listed_.size()) return listed_.size();
-    if (offset <= layout_->data_offset) return std::min<uint64_t>(layout_->data_offset, listed_.size());
-    open_range(offset, std::min<uint64_t>(listed_.size(), offset + kRowBytesMax + 1));
-    std::string_view text = peek_text(kBlockBytes);
-    if (find_next_line(text) == text.size()) text = peek_text(kRowBytesMax);
-    const size_t first_line_start = find_next_line(text);
-    size_t start = first_line_start;
-    for (size_t index = 0; index < kProbedLineCountMax && start < text.size(); ++index) {
-      if (is_probable_row_start(text.substr(start), *layout_)) return offset + start;
-      start += find_next_line(text.substr(start));
-    }
-    return std::min(offset + first_line_start, listed_.size());
-  }
-
-  // The next `size` bytes, or the rest. Never ends between a CR and its LF. The file always ends with a line
-  // end.
-  std::string_view peek_text(size_t size) {
-    if (buffer_.size() - position_ <= size && !is_stream_finished_) {
-      const size_t kept_size = buffer_.size() - position_;
-      if (kept_size > 0) std::memmove(buffer_.data(), buffer_.data() + position_, kept_size);
-      buffer_.resize(kept_size);
-      position_ = 0;
-      is_stream_finished_ = !stream_->try_append(buffer_, size + 1 - kept_size);
-      if (is_stream_finished_ && is_last_range_ && !buffer_.empty() && buffer_.back() != '\n')
-        buffer_.push_back('\n');
-    }
-    const std::string_view rest = as_text(buffer_).substr(position_);
-    return rest.substr(0, size + (rest.size() > size && rest[size] == '\n' ? 1 : 0));
+    window_.open_range(begin, std::max(begin, end));
   }
 
   bool try_split_plain_block() {
-    const std::string_view text = peek_text(kBlockBytes);
+    const std::string_view text = window_.peek_text(kBlockBytes);
     block_ = text.substr(0, text.rfind('\n') + 1);
     batch_.malformed_rows.clear();
     // With one column, an empty line would count as a row.
@@ -168,23 +109,23 @@ class TextReader : public RowReader {
 
   // Parses the complete rows among the next `size` bytes. Returns false if there is none.
   bool try_parse_block(size_t size) {
-    block_ = peek_text(size);
+    block_ = window_.peek_text(size);
     // Arrow's vectorized scan overlooks the delimiters and line ends that closely follow a NUL byte.
     block_ = block_.substr(0, block_.find('\0'));
     batch_.malformed_rows.clear();
     counted_offset_ = 0;
     uint32_t parsed_size = 0;
-    check_read_status(parser_->Parse(block_, &parsed_size), listed_.path());
+    check_read_status(parser_->Parse(block_, &parsed_size), window_.get_file().path());
     block_ = block_.substr(0, parsed_size);
     return parsed_size > 0;
   }
 
   ReadFailure describe_incomplete_row() {
-    const std::string_view text = peek_text(kRowBytesMax);
+    const std::string_view text = window_.peek_text(kRowBytesMax);
     const std::string row = "the row " + quote_excerpt(text);
     if (text.find('\0') != std::string_view::npos) return {{line_count_, row + " contains a NUL byte"}};
-    if (is_stream_finished_)
-      return {{line_count_, row + " has an unclosed quote"}, /*is_misaligned=*/!is_last_range_};
+    if (window_.is_range_buffered())
+      return {{line_count_, row + " has an unclosed quote"}, /*is_misaligned=*/!window_.is_last_range()};
     return {{line_count_, fmt::format("{} exceeds {} bytes, or has an unclosed quote", row, kRowBytesMax)}};
   }
 
@@ -215,7 +156,7 @@ class TextReader : public RowReader {
           visit(index++, as_text({data, size}), is_quoted);
           return arrow::Status::OK();
         });
-    check_read_status(status, listed_.path());
+    check_read_status(status, window_.get_file().path());
   }
 
   void get_column(uint32_t column, Array<std::string_view>& texts) const {
@@ -254,13 +195,7 @@ class TextReader : public RowReader {
     std::ranges::sort(ignored);
   }
 
-  ListedFile listed_;
-  std::shared_ptr<arrow::io::RandomAccessFile> file_;
-  std::optional<InputStream> stream_;
-  bool is_stream_finished_ = false;
-  bool is_last_range_ = false;
-  Buffer buffer_;
-  size_t position_ = 0;        // of `block_` in `buffer_`
+  TextWindow window_;
   std::string_view block_;     // the text of the current batch
   uint64_t line_count_ = 0;    // before `block_`
   size_t counted_offset_ = 0;  // of the last malformed row in `block_`

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <arrow/io/interfaces.h>
+#include <arrow/util/compression.h>
+
+#include <memory>
+#include <string>
+
+#include "base/array.h"
+
+namespace roundtrip {
+
+// Reads a byte range of a file in order, decompressing it if the file's name says so.
+class InputStream {
+ public:
+  InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path, uint64_t begin,
+              uint64_t end);
+
+  // Appends `size` bytes to `buffer`, or appends the rest and returns false.
+  bool try_append(Buffer& buffer, size_t size);
+  double get_fraction_read() const;
+
+ private:
+  std::string path_;
+  uint64_t range_bytes_;
+  std::unique_ptr<arrow::util::Codec> codec_;
+  std::shared_ptr<arrow::io::InputStream> range_;
+  std::shared_ptr<arrow::io::InputStream> stream_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,32 @@
+#include "ingest/text_window.h"
+
+#include "base/bytes.h"
+
+namespace roundtrip {
+
+TextWindow::TextWindow(InputFileSystem& file_system, const ListedFile& file)
+    : listed_(file), file_(file_system.open_file(file)) {}
+
+void TextWindow::open_range(uint64_t begin, uint64_t end) {
+  stream_.emplace(file_, listed_.path(), begin, end);
+  buffer_.clear();
+  position_ = 0;
+  is_range_buffered_ = false;
+  is_last_range_ = end == listed_.size();
+}
+
+std::string_view TextWindow::peek_text(size_t size) {
+  if (buffer_.size() - position_ <= size && !is_range_buffered_) {
+    const size_t kept_size = buffer_.size() - position_;
+    if (kept_size > 0) std::memmove(buffer_.data(), buffer_.data() + position_, kept_size);
+    buffer_.resize(kept_size);
+    position_ = 0;
+    is_range_buffered_ = !stream_->try_append(buffer_, size + 1 - kept_size);
+    if (is_range_buffered_ && is_last_range_ && !buffer_.empty() && buffer_.back() != '\n')
+      buffer_.push_back('\n');
+  }
+  const std::string_view rest = as_text(buffer_).substr(position_);
+  return rest.substr(0, size + (rest.size() > size && rest[size] == '\n' ? 1 : 0));
+}
+
+}  // namespace roundtrip
