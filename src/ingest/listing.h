@@ -7,10 +7,7 @@
 
 namespace roundtrip {
 
-// Expands the files, directories (recursively), globs and s3:// URIs of the request's specification, in path
-// order. Expansion skips names that start with "." or "_". Relative paths start at `base_directory`.
-//
-// Throws kInvalidInput if a path is unreadable or, unless the input is node-local, matches no file. Blocks
+// Lists the result of expand_input_paths in path order, each file once, and throws what that throws. Blocks
 // for as long as it takes to read the files of `hash_paths`, so it must not run on a network thread.
 InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory);
 

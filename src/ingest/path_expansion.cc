@@ -1,0 +1,129 @@
+#include "ingest/path_expansion.h"
+
+#include <arrow/util/utf8.h>
+#include <fnmatch.h>
+
+#include "base/error.h"
+
+namespace roundtrip {
+namespace {
+
+using arrow::fs::FileType;
+
+constexpr unsigned kDirectoryDepthMax = 32;
+constexpr const char* kGlobCharacters = "*?[";
+
+std::string get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+bool is_hidden_name(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
+
+[[noreturn]] void throw_dangling_link(const std::string& path) {
+  throw Error(ErrorCode::kInvalidInput, "{}: the symbolic link has no target", path);
+}
+
+// A glob must not skip `missing_path` if it is missing because a link, such as one to a volume that is not
+// mounted, has no target.
+void check_no_dangling_link(const std::string& missing_path) {
+  if (is_s3_path(missing_path)) return;
+  std::error_code ignored;
+  for (std::filesystem::path path = missing_path; path.has_relative_path() && !exists(path, ignored);
+       path = path.parent_path()) {
+    if (is_symlink(path, ignored)) throw_dangling_link(path);
+  }
+}
+
+// Collects the regular files that paths denote.
+class PathExpander {
+ public:
+  explicit PathExpander(InputFileSystem& file_system) : file_system_(file_system) {}
+
+  // Returns the number of files that `pattern` denotes. A path that exists is never read as a glob.
+  size_t add_pattern(const std::string& pattern) {
+    const PathInfo info = file_system_.get_info(pattern);
+    return info.type != FileType::NotFound ? add_path(info, 0) : add_glob(pattern, 0);
+  }
+
+  std::map<std::string, ListedFile> take_files() { return std::move(files_); }
+
+ private:
+  // The first `literal_size` bytes of `pattern` are already expanded.
+  size_t add_glob(const std::string& pattern, size_t literal_size) {
+    const size_t glob_index = pattern.find_first_of(kGlobCharacters, literal_size);
+    if (glob_index == std::string::npos) {
+      const PathInfo info = file_system_.get_info(pattern);
+      if (info.type != FileType::NotFound) return add_path(info, 0);
+      check_no_dangling_link(pattern);
+      return 0;
+    }
+    const size_t name_begin = pattern.rfind('/', glob_index) + 1;
+    const size_t name_end = std::min(pattern.find('/', glob_index), pattern.size());
+    const std::string directory = pattern.substr(0, name_begin);
+    const std::string name_pattern = pattern.substr(name_begin, name_end - name_begin);
+    if (file_system_.get_info(directory).type != FileType::Directory) {
+      check_no_dangling_link(directory);
+      return 0;
+    }
+
+    size_t file_count = 0;
+    for (const PathInfo& entry : file_system_.list_directory(directory)) {
+      const std::string name = get_file_name(entry.file.path());
+      if (is_hidden_name(name) && !is_hidden_name(name_pattern)) continue;
+      if (name != name_pattern && fnmatch(name_pattern.c_str(), name.c_str(), 0) != 0) continue;
+      if (name_end == pattern.size()) {
+        file_count += add_path(entry, 0);
+      } else if (entry.type == FileType::NotFound) {
+        throw_dangling_link(entry.file.path());
+      } else if (entry.type == FileType::Directory) {
+        file_count += add_glob(entry.file.path() + pattern.substr(name_end), entry.file.path().size());
+      }
+    }
+    return file_count;
+  }
+
+  size_t add_path(const PathInfo& info, unsigned depth) {
+    const std::string& path = info.file.path();
+    if (info.type == FileType::File) {
+      if (!arrow::util::ValidateUTF8(path)) {
+        throw Error(ErrorCode::kInvalidInput, "{:?}: the path is not valid UTF-8", path);
+      }
+      files_.emplace(path, info.file);
+      return 1;
+    }
+    if (info.type == FileType::NotFound) throw_dangling_link(path);
+    if (info.type != FileType::Directory) {
+      throw Error(ErrorCode::kInvalidInput, "{}: not a regular file or a directory", path);
+    }
+    if (depth == kDirectoryDepthMax) {
+      throw Error(ErrorCode::kInvalidInput, "{}: directories are nested more than {} deep", path, depth);
+    }
+    size_t file_count = 0;
+    for (const PathInfo& entry : file_system_.list_directory(path)) {
+      if (!is_hidden_name(get_file_name(entry.file.path()))) file_count += add_path(entry, depth + 1);
+    }
+    return file_count;
+  }
+
+  InputFileSystem& file_system_;
+  std::map<std::string, ListedFile> files_;
+};
+
+}  // namespace
+
+std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
+                                                     const std::filesystem::path& base_directory) {
+  arrow::util::InitializeUTF8();
+  PathExpander expander(file_system);
+  for (const std::string& path : spec.paths()) {
+    std::string pattern = is_s3_path(path) ? path : std::filesystem::absolute(base_directory / path).string();
+    while (pattern.size() > 1 && pattern.ends_with('/')) pattern.pop_back();
+    if (expander.add_pattern(pattern) == 0 && !spec.node_local()) {
+      throw Error(ErrorCode::kInvalidInput, "{}: {}", path,
+                  file_system.get_info(pattern).type == FileType::Directory
+                      ? "the directory contains no input file"
+                      : "no such file or directory");
+    }
+  }
+  return expander.take_files();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+
+#include "ingest/input_file.h"
+
+namespace roundtrip {
+
+// The regular files, by path, that the files, directories (recursively), globs and s3:// URIs of `spec`
+// denote. Skips names that start with "." or "_", unless the path or the glob's own name starts so. Relative
+// paths start at `base_directory`.
+//
+// Throws kInvalidInput if a path is unreadable or, unless the input is node-local, matches no file.
+std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
+                                                     const std::filesystem::path& base_directory);
+
+}  // namespace roundtrip
