@@ -87,12 +87,7 @@ ByteSpan BlockEncoder::finish_block() {
   used_accounts_.append_encoded(block_);
   append_varint(block_, group_count_);
   block_.append({records_.data(), bits_.get_end()});
-  const size_t payload_size = block_.size() - sizeof(BlockHeader);
-  check_invariant(payload_size <= kBlockPayloadBytesMax, "a block's payload fits the format");
-  BlockHeader header{.payload_size = static_cast<uint32_t>(payload_size)};
-  store_unaligned(block_.data(), header);
-  header.checksum = compute_block_checksum(block_);
-  store_unaligned(block_.data(), header);
+  write_block_header(block_);
   return block_;
 }
 

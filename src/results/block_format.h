@@ -17,8 +17,7 @@
 //   node    = 0:1 index             an earlier node of the same start vertex, direction and depth
 //           | 1:1 account nodes     a new node and its predecessors
 //   account = [index]               an earlier account, or else the next one of the list
-//   index   = counts from 0 in the order of definition; its width is the bit width of the number defined so
-//   far
+//   index   = counts from 0 in the order of definition; its width is the bit width of the count so far
 //
 // Version 1, which is only read, has the same structure in whole bytes:
 //
@@ -58,5 +57,14 @@ static_assert(sizeof(BlockHeader) == 16);
 inline uint64_t compute_block_checksum(ByteSpan block) {
   return compute_checksum(block.subspan(sizeof(BlockHeader)), load_unaligned<uint64_t>(block.data()));
 }
+
+// Fills in the header of `block`, whose payload is complete.
+void write_block_header(std::span<uint8_t> block, uint8_t version = kBlockVersion);
+
+// The size of the block, header included, whose header `bytes` starts with. Throws kCorrupt.
+size_t get_block_size(ByteSpan bytes);
+
+// Throws kCorrupt unless `block` is one whole block with a valid checksum.
+ByteReader open_block_payload(ByteSpan block);
 
 }  // namespace roundtrip

@@ -11,8 +11,7 @@ constexpr size_t kReadBytes = 1 << 20;
 
 // How many bytes are known to belong to the block that `bytes` starts.
 size_t get_expected_size(ByteSpan bytes) {
-  return bytes.size() < kBlockHeaderBytes ? kBlockHeaderBytes
-                                          : get_block_size(bytes.first(kBlockHeaderBytes));
+  return bytes.size() < sizeof(BlockHeader) ? sizeof(BlockHeader) : get_block_size(bytes);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 // in which no vertex repeats. A group with no head and no tail is the self-loop of its start vertex.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "graph/direction.h"
@@ -91,5 +92,9 @@ struct CycleGraph {
     return first;
   }
 };
+
+// Cycles of one length: `account_indexes` has `length` indexes into the block's accounts per cycle, in
+// canonical rotation. A batch has at most a few thousand cycles.
+using CycleBatchVisitor = std::function<void(unsigned length, std::span<const uint32_t> account_indexes)>;
 
 }  // namespace roundtrip

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "results/cycle_enumerator.h"
-#include "results/segment_reader.h"
 
 namespace roundtrip {
 

@@ -3,30 +3,18 @@
 // Every function throws Error(kCorrupt) on malformed bytes.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 
 #include "graph/account.h"
+#include "results/block_format.h"
 #include "results/cycle_graph.h"
-#include "results/segment.pb.h"
+#include "results/cycle_totals.h"
 
 namespace roundtrip {
 
-inline constexpr size_t kBlockHeaderBytes = 16;
-
-void add_cycles(CycleTotals& sum, unsigned length, uint64_t cycle_count, uint64_t digest);
-void add_totals(CycleTotals& sum, const CycleTotals& part);
-
-// The size of the block, header included, that starts with these kBlockHeaderBytes.
-size_t get_block_size(ByteSpan header);
-
 // Decodes only the accounts of `block`. They include every account on its cycles.
 AccountList read_block_accounts(ByteSpan block);
-
-// Cycles of one length: `account_indexes` has `length` indexes into the block's accounts per cycle, in
-// canonical rotation. A batch has at most a few thousand cycles.
-using CycleBatchVisitor = std::function<void(unsigned length, std::span<const uint32_t> account_indexes)>;
 
 class BlockReader {
  public:

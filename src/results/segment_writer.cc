@@ -1,7 +1,6 @@
 #include "results/segment_writer.h"
 
 #include "base/compute_pool.h"
-#include "results/segment_reader.h"
 
 namespace roundtrip {
 namespace {

@@ -7,7 +7,7 @@
 #include "graph/vertex_index.h"
 #include "results/block_encoder.h"
 #include "results/cycle_enumerator.h"
-#include "results/segment.pb.h"
+#include "results/cycle_totals.h"
 
 namespace roundtrip {
 

@@ -88,10 +88,7 @@ TEST(SegmentTest, ReadsFormatVersion1) {
 TEST(SegmentTest, DecodesMalformedRecordsWithinBounds) {
   const Buffer sample = write_sample_block();
   const auto decode_with_checksum = [](Buffer block) {
-    BlockHeader header{.payload_size = static_cast<uint32_t>(block.size() - sizeof(BlockHeader))};
-    store_unaligned(block.data(), header);
-    header.checksum = compute_block_checksum(block);
-    store_unaligned(block.data(), header);
+    write_block_header(block);
     return catch_error_code([&] { list_cycles(block); });
   };
   for (size_t bit = 8 * sizeof(BlockHeader); bit < 8 * sample.size(); ++bit) {
