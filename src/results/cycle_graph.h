@@ -22,6 +22,12 @@ inline constexpr unsigned kCycleLengthMax = 16;
 // Bounds a reader's memory: the paths of all nodes of a block, counted before non-simple ones are dropped.
 inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
 
+// Throws kCorrupt if a cycle of `length` does not fit a row of `max_length` accounts.
+inline void check_cycle_length(unsigned length, unsigned max_length) {
+  if (length <= max_length) return;
+  throw Error(ErrorCode::kCorrupt, "a block has a cycle of length {}; max_length is {}", length, max_length);
+}
+
 struct CycleGraph {
   struct Node {
     Vertex vertex;               // the start vertex only in a root

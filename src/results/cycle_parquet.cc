@@ -9,7 +9,6 @@
 
 #include "base/compute_pool.h"
 #include "results/segment_reader.h"
-#include "results/text_fields.h"
 
 namespace roundtrip {
 namespace {

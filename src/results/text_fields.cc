@@ -42,9 +42,4 @@ void append_json_string(Text& text, AccountView account) {
   text.push_back('"');
 }
 
-void check_cycle_length(unsigned length, unsigned max_length) {
-  if (length <= max_length) return;
-  throw Error(ErrorCode::kCorrupt, "a block has a cycle of length {}; max_length is {}", length, max_length);
-}
-
 }  // namespace roundtrip

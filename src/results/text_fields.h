@@ -1,7 +1,9 @@
-// The fields of output rows.
+// The buffer and the fields of text output.
 #pragma once
 
+#include "base/compute_pool.h"
 #include "graph/account.h"
+#include "results/text_output.h"
 
 namespace roundtrip {
 
@@ -16,7 +18,14 @@ void append_csv_field(Text& text, AccountView account);
 // Bytes above 0x7F pass through.
 void append_json_string(Text& text, AccountView account);
 
-// Throws kCorrupt if a cycle of `length` does not fit a row of `max_length` accounts.
-void check_cycle_length(unsigned length, unsigned max_length);
+inline constexpr size_t kTextFlushBytes = 256 << 10;
+
+// Passes `text` to `sink` and clears it, if it has at least `size_min` bytes.
+inline void flush_text(Text& text, const TextSink& sink, size_t size_min = 1) {
+  if (text.size() < size_min) return;
+  sink(get_view(text));
+  text.clear();
+  ComputePool::run_pending_jobs();
+}
 
 }  // namespace roundtrip

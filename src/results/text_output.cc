@@ -6,98 +6,12 @@
 #include <mutex>
 
 #include "base/blocking_pool.h"
-#include "base/compute_pool.h"
-#include "graph/graph_piece.h"
 #include "results/block_stream.h"
-#include "results/component_table.h"
+#include "results/line_renderer.h"
 #include "results/segment_reader.h"
-#include "results/text_fields.h"
 
 namespace roundtrip {
 namespace {
-
-constexpr size_t kFlushBytes = 256 << 10;
-
-void flush_text(Text& text, const TextSink& sink, size_t size_min = 1) {
-  if (text.size() < size_min) return;
-  sink(get_view(text));
-  text.clear();
-  ComputePool::run_pending_jobs();
-}
-
-// Formats the cycles of one block. Each account is rendered once, with a trailing comma, so a line is a few
-// copies of fixed size.
-class LineRenderer {
- public:
-  LineRenderer(const CycleTextOptions& options, const AccountList& accounts) : options_(options) {
-    const auto append_field = options.format == CycleTextFormat::kCsv ? append_csv_field : append_json_string;
-    offsets_.push_back(0);
-    for (size_t index = 0; index < accounts.size(); ++index) {
-      append_field(fields_, accounts[index]);
-      fields_.push_back(',');
-      field_bytes_max_ = std::max<size_t>(field_bytes_max_, fields_.size() - offsets_.back());
-      if (fields_.size() > UINT32_MAX)
-        throw Error(ErrorCode::kCorrupt, "a block has over 4 GiB of account IDs");
-      offsets_.push_back(fields_.size());
-    }
-  }
-
-  void append_lines(unsigned length, std::span<const uint32_t> account_indexes, Text& text,
-                    const TextSink& sink) const {
-    check_cycle_length(length, options_.max_length);
-    const bool is_csv = options_.format == CycleTextFormat::kCsv;
-    Text prefix;
-    append_text(prefix,
-                is_csv ? fmt::format("{},", length) : fmt::format(R"({{"length":{},"accounts":[)", length));
-    Text suffix;
-    append_text(suffix, is_csv ? std::string(options_.max_length - length, ',') + "\n" : "]}\n");
-
-    const size_t line_bytes_max = prefix.size() + length * field_bytes_max_ + suffix.size();
-    const size_t step = (kFlushBytes / line_bytes_max + 1) * length;
-    for (size_t start = 0; start < account_indexes.size(); start += step) {
-      const auto indexes = account_indexes.subspan(start, std::min(step, account_indexes.size() - start));
-      char* const target = text.extend(indexes.size() / length * line_bytes_max);
-      const char* const end =
-          field_bytes_max_ <= 16
-              ? write_lines<16>(target, length, indexes, get_view(prefix), get_view(suffix))
-              : write_lines<48>(target, length, indexes, get_view(prefix), get_view(suffix));
-      text.resize(end - text.data());
-      flush_text(text, sink, kFlushBytes);
-    }
-  }
-
- private:
-  // Reads and writes past the end of `source` and `target`, into the padding of their arrays.
-  template <size_t kCopyBytes>
-  static char* copy_padded(char* target, std::string_view source) {
-    static_assert(kCopyBytes <= kArrayPaddingBytes);
-    std::memcpy(target, source.data(), kCopyBytes);
-    if (source.size() > kCopyBytes) [[unlikely]] {
-      std::memcpy(target, source.data(), source.size());
-    }
-    return target + source.size();
-  }
-
-  template <size_t kCopyBytes>
-  char* write_lines(char* target, unsigned length, std::span<const uint32_t> indexes, std::string_view prefix,
-                    std::string_view suffix) const {
-    const char* const fields = fields_.data();
-    const uint32_t* const offsets = offsets_.data();
-    for (size_t start = 0; start < indexes.size(); start += length) {
-      target = copy_padded<32>(target, prefix);
-      for (const uint32_t index : indexes.subspan(start, length)) {
-        target = copy_padded<kCopyBytes>(target, {fields + offsets[index], fields + offsets[index + 1]});
-      }
-      target = copy_padded<16>(target - 1, suffix);  // replaces the last comma
-    }
-    return target;
-  }
-
-  const CycleTextOptions& options_;
-  Text fields_;
-  Array<uint32_t> offsets_;
-  size_t field_bytes_max_ = 0;
-};
 
 // Ends the enumeration of a block early.
 struct FormattingStopped {};
@@ -222,39 +136,5 @@ CycleFormatter::CycleFormatter(CycleTextOptions options, TextSink sink, unsigned
 CycleFormatter::~CycleFormatter() = default;
 bool CycleFormatter::add_block(ByteSpan block) { return implementation_->add_block(block); }
 uint64_t CycleFormatter::finish() { return implementation_->finish(); }
-
-uint64_t format_component_csv(BlobSource& blobs, const BlobRef& shard, const TextSink& sink) {
-  Text text;
-  uint64_t row_count = 0;
-  visit_component_rows(blobs, shard, [&](std::span<const ComponentRow> rows) {
-    for (const ComponentRow& row : rows) {
-      append_csv_field(text, row.account);
-      text.push_back(',');
-      append_csv_field(text, row.label);
-      text.push_back(',');
-      append_decimal(text, row.component_size);
-      text.push_back('\n');
-      flush_text(text, sink, kFlushBytes);
-    }
-    row_count += rows.size();
-  });
-  flush_text(text, sink);
-  return row_count;
-}
-
-uint64_t format_rank_csv(BlobSource& blobs, const BlobRef& piece, uint32_t piece_index, uint32_t piece_count,
-                         const TextSink& sink) {
-  const AccountList accounts = read_graph_piece_accounts(blobs, piece);
-  Text text;
-  for (uint64_t entry = 0; entry < accounts.size(); ++entry) {
-    append_csv_field(text, accounts[entry]);
-    text.push_back(',');
-    append_decimal(text, entry * piece_count + piece_index);
-    text.push_back('\n');
-    flush_text(text, sink, kFlushBytes);
-  }
-  flush_text(text, sink);
-  return accounts.size();
-}
 
 }  // namespace roundtrip
