@@ -8,11 +8,10 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "base/s3_uri.h"
 
 namespace roundtrip {
 namespace {
-
-constexpr std::string_view kS3Scheme = "s3://";
 
 bool is_transient_failure(const arrow::Status& status) {
   const int error_number = arrow::internal::ErrnoFromStatus(status);
@@ -25,11 +24,6 @@ bool is_transient_failure(const arrow::Status& status) {
                                return status.message().find(std::string("AWS Error ") + name) !=
                                       std::string::npos;
                              });
-}
-
-// The path as the file system of get_file_system names it.
-std::string remove_scheme(std::string_view path) {
-  return std::string(path.substr(is_s3_path(path) ? kS3Scheme.size() : 0));
 }
 
 PathInfo make_path_info(const std::string& path, const arrow::fs::FileInfo& info) {
@@ -50,10 +44,8 @@ void check_read_status(const arrow::Status& status, std::string_view path) {
               "{}: cannot read the file: {}", path, status.ToString());
 }
 
-bool is_s3_path(std::string_view path) { return path.starts_with(kS3Scheme); }
-
 arrow::fs::FileSystem& InputFileSystem::get_file_system(std::string_view path) {
-  const std::string root(is_s3_path(path) ? path.substr(0, path.find('/', kS3Scheme.size())) : "");
+  const std::string root(is_s3_uri(path) ? get_s3_bucket_uri(path) : "");
   auto& file_system = file_systems_[root];
   if (file_system == nullptr) {
     const arrow::io::IOContext io_context(arrow::system_memory_pool());
@@ -64,14 +56,15 @@ arrow::fs::FileSystem& InputFileSystem::get_file_system(std::string_view path) {
 }
 
 PathInfo InputFileSystem::get_info(const std::string& path) {
-  return make_path_info(path, get_read_result(get_file_system(path).GetFileInfo(remove_scheme(path)), path));
+  return make_path_info(
+      path, get_read_result(get_file_system(path).GetFileInfo(std::string(remove_s3_scheme(path))), path));
 }
 
 std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path) {
   std::vector<PathInfo> entries;
-  if (is_s3_path(path)) {
+  if (is_s3_uri(path)) {
     arrow::fs::FileSelector selector;
-    selector.base_dir = remove_scheme(path);
+    selector.base_dir = remove_s3_scheme(path);
     for (const auto& info : get_read_result(get_file_system(path).GetFileInfo(selector), path)) {
       entries.push_back(make_path_info(std::string(kS3Scheme) + info.path(), info));
     }
@@ -88,7 +81,8 @@ std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path) {
 }
 
 std::shared_ptr<arrow::io::RandomAccessFile> InputFileSystem::open_file(const ListedFile& file) {
-  return get_read_result(get_file_system(file.path()).OpenInputFile(remove_scheme(file.path())), file.path());
+  return get_read_result(
+      get_file_system(file.path()).OpenInputFile(std::string(remove_s3_scheme(file.path()))), file.path());
 }
 
 void InputFileSystem::check_unchanged(const ListedFile& file) {

@@ -27,8 +27,6 @@ T get_read_result(arrow::Result<T> result, std::string_view path) {
   return std::move(result).ValueUnsafe();
 }
 
-bool is_s3_path(std::string_view path);
-
 // Throws kInvalidInput unless the size and the modification time agree.
 void check_same_version(const ListedFile& file, const ListedFile& current);
 

@@ -7,6 +7,7 @@
 
 #include "base/compute_pool.h"
 #include "base/error.h"
+#include "base/s3_uri.h"
 #include "ingest/file_format.h"
 #include "ingest/input_file.h"
 
@@ -18,7 +19,7 @@ InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& fil
   arrow::MemoryPool* pool = arrow::system_memory_pool();
   stream_ = range_ =
       get_read_result(arrow::io::RandomAccessFile::GetStream(file, begin, range_bytes_), path_);
-  if (is_s3_path(path_)) {
+  if (is_s3_uri(path_)) {
     const int64_t buffer_bytes = std::clamp<int64_t>(range_bytes_, 1, kS3ReadBytes);
     stream_ = get_read_result(arrow::io::BufferedInputStream::Create(buffer_bytes, pool, stream_), path_);
   }
@@ -33,7 +34,7 @@ InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& fil
 
 bool InputStream::try_append(Buffer& buffer, size_t size) {
   std::optional<ComputePool::BlockingScope> blocking;
-  if (is_s3_path(path_)) blocking.emplace();
+  if (is_s3_uri(path_)) blocking.emplace();
   while (size > 0) {
     const size_t old_size = buffer.size();
     const size_t read_size = get_read_result(stream_->Read(size, buffer.extend(size)), path_);

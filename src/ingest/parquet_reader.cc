@@ -10,6 +10,7 @@
 
 #include "base/compute_pool.h"
 #include "base/error.h"
+#include "base/s3_uri.h"
 #include "ingest/field_text.h"
 #include "ingest/input_file.h"
 #include "ingest/row_reader.h"
@@ -37,7 +38,7 @@ class ParquetReader : public RowReader {
       : path_(split.file().path()) {
     parquet::ReaderProperties properties(arrow::system_memory_pool());
     properties.enable_buffered_stream();
-    properties.set_buffer_size(is_s3_path(path_) ? kS3ReadBytes : kColumnBufferBytes);
+    properties.set_buffer_size(is_s3_uri(path_) ? kS3ReadBytes : kColumnBufferBytes);
     properties.set_page_checksum_verification(true);
     parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
     arrow_properties.set_pre_buffer(false);
@@ -130,7 +131,7 @@ class ParquetReader : public RowReader {
 
   std::shared_ptr<arrow::RecordBatch> read_records() {
     std::optional<ComputePool::BlockingScope> blocking;
-    if (is_s3_path(path_)) blocking.emplace();
+    if (is_s3_uri(path_)) blocking.emplace();
     return get_read_result(batches_->Next(), path_);
   }
 

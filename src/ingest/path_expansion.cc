@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include "base/error.h"
+#include "base/s3_uri.h"
 
 namespace roundtrip {
 namespace {
@@ -24,7 +25,7 @@ bool is_hidden_name(std::string_view name) { return name.starts_with('.') || nam
 // A glob must not skip `missing_path` if it is missing because a link, such as one to a volume that is not
 // mounted, has no target.
 void check_no_dangling_link(const std::string& missing_path) {
-  if (is_s3_path(missing_path)) return;
+  if (is_s3_uri(missing_path)) return;
   std::error_code ignored;
   for (std::filesystem::path path = missing_path; path.has_relative_path() && !exists(path, ignored);
        path = path.parent_path()) {
@@ -114,7 +115,7 @@ std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_syste
   arrow::util::InitializeUTF8();
   PathExpander expander(file_system);
   for (const std::string& path : spec.paths()) {
-    std::string pattern = is_s3_path(path) ? path : std::filesystem::absolute(base_directory / path).string();
+    std::string pattern = is_s3_uri(path) ? path : std::filesystem::absolute(base_directory / path).string();
     while (pattern.size() > 1 && pattern.ends_with('/')) pattern.pop_back();
     if (expander.add_pattern(pattern) == 0 && !spec.node_local()) {
       throw Error(ErrorCode::kInvalidInput, "{}: {}", path,

@@ -12,12 +12,12 @@
 
 #include "base/compute_pool.h"
 #include "base/error.h"
+#include "base/s3_uri.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr std::string_view kS3Scheme = "s3://";
 // The server may still apply a write that the client has abandoned and repeated, even after the object has
 // been deleted. The SDK's default of 3 s abandons writes to a server that is merely slow.
 constexpr double kS3RequestTimeoutSeconds = 120;
@@ -40,15 +40,15 @@ struct ResolvedLocation {
 ResolvedLocation resolve_location(const std::string& location) {
   const arrow::io::IOContext io_context(arrow::system_memory_pool());
   ResolvedLocation resolved;
-  if (location.starts_with(kS3Scheme)) {
+  if (is_s3_uri(location)) {
     check_export_status(arrow::fs::EnsureS3Initialized(), location);
-    const std::string bucket_uri = location.substr(0, location.find('/', kS3Scheme.size()));
+    const std::string bucket_uri(get_s3_bucket_uri(location));
     auto options = get_export_result(arrow::fs::S3Options::FromUri(bucket_uri), location);
     options.background_writes = false;  // their queue has no bound
     options.allow_delayed_open = true;
     options.request_timeout = kS3RequestTimeoutSeconds;
     resolved = {get_export_result(arrow::fs::S3FileSystem::Make(options, io_context), location),
-                location.substr(kS3Scheme.size())};
+                std::string(remove_s3_scheme(location))};
   } else if (location.empty() || location.find("://") != std::string::npos) {
     throw Error(ErrorCode::kInvalidInput, "export location {:?} is neither a path nor an s3:// URI",
                 location);
@@ -106,7 +106,7 @@ ExportFile::ExportFile(std::string location)
   ResolvedLocation resolved = resolve_location(location_);
   file_system_ = std::move(resolved.file_system);
   path_ = std::move(resolved.path);
-  if (!location_.starts_with(kS3Scheme)) {
+  if (!is_s3_uri(location_)) {
     const std::filesystem::path path(path_);
     std::error_code ignored_error;
     std::filesystem::path ancestor = path.parent_path();
@@ -175,7 +175,7 @@ void remove_export_file(const std::string& location) {
   const auto [file_system, path] = resolve_location(location);
   const arrow::Status status = file_system->DeleteFile(path);
   if (!status.ok() && has_export_file(location)) check_export_status(status, location);
-  if (status.ok() && !location.starts_with(kS3Scheme)) {
+  if (status.ok() && !is_s3_uri(location)) {
     get_posix_file_system().sync_directory(std::filesystem::path(path).parent_path());
   }
 }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/s3_uri.h"
 #include "results/export.h"
 
 namespace roundtrip {
@@ -30,7 +31,7 @@ bool is_export_file(std::string_view name) {
 
 ExportDirectory::ExportDirectory(std::string location, std::string marker_name)
     : location_(std::move(location)), marker_name_(std::move(marker_name)) {
-  if (!location_.starts_with('/') && !location_.starts_with("s3://")) {
+  if (!location_.starts_with('/') && !is_s3_uri(location_)) {
     throw Error(ErrorCode::kInvalidInput,
                 "the export directory '{}' is neither an absolute path nor an s3:// URI", location_);
   }
