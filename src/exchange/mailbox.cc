@@ -51,9 +51,9 @@ bool Mailbox::wait_for_packets(size_t packet_count, std::chrono::milliseconds ti
   const ComputePool::BlockingScope blocking_scope;
   std::unique_lock lock(mutex_);
   awaited_count_ = packet_count;
-  const bool is_in_time = became_ready_.wait_for(lock, timeout, [this] { return is_ready(); });
+  const bool became_ready = became_ready_.wait_for(lock, timeout, [this] { return is_ready(); });
   if (abort_reason_) throw Error(ErrorCode::kAborted, "{}", *abort_reason_);
-  return is_in_time;
+  return became_ready;
 }
 
 }  // namespace roundtrip

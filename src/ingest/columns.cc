@@ -11,18 +11,18 @@
 namespace roundtrip {
 namespace {
 
-using Words = std::vector<std::string_view>;
+using WordList = std::vector<std::string_view>;
 
 // A usual name is a stem, alone or with an affix on either side.
 struct NamePattern {
-  Words stems;
-  Words affixes;
+  WordList stems;
+  WordList affixes;
 };
 
 const NamePattern& get_name_pattern(ColumnRole role) {
-  static const Words account_affixes{"id",      "account", "accountid", "accountnumber", "accountno",
-                                     "acct",    "acctid",  "node",      "nodeid",        "vertex",
-                                     "address", "iban",    "name"};
+  static const WordList account_affixes{"id",      "account", "accountid", "accountnumber", "accountno",
+                                        "acct",    "acctid",  "node",      "nodeid",        "vertex",
+                                        "address", "iban",    "name"};
   static const std::array<NamePattern, kColumnRoles.size()> patterns{{
       {{"src", "source", "from", "sender", "payer", "origin", "orig", "originator", "debtor"},
        account_affixes},
@@ -36,7 +36,7 @@ const NamePattern& get_name_pattern(ColumnRole role) {
   return patterns[role];
 }
 
-bool is_usual_name(ColumnRole role, std::string_view name) {
+bool matches_name_pattern(ColumnRole role, std::string_view name) {
   std::string word;  // lower case, without ASCII punctuation
   for (const unsigned char character : name) {
     if (std::isalnum(character) || character >= 0x80) word += static_cast<char>(std::tolower(character));
@@ -69,7 +69,7 @@ std::vector<uint32_t> find_columns(ColumnRole role, std::string_view name,
   std::vector<uint32_t> exact_matches;
   for (uint32_t index = 0; index < names.size(); ++index) {
     const std::string_view candidate = trim_spaces(names[index]);
-    if (name.empty() ? is_usual_name(role, candidate) : boost::iequals(candidate, name))
+    if (name.empty() ? matches_name_pattern(role, candidate) : boost::iequals(candidate, name))
       matches.push_back(index);
     if (!name.empty() && candidate == name) exact_matches.push_back(index);
   }

@@ -194,7 +194,7 @@ class ShardBuilder {
   void intern_chunk(size_t count) {
     const size_t dictionary_bytes = dictionary_.get_peak_memory_bytes(count);
     if (dictionary_bytes > context_.memory_bytes * kDictionaryMemoryShare)
-      refuse_dictionary(dictionary_bytes);
+      throw_dictionary_too_large(dictionary_bytes);
     dictionary_.intern_accounts({accounts_.data(), count}, indices_.data());
     if (dictionary_.size() * worker_count_ >= kNoVertex) {
       throw Error(
@@ -205,7 +205,7 @@ class ShardBuilder {
   }
 
   // Accounts become known no faster than the input is read, which bounds the final size.
-  [[noreturn]] void refuse_dictionary(size_t dictionary_bytes) const {
+  [[noreturn]] void throw_dictionary_too_large(size_t dictionary_bytes) const {
     const auto needed_bytes = static_cast<uint64_t>(dictionary_bytes / kDictionaryMemoryShare);
     const double fraction_read = std::max(fraction_read_, 0.001);
     throw Error(
@@ -252,7 +252,7 @@ std::optional<IngestResult> try_ingest(WorkerContext& context, const IngestReque
   IngestResult result;
   *result.mutable_shard() = builder.write_shard(*result.mutable_anomalies());
   scan.check_files_unchanged();
-  scan.add_row_counts(result);
+  scan.add_statistics(result);
   context.counters.progress = 1;
   return result;
 }

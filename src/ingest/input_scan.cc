@@ -155,7 +155,7 @@ void InputScan::check_files_unchanged() const {
   for (const InputSplit& split : splits_) check_file_unchanged(file_system, split.file());
 }
 
-void InputScan::add_row_counts(IngestResult& result) const {
+void InputScan::add_statistics(IngestResult& result) const {
   RowCounts& rows = *result.mutable_rows();
   rows.set_read(get_read_count());
   rows.set_kept(kept_count_);

@@ -32,7 +32,8 @@ class InputScan {
 
   // Throws kInvalidInput if a file has changed since it was listed.
   void check_files_unchanged() const;
-  void add_row_counts(IngestResult& result) const;
+  // The row counts, the examples of rejected rows and the empty files.
+  void add_statistics(IngestResult& result) const;
 
  private:
   // What the other workers need to know of a split.

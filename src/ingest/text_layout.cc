@@ -14,8 +14,8 @@ constexpr size_t kExaminedLineCountMax = 32;
 // Column names such as "node1" have fewer digits than this.
 constexpr ptrdiff_t kIdDigitCountMin = 4;
 
-// Replaces each run of digits with one "0", so that "ACC17" and "ACC204" have the same shape.
-std::string get_shape(std::string_view text) {
+// Replaces each run of digits with one "0", so that "ACC17" and "ACC204" have the same pattern.
+std::string get_digit_pattern(std::string_view text) {
   std::string shape;
   for (const char character : text) {
     if (!is_digit(character) || !shape.ends_with('0')) shape += is_digit(character) ? '0' : character;
@@ -46,7 +46,7 @@ class LayoutSelector {
     if (!spec_.has_header() || spec_.header()) {
       if (auto layout = find_named_header()) return layout;
     }
-    refuse_json();
+    check_not_json();
     return select_from_first_row();
   }
 
@@ -73,7 +73,7 @@ class LayoutSelector {
   }
 
   // Split at commas, JSON Lines would pass for rows with IDs such as `{"src":1`.
-  void refuse_json() {
+  void check_not_json() {
     const std::string_view line = trim_spaces(get_first_line(sample_.substr(lines_[0])));
     const bool has_key = line.find("\":") != std::string_view::npos;
     const bool is_array = line.starts_with('[') && line.find(']') > line.find(',');
@@ -99,7 +99,7 @@ class LayoutSelector {
   std::optional<TextLayout> find_named_header() {
     for (size_t index = 0; index < lines_.size(); ++index) {
       for (const char delimiter : delimiters_) {
-        if (delimiter == ' ' && is_prose(index)) continue;
+        if (delimiter == ' ' && is_free_text(index)) continue;
         TextRow row = parse_row(lines_[index], delimiter);
         if (!has_endpoint_names(spec_, row.fields)) continue;
         TextLayout layout = make_header_layout(lines_[index], delimiter, std::move(row));
@@ -111,7 +111,7 @@ class LayoutSelector {
   }
 
   // Tells a title such as "Transfers from May to June" from a header delimited by spaces.
-  bool is_prose(size_t index) const {
+  bool is_free_text(size_t index) const {
     if (delimiters_.size() == 1) return false;
     const std::string_view text = sample_.substr(lines_[index], lines_.back() - lines_[index]);
     const std::string_view last_line = get_first_line(sample_.substr(lines_.back()));
@@ -211,10 +211,12 @@ class LayoutSelector {
       const std::string_view id = trim_spaces(row.fields[*layout.columns[role]]);
       if (const auto time = try_parse_time(id); time && time->is_iso_8601) return false;
       const ptrdiff_t digit_count = std::ranges::count_if(id, is_digit);
-      const auto has_same_shape = [&](const std::string& later) { return get_shape(later) == get_shape(id); };
+      const auto has_same_pattern = [&](const std::string& later) {
+        return get_digit_pattern(later) == get_digit_pattern(id);
+      };
       is_recurring |= !id.empty() && std::ranges::count(later_ids, id) > 0;
       id_count += std::cmp_equal(digit_count, id.size()) || digit_count >= kIdDigitCountMin ||
-                  (digit_count > 0 && std::ranges::any_of(later_ids, has_same_shape));
+                  (digit_count > 0 && std::ranges::any_of(later_ids, has_same_pattern));
     }
     return is_recurring || id_count == 2;
   }

@@ -77,10 +77,11 @@ std::vector<Buffer> ComponentEdges::send_sources(const Array<ComponentId>& ids, 
     for (const uint8_t* input = batch.data(); input < batch.data() + batch.size();) {
       const uint32_t record = codec.load_vertex(input);
       input += codec.get_width();
-      const bool is_inside = record % 2 == 0 ? is_in_largest[record / 2]
-                                             : ids[record / 2] == load_unaligned<ComponentId>(std::exchange(
-                                                                      input, input + sizeof(ComponentId)));
-      if (is_inside) {
+      const bool has_id = record % 2 != 0;
+      const bool is_same_component =
+          has_id ? ids[record / 2] == load_unaligned<ComponentId>(input) : is_in_largest[record / 2];
+      if (has_id) input += sizeof(ComponentId);
+      if (is_same_component) {
         ++run_length;
         output = codec.store_vertex(output, record / 2);
       } else {

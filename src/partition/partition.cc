@@ -27,7 +27,7 @@ void check_memory(const WorkerContext& context, uint64_t needed_bytes) {
 }
 
 // Collective. Returns how many pieces every worker can build at a time.
-uint32_t choose_pieces_per_pass(WorkerContext& context, const RankedShard& shard, const GraphLayout& layout) {
+uint32_t select_pieces_per_pass(WorkerContext& context, const RankedShard& shard, const GraphLayout& layout) {
   const uint64_t account_bytes = shard.shard.accounts().size() / std::max<uint64_t>(shard.ranks.size(), 1);
   const VertexCodec codec(layout.vertex_count());
   std::vector<uint64_t> totals(size_t{2} * layout.piece_count());
@@ -97,7 +97,7 @@ void write_pieces(WorkerContext& context, const PartitionRequest& request, const
                   PartitionResult& result) {
   const GraphLayout& layout = result.layout();
   const uint64_t worker_count = context.exchange.get_worker_count();
-  const uint64_t pass_piece_count = worker_count * choose_pieces_per_pass(context, shard, layout);
+  const uint64_t pass_piece_count = worker_count * select_pieces_per_pass(context, shard, layout);
   for (uint32_t first = 0, end = 0; first < layout.piece_count(); first = end) {
     end = static_cast<uint32_t>(std::min<uint64_t>(first + pass_piece_count, layout.piece_count()));
     uint32_t index = first + context.exchange.get_worker_index();

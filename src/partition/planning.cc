@@ -23,7 +23,7 @@ uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
-uint32_t choose_piece_count(uint64_t graph_bytes, uint64_t worker_count, const PartitionOptions& options) {
+uint32_t select_piece_count(uint64_t graph_bytes, uint64_t worker_count, const PartitionOptions& options) {
   const uint64_t piece_bytes_max =
       std::clamp(options.worker_memory_bytes / kMemoryToPieceRatio, kPieceBytesMin, kPieceBytesMax);
   const uint64_t step = options.partition_count;
@@ -39,7 +39,7 @@ uint32_t choose_piece_count(uint64_t graph_bytes, uint64_t worker_count, const P
   return static_cast<uint32_t>(piece_count);
 }
 
-uint64_t estimate_vertex_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
+uint64_t estimate_total_vertex_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
   if (totals.cyclic_vertex_count() == 0) return 0;
   uint64_t account_bytes = 0;
   for (const GraphShard& shard : shards) account_bytes += shard.accounts().size();
@@ -50,7 +50,7 @@ uint64_t estimate_vertex_bytes(std::span<const GraphShard> shards, const Compone
 }  // namespace
 
 uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
-  return estimate_vertex_bytes(shards, totals) +
+  return estimate_total_vertex_bytes(shards, totals) +
          2 * totals.cyclic_edge_count() * VertexCodec(totals.cyclic_vertex_count()).get_width();
 }
 
@@ -67,9 +67,9 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
   // A PieceBuilder holds each vertex twice while it puts the accounts in rank order.
   const ComponentTotals totals = merge_scc_results(components);
   const uint64_t build_bytes =
-      estimate_ranked_graph_bytes(shards, totals) + estimate_vertex_bytes(shards, totals);
+      estimate_ranked_graph_bytes(shards, totals) + estimate_total_vertex_bytes(shards, totals);
   common.set_piece_count(options.piece_count > 0 ? options.piece_count
-                                                 : choose_piece_count(build_bytes, shards.size(), options));
+                                                 : select_piece_count(build_bytes, shards.size(), options));
   common.set_estimated_edge_count(totals.cyclic_edge_count());
   common.set_range_count(options.range_count);
   common.set_max_length(options.max_length);

@@ -24,7 +24,7 @@ double get_largest_product(uint32_t bucket) {
 uint32_t get_order_key(uint64_t key) { return get_high_half(key); }
 
 // The vertices of one shard that have one order key.
-struct Run {
+struct OrderKeyRun {
   uint32_t order_key;
   uint32_t vertex_count;
 };
@@ -36,7 +36,7 @@ std::vector<Buffer> assign_first_ranks(const std::vector<Buffer>& requests,
   Array<uint32_t> values;
   for (const Buffer& request : requests) {
     for (ByteReader reader(request); !reader.is_at_end();) {
-      const Run run = reader.read_value<Run>();
+      const OrderKeyRun run = reader.read_value<OrderKeyRun>();
       keys.push_back(pack_key(run.order_key, values.size()));
       values.push_back(run.vertex_count);
     }
@@ -49,7 +49,7 @@ std::vector<Buffer> assign_first_ranks(const std::vector<Buffer>& requests,
   std::vector<Buffer> replies;
   ByteReader first_ranks(as_bytes(values));
   for (const Buffer& request : requests) {
-    replies.emplace_back(first_ranks.read_bytes(request.size() / sizeof(Run) * sizeof(Vertex)));
+    replies.emplace_back(first_ranks.read_bytes(request.size() / sizeof(OrderKeyRun) * sizeof(Vertex)));
   }
   return replies;
 }
@@ -65,14 +65,14 @@ Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array
   sort_keys(keys);
 
   const uint32_t worker_count = exchange.get_worker_count();
-  Array<Run> runs;
+  Array<OrderKeyRun> runs;
   for (const uint64_t key : keys) {
     if (runs.empty() || runs.back().order_key != get_order_key(key)) runs.push_back({get_order_key(key), 0});
     ++runs.back().vertex_count;
   }
   std::vector<uint64_t> histogram(get_bucket(kOrderKeyMax) + 1);
   std::vector<Buffer> messages(worker_count);
-  for (const Run& run : runs) {
+  for (const OrderKeyRun& run : runs) {
     histogram[get_bucket(run.order_key)] += run.vertex_count;
     append_value(messages[get_bucket(run.order_key) % worker_count], run);
   }
@@ -90,7 +90,7 @@ Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array
 
   std::vector<ByteReader> replies(messages.begin(), messages.end());
   const uint64_t* key = keys.data();
-  for (const Run& run : runs) {
+  for (const OrderKeyRun& run : runs) {
     const Vertex first_rank = replies[get_bucket(run.order_key) % worker_count].read_value<Vertex>();
     for (uint32_t i = 0; i < run.vertex_count; ++i) ranking.ranks[get_low_half(*key++)] = first_rank + i;
   }

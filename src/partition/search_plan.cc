@@ -47,19 +47,21 @@ void cut_ranges(std::span<const DegreeBucket> buckets, std::span<const double> w
     later_work[i - 1] = later_work[i] + work[i] * static_cast<double>(buckets[i].vertex_count);
   }
   uint64_t end = 0;
-  double free_work = 0;  // what the open range still takes
+  double range_capacity = 0;  // the work that the last range can still take
   for (size_t i = 0; i < buckets.size(); ++i) {
-    for (uint64_t left_count = buckets[i].vertex_count; left_count > 0;) {
-      if (free_work < work[i] / 2) {
-        const auto open_count = static_cast<int64_t>(range_count) - plan.range_ends_size();
-        const double left_work = later_work[i] + work[i] * static_cast<double>(left_count);
-        free_work = open_count > 1 ? left_work / static_cast<double>(open_count) : INFINITY;
+    for (uint64_t remaining_count = buckets[i].vertex_count; remaining_count > 0;) {
+      if (range_capacity < work[i] / 2) {
+        const auto remaining_range_count = static_cast<int64_t>(range_count) - plan.range_ends_size();
+        const double remaining_work = later_work[i] + work[i] * static_cast<double>(remaining_count);
+        range_capacity = remaining_range_count > 1
+                             ? remaining_work / static_cast<double>(remaining_range_count)
+                             : INFINITY;
         plan.add_range_ends(0);
       }
       const double taken_count =
-          std::clamp(std::round(free_work / work[i]), 1.0, static_cast<double>(left_count));
-      free_work -= taken_count * work[i];
-      left_count -= static_cast<uint64_t>(taken_count);
+          std::clamp(std::round(range_capacity / work[i]), 1.0, static_cast<double>(remaining_count));
+      range_capacity -= taken_count * work[i];
+      remaining_count -= static_cast<uint64_t>(taken_count);
       end += static_cast<uint64_t>(taken_count);
       plan.set_range_ends(plan.range_ends_size() - 1, static_cast<uint32_t>(end));
     }

@@ -10,16 +10,16 @@ namespace {
   throw Error(ErrorCode::kCorrupt, "malformed segment block: {}", violation);
 }
 
-void require(bool condition, const char* violation) {
+void check_format(bool condition, const char* violation) {
   if (!condition) throw_malformed(violation);
 }
 
 // Builds the graph and checks what all format versions have in common. The predecessors of a node, and the
 // heads and tails of a group, are pushed on a stack before it is added.
-class GraphBuilder {
+class CycleGraphBuilder {
  public:
   // Reserved memory is resident only once it is used, whereas growth leaves resident gaps in the heap.
-  explicit GraphBuilder(size_t account_count) : account_count_(account_count) {
+  explicit CycleGraphBuilder(size_t account_count) : account_count_(account_count) {
     graph_.nodes.reserve(account_count * 5 / 4);
     graph_.groups.reserve(account_count / 2);
     graph_.references.reserve(account_count * 3);
@@ -32,11 +32,11 @@ class GraphBuilder {
   size_t get_stack_size() const { return stack_.size(); }
 
   uint32_t take_next_account() {
-    require(used_account_count_ < account_count_, "the account list is too short");
+    check_format(used_account_count_ < account_count_, "the account list is too short");
     return used_account_count_++;
   }
   uint32_t check_used_account(uint64_t account) const {
-    require(account < used_account_count_, "an account reference is out of range");
+    check_format(account < used_account_count_, "an account reference is out of range");
     return static_cast<uint32_t>(account);
   }
 
@@ -50,7 +50,7 @@ class GraphBuilder {
   void push_root(Direction direction) { push_node(forward_root_ + direction); }
   // Replaces the predecessors, which are the stack from `first_predecessor` on, with the new node.
   uint32_t push_new_node(uint32_t account, unsigned depth, Direction direction, size_t first_predecessor) {
-    require(account != start_, "a node other than a root has the start vertex");
+    check_format(account != start_, "a node other than a root has the start vertex");
     const uint32_t index =
         graph_.add_node(account, depth, direction, std::span(stack_).subspan(first_predecessor));
     stack_.resize(first_predecessor + 1);
@@ -58,15 +58,15 @@ class GraphBuilder {
   }
 
   void add_self_loop() {
-    require(start_ != kNoVertex, "a group precedes the first start vertex");
+    check_format(start_ != kNoVertex, "a group precedes the first start vertex");
     graph_.add_group(start_, start_, {}, {});
   }
   // Calls `push_nodes(depth, direction)` for the heads and then for the tails.
   void add_group(unsigned head_length, unsigned tail_length, uint32_t meeting, auto push_nodes) {
-    require(start_ != kNoVertex, "a group precedes the first start vertex");
-    require(head_length > 0 && tail_length > 0 && head_length + tail_length <= kCycleLengthMax,
-            "a cycle length is out of range");
-    require(meeting != start_, "a meeting vertex is the start vertex");
+    check_format(start_ != kNoVertex, "a group precedes the first start vertex");
+    check_format(head_length > 0 && tail_length > 0 && head_length + tail_length <= kCycleLengthMax,
+                 "a cycle length is out of range");
+    check_format(meeting != start_, "a meeting vertex is the start vertex");
     stack_.clear();
     head_length == 1 ? push_root(kForward) : push_nodes(head_length - 1, kForward);
     const size_t head_count = stack_.size();
@@ -87,7 +87,7 @@ class GraphBuilder {
 // Version 1.
 class ByteRecordDecoder {
  public:
-  ByteRecordDecoder(ByteReader reader, GraphBuilder& builder) : reader_(reader), builder_(builder) {}
+  ByteRecordDecoder(ByteReader reader, CycleGraphBuilder& builder) : reader_(reader), builder_(builder) {}
 
   void decode_records() {
     while (!reader_.is_at_end()) {
@@ -115,7 +115,7 @@ class ByteRecordDecoder {
   }
 
   void decode_nodes(uint64_t count, unsigned depth, Direction direction) {
-    require(count > 0, "a node list is empty");
+    check_format(count > 0, "a node list is empty");
     for (uint64_t i = 0; i < count; ++i) {
       const uint64_t tag = reader_.read_varint();
       if (tag % 2 == 0) {
@@ -131,21 +131,21 @@ class ByteRecordDecoder {
 
   void push_earlier_node(uint64_t distance, unsigned depth, Direction direction) {
     const Array<CycleGraph::Node>& nodes = builder_.get_graph().nodes;
-    require(distance < nodes.size() - builder_.get_forward_root(), "a node reference is out of range");
+    check_format(distance < nodes.size() - builder_.get_forward_root(), "a node reference is out of range");
     const auto index = static_cast<uint32_t>(nodes.size() - 1 - distance);
-    require(nodes[index].depth == depth && nodes[index].direction == direction,
-            "a node reference has the wrong depth or direction");
+    check_format(nodes[index].depth == depth && nodes[index].direction == direction,
+                 "a node reference has the wrong depth or direction");
     builder_.push_node(index);
   }
 
   ByteReader reader_;
-  GraphBuilder& builder_;
+  CycleGraphBuilder& builder_;
 };
 
 // Version 2.
 class BitRecordDecoder {
  public:
-  BitRecordDecoder(ByteReader reader, GraphBuilder& builder)
+  BitRecordDecoder(ByteReader reader, CycleGraphBuilder& builder)
       : group_count_(reader.read_varint()),
         bits_(reader.read_bytes(reader.get_remaining_size())),
         builder_(builder) {}
@@ -165,7 +165,7 @@ class BitRecordDecoder {
       builder_.add_group(lengths % (1U << kHalfLengthBits), lengths >> kHalfLengthBits, decode_account(),
                          [this](unsigned depth, Direction direction) { decode_nodes(depth, direction); });
     }
-    require(bits_.get_remaining_bit_count() < 8, "bytes follow the last group");
+    check_format(bits_.get_remaining_bit_count() < 8, "bytes follow the last group");
   }
 
  private:
@@ -180,7 +180,7 @@ class BitRecordDecoder {
       flags = bits_.read_bits(2);
       if (flags < 2) {
         const uint64_t number = bits_.read_bits(std::bit_width(layer.size()));
-        require(number < layer.size(), "a node reference is out of range");
+        check_format(number < layer.size(), "a node reference is out of range");
         builder_.push_node(layer[number]);
         continue;
       }
@@ -193,7 +193,7 @@ class BitRecordDecoder {
 
   uint64_t group_count_;
   BitReader bits_;
-  GraphBuilder& builder_;
+  CycleGraphBuilder& builder_;
   std::array<std::array<Array<uint32_t>, kCycleLengthMax>, 2>
       layers_;  // the start's nodes by Direction and depth
 };
@@ -201,7 +201,7 @@ class BitRecordDecoder {
 }  // namespace
 
 CycleGraph decode_block_records(uint8_t version, ByteReader records, size_t account_count) {
-  GraphBuilder builder(account_count);
+  CycleGraphBuilder builder(account_count);
   if (version == 1) {
     ByteRecordDecoder(records, builder).decode_records();
   } else {

@@ -16,7 +16,7 @@ constexpr size_t kScanBytes = 1 << 20;
 constexpr size_t kRowBatchSize = 2048;
 
 template <class T>
-std::span<uint8_t> as_output(T* values, size_t count = 1) {
+std::span<uint8_t> view_as_writable_bytes(T* values, size_t count = 1) {
   return {reinterpret_cast<uint8_t*>(values), count * sizeof(T)};
 }
 
@@ -41,7 +41,8 @@ void check_header(const BlobRef& shard, const ComponentShardHeader& header) {
 std::vector<ComponentShardHeader> read_headers(BlobSource& blobs, std::span<const BlobRef* const> shards) {
   std::vector<ComponentShardHeader> headers(shards.size());
   std::vector<RangeRead> reads;
-  for (size_t i = 0; i < shards.size(); ++i) reads.push_back({shards[i], 0, as_output(&headers[i])});
+  for (size_t i = 0; i < shards.size(); ++i)
+    reads.push_back({shards[i], 0, view_as_writable_bytes(&headers[i])});
   blobs.read_ranges(reads);
   for (size_t i = 0; i < shards.size(); ++i) check_header(*shards[i], headers[i]);
   return headers;
@@ -67,7 +68,7 @@ bool scan_buckets(BlobSource& blobs, const BlobRef& shard, uint32_t first_bucket
   for (uint32_t bucket = first_bucket; bucket < bucket_count;) {
     offsets.resize(std::min<size_t>(kScanBucketCountMax, bucket_count - bucket) + 1);
     blobs.read_range(shard, get_directory_offset(shard, bucket_count, bucket),
-                     as_output(offsets.data(), offsets.size()));
+                     view_as_writable_bytes(offsets.data(), offsets.size()));
     if (!std::ranges::is_sorted(offsets)) {
       throw Error(ErrorCode::kCorrupt, "component table {} has descending offsets after bucket {}",
                   shard.id(), bucket);
@@ -91,7 +92,7 @@ struct MemberCursor {
   uint64_t member = 0;        // among the component's rows in the bucket
   uint64_t listed_count = 0;  // on earlier pages, so that the scan ends at the last member
 
-  std::string format() const { return fmt::format("{}_{}_{}_{}", shard, bucket, member, listed_count); }
+  std::string to_string() const { return fmt::format("{}_{}_{}_{}", shard, bucket, member, listed_count); }
 };
 
 MemberCursor parse_cursor(std::string_view text, size_t shard_count, uint64_t component_size) {
@@ -100,7 +101,7 @@ MemberCursor parse_cursor(std::string_view text, size_t shard_count, uint64_t co
   char separator = 0;
   std::istringstream(std::string(text)) >> cursor.shard >> separator >> cursor.bucket >> separator >>
       cursor.member >> separator >> cursor.listed_count;
-  if (cursor.format() != text || cursor.shard >= shard_count || cursor.listed_count >= component_size) {
+  if (cursor.to_string() != text || cursor.shard >= shard_count || cursor.listed_count >= component_size) {
     throw Error(ErrorCode::kInvalidInput, "cursor {:?} is not from a page of this component",
                 text.substr(0, 100));
   }
@@ -146,7 +147,7 @@ void ComponentTable::load_indexes(std::span<const size_t> shard_numbers) const {
     const uint64_t offset = get_directory_offset(*shards[i], bucket_count);
     if (shards[i]->size() - offset > cache_bytes_max_ / shards_.size()) continue;
     directory.resize(bucket_count + 1);
-    reads.push_back({shards[i], offset, as_output(directory.data(), directory.size())});
+    reads.push_back({shards[i], offset, view_as_writable_bytes(directory.data(), directory.size())});
   }
   blobs_.read_ranges(reads);
   for (size_t i = 0; i < shards.size(); ++i) {
@@ -169,8 +170,8 @@ void ComponentTable::find_batch(std::span<const AccountView> accounts,
     const std::shared_ptr<const ShardIndex> index = indexes_[shard_numbers[i]];
     const uint32_t bucket = select_component_bucket(accounts[i], index->bucket_count);
     if (index->directory.empty()) {
-      reads.push_back(
-          {&shard, get_directory_offset(shard, index->bucket_count, bucket), as_output(&offsets[i])});
+      reads.push_back({&shard, get_directory_offset(shard, index->bucket_count, bucket),
+                       view_as_writable_bytes(&offsets[i])});
     } else {
       offsets[i] = {index->directory[bucket], index->directory[bucket + 1]};
     }
@@ -267,7 +268,7 @@ MemberPage ComponentTable::list_members(const Component& component, std::string_
   while (position.shard < shards_.size()) {
     if (!scan_buckets(blobs_, shards_[position.shard], position.bucket, collect_members, [] {})) {
       position.listed_count += count;
-      if (position.listed_count < component.size) page.next_cursor = position.format();
+      if (position.listed_count < component.size) page.next_cursor = position.to_string();
       break;
     }
     position = {.shard = position.shard + 1, .listed_count = position.listed_count};

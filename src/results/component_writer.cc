@@ -14,10 +14,10 @@ constexpr size_t kRowsPerBucket = 128;
 constexpr size_t kFlushBytes = 256 << 10;
 constexpr size_t kYieldRowCount = 1 << 16;
 
-class ShardWriter {
+class ComponentShardWriter {
  public:
-  ShardWriter(const AccountList& accounts, std::span<const uint32_t> component_indexes,
-              const AccountList& labels, std::span<const uint64_t> sizes)
+  ComponentShardWriter(const AccountList& accounts, std::span<const uint32_t> component_indexes,
+                       const AccountList& labels, std::span<const uint64_t> sizes)
       : accounts_(accounts),
         component_indexes_(component_indexes),
         labels_(labels),
@@ -127,7 +127,7 @@ void write_component_table(const AccountList& accounts, std::span<const uint32_t
                            const AccountList& labels, std::span<const uint64_t> sizes, BlobWriter& writer) {
   check_invariant(accounts.size() == component_indexes.size() && labels.size() == sizes.size(),
                   "each account has a component index, and each label a size");
-  ShardWriter(accounts, component_indexes, labels, sizes).write_shard(writer);
+  ComponentShardWriter(accounts, component_indexes, labels, sizes).write_shard(writer);
 }
 
 }  // namespace roundtrip

@@ -22,7 +22,7 @@ constexpr double kProgressAfterResidual = 0.8;
 // some coloring converges and the phase terminates on every graph.
 class StepLimits {
  public:
-  void raise() { ++level_; }
+  void raise_level() { ++level_; }
   unsigned get_level() const { return level_; }
   uint64_t get_sparse_round_limit() const { return uint64_t{32} << level_; }
   EliminationLimits get_elimination_limits(uint64_t edge_count) const {
@@ -41,7 +41,7 @@ struct GatherLimits {
   uint64_t stalled_edge_count = 0;
 };
 
-GatherLimits choose_gather_limits(SccWorker& worker, std::optional<uint64_t> edge_limit) {
+GatherLimits select_gather_limits(SccWorker& worker, std::optional<uint64_t> edge_limit) {
   const uint64_t capacity = worker.exchange.reduce_all(worker.memory.gather_edge_capacity, Reduction::kMin);
   return {std::min(capacity, edge_limit.value_or(kEagerGatherEdgeCount)),
           std::min(capacity, edge_limit.value_or(capacity))};
@@ -79,7 +79,7 @@ void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const Gath
     }
     if (can_gather()) break;
     const bool is_split = try_split_by_colors(worker, graph, limits.get_sparse_round_limit());
-    if (!is_split) limits.raise();
+    if (!is_split) limits.raise_level();
     finish_step(is_split ? "color" : "stall");
   }
   graph.rows[kForward] = {};
@@ -90,7 +90,7 @@ void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const Gath
 }  // namespace
 
 void find_representatives(SccWorker& worker, Adjacency in_edges, std::optional<uint64_t> gather_edge_limit) {
-  const GatherLimits gather_limits = choose_gather_limits(worker, gather_edge_limit);
+  const GatherLimits gather_limits = select_gather_limits(worker, gather_edge_limit);
   const uint64_t edge_count = worker.exchange.reduce_all(in_edges.neighbors.size(), Reduction::kSum);
   worker.exchange.select_routes(edge_count);
   if (edge_count <= gather_limits.eager_edge_count) return gather_components(worker, std::move(in_edges));
