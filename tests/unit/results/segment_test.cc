@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <set>
 
 #include "results/block_format.h"
@@ -61,12 +62,7 @@ TEST(SegmentTest, DecodesCyclesInCanonicalRotation) {
   EXPECT_EQ(read_block_accounts(block).size(), 5);
 }
 
-Buffer parse_hex(std::string_view hex) {
-  Buffer bytes;
-  for (; !hex.empty(); hex.remove_prefix(2))
-    bytes.push_back(std::stoi(std::string(hex.substr(0, 2)), nullptr, 16));
-  return bytes;
-}
+Buffer parse_hex(const std::string& hex) { return Buffer(as_bytes(boost::algorithm::unhex(hex))); }
 
 // Stored segments must stay readable: these are the bytes of format version 2.
 TEST(SegmentTest, KeepsTheStoredFormat) {
