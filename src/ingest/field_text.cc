@@ -27,7 +27,8 @@ std::string quote_excerpt(std::string_view text) {
 std::optional<uint64_t> try_parse_unsigned(std::string_view text) { return try_parse_whole<uint64_t>(text); }
 
 std::optional<double> try_parse_number(std::string_view text) {
-  const auto value = try_parse_whole<double>(text.substr(text.starts_with('+') ? 1 : 0));
+  const auto value =
+      try_parse_whole<double>(text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0));
   return value && std::isfinite(*value) ? value : std::nullopt;
 }
 

@@ -34,7 +34,7 @@ struct RowBatch {
   std::array<ColumnValues, kColumnRoles.size()> columns;  // by role
   // Ascending indices of the comments, blank rows and repeated headers among the `size` rows.
   std::vector<uint32_t> ignored_rows;
-  // Rows that are not among the `size` rows because they have the wrong number of fields.
+  // Rows with the wrong number of fields, which are not among the `size` rows, and comments that span lines.
   std::vector<BadRow> malformed_rows;
 };
 

@@ -174,25 +174,44 @@ class TextReader : public RowReader {
     return !layout_->header.empty() && has_name(kSourceColumn) && has_name(kTargetColumn);
   }
 
+  bool starts_comment(std::string_view first_field) const {
+    return first_field.starts_with("# ") || first_field.starts_with("% ") ||
+           (layout_->delimiter == ' ' && (first_field == "#" || first_field == "%"));
+  }
+
   void find_ignored_rows() {
     std::vector<uint32_t>& ignored = batch_.ignored_rows;
     std::vector<uint32_t> blank_rows;
+    std::vector<uint32_t> comment_rows;
     visit_column(0, [&](uint32_t index, std::string_view text, bool is_quoted) {
       if (trim_spaces(text).empty()) {
         blank_rows.push_back(index);
-      } else if ((!is_quoted && (text.starts_with("# ") || text.starts_with("% ") ||
-                                 (layout_->delimiter == ' ' && (text == "#" || text == "%")))) ||
-                 is_repeated_header(index)) {
+      } else if (!is_quoted && starts_comment(text)) {
+        comment_rows.push_back(index);
+        ignored.push_back(index);
+      } else if (is_repeated_header(index)) {
         ignored.push_back(index);
       }
     });
     Array<std::string_view> texts;
-    for (uint32_t column = 1; column < layout_->column_count && !blank_rows.empty(); ++column) {
+    for (uint32_t column = 1; column < layout_->column_count && !(blank_rows.empty() && comment_rows.empty());
+         ++column) {
       get_column(column, texts);
       std::erase_if(blank_rows, [&](uint32_t index) { return !trim_spaces(texts[index]).empty(); });
+      std::erase_if(comment_rows, [&](uint32_t index) { return try_reject_comment(index, texts[index]); });
     }
     ignored.insert(ignored.end(), blank_rows.begin(), blank_rows.end());
     std::ranges::sort(ignored);
+  }
+
+  // A comment is one line. If a quote has joined later lines to its `field`, ignoring it would lose their
+  // rows.
+  bool try_reject_comment(uint32_t index, std::string_view field) {
+    if (get_first_line(field) == field) return false;
+    batch_.malformed_rows.push_back(
+        {find_line_index(index),
+         "a quote in the comment continues on the next line: " + quote_excerpt(field)});
+    return true;
   }
 
   TextWindow window_;
