@@ -14,7 +14,9 @@ using Clock = std::chrono::steady_clock;
 
 // The transactions in flight at once; further callers wait.
 constexpr size_t kWriterCount = 8;
-constexpr size_t kPageEntryCount = 2048;
+// etcd visits every remaining key for each page. A page of task commits still fits its 4 MiB limit on
+// replies.
+constexpr size_t kPageEntryCount = 8192;
 constexpr std::chrono::milliseconds kReadTimeoutMin{1000};
 
 Transaction make_heartbeat() { return Transaction().put_value(std::string(kHeartbeatKey), ""); }

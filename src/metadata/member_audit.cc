@@ -1,15 +1,23 @@
 #include "metadata/member_audit.h"
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "base/scope_exit.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr size_t kPageEntryCount = 512;
+using Clock = std::chrono::steady_clock;
+
 constexpr unsigned kAgreeingMemberCount = 2;
 constexpr std::chrono::milliseconds kReadTimeout{1000};
 constexpr std::chrono::seconds kDelayAfterFailure{1};
 constexpr std::chrono::minutes kDelayBetweenPasses{10};
+// etcd visits every remaining key for each page, and three supervisors read each member. Pausing for this
+// many times the duration of a read keeps them to a twentieth of its time.
+constexpr int kPauseFactor = 60;
+constexpr Clock::duration kPauseMax = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -22,15 +30,23 @@ void MemberAudit::restart_pass() {
   due_time_ = {};
 }
 
+RangePage MemberAudit::read_own_page(const RangeRequest& request) {
+  const ScopeExit pause([this, start_time = Clock::now()] {
+    const Clock::time_point now = Clock::now();
+    due_time_ = now + std::min(kPauseFactor * (now - start_time), kPauseMax);
+  });
+  return member_->read_range(request, kReadTimeout);
+}
+
 MemberAudit::Finding MemberAudit::check_next_page(int64_t revision) {
-  if (std::chrono::steady_clock::now() < due_time_) return Finding::kNone;
+  if (Clock::now() < due_time_) return Finding::kNone;
   const RangeRequest request{next_key_, "\xFF", revision, kPageEntryCount};
   RangePage page;
   try {
-    page = member_->read_range(request, kReadTimeout);
+    page = read_own_page(request);
     if (page != other_members_.read_range(request, kReadTimeout)) return Finding::kDiffers;
   } catch (const Error&) {
-    due_time_ = std::chrono::steady_clock::now() + kDelayAfterFailure;
+    due_time_ = std::max(due_time_, Clock::now() + kDelayAfterFailure);
     return Finding::kNone;
   }
   if (page.has_more) {
@@ -38,7 +54,7 @@ MemberAudit::Finding MemberAudit::check_next_page(int64_t revision) {
     return Finding::kNone;
   }
   next_key_.clear();
-  due_time_ = std::chrono::steady_clock::now() + kDelayBetweenPasses;
+  due_time_ = Clock::now() + kDelayBetweenPasses;
   return Finding::kIntact;
 }
 

@@ -13,6 +13,8 @@ namespace roundtrip {
 
 class MemberAudit {
  public:
+  static constexpr size_t kPageEntryCount = 2048;
+
   enum class Finding : uint8_t {
     kNone,
     kIntact,   // a pass over all keys has ended without a difference
@@ -27,6 +29,9 @@ class MemberAudit {
   Finding check_next_page(int64_t revision);
 
  private:
+  // Also sets `due_time_`.
+  RangePage read_own_page(const RangeRequest& request);
+
   std::shared_ptr<EtcdClient> member_;
   EtcdStore other_members_;
   std::string next_key_;

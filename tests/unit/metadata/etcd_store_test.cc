@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "metadata/etcd_log.h"
+#include "metadata/member_audit.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/metadata/wait_until.h"
 #include "unit/support/error_code.h"
@@ -124,6 +125,27 @@ TEST(MetadataService, UsesExternalEndpointsUnderItsOwnKeyPrefix) {
   MetadataService service(options, transport);
   EXPECT_TRUE(service.get_election().wait_until_elected({})->read_prefix("test/").empty());
   EXPECT_TRUE(service.get_member_statuses().empty());
+}
+
+TEST(MemberAudit, PausesBetweenThePagesOfAPass) {
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  for (size_t key_count = 0; key_count <= MemberAudit::kPageEntryCount;) {
+    Transaction transaction;
+    for (unsigned index = 0; index < kTransactionOperationsMax; ++index) {
+      transaction.put_value(fmt::format("test/{}", key_count++), "");
+    }
+    wait_until([&] {
+      return !catch_error_code([&] { cluster.wait_for_coordinator()->commit_transaction(transaction); });
+    });
+  }
+  cluster.write_value("last", "1");
+  for (const unsigned member_index : {0, 1, 2}) cluster.wait_for_member_value(member_index, "last", "1");
+  const int64_t revision = cluster.make_client(0)->fetch_status(kTestRequestTimeout).revision;
+  MemberAudit audit(cluster.make_client(0), {cluster.make_client(1), cluster.make_client(2)});
+  EXPECT_EQ(audit.check_next_page(revision), MemberAudit::Finding::kNone);
+  EXPECT_EQ(audit.check_next_page(revision), MemberAudit::Finding::kNone);
+  wait_until([&] { return audit.check_next_page(revision) == MemberAudit::Finding::kIntact; });
 }
 
 TEST(EtcdLog, TellsATornTailFromDamage) {

@@ -149,7 +149,7 @@ TEST_F(FencedStoreTest, ConfirmationInFlightDoesNotCountForALaterCaller) {
 }
 
 TEST_F(FencedStoreTest, ReadsEveryPageAtOneRevision) {
-  constexpr unsigned kKeyCount = 5000;
+  constexpr unsigned kKeyCount = 20000;
   for (unsigned index = 0; index < kKeyCount; ++index) {
     store.commit_transaction(Transaction().put_value(fmt::format("task/{}", index), ""), {});
   }
