@@ -25,12 +25,11 @@ std::shared_ptr<EtcdClient> make_external_client(std::string_view url, const Met
   std::string_view authority = url.substr(url.find("//") + 2);
   if (authority.ends_with('/')) authority.remove_suffix(1);
   const Address address = parse_address(authority);
-  const auto& credentials = options.external_credentials ? options.external_credentials : options.credentials;
-  if (uses_tls ? !credentials : !is_loopback_host(address.host)) {
+  if (uses_tls ? !options.credentials : !is_loopback_host(address.host)) {
     throw Error(ErrorCode::kInvalidInput, "the etcd endpoint '{}' needs https:// and credentials", url);
   }
-  return std::make_shared<EtcdClient>(address, uses_tls ? create_mutual_tls_context(*credentials) : nullptr,
-                                      options.key_prefix);
+  return std::make_shared<EtcdClient>(
+      address, uses_tls ? create_mutual_tls_context(*options.credentials) : nullptr, options.key_prefix);
 }
 
 Clients make_member_clients(const MemberLayout& layout, const std::string& key_prefix) {

@@ -32,9 +32,7 @@ struct MetadataOptions {
   // `http://HOST:PORT` or `https://HOST:PORT` client URLs of an etcd cluster that someone else operates. No
   // member is supervised then, and `seeds` may have any length.
   std::vector<std::string> external_endpoints;
-  // For https external endpoints; defaults to `credentials`. Only the CA, certificate and key paths are used.
-  std::optional<Credentials> external_credentials;
-  // Prepended to every key, so that clusters can share an external etcd.
+  // Prepended to every key. Clusters that share an external etcd need different prefixes.
   std::string key_prefix = "roundtrip/";
 };
 

@@ -13,4 +13,13 @@ inline constexpr size_t kBlobIdPartBytesMax = 80;
 void validate_blob_id(std::string_view blob_id);
 void validate_blob_prefix(std::string_view prefix);
 
+// "JOB_ID"
+inline std::string_view get_job_prefix(std::string_view blob_id) {
+  return blob_id.substr(0, blob_id.find('/'));
+}
+// "JOB_ID/ATTEMPT_ID"
+inline std::string_view get_attempt_prefix(std::string_view blob_id) {
+  return blob_id.substr(0, blob_id.rfind('/'));
+}
+
 }  // namespace roundtrip

@@ -8,11 +8,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 
 #include "base/crash_point.h"
 #include "base/error.h"
-#include "base/wake_signal.h"
 #include "storage/blob_file.h"
 #include "storage/blob_id.h"
 
@@ -24,7 +22,7 @@ constexpr std::string_view kDroppedExtension = ".corrupt";
 constexpr std::string_view kTemporaryExtension = ".tmp";
 constexpr char kFileNameSeparator = '+';
 constexpr uint64_t kWriteBackBytes = 4 << 20;
-constexpr size_t kScrubReadBytes = 256 << 10;
+constexpr size_t kVerifyReadBytes = 256 << 10;
 
 // The entries of a sorted container whose keys lie under `prefix`. '0' is the character after '/'.
 auto find_prefix_range(auto& entries, std::string_view prefix) {
@@ -148,10 +146,6 @@ LocalStore::LocalStore(LocalStoreOptions options, FileSystem& file_system)
   for (const std::string& file_name : file_system_.list_directory(options_.directory)) load_file(file_name);
   // The previous process may have died between a rename and the directory's sync.
   if (!copies_.empty()) file_system_.sync_directory(options_.directory);
-  is_loaded_ = true;
-  if (options_.scrub_bytes_per_second > 0) {
-    scrubber_ = std::jthread([this](const std::stop_token& stop_token) { run_scrubber(stop_token); });
-  }
 }
 
 void LocalStore::load_file(const std::string& file_name) {
@@ -274,22 +268,18 @@ void LocalStore::read_file(const std::string& blob_id, const Copy& copy,
 
 void LocalStore::drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason) {
   if (!copy.is_listed) return;
-  {
-    const BlobClaim claim(*this, blob_id);
-    const std::optional<Copy> current = find_copy(blob_id);
-    if (!current || current->generation != copy.generation) return;
-    spdlog::error("blob_copy_dropped blob={} reason={:?}", blob_id, reason);
-    try {
-      file_system_.rename_file(get_path(blob_id, true), get_path(blob_id, false));
-    } catch (const Error&) {
-      try_remove_file(file_system_, get_path(blob_id, true));
-    }
-    const std::lock_guard lock(mutex_);
-    set_copy(blob_id, Copy{.size = copy.size, .checksum = copy.checksum, .is_listed = false});
-    ++status_.dropped_copy_count;
+  const BlobClaim claim(*this, blob_id);
+  const std::optional<Copy> current = find_copy(blob_id);
+  if (!current || current->generation != copy.generation) return;
+  spdlog::error("blob_copy_dropped blob={} reason={:?}", blob_id, reason);
+  try {
+    file_system_.rename_file(get_path(blob_id, true), get_path(blob_id, false));
+  } catch (const Error&) {
+    try_remove_file(file_system_, get_path(blob_id, true));
   }
-  // The constructor's findings show in the first inventory, and the callback's owner may not exist yet.
-  if (is_loaded_) options_.on_copy_dropped(blob_id);
+  const std::lock_guard lock(mutex_);
+  set_copy(blob_id, Copy{.size = copy.size, .checksum = copy.checksum, .is_listed = false});
+  ++status_.dropped_copy_count;
 }
 
 bool LocalStore::has_copy(const std::string& blob_id, std::optional<uint64_t> checksum) const {
@@ -311,7 +301,7 @@ std::set<std::string> LocalStore::list_jobs_of_dropped_copies() const {
   const std::lock_guard lock(mutex_);
   if (copies_.size() == status_.blob_count) return job_ids;
   for (const auto& [blob_id, copy] : copies_) {
-    if (!copy.is_listed) job_ids.insert(blob_id.substr(0, blob_id.find('/')));
+    if (!copy.is_listed) job_ids.emplace(get_job_prefix(blob_id));
   }
   return job_ids;
 }
@@ -358,15 +348,11 @@ void LocalStore::fence_and_delete(const std::string& prefix) {
 
 bool LocalStore::is_fenced(std::string_view blob_id) const {
   const std::lock_guard lock(mutex_);
-  return fenced_prefixes_.contains(blob_id.substr(0, blob_id.find('/'))) ||
-         fenced_prefixes_.contains(blob_id.substr(0, blob_id.rfind('/')));
+  return fenced_prefixes_.contains(get_job_prefix(blob_id)) ||
+         fenced_prefixes_.contains(get_attempt_prefix(blob_id));
 }
 
-bool LocalStore::scrub_blob(const std::string& blob_id) {
-  return verify_copy(blob_id, [](size_t) { return true; });
-}
-
-bool LocalStore::verify_copy(const std::string& blob_id, const std::function<bool(size_t)>& pace) {
+bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || !copy->is_listed) return false;
   try {
@@ -377,8 +363,9 @@ bool LocalStore::verify_copy(const std::string& blob_id, const std::function<boo
         throw Error(ErrorCode::kCorrupt, "the file has no trailer with this ID and checksum");
       }
       Buffer bytes;
-      for (uint64_t offset = 0; offset < blob->size() && pace(bytes.size()); offset += bytes.size()) {
-        bytes.resize(std::min<uint64_t>(kScrubReadBytes, blob->size() - offset));
+      for (uint64_t offset = 0; offset < blob->size() && (!pace || pace(bytes.size()));
+           offset += bytes.size()) {
+        bytes.resize(std::min<uint64_t>(kVerifyReadBytes, blob->size() - offset));
         read_verified_range(file, *blob, offset, bytes);
       }
     });
@@ -386,30 +373,6 @@ bool LocalStore::verify_copy(const std::string& blob_id, const std::function<boo
     spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
   }
   return has_copy(blob_id);
-}
-
-void LocalStore::run_scrubber(const std::stop_token& stop_token) {
-  using Seconds = std::chrono::duration<double>;
-  WakeSignal signal;
-  const std::stop_callback on_stop(stop_token, [&] { signal.notify_waiter(); });
-  const auto sleep = [&](Seconds duration) {
-    if (!stop_token.stop_requested()) signal.wait_for_notification(duration);
-    return !stop_token.stop_requested();
-  };
-  const auto pace = [&](size_t size) {
-    return sleep(Seconds(static_cast<double>(std::max(size, kChunkBytes)) / options_.scrub_bytes_per_second));
-  };
-  // A random first delay keeps the nodes of a cluster from scrubbing at the same time.
-  std::random_device random;
-  Seconds delay = options_.scrub_period * std::uniform_real_distribution(0.5, 1.0)(random);
-  while (sleep(delay)) {
-    const auto deadline = std::chrono::steady_clock::now() + options_.scrub_period;
-    for (const std::string& blob_id : list_blobs()) {
-      if (stop_token.stop_requested()) return;
-      verify_copy(blob_id, pace);
-    }
-    delay = deadline - std::chrono::steady_clock::now();
-  }
 }
 
 }  // namespace roundtrip

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -13,10 +12,8 @@
 #include <mutex>
 #include <optional>
 #include <set>
-#include <stop_token>
 #include <string>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "storage/blob.pb.h"
@@ -30,11 +27,6 @@ struct LocalStoreOptions {
   uint64_t reserve_bytes = uint64_t{256} << 20;
   // Writes also throw kDiskFull rather than exceed this total.
   uint64_t stored_bytes_max = UINT64_MAX;
-  // The scrubber verifies each copy once per period, at no more than the given rate. Zero rate disables it.
-  std::chrono::milliseconds scrub_period = std::chrono::hours(6);
-  uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
-  // Called from any thread, with no lock held, after a corrupt copy was dropped.
-  std::function<void(const std::string& blob_id)> on_copy_dropped = [](const std::string&) {};
 };
 
 struct LocalStoreStatus {
@@ -83,8 +75,10 @@ class LocalStore {
   void fence_and_delete(const std::string& prefix);
   bool is_fenced(std::string_view blob_id) const;
 
-  // Verifies one copy from the device at full speed. Returns false if it is absent or was dropped.
-  bool scrub_blob(const std::string& blob_id);
+  // Called before each read with the size of the previous one. Returns false to stop early.
+  using Pace = std::function<bool(size_t read_bytes)>;
+  // Verifies one copy from the device. Returns false if it is absent or was dropped.
+  bool verify_copy(const std::string& blob_id, const Pace& pace = {});
 
  private:
   class BlobClaim;
@@ -104,9 +98,6 @@ class LocalStore {
   // Runs `read` on the file of `copy`, and drops the copy if the file is corrupt or missing.
   void read_file(const std::string& blob_id, const Copy& copy, const std::function<void(File&)>& read);
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
-  // `pace` is called with the size of each part read, and returns false to stop early.
-  bool verify_copy(const std::string& blob_id, const std::function<bool(size_t)>& pace);
-  void run_scrubber(const std::stop_token& stop_token);
 
   // Requires `mutex_`.
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
@@ -114,7 +105,6 @@ class LocalStore {
   const LocalStoreOptions options_;
   FileSystem& file_system_;
   std::unique_ptr<File> lock_file_;
-  bool is_loaded_ = false;
   std::atomic<uint64_t> temporary_file_count_ = 0;
   std::atomic<uint64_t> stored_bytes_ = 0;  // unfinished and dropped copies included
 
@@ -124,7 +114,6 @@ class LocalStore {
   std::set<std::string, std::less<>> claimed_ids_;
   std::condition_variable claim_released_;
   LocalStoreStatus status_;
-  std::jthread scrubber_;
 };
 
 }  // namespace roundtrip

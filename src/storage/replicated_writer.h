@@ -2,9 +2,8 @@
 // part is kept. A holder that fails or falls behind is replaced in one of two ways:
 //
 //   - During the first part, the next candidate gets that part. This covers every small blob.
-//   - Later, the stream continues to the remaining holders. Once one of them has synced the whole blob, the
-//   next
-//     candidate fetches it from there.
+//   - Later, the stream continues to the remaining holders. Once one of them has synced the whole blob,
+//     the next candidate fetches it from there.
 //
 // If every holder fails after the first part, the blob is lost and the attempt must be repeated.
 #pragma once

@@ -58,9 +58,8 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
 
 NodeServices::NodeServices(const NodeOptions& options)
     : address(select_advertised_address(options)),
-      local_store({.directory = options.data_directory / "blobs",
-                   .stored_bytes_max = options.disk_bytes,
-                   .scrub_period = options.scrub_period}),
+      local_store({.directory = options.data_directory / "blobs", .stored_bytes_max = options.disk_bytes}),
+      scrubber(local_store, options.scrub_period),
       credentials(issue_node_credentials(options, address)),
       term_guard(options.data_directory / "term"),
       transport(make_transport_options(options, address, credentials)),

@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "unit/metadata/wait_until.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {

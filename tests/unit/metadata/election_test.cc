@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/metadata/wait_until.h"
 #include "unit/support/error_code.h"
 #include "unit/support/memory_store.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {

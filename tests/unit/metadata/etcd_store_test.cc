@@ -9,9 +9,9 @@
 #include "metadata/etcd_log.h"
 #include "metadata/member_audit.h"
 #include "unit/metadata/seed_cluster.h"
-#include "unit/metadata/wait_until.h"
 #include "unit/support/error_code.h"
 #include "unit/support/memory_store.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <fstream>
 
-#include "unit/metadata/wait_until.h"
 #include "unit/support/error_code.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {

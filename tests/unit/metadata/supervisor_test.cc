@@ -10,8 +10,8 @@
 #include "metadata/etcd_member.h"
 #include "metadata/etcd_store.h"
 #include "unit/metadata/seed_cluster.h"
-#include "unit/metadata/wait_until.h"
 #include "unit/support/error_code.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {

@@ -26,8 +26,7 @@ struct TestNode {
   ~TestNode() { stop(); }
 
   void start(const BlobStoreOptions& options) {
-    local.emplace(LocalStoreOptions{.directory = "/blobs", .reserve_bytes = 0, .scrub_bytes_per_second = 0},
-                  disk);
+    local.emplace(LocalStoreOptions{.directory = "/blobs", .reserve_bytes = 0}, disk);
     TransportOptions transport_options{.cluster_id = "test", .cluster_secret = "secret"};
     if (!address.empty()) transport_options.listen_address = parse_address(address);
     transport.emplace(transport_options);

@@ -6,10 +6,12 @@
 #include <future>
 
 #include "base/crash_point.h"
+#include "storage/scrubber.h"
 #include "unit/storage/faulty_file_system.h"
 #include "unit/storage/test_blobs.h"
 #include "unit/support/temporary_directory.h"
 #include "unit/support/throws_error.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {
@@ -45,7 +47,7 @@ class LocalStoreTest : public testing::Test {
   }
   std::vector<std::string> list_files() { return disk->list_directory(options.directory); }
 
-  LocalStoreOptions options{.directory = "/blobs", .reserve_bytes = 0, .scrub_bytes_per_second = 0};
+  LocalStoreOptions options{.directory = "/blobs", .reserve_bytes = 0};
   std::optional<FaultyFileSystem> disk;
   std::optional<LocalStore> store;
 };
@@ -120,10 +122,10 @@ TEST_F(LocalStoreTest, FlippedBitAtAnyOffsetDropsTheCopy) {
     for (const bool is_restarted : {false, true}) {
       reset_disk();
       const BlobRef blob = write_copy(*store, "job/a/x", 4100);
-      ASSERT_TRUE(store->scrub_blob(blob.id()));
+      ASSERT_TRUE(store->verify_copy(blob.id()));
       flip_bit(blob, offset);
       if (is_restarted) restart();
-      EXPECT_FALSE(store->scrub_blob(blob.id())) << offset;
+      EXPECT_FALSE(store->verify_copy(blob.id())) << offset;
       EXPECT_EQ(store->get_status().dropped_copy_count, 1);
       restart();
       EXPECT_THAT(store->list_blobs(), IsEmpty());
@@ -132,15 +134,12 @@ TEST_F(LocalStoreTest, FlippedBitAtAnyOffsetDropsTheCopy) {
 }
 
 TEST_F(LocalStoreTest, CorruptCopyIsReportedOnceServesItsIntactChunksAndIsReplaceable) {
-  std::vector<std::string> reported;
-  options.on_copy_dropped = [&](const std::string& id) { reported.push_back(id); };
-  restart();
   const BlobRef blob = write_copy(*store, "job/a/x", 20'000);
   flip_bit(blob, 5000);
   for (int repeat = 0; repeat < 2; ++repeat) {
     EXPECT_THAT([&] { read_text(blob, 4096, 1); }, throws_error(ErrorCode::kCorrupt));
   }
-  EXPECT_THAT(reported, ElementsAre(blob.id()));
+  EXPECT_EQ(store->get_status().dropped_copy_count, 1);
   EXPECT_EQ(store->get_status().blob_count, 0);
   EXPECT_EQ(read_text(blob, 0, 4096), make_contents(blob.id(), 4096));
 
@@ -168,18 +167,11 @@ TEST_F(LocalStoreTest, ScrubberFindsMissingAndTruncatedFiles) {
   const BlobRef truncated = write_copy(*store, "job/a/x", 10'000);
   const BlobRef missing = write_copy(*store, "job/a/y", 10'000);
   write_copy(*store, "job/a/z", 10'000);
-  std::promise<void> both_dropped;
-  options.on_copy_dropped = [&, count = 0](const std::string&) mutable {
-    if (++count == 2) both_dropped.set_value();
-  };
-  options.scrub_period = std::chrono::milliseconds(5);
-  options.scrub_bytes_per_second = 10 << 20;
-  restart();
+  const Scrubber scrubber(*store, std::chrono::milliseconds(5));
   disk->edit_file(get_file_path(truncated.id()), [](std::string& bytes) { bytes.resize(5000); });
   disk->remove_file(get_file_path(missing.id()));
-  both_dropped.get_future().wait();
+  wait_until([&] { return store->get_status().dropped_copy_count == 2; });
   EXPECT_THAT(store->list_blobs(), ElementsAre("job/a/z"));
-  store.reset();
 }
 
 TEST_F(LocalStoreTest, NewerFormatVersionIsRefusedAndKept) {
@@ -289,7 +281,7 @@ TEST(PosixLocalStoreTest, PersistsCopiesAndLocksItsDirectory) {
   }
   LocalStore store(options);
   EXPECT_TRUE(has_intact_copy(store, blob));
-  EXPECT_TRUE(store.scrub_blob(blob.id()));
+  EXPECT_TRUE(store.verify_copy(blob.id()));
   EXPECT_GT(store.get_status().available_bytes, 0);
 }
 

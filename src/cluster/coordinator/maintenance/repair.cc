@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "cluster/coordinator/planning/placement.h"
+#include "storage/blob_id.h"
 
 namespace roundtrip {
 namespace {
@@ -174,7 +175,7 @@ void Repairer::update_lost_blobs(const std::vector<std::string_view>& irreparabl
 std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const CatalogEntry& entry) const {
   std::vector<NodeIndex> sources = context_.catalog.list_live_holders(id);
   if (sources.empty() && entry.kind == BlobKind::kPiece) {
-    const std::string_view graph_id = std::string_view(id).substr(0, id.rfind('/'));
+    const std::string_view graph_id = get_attempt_prefix(id);
     std::ranges::copy_if(usable_nodes_, std::back_inserter(sources), [&](NodeIndex node) {
       const ServingState& serving = context_.membership[node].serving;
       return serving.graph_id() == graph_id && has_disk_space(context_.membership[node], entry.size) &&
@@ -182,7 +183,7 @@ std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const Catal
     });
   }
   if (sources.empty()) {
-    const std::string_view job_id = std::string_view(id).substr(0, id.find('/'));
+    const std::string_view job_id = get_job_prefix(id);
     // Unlike a node with a corrupt copy, one whose disk was wiped has no file left.
     std::ranges::copy_if(entry.former_holders, std::back_inserter(sources), [&](NodeIndex node) {
       const Member& member = context_.membership[node];
@@ -199,7 +200,7 @@ std::optional<NodeIndex> Repairer::select_target(const std::string& id, const Ca
   const std::vector<NodeIndex> sources = list_sources(id, entry);
   if (sources.empty()) return std::nullopt;
   const bool is_piece = entry.kind == BlobKind::kPiece;
-  const std::string_view key = is_piece ? std::string_view(id).substr(0, id.rfind('/')) : id;
+  const std::string_view key = is_piece ? get_attempt_prefix(id) : id;
   const uint64_t seed = compute_checksum(as_bytes(key), entry.partition_index);
   const double now = context_.get_time_seconds();
 

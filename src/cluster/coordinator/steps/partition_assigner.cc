@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "cluster/memory_plan.h"
+#include "storage/blob_id.h"
 
 namespace roundtrip {
 namespace {
@@ -21,8 +22,7 @@ constexpr double kHostDoublingSeconds = 2;
 std::string get_graph_id(const Job& job) {
   const auto& pieces = job.checkpoint.partition().pieces();
   if (pieces.empty()) return {};
-  const std::string& blob_id = pieces[0].blob().id();
-  return blob_id.substr(0, blob_id.rfind('/'));
+  return std::string(get_attempt_prefix(pieces[0].blob().id()));
 }
 
 PartitionAssigner::PartitionAssigner(CoordinatorContext& context, Job& job)

@@ -1,0 +1,21 @@
+// Verifies each copy of a LocalStore once per period, on a thread of its own, so that a corrupt copy is
+// dropped and repaired before the other copies fail too.
+#pragma once
+
+#include <chrono>
+#include <thread>
+
+#include "storage/local_store.h"
+
+namespace roundtrip {
+
+class Scrubber {
+ public:
+  // `store` must outlive this object.
+  Scrubber(LocalStore& store, std::chrono::milliseconds period);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace roundtrip
