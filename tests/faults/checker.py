@@ -424,34 +424,3 @@ def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
         )
         violations += check_components(job_events, oracle)
     return violations
-
-
-def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
-    """Counts that show how much a history tested, and the latency of the lookups that succeeded.
-
-    If the history has intervals in which lookups must succeed, the latency covers only those.
-    """
-    requests = [event for event in events if "query" in event]
-    lookups = select_replies(requests, "lookup")
-    if intervals := [event for event in events if event["type"] == "lookups_required"]:
-        lookups = [event for interval in intervals for event in select_during(lookups, interval)]
-    latencies = sorted(event["completed"] - event["invoked"] for event in lookups)
-    statuses = select_replies(requests, *STATUS_TYPES)
-    return {
-        "replies": dict(Counter(event["type"] for event in requests if "reply" in event)),
-        "errors": dict(
-            Counter(f"{event['type']} {event['error']['code']}" for event in requests if "error" in event)
-        ),
-        "partial_read_count": sum(
-            event["reply"]["partial"] and event["reply"]["row_count"] > 0
-            for event in select_replies(requests, "cycles")
-        ),
-        "complete_job_count": len({event["job"] for event in statuses if not event["reply"]["partial"]}),
-        "epoch_count": len({event["reply"]["epoch"] for event in statuses}),
-        "lookup_count": len(latencies),
-        "lookup_milliseconds": {
-            name: round(1000 * latencies[int(quantile * (len(latencies) - 1))], 1)
-            for name, quantile in (("p50", 0.5), ("p99", 0.99), ("max", 1))
-            if latencies
-        },
-    }

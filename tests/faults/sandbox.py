@@ -16,12 +16,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from tests.faults.checker import check_history, format_violations, summarize_history
+from tests.faults.checker import check_history, format_violations
 from tests.faults.history import read_history
 from tests.faults.injection import run_schedule
 from tests.faults.oracle import generate_edges, solve_graph
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.schedule import generate_schedule
+from tests.faults.summary import summarize_history
 from tests.faults.testbed import Testbed
 from tests.harness.program import REPOSITORY_ROOT, Program
 

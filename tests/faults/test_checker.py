@@ -5,8 +5,8 @@ import random
 import pytest
 
 from tests.faults.checker import check_history
-from tests.faults.clients import get_progress
 from tests.faults.oracle import solve_graph, summarize_rows
+from tests.faults.recorder import get_progress
 from tests.faults.workload import COMPLETE
 from tests.harness import graphs
 from tests.harness.digest import compute_cycle_digest

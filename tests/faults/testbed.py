@@ -11,12 +11,13 @@ from pathlib import Path
 from typing import Any
 
 from tests.faults.checker import COPY_COUNT_MIN
-from tests.faults.clients import Clients, Recorder
+from tests.faults.clients import Clients
 from tests.faults.disk import flip_bit, get_blob_id
 from tests.faults.history import HistoryWriter
 from tests.faults.machine import PEER_PORT, Machine
 from tests.faults.network import DROP, Network, format_rule, get_host
 from tests.faults.oracle import MAX_LENGTH, generate_edges, write_input
+from tests.faults.recorder import Recorder
 from tests.faults.workload import Workload
 from tests.harness.program import Program, format_options
 

@@ -5,8 +5,9 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from tests.faults.clients import Clients, Recorder, get_progress
+from tests.faults.clients import Clients
 from tests.faults.history import PHASES
+from tests.faults.recorder import Recorder, get_progress
 
 # How long the cluster may take for one step of progress once every fault has been removed.
 RECOVERY_TIMEOUT_SECONDS = 180
