@@ -7,6 +7,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from tests.harness.waiting import wait_until
+
 DISK_BYTES = 1 << 30
 
 
@@ -48,12 +50,14 @@ class Disk:
 
     def set_free_bytes(self, free_bytes: int | None) -> None:
         """Shrink the file system, so that writes beyond `free_bytes` fail with ENOSPC. None restores it."""
-        for attempts_left in reversed(range(10)):
+
+        def try_remount() -> bool:
             size = DISK_BYTES if free_bytes is None else shutil.disk_usage(self.directory).used + free_bytes
-            # The mount fails if a write has exceeded `size` meanwhile.
+            # The mount fails if a write has exceeded `size` meanwhile, as while etcd preallocates its log.
             command = ["mount", "-o", f"remount,size={size}", str(self.directory)]
-            if subprocess.run(command, check=attempts_left == 0, capture_output=True).returncode == 0:
-                return
+            return subprocess.run(command, check=False).returncode == 0
+
+        wait_until(try_remount, f"{self.directory} has {free_bytes} free bytes", interval_seconds=0)
 
     def fill_last_blocks(self, pattern: str) -> None:
         """Pad the matching text files, so that on a full disk not one more byte can be appended to them."""
