@@ -1,5 +1,7 @@
 #include "search/batch_search.h"
 
+#include <ranges>
+
 #include "base/compute_pool.h"
 
 namespace roundtrip {
@@ -13,22 +15,23 @@ constexpr size_t kSearchCopyCount = 3;
 constexpr size_t kInnerRowBytes = 28;  // the vertex, its request and its Row
 constexpr size_t kLastRowBytes = 14;   // the vertex and its request
 // The share of the free memory that a chunk is expected to take, by the number of later rounds.
-constexpr std::array kChunkShares = {0.6, 0.33, 0.18, 0.1, 0.08, 0.04};
+constexpr std::array kChunkShares = {0.7, 0.38, 0.2, 0.1, 0.08, 0.04};
 // A chunk grows by up to this factor if that saves a round for the remainder.
 constexpr double kChunkGrowthMax = 1.35;
 // The share that an inner round may take if the expectation is wrong, or for a single search.
 constexpr double kInnerShareMax = 0.6;
 // The share of the memory that the starts and their own rows take; and the share that a whole batch fills if
 // its starts have so little work that it needs no chunks.
-constexpr double kRootShare = 0.12;
+constexpr double kRootShare = 0.16;
 constexpr double kBatchShare = 0.6;
 // The share of the memory at which the MeetingQueue gets a round of its own.
 constexpr double kQueueShareMax = 0.125;
-// Fingerprints rule out extending their side again, so they require that the side is expected to have this
-// many times the walks of the other.
-constexpr float kFinalWalkRatioMin = 1.3F;
-// An edge into a layer may become a node of the LayeredGraph, which takes this much more memory than others.
-constexpr uint64_t kInnerEdgeExtraUnits = 2;
+// What an edge takes in the MeetingFinder if it is unblocked, and what an edge into a layer takes in addition
+// as a node of the LayeredGraph.
+constexpr size_t kCompletionBytesPerEdge = 20;
+constexpr size_t kCompletionBytesPerInnerEdge = 40;
+// The reserve for completing a search is this many times its expected need.
+constexpr double kReserveMargin = 3;
 
 // Appends each vertex above `start` once, and returns how many `neighbors` are above it. `slots` is scratch.
 size_t append_distinct(std::span<const Vertex> neighbors, Vertex start, Array<Vertex>& slots,
@@ -100,14 +103,15 @@ size_t BatchSearch::get_free_bytes() const {
   const size_t used_bytes = reader_.get_retained_bytes() + rows_.size() * kInnerRowBytes +
                             (vertices_.size() - rows_.size()) * kLastRowBytes +
                             (end_start_ - first_start_) * get_start_bytes() + queue_.get_memory_bytes();
-  return limits_.batch_bytes_max - std::min(used_bytes, limits_.batch_bytes_max);
+  const size_t bytes_max = limits_.batch_bytes_max + limits_.start_bytes_max - reserved_bytes_;
+  return bytes_max - std::min(used_bytes, bytes_max);
 }
 
-// Whether the last round is expected to extend the other side than the round before it does.
+// For the round before the last: whether the last round is expected to extend the other side.
 bool BatchSearch::is_final_extension(const Search& search) const {
   const Direction direction = search.select_side();
   return search.sides[direction].walk_count * neighbors_per_row_ >
-         kFinalWalkRatioMin * search.sides[get_opposite(direction)].walk_count;
+         search.sides[get_opposite(direction)].walk_count;
 }
 
 // Of the next layer, if the other side gets `later_round_count` more, which is at most 1.
@@ -200,7 +204,10 @@ void BatchSearch::search_prefix(const SearchTask& range) {
 
   // Tasks that the collector pushes must end up above the rest of the range, which is known only afterwards.
   const size_t stack_position = tasks_.get_tasks().size();
-  run_rounds(fetch_roots(), round_count);
+  reserved_bytes_ = limits_.start_bytes_max;
+  const Array<Search> searches = fetch_roots();
+  reserve_completion_bytes(searches, round_count);
+  run_rounds(searches, round_count);
   flush_queue();
   vertices_.clear();
   rows_.clear();
@@ -300,11 +307,12 @@ size_t BatchSearch::run_chunk(std::span<const Search> searches, unsigned later_r
   for (; read_count < chunk.size() && chunk[read_count].start < end_start_; ++read_count) {
     Search search = chunk[read_count];
     last_rows_.clear();
-    const bool has_rows = try_read_layer(search, search.extended_side, is_last_round ? last_rows_ : rows_);
+    const bool has_rows = try_read_layer(search, search.extended_side, is_last_round ? last_rows_ : rows_) &&
+                          (!is_last_round || try_grow_reserve(search));
     // Earlier searches have taken the room for its rows, so it begins the next chunk.
     if (!has_rows && is_light(search) && read_count > 0) break;
     neighbor_count += std::min<uint64_t>(search.sides[search.extended_side].frontier_neighbor_count,
-                                         limits_.start_neighbor_count_max);
+                                         limits_.start_bytes_max / kCompletionBytesPerEdge);
     if (!admit_search(search, has_rows)) continue;
     if (is_last_round) {
       find_meetings(search);
@@ -373,12 +381,38 @@ bool BatchSearch::try_read_layer(Search& search, Direction direction, Array<Row>
   return !totals.has_omitted_row;
 }
 
-bool BatchSearch::is_light(const Search& search) const {
-  uint64_t unit_count = 0;
-  for (const Side& side : search.sides)
-    unit_count +=
-        side.neighbor_count + kInnerEdgeExtraUnits * (side.neighbor_count - side.frontier_neighbor_count);
-  return unit_count <= limits_.start_neighbor_count_max;
+size_t BatchSearch::get_completion_bytes(const Search& search) const {
+  size_t bytes = 0;
+  for (const Side& side : search.sides) {
+    bytes += side.neighbor_count * kCompletionBytesPerEdge +
+             (side.neighbor_count - side.frontier_neighbor_count) * kCompletionBytesPerInnerEdge;
+  }
+  return bytes;
+}
+
+// Leaves the rounds all of SearchLimits::start_bytes_max that the largest search is not expected to need.
+void BatchSearch::reserve_completion_bytes(std::span<const Search> searches, unsigned round_count) {
+  double edge_count_max = 0;
+  for (const auto& [forward, backward] : searches | std::views::transform(&Search::sides)) {
+    std::array edge_counts = {static_cast<double>(forward.neighbor_count),
+                              static_cast<double>(backward.neighbor_count)};
+    for (unsigned round = 0; round < round_count; ++round)
+      edge_counts[edge_counts[1] < edge_counts[0] ? 1 : 0] *= std::max(neighbors_per_row_, 1.0);
+    edge_count_max = std::max(edge_count_max, edge_counts[0] + edge_counts[1]);
+  }
+  const double bytes = std::min(kReserveMargin * kCompletionBytesPerEdge * edge_count_max,
+                                static_cast<double>(limits_.start_bytes_max));
+  reserved_bytes_ = std::max(static_cast<size_t>(bytes), completion_bytes_peak_);
+}
+
+// Makes the reserve cover a search that has all its layers. Returns false if the memory is taken.
+bool BatchSearch::try_grow_reserve(const Search& search) {
+  const size_t bytes = get_completion_bytes(search);
+  if (!is_light(search) || (bytes > reserved_bytes_ && bytes - reserved_bytes_ > get_free_bytes()))
+    return false;
+  reserved_bytes_ = std::max(reserved_bytes_, bytes);
+  completion_bytes_peak_ = std::max(completion_bytes_peak_, bytes);
+  return true;
 }
 
 // Returns false if the search cannot close a cycle, or has been left to slices.

@@ -74,7 +74,12 @@ class BatchSearch {
   void fetch_layers(Vertex min_vertex, bool is_last_round);
   bool try_read_layer(Search& search, Direction direction, Array<Row>& rows);
   bool admit_search(const Search& search, bool has_rows);
-  bool is_light(const Search& search) const;
+  size_t get_completion_bytes(const Search& search) const;
+  bool is_light(const Search& search) const {
+    return get_completion_bytes(search) <= limits_.start_bytes_max;
+  }
+  void reserve_completion_bytes(std::span<const Search> searches, unsigned round_count);
+  bool try_grow_reserve(const Search& search);
   void find_meetings(const Search& search);
   void flush_queue();
   void collect_cycles();
@@ -90,6 +95,10 @@ class BatchSearch {
   // The edges of all completed searches, and those among them that ended in a meeting vertex.
   uint64_t edge_count_ = 0;
   uint64_t meeting_edge_count_ = 0;
+
+  // Of SearchLimits::start_bytes_max: the most that a search has taken, and what rounds must leave for one.
+  size_t completion_bytes_peak_ = 0;
+  size_t reserved_bytes_ = 0;
 
   Vertex first_start_ = 0;
   Vertex end_start_ = 0;      // lowered when time is up

@@ -13,7 +13,6 @@ constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 // saves.
 constexpr size_t kBlockUnitsBase = size_t{576} << 10;
 
-constexpr size_t kStartNeighborBytes = 20;  // in the MeetingFinder, if all edges of a search are unblocked
 // Plus one account: a node counts five units, and its account is copied as often on its way into a block.
 constexpr size_t kBlockUnitBytes = 24;
 // A larger start vertex is searched as fast in slices.
@@ -32,9 +31,8 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   search_depth = std::max(request.max_length(), 2U);
 
   // A tenth is left for the answers that this node owes its peers.
-  const size_t start_bytes = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
-  start_neighbor_count_max = start_bytes / kStartNeighborBytes;
-  batch_bytes_max = blocking_bytes * 9 / 10 - start_bytes;
+  start_bytes_max = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
+  batch_bytes_max = blocking_bytes * 9 / 10 - start_bytes_max;
   round_bytes_target = (partition_count + 1) * kRoundBytesPerPartition;
 
   slice_stream_bytes_max = blocking_bytes / 5;

@@ -14,9 +14,10 @@ struct SearchLimits {
   unsigned search_depth;  // the sum of the two sides' depths
 
   // Batches of light start vertices.
-  size_t batch_bytes_max;           // the vertices and rows of all rounds
-  size_t round_bytes_target;        // large enough for efficient messages, and small enough for the caches
-  size_t start_neighbor_count_max;  // a start vertex above it is heavy
+  size_t batch_bytes_max;     // the vertices and rows of all rounds
+  size_t round_bytes_target;  // large enough for efficient messages, and small enough for the caches
+  // To complete one search; a start vertex that needs more is heavy. Batches get what they leave of it.
+  size_t start_bytes_max;
 
   // Slices of heavy start vertices.
   size_t slice_state_bytes_max;   // divided in search/slice_memory.h
