@@ -180,6 +180,17 @@ TEST_F(IngestTest, AppliesFiltersAndReconcilesRows) {
                           testing::HasSubstr("line 12: the time \"1704200000\" is a number")));
 }
 
+TEST_F(IngestTest, RejectsAnAmountWithTwoSigns) {
+  spec.set_min_amount("1");
+  EXPECT_EQ(ingest_text("src,dst,amount\n0,1,+5\n1,2,-5\n").edges, (EdgeSet{{"0", "1"}}));
+  EXPECT_THAT([&] { ingest_text("src,dst,amount\n0,1,+-5\n"); }, throws_bad_input("line 2: the amount"));
+}
+
+TEST_F(IngestTest, NamesTheSupportedYearsForATimeOutsideThem) {
+  spec.set_until("2025-01-01");
+  EXPECT_THAT([&] { ingest_text("src,dst,time\n0,1,9999-12-31\n"); }, throws_bad_input("from 1678 to 2261"));
+}
+
 TEST_F(IngestTest, ComparesNumericTimesExactly) {
   spec.set_time_column("3");
   spec.set_since("1704200000000000001");

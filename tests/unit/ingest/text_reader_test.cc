@@ -86,17 +86,6 @@ TEST_F(TextReaderTest, RejectsACommentWhoseQuoteSpansRows) {
   EXPECT_EQ(outcome.summary.rows().rejected(), 1);
 }
 
-TEST_F(TextReaderTest, RejectsAnAmountWithTwoSigns) {
-  spec.set_min_amount("1");
-  EXPECT_EQ(ingest_text("src,dst,amount\n0,1,+5\n1,2,-5\n").edges, make_edges(1));
-  EXPECT_THAT([&] { ingest_text("src,dst,amount\n0,1,+-5\n"); }, throws_bad_input("line 2: the amount"));
-}
-
-TEST_F(TextReaderTest, NamesTheSupportedYearsForATimeOutsideThem) {
-  spec.set_until("2025-01-01");
-  EXPECT_THAT([&] { ingest_text("src,dst,time\n0,1,9999-12-31\n"); }, throws_bad_input("from 1678 to 2261"));
-}
-
 TEST_F(TextReaderTest, KeepsATransferThatEqualsAHeaderWithoutEndpointNames) {
   spec.set_header(true);
   EXPECT_EQ(ingest_text("0,1\n0,1\n1,0\n").edges, (EdgeSet{{"0", "1"}, {"1", "0"}}));
