@@ -109,3 +109,61 @@ That run showed a second bug. Had only the third member's disk been freed, the p
 was still full, although two healthy members could form a quorum. The safety argument allows any minority of members that
 are behind, so the plan now prefers those whose etcd has failed least often. The model now lets the planner choose either,
 and still finds no violation. `TwoMembersEndAnOutageWithoutAThirdWhoseDiskIsFull` timed out before the change.
+
+Repeated on later sources, with the three commits reverted in a scratch build: the scenario failed 10 of 10 times with `a
+seed reported its intact data as damaged`, and passed 20 of 20 on the unchanged sources. Seed 181 itself passed once on the
+reverted build, so only the scenario guards against this bug.
+
+An earlier batch of five on the reverted build had one run end in the harness instead: ten remounts in a row failed, 0.4 s
+after a start of etcd. The likely cause is etcd's preallocation of 64 MB, which outgrows each measured size. The remount
+is now repeated until it succeeds.
+
+## The planner weakened the tests
+
+The first campaign after 55 commits of speed work (`8ad0550`) failed four scenarios, with no wrong answer. The first guess
+was the recomputation, because two failed with `complete without a recomputation`. Both causes were in the tests:
+
+| Cause | Effect | Change |
+|---|---|---|
+| `bf264e4` gave the test graph 12 to 16 ranges, about one per worker, instead of 43 | One job went from 0 to 16 of 16 ranges between two polls. Scenarios found no half-finished search. Schedules that aim at a fraction of the search kept passing (75 of 75) | The job option `ranges`, and an assertion that every job has 43 |
+| The progress of a job with all ranges finished equalled that of a complete one | A job that stalled at 100% satisfied every wait for completion | Only the phase `done` does |
+
+A larger graph or k would have restored the ranges only until the planner's next calibration, and slowed the oracle.
+
+That campaign was abandoned after seed 74: the harness was edited while it ran, and each case imports it anew, so 40 cases
+sent `ranges` to a program that did not know it. Run a campaign from a copy of the tree that nobody edits.
+
+The same commits made groups of over 16 workers relay their packets, which no case reached. `interrupt_large_groups` does,
+with 19 workers and 18 partitions.
+
+## Found by review, not by the campaign
+
+A model's review of the code found four defects that the campaign's small clusters cannot show. The first three tests fail on the
+sources before the fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| The completion check discarded all answers after 1 s. Its own scans took 0.5 s at 100,000 segments and 2.7 s at 300,000, so a large job could never complete | A round lasts until its pings end. Each repeated scan of all blobs pauses for four times its duration | `CompletesAlthoughPingsTakeSeconds` |
+| An attempt that was planned without a paused node, and ran out of memory after its return, failed the job | Only an attempt that had every node throughout does | `RetriesAnAttemptThatLackedMemoryWhileANodeWasDown` |
+| `under_replicated_blob_count` stayed 0 for up to a second after a loss, although operators wait for 0 before the next disk | An outdated 0 causes a scan at once, and is reported as 1 until then | `CountsAMissingCopyAsSoonAsItIsReported` |
+| etcd visits every remaining key for each page, so the comparison of the members was quadratic: 125 ms a page at 300,000 keys | It pauses for 60 times each read | `PausesBetweenThePagesOfAPass` |
+
+For the same reason a new coordinator now loads larger pages. Reading 150,000 values of 200 bytes took one etcd process:
+
+| Keys per page | CPU seconds, two runs |
+|---|---|
+| 2,048 | 7.3, 7.7 |
+| 8,192 (chosen) | 5.3, 5.3 |
+| 16,384 | Refused: the reply exceeds 4 MiB |
+
+The coordinator reads two members in turn, so by this estimate a failover late in a job of that size takes over ten seconds. Reading
+both at once would halve that; it was not built.
+
+## Design review of storage, metadata and the harness
+
+| Finding | Change |
+|---|---|
+| `LocalStore` also scheduled the scrubber, with its own copy of the interruptible sleep | `Scrubber` |
+| `on_copy_dropped` and `external_credentials` were set only by tests, or never | Removed |
+| A blob ID's prefixes were cut out in seven places | `get_job_prefix`, `get_attempt_prefix` |
+| `clients.py` also recorded requests, and `checker.py` also summarized | `recorder.py`, `summary.py` |

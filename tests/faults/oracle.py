@@ -19,7 +19,7 @@ HUB_DEGREE = 400
 NEIGHBOR_DISTANCE_MAX = 12
 FILE_COUNT = 3
 # The planner sizes the ingest group by input bytes. An unused column gives a small graph several workers.
-MEMO = "x" * 100
+MEMO_BYTES = 100
 
 # Account IDs are plain decimals, so their numeric order is the shortlex order of the canonical rotation.
 Edge = tuple[int, int]
@@ -64,11 +64,11 @@ def generate_edges(seed: int) -> list[Edge]:
     return [(ids[source], ids[target]) for source, target in edges]
 
 
-def write_input(directory: Path, edges: Sequence[Edge]) -> None:
+def write_input(directory: Path, edges: Sequence[Edge], memo_bytes: int = MEMO_BYTES) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     for index in range(FILE_COUNT):
         with (directory / f"part-{index}.csv").open("w", newline="") as file:
-            rows = ((*edge, MEMO) for edge in edges[index::FILE_COUNT])
+            rows = ((*edge, "x" * memo_bytes) for edge in edges[index::FILE_COUNT])
             csv.writer(file, lineterminator="\n").writerows([("source", "target", "memo"), *rows])
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -14,7 +15,7 @@ from tests.faults.disk_scenarios import (
     replace_every_disk,
 )
 from tests.faults.history import PHASES, Event
-from tests.faults.injection import Injection
+from tests.faults.injection import Injection, run_step
 from tests.faults.machine import Machine
 from tests.faults.scenario_steps import (
     HELD_SYNC_MICROSECONDS,
@@ -23,7 +24,7 @@ from tests.faults.scenario_steps import (
     start_slow_search,
     wait_for_status,
 )
-from tests.faults.schedule import Fault
+from tests.faults.schedule import Fault, Step
 from tests.faults.testbed import SEED_COUNT, Setup, Testbed
 
 SEARCH = PHASES.index("search")
@@ -36,6 +37,10 @@ LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
     *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
 )
+# Larger groups relay their packets through a grid; see docs/network.md.
+DIRECT_WORKER_COUNT_MAX = 16
+LARGE_GROUP_OPTIONS = {"thread_count": 4, "memo_bytes": 1000}
+RELAY_FAULT_KINDS = ("kill", "pause", "partial_partition", "connection_reset")
 
 
 @contextlib.contextmanager
@@ -292,6 +297,19 @@ def count_copies_at_commit(testbed: Testbed) -> None:
     set_sync_delay(testbed, 0)
 
 
+def interrupt_large_groups(testbed: Testbed) -> None:
+    """In each phase, a node fails that relays packets between other workers."""
+    generator = random.Random(testbed.setup.seed)
+    for kind in RELAY_FAULT_KINDS:
+        for progress in (0, 1, 2, SEARCH + 0.1):
+            fault = Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32))
+            run_step(testbed, Step(progress, (fault,)))
+            testbed.wait_until_all_up()
+    logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
+    worker_counts = [int(count) for count in re.findall(r"attempt_started .* worker_count=(\d+)", logs)]
+    assert max(worker_counts) > DIRECT_WORKER_COUNT_MAX, worker_counts
+
+
 def inject_no_fault(testbed: Testbed) -> None:
     testbed.submit_job()
 
@@ -323,6 +341,7 @@ SCENARIOS: dict[str, Scenario] = {
             (fill_majority_of_seed_disks, ("join",), 4, 2, {}),
             (destroy_graph_blobs, ("join", "dfs"), 5, 2, {}),
             (corrupt_checkpoints, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
+            (interrupt_large_groups, ("join", "dfs"), 6, DIRECT_WORKER_COUNT_MAX + 2, LARGE_GROUP_OPTIONS),
         ]
     )
     for strategy in strategies

@@ -16,7 +16,7 @@ from tests.faults.disk import flip_bit, get_blob_id
 from tests.faults.history import HistoryWriter
 from tests.faults.machine import PEER_PORT, Machine
 from tests.faults.network import DROP, Network, format_rule, get_host
-from tests.faults.oracle import MAX_LENGTH, generate_edges, write_input
+from tests.faults.oracle import MAX_LENGTH, MEMO_BYTES, generate_edges, write_input
 from tests.faults.recorder import Recorder
 from tests.faults.workload import Workload
 from tests.harness.program import Program, format_options
@@ -41,6 +41,8 @@ class Setup:
     sync_delay_microseconds: int = 100_000
     send_delay_microseconds: int = 500
     scrub_period_seconds: int = SCRUB_PERIOD_SECONDS
+    thread_count: int = 1
+    memo_bytes: int = MEMO_BYTES
 
 
 class Testbed:
@@ -54,7 +56,7 @@ class Testbed:
         self.machines: list[Machine] = []
         self.endpoints: list[str] = []
         edges = generate_edges(setup.seed)
-        write_input(directory / "disks" / "input", edges)
+        write_input(directory / "disks" / "input", edges, setup.memo_bytes)
         program.run("credentials", "create", directory / "credentials")
         self.recorder = Recorder(self.history, directory / "credentials")
         accounts = list(dict.fromkeys(str(source) for source, _ in edges))
@@ -89,7 +91,7 @@ class Testbed:
         options = format_options(
             seeds=",".join(f"{get_host(index)}:{PEER_PORT}" for index in range(SEED_COUNT)),
             credentials=self.directory / "credentials",
-            threads=1,
+            threads=self.setup.thread_count,
             node_memory="512MiB",
             scrub_period=self.setup.scrub_period_seconds,
         )
