@@ -71,7 +71,7 @@ struct ClusterClient::State {
     const std::lock_guard lock(cache_mutex);
     if (table_by_job.size() >= kCachedTableCountMax) table_by_job.erase(table_by_job.begin());
     table_by_job[job] = {
-        std::make_shared<JobComponents>(snapshot.status().job_id(), shards, ComponentTable(blobs, shards)),
+        std::make_shared<JobComponents>(snapshot.status().job_id(), ComponentTable(blobs, shards)),
         cache_version, request_time + kJobNameLeaseSeconds, request_time + kRenewalIntervalSeconds};
     return table_by_job[job].components;
   }

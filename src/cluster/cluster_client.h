@@ -28,7 +28,6 @@ inline constexpr double kJobNameLeaseSeconds = 4;
 // The component table of one job, which never changes.
 struct JobComponents {
   std::string job_id;
-  std::vector<BlobRef> shards;
   ComponentTable table;
 };
 

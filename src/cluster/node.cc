@@ -83,7 +83,6 @@ void Node::stop() { state_->stop(); }
 ClusterClient& Node::get_client() { return state_->client; }
 BlobSource& Node::get_blobs() { return state_->services.blobs; }
 Transport& Node::get_transport() { return state_->services.transport; }
-ComputePool& Node::get_compute_pool() { return *state_->services.compute_pool; }
 MemoryBudget& Node::get_work_memory() { return state_->services.memory; }
 const Credentials& Node::get_credentials() const { return state_->services.credentials; }
 const NodeInfo& Node::get_info() const { return state_->services.info; }

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "base/compute_pool.h"
 #include "cluster/cluster_client.h"
 #include "cluster/memory_plan.h"
 #include "cluster/node/memory_budget.h"
@@ -28,7 +27,6 @@ class Node {
   ClusterClient& get_client();
   BlobSource& get_blobs();
   Transport& get_transport();
-  ComputePool& get_compute_pool();
   MemoryBudget& get_work_memory();
   // With a certificate for the advertised host if the node uses TLS.
   const Credentials& get_credentials() const;

@@ -75,8 +75,8 @@ std::string Handshake::create_greeting() const {
 std::string Handshake::compute_proof(std::string_view role) const {
   Buffer transcript;
   append_value(transcript, identity_.protocol_version);
-  for (const std::string_view field : std::initializer_list<std::string_view>{
-           role, identity_.cluster_id, server_name_, client_greeting_, server_greeting_}) {
+  for (const std::string_view field :
+       std::initializer_list<std::string_view>{role, server_name_, client_greeting_, server_greeting_}) {
     append_varint(transcript, field.size());
     transcript.append(as_bytes(field));
   }
@@ -90,8 +90,7 @@ std::string Handshake::compute_proof(std::string_view role) const {
 
 void Handshake::verify_proof(std::string_view role, std::string_view proof) const {
   if (is_same_secret(proof, compute_proof(role))) return;
-  throw Error(ErrorCode::kUnauthorized,
-              "the peer has another cluster ID or cluster secret, or advertises another address");
+  throw Error(ErrorCode::kUnauthorized, "the peer has another cluster secret, or advertises another address");
 }
 
 }  // namespace roundtrip

@@ -4,9 +4,9 @@
 //   server: magic, version, nonce, proof
 //   client: proof
 //
-// A proof is an HMAC-SHA-256, keyed by the cluster secret, of the role, the protocol version, the cluster ID,
-// the server's name and both greetings. Covering the name stops a local process that has taken a dead node's
-// port from relaying the handshake to a live node.
+// A proof is an HMAC-SHA-256, keyed by the cluster secret, of the role, the protocol version, the server's
+// name and both greetings. Covering the name stops a local process that has taken a dead node's port from
+// relaying the handshake to a live node.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +20,6 @@ namespace roundtrip {
 inline constexpr uint32_t kProtocolVersion = 2;
 
 struct HandshakeIdentity {
-  std::string cluster_id;
   std::string cluster_secret;
   std::string own_address;
   uint32_t protocol_version = kProtocolVersion;

@@ -138,13 +138,6 @@ class HttpClient::Connection {
   bool has_failed_ = false;
 };
 
-std::string HttpResponseHeader::find_header(std::string_view name) const {
-  for (const auto& [header_name, value] : headers) {
-    if (beast::iequals(header_name, name)) return value;
-  }
-  return {};
-}
-
 HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {}
 
 HttpClient::~HttpClient() = default;

@@ -40,9 +40,6 @@ struct HttpClientRequest {
 struct HttpResponseHeader {
   unsigned status = 0;
   HttpHeaders headers;
-
-  // The value of the header `name`, in any letter case, or an empty string.
-  std::string find_header(std::string_view name) const;
 };
 
 // Every method throws kUnavailable on a connection failure, a timeout or a truncated response, and

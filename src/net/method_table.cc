@@ -22,7 +22,6 @@ void MethodTable::record_name(const Method& method) {
 
 void MethodTable::count_sent_frame(const FrameHeader& header) {
   entries_[header.method_id].sent_bytes += header.get_frame_size();
-  ++entries_[header.method_id].sent_message_count;
 }
 
 void MethodTable::count_received_frame(const FrameHeader& header) {
@@ -34,7 +33,7 @@ std::vector<MethodTraffic> MethodTable::get_traffic() const {
   for (const Entry& entry : entries_) {
     const char* name = entry.name.load(std::memory_order_relaxed);
     if (name != nullptr && entry.sent_bytes + entry.received_bytes > 0) {
-      traffic.push_back({name, entry.sent_bytes, entry.received_bytes, entry.sent_message_count});
+      traffic.push_back({name, entry.sent_bytes, entry.received_bytes});
     }
   }
   return traffic;

@@ -30,7 +30,6 @@ class MethodTable {
     RequestHandler handler;
     std::atomic<uint64_t> sent_bytes = 0;
     std::atomic<uint64_t> received_bytes = 0;
-    std::atomic<uint64_t> sent_message_count = 0;
   };
 
   std::array<Entry, kMethodIdLimit> entries_;

@@ -42,7 +42,6 @@ struct Responder::State {
 
   std::shared_ptr<IoThread> thread;
   std::weak_ptr<ServerConnection> connection;
-  std::string peer;
   FrameHeader request;
   std::atomic<bool> is_answered;
 };
@@ -52,8 +51,6 @@ void Responder::send_reply(OutgoingMessage reply) const { state_->send_reply(std
 void Responder::write_reply(OutgoingMessage reply) const { state_->send_reply(std::move(reply), true); }
 
 void Responder::send_error(const Error& error) const { state_->send_error(error); }
-
-const std::string& Responder::get_peer() const { return state_->peer; }
 
 void ServerConnection::start_serving(int descriptor) {
   run_guarded([&] {
@@ -97,7 +94,7 @@ const RequestHandler& ServerConnection::get_handler(uint16_t method_id) const {
 
 Responder ServerConnection::create_responder(const FrameHeader& header) {
   return Responder(std::make_shared<Responder::State>(get_thread().shared_from_this(),
-                                                      share_as<ServerConnection>(), get_peer(), header,
+                                                      share_as<ServerConnection>(), header,
                                                       header.kind != FrameKind::kRequest));
 }
 

@@ -88,7 +88,7 @@ class Transport::Impl {
     listen_port = listener_->get_endpoint().port();
     if (address.port == 0) address.port = listen_port;
     state.listen_ip = listener_->get_endpoint().address();
-    state.identity = {state.options.cluster_id, state.options.cluster_secret, format_address(address)};
+    state.identity = {state.options.cluster_secret, format_address(address)};
     spdlog::debug("transport_started address={} uses_tls={} io_thread_count={}", state.identity.own_address,
                   state.tls_context != nullptr, threads_.size());
     threads_[0]->try_post(

@@ -27,8 +27,7 @@ struct TransportOptions {
   Address listen_address = {"127.0.0.1", 0};
   // The node's identity. Defaults to the listen address, and is required if that is a wildcard.
   std::optional<Address> advertised_address;
-  // A peer is refused unless it proves that it has the same values of both.
-  std::string cluster_id;
+  // A peer is refused unless it proves that it has the same value.
   std::string cluster_secret;
   // Turns on mutual TLS. Without it, only loopback addresses are connected to.
   std::optional<Credentials> tls_credentials;
@@ -63,8 +62,6 @@ class Responder {
   // With TLS, each thread that calls it keeps a buffer of about 512 KiB.
   void write_reply(OutgoingMessage reply) const;
   void send_error(const Error& error) const;
-  // The caller's advertised address.
-  const std::string& get_peer() const;
 
  private:
   std::shared_ptr<State> state_;
@@ -102,7 +99,6 @@ struct MethodTraffic {
   std::string method_name;
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
-  uint64_t sent_message_count = 0;
 };
 
 class Transport {

@@ -10,7 +10,7 @@ namespace {
 void decode_frames(ByteReader input) {
   const uint8_t mode = input.read_value<uint8_t>();
   const size_t fragment_size = input.read_value<uint8_t>() + 1;
-  const HandshakeIdentity identity{"cluster", "secret", "127.0.0.1:1"};
+  const HandshakeIdentity identity{"secret", "127.0.0.1:1"};
   Handshake handshake(identity, "127.0.0.1:2");
   if (mode & 1) handshake.start();
 

@@ -121,7 +121,7 @@ TEST(MetadataService, UsesExternalEndpointsUnderItsOwnKeyPrefix) {
   for (const Address& address : cluster.get_layout().client_addresses) {
     options.external_endpoints.push_back("https://" + format_address(address));
   }
-  Transport transport({.cluster_id = "other", .cluster_secret = "secret"});
+  Transport transport({.cluster_secret = "secret"});
   MetadataService service(options, transport);
   EXPECT_TRUE(service.get_election().wait_until_elected({})->read_prefix("test/").empty());
   EXPECT_TRUE(service.get_member_statuses().empty());

@@ -72,7 +72,6 @@ std::shared_ptr<EtcdClient> SeedCluster::make_client(unsigned member_index) cons
 void SeedCluster::start_node(unsigned node_index) {
   Node& node = nodes_[node_index];
   node.transport = std::make_unique<Transport>(TransportOptions{.listen_address = parse_address(node.address),
-                                                                .cluster_id = "test",
                                                                 .cluster_secret = "secret",
                                                                 .tls_credentials = options_.credentials});
   node.service = std::make_unique<MetadataService>(options_, *node.transport);

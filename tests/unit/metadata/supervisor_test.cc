@@ -344,7 +344,7 @@ TEST(Supervisor, KeepsEveryAcknowledgedWriteUnderARandomSchedule) {
 
 TEST(MetadataService, RejectsBadOptions) {
   const SeedCluster cluster;
-  Transport transport({.cluster_id = "test", .cluster_secret = "secret"});
+  Transport transport({.cluster_secret = "secret"});
   const auto get_error = [&](const std::function<void(MetadataOptions&)>& change_options) -> std::string {
     MetadataOptions options = cluster.get_options();
     change_options(options);

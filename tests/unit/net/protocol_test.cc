@@ -46,11 +46,11 @@ TEST(FrameDecoder, RejectsInvalidHeaders) {
 
 class HandshakeTest : public testing::Test {
  protected:
-  HandshakeIdentity identity{"cluster", "secret", "client:1"};
+  HandshakeIdentity identity{"secret", "client:1"};
 };
 
 TEST_F(HandshakeTest, RefusesEveryMismatch) {
-  const auto connect = [&](const HandshakeIdentity& server_identity, const char* server_name) {
+  const auto run_handshake = [&](const HandshakeIdentity& server_identity, const char* server_name) {
     return catch_error_code([&] {
       Handshake client(identity, "server:2"), server(server_identity, server_name);
       server.accept_message(*client.accept_message(*server.accept_message(client.start())));
@@ -58,11 +58,10 @@ TEST_F(HandshakeTest, RefusesEveryMismatch) {
       EXPECT_EQ(server.get_client_address(), "client:1");
     });
   };
-  EXPECT_EQ(connect({"cluster", "secret"}, "server:2"), std::nullopt);
-  EXPECT_EQ(connect({"other", "secret"}, "server:2"), ErrorCode::kUnauthorized);
-  EXPECT_EQ(connect({"cluster", "other"}, "server:2"), ErrorCode::kUnauthorized);
-  EXPECT_EQ(connect({"cluster", "secret", "", kProtocolVersion + 1}, "server:2"), ErrorCode::kUnauthorized);
-  EXPECT_EQ(connect({"cluster", "secret"}, "server:3"), ErrorCode::kUnauthorized);
+  EXPECT_EQ(run_handshake({"secret"}, "server:2"), std::nullopt);
+  EXPECT_EQ(run_handshake({"other"}, "server:2"), ErrorCode::kUnauthorized);
+  EXPECT_EQ(run_handshake({"secret", "", kProtocolVersion + 1}, "server:2"), ErrorCode::kUnauthorized);
+  EXPECT_EQ(run_handshake({"secret"}, "server:3"), ErrorCode::kUnauthorized);
 }
 
 TEST_F(HandshakeTest, ServerRefusesAReplayedOrReflectedProof) {

@@ -36,7 +36,6 @@ inline std::optional<ErrorCode> get_error_code(const CallResult& result) {
 class TransportTest : public testing::TestWithParam<bool> {
  protected:
   TransportTest() {
-    options.cluster_id = "cluster";
     options.cluster_secret = "secret";
     options.silence_timeout = kLongTimeout;
     if (GetParam()) options.tls_credentials = make_credentials("own");

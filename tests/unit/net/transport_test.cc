@@ -88,7 +88,7 @@ TEST_P(TransportTest, CountsBytesPerMethod) {
   client->call(server->get_address(), kEcho, {"1234", make_bytes(80)});
   server->stop();
   for (const Transport* transport : {client.get(), server.get()}) {
-    EXPECT_THAT(transport->get_traffic(), testing::ElementsAre(testing::FieldsAre("test.echo", 100, 100, 1)));
+    EXPECT_THAT(transport->get_traffic(), testing::ElementsAre(testing::FieldsAre("test.echo", 100, 100)));
   }
 }
 
@@ -122,7 +122,6 @@ TEST_P(TransportTest, OnlyTheFirstLaterAnswerCounts) {
   std::future<Responder> captured = capture_responder();
   std::future<CallResult> result = start_call(kCustom);
   const Responder responder = captured.get();
-  EXPECT_EQ(responder.get_peer(), client->get_address());
   EXPECT_EQ(try_call(kEcho), std::nullopt);
   responder.send_reply({"first"});
   responder.send_error(Error(ErrorCode::kInternal, "second"));
@@ -175,15 +174,12 @@ TEST_P(TransportTest, StreamDeliversInOrder) {
 
 TEST_P(TransportTest, RefusesAnotherCluster) {
   start_nodes();
-  TransportOptions other_id = options, other_secret = options, other_ca = options, other_mode = options;
-  other_id.cluster_id = "other";
+  TransportOptions other_secret = options, other_ca = options, other_mode = options;
   other_secret.cluster_secret = "other";
   other_ca.tls_credentials = make_credentials("other");
   other_mode.tls_credentials = GetParam() ? std::nullopt : other_ca.tls_credentials;
-  for (const TransportOptions& client_options : {other_id, other_secret}) {
-    client = std::make_unique<Transport>(client_options);
-    EXPECT_EQ(try_call(kEcho), ErrorCode::kUnauthorized);
-  }
+  client = std::make_unique<Transport>(other_secret);
+  EXPECT_EQ(try_call(kEcho), ErrorCode::kUnauthorized);
   for (const TransportOptions& client_options : {other_ca, other_mode}) {
     client = std::make_unique<Transport>(client_options);
     EXPECT_NE(try_call(kEcho), std::nullopt);

@@ -27,7 +27,7 @@ struct TestNode {
 
   void start(const BlobStoreOptions& options) {
     local.emplace(LocalStoreOptions{.directory = "/blobs", .reserve_bytes = 0}, disk);
-    TransportOptions transport_options{.cluster_id = "test", .cluster_secret = "secret"};
+    TransportOptions transport_options{.cluster_secret = "secret"};
     if (!address.empty()) transport_options.listen_address = parse_address(address);
     transport.emplace(transport_options);
     address = transport->get_address();

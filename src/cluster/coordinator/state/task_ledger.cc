@@ -60,10 +60,7 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
     add_totals(finished_totals_, range.compute_totals());
   }
   ++commit_count_;
-  for (const uint64_t count : result.totals().count_by_length()) {
-    range.cycle_count += count;
-    cycle_count_ += count;
-  }
+  for (const uint64_t count : result.totals().count_by_length()) cycle_count_ += count;
   segment_bytes_ += result.segment().size();
   count_heavy_starts(result);
 }

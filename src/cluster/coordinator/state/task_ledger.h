@@ -23,7 +23,6 @@ class TaskLedger {
     uint32_t first_rank;
     uint32_t end_rank;
     uint64_t open_task_count = 1;
-    uint64_t cycle_count = 0;
     std::vector<TaskCommit> commits;
 
     bool is_finished() const { return open_task_count == 0; }
