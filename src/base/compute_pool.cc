@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/wake_signal.h"
+#include "base/clock.h"
 
 namespace roundtrip {
 namespace {

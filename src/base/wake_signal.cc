@@ -19,8 +19,4 @@ void WakeSignal::wait_for_notification(std::chrono::duration<double> timeout) {
   is_set_.exchange(0);
 }
 
-double get_monotonic_seconds() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
-
 }  // namespace roundtrip

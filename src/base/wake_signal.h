@@ -19,7 +19,4 @@ class WakeSignal {
   std::atomic<uint32_t> is_set_ = 0;
 };
 
-// Seconds on the monotonic clock.
-double get_monotonic_seconds();
-
 }  // namespace roundtrip

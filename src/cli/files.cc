@@ -36,13 +36,7 @@ std::string read_text_file(const std::filesystem::path& path) {
 
 void write_settings_file(const std::filesystem::path& path, std::string_view format, Json settings) {
   settings.update({{"format", format}, {"version", kSettingsVersion}});
-  FileSystem& file_system = get_posix_file_system();
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  const std::unique_ptr<File> file = file_system.create_file(temporary_path);
-  file->append(as_bytes(format_json(settings, 2)));
-  file->sync();
-  file_system.rename_file(temporary_path, path);
-  file_system.sync_directory(path.parent_path());
+  replace_file(get_posix_file_system(), path, as_bytes(format_json(settings, 2)));
 }
 
 std::optional<Json> read_settings_file(const std::filesystem::path& path, std::string_view format) {

@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/sleep.h"
-#include "base/wake_signal.h"
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
 #include "cluster/node/coordinator_link.h"

@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/job_spec.h"
 #include "cluster/status.pb.h"
 #include "results/component_table.h"
 
@@ -18,12 +19,8 @@ namespace roundtrip {
 class CoordinatorLink;
 class Transport;
 
-inline constexpr std::string_view kLatestJobName = "latest";
 inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
 inline constexpr std::chrono::seconds kStatusWaitMax{30};
-// A node resolves a job name from its cache for this long after it sent the request that confirmed the name.
-// It outlasts an election.
-inline constexpr double kJobNameLeaseSeconds = 4;
 
 // The component table of one job, which never changes.
 struct JobComponents {

@@ -19,4 +19,8 @@ inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", Tr
 // A call that goes to many peers at once may first need a connection to each, so its timeout grows by this.
 inline constexpr double kTimeoutSecondsPerPeer = 0.015;
 
+// A node resolves a job name from its cache for this long after it sent the request that confirmed the name.
+// It outlasts an election.
+inline constexpr double kJobNameLeaseSeconds = 4;
+
 }  // namespace roundtrip

@@ -1,11 +1,9 @@
 #include "cluster/job_spec.h"
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 
 #include "base/error.h"
-#include "cluster/cluster_client.h"
 #include "ingest/input_spec.h"
 #include "results/segment_reader.h"
 
@@ -52,20 +50,6 @@ void validate_job_spec(const JobSpec& spec) {
     throw Error(ErrorCode::kInvalidInput, "--strategy must be dfs or join");
   }
   validate_input_spec(spec.input());
-}
-
-bool is_terminal_state(JobState state) {
-  return state == JOB_COMPLETE || state == JOB_FAILED || state == JOB_CANCELLED;
-}
-
-const char* get_state_name(JobState state) {
-  constexpr std::array kNames = {"queued", "running", "stalled", "complete", "failed", "cancelled"};
-  return JobState_IsValid(state) ? kNames[state] : "unknown";
-}
-
-const char* get_phase_name(JobPhase phase) {
-  constexpr std::array kNames = {"ingest", "scc", "partition", "search", "done"};
-  return JobPhase_IsValid(phase) ? kNames[phase] : "unknown";
 }
 
 }  // namespace roundtrip

@@ -4,6 +4,8 @@
 
 namespace roundtrip {
 
+// Means the newest complete job.
+inline constexpr std::string_view kLatestJobName = "latest";
 inline constexpr size_t kJobNameBytesMax = 128;
 inline constexpr uint32_t kPartitionCountMax = 4096;
 inline constexpr uint32_t kRangeCountMax = 1 << 16;
@@ -11,12 +13,5 @@ inline constexpr uint32_t kRangeCountMax = 1 << 16;
 // Throws kInvalidInput, naming the option. A name has letters, digits, ".", "_" and "-", starts with a letter
 // or a digit, and is not "latest". No field has a default: 1 <= min_length <= max_length <= kCycleLengthMax.
 void validate_job_spec(const JobSpec& spec);
-
-// Complete, failed or cancelled.
-bool is_terminal_state(JobState state);
-
-// The names of the status document, such as "running" and "scc".
-const char* get_state_name(JobState state);
-const char* get_phase_name(JobPhase phase);
 
 }  // namespace roundtrip

@@ -124,4 +124,13 @@ FileSystem& get_posix_file_system() {
   return file_system;
 }
 
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteSpan contents) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  const std::unique_ptr<File> file = file_system.create_file(temporary_path);
+  file->append(contents);
+  file->sync();
+  file_system.rename_file(temporary_path, path);
+  file_system.sync_directory(path.parent_path());
+}
+
 }  // namespace roundtrip

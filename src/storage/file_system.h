@@ -51,4 +51,7 @@ class FileSystem {
 
 FileSystem& get_posix_file_system();
 
+// Creates or replaces `path` atomically and durably, through the temporary file `path`.new.
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteSpan contents);
+
 }  // namespace roundtrip

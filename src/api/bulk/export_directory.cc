@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "base/error.h"
+#include "base/random_id.h"
 #include "base/s3_uri.h"
 #include "results/export.h"
 
@@ -54,9 +53,8 @@ void ExportDirectory::check_claimable(const std::string& location, bool overwrit
 }
 
 ExportDirectory ExportDirectory::claim_directory(std::string location, bool overwrite) {
-  std::random_device random;
   ExportDirectory directory(std::move(location),
-                            fmt::format("{}{:08x}{:08x}", kMarkerPrefix, random(), random()));
+                            fmt::format("{}{:016x}", kMarkerPrefix, generate_random_id()));
   check_claimable(directory.location_, overwrite);
   if (overwrite) {
     remove_export_file(directory.locate_file(kSuccessName));

@@ -10,6 +10,7 @@
 #include "api/protocol/api_error.h"
 #include "api/protocol/result_selection.h"
 #include "base/scope_exit.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

@@ -2,10 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <numeric>
-
 #include "api/protocol/status_json.h"
 #include "base/error.h"
+#include "cluster/job_status.h"
 #include "results/segment_reader.h"
 
 namespace roundtrip {
@@ -84,10 +83,6 @@ std::vector<RangeSegment> list_component_inputs(const ResultSnapshot& snapshot) 
   std::vector<RangeSegment> inputs;
   for (const BlobRef& shard : snapshot.component_table()) *inputs.emplace_back().mutable_blob() = shard;
   return inputs;
-}
-
-uint64_t count_cycles(const CycleTotals& totals) {
-  return std::reduce(totals.count_by_length().begin(), totals.count_by_length().end());
 }
 
 }  // namespace roundtrip

@@ -38,6 +38,4 @@ Json describe_coverage(const ResultSelection& selection);
 // The shards of the component table, as inputs of parts.
 std::vector<RangeSegment> list_component_inputs(const ResultSnapshot& snapshot);
 
-uint64_t count_cycles(const CycleTotals& totals);
-
 }  // namespace roundtrip

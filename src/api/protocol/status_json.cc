@@ -7,7 +7,7 @@
 #include "api/protocol/api_error.h"
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/result_selection.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

@@ -10,6 +10,7 @@
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
+#include "cluster/job_spec.h"
 
 namespace roundtrip::routes {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "api/protocol/result_selection.h"
 #include "api/protocol/status_json.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

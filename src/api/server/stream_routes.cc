@@ -3,6 +3,7 @@
 #include "api/protocol/api_error.h"
 #include "api/protocol/coverage_headers.h"
 #include "api/server/routes.h"
+#include "cluster/job_status.h"
 #include "results/block_stream.h"
 #include "results/text_output.h"
 

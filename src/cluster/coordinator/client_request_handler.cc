@@ -1,9 +1,9 @@
 #include "cluster/coordinator/client_request_handler.h"
 
 #include <algorithm>
-#include "cluster/cluster_client.h"
 #include "cluster/coordinator/job_report.h"
 #include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

@@ -1,10 +1,10 @@
 #include "cluster/node/command_handler.h"
 
 #include "base/bytes.h"
+#include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/event_queue.h"
 #include "cluster/control_methods.h"
-#include "cluster/node/caught_error.h"
 #include "ingest/listing.h"
 
 namespace roundtrip {

@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/catch_error.h"
+#include "base/clock.h"
+#include "base/random_id.h"
 #include "base/scope_exit.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
 #include "cluster/coordinator/coordinator.h"
-#include "cluster/node/caught_error.h"
-#include "cluster/node/process.h"
 #include "cluster/node/transaction_writer.h"
 
 namespace roundtrip {
@@ -29,7 +30,7 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
   int64_t get_unix_time_ms() const override {
     return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   }
-  uint64_t generate_random_id() override { return generate_random_bits(); }
+  uint64_t generate_random_id() override { return roundtrip::generate_random_id(); }
 
   void send_command(const std::string& node, const NodeCommand& command, double timeout_seconds,
                     CommandCallback on_reply) override {

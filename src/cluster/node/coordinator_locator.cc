@@ -1,7 +1,8 @@
 #include "cluster/node/coordinator_locator.h"
 
+#include "base/catch_error.h"
+#include "base/clock.h"
 #include "cluster/control_methods.h"
-#include "cluster/node/caught_error.h"
 
 namespace roundtrip {
 namespace {

@@ -4,10 +4,11 @@
 
 #include <algorithm>
 
+#include "base/catch_error.h"
+#include "base/clock.h"
 #include "base/event_queue.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
-#include "cluster/node/caught_error.h"
 
 namespace roundtrip {
 namespace {

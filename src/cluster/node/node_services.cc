@@ -5,7 +5,8 @@
 
 #include <algorithm>
 
-#include "base/wake_signal.h"
+#include "base/clock.h"
+#include "base/random_id.h"
 #include "cluster/memory_plan.h"
 #include "cluster/node/advertised_address.h"
 #include "cluster/node/process.h"
@@ -36,7 +37,7 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
   NodeInfo info;
   info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0);
   info.set_address(format_address(address));
-  info.set_incarnation(generate_random_bits());
+  info.set_incarnation(generate_random_id());
   info.set_api_endpoint(
       fmt::format("{}://{}", options.api_scheme, format_address({address.host, options.api_port})));
   info.set_pid(getpid());

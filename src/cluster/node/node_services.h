@@ -1,7 +1,7 @@
 // The parts of a node that its heartbeats report on and that the coordinator's commands act on.
 #pragma once
 
-#include "base/wake_signal.h"
+#include "base/clock.h"
 #include "cluster/node/coordinator_link.h"
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"

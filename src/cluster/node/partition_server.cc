@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/clock.h"
 #include "cluster/control_methods.h"
 #include "cluster/node/process.h"
 #include "cluster/node/query_fan_out.h"

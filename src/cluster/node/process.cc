@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ctime>
 #include <fstream>
-#include <random>
 
 #include "cluster/memory_plan.h"
 
@@ -55,11 +54,6 @@ void measure_process(NodeLoad& load) {
     if (line.starts_with("VmHWM:")) load.set_peak_resident_bytes(parse_bytes());
     if (line.starts_with("VmRSS:")) return load.set_resident_bytes(parse_bytes());
   }
-}
-
-uint64_t generate_random_bits() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
 }  // namespace roundtrip

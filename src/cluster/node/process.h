@@ -18,6 +18,4 @@ void measure_process(NodeLoad& load);
 
 double measure_thread_cpu_seconds();
 
-uint64_t generate_random_bits();
-
 }  // namespace roundtrip

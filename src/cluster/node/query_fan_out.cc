@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "base/compute_pool.h"
 #include "cluster/control_methods.h"
 

@@ -68,13 +68,7 @@ void TermGuard::save_term() {
   Buffer bytes;
   append_value(bytes, stored);
   try {
-    FileSystem& file_system = get_posix_file_system();
-    const std::filesystem::path temporary_path = path_.string() + ".new";
-    const std::unique_ptr<File> file = file_system.create_file(temporary_path);
-    file->append(bytes);
-    file->sync();
-    file_system.rename_file(temporary_path, path_);
-    file_system.sync_directory(path_.parent_path());
+    replace_file(get_posix_file_system(), path_, bytes);
   } catch (const Error& error) {
     spdlog::warn("term_not_saved epoch={} error=\"{}\"", term.epoch(), error.what());
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "base/crash_point.h"
 #include "base/error.h"
 

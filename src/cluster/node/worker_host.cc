@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/scope_exit.h"
 #include "cluster/memory_plan.h"
-#include "cluster/node/caught_error.h"
 #include "cluster/node/process.h"
 #include "ingest/ingest.h"
 #include "partition/partition.h"

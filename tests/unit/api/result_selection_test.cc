@@ -4,6 +4,7 @@
 
 #include "api/protocol/coverage_headers.h"
 #include "base/error.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

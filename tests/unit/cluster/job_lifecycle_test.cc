@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/cluster_client.h"
+#include "cluster/control_methods.h"
 #include "unit/cluster/job_client.h"
 #include "unit/support/error_code.h"
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/coordinator/planning/placement.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 #include "net/message.h"
 
 namespace roundtrip {

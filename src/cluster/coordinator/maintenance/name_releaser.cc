@@ -1,8 +1,7 @@
 #include "cluster/coordinator/maintenance/name_releaser.h"
 
 #include <limits>
-
-#include "cluster/cluster_client.h"
+#include "cluster/control_methods.h"
 
 namespace roundtrip {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_client.h"
 #include "cluster/coordinator/state/stored_record.h"
 #include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

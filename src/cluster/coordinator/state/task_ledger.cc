@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "cluster/job_status.h"
 #include "results/segment_reader.h"
 
 namespace roundtrip {
@@ -60,7 +61,7 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
     add_totals(finished_totals_, range.compute_totals());
   }
   ++commit_count_;
-  for (const uint64_t count : result.totals().count_by_length()) cycle_count_ += count;
+  cycle_count_ += count_cycles(result.totals());
   segment_bytes_ += result.segment().size();
   count_heavy_starts(result);
 }

@@ -9,7 +9,7 @@
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/phase_runner.h"
 #include "cluster/coordinator/steps/search_scheduler.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

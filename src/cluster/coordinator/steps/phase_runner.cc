@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/coordinator/steps/phase_plans.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

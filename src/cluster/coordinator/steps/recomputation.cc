@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/steps/phase_plans.h"
-#include "cluster/job_spec.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {

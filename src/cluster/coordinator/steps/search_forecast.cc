@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "cluster/coordinator/planning/planner.h"
+#include "cluster/job_status.h"
 #include "cluster/memory_plan.h"
 #include "search/slice.h"
 
@@ -86,8 +87,7 @@ void SearchForecaster::record_result(TaskId task_id, const WorkerResult& result,
   range.is_measured |= search.children().empty() || fraction > kRoundingError * task_fraction;
   range.open_fraction -= fraction;
   range.measured_fraction += fraction;
-  for (const uint64_t count : search.totals().count_by_length())
-    range.cycle_count += static_cast<double>(count);
+  range.cycle_count += static_cast<double>(count_cycles(search.totals()));
   range.segment_bytes += static_cast<double>(search.segment().size());
   range.cpu_seconds += result.cpu_seconds();
   total_cpu_seconds_ += result.cpu_seconds();
