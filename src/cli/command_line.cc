@@ -16,24 +16,6 @@ constexpr const char* kFooter =
     "Exit codes: 0 success, 1 failure, 2 bad usage or input, 3 partial result, 4 unknown job or account, "
     "5 cluster or data unreachable.";
 
-void add_common_options(CLI::App& app, Invocation& invocation) {
-  const auto group = [](CLI::Option* option) { return option->group("Common options"); };
-  ConnectionOptions& connection = invocation.connection;
-  group(
-      app.add_option("--data-dir", connection.data_directory, "Directory of a local cluster, or of one node"))
-      ->type_name("DIR");
-  group(app.add_option("--endpoint", connection.endpoints,
-                       "Node to ask; several, separated by commas, fail over"))
-      ->type_name("URL")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  group(app.add_option("--credentials", connection.credentials_directory,
-                       "Directory from `credentials create`"))
-      ->type_name("DIR");
-  group(app.add_option("--token-file", connection.token_path, "File with the API token"))->type_name("FILE");
-  group(app.add_flag("--json", invocation.json, "Print one JSON document on stdout"));
-}
-
 void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("roundtrip"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
@@ -47,19 +29,6 @@ int report_error(const ApiError& error, bool json) {
 }
 
 }  // namespace
-
-CLI::App& add_subcommand(CLI::App& parent, Invocation& invocation, const std::string& name,
-                         const std::string& description) {
-  CLI::App& app = *parent.add_subcommand(name, description);
-  add_common_options(app, invocation);
-  return app;
-}
-
-void add_job_argument(CLI::App& app, std::string& job) {
-  app.add_option("JOB", job, "The job's name, or `latest` for the newest complete job")
-      ->required()
-      ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; });
-}
 
 int run_command_line(int argument_count, const char* const* arguments) {
   configure_logging();

@@ -1,8 +1,5 @@
 #include "cluster/cluster_client.h"
 
-#include <map>
-#include <mutex>
-
 #include "base/clock.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
@@ -15,8 +12,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
-constexpr double kRenewalIntervalSeconds = 0.5;
-constexpr size_t kCachedTableCountMax = 64;
 
 ClientRequest make_request(ClientAction action, const std::string& job_name = {}) {
   ClientRequest request;
@@ -28,13 +23,6 @@ ClientRequest make_request(ClientAction action, const std::string& job_name = {}
 }  // namespace
 
 struct ClusterClient::State {
-  struct CachedTable {
-    std::shared_ptr<const JobComponents> components;
-    uint64_t cache_version = 0;
-    double lease_end_time = 0;
-    double renewal_time = 0;
-  };
-
   // Every action is idempotent, so a call with an unknown outcome is repeated.
   ClientReply call_coordinator(ClientRequest request, std::chrono::milliseconds wait = {}) {
     const Clock::time_point wait_end = Clock::now() + wait;
@@ -68,36 +56,28 @@ struct ClusterClient::State {
     const ResultSnapshot snapshot = call_coordinator(make_request(ACTION_GET_COMPONENTS, job)).results();
     const std::vector<BlobRef> shards(snapshot.component_table().begin(), snapshot.component_table().end());
     if (shards.empty()) return nullptr;
-    const std::lock_guard lock(cache_mutex);
-    if (table_by_job.size() >= kCachedTableCountMax) table_by_job.erase(table_by_job.begin());
-    table_by_job[job] = {
-        std::make_shared<JobComponents>(snapshot.status().job_id(), ComponentTable(blobs, shards)),
-        cache_version, request_time + kJobNameLeaseSeconds, request_time + kRenewalIntervalSeconds};
-    return table_by_job[job].components;
+    const auto components =
+        std::make_shared<const JobComponents>(snapshot.status().job_id(), ComponentTable(blobs, shards));
+    cache.store_components(job, components, cache_version, request_time);
+    return components;
   }
 
   // Does not wait. After a failure the lease just ends, and the next lookup asks the coordinator itself.
   void start_renewal(const std::string& job) {
     const std::optional<CoordinatorLink::Route> route = link.find_route();
     if (!route) return;
-    const double lease_end_time = get_monotonic_seconds() + kJobNameLeaseSeconds;
+    const double request_time = get_monotonic_seconds();
     start_rpc(transport, route->address, kClientRequestMethod, make_request(ACTION_RESOLVE_NAME, job),
               {kCoordinatorCallTimeout, route->stop_token},
-              [this, job, lease_end_time](const std::optional<Error>& error, const ClientReply& reply) {
-                const std::lock_guard lock(cache_mutex);
-                const auto entry = table_by_job.find(job);
-                if (error || entry == table_by_job.end()) return;
-                CachedTable& cached = entry->second;
-                if (cached.components->job_id != reply.status().job_id()) return;
-                cached.lease_end_time = std::max(cached.lease_end_time, lease_end_time);
+              [this, job, request_time](const std::optional<Error>& error, const ClientReply& reply) {
+                if (!error) cache.renew_lease(job, reply.status().job_id(), request_time);
               });
   }
 
   Transport& transport;
   CoordinatorLink& link;
   BlobSource& blobs;
-  std::mutex cache_mutex;
-  std::map<std::string, CachedTable> table_by_job;
+  ComponentCache cache;
 };
 
 ClusterClient::ClusterClient(Transport& transport, CoordinatorLink& link, BlobSource& blobs)
@@ -154,19 +134,8 @@ ResultSnapshot ClusterClient::get_results(const std::string& job) {
 
 std::shared_ptr<const JobComponents> ClusterClient::find_components(const std::string& job,
                                                                     const JobComponents* stale) {
-  std::shared_ptr<const JobComponents> components;
-  bool is_renewal_due = false;
-  {
-    const std::lock_guard lock(state_->cache_mutex);
-    const double now = get_monotonic_seconds();
-    const auto entry = state_->table_by_job.find(job);
-    if (entry != state_->table_by_job.end() && now < entry->second.lease_end_time &&
-        entry->second.cache_version == state_->link.get_job_cache_version()) {
-      components = entry->second.components;
-      is_renewal_due = now >= entry->second.renewal_time;
-      if (is_renewal_due) entry->second.renewal_time = now + kRenewalIntervalSeconds;
-    }
-  }
+  const auto [components, is_renewal_due] =
+      state_->cache.find_components(job, state_->link.get_job_cache_version(), get_monotonic_seconds());
   if (!components || components.get() == stale) return state_->fetch_components(job);
   if (is_renewal_due) state_->start_renewal(job);
   return components;

@@ -10,9 +10,9 @@
 #include <memory>
 #include <string>
 
+#include "cluster/component_cache.h"
 #include "cluster/job_spec.h"
 #include "cluster/status.pb.h"
-#include "results/component_table.h"
 
 namespace roundtrip {
 
@@ -21,12 +21,6 @@ class Transport;
 
 inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
 inline constexpr std::chrono::seconds kStatusWaitMax{30};
-
-// The component table of one job, which never changes.
-struct JobComponents {
-  std::string job_id;
-  ComponentTable table;
-};
 
 class ClusterClient {
  public:

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "metadata/etcd_store.h"
 #include "metadata/member_supervisor.h"
+#include "net/tls_context.h"
 #include "net/transport.h"
 
 namespace roundtrip {

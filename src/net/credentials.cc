@@ -1,31 +1,24 @@
 #include "net/credentials.h"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
-#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 #include <unistd.h>
 
 #include <array>
 #include <fstream>
-#include <functional>
 #include <set>
 
 #include "base/error.h"
 #include "net/address.h"
-#include "net/openssl.h"
+#include "net/credential_file.h"
 
 namespace roundtrip {
 namespace {
 
 namespace fs = std::filesystem;
-
-using Bio = OpensslPointer<BIO, BIO_free>;
-using Key = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = OpensslPointer<X509, X509_free>;
 
 constexpr std::string_view kCaKeyFileName = "ca-key.pem";
 constexpr std::string_view kCertificateFileName = "node.pem";
@@ -38,79 +31,14 @@ constexpr size_t kTokenLengthMin = 16;
 constexpr const char* kNotBefore = "19700101000000Z";
 constexpr const char* kNotAfter = "99991231235959Z";
 
-void check_openssl(bool is_successful, std::string_view action) {
-  if (!is_successful) throw Error(ErrorCode::kInvalidInput, "cannot {}: {}", action, take_openssl_error());
-}
-
-[[noreturn]] void throw_file_error(std::string_view action, const fs::path& path, int error_number) {
-  throw Error(error_number == ENOSPC ? ErrorCode::kDiskFull : ErrorCode::kInvalidInput, "cannot {} {}: {}",
-              action, path.string(), std::system_category().message(error_number));
-}
-
-// Opens `path` with `flags`, writes `content` and syncs.
-void write_and_sync(const fs::path& path, int flags, std::string_view content) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
-  if (descriptor < 0) throw_file_error("open", path, errno);
-  errno = ENOSPC;  // the cause of a short write
-  const bool is_written =
-      (content.empty() || write(descriptor, content.data(), content.size()) == std::ssize(content)) &&
-      fsync(descriptor) == 0;
-  const int error_number = errno;
-  close(descriptor);
-  if (!is_written) throw_file_error("write", path, error_number);
-}
-
-void write_private_file(const fs::path& path, std::string_view content) {
-  write_and_sync(path, O_WRONLY | O_CREAT | O_TRUNC, content);
-}
-
-void sync_directory(const fs::path& path) { write_and_sync(path, O_RDONLY | O_DIRECTORY, {}); }
-
-void write_pem_file(const fs::path& path, const std::function<int(BIO*)>& encode) {
-  const Bio memory(BIO_new(BIO_s_mem()));
-  check_openssl(memory != nullptr && encode(memory.get()) == 1, "encode " + path.string());
-  char* text = nullptr;
-  const size_t size = BIO_get_mem_data(memory.get(), &text);
-  write_private_file(path, {text, size});
-}
-
-void write_key(const fs::path& path, const Key& key) {
-  write_pem_file(path, [&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-}
-
-void write_certificate(const fs::path& path, const Certificate& certificate) {
-  write_pem_file(path, [&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
-}
-
-template <class Pointer, auto decode>
-Pointer read_pem_file(const fs::path& path) {
-  const Bio file(BIO_new_file(path.c_str(), "re"));
-  if (file == nullptr) {
-    const int error_number = errno;
-    ERR_clear_error();
-    throw_file_error("read", path, error_number);
-  }
-  // The empty passphrase stops OpenSSL from prompting for one.
-  Pointer object(decode(file.get(), nullptr, nullptr, const_cast<char*>("")));
-  check_openssl(object != nullptr, "decode " + path.string());
-  return object;
-}
-
-Key read_key(const fs::path& path) { return read_pem_file<Key, PEM_read_bio_PrivateKey>(path); }
-Certificate read_certificate(const fs::path& path) {
-  return read_pem_file<Certificate, PEM_read_bio_X509>(path);
-}
-
 std::string generate_token() {
   std::array<uint8_t, kTokenRandomBytes> bytes;
   check_openssl(RAND_bytes(bytes.data(), bytes.size()) == 1, "generate a token");
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
-Key generate_key() {
-  Key key(EVP_EC_gen("P-256"));
+PrivateKey generate_key() {
+  PrivateKey key(EVP_EC_gen("P-256"));
   check_openssl(key != nullptr, "generate a key");
   return key;
 }
@@ -118,8 +46,8 @@ Key generate_key() {
 using Extensions = std::initializer_list<std::pair<int, std::string>>;
 
 // Without an `issuer`, the certificate is self-signed.
-Certificate create_certificate(const std::string& common_name, const Key& key, X509* issuer,
-                               const Key& issuer_key, Extensions extensions) {
+Certificate create_certificate(const std::string& common_name, const PrivateKey& key, X509* issuer,
+                               const PrivateKey& issuer_key, Extensions extensions) {
   Certificate certificate(X509_new());
   X509* subject = certificate.get();
   uint64_t serial_number = 0;
@@ -148,7 +76,7 @@ Certificate create_certificate(const std::string& common_name, const Key& key, X
   return certificate;
 }
 
-Certificate create_node_certificate(const Key& key, const Certificate& ca, const Key& ca_key,
+Certificate create_node_certificate(const PrivateKey& key, const Certificate& ca, const PrivateKey& ca_key,
                                     std::span<const std::string> hosts) {
   std::set<std::string> names = {"DNS:localhost", "IP:127.0.0.1", "IP:::1"};
   for (const std::string& host : hosts) {
@@ -184,13 +112,13 @@ bool has_equivalent_certificate(const fs::path& path, const Certificate& expecte
 }
 
 void write_credential_files(const fs::path& directory) {
-  const Key ca_key = generate_key();
+  const PrivateKey ca_key = generate_key();
   const Certificate ca =
       create_certificate("roundtrip CA " + generate_token().substr(0, 8), ca_key, nullptr, ca_key,
                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                           {NID_key_usage, "critical,keyCertSign"},
                           {NID_subject_key_identifier, "hash"}});
-  const Key node_key = generate_key();
+  const PrivateKey node_key = generate_key();
   write_key(directory / kCaKeyFileName, ca_key);
   write_certificate(directory / kCaCertificateFileName, ca);
   write_key(directory / kKeyFileName, node_key);
@@ -200,28 +128,6 @@ void write_credential_files(const fs::path& directory) {
     write_private_file(directory / name, generate_token() + "\n");
   }
   sync_directory(directory);
-}
-
-TlsContext create_tls_context() {
-  TlsContext context(SSL_CTX_new(TLS_method()));
-  // etcd 3.4 may be built without TLS 1.3. Peer connections raise the minimum.
-  check_openssl(
-      context != nullptr && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) &&
-          SSL_CTX_set_cipher_list(context.get(),
-                                  "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-ECDSA-AES256-GCM-SHA384") &&
-          SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") &&
-          SSL_CTX_set_num_tickets(context.get(), 0),
-      "create a TLS context");
-  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
-  return context;
-}
-
-void require_peer_certificate(const TlsContext& context, const fs::path& ca_certificate_path) {
-  check_openssl(
-      X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), read_certificate(ca_certificate_path).get()),
-      "trust " + ca_certificate_path.string());
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
 }
 
 }  // namespace
@@ -296,29 +202,6 @@ Credentials issue_host_certificate(Credentials credentials, std::span<const std:
   write_certificate(staging, certificate);
   if (rename(staging.c_str(), output_path.c_str()) != 0) throw_file_error("replace", output_path, errno);
   return credentials;
-}
-
-void TlsContextDeleter::operator()(ssl_ctx_st* context) const { SSL_CTX_free(context); }
-
-TlsContext create_mutual_tls_context(const Credentials& credentials) {
-  TlsContext context = create_server_tls_context(credentials);
-  require_peer_certificate(context, credentials.ca_certificate_path);
-  return context;
-}
-
-TlsContext create_server_tls_context(const Credentials& credentials) {
-  TlsContext context = create_tls_context();
-  check_openssl(
-      SSL_CTX_use_certificate(context.get(), read_certificate(credentials.certificate_path).get()) &&
-          SSL_CTX_use_PrivateKey(context.get(), read_key(credentials.key_path).get()),
-      fmt::format("use {} with {}", credentials.certificate_path.string(), credentials.key_path.string()));
-  return context;
-}
-
-TlsContext create_client_tls_context(const fs::path& ca_certificate_path) {
-  TlsContext context = create_tls_context();
-  require_peer_certificate(context, ca_certificate_path);
-  return context;
 }
 
 }  // namespace roundtrip

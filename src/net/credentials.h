@@ -10,12 +10,9 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
-
-struct ssl_ctx_st;
 
 namespace roundtrip {
 
@@ -48,19 +45,5 @@ bool is_same_secret(std::string_view left, std::string_view right);
 // start. An equivalent certificate at `output_path` is kept, and nothing is written.
 Credentials issue_host_certificate(Credentials credentials, std::span<const std::string> hosts,
                                    const std::filesystem::path& output_path);
-
-struct TlsContextDeleter {
-  void operator()(ssl_ctx_st* context) const;
-};
-// An OpenSSL SSL_CTX. `boost::asio::ssl::context(pointer.release())` adopts it.
-using TlsContext = std::unique_ptr<ssl_ctx_st, TlsContextDeleter>;
-
-// These trust the cluster's CA alone and check no host name. They throw kInvalidInput.
-// For either end of a peer or etcd connection: presents the certificate and requires one from the other end.
-TlsContext create_mutual_tls_context(const Credentials& credentials);
-// For the HTTPS API: presents the certificate and requests none.
-TlsContext create_server_tls_context(const Credentials& credentials);
-// For API clients: verifies the server and presents no certificate.
-TlsContext create_client_tls_context(const std::filesystem::path& ca_certificate_path);
 
 }  // namespace roundtrip

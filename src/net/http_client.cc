@@ -1,11 +1,11 @@
 #include "net/http_client.h"
 
 #include <poll.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+
 #include <limits>
 #include <optional>
 

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <array>
-#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+
+#include <array>
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -15,6 +16,7 @@
 
 #include "net/handshake.h"
 #include "net/method_table.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 

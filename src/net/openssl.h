@@ -6,6 +6,8 @@
 #include <memory>
 #include <string>
 
+#include "base/error.h"
+
 namespace roundtrip {
 
 template <auto free_object>
@@ -24,6 +26,11 @@ inline std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   return reason != nullptr ? reason : "unknown OpenSSL error";
+}
+
+// Throws kInvalidInput, naming `action`.
+inline void check_openssl(bool is_successful, std::string_view action) {
+  if (!is_successful) throw Error(ErrorCode::kInvalidInput, "cannot {}: {}", action, take_openssl_error());
 }
 
 }  // namespace roundtrip

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "net/openssl.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 namespace {

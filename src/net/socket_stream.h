@@ -7,8 +7,8 @@
 #include <memory>
 #include <span>
 
-#include "net/credentials.h"
 #include "net/frame.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 

@@ -8,6 +8,7 @@
 #include "base/compute_pool.h"
 #include "net/client_connection.h"
 #include "net/listener.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "api/protocol/api_error.h"
 #include "api/server/routes.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 namespace {

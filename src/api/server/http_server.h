@@ -15,7 +15,7 @@
 #include "api/protocol/limits.h"
 #include "api/protocol/url.h"
 #include "net/address.h"
-#include "net/credentials.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/termination.h"
+#include "net/tls_context.h"
 
 namespace roundtrip {
 namespace {

@@ -1,4 +1,4 @@
-// Reads of a job's results that take more than one request.
+// Reads a job's stored results through the API, for decoding in this process.
 #pragma once
 
 #include <mutex>
@@ -27,16 +27,5 @@ class ApiBlobSource : public BlobSource {
   std::mutex mutex_;
   std::vector<ApiClient> idle_clients_;
 };
-
-struct ExportOptions {
-  std::string directory;
-  std::string format = "parquet";
-  bool overwrite = false;
-  bool reachable_only = false;
-};
-
-// Lets the nodes write the files if they see the same directory as this process, and otherwise downloads the
-// results and writes them here. Returns the manifest.
-Json export_job(ApiClient& client, const std::string& job, const ExportOptions& options);
 
 }  // namespace roundtrip

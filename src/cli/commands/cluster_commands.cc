@@ -3,13 +3,12 @@
 
 #include "cli/commands/command.h"
 #include "cli/files.h"
+#include "cli/local/cluster_status.h"
 #include "cli/output.h"
-#include "cluster/node_options.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr unsigned kThreadCountMax = 1024;
 constexpr std::chrono::milliseconds kDecommissionPollInterval{500};
 
 std::string require_data_directory(const Invocation& invocation) {
@@ -107,43 +106,7 @@ struct CreateCredentialsCommand {
   }
 };
 
-CLI::Option* add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes, uint64_t bytes_min,
-                             const std::string& description) {
-  const auto check_minimum = [bytes_min](const std::string& text) {
-    return std::stoull(text) >= bytes_min
-               ? ""
-               : fmt::format("{} bytes is below the minimum of {}", text, format_size(bytes_min));
-  };
-  return app.add_option(name, bytes, description)
-      ->transform(CLI::AsSizeValue(true))
-      ->check(check_minimum)
-      ->option_text("SIZE");
-}
-
 }  // namespace
-
-void add_resource_options(CLI::App& app, NodeResources& resources) {
-  app.add_option("--threads", resources.thread_count,
-                 "Computing threads per node; by default, its share of the cores")
-      ->check(CLI::Range(1U, kThreadCountMax))
-      ->option_text("T");
-  add_size_option(app, "--node-memory", resources.memory_bytes, kNodeMemoryBytesMin,
-                  "Peak resident memory per node, such as 512MiB; by default, its share of half the memory");
-  add_size_option(app, "--node-disk", resources.disk_bytes, 1,
-                  "Stored bytes per node; by default, the free space");
-  app.add_option("--etcd", resources.etcd_path,
-                 "The etcd program; by default, the bundled one or that on PATH")
-      ->check(CLI::ExistingFile)
-      ->transform(make_absolute_location)
-      ->option_text("FILE");
-}
-
-void add_launch_options(CLI::App& app, LaunchOptions& options) {
-  app.add_option("--nodes", options.node_count, "Node processes; 4 by default")
-      ->check(CLI::Range(1U, kLocalNodeCountMax))
-      ->option_text("N");
-  add_resource_options(app, options.resources);
-}
 
 void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& cluster = add_subcommand(app, invocation, "cluster", "Start, inspect, shrink or stop a cluster");

@@ -2,11 +2,12 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+
 #include <functional>
 #include <memory>
 
 #include "cli/client/connection.h"
-#include "cli/client/result_download.h"
+#include "cli/client/result_export.h"
 #include "cli/exit_code.h"
 #include "cli/local/local_cluster.h"
 
@@ -19,6 +20,7 @@ struct Invocation {
   std::function<ExitCode()> run;
 };
 
+void add_common_options(CLI::App& app, Invocation& invocation);
 // A command with the common options.
 CLI::App& add_subcommand(CLI::App& parent, Invocation& invocation, const std::string& name,
                          const std::string& description);

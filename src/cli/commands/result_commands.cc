@@ -3,6 +3,7 @@
 
 #include "api/protocol/coverage_headers.h"
 #include "api/protocol/status_json.h"
+#include "cli/client/result_download.h"
 #include "cli/commands/command.h"
 #include "cli/commands/job_report.h"
 #include "cli/commands/json_stream.h"
@@ -205,13 +206,6 @@ struct VerifyCommand {
 };
 
 }  // namespace
-
-void add_export_options(CLI::App& app, ExportOptions& options) {
-  app.add_option("--format", options.format, "Of the exported files; parquet by default")
-      ->check(CLI::IsMember({"parquet", "csv"}))
-      ->option_text("parquet|csv");
-  app.add_flag("--overwrite", options.overwrite, "Replace an earlier export in the directory");
-}
 
 void add_result_commands(CLI::App& app, Invocation& invocation) {
   add_command<CyclesCommand>(app, invocation, "cycles", "Stream the cycles: length,account_1,...,account_K");

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "api/bulk/export_directory.h"
-#include "cli/client/result_download.h"
 #include "cli/commands/command.h"
 #include "cli/commands/job_options.h"
 #include "cli/commands/job_report.h"

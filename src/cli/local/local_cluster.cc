@@ -10,6 +10,7 @@
 #include "base/core_binding.h"
 #include "cli/client/connection.h"
 #include "cli/files.h"
+#include "cli/local/cluster_status.h"
 #include "cli/local/node_process.h"
 #include "cli/local/port_reservation.h"
 #include "cli/machine.h"
@@ -28,7 +29,6 @@ constexpr uint64_t kDefaultMemoryBytesMin = uint64_t{256} << 20;
 constexpr std::chrono::seconds kReadyTimeout{90};
 constexpr std::chrono::milliseconds kReadyPollInterval{20};
 constexpr std::chrono::seconds kMembershipPollInterval{2};
-constexpr std::chrono::seconds kMembershipTimeout{5};
 // A process that was killed just now may still hold the node's ports and its directory lock.
 constexpr unsigned kSpawnCountMax = 4;
 constexpr std::chrono::milliseconds kRespawnDelay{500};
@@ -72,7 +72,7 @@ ClusterLayout prepare_layout(const fs::path& directory, const LaunchOptions& opt
 }
 
 // Nodes that use every core between them get cores of their own. Otherwise the kernel leaves some cores idle
-// while two nodes share another. See journal/query-latency.md.
+// while two nodes share another.
 std::vector<unsigned> select_node_cores(const ClusterLayout& layout, unsigned index) {
   const std::vector<unsigned> cores = list_allowed_cores();
   const size_t thread_count = layout.resources.thread_count;
@@ -110,28 +110,6 @@ std::string describe_log(const fs::path& path) {
   if (tail.size() > kLogTailBytes) tail.erase(0, tail.find('\n', tail.size() - kLogTailBytes) + 1);
   if (tail.ends_with('\n')) tail.pop_back();
   return fmt::format("{} ends with:\n{}", path.string(), tail);
-}
-
-// The coordinator's view, from the first node of `access` that is ready; null if there is none.
-Json try_fetch_membership(const ApiAccess& access) {
-  for (const std::string& endpoint : access.endpoints) {
-    ApiClient client({{endpoint}, access.token, access.ca_certificate_path});
-    if (client.probe_health() != NodeHealth::kReady) continue;
-    try {
-      return client.fetch_json({.target = {{"v1", "cluster"}}, .timeout = kMembershipTimeout});
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable) throw;
-      break;
-    }
-  }
-  return nullptr;
-}
-
-std::map<std::string, Json> index_nodes_by_id(const Json& membership) {
-  std::map<std::string, Json> nodes;
-  if (membership.is_null()) return nodes;
-  for (const Json& node : membership.at("nodes")) nodes[node.at("id")] = node;
-  return nodes;
 }
 
 class NodeLauncher {
@@ -269,40 +247,6 @@ size_t stop_local_cluster(const fs::path& directory) {
       find_node_processes(fs::weakly_canonical(make_absolute_location(directory)));
   stop_node_processes(processes);
   return processes.size();
-}
-
-Json describe_local_cluster(const ClusterLayout& layout, const ApiAccess& access) {
-  const Json membership = try_fetch_membership(access);
-  std::map<std::string, Json> members = index_nodes_by_id(membership);
-  const std::map<fs::path, NodeProcess> processes = find_node_processes(layout.directory);
-  Json nodes = Json::array();
-  for (unsigned index = 0; index < layout.node_count; ++index) {
-    const std::string id = layout.get_peer_address(index);
-    const auto process = processes.find(layout.get_node_directory(index));
-    const Json pid = process == processes.end() ? Json() : Json(process->second.pid);
-    Json node = members.contains(id) ? std::move(members.extract(id).mapped()) : Json::object();
-    std::string state = node.value("state", "down");
-    if (pid.is_null()) {
-      if (state != "decommissioned") state = "down";
-    } else if (process->second.is_paused) {
-      state = "paused";
-    } else if (state == "down" || node["pid"] != pid) {
-      state = "unreachable";
-    }
-    node.update({{"id", id},
-                 {"state", state},
-                 {"endpoint", layout.get_endpoint(index)},
-                 {"pid", pid},
-                 {"data_dir", layout.get_node_directory(index)},
-                 {"metadata_member", index < layout.seed_node_count},
-                 {"coordinator", state == "up" && node.value("coordinator", false)}});
-    nodes.push_back(std::move(node));
-  }
-  // Nodes that were started by hand.
-  for (auto& [id, node] : members) nodes.push_back(std::move(node));
-  Json cluster = membership.is_null() ? Json{{"coordinator", nullptr}} : membership;
-  cluster["nodes"] = std::move(nodes);
-  return cluster;
 }
 
 }  // namespace roundtrip

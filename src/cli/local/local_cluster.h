@@ -1,7 +1,6 @@
-// Starts, inspects and stops a cluster of processes on this machine.
+// Starts and stops a cluster of processes on this machine.
 #pragma once
 
-#include "cli/client/api_client.h"
 #include "cli/local/cluster_layout.h"
 
 namespace roundtrip {
@@ -21,9 +20,5 @@ void start_local_cluster(const std::filesystem::path& directory, const LaunchOpt
 
 // Returns the number of nodes that were running. Works also after `directory` has been deleted.
 size_t stop_local_cluster(const std::filesystem::path& directory);
-
-// The Cluster document of the API, corrected by the state of the processes. `access` names the nodes to ask;
-// none of them needs to answer.
-Json describe_local_cluster(const ClusterLayout& layout, const ApiAccess& access);
 
 }  // namespace roundtrip

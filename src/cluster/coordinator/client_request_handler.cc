@@ -1,6 +1,7 @@
 #include "cluster/coordinator/client_request_handler.h"
 
 #include <algorithm>
+
 #include "cluster/coordinator/job_report.h"
 #include "cluster/job_spec.h"
 #include "cluster/job_status.h"

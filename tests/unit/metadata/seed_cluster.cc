@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "net/tls_context.h"
 #include "unit/support/error_code.h"
 #include "unit/support/wait_until.h"
 

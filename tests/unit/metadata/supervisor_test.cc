@@ -9,6 +9,7 @@
 #include "base/sleep.h"
 #include "metadata/etcd_member.h"
 #include "metadata/etcd_store.h"
+#include "net/tls_context.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/error_code.h"
 #include "unit/support/wait_until.h"

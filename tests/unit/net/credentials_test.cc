@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "net/tls_context.h"
 #include "unit/support/error_code.h"
 #include "unit/support/temporary_directory.h"
 

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/maintenance/name_releaser.h"
 
 #include <limits>
+
 #include "cluster/control_methods.h"
 
 namespace roundtrip {

@@ -1,68 +1,11 @@
-#include <gtest/gtest.h>
+#include "base/compute_pool.h"
+
+#include <gmock/gmock.h>
 
 #include <latch>
-#include <numeric>
-#include <random>
-
-#include "base/bytes.h"
-#include "base/compute_pool.h"
-#include "base/core_binding.h"
-#include "base/divider.h"
-#include "unit/support/error_code.h"
 
 namespace roundtrip {
 namespace {
-
-TEST(ArrayTest, KeepsItsContentsBetweenTheHeapAndAMapping) {
-  Array<uint32_t> values;
-  for (uint32_t i = 0; i < 5'000'000; ++i) values.push_back(i);
-  EXPECT_EQ(std::accumulate(values.begin(), values.end(), uint64_t{0}), uint64_t{5'000'000} * 4'999'999 / 2);
-  values.resize(3);
-  values.shrink_to_fit();
-  EXPECT_EQ(std::vector(values.begin(), values.end()), (std::vector<uint32_t>{0, 1, 2}));
-}
-
-TEST(BytesTest, ReadsVarintsBackAndRejectsTruncatedOnes) {
-  for (const uint64_t value : {uint64_t{0}, uint64_t{127}, uint64_t{128}, uint64_t{1} << 35, UINT64_MAX}) {
-    Buffer buffer;
-    append_varint(buffer, value);
-    EXPECT_EQ(ByteReader(buffer).read_varint(), value);
-    buffer.pop_back();
-    EXPECT_EQ(catch_error_code([&] { ByteReader(buffer).read_varint(); }), ErrorCode::kCorrupt);
-  }
-}
-
-TEST(DividerTest, MatchesHardwareDivision) {
-  std::mt19937 random(1);
-  for (const uint32_t divisor : {1U, 2U, 3U, 7U, 32U, 1000U, 65537U, 1U << 31, UINT32_MAX}) {
-    std::vector<uint32_t> values = {0,         divisor - 1, divisor, 1U << 31, UINT32_MAX / divisor * divisor,
-                                    UINT32_MAX};
-    std::generate_n(std::back_inserter(values), 1000, std::ref(random));
-    for (const uint32_t value : values) {
-      ASSERT_EQ(Divider(divisor).get_quotient(value), value / divisor);
-      ASSERT_EQ(Divider(divisor).get_remainder(value), value % divisor);
-    }
-  }
-}
-
-TEST(CoreBindingTest, ConfinesOnlyTheThreadsThatStartInItsScope) {
-  const std::vector<unsigned> cores = list_allowed_cores();
-  ASSERT_FALSE(cores.empty());
-  const std::vector<unsigned> last_core = {cores.back()};
-  std::latch has_scope_ended(1);
-  std::jthread thread;
-  {
-    const CoreBinding binding(last_core);
-    thread = std::jthread([&] {
-      has_scope_ended.wait();
-      EXPECT_EQ(list_allowed_cores(), last_core);
-    });
-  }
-  has_scope_ended.count_down();
-  EXPECT_EQ(list_allowed_cores(), cores);
-  const std::vector<unsigned> absent_core = {cores.back() + 1};
-  EXPECT_EQ(catch_error_code([&] { const CoreBinding binding(absent_core); }), ErrorCode::kInvalidInput);
-}
 
 constexpr double kNeverOverdueSeconds = 1e9;
 

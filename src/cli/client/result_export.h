@@ -1,0 +1,19 @@
+// The client's side of an export.
+#pragma once
+
+#include "cli/client/api_client.h"
+
+namespace roundtrip {
+
+struct ExportOptions {
+  std::string directory;
+  std::string format = "parquet";
+  bool overwrite = false;
+  bool reachable_only = false;
+};
+
+// Lets the nodes write the files if they see the same directory as this process, and otherwise downloads the
+// results and writes them here. Returns the manifest.
+Json export_job(ApiClient& client, const std::string& job, const ExportOptions& options);
+
+}  // namespace roundtrip

@@ -1,0 +1,47 @@
+// The component tables that a node has resolved job names to, each under a lease of kJobNameLeaseSeconds.
+// Thread-safe, with times passed in.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "results/component_table.h"
+
+namespace roundtrip {
+
+// The component table of one job, which never changes.
+struct JobComponents {
+  std::string job_id;
+  ComponentTable table;
+};
+
+class ComponentCache {
+ public:
+  struct Lookup {
+    std::shared_ptr<const JobComponents> components;  // null without a valid lease
+    bool is_renewal_due = false;                      // true for one lookup per renewal interval
+  };
+
+  // `version` is CoordinatorLink::get_job_cache_version; an entry of another version is revoked.
+  Lookup find_components(const std::string& job, uint64_t version, double now);
+  // `version` and `request_time` are from before the request that resolved `job`.
+  void store_components(const std::string& job, std::shared_ptr<const JobComponents> components,
+                        uint64_t version, double request_time);
+  // Does nothing unless the entry of `job` has `job_id`.
+  void renew_lease(const std::string& job, const std::string& job_id, double request_time);
+
+ private:
+  struct Entry {
+    std::shared_ptr<const JobComponents> components;
+    uint64_t version = 0;
+    double lease_end_time = 0;
+    double renewal_time = 0;
+  };
+
+  std::mutex mutex_;
+  std::map<std::string, Entry> entry_by_job_;
+};
+
+}  // namespace roundtrip

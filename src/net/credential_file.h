@@ -1,0 +1,29 @@
+// Reads and writes the files of a credentials directory. Every function throws kInvalidInput or kDiskFull,
+// naming the file.
+#pragma once
+
+#include <openssl/x509.h>
+
+#include <filesystem>
+
+#include "net/openssl.h"
+
+namespace roundtrip {
+
+using Bio = OpensslPointer<BIO, BIO_free>;
+using PrivateKey = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = OpensslPointer<X509, X509_free>;
+
+[[noreturn]] void throw_file_error(std::string_view action, const std::filesystem::path& path,
+                                   int error_number);
+
+// These create a file of mode 0600 and sync it.
+void write_private_file(const std::filesystem::path& path, std::string_view content);
+void write_key(const std::filesystem::path& path, const PrivateKey& key);
+void write_certificate(const std::filesystem::path& path, const Certificate& certificate);
+void sync_directory(const std::filesystem::path& path);
+
+PrivateKey read_key(const std::filesystem::path& path);
+Certificate read_certificate(const std::filesystem::path& path);
+
+}  // namespace roundtrip

@@ -1,0 +1,37 @@
+#include "cluster/node/term_guard.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "unit/support/error_code.h"
+#include "unit/support/temporary_directory.h"
+
+namespace roundtrip {
+namespace {
+
+CoordinatorTerm make_term(uint64_t cluster_id, uint64_t epoch) {
+  CoordinatorTerm term;
+  term.set_cluster_id(cluster_id);
+  term.set_epoch(epoch);
+  return term;
+}
+
+TEST(TermGuardTest, RefusesEarlierEpochsAndOtherClustersAfterARestart) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "term";
+  TermGuard before(path);
+  EXPECT_TRUE(before.accept_term(make_term(7, 3)));
+  before.save_term();
+
+  TermGuard after(path);
+  EXPECT_EQ(catch_error_code([&] { after.accept_term(make_term(7, 2)); }), ErrorCode::kConflict);
+  EXPECT_EQ(catch_error_code([&] { after.accept_term(make_term(8, 4)); }), ErrorCode::kConflict);
+  EXPECT_FALSE(after.accept_term(make_term(7, 3)));
+
+  std::fstream(path, std::ios::in | std::ios::out).seekp(20).put('x');
+  EXPECT_EQ(TermGuard(path).get_highest_term().epoch(), 0) << "a damaged epoch must not lock the node out";
+}
+
+}  // namespace
+}  // namespace roundtrip
