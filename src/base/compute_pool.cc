@@ -62,7 +62,7 @@ void ComputePool::handle_pending_work() {
   while (run_next_job(lock)) {
   }
   if (is_inside_job || preempting_count_ <= free_slot_count_) return;
-  std::condition_variable& condition = free_slot();
+  std::condition_variable& condition = increment_free_slots();
   lock.unlock();
   condition.notify_one();
   lock.lock();
@@ -105,15 +105,15 @@ void ComputePool::serve_jobs() {
       run_next_job(lock);
       continue;
     }
-    change_free_slots(-1);
+    adjust_free_slot_count(-1);
     are_jobs_overdue_ = false;
     while (run_next_job(lock)) {
     }
-    free_slot().notify_one();
+    increment_free_slots().notify_one();
   }
 }
 
-void ComputePool::change_free_slots(int change) {
+void ComputePool::adjust_free_slot_count(int change) {
   const double now = get_monotonic_seconds();
   busy_slot_seconds_ += (slot_count_ - free_slot_count_) * (now - std::exchange(change_time_, now));
   free_slot_count_ += change;
@@ -122,7 +122,7 @@ void ComputePool::change_free_slots(int change) {
 
 double ComputePool::get_busy_slot_seconds() {
   const std::scoped_lock lock(mutex_);
-  change_free_slots(0);
+  adjust_free_slot_count(0);
   return busy_slot_seconds_;
 }
 
@@ -136,11 +136,11 @@ void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
   } else {
     slot_released_.wait(lock, [this] { return free_slot_count_ > preempting_count_; });
   }
-  change_free_slots(-1);
+  adjust_free_slot_count(-1);
 }
 
-std::condition_variable& ComputePool::free_slot() {
-  change_free_slots(1);
+std::condition_variable& ComputePool::increment_free_slots() {
+  adjust_free_slot_count(1);
   return free_slot_count_ <= preempting_count_ ? slot_yielded_ : slot_released_;
 }
 
@@ -156,7 +156,7 @@ void ComputePool::release_slot() {
   while (run_next_job(lock)) {
   }
   held_pool = nullptr;
-  std::condition_variable& condition = free_slot();
+  std::condition_variable& condition = increment_free_slots();
   lock.unlock();
   condition.notify_one();
 }

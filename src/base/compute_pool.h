@@ -80,10 +80,10 @@ class ComputePool {
   void handle_pending_work();
 
   // The rest requires `mutex_`.
-  void change_free_slots(int change);
+  void adjust_free_slot_count(int change);
   void wait_for_slot(Lock& lock, Resumption resumption);
   // Returns the condition to notify, which is cheaper after unlocking.
-  std::condition_variable& free_slot();
+  std::condition_variable& increment_free_slots();
   void update_pending_cost();
   // Returns false if no queued job is below the calling thread's cost limit.
   bool run_next_job(Lock& lock);

@@ -98,10 +98,10 @@ class HttpClient::Connection {
     tcp_.expires_after(timeout_);
     start([&result](beast::error_code error, auto&&...) { result = error; });
     io_context_.restart();
-    const bool is_given_up = is_server_alive && !run_while_alive(is_server_alive);
-    if (is_given_up) tcp_.close();
+    const bool has_liveness_check_failed = is_server_alive && !run_while_alive(is_server_alive);
+    if (has_liveness_check_failed) tcp_.close();
     io_context_.run();
-    if (is_given_up) result = beast::error::timeout;
+    if (has_liveness_check_failed) result = beast::error::timeout;
     if (result != http::error::need_buffer) check_step(action, result);
   }
 

@@ -35,12 +35,12 @@ struct TransportState {
 };
 
 // Connections measure time in ticks of their thread, not on a clock, so that a node that was itself paused
-// does not blame its peers for the silence.
+// does not time out its peers.
 inline constexpr unsigned kTicksPerSilenceTimeout = 10;
 inline constexpr size_t kConnectionsPerSilentTick = 40;
 
-// An event loop and the connections that it owns. Their state is touched on this thread alone, so they need
-// no locks. Responders and streams keep the object alive after stop, when it refuses their tasks.
+// An event loop and the connections that it owns. Only Connection::try_write_frame uses one from another
+// thread. Responders and streams keep the object alive after stop, when it refuses their tasks.
 class IoThread : public std::enable_shared_from_this<IoThread> {
  public:
   // `transport` must stay valid until stop returns.

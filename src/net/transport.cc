@@ -71,9 +71,9 @@ unsigned select_io_thread_count(unsigned compute_thread_count) {
   return std::clamp(compute_thread_count / kComputeThreadsPerIoThread, 1u, kIoThreadCountMax);
 }
 
-class Transport::Impl {
+class Transport::Implementation {
  public:
-  explicit Impl(TransportOptions options) : state{.options = std::move(options)} {
+  explicit Implementation(TransportOptions options) : state{.options = std::move(options)} {
     validate_options(state.options);
     if (state.options.tls_credentials)
       state.tls_context = create_mutual_tls_context(*state.options.tls_credentials);
@@ -128,18 +128,19 @@ class Transport::Impl {
   std::once_flag stop_flag_;
 };
 
-Transport::Transport(TransportOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+Transport::Transport(TransportOptions options)
+    : implementation_(std::make_unique<Implementation>(std::move(options))) {}
 
 Transport::~Transport() { stop(); }
 
-void Transport::stop() { impl_->stop(); }
+void Transport::stop() { implementation_->stop(); }
 
-const std::string& Transport::get_address() const { return impl_->state.identity.own_address; }
+const std::string& Transport::get_address() const { return implementation_->state.identity.own_address; }
 
-uint16_t Transport::get_listen_port() const { return impl_->listen_port; }
+uint16_t Transport::get_listen_port() const { return implementation_->listen_port; }
 
 void Transport::register_handler(const Method& method, RequestHandler handler) {
-  impl_->state.methods.register_handler(method, std::move(handler));
+  implementation_->state.methods.register_handler(method, std::move(handler));
 }
 
 void Transport::start_call(std::string_view peer, const Method& method, OutgoingMessage request,
@@ -151,8 +152,9 @@ void Transport::start_call(std::string_view peer, const Method& method, Outgoing
 
 void Transport::start_calls(std::vector<OutgoingCall> calls) {
   if (calls.empty()) return;
-  for (const OutgoingCall& call : std::span(calls).subspan(1)) impl_->state.methods.record_name(call.method);
-  IoThread& thread = *impl_->select_thread(calls.front().peer, calls.front().method);
+  for (const OutgoingCall& call : std::span(calls).subspan(1))
+    implementation_->state.methods.record_name(call.method);
+  IoThread& thread = *implementation_->select_thread(calls.front().peer, calls.front().method);
   auto task = [&thread, calls = std::move(calls)]() mutable {
     for (OutgoingCall& call : calls) {
       if (thread.is_stopping()) {
@@ -180,10 +182,12 @@ Message Transport::call(std::string_view peer, const Method& method, OutgoingMes
 
 std::unique_ptr<MessageStream> Transport::open_stream(std::string_view peer, const Method& method,
                                                       std::function<void(const Error&)> on_failure) {
-  return std::make_unique<PostingStream>(impl_->select_thread(peer, method), peer, method,
+  return std::make_unique<PostingStream>(implementation_->select_thread(peer, method), peer, method,
                                          std::move(on_failure));
 }
 
-std::vector<MethodTraffic> Transport::get_traffic() const { return impl_->state.methods.get_traffic(); }
+std::vector<MethodTraffic> Transport::get_traffic() const {
+  return implementation_->state.methods.get_traffic();
+}
 
 }  // namespace roundtrip

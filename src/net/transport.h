@@ -139,8 +139,8 @@ class Transport {
   std::vector<MethodTraffic> get_traffic() const;
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace roundtrip

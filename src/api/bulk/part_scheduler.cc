@@ -80,12 +80,12 @@ struct NodeQueue {
 // Every node starts its own parts before any takes over those of another.
 void fill_free_slots(std::vector<NodeQueue>& queues, std::span<const Part> parts, PartCalls& calls) {
   const auto get_length = [](const NodeQueue& queue) { return queue.part_indexes.size(); };
-  for (const bool may_take_over : {false, true}) {
+  for (const bool may_steal : {false, true}) {
     for (size_t node_index = 0; node_index < queues.size(); ++node_index) {
       NodeQueue& own = queues[node_index];
       for (; !own.has_failed && own.free_slot_count > 0; --own.free_slot_count) {
-        NodeQueue& source = may_take_over ? *std::ranges::max_element(queues, {}, get_length) : own;
-        if (source.part_indexes.empty() && may_take_over) return;
+        NodeQueue& source = may_steal ? *std::ranges::max_element(queues, {}, get_length) : own;
+        if (source.part_indexes.empty() && may_steal) return;
         if (source.part_indexes.empty()) break;
         const size_t part_index = source.part_indexes.front();
         source.part_indexes.pop_front();

@@ -63,7 +63,7 @@ Number parse_parameter(std::string_view name, std::string_view text, Number min_
 
 }  // namespace
 
-std::vector<std::string> RequestTarget::get_all(std::string_view name) const {
+std::vector<std::string> RequestTarget::list_values(std::string_view name) const {
   std::vector<std::string> values;
   for (const auto& [key, value] : parameters) {
     if (key == name) values.push_back(value);
@@ -72,7 +72,7 @@ std::vector<std::string> RequestTarget::get_all(std::string_view name) const {
 }
 
 std::optional<std::string> RequestTarget::find_text(std::string_view name) const {
-  std::vector<std::string> values = get_all(name);
+  std::vector<std::string> values = list_values(name);
   if (values.size() > 1) throw Error(ErrorCode::kInvalidInput, "parameter {} is repeated", name);
   return values.empty() ? std::nullopt : std::optional(std::move(values[0]));
 }

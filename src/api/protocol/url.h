@@ -17,7 +17,7 @@ struct RequestTarget {
   std::vector<std::string> path_segments;
   QueryParameters parameters;
 
-  std::vector<std::string> get_all(std::string_view name) const;
+  std::vector<std::string> list_values(std::string_view name) const;
   std::optional<std::string> find_text(std::string_view name) const;
   std::string require_text(std::string_view name) const;
   uint64_t get_integer(std::string_view name, uint64_t default_value, uint64_t min_value = 0,

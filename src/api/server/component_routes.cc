@@ -38,7 +38,7 @@ Json look_up_accounts(const RouteCall& call, const std::vector<std::string>& acc
 }  // namespace
 
 ServerResponse get_component(const RouteCall& call) {
-  const std::vector<std::string> accounts = call.target.get_all("account");
+  const std::vector<std::string> accounts = call.target.list_values("account");
   if (accounts.empty()) throw Error(ErrorCode::kInvalidInput, "parameter account is required");
   const Json rows = look_up_accounts(call, accounts);
   for (size_t index = 0; index < accounts.size(); ++index) {

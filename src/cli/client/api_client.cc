@@ -100,7 +100,7 @@ NodeHealth ApiClient::probe_health() {
     return status == 200 ? NodeHealth::kReady : NodeHealth::kNotReady;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kUnavailable) throw;
-    return NodeHealth::kSilent;
+    return NodeHealth::kUnreachable;
   }
 }
 

@@ -37,7 +37,7 @@ struct ApiCall {
 RequestTarget make_job_target(const std::string& job, const std::string& operation = {},
                               QueryParameters parameters = {});
 
-enum class NodeHealth : uint8_t { kSilent, kNotReady, kReady };
+enum class NodeHealth : uint8_t { kUnreachable, kNotReady, kReady };
 
 // Not thread-safe. An error response is thrown as ApiError; if no node answers, the error is kUnavailable.
 class ApiClient {

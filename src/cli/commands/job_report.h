@@ -9,7 +9,7 @@ namespace roundtrip {
 // To stdout.
 void write_job_status(const Json& status, bool json);
 std::string format_job_list(const Json& jobs);
-// "about 1,200 cycles, 5 KiB per copy, 3 s to go; heaviest accounts: ..."
+// "about 1,200 cycles, 5 KiB per copy, 3 s to go (from a sample of the search)"
 std::string format_estimate(const Json& estimate);
 std::string format_heaviest_accounts(const Json& estimate);
 

@@ -16,7 +16,7 @@ using Clock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
 // The server answers at once when the job ends, so this sets only the rate of progress updates.
-constexpr Seconds kPollWait{0.5};
+constexpr Seconds kLongPollTimeout{0.5};
 // Short, so that a paused node does not delay the result; the request is repeated anyway.
 constexpr std::chrono::milliseconds kPollTimeout{3000};
 constexpr std::chrono::milliseconds kRetryDelay{200};
@@ -128,7 +128,7 @@ Json wait_for_job(ApiClient& client, std::string job, double timeout_seconds) {
     try {
       if (!has_endpoints) discover_endpoints(client);
       has_endpoints = true;
-      const Seconds wait = std::clamp(get_remaining_time(), Seconds(0), kPollWait);
+      const Seconds wait = std::clamp(get_remaining_time(), Seconds(0), kLongPollTimeout);
       Json status = client.fetch_json(
           {.target = make_job_target(job, {}, {{"wait_seconds", fmt::format("{:.3f}", wait.count())}}),
            .timeout = kPollTimeout});

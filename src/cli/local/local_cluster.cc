@@ -150,7 +150,7 @@ class NodeLauncher {
                     kReadyTimeout.count(), describe_log(layout_.get_log_path(index)));
       }
       if (Clock::now() > membership_time) {
-        review_pending_nodes();
+        reconcile_pending_nodes();
         membership_time = Clock::now() + kMembershipPollInterval;
       }
       std::this_thread::sleep_for(kReadyPollInterval);
@@ -190,7 +190,7 @@ class NodeLauncher {
 
   // Handles the nodes that will not become ready by waiting: those that are being retired or have been
   // paused, and those that were still exiting when start_nodes saw them.
-  void review_pending_nodes() {
+  void reconcile_pending_nodes() {
     const auto members =
         index_nodes_by_id(try_fetch_membership(connect_client({layout_.directory}).get_access()));
     const std::map<fs::path, NodeProcess> processes = find_node_processes(layout_.directory);

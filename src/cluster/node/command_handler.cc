@@ -47,7 +47,7 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
   if (command.incarnation() != services_.info.incarnation()) {
     throw Error(ErrorCode::kUnavailable, "node {} has restarted", services_.info.address());
   }
-  if (try_execute_at_once(command)) return responder.send_reply(encode_message(CommandReply()));
+  if (try_execute_inline(command)) return responder.send_reply(encode_message(CommandReply()));
   pool_.submit_job([this, command = std::move(command), responder] {
     CommandReply reply;
     if (const std::optional<Error> error = catch_error([&] { execute_blocking(command, reply); })) {
@@ -59,7 +59,7 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
   });
 }
 
-bool CommandHandler::try_execute_at_once(const NodeCommand& command) {
+bool CommandHandler::try_execute_inline(const NodeCommand& command) {
   switch (command.action_case()) {
     case NodeCommand::kCancelAttempt:
       services_.workers.cancel_attempt(command.cancel_attempt());

@@ -14,7 +14,7 @@ class CommandHandler {
  private:
   void handle_command(NodeCommand command, const Responder& responder);
   // Returns false, having done nothing, for a command that blocks.
-  bool try_execute_at_once(const NodeCommand& command);
+  bool try_execute_inline(const NodeCommand& command);
   void execute_blocking(const NodeCommand& command, CommandReply& reply);
   void probe_peers(const StringList& peers, CommandReply& reply);
   void copy_blob(const BlobRef& blob);

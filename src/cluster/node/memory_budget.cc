@@ -8,7 +8,7 @@ namespace {
 
 // Waiting is rare, so it polls.
 constexpr std::chrono::milliseconds kPollInterval{5};
-constexpr std::chrono::seconds kWaitMax{45};
+constexpr std::chrono::seconds kAcquireTimeout{45};
 
 }  // namespace
 
@@ -30,14 +30,14 @@ MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_
     throw Error(ErrorCode::kOutOfMemory, "{} bytes are needed, but the node has {} bytes of work memory",
                 bytes, capacity_bytes_);
   }
-  for (auto waited = std::chrono::milliseconds(0); waited < kWaitMax; waited += kPollInterval) {
+  for (auto waited = std::chrono::milliseconds(0); waited < kAcquireTimeout; waited += kPollInterval) {
     spare_time_ = Clock::now() + idle_time_;
     if (Lease lease = try_acquire_bytes(bytes)) return lease;
     if (!sleep_unless_stopped(kPollInterval, stop_token))
       throw Error(ErrorCode::kAborted, "the work was cancelled");
   }
   throw Error(ErrorCode::kUnavailable, "{} bytes of memory did not become free within {} s", bytes,
-              kWaitMax.count());
+              kAcquireTimeout.count());
 }
 
 }  // namespace roundtrip

@@ -8,8 +8,9 @@ namespace {
 
 constexpr double kAvoidSecondsMin = 0.1;
 constexpr double kAvoidSecondsMax = 3;
-// A throttled node answers some queries quickly, so one answer forgives only this part of its record.
-constexpr double kForgivenShare = 0.1;
+// A throttled node answers some queries quickly, so one answer shortens its avoidance time only by this
+// share.
+constexpr double kAvoidanceDecayPerAnswer = 0.1;
 constexpr double kLatencyWeight = 1.0 / 32;
 constexpr double kHedgeDelaySecondsMin = 0.02;
 constexpr double kHedgeDeviationCount = 5;
@@ -62,7 +63,7 @@ std::optional<std::string> ReplicaRouter::select_replica(uint32_t partition_inde
 
 void ReplicaRouter::record_answer(const std::string& node, double latency_seconds) {
   const std::lock_guard lock(mutex_);
-  health_by_node_[node].avoid_seconds *= 1 - kForgivenShare;
+  health_by_node_[node].avoid_seconds *= 1 - kAvoidanceDecayPerAnswer;
   const double difference = latency_seconds - mean_latency_seconds_;
   mean_latency_seconds_ += kLatencyWeight * difference;
   latency_deviation_seconds_ += kLatencyWeight * (std::abs(difference) - latency_deviation_seconds_);

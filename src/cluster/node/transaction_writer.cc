@@ -11,7 +11,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr std::chrono::seconds kIdleWait{60};
+constexpr std::chrono::seconds kIdleTimeout{60};
 
 // The next commit starts this long per item of the last one after it. Under load, the interval thereby grows
 // to its limit, which bounds the metadata store's CPU time and fsync rate.
@@ -52,7 +52,7 @@ void TransactionWriter::run_writer() {
   const std::stop_callback on_deposed(store_.get_stop_token(), [this] { items_.wake_consumer(); });
   try {
     while (!store_.is_deposed()) {
-      std::vector<Item> items = items_.pop_events(kIdleWait);
+      std::vector<Item> items = items_.pop_events(kIdleTimeout);
       const double start_time = get_monotonic_seconds();
       for (std::span<Item> rest = items; !rest.empty();) rest = rest.subspan(commit_group(rest));
       const double interval_seconds = std::min(

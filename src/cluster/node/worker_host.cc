@@ -49,16 +49,16 @@ std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& comma
 
   std::vector<WorkerResult> results(command.workers_size());
   std::vector<std::optional<Error>> errors(results.size());
-  const auto run_position = [&](int position) {
-    errors[position] =
-        catch_error([&] { results[position] = run_worker(command, position, attempt, *blobs); });
-    if (errors[position]) attempt.stop_source.request_stop();
+  const auto run_local_worker = [&](int local_index) {
+    errors[local_index] =
+        catch_error([&] { results[local_index] = run_worker(command, local_index, attempt, *blobs); });
+    if (errors[local_index]) attempt.stop_source.request_stop();
   };
   {
     std::vector<std::jthread> threads;
-    for (int position = 1; position < command.workers_size(); ++position)
-      threads.emplace_back(run_position, position);
-    if (!results.empty()) run_position(0);
+    for (int local_index = 1; local_index < command.workers_size(); ++local_index)
+      threads.emplace_back(run_local_worker, local_index);
+    if (!results.empty()) run_local_worker(0);
   }
   std::erase(errors, std::nullopt);
   if (!errors.empty()) {
@@ -69,9 +69,9 @@ std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& comma
   return results;
 }
 
-WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, int position, RunningAttempt& attempt,
-                                    BlobAccess& blobs) {
-  const WorkerRequest& request = command.workers(position);
+WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, int local_index,
+                                    RunningAttempt& attempt, BlobAccess& blobs) {
+  const WorkerRequest& request = command.workers(local_index);
   const WorkerShare share =
       divide_worker_share(command.worker_share_bytes(), command.worker_addresses_size());
   const GroupMembership membership{command.attempt_id(),
@@ -91,7 +91,7 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, int positi
   exchange_service_.run_worker(membership, stop_token, [&](Exchange& exchange) {
     const ComputePool::Slot slot(pool_);
     WorkerContext context{exchange,        blobs,      share.program_bytes,
-                          spill_directory, stop_token, attempt.counters[position]};
+                          spill_directory, stop_token, attempt.counters[local_index]};
     const double start_cpu_seconds = measure_thread_cpu_seconds();
     result = run_program(context, request, command.graph_id());
     result.set_cpu_seconds(measure_thread_cpu_seconds() - start_cpu_seconds);

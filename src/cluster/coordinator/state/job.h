@@ -20,7 +20,7 @@ struct SearchForecast {
 };
 
 struct Job {
-  // Stored. Only JobStore changes the last two.
+  // Stored. Only JobStore changes `checkpoint` and `ledger`.
   JobRecord record;
   JobCheckpoint checkpoint;
   TaskLedger ledger;

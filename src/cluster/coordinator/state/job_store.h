@@ -26,7 +26,7 @@ class JobStore {
   // `entries` has every key under kJobKeyPrefix, in key order. Throws kCorrupt.
   void load_jobs(std::span<const KeyValue> entries);
 
-  // These return deleted jobs too. A job stays at its address.
+  // Returns deleted jobs too. A pointer to a job stays valid.
   Job* find_job_by_id(const std::string& job_id);
   // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
   Job* find_job_by_name(const std::string& name);
