@@ -56,6 +56,10 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
 
 std::string format_count(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
 
+std::string format_quantity(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", format_count(count), noun, count == 1 ? "" : "s");
+}
+
 std::string format_size(uint64_t bytes) {
   constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
   size_t unit = 0;

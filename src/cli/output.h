@@ -27,6 +27,8 @@ void print_message(fmt::format_string<Arguments...> format, Arguments&&... argum
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 // "1,234,567"
 std::string format_count(uint64_t count);
+// "1 file", "1,234 files"
+std::string format_quantity(uint64_t count, std::string_view noun);
 // "1.5 GiB"
 std::string format_size(uint64_t bytes);
 // "0.42 s", "3 min 20 s", "2 h 5 min"

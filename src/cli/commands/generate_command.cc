@@ -26,8 +26,10 @@ struct GenerateCommand {
                    "From 0 to 1: the share of transfers that are returned");
     app.add_option("--hub-out-degree", graph.hub_out_degree, "Transfers from one further account");
     app.add_option("--hub-in-degree", graph.hub_in_degree, "Transfers to that account");
-    app.add_option("--id-format", id_format)->check(CLI::IsMember({"integer", "iban"}));
-    app.add_option("--format", file_format)->check(CLI::IsMember({"csv", "parquet"}));
+    app.add_option("--id-format", id_format, "The form of the account IDs")
+        ->check(CLI::IsMember({"integer", "iban"}));
+    app.add_option("--format", file_format, "The format of the part files")
+        ->check(CLI::IsMember({"csv", "parquet"}));
     app.add_option("--parts", options.part_count, "Number of files");
     app.add_option("--first-part", options.first_part, "With --part-stride, writes one machine's share");
     app.add_option("--part-stride", options.part_stride, "Write only every N-th part");

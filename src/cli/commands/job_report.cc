@@ -17,11 +17,6 @@ std::string get_text(const Json& object, const char* key) {
 
 std::string format_field(const Json& object, const char* key) { return format_count(object.at(key)); }
 
-// "1 file", "2 files"
-std::string format_quantity(const Json& object, const char* key, std::string_view noun) {
-  return fmt::format("{} {}{}", format_field(object, key), noun, object.at(key) == 1 ? "" : "s");
-}
-
 std::string format_state(const Json& status) {
   const std::string state = get_text(status, "state");
   return state == "complete" || state == "queued" ? state
@@ -42,19 +37,19 @@ void add_graph_rows(const Json& status, Rows& rows) {
   const std::string phase = get_text(status, "phase");
   if (phase == "ingest") return;
   const Json& counts = status.at("rows");
-  rows.push_back({"input", fmt::format("{}, {}", format_quantity(status, "input_file_count", "file"),
+  rows.push_back({"input", fmt::format("{}, {}", format_quantity(status.at("input_file_count"), "file"),
                                        format_size(status.at("input_bytes")))});
   rows.push_back({"rows", fmt::format("{} read = {} kept + {} filtered + {} rejected",
                                       format_field(counts, "read"), format_field(counts, "kept"),
                                       format_field(counts, "filtered"), format_field(counts, "rejected"))});
   for (const Json& example : status.at("rejected_examples"))
     rows.push_back({"  rejected", example.get<std::string>()});
-  rows.push_back({"graph", fmt::format("{} accounts, {} edges", format_field(status, "account_count"),
-                                       format_field(status, "edge_count"))});
+  rows.push_back({"graph", fmt::format("{}, {}", format_quantity(status.at("account_count"), "account"),
+                                       format_quantity(status.at("edge_count"), "edge"))});
   if (phase == "scc") return;
   rows.push_back(
       {"components", fmt::format("{}, the largest of {}; digest {}", format_field(status, "component_count"),
-                                 format_quantity(status, "largest_component_size", "account"),
+                                 format_quantity(status.at("largest_component_size"), "account"),
                                  get_text(status, "component_digest"))});
 }
 
@@ -63,7 +58,7 @@ void add_search_rows(const Json& status, Rows& rows) {
   rows.push_back(
       {"search", fmt::format("{} of {} ranges finished, on {}", format_field(status, "finished_range_count"),
                              format_field(status, "range_count"),
-                             format_quantity(status, "partition_count", "partition"))});
+                             format_quantity(status.at("partition_count"), "partition"))});
   if (status.at("partial") == true && !status.at("estimate").is_null()) {
     if (status.at("state") == "running" || status.at("state") == "stalled") {
       rows.push_back({"estimate", format_estimate(status.at("estimate"))});

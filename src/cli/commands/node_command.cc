@@ -79,6 +79,10 @@ struct NodeCommand {
     options.data_directory = std::filesystem::absolute(connection.data_directory);
     options.listen_address = parse_host_or_address(listen_address, kDefaultPeerPort);
     const uint16_t port = options.listen_address.port;
+    if (port == 0 || (port == UINT16_MAX && api_port == 0)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--listen has port {}; it must be from 1 to 65534, or 65535 with --api-port", port);
+    }
     if (!advertised_address.empty())
       options.advertised_address = parse_host_or_address(advertised_address, port);
     // With one or two seeds, a node supervises several of the three members.

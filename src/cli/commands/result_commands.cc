@@ -197,9 +197,9 @@ struct VerifyCommand {
                                                        .target = make_job_target(job, "verify", parameters),
                                                        .is_bulk = true});
     write_output(invocation.json ? format_json(report, 2)
-                                 : fmt::format("verified {} cycles in {} segments; digest {}\n",
-                                               format_count(report.at("cycle_count")),
-                                               format_count(report.at("segment_count")),
+                                 : fmt::format("verified {} in {}; digest {}\n",
+                                               format_quantity(report.at("cycle_count"), "cycle"),
+                                               format_quantity(report.at("segment_count"), "segment"),
                                                report.value("cycle_digest", "")));
     return job.empty() ? ExitCode::kSuccess : report_coverage(report);
   }
