@@ -31,7 +31,7 @@ struct NodeOptions {
   unsigned thread_count = 1;
   // Confines the workers and the peer traffic, but not the API, the coordinator or etcd. Empty means any.
   std::vector<unsigned> cores;
-  // Bounds the peak resident size of the process.
+  // Bounds the peak resident size of the process, with the exceptions in docs/cluster.md.
   uint64_t memory_bytes = uint64_t{512} << 20;
   // Bounds the bytes in the blob store, beside the free space of its file system.
   uint64_t disk_bytes = UINT64_MAX;
