@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "base/crash_point.h"
 #include "base/error.h"
+#include "base/random_id.h"
 #include "base/sleep.h"
 
 namespace roundtrip {
@@ -32,9 +31,8 @@ CoordinatorTerm parse_term(const std::string& value) {
 CoordinatorTerm make_next_term(const KeyValue& term_entry, const std::string& node) {
   CoordinatorTerm term;
   if (term_entry.revision == 0) {
-    std::random_device random;
     term.set_format_version(kTermFormatVersion);
-    term.set_cluster_id(std::uniform_int_distribution<uint64_t>(1)(random));
+    term.set_cluster_id(generate_random_id());
   } else {
     term = parse_term(term_entry.value);
   }

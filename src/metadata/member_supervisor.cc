@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <array>
-#include <random>
 
 #include "base/crash_point.h"
 #include "base/error.h"
+#include "base/random_id.h"
 #include "base/sleep.h"
 
 namespace roundtrip {
@@ -30,11 +30,6 @@ constexpr std::array kLogConditionNames = {"empty", "readable", "damaged"};
 milliseconds get_poll_interval(Clock::time_point wait_start_time) {
   const auto waited = std::chrono::duration_cast<milliseconds>(Clock::now() - wait_start_time);
   return std::clamp(waited / 20, kPollIntervalMin, kPollIntervalMax);
-}
-
-uint64_t draw_nonzero_id() {
-  std::random_device random;
-  return std::uniform_int_distribution<uint64_t>(1)(random);
 }
 
 template <class Proto>
@@ -92,7 +87,7 @@ void MemberSupervisor::wait_until_started() {
 void MemberSupervisor::publish_stopped_state() {
   report_.Clear();
   *report_.mutable_log() = member_.read_log();
-  report_.set_stop_id(draw_nonzero_id());
+  report_.set_stop_id(generate_random_id());
   report_.set_exit_count(exit_count_);
   stopped_state_time_ = Clock::now();
   publish_report();
@@ -136,7 +131,7 @@ bool MemberSupervisor::try_start_as_planner(const MemberReports& reports, StartP
     });
   });
   if (!is_permitted) return false;
-  plan.set_id(draw_nonzero_id());
+  plan.set_id(generate_random_id());
   start_member(&plan, plan.etcd_cluster_id());
   return true;
 }

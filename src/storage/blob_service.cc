@@ -1,5 +1,6 @@
 #include "storage/blob_service.h"
 
+#include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/hash.h"
 #include "net/rpc.h"
@@ -12,23 +13,12 @@ constexpr unsigned kCopyThreadCountMax = 4;
 // Frees the unfinished copy of a writer that died, if nobody fences its attempt.
 constexpr std::chrono::minutes kUploadIdleTimeout{30};
 
-std::optional<Error> capture_error(const std::function<void()>& operation) {
-  try {
-    operation();
-    return std::nullopt;
-  } catch (const Error& error) {
-    return error;
-  } catch (const std::exception& error) {
-    return Error(ErrorCode::kInternal, "{}", error.what());
-  }
-}
-
 // A request handler that runs `handle`, which is `OutgoingMessage(const Request&)`, in `pool`.
 template <class Request>
 RequestHandler make_blocking_handler(BlockingPool& pool, auto handle) {
   return [&pool, handle](const Message& message, const Responder& responder) {
     pool.submit_job([handle, request = decode_header<Request>(message), responder] {
-      if (const auto error = capture_error([&] { responder.send_reply(handle(request)); })) {
+      if (const auto error = catch_error([&] { responder.send_reply(handle(request)); })) {
         responder.send_error(*error);
       }
     });
@@ -74,7 +64,7 @@ void BlobService::write_part(WriteBlobPartRequest request, Payload bytes, CallCa
   }
   write_pool_.submit_job([this, size, request = std::move(request), bytes = std::move(bytes),
                           on_result = std::move(on_result)]() mutable {
-    CallResult result{capture_error([&] { store_part(request, bytes.get_bytes()); })};
+    CallResult result{catch_error([&] { store_part(request, bytes.get_bytes()); })};
     if (result.error || request.is_last()) close_upload(request.blob_id());
     bytes = {};
     queued_write_bytes_ -= size;

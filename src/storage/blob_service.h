@@ -17,7 +17,7 @@ namespace roundtrip {
 
 inline constexpr size_t kBlobPartBytesMax = 1 << 20;
 
-// kOutOfMemory means that the node's write queue is full: send the part again later.
+// kOutOfMemory means that the node's write queue or its memory is full: send the part again later.
 inline constexpr Method kWriteBlobPart{200, "storage.write", TrafficClass::kBulk};
 // Discards an unfinished copy. The header is the blob ID.
 inline constexpr Method kDiscardBlob{201, "storage.discard", TrafficClass::kBulk};
