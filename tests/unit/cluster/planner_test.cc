@@ -106,6 +106,16 @@ TEST(PlannerTest, SearchSlotsFitTheFreeMemory) {
   }
 }
 
+TEST(PlannerTest, ReservesMemoryOutsideTheSharesOfAJoinButKeepsItsWorkers) {
+  const auto plan_slots = [](uint64_t free_mebibytes) {
+    return plan_search_slots(1, (300 + free_mebibytes) * kMebibyte, 300 * kMebibyte, 1, 1);
+  };
+  EXPECT_EQ(plan_slots(200).share_bytes, 84 * kMebibyte);
+  EXPECT_EQ(plan_slots(80).share_bytes, 30 * kMebibyte);
+  EXPECT_EQ(plan_slots(44).worker_count, 2);
+  EXPECT_EQ(plan_slots(44).share_bytes, get_worker_share_bytes(kSearchMemoryBytesMin, 1));
+}
+
 TEST(PlannerTest, TimeSlicesGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
   const double usual_seconds = select_time_slice_seconds(64, 8, 500, 20);
   EXPECT_GT(select_time_slice_seconds(2000, 8, 5000, 20), usual_seconds);

@@ -18,6 +18,10 @@ constexpr uint32_t kSearchWorkersPerThread = 2;
 constexpr uint64_t kSearchMemoryBytesPreferred = 56 * kMebibyte;
 // A round sends one query to each partition, so a large cell needs larger batches.
 constexpr uint64_t kSearchMemoryBytesPerPartitionPreferred = 3 * kMebibyte / 2;
+// Answers to peers and heap fragmentation grow with the shares of the strategy join, and exceed the process
+// overhead of a small node. See journal/roofline.md.
+constexpr uint64_t kJoinReserveDivisor = 4;
+constexpr uint64_t kJoinReserveBytesMax = 32 * kMebibyte;
 // A partition exceeds its even share of the graph by about this part of the graph: the rows of one hub.
 constexpr double kHubShare = 0.005;
 constexpr double kHubBytesMax = 64.0 * kMebibyte;
@@ -177,12 +181,15 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
   const uint64_t free_bytes = work_memory_bytes - std::min(partition_bytes, work_memory_bytes);
   // A cell has one worker per partition, so one node may have to run several of a group.
   const uint32_t worker_count_min = group_size > 1 ? std::max(partition_count, 1U) : 1;
-  const uint64_t worker_count =
-      std::min<uint64_t>(std::max(thread_count * kSearchWorkersPerThread, worker_count_min),
-                         free_bytes / get_worker_share_bytes(kSearchMemoryBytesMin, group_size));
+  const uint64_t share_bytes_min = get_worker_share_bytes(kSearchMemoryBytesMin, group_size);
+  const uint64_t worker_count = std::min<uint64_t>(
+      std::max(thread_count * kSearchWorkersPerThread, worker_count_min), free_bytes / share_bytes_min);
   if (worker_count < worker_count_min) return {};
+  const uint64_t reserved_bytes =
+      group_size > 1 ? 0 : std::min(free_bytes / kJoinReserveDivisor, kJoinReserveBytesMax);
   return {static_cast<uint32_t>(worker_count),
-          std::min(free_bytes / worker_count, get_worker_share_bytes(kSearchMemoryBytesMax, group_size))};
+          std::clamp((free_bytes - reserved_bytes) / worker_count, share_bytes_min,
+                     get_worker_share_bytes(kSearchMemoryBytesMax, group_size))};
 }
 
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
