@@ -1,11 +1,15 @@
-# Independent review of the promises
+# Independent reviews of the promises
+
+Two reviews, each by a model that wrote none of the reviewed code.
+
+## First review
 
 A model that wrote none of the reviewed code listed the promises, read the code for ways to break them, and recorded
 histories with a recorder, checker and oracle of its own. It then wrote the fixes for findings 5 and 7 to 10, which
 therefore had no second reader. The code was read at `fe955cd`, with most later changes to `src/cluster` and
 `src/search` up to `fc5579a`. The last histories ran on `11b6f20`. All ten findings are fixed.
 
-## Findings
+### Findings
 
 Each was reproduced on running nodes before its fix, except as noted for 4.
 
@@ -25,7 +29,7 @@ Each was reproduced on running nodes before its fix, except as noted for 4.
 The reproductions of 1, 2, 3, 5, 6 and 9 were repeated after the fixes. The cluster tests of 5 and 10 and the unit test
 of 9 were seen to fail without their fixes.
 
-### The lease of finding 5
+#### The lease of finding 5
 
 A node that is cut off cannot know that a name has been reused.
 
@@ -37,7 +41,7 @@ A node that is cut off cannot know that a name has been reused.
 
 The first two were not built.
 
-### The cause of finding 9
+#### The cause of finding 9
 
 With SSE4.2, protobuf's inline code hashes map keys with CRC32, and the prebuilt library that parses a message does not.
 So `find` on a parsed map missed at random. The unit test passed its request without serializing it. The first guess was
@@ -45,7 +49,7 @@ hedged writes and repair on an overloaded machine; a run with no hedge in any lo
 also blames the status's counts of heavy accounts. That was inferred and not confirmed: the test of those counts passes
 on the earlier program too. The build has since dropped SSE4.2, which removes the mismatch itself.
 
-## Promises and how each was checked
+### Promises and how each was checked
 
 | Promise | Check | Commit |
 |---|---|---|
@@ -65,7 +69,7 @@ on the earlier program too. The build has since dropped SSE4.2, which removes th
 | A job reads all of its input or fails | Code; runs with concatenated gzip members, dates out of range, links and headers | `bfe7596` |
 | Jobs are rebuilt after the metadata is given up; a decommissioned address can be reused | One run each | `fc5579a` |
 
-## Histories
+### Histories
 
 Seven nodes run in the network namespaces of `tests/faults`. Eleven clients use the command line, through single nodes
 and with failover. A twelfth submits, cancels, resumes and deletes jobs, and reuses two names for three graphs. The faults
@@ -84,7 +88,7 @@ Twice `export` exited with an error although the nodes had finished it, `_SUCCES
 `docs/cli.md` now names the case. The first attempt at the P4 check timed out: slow syncs had caused extra copies, so the
 cut took two seeds with it. It was repeated with shorter syncs and a partition on at most one seed.
 
-## The checker of `tests/faults`
+### The checker of `tests/faults`
 
 Five checks could pass without checking, and were tightened in `950873a`: a missing figure, a job whose ranks were never
 read, an account that the oracle lacks, an accepted `corrupt` error, and a failover scenario that passed despite finding 1.
@@ -92,7 +96,7 @@ read, an account that the oracle lacks, an accepted `corrupt` error, and a failo
 Six changes were made to that harness after failures. Five are as strict or stricter. The sixth relaxed which nodes a
 stalled status must name; since `11b6f20` it does so only after an election, when surplus copies cannot be known.
 
-## Not verified
+### Not verified
 
 - Power loss on real disks, separate machines, and jobs at full scale. The histories ran on tmpfs, with 6,000 accounts.
 - The use of etcd, Arrow and fsync was read against the model's knowledge of their documentation, Abseil's and protobuf's
@@ -102,4 +106,64 @@ stalled status must name; since `11b6f20` it does so only after an election, whe
 - A paused node that resumes an export after a later `--overwrite` of the same directory.
 
 One limit is by design: if both copies of a checkpoint are lost, the job stalls visibly and must be submitted again,
-although the data could be recomputed.
+although the data could be recomputed. (It is now: see `recomputation.md`.)
+
+## Second review
+
+Another model, which wrote no fix either. It read the changes to `src` from `ac74320` to `8ad0550`, the search's changes
+up to `d87523a`, the five fixes that had no second reader, and every change to the fault tests. Of the refactorings after
+`8ad0550` it read only parts; the last history covers them. It found no wrong answer and no loss of committed data.
+
+### Findings
+
+| # | Promise | What happened | Evidence | State |
+|---|---|---|---|---|
+| A1 | A job completes | The completion check discarded its pings' answers after 1 s, counted from before two passes over all segments. A large job would have stayed `running` for ever | Reading, and the passes alone on a map of the same shape: 0.5 s at 100,000 segments, 2.7 s at 300,000. Not reproduced on real nodes | Fixed in `6e11875`: `CompletesAlthoughPingsTakeSeconds` |
+| A2 | Tests stay as strict | Since `eae28f3` two of a partition's three nodes must return, not one. The test was relaxed to one fixed pair | The diff | `6e11875` tests all six orders, and the stall in between |
+| A3 | Progress without an operator | Ingest was planned while one node was paused, and ran out of memory after its return. The job failed, although it fits all nodes | Five nodes of 256 MiB, 5.6 million accounts; repeated after the fix | Fixed in `6e11875`: `RetriesAnAttemptThatLackedMemoryWhileANodeWasDown` |
+| A4 | None; cost | etcd visits every remaining key for each page, and the comparison of members read four pages a second from each supervisor | One page took 43 ms of CPU time at 100,000 keys, and 125 ms at 300,000 | Paced in `e56138e`: `PausesBetweenThePagesOfAPass` |
+| A5 | `--node-memory` bounds a node | Eight HTTP streams of cycles beside a running job took a node of 256 MiB to 348 MiB (306 at `ac74320`). A node that only took part in a `verify` reached 260 MiB | One run each | **Open**, and documented; see `design-review-cluster.md` |
+| A6 | The same | The search of `powerlaw-30m` alone took three nodes of 256 MiB to 259 MiB at `d87523a`; 252 at `8ad0550`, 249 at `ac74320` | Two runs, two and one | **Open** when the review ended |
+
+The five earlier fixes are correct as far as reading shows. The cause of finding 9 could return: `eae28f3` searches a parsed
+protobuf map again, which is safe only while the build has `-mno-sse4.2`. Apart from A2, the changes to the fault tests are
+moves, additions or stricter.
+
+### Promises and how each was checked
+
+| Promise | Check |
+|---|---|
+| P1 | Histories. 120 random graphs with hubs against the reference program: k from 2 to 12, both strategies, G from 1 to 5, about 16 MiB a worker (`8ad0550`, `6fa0e26`) |
+| The same, in the shapes of a large job | 18 million ranked vertices, so four bytes each, on 19 nodes; node-local input on 106 nodes, with the coordinator and a worker killed; G = 400; 50,423 segments with a failover. One to three runs each, and all with the reference's digest |
+| P2 | Histories: listed segments stay listed and byte-identical, and have two files on the disks, or one after a wipe |
+| P3 | Histories: phase, ranges, committed cycles and bytes, also across `cancel`, `resume` and the upgrade |
+| P4 | Histories: every partial status, stream, `verify` and export has the count and digest of exactly its ranges. With all nodes of a partition cut off, the job stalled and named them |
+| P5 | Histories: every lookup against the reference's components, with one name reused for three graphs |
+| Destroyed blobs are recomputed, with equal ranks | Histories, with a further fault in the recomputation. Also with text IDs, and on nodes with less memory than at first |
+| Data of `ac74320` still opens | Histories: a complete job, and cancelled ones with open slices, in a `dfs` search and before the search |
+| The plain-text parser equals the full one | 500 random files with irregular rows, delimiters, line ends and filters, against `ac74320`: equal counts, digests, warnings and errors |
+| `_SUCCESS` and exit code 0 mean the whole result | Histories, for CSV and Parquet. An export's node, or one of its writers, was paused until after an `--overwrite` by another job, and changed nothing on resuming |
+| Nothing remains of a deleted job; no node exits or exceeds its memory | After each history; but see A5 and A6 |
+| The rule for starting etcd members; the grid's termination; 32-bit limits at 2.1 billion accounts | Reading. The histories also wipe seeds, kill all nodes, and have 18 workers |
+
+### Histories
+
+Nine nodes with TLS, two threads and 512 MiB, each in its own network namespace, on tmpfs. Eight clients use the HTTP API
+and the command line. The graphs are `powerlaw-1m`, `powerlaw-10m` and one whose hub has 300,000 out-edges, with up to 111
+million cycles, so blobs have several parts and starts are sliced. Faults last up to 6 s: kills of one, two or all nodes,
+pauses, wiped disks, and cuts of one or two nodes, one link or one direction. The oracle is the reference program's search
+in the product's rank order. The checker reported each of seven alterations of a correct history. The scripts are not in the
+repository.
+
+| Commit | Jobs | Faults | Requests | Answers checked | Partial and not empty | Violations |
+|---|--:|--:|--:|--:|--:|--:|
+| `8ad0550`, two histories | 24 | 63 | 18,406 | 16,715 | 1,147 | 0 |
+| `751fb3b` | 10 | 15 | 8,648 | 7,869 | 628 | 0 |
+| `86ff328` | 7 | 5 | 7,253 | 6,677 | 533 | 0 |
+| `d87523a` | 11 | 20 | 9,901 | 8,858 | 713 | 0 |
+
+### Not verified
+
+- Separate machines, real disks, power loss, and any job of the full size.
+- Under faults: S3, Parquet input, five seeds, an external etcd, full disks, rolled-back disks and clock jumps.
+- The contents of `members` and `largest-components`. `cycles --account` was compared for 20 accounts, without faults.
