@@ -123,7 +123,7 @@ up to `d87523a`, the five fixes that had no second reader, and every change to t
 | A3 | Progress without an operator | Ingest was planned while one node was paused, and ran out of memory after its return. The job failed, although it fits all nodes | Five nodes of 256 MiB, 5.6 million accounts; repeated after the fix | Fixed in `6e11875`: `RetriesAnAttemptThatLackedMemoryWhileANodeWasDown` |
 | A4 | None; cost | etcd visits every remaining key for each page, and the comparison of members read four pages a second from each supervisor | One page took 43 ms of CPU time at 100,000 keys, and 125 ms at 300,000 | Paced in `e56138e`: `PausesBetweenThePagesOfAPass` |
 | A5 | `--node-memory` bounds a node | Eight HTTP streams of cycles beside a running job took a node of 256 MiB to 348 MiB (306 at `ac74320`). A node that only took part in a `verify` reached 260 MiB | One run each | **Open**, and documented; see `design-review-cluster.md` |
-| A6 | The same | The search of `powerlaw-30m` alone took three nodes of 256 MiB to 259 MiB at `d87523a`; 252 at `8ad0550`, 249 at `ac74320` | Two runs, two and one | **Open** when the review ended |
+| A6 | The same | The search of `powerlaw-30m` alone took three nodes of 256 MiB to 259 MiB at `d87523a`; 252 at `8ad0550`, 249 at `ac74320` | Two runs, two and one | Fixed in `42dff3d`, found independently: at most 250 MiB in three runs |
 
 The five earlier fixes are correct as far as reading shows. The cause of finding 9 could return: `eae28f3` searches a parsed
 protobuf map again, which is safe only while the build has `-mno-sse4.2`. Apart from A2, the changes to the fault tests are
