@@ -4,6 +4,10 @@
 
 namespace roundtrip {
 
+constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
 // Divides 32-bit values by a fixed divisor with one multiplication (Lemire, Kaser and Kurz, 2019).
 class Divider {
  public:

@@ -1,6 +1,7 @@
 // The coordinator's side of the phase.
 #include <algorithm>
 
+#include "base/divider.h"
 #include "graph/vertex.h"
 #include "partition/partition.h"
 #include "scc/scc.h"
@@ -18,10 +19,6 @@ constexpr uint64_t kMemoryToPieceRatio = 3;
 constexpr double kImbalanceMax = 1.2;
 // Two row offsets and an account key.
 constexpr uint64_t kPieceBytesPerVertex = 16;
-
-uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 uint32_t select_piece_count(uint64_t graph_bytes, uint64_t worker_count, const PartitionOptions& options) {
   const uint64_t piece_bytes_max =

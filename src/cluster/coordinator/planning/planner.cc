@@ -4,6 +4,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/divider.h"
 #include "cluster/job_spec.h"
 #include "cluster/memory_plan.h"
 #include "search/search.h"
@@ -53,10 +54,6 @@ constexpr double kTaskOverheadDivisor = 4;
 constexpr double kCommitsPerSecond = 1500;
 constexpr double kCommitsPerSecondMax = 4000;
 constexpr double kRemainingSlicesMin = 100;
-
-uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 enum class Headroom : uint8_t { kTakeover, kPreferredWorkers, kAllWorkers, kOneWorker };
 

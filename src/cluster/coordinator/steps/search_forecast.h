@@ -6,7 +6,6 @@
 // with committed work is extrapolated from the fraction of it that is done, and the others are interpolated.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "cluster/control.pb.h"
@@ -46,9 +45,5 @@ class SearchForecaster {
   double total_cpu_seconds_ = 0;
   double total_elapsed_seconds_ = 0;
 };
-
-// Stalls a search whose forecast output clearly exceeds the free disk space. Resuming the stalled job
-// overrides it.
-std::optional<Stall> check_disk_projection(const Membership& membership, const Job& job, unsigned copy_count);
 
 }  // namespace roundtrip

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/steps/disk_projection.h"
+
 namespace roundtrip {
 namespace {
 
