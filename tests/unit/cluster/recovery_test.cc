@@ -152,6 +152,35 @@ TEST(RecoveryTest, CompletesAlthoughPingsTakeSeconds) {
   job.expect_exact_completion();
 }
 
+TEST(RecoveryTest, RestartsAPhaseOfALargeClusterOnlyAfterALongerSilence) {
+  SimulatedCluster cluster(200);
+  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 10;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(cluster.run_until([&] { return count_attempt_commands(cluster) > 0; }));
+  SimulatedNode& worker = cluster.get_node(cluster.sent_commands.back().first);
+  const auto count_attempts_after_silence = [&](double seconds) {
+    worker.is_silent = true;
+    cluster.run_for(seconds);
+    worker.is_silent = false;
+    cluster.run_for(1);
+    return job.fetch_status().phase_costs(PHASE_INGEST).attempt_count();
+  };
+  EXPECT_EQ(count_attempts_after_silence(5), 1);
+  EXPECT_EQ(count_attempts_after_silence(8), 2);
+}
+
+TEST(RecoveryTest, DoesNotStallWhenOneNodeDiesWhileLoading) {
+  SimulatedCluster cluster(16);
+  cluster.load_delay_seconds = 10;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  cluster.get_node(kSecondNode).dies_before_loading = true;
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.state() > JOB_RUNNING; }));
+  EXPECT_EQ(job.fetch_status().state(), JOB_COMPLETE);
+  EXPECT_TRUE(cluster.get_node(kSecondNode).is_dead);
+}
+
 TEST(RecoveryTest, RetriesAnAttemptThatLackedMemoryWhileANodeWasDown) {
   SimulatedCluster cluster(5);
   cluster.get_node(kSecondNode).is_silent = true;

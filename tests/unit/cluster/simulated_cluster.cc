@@ -110,7 +110,8 @@ void SimulatedCluster::send_command(const std::string& address, const NodeComman
                                     double timeout_seconds, CommandCallback on_reply) {
   sent_commands.emplace_back(address, command);
   if (command.has_delete_blobs()) check_deletion(command.delete_blobs());
-  const SimulatedNode& node = get_node(address);
+  SimulatedNode& node = get_node(address);
+  node.is_dead |= node.dies_before_loading && command.has_load_partitions();
   double seconds = node.is_dead ? 0 : get_command_seconds(command);
   if (node.is_silent) seconds = std::min(timeout_seconds, kSilenceTimeoutSeconds);
   // A command of a replaced coordinator still runs; only its answer is lost.

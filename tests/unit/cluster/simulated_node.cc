@@ -74,6 +74,7 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
 
 double SimulatedNodes::get_command_seconds(const NodeCommand& command) {
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
+  if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
   if (!command.has_run_workers()) return kShortCommandSeconds;
   const RunWorkersCommand& run = command.run_workers();
   double seconds = kSimulatedPhaseSeconds;

@@ -23,6 +23,7 @@ struct SimulatedNode {
   bool is_dead = false;    // refuses connections
   bool is_silent = false;  // paused, or cut off from everyone
   bool is_disk_full = false;
+  bool dies_before_loading = false;
   std::optional<ErrorCode> worker_error_code;  // every worker on it fails
   double slowdown = 1;
   std::set<std::string> cut_peers;
@@ -64,6 +65,7 @@ class SimulatedNodes {
   uint64_t edge_digest = 1;
   size_t synced_copy_count = 2;
   double ping_delay_seconds = 0;
+  double load_delay_seconds = 0;
   uint64_t segment_bytes_per_cycle = 10;
   double planned_cycle_count = kSimulatedVertexCount;
   uint64_t available_disk_bytes = uint64_t{1} << 40;

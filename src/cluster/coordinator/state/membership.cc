@@ -174,6 +174,10 @@ void Membership::decommission_node(NodeIndex node) {
   spdlog::info("node_decommissioning node={}", members_[node].get_address());
 }
 
+double Membership::get_extra_silence_seconds_max() const {
+  return kExtraSilenceSecondsPerNode * static_cast<double>(size());
+}
+
 double Membership::find_median_delay_seconds(double now) const {
   std::vector<double> ages;
   for (const Member& member : members_) {
@@ -192,7 +196,7 @@ void Membership::check_timeouts() {
   extra_silence_seconds_ =
       std::min(std::max(extra_silence_seconds_ * std::exp(-gap_seconds / kExtraSilenceDecaySeconds),
                         kMedianDelayFactor * find_median_delay_seconds(now)),
-               kExtraSilenceSecondsPerNode * static_cast<double>(size()));
+               get_extra_silence_seconds_max());
   const double silence_seconds_max =
       kSilenceSeconds + 2 * get_heartbeat_interval_seconds() + extra_silence_seconds_;
   for (NodeIndex node = 0; node < size(); ++node) {

@@ -75,10 +75,14 @@ class Membership {
   void exclude_node(NodeIndex node, double seconds_min, std::string_view cause);
   void exclude_slow_node(NodeIndex node);
   void decommission_node(NodeIndex node);
+  // Raises the silence timeout to its limit, from which it falls again. For work that one wrong suspicion
+  // would restart on all nodes.
+  void extend_timeout() { extra_silence_seconds_ = get_extra_silence_seconds_max(); }
   // Marks silent nodes down and ends exclusions. Call it several times a second.
   void check_timeouts();
 
  private:
+  double get_extra_silence_seconds_max() const;
   double find_median_delay_seconds(double now) const;
 
   CoordinatorEnvironment& environment_;

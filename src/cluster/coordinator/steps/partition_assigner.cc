@@ -203,7 +203,8 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
     Host& loader = hosts_[node];
     if (loader.load_count != load_count) return;
     is_coverage_stale_ = true;
-    load_error_ = error;
+    // The loss of one loader stalls nothing while others load its partitions.
+    if (context_.membership[node].is_up) load_error_ = error;
     if (error) {
       // The next update gives the partitions to other nodes, and later some to this one again.
       partitions_by_node_[node].clear();

@@ -40,6 +40,7 @@ std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
     handle_failure();
   }
   if (attempt_) {
+    context_.membership.extend_timeout();
     job_.phase_progress = attempt_->get_progress();
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
     replace_slow_node();
