@@ -1,6 +1,7 @@
 #include "base/array.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <new>
@@ -15,8 +16,13 @@ constexpr size_t kMappedBytesMin = SIZE_MAX;
 constexpr size_t kMappedBytesMin = 2 * kHugePageBytes;
 #endif
 
+size_t round_up(size_t bytes, size_t unit_bytes) {
+  return (bytes + unit_bytes - 1) / unit_bytes * unit_bytes;
+}
+
 size_t get_mapping_bytes(size_t bytes) {
-  return (bytes + kArrayPaddingBytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  static const auto page_bytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  return round_up(bytes + kArrayPaddingBytes, page_bytes);
 }
 
 // `memory` is null or an allocation of the same kind, heap or mapping, as `new_bytes` calls for.
@@ -26,12 +32,17 @@ void* resize_allocation(void* memory, size_t old_bytes, size_t new_bytes) {
     if (result == nullptr) throw std::bad_alloc();
     return result;
   }
+  // The kernel aligns only a mapping of whole huge pages. The excess is then unmapped, because a huge page at
+  // the end would be resident in full, beyond the bytes that the memory budgets count.
   const size_t mapping_bytes = get_mapping_bytes(new_bytes);
+  const size_t aligned_bytes = round_up(mapping_bytes, kHugePageBytes);
   void* result =
       memory != nullptr
-          ? mremap(memory, get_mapping_bytes(old_bytes), mapping_bytes, MREMAP_MAYMOVE)
-          : mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          ? mremap(memory, get_mapping_bytes(old_bytes), aligned_bytes, MREMAP_MAYMOVE)
+          : mmap(nullptr, aligned_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (result == MAP_FAILED) throw std::bad_alloc();
+  if (aligned_bytes > mapping_bytes)
+    munmap(static_cast<std::byte*>(result) + mapping_bytes, aligned_bytes - mapping_bytes);
   madvise(result, mapping_bytes, MADV_HUGEPAGE);
   return result;
 }
