@@ -1,6 +1,7 @@
 // Interpretation of the text of one field or option value.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -19,6 +20,14 @@ inline std::string_view trim_spaces(std::string_view text) {
 inline std::string_view remove_byte_order_mark(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+// Only ASCII letters have a case. Unlike boost::iequals, this is fast enough to call for every row.
+inline bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
+  const auto to_lower = [](char character) {
+    return character >= 'A' && character <= 'Z' ? character - 'A' + 'a' : character;
+  };
+  return std::ranges::equal(left, right, {}, to_lower, to_lower);
 }
 
 // The start of `text`, quoted and escaped, so that a message stays short and valid UTF-8.

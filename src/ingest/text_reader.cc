@@ -168,8 +168,8 @@ class TextReader : public RowReader {
 
   bool is_repeated_header(uint32_t index) const {
     const auto has_name = [&](ColumnRole role) {
-      return remove_byte_order_mark(batch_.columns[role].texts[index]) ==
-             layout_->header[*layout_->columns[role]];
+      return is_equal_ignoring_case(remove_byte_order_mark(batch_.columns[role].texts[index]),
+                                    layout_->header[*layout_->columns[role]]);
     };
     return !layout_->header.empty() && has_name(kSourceColumn) && has_name(kTargetColumn);
   }

@@ -76,6 +76,16 @@ TEST_F(TextReaderTest, IgnoresCommentsBlankRowsAndRepeatedHeaders) {
   EXPECT_EQ(outcome.summary.rows().read(), 3);
 }
 
+// The quoted row selects the full parser instead of PlainRows.
+TEST_F(TextReaderTest, IgnoresARepeatedHeaderInAnotherLetterCase) {
+  for (const std::string last_row : {"SRC,x,1\n", "\"SRC\",x,1\n"}) {
+    const IngestOutcome outcome =
+        ingest_text("src,Dst,amount\n0,1,5\nSRC,DST,AMOUNT\n1,2,5\n\xEF\xBB\xBFSrc,dst,Amount\n" + last_row);
+    EXPECT_EQ(outcome.edges, (EdgeSet{{"0", "1"}, {"1", "2"}, {"SRC", "x"}}));
+    EXPECT_EQ(outcome.summary.rows().read(), 3);
+  }
+}
+
 // The quote joins the comment and the next two lines into one row with the expected number of fields.
 TEST_F(TextReaderTest, RejectsACommentWhoseQuoteSpansRows) {
   const std::string text = "src,dst\n0,1\n# a,\"b\"\n# a,\"b\n2,3\n3,\"4\"\n1,2\n";
