@@ -76,3 +76,34 @@ showed the delete, a freshly started server that had held writes for 12 s, and i
 second export. The AWS SDK abandons a request after 3 s and repeats it, so the likely cause is an abandoned write that was
 applied late. Listing again cannot close that window. The request timeout is now 120 s, which makes abandoned writes rare
 but not impossible; the manifest's file list is the authority.
+
+## The memory of streams
+
+A review by a model found that eight HTTP streams of cycles took a node of 256 MiB to 348 MiB beside a job: each held a
+decoded block outside the plan. Streams now take the same memory shares as export parts (`ReaderMemory`).
+
+The first idea, a share per block, does not isolate a slow client. The text of a block is sent while the block is
+decoded, and can be far too large to buffer, so a stalled client would keep the share for the write timeout of 10 minutes.
+Aborting that stream would break loaders that pause. Instead the formatter is preempted: an exception unwinds it, and it
+later formats the same block again and discards the bytes already sent. Only the pending chunk outlives the share, which
+takes a second thread per stream.
+
+Peak resident MiB of the serving node, of three with 256 MiB and one thread each. The job is `powerlaw-30m`; the eight
+streams and a `verify` read the results of a hub graph.
+
+| Version | Streams on an idle cluster | Streams, `verify` and the job |
+|---|---|---|
+| Before | 137 | 341 |
+| Shares and preemption | 95, 94 | 266, 264 |
+| And `malloc_trim` after each preemption | 83, 85, 85 | 255, 258, 256 |
+| The job with no reader | | 246, 247 |
+
+Readers now add about 10 MiB, within the 16 that the plan gives them. The job alone is 7 MiB above the 240 that remain, so
+the sum can still pass the limit by 2 MiB. A larger reserve would close that, but takes memory from every job; it was not tried.
+
+One client reading the 76.7M cycles of `powerlaw-10m` from three nodes, in seconds, alternately, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| `roundtrip cycles`, which downloads blobs and takes no share | 2.6, 2.2, 5.8 | 2.2, 1.9, 2.3 |
+| Text from the server (`--limit`), where formatting and sending now overlap | 23.9, 19.9, 33.3 | 14.2, 15.7, 15.8 |

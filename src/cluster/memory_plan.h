@@ -11,7 +11,7 @@ namespace roundtrip {
 
 inline constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 
-// Of the process overhead, this much is for the API's connections, streams and exports.
+// Of the process overhead, this much is for the API: its connections, and one share of ReaderMemory.
 inline constexpr uint64_t kApiMemoryBytes = 16 * kMebibyte;
 
 uint64_t get_work_memory_bytes(uint64_t node_memory_bytes);

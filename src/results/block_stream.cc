@@ -39,10 +39,11 @@ void BlockSplitter::finish() const {
               get_expected_size(pending_));
 }
 
-bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit) {
+bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit,
+                  uint64_t begin_offset) {
   BlockSplitter splitter;
   Buffer bytes;
-  for (uint64_t offset = 0; offset < segment.size(); offset += bytes.size()) {
+  for (uint64_t offset = begin_offset; offset < segment.size(); offset += bytes.size()) {
     bytes.resize(std::min<uint64_t>(kReadBytes, segment.size() - offset));
     blobs.read_range(segment, offset, bytes);
     if (!splitter.append(bytes, visit)) return false;

@@ -26,7 +26,9 @@ class BlockSplitter {
 };
 
 // Visits the blocks of `segment` in order, holding about one block and 2 MiB. Returns false if `visit` did.
-bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit);
+// A block starts at `begin_offset`.
+bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit,
+                  uint64_t begin_offset = 0);
 
 // The index of `account` among the accounts of `block`. If it has none, no cycle of the block passes through
 // it. Decodes no cycles, so a node can filter its own segments and send only the matching blocks.

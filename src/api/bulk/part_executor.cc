@@ -13,9 +13,6 @@ constexpr RpcMethod<PartRequest, PartResult> kRunPart{{600, "api.run_part"}};
 // The transport detects a dead or paused node much sooner; this covers a part that hangs on a live one.
 constexpr std::chrono::minutes kPartTimeout{30};
 constexpr size_t kPendingPartCountMax = 512;
-// Enough for the largest blocks of a segment and the buffer of an S3 upload.
-constexpr uint64_t kPartMemoryBytes = uint64_t{64} << 20;
-constexpr std::chrono::milliseconds kMemoryPollInterval{50};
 
 void verify_components(BlobSource& blobs, const BlobRef& shard, PartResult& result) {
   const ComponentTableTotals totals = compute_component_totals(blobs, shard);
@@ -83,18 +80,8 @@ PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
 
 }  // namespace
 
-LocalPartExecutor::LocalPartExecutor(BlobSource& blobs, unsigned thread_count, MemoryBudget* work_memory)
-    : blobs_(blobs), work_memory_(work_memory), bulk_threads_(thread_count), query_threads_(thread_count) {}
-
-// Waits at most until the parts that hold the reserved memory, one after another, have ended.
-MemoryBudget::Lease LocalPartExecutor::acquire_part_memory() {
-  if (work_memory_ == nullptr) return nullptr;
-  for (std::chrono::milliseconds timeout{0}; !reserved_memory_.try_acquire_for(timeout);
-       timeout = kMemoryPollInterval) {
-    if (MemoryBudget::Lease lease = work_memory_->try_acquire_spare_bytes(kPartMemoryBytes)) return lease;
-  }
-  return {&reserved_memory_, [](std::binary_semaphore* memory) { memory->release(); }};
-}
+LocalPartExecutor::LocalPartExecutor(BlobSource& blobs, unsigned thread_count, ReaderMemory* memory)
+    : blobs_(blobs), memory_(memory), bulk_threads_(thread_count), query_threads_(thread_count) {}
 
 void LocalPartExecutor::start_part(const std::string& /*node*/, const PartRequest& request,
                                    std::stop_token stop_token, PartCallback on_result) {
@@ -110,7 +97,8 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
         std::optional<Error> error;
         PartResult result;
         try {
-          const MemoryBudget::Lease memory = is_query ? nullptr : acquire_part_memory();
+          const ReaderMemory::Share share =
+              is_query || memory_ == nullptr ? ReaderMemory::Share() : memory_->acquire_share();
           if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the part was cancelled");
           result = execute_part(blobs_, request);
         } catch (const std::exception& exception) {
@@ -122,8 +110,8 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
 }
 
 ClusterPartExecutor::ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count,
-                                         MemoryBudget& work_memory)
-    : transport_(transport), local_(blobs, thread_count, &work_memory) {
+                                         ReaderMemory& memory)
+    : transport_(transport), local_(blobs, thread_count, &memory) {
   register_rpc(transport, kRunPart, [this](const PartRequest& request, const Responder& responder) {
     local_.start_part({}, request, {}, [responder](std::optional<Error> error, const PartResult& result) {
       error ? responder.send_error(*error) : responder.send_reply(encode_message(result));

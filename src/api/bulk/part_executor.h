@@ -5,13 +5,12 @@
 #include <atomic>
 #include <functional>
 #include <optional>
-#include <semaphore>
 #include <stop_token>
 #include <string>
 
 #include "api/bulk/part.pb.h"
+#include "api/bulk/reader_memory.h"
 #include "base/blocking_pool.h"
-#include "cluster/node/memory_budget.h"
 #include "net/transport.h"
 #include "storage/blob_access.h"
 
@@ -27,22 +26,19 @@ class PartExecutor {
                           PartCallback on_result) = 0;
 };
 
-// Runs parts in this process, whatever node they name. A node reserves memory for one export or verification
-// part (cluster/memory_plan.h); a further one runs beside it only in work memory that no job is using.
+// Runs parts in this process, whatever node they name. An export or verification part holds a share of
+// `memory` while it runs.
 class LocalPartExecutor : public PartExecutor {
  public:
-  // Without `work_memory`, all threads run at once.
-  LocalPartExecutor(BlobSource& blobs, unsigned thread_count, MemoryBudget* work_memory = nullptr);
+  // Without `memory`, all threads run at once.
+  LocalPartExecutor(BlobSource& blobs, unsigned thread_count, ReaderMemory* memory = nullptr);
 
   void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
                   PartCallback on_result) override;
 
  private:
-  MemoryBudget::Lease acquire_part_memory();
-
   BlobSource& blobs_;
-  MemoryBudget* const work_memory_;
-  std::binary_semaphore reserved_memory_{1};
+  ReaderMemory* const memory_;
   std::atomic<size_t> pending_part_count_ = 0;
   // Separate, so that an investigator's query does not wait for an export.
   BlockingPool bulk_threads_;
@@ -52,8 +48,7 @@ class LocalPartExecutor : public PartExecutor {
 // Sends parts to other nodes, and runs those that they send. Stop `transport` before destroying it.
 class ClusterPartExecutor : public PartExecutor {
  public:
-  ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count,
-                      MemoryBudget& work_memory);
+  ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count, ReaderMemory& memory);
 
   void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
                   PartCallback on_result) override;

@@ -8,8 +8,7 @@ namespace roundtrip {
 inline constexpr size_t kRequestBodyBytesMax = size_t{4} << 20;
 inline constexpr size_t kRequestHeaderBytesMax = size_t{64} << 10;
 inline constexpr unsigned kConnectionCountMax = 1024;
-// A stream of cycles holds up to about 15 MiB outside the memory plan. A further stream waits for a slot, and
-// then fails with `unavailable`.
+// A further stream waits for a slot, and then fails with `unavailable`.
 inline constexpr ptrdiff_t kStreamCountMax = 8;
 inline constexpr size_t kBatchAccountCountMax = 10'000;
 

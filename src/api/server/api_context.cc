@@ -16,8 +16,8 @@ constexpr int kJsonDepthMax = 8;
 ApiContext::ApiContext(Node& node)
     : node(node),
       client(node.get_client()),
-      part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(),
-                    node.get_work_memory()),
+      reader_memory(node.get_work_memory()),
+      part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(), reader_memory),
       blob_cache(client),
       metrics(node) {}
 

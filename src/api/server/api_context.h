@@ -28,6 +28,7 @@ struct ApiContext {
 
   Node& node;
   ClusterClient& client;
+  ReaderMemory reader_memory;
   ClusterPartExecutor part_executor;
   ResultBlobCache blob_cache;
   LookupCache lookup_cache{kLookupCacheGenerationSize};

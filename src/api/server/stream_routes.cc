@@ -2,9 +2,9 @@
 // reference.
 #include "api/protocol/api_error.h"
 #include "api/protocol/coverage_headers.h"
+#include "api/server/cycle_stream.h"
 #include "api/server/routes.h"
 #include "cluster/job_status.h"
-#include "results/block_stream.h"
 #include "results/text_output.h"
 
 namespace roundtrip::routes {
@@ -16,37 +16,24 @@ constexpr uint64_t kBlobChunkBytes = uint64_t{1} << 20;
 constexpr PartWeightLimits kAccountSearchWeights = {.min = 1 << 20, .max = 16 << 20};
 
 // The nodes that store the segments find the blocks with the account; only those blocks travel.
-void add_account_blocks(ApiContext& context, std::span<const RangeSegment> segments,
-                        const std::string& account, CycleFormatter& formatter) {
+void write_account_blocks(ApiContext& context, std::span<const RangeSegment> segments,
+                          const std::string& account, CycleStream& stream) {
   const PartCluster cluster = context.find_part_cluster();
   PartRequest prototype;
   prototype.set_kind(PART_FIND_ACCOUNT_BLOCKS);
   prototype.set_account(account);
   run_parts(cluster, plan_parts(cluster, prototype, segments, kAccountSearchWeights),
             [&](const PartRequest& request, const PartResult& result) {
-              return std::ranges::all_of(result.blocks(), [&](const BlockLocation& location) {
-                Buffer block(location.size());
-                context.node.get_blobs().read_range(
-                    request.inputs().at(static_cast<int>(location.input_index())).blob(), location.offset(),
-                    block);
-                return formatter.add_block(block);
-              });
+              return stream.write_blocks(request, result);
             });
 }
 
 void write_cycles(ApiContext& context, const ResultSelection& selection, const CycleTextOptions& options,
-                  const BodySink& sink) {
-  CycleFormatter formatter(options, sink);
-  if (options.account) {
-    add_account_blocks(context, selection.segments, *options.account, formatter);
-    formatter.finish();
-    return;
-  }
-  const auto add_block = [&](ByteSpan block) { return formatter.add_block(block); };
-  for (const RangeSegment& segment : selection.segments) {
-    if (!visit_blocks(context.node.get_blobs(), segment.blob(), add_block)) break;
-  }
-  check_cycle_count(selection, options.cycle_count_max, formatter.finish());
+                  PreemptibleWriter& writer) {
+  CycleStream stream(context.node.get_blobs(), options, writer);
+  if (options.account) return write_account_blocks(context, selection.segments, *options.account, stream);
+  stream.write_segments(selection.segments);
+  check_cycle_count(selection, options.cycle_count_max, stream.get_cycle_count());
 }
 
 CycleTextOptions parse_cycle_options(const RequestTarget& target) {
@@ -67,6 +54,17 @@ ServerResponse make_stream_response(ApiContext& context, std::string content_typ
           .stream_body = [&context, write_body = std::move(write_body)](const BodySink& sink) {
             context.run_stream([&] { write_body(sink); });
           }};
+}
+
+// For the streams that decode stored results, and so need a share of the reader memory.
+ServerResponse make_text_response(ApiContext& context, std::string content_type, std::string_view header_line,
+                                  std::function<void(PreemptibleWriter&)> write_lines) {
+  return make_stream_response(context, std::move(content_type), header_line,
+                              [&context, write_lines = std::move(write_lines)](const BodySink& sink) {
+                                PreemptibleWriter writer(context.reader_memory, sink);
+                                write_lines(writer);
+                                writer.finish();
+                              });
 }
 
 // Returns the snapshot once the job has passed `phase`.
@@ -96,11 +94,11 @@ ServerResponse stream_cycles(const RouteCall& call) {
   }
   ResultSelection selection = select_results(snapshot, reachable_only);
   HttpHeaders headers = format_coverage_headers(selection);
-  ServerResponse response = make_stream_response(
+  ServerResponse response = make_text_response(
       call.context, options.format == CycleTextFormat::kCsv ? kCsvType : "application/x-ndjson",
       format_cycle_header(options),
-      [&context = call.context, selection = std::move(selection), options](const BodySink& sink) {
-        write_cycles(context, selection, options, sink);
+      [&context = call.context, selection = std::move(selection), options](PreemptibleWriter& writer) {
+        write_cycles(context, selection, options, writer);
       });
   response.headers = std::move(headers);
   return response;
@@ -108,21 +106,25 @@ ServerResponse stream_cycles(const RouteCall& call) {
 
 ServerResponse stream_components(const RouteCall& call) {
   const ResultSnapshot snapshot = get_results_after(call, PHASE_SCC, "SCC");
-  return make_stream_response(
-      call.context, kCsvType, kComponentCsvHeader,
-      [&blobs = call.context.node.get_blobs(), shards = snapshot.component_table()](const BodySink& sink) {
-        for (const BlobRef& shard : shards) format_component_csv(blobs, shard, sink);
-      });
+  return make_text_response(call.context, kCsvType, kComponentCsvHeader,
+                            [&blobs = call.context.node.get_blobs(),
+                             shards = snapshot.component_table()](PreemptibleWriter& writer) {
+                              writer.write_units(shards.size(), [&](int index, const TextSink& sink) {
+                                format_component_csv(blobs, shards[index], sink);
+                                return true;
+                              });
+                            });
 }
 
 ServerResponse stream_ranks(const RouteCall& call) {
   const ResultSnapshot snapshot = get_results_after(call, PHASE_PARTITION, "partition");
-  return make_stream_response(
+  return make_text_response(
       call.context, kCsvType, kRankCsvHeader,
-      [&blobs = call.context.node.get_blobs(), pieces = snapshot.pieces()](const BodySink& sink) {
-        for (int index = 0; index < pieces.size(); ++index) {
+      [&blobs = call.context.node.get_blobs(), pieces = snapshot.pieces()](PreemptibleWriter& writer) {
+        writer.write_units(pieces.size(), [&](int index, const TextSink& sink) {
           format_rank_csv(blobs, pieces[index], index, pieces.size(), sink);
-        }
+          return true;
+        });
       });
 }
 

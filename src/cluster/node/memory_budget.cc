@@ -22,7 +22,7 @@ MemoryBudget::Lease MemoryBudget::try_acquire_bytes(uint64_t bytes) {
 }
 
 MemoryBudget::Lease MemoryBudget::try_acquire_spare_bytes(uint64_t bytes) {
-  return Clock::now() >= spare_time_.load() ? try_acquire_bytes(bytes) : nullptr;
+  return is_idle() ? try_acquire_bytes(bytes) : nullptr;
 }
 
 MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_token& stop_token) {

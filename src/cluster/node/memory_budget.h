@@ -27,6 +27,8 @@ class MemoryBudget {
   // For work that must not delay a job. Returns null unless `bytes` are free and acquire_bytes has not run
   // for the idle time.
   Lease try_acquire_spare_bytes(uint64_t bytes);
+  // Whether acquire_bytes has not run for the idle time.
+  bool is_idle() const { return Clock::now() >= spare_time_.load(); }
 
  private:
   using Clock = std::chrono::steady_clock;

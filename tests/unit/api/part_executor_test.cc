@@ -39,10 +39,10 @@ class ConcurrencyProbe : public BlobSource {
   unsigned reader_count_max_ = 0;
 };
 
-void expect_concurrent_part_count(MemoryBudget* work_memory, unsigned expected_count) {
+void expect_concurrent_part_count(ReaderMemory* memory, unsigned expected_count) {
   ConcurrencyProbe blobs(expected_count);
   std::latch finished(kThreadCount);
-  LocalPartExecutor executor(blobs, kThreadCount, work_memory);
+  LocalPartExecutor executor(blobs, kThreadCount, memory);
   PartRequest request;
   request.set_kind(PART_VERIFY_SEGMENTS);
   request.add_inputs()->mutable_blob()->set_size(1);
@@ -57,9 +57,10 @@ void expect_concurrent_part_count(MemoryBudget* work_memory, unsigned expected_c
 TEST(LocalPartExecutorTest, RunsAsManyPartsAsTheMemoryAllows) {
   expect_concurrent_part_count(nullptr, kThreadCount);
   MemoryBudget work_memory(130 * kMebibyte, std::chrono::milliseconds(0));
-  expect_concurrent_part_count(&work_memory, 3);
+  ReaderMemory memory(work_memory);
+  expect_concurrent_part_count(&memory, 3);
   const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
-  expect_concurrent_part_count(&work_memory, 1);
+  expect_concurrent_part_count(&memory, 1);
 }
 
 }  // namespace
