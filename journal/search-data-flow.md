@@ -134,15 +134,83 @@ its rows.
 | 1M to 2M, G = 28, 170 MiB | | | 1,035 | 798 |
 | 3M to 16M, G = 8, 70 MiB | | 9,471 | 3,369 | 2,954 |
 
+## Fingerprints
+
+With 4-byte vertices and many partitions the filter is useless, and a byte cost 11 to 12 ns on 80 one-core machines. An
+outermost layer is only compared with the other side, so it needs about log2(other side) + 7 bits per edge. It now comes
+as the low bits of its neighbors. The edges that match, about 1.3%, are read again by row and index. Those requests join
+the next fetch, which removes the objection in the table below; only the end of a batch or a full queue costs a round.
+
+Figures are from one process that counts the remote queries and answers. The **sample** is a fraction of every range of
+starts from 3,000 on of `powerlaw-300m`. Larger graphs are emulated by padding the vertex count, which widens vertices and
+keys but keeps the search. Every run had the cycle count and digest of the old code.
+
+| A sixteenth of the starts | Before: queries, answers, MB | After (6fa0e26) | Change |
+|---|---|---|--:|
+| G = 8, 70 MiB, 16.7M vertices | 770, 1,419 | 676, 1,372 | -6% |
+| G = 20, 512 MiB, padded to 167M | 978, 2,531 | 568, 2,276 | -19% |
+| G = 250, 512 MiB, padded to 2.12e9 | 437, 4,223 | 402, 2,746 | -32% |
+
+The commit also packs keys as bit fields and sizes chunks by their encoded bytes. Neither was measured alone; by arithmetic
+the keys account for about 1 point at G = 8 and 2 at G = 250. Pinned to one core, CPU time rose by 11% at G = 8 and by 14% at
+G = 250, which is 13 and 1.8 ns per byte saved. **At G = 8 that is no gain in time.** With the next section's change, a
+pinned run at G = 160 took 26% more CPU time, or 3.7 ns per byte saved, and one at G = 1 took the same (4.50 and 4.51 s).
+
+The scenario `nightly` on a quiet machine, two runs each: the search moved 55.6 and 55.0 GB before, and 52.3 and 52.1 GB
+after. **The target of 45 GB is missed.** The jobs took 28.5 and 25.9 s, against 27.7 and 27.3 s.
+
+The format was chosen by a cost model over the logged sizes of the sample's searches. It prices both outermost layers,
+their filters and the exact reads, in MB:
+
+| Bit counts | G = 8 | G = 20 | G = 250 |
+|---|--:|--:|--:|
+| Whole vertices | 1,748 | 2,825 | 3,694 |
+| Whole bytes, per search | 1,678 | 2,319 | 2,587 |
+| **Even, one for 1,000 consecutive searches** | 1,648 | 2,240 | 2,412 |
+| Any, per search | 1,640 | 2,221 | 2,391 |
+
+- **Wrong guess:** that each search needs a bit count of its own. One per query and a flag per key lose under 1%.
+- The side that is fetched first cannot be extended after it came as fingerprints, so the worker must predict that it will
+  not be. Requiring 0.7, 1 or 1.3 times the other side's walks changed the bytes by at most 0.5%; it is 1.
+- Where many edges meet, reading them again costs more than fingerprints save. The worker measures that share as it goes,
+  so only an attempt's first chunks can choose wrongly.
+- **Wrong guess: that another rank order would scan less.** On `powerlaw-30m` at G = 160, in x out moves 6,185 MB, the
+  harmonic mean of the degrees 6,768, and the best of three other formulas 6,141. See also `rank-order.md`.
+
+## A reserve that follows the batch
+
+At G = 160 and 250 MiB, half of the light starts took 1,962 rounds, whose fixed cost is about two thirds of that of their
+bytes. Only 827 were last rounds, and those found 42 MB free: 64 MiB were set aside for completing the largest light start,
+which most ranges do not have. The reserve now follows the largest search that the batch expects or has seen.
+
+| Step (9a24d2d), each on top of the one before | Rounds | Last rounds |
+|---|--:|--:|
+| Fixed reserve | 1,962 | 827 |
+| Reserve by expectation | 1,451 | 547 |
+| Larger shares for the roots and the last three rounds (kept) | 1,359 | 543 |
+| Instead, a larger share for the last round only | 1,404 | 459 |
+
+A worker's peak resident size went from 133 to 193 of 250 MiB, and stayed at 69 of 70 MiB at G = 8. Nodes of 256 MiB then
+peaked at up to 259 MiB, against 252 before both changes, until 42dff3d lowered their shares.
+
+With both changes, the whole search of `powerlaw-300m` at G = 8 (one run each, side by side, unpinned) went from 44.9 to
+42.5 GB of queries and answers, from 174,000 to 140,000 queries, and from 468 to 506 CPU seconds. A cluster moves about
+10 GB more, of which about 6 GB load partitions and copy segments.
+
+Not built: a pipeline in which every fetch serves all depths. I estimate a third of the rounds in a long attempt, but
+filling it takes six, and a time slice at G = 160 has only about eight.
+
 ## What would cut the bytes further
 
-All but the first three starts move 42 GB at G = 8. In a sample of 397,000 searches, the side fetched last has 3.4 times
+These figures predate the fingerprints. All but the first three starts moved 42 GB at G = 8. In a sample of 397,000 searches, the side fetched last has 3.4 times
 the edges of the other, and the bytes are: that side with its filters 46%, the other side 25%, inner layers 12%, keys 12%,
 row lengths 4%. Most edges belong to searches whose smaller side has 500 to 30,000.
 
 | Option | Bytes | Why it is not in |
 |---|---|---|
 | Out-rows on the even partitions and in-rows on the odd ones, so that a filter goes to G/2 of them | **Measured** in one process: 1,394 to 1,189 MB at G = 8, 1,740 to 1,494 at 16, 2,020 to 1,798 at 32; CPU time 6% to 27% higher, unpinned | The scan of heavy starts (`heavy-starts.md`) needs both rows of a vertex on one node, and saves more. The partition phase would move 1 GB more |
-| Fingerprints: the last fetch sends the low 1 to 3 bytes, and matching rows are fetched again | Estimated from the sample: 3% to 5% fewer for 3-byte vertices; 17% for 4-byte ones at G = 250 | The extra round costs about as much in packets at that G. With 2,000 vertices on the other side, 16 bits would refetch 30% of the rows |
+| Fingerprints in the last fetch only, with matching rows fetched again | Estimated from the sample: 3% to 5% fewer for 3-byte vertices; 17% for 4-byte ones at G = 250 | The extra round costs about as much in packets at that G. The design above replaced it |
+| Row lengths in 4 bits | Estimated: 1% to 2% fewer | About 2 ns a row, which is what the bytes cost |
+| Keys sorted and delta-coded per search and partition | Estimated: 4% fewer at G = 8, none at G = 250 | It does not persist at large G |
 | Sorted, delta-coded sets per search and partition, without row lengths | Estimated: a quarter fewer | Sorting and coding would add about half to the CPU time, which is what the bytes cost on the VMs, and far more than on a real network |
 | A cache of hot rows on every node | | A row is fetched 57 times on average, so at most twice per node, and hubs rank too low to be fetched often |
