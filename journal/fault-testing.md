@@ -69,6 +69,11 @@ Each needed more than one line, or another line than expected:
 | `fb8adea` | Seeds 0 to 299 and the scenarios | All passed; `metadata.outcome_unknown` was the only crash point not hit |
 | `c8c7f4c` | The same | Seed 181 failed; see below |
 | `ac74320` | The same | All passed |
+| `8ad0550` | The scenarios and seeds 0 to 74 | Four scenarios failed, by the tests' fault; see [below](#the-planner-weakened-the-tests) |
+| `bf7a037` | Seeds 0 to 299 and the scenarios | All 325 passed, and every crash point was hit |
+| `1c0bea0` | Seeds 300 to 379, which are outside the fixed set, and the scenarios | All 107 passed |
+| `98bdec4` | Seeds 0 to 299 and the scenarios | All 327 passed; `metadata.outcome_unknown` was the only crash point not hit |
+| `87961cf` | `tests/faults` under pytest | All passed, and the five planted bugs were reported |
 
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
@@ -138,8 +143,8 @@ with 19 workers and 18 partitions.
 
 ## Found by review, not by the campaign
 
-A model's review of the code found four defects that the campaign's small clusters cannot show. The first three tests fail on the
-sources before the fix.
+Reviews by models found four defects that the campaign had missed. The first three tests fail on the sources before the
+fix; the fourth was not tried on them.
 
 | Defect | Fix | Test |
 |---|---|---|
@@ -166,4 +171,5 @@ both at once would halve that; it was not built.
 | `LocalStore` also scheduled the scrubber, with its own copy of the interruptible sleep | `Scrubber` |
 | `on_copy_dropped` and `external_credentials` were set only by tests, or never | Removed |
 | A blob ID's prefixes were cut out in seven places | `get_job_prefix`, `get_attempt_prefix` |
+| `blob_service.cc` had its own `catch_error`, and two files their own random IDs | They use those of `src/base` |
 | `clients.py` also recorded requests, and `checker.py` also summarized | `recorder.py`, `summary.py` |
