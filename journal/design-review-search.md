@@ -11,7 +11,7 @@ two jobs, dead code, nonstandard names, and statements in `docs/architecture.md`
 
 ## Code
 
-The remedies below are not applied yet.
+All remedies below are applied. None changes behavior.
 
 | Finding | Remedy |
 |---|---|

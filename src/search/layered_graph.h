@@ -7,6 +7,7 @@
 // merged, so no cycle is lost to a shorter route that reached one of its vertices first.
 #pragma once
 
+#include "graph/direction.h"
 #include "graph/vertex_index.h"
 #include "search/vertex_key.h"
 
@@ -56,20 +57,19 @@ class LayeredGraph {
     return static_cast<uint32_t>(nodes_.size() - 1);
   }
 
-  // Adds the edge from node `parent_index` to `vertex`, and returns true if that created a node. `parent` is
-  // that node. `layer` indexes the current layer.
-  bool add_edge(uint32_t parent_index, const Node parent, Vertex vertex, VertexIndex& layer) {
-    if (vertex == parent.vertex) return false;
+  // Adds the edge from node `parent_index` to `vertex`, unless it is a self-loop. `layer` indexes the nodes
+  // at the edge's end.
+  void add_edge(uint32_t parent_index, Vertex vertex, VertexIndex& layer) {
+    if (vertex == nodes_[parent_index].vertex) return;
     const uint32_t index = layer.find_or_insert(vertex, static_cast<uint32_t>(nodes_.size()));
-    if (index == nodes_.size()) [[likely]] {
-      nodes_.push_back({vertex, parent_index, parent.walk_count, kNotCopied, parent.depth + 1U, 0});
-      return true;
+    if (index == nodes_.size()) {
+      add_child(parent_index, vertex);
+    } else {
+      merge_edge(index, parent_index);
     }
-    merge_edge(index, parent_index, parent.walk_count);
-    return false;
   }
-  void merge_edge(uint32_t index, uint32_t parent_index, float parent_walk_count) {
-    nodes_[index].walk_count += parent_walk_count;
+  void merge_edge(uint32_t index, uint32_t parent_index) {
+    nodes_[index].walk_count += nodes_[parent_index].walk_count;
     add_predecessor(nodes_[index], parent_index);
   }
 

@@ -3,11 +3,11 @@
 
 #include <optional>
 
-#include "search/batch_search.h"
-#include "search/path_router.h"
-#include "search/range_split.h"
-#include "search/slice_planner.h"
-#include "search/slice_search.h"
+#include "search/heavy/slice_planner.h"
+#include "search/heavy/slice_search.h"
+#include "search/light/batch_search.h"
+#include "search/light/range_split.h"
+#include "search/paths/path_router.h"
 
 namespace roundtrip {
 namespace {
@@ -48,7 +48,8 @@ class SearchWorker {
     if (request_.has_task()) {
       tasks_.push_task(request_.task());
       while (run_next_step() && !tasks_.get_tasks().empty() &&
-             (tasks_.get_elapsed() < 1 || has_only_probed()) && tasks_.get_tasks().size() < kStackSizeMax) {
+             (tasks_.get_elapsed_time() < 1 || has_only_probed()) &&
+             tasks_.get_tasks().size() < kStackSizeMax) {
         context_.throw_if_cancelled();
       }
       batch_search_.reset();
@@ -117,7 +118,7 @@ class SearchWorker {
   void list_children(SearchResult& result) const {
     for (const SearchTask& task : tasks_.get_tasks()) {
       const uint32_t done_count = task.first_start() - request_.task().first_start();
-      for (SearchTask& child : split_range(task, done_count, tasks_.get_elapsed()))
+      for (SearchTask& child : split_range(task, done_count, tasks_.get_elapsed_time()))
         *result.add_children() = std::move(child);
     }
   }

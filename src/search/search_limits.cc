@@ -31,8 +31,8 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   search_depth = std::max(request.max_length(), 2U);
 
   // A tenth is left for the answers that this node owes its peers.
-  start_bytes_max = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
-  batch_bytes_max = blocking_bytes * 9 / 10 - start_bytes_max;
+  completion_bytes_max = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
+  batch_bytes_max = blocking_bytes * 9 / 10 - completion_bytes_max;
   round_bytes_target = (partition_count + 1) * kRoundBytesPerPartition;
 
   slice_stream_bytes_max = blocking_bytes / 5;

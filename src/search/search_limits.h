@@ -17,10 +17,10 @@ struct SearchLimits {
   size_t batch_bytes_max;     // the vertices and rows of all rounds
   size_t round_bytes_target;  // large enough for efficient messages, and small enough for the caches
   // To complete one search; a start vertex that needs more is heavy. Batches get what they leave of it.
-  size_t start_bytes_max;
+  size_t completion_bytes_max;
 
   // Slices of heavy start vertices.
-  size_t slice_state_bytes_max;   // divided in search/slice_memory.h
+  size_t slice_state_bytes_max;   // divided in search/heavy/slice_memory.h
   size_t slice_stream_bytes_max;  // the rows on their way from the partitions
 
   // Output, in the units of BlockBuilder.

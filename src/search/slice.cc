@@ -54,7 +54,7 @@ bool Slice::admits_self_loop() const {
          has_meeting_residue(start) && admits_length(kForward, 1) && admits_length(kBackward, 1);
 }
 
-std::vector<Slice> Slice::split(unsigned position, VertexClass occupied, double child_count) const {
+std::vector<Slice> Slice::split_class(unsigned position, VertexClass occupied, double child_count) const {
   const uint64_t key_count = uint64_t{occupied.last_key} - occupied.first_key + 1;
   const auto count = static_cast<uint64_t>(std::ceil(std::clamp(child_count, 1.0, kSplitChildCountMax)));
   std::vector<Slice> children(std::min(count, key_count), *this);

@@ -72,13 +72,13 @@ struct Slice {
 
   // Splits the class at `position` into about `child_count` classes that divide `occupied`, a part of it,
   // evenly.
-  std::vector<Slice> split(unsigned position, VertexClass occupied, double child_count) const;
+  std::vector<Slice> split_class(unsigned position, VertexClass occupied, double child_count) const;
   // Splits the meeting class into `vertex`, which it contains, and the keys below and above.
   std::vector<Slice> isolate_meeting_vertex(Vertex vertex) const;
   // For a slice that has no modulus yet.
   std::vector<Slice> split_by_residue(uint32_t modulus) const;
   std::vector<Slice> split_meeting_class(double child_count) const {
-    return split(get_meeting_position(), classes[get_meeting_position()], child_count);
+    return split_class(get_meeting_position(), classes[get_meeting_position()], child_count);
   }
 
   Vertex start = 0;
@@ -88,7 +88,7 @@ struct Slice {
   // An estimate, which affects only how the slice is searched: the side with fewer last edges.
   Direction smaller_side = kForward;
   // If not 0, a multiple of the partition count. The slice then admits only the meeting vertices that leave
-  // `meeting_residue`, which lie in one partition, and finds them with a scan (search/meeting_scan.h).
+  // `meeting_residue`, which lie in one partition, and finds them with a scan (search/query/meeting_scan.h).
   uint32_t meeting_modulus = 0;
   uint32_t meeting_residue = 0;
   std::array<VertexClass, kCycleLengthMax - 1> classes{};

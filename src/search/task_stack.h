@@ -16,10 +16,10 @@ class TaskStack {
   explicit TaskStack(double time_slice_seconds) : time_slice_seconds_(time_slice_seconds) {}
 
   // In units of the time slice.
-  double get_elapsed_since(Clock::time_point time) const {
+  double get_time_since(Clock::time_point time) const {
     return std::chrono::duration<double>(Clock::now() - time).count() / time_slice_seconds_;
   }
-  double get_elapsed() const { return get_elapsed_since(start_time_); }
+  double get_elapsed_time() const { return get_time_since(start_time_); }
 
   const std::vector<SearchTask>& get_tasks() const { return tasks_; }
   void push_task(const SearchTask& task) { tasks_.push_back(task); }

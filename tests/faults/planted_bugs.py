@@ -62,11 +62,11 @@ PLANTED_BUGS = {
         "P1",
         [
             (
-                "search/path_router.cc",
+                "search/paths/path_router.cc",
                 "queues_[(length + 1) % 2].push_batch(batch);",
                 f"if ({EVERY_TENTH_CALL}) return; queues_[(length + 1) % 2].push_batch(batch);",
             ),
-            ("search/path_router.cc", "written_count != assembler_.get_cycle_count()", "false"),
+            ("search/paths/path_router.cc", "written_count != assembler_.get_cycle_count()", "false"),
         ],
     ),
     "duplicated_batch": PlantedBug(

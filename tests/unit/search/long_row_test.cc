@@ -1,4 +1,4 @@
-#include "search/long_row.h"
+#include "search/query/long_row.h"
 
 #include <gtest/gtest.h>
 

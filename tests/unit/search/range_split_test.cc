@@ -1,4 +1,4 @@
-#include "search/range_split.h"
+#include "search/light/range_split.h"
 
 #include <gmock/gmock.h>
 

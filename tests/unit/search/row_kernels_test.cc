@@ -1,4 +1,4 @@
-#include "search/row_kernels.h"
+#include "search/query/row_kernels.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>

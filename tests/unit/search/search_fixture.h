@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "results/segment_reader.h"
-#include "search/partition_query.h"
+#include "search/query/partition_query.h"
 #include "search/search.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
@@ -54,7 +54,7 @@ class LocalPartitions : public PartitionClient {
       }
       for (Vertex vertex = first_vertex; vertex < vertex_count; vertex += layout.piece_count()) {
         piece.accounts.push_back(AccountView::parse_text(get_test_account(vertex)));
-        for (const Direction direction : {kForward, kBackward}) {
+        for (const Direction direction : kDirections) {
           PackedRows& packed = piece.rows[direction];
           std::ranges::sort(rows[direction][vertex], std::greater());
           for (const Vertex neighbor : rows[direction][vertex]) {

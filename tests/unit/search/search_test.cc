@@ -3,9 +3,9 @@
 #include <random>
 
 #include "graph/digest.h"
-#include "search/meeting_scan.h"
-#include "search/partition_query.h"
-#include "search/row_codec.h"
+#include "search/query/meeting_scan.h"
+#include "search/query/partition_query.h"
+#include "search/query/row_codec.h"
 #include "search_fixture.h"
 
 namespace roundtrip {
@@ -211,7 +211,7 @@ std::vector<SearchTask> make_slices(const EdgeSet& edges, unsigned max_length, u
                       .search_depth = search_depth,
                       .forward_depth = 1 + (seed + start) % (search_depth - 1),
                       .smaller_side = start % 3 == 0 ? kBackward : kForward};
-    for (const Slice& half : whole.split((seed / 2 + start) % (search_depth - 1), VertexClass(), 2)) {
+    for (const Slice& half : whole.split_class((seed / 2 + start) % (search_depth - 1), VertexClass(), 2)) {
       for (const Slice& slice : modulus == 0 ? std::vector{half} : half.split_by_residue(modulus))
         tasks.push_back(slice.to_task());
     }

@@ -1,4 +1,4 @@
-#include "search/slice_cost.h"
+#include "search/heavy/slice_cost.h"
 
 #include <gtest/gtest.h>
 
