@@ -166,12 +166,20 @@ class TextReader : public RowReader {
     });
   }
 
+  // Letter case is ignored only for usual endpoint names: below the header "a,b", "A,B" is a transfer.
   bool is_repeated_header(uint32_t index) const {
-    const auto has_name = [&](ColumnRole role) {
-      return is_equal_ignoring_case(remove_byte_order_mark(batch_.columns[role].texts[index]),
-                                    layout_->header[*layout_->columns[role]]);
+    if (layout_->header.empty()) return false;
+    const auto get_text = [&](ColumnRole role) {
+      return remove_byte_order_mark(batch_.columns[role].texts[index]);
     };
-    return !layout_->header.empty() && has_name(kSourceColumn) && has_name(kTargetColumn);
+    const std::string& source_name = layout_->header[*layout_->columns[kSourceColumn]];
+    const std::string& target_name = layout_->header[*layout_->columns[kTargetColumn]];
+    if (!is_equal_ignoring_case(get_text(kSourceColumn), source_name) ||
+        !is_equal_ignoring_case(get_text(kTargetColumn), target_name)) {
+      return false;
+    }
+    return (get_text(kSourceColumn) == source_name && get_text(kTargetColumn) == target_name) ||
+           has_endpoint_names(InputSpec(), std::array{source_name, target_name});
   }
 
   bool starts_comment(std::string_view first_field) const {

@@ -86,6 +86,12 @@ TEST_F(TextReaderTest, IgnoresARepeatedHeaderInAnotherLetterCase) {
   }
 }
 
+TEST_F(TextReaderTest, KeepsATransferThatDiffersFromAnUnusualHeaderInLetterCase) {
+  spec.set_source_column("a");
+  spec.set_target_column("b");
+  EXPECT_EQ(ingest_text("a,b\nA,B\na,b\nB,A\n").edges, (EdgeSet{{"A", "B"}, {"B", "A"}}));
+}
+
 // The quote joins the comment and the next two lines into one row with the expected number of fields.
 TEST_F(TextReaderTest, RejectsACommentWhoseQuoteSpansRows) {
   const std::string text = "src,dst\n0,1\n# a,\"b\"\n# a,\"b\n2,3\n3,\"4\"\n1,2\n";
