@@ -9,6 +9,9 @@ namespace {
 
 // With fewer records per pair of workers, opening a connection costs more than forwarding them all does.
 constexpr uint64_t kRecordsPerConnectionMin = 10'000;
+// A larger group would need more connections than a virtual network sustains; see
+// journal/separate-machines.md.
+constexpr uint64_t kFullMeshWorkerCountMax = 512;
 constexpr size_t kDirectVectorSizeMax = 256;
 
 // Sends `bytes` to every other worker and returns their packets.
@@ -118,12 +121,14 @@ void Exchange::open_links() {
   }
 }
 
+bool should_forward_batches(uint64_t worker_count, uint64_t record_count) {
+  return worker_count > kFullMeshWorkerCountMax ||
+         (worker_count > kDirectWorkerCountMax &&
+          record_count < kRecordsPerConnectionMin * worker_count * worker_count);
+}
+
 void Exchange::select_routes(uint64_t record_count) {
-  const uint64_t worker_count = get_worker_count();
-  if (worker_count > kDirectWorkerCountMax &&
-      record_count < kRecordsPerConnectionMin * worker_count * worker_count) {
-    endpoint_.forward_unused_links();
-  }
+  if (should_forward_batches(get_worker_count(), record_count)) endpoint_.forward_unused_links();
 }
 
 void Exchange::propagate_abort(std::string_view reason) {

@@ -23,6 +23,10 @@ class Endpoint;
 // a quadratic number of packets. Larger groups reduce in a tree, and end their rounds with a GridStep.
 inline constexpr uint32_t kDirectWorkerCountMax = 16;
 
+// Whether all batches travel along the links of the grid, which doubles their bytes: if the group is very
+// large, or if `record_count`, the records of its largest round, gives each pair of workers few.
+bool should_forward_batches(uint64_t worker_count, uint64_t record_count);
+
 class Exchange {
  public:
   explicit Exchange(Endpoint& endpoint) : endpoint_(endpoint) {}
@@ -38,9 +42,8 @@ class Exchange {
 
   // Starts to connect to the workers that every round needs. Optional.
   void open_links();
-  // `record_count` estimates the records of the whole group's largest round. If they are few per pair of
-  // workers, this worker connects only to its neighbors in the grid, even when one pair has much to send, as
-  // those with the owner of a hub do. Optional, and not collective.
+  // Applies should_forward_batches, after which not even the owner of a hub connects to other workers than
+  // its neighbors in the grid. Optional, and not collective.
   void select_routes(uint64_t record_count);
   // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
   void propagate_abort(std::string_view reason);

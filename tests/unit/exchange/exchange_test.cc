@@ -165,6 +165,13 @@ TEST(Exchange, SparseAllToAllRoundOfALargeGroupUsesFewLinks) {
   EXPECT_LE(totals.packet_count, kWorkerCount * kLinksPerWorker * (1 + 2 * kRoundCount));
 }
 
+TEST(Exchange, ForwardsBatchesInSparseOrVeryLargeGroups) {
+  EXPECT_FALSE(should_forward_batches(16, 0));
+  EXPECT_TRUE(should_forward_batches(400, 300'000'000));
+  EXPECT_FALSE(should_forward_batches(400, 38'000'000'000));
+  EXPECT_TRUE(should_forward_batches(1000, 38'000'000'000));
+}
+
 TEST(Exchange, ForwardsTheTrafficOfAHubOverTheLinksOfTheGrid) {
   static constexpr uint32_t kWorkerCount = 23, kHub = 21, kRecordCount = 5000;
   std::vector<std::set<uint32_t>> neighbors(kWorkerCount);
