@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `83f67ec7c95d29d997f761724154e76b547d88d7`, the first on which the whole job runs.
+The baseline (tag `baseline`) is commit `83f67ec7c95d29d997f761724154e76b547d88d7`, the first on which the whole job runs.
 Its parent has the node, but no etcd store or election behind the metadata interfaces.
 
 It is not a naive version: it already has both strategies, and splits heavy start vertices across tasks. The
@@ -21,6 +21,6 @@ Both 55 s runs were the first job on a fresh machine, which was the slowest for 
 the fair comparison.
 
 ```sh
-git worktree add ../baseline baseline && (cd ../baseline && ./dev build)
+git worktree add ../baseline 83f67ec && (cd ../baseline && ./dev build)
 ./dev bench nightly --workloads DIR --program ../baseline/build/release/bin/roundtrip
 ```

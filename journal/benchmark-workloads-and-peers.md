@@ -71,3 +71,25 @@ the best, so `planned_over_best` is never below 1, and it includes noise: give t
 identical configurations show how much. On `generated-1m` under load they differed by 5%. A first real use, on
 `powerlaw-30m` and 8 nodes of 200 MiB under load, one run each: G = 1 was refused for memory, the planner chose 5
 (7.7 s), and 8 took 7.3 s.
+
+## Strategies on small graphs
+
+These figures are those of the release ac74320, and were not repeated.
+8 nodes and 8 partitions. The dense graphs have a fixed number of uniformly random out-edges per vertex.
+
+| Graph | k | `join` | `dfs` | `join` wire | `dfs` wire |
+|---|--:|--:|--:|--:|--:|
+| sparse: `powerlaw-10m` | 4 | 0.97 s | 1.09 s | 571 MB | 579 MB |
+| sparse: `powerlaw-10m` | 6 | 3.5 s | 8.6 s | 2.0 GB | 6.2 GB |
+| sparse: `powerlaw-100k` | 10 | 0.35 s | 2.3 s | 17 MB | 1.2 GB |
+| dense: 2,000 vertices of degree 150 | 4 | 0.78 s | 5.9 s | 138 MB | 3.2 GB |
+| dense: 300 vertices of degree 30 | 6 | 0.46 s | 5.4 s | 10 MB | 4.1 GB |
+| dense: 40 vertices of degree 9 | 10 | 0.43 s | 6.2 s | 0.2 MB | 5.2 GB |
+| a ring of 7 fully linked layers of 100 vertices: 7e12 paths, one cycle | 6 | 0.24 s | 0.21 s | 39 MB | 43 MB |
+
+## Review of `bench/`
+
+A model reviewed it. `__main__.py` held both the options and the runner, `job.py` also read `/proc` and checked streams, and
+`reads.py` held the lookups; each now has a module. Three copies of "run a reading command and check its exit status"
+became `CompleteJob.open_output`. Two targets had no scenario (the layered graph, and `dfs` on `explosive-300m`), and
+`--reference measure` aborted on `Wiki-Vote.txt`, because the reference reads only a directory of CSV files.

@@ -1,32 +1,31 @@
 # Roofline
 
-`powerlaw-300m` on 32 local nodes of one thread and 512 MiB, G = 8, on an idle 32-vCPU virtual machine whose disk syncs
-1.7 GB/s. The measured figures are medians of three runs of fb8adea: `/proc/stat`, the loopback counters and
-`/proc/diskstats`, sampled every 50 ms and cut at the phase times of the status. The floors are estimates.
+`powerlaw-300m` on 32 local nodes of one thread and 512 MiB, G = 8, on an idle 32-vCPU virtual machine whose disk synced
+1.7 GB/s in an earlier test. The measured figures are medians of three runs of 98bdec4, alternating with ac74320:
+`/proc/stat`, the loopback counters and `/proc/diskstats`, sampled every 40 ms and cut at the phase times of the status.
+The floors are estimates. R is 432 s.
 
-| Phase | Seconds | Core-seconds | Wire | Disk | Baseline: seconds, core-seconds, wire |
-|---|--:|--:|--:|--:|---|
-| Ingest | 3.7 | 88 | 6.4 GB | 2.1 GB | 3.9, 93, 6.4 GB |
-| SCC | 0.8 | 16 | 1.6 GB | 0.3 GB | 0.9, 18, 1.6 GB |
-| Partition | 2.7 | 44 | 7.7 GB | 4.1 GB | 3.3, 61, 7.7 GB |
-| Search | 30.6 | 780 | 60.8 GB | 5.8 GB | 40.0, 935, 77.3 GB |
+| Phase | Seconds | Core-seconds | Wire | Disk | Floor, s | Gap, s | ac74320: seconds, core-seconds, wire, disk |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Ingest | 2.9 | 68 | 6.4 GB | 2.1 GB | 1.2 | 1.7 | 3.7, 94, 6.4 GB, 2.1 GB |
+| SCC | 0.8 | 18 | 1.6 GB | 0.3 GB | 0.2 | 0.6 | 0.8, 18, 1.6 GB, 0.3 GB |
+| Partition | 2.6 | 43 | 6.2 GB | 4.1 GB | 2.4 | 0.2 | 2.7, 48, 7.8 GB, 4.1 GB |
+| Search | 24.1 | 722 | 53.3 GB | 4.7 GB | 13.5 | 10.6 | 34.4, 857, 60.7 GB, 5.9 GB |
 
 | Phase | Floor | Derivation | Limit now |
 |---|---|---|---|
 | Ingest | 37 core-s (1.2 s); 5.7 GB wire; 2.1 GB disk (1.2 s) | 7.4 GB of CSV at an assumed 200 MB/s a core; two 8-byte IDs per edge shuffled once, and one replica of the 1 GB of shards | CPU, 74% busy |
-| SCC | 6 core-s (0.2 s); 0.3 GB disk | Two passes over 303M edges at 10 ns each; two copies of the table | Rounds, 62% busy |
-| Partition | 9 core-s; 4.1 GB disk (2.4 s); 4.1 GB wire | Each edge in both directions, in two synced copies; three passes at 10 ns | The disk, at 1.5 GB/s |
-| Search | 423 core-s (13.2 s); 5.6 GB disk; 9 GB wire plus the remote rows | R; two copies of the segments; one replica of them, and two more of each partition. `search-data-flow.md` estimates 38 to 56 GB of rows and requests for the designs considered | CPU, and 20% idle |
+| SCC | 6 core-s (0.2 s); 0.3 GB disk | Two passes over 303M edges at 10 ns each; two copies of the table | Rounds, 69% busy |
+| Partition | 9 core-s; 4.1 GB disk (2.4 s); 4.1 GB wire | Each edge in both directions, in two synced copies; three passes at 10 ns | The disk, at 1.6 GB/s |
+| Search | 432 core-s (13.5 s); 4.5 GB disk; 8 GB wire plus the remote rows | R; two copies of the segments; one replica of them, and two more of each partition | CPU, 94% busy |
 
-The floors add up to 17 s, against 37.9 s measured. The search holds 17 s of the 21 s between them:
+The floors add up to 17.3 s, against 30.4 s. The search's 10.6 s divide as follows:
 
 | Part | Seconds | Evidence |
 |---|--:|---|
-| Work that the reference does not do: copying rows, encoding, account IDs | about 4 | Two nodes at G = 1 search in 17.4 s, 94% busy |
-| Remote rows: system calls, wake-ups, filters | about 7 | 780 core-seconds at G = 8; the kernel is 23% of the job's profile, and 10% is wake-ups |
-| Idle cores | about 6 | 20 to 26% throughout the search, with no tail; 6% at G = 1 |
-
-In the profile of bfe7596, `answer_rows` has 29% of the job's samples, and no other function more than 4.1%.
+| Work that the reference does not do: copying rows, encoding, account IDs | 2.3 | Two nodes at G = 1 search in 505 core-seconds |
+| Remote rows: system calls, filters, fingerprints | 6.8 | 722 core-seconds at G = 8 |
+| Idle cores, loading of partitions included | 1.5 | 6%; it was 22% in ac74320 |
 
 ## What the changes gained
 
@@ -40,9 +39,49 @@ In the profile of bfe7596, `answer_rows` has 29% of the job's samples, and no ot
 Each row is a group of commits, and only the first and last alternated on one machine, so no single change's gain is
 isolated here. The gain of bfe7596 is within the noise on this graph.
 
-## Next
+The next rows are from different machines, whose speed differs by up to 15%. Only rows in one group alternated.
+`search-data-flow.md`, `heavy-starts.md` and `output-path.md` have the gains of single changes in one process.
 
-- Fewer bytes per remote row (fingerprints, in `search-data-flow.md`): the only large gain on separate machines.
-- The idle fifth. Its cause is not established. More workers per slot did not help on separate machines, and were not
-  tried locally.
-- At G = 256 on 512 local nodes the search sends only 1.35 times the bytes of G = 16, but uses 4.4 times the CPU time.
+| Group | Commit | What it adds | Job, s | Search CPU, s | Search wire, GB |
+|---|---|---|---|---|---|
+| 1 | 8ad0550 | Vector kernels, scans of heavy starts, cores per node, bit-field segments | 28.5, 25.9 | 652, 581 | 55.6, 55.0 |
+| 1 | bb6d393 | Fingerprints | 27.7, 27.3 | 651, 638 | 52.3, 52.1 |
+| 2 | 42dff3d | Fuller rounds; the memory reserve below | 29.6, 27.9, 27.1 | 690, 651, 629 | 53.1, 52.9, 52.5 |
+| 2 | 98bdec4's change on 42dff3d | No huge page beyond an array's end | 28.1, 27.8, 29.5 | 660, 648, 665 | 52.9, 52.5, 54.9 |
+
+## Peak RSS above the limit
+
+The partition sweep found it: at 6 partitions, which the planner accepts, the workers use their whole shares, and nodes
+of 512 MiB peaked at 523 to 538 MiB. Nodes of 256 MiB peaked at 255. At its peak such a node had 330 MiB of partition, 47 MiB
+of code pages (40 are planned, with stacks and allocator), and a heap of 85 to 100 MiB of which 8 to 58 were free.
+
+| Change | G = 6, 512 MiB | G = 16, 256 MiB | Cost |
+|---|--:|--:|---|
+| None | 531, 538 | 254, 252 | |
+| Keep a quarter of the free memory, at most 32 MiB, out of a join's shares (42dff3d) | 512 | 240 | Search bytes: 10% more at G = 6, 3% at G = 16, about 1% at G = 8 |
+| Unmap the rest of an array's last huge page (98bdec4) | 507 | 252 | None measured |
+| Both, on the idle machine | 477, 483 | 234 to 244 | |
+
+**Wrong guess:** that answers and fragmentation were all of it. The reserve alone left no margin. Each large array of a
+partition was also resident up to the next 2 MiB, which no budget counted. Not tried: a larger fixed overhead, which
+would refuse graphs that fit today.
+
+## Missed targets
+
+| Target | Measured | Tried | Next |
+|---|---|---|---|
+| 45 GB in the search | 53 GB | Filters, fingerprints and fuller rounds took it from 77 GB (`search-data-flow.md`). G = 6 moves more, 56 GB: its workers have less memory | About 6 GB load partitions and copy segments. Sorted, delta-coded sets are estimated to save a quarter of the rows' bytes for half as much CPU time again |
+| Two nodes in 20.3 s | 22.7 to 23.6 s; 20.8 to 23.2 s on other machines, at earlier commits | The search's CPU time is 1.0 to 1.2 R, and the cores are 96% busy once it runs. The earlier phases take 6.1 s of the 6.8 s that the target allows beyond R/32 | The cores are under 40% busy for 2 s, around the sync and the loading of the pieces. Start the search from the pieces in memory while they sync |
+| A coordinator failure adds 5 s | 5.8 to 7.7 s in four runs; 3.1 s in one run of 8ad0550 | Nothing; it was found last. The cores are idle for about 5 s more than without the fault. Whether it is a regression is not established | Cut the time from the logs into lease expiry, etcd's own election (the node also runs a member), loading the job and dispatch |
+| `explosive` in 50.9 s | 42.9 to 54.0 s | In the slow runs the nodes are 83% to 87% busy, against 93% to 95% | Find whether the idle time is a tail of heavy starts or the host |
+| Parquet no slower than CSV | 2% slower, within the noise | Ingest takes 0.37 against 0.34 s, since plain text has a fast path | Compare on 300M edges, where ingest is measurable |
+
+## Other observations
+
+- `dfs` on `explosive-300m` regressed: 237 s and 683 GB in the search at 8ad0550, against 202 s and 464 GB recorded for
+  the previous release. The cause is not established. On `powerlaw-300m` it improved from 86 to 63 s.
+- At G = 12 on 32 nodes, some partitions have two replicas and others three, and the busiest node has 1.2 to 1.3 times the
+  mean CPU time. The planner avoids such counts.
+- At G = 256 on 512 local nodes the search sends 1.14 times the bytes of G = 16, but uses 4.1 times the CPU time, and its
+  busiest node has 8 times the mean.
+- The worst lookup with a node killed took 1.2 s in the run of 8ad0550, and 97 ms in that of 98bdec4.
