@@ -34,7 +34,7 @@ A textual duplicate finder reported only similar lists of constants and fields. 
 
 | Finding | Reason |
 |---|---|
-| Streams of cycles are outside the memory plan. The [independent review](independent-review.md) measured 348 MiB on a node of 256 MiB with eight streams beside a job | A decoded block stays in memory while the client reads, so a lease per block does not help. Taking work memory would let a slow client delay a job, or allow one stream where the manual promises eight; reserving it would take half of a small node. The manual now states the excess. A fix needs an enumeration that can release its block and resume |
+| Streams of cycles are outside the memory plan. The [independent review](independent-review.md) measured 348 MiB on a node of 256 MiB with eight streams beside a job | A decoded block stays in memory while the client reads, so a lease per block does not help. Taking work memory would let a slow client delay a job, or allow one stream where the manual promises eight; reserving it would take half of a small node. The manual now states the excess. A fix needs an enumeration that can release its block and resume. 335d2b7 later built that |
 | `storage/blob_service.cc` has a twin of `catch_error` | It maps `bad_alloc` to `kInternal`, which is retried, whereas `kOutOfMemory` can fail a job. Merging them changes behaviour |
 | Two loops merge adjacent rank intervals (`job_report.cc`, `result_selection.cc`) | Four lines each, over different containers |
 | The graph ID is cut from a blob ID in the partition assigner and in repair; two steps log `attempt_failed` alike; `divide_rounding_up` is also in the planner; `search_forecast` also checks the disks | Those files were being changed for other reasons during the review |

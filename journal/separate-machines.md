@@ -128,3 +128,102 @@ failed. The client is Python on another VM, and the nodes' single cores are satu
 
 Some lookups through healthy nodes wait 2 to 4 s for an election. A node on the minority side of a partition answers
 late or `unavailable`; one lookup in the final run failed so.
+
+## The climb to 1,000 machines
+
+The sections above describe an earlier build. `docs/scaling.md` has the current figures. Each node sampled `/proc` once a
+second. Shares of a core are means over all workers up to 80 machines, and over 16 to 23 of them beyond.
+
+### 1,000 processes on one machine
+
+The coordinator's connections fell silent for 5 s, and 118 nodes were wrongly marked down. Timeouts now grow with the
+peers, and the seeds of a large cluster get no work (96436c4). `design-review-docs.md` has the repeat.
+
+### 283 machines
+
+`powerlaw-300m` took 30.1 s (3.4, 3.1, 4.8 and 18.3 s) at G = 28. A packet cost about 150 us and a byte 5 ns. That led to the
+grid (`exchange.md`), the spread pieces (`partition-data-flow.md`), answers that do not wait for a worker, whole batches per
+task, cubic instead of BBR (18.3 to 16.7 s), and a cost per partition 15 times the first estimate. The logs of one
+further cluster were lost.
+
+### 8, 32, 64 and 80 machines
+
+| Commit | Graph, machines | G | Seconds | Search | Search traffic |
+|---|---|--:|---|--:|--:|
+| 8ad0550 | `tile-300m`, 8 | 2 | 173, 187, 182 | 109 | 24 GB |
+| 8ad0550 | `tiled-3b`, 32 | 10 | 593 | 382 | 581 GB |
+| 8ad0550 | `tiled-3b`, 80 | 13 (planned) | 265, 278 | 179, 183 | 716 GB |
+| 8ad0550 | `tiled-3b`, 80 | 26 | 283 | 178 | 732 GB |
+| 8ad0550 | `tiled-3b`, 80 | 40 | 270 | 178 | 759 GB |
+| 903db42: fingerprints, fuller rounds | `tiled-3b`, 80 | 13 | 242 | 163 | 613 GB |
+| 903db42 | `tiled-3b`, 32 | 10 | 90% done at 630 s | | |
+| 040b869, the same search | `tiled-3b`, 32 | 10 | 543 | 340 | 496 GB |
+| 8ad0550 | `powerlaw-300m`, 64 | 9, 16, 32 | 35.8, 33.0, 35.6 | 23.8, 22.8, 25.0 | 64 to 68 GB |
+
+Nothing broke. I ended the second run on 32 machines too early, by mistake. Its first three phases, which had not changed,
+took 240 s instead of 210, so that set probably had a slower machine.
+
+- **Wrong guess: that a larger G would pay on 80 machines**, because loading takes 30 s at G = 13 and nothing at G = 40. The
+  search took the same time at all three: what loading saves, the rows cost.
+- **The first three phases run at the pace of the slowest machine.** It is 85 to 91% busy, and the mean core 30 to 45% idle.
+  Shards in proportion to measured speed would be the next attack; they need unequal hash intervals in every phase.
+- **The search is bound by bytes.** A core is 27% user time, 7% system time, and 58% tunnel and steal.
+- **The ratio of 1.3 is missed on 80 machines.** It was 1.30 on 32 and 1.46 to 1.53 on 80 before the fingerprints, and is 1.28
+  and 1.42 after them; the unfinished run on 32 would have been above 1.5. `tile-300m` sends 118 bytes per edge in all phases, and `tiled-3b` on 80 machines 255. At 12 ns a byte that
+  difference is 1.6 us per edge, and the target allows 1.35.
+
+### 400 machines
+
+One run each of `powerlaw-300m`, on 6fa0e26 with a log line per task and switches for these experiments:
+
+| Change | Seconds | Search |
+|---|--:|--:|
+| None; the first job on the cluster | 20.9 | 10.4 |
+| None | 17.6 | 8.7 |
+| Three workers per core | 17.1 | 9.2 |
+| 1,600 ranges instead of about 900 | 17.5 | 8.7 |
+| G = 12 instead of 26 | 19.1 | 10.6 |
+| A fixed time slice of 3 s | 24.4 | 16.2 |
+
+None was kept. The first three phases take 8 s with the cores 75% idle: each round waits for the slowest of 363 machines,
+and the coordinator's one core is 70 to 88% busy, mostly in the tunnel. With two-core seeds, on 1,000 machines, the same
+363 workers took 5.3 to 6.0 s. The search is 1.5 s of loading, 4 s of busy cores, and 2 s in which the last slices of the
+heaviest starts end. The roofline of the bytes, 114 GB at 55 MB/s a machine, is 5.2 s. Next I would start the heaviest
+starts' slices before the first wave of ranges instead of after it, and load partitions while pieces are still being built.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| At G = 200, three healthy nodes were marked down 16 s into the search | Their heartbeats took over 3.6 s through busy tunnels | The timeout grows by 20 ms per node during the first three phases, where a wrong suspicion restarts everything, and decays afterwards |
+| A job showed `stalled` for 5 s when a node lost power while loading | The lost node's error counted as a failure to load | Only a live node's error does |
+| At G = 200 a round took 0.5 to 1 s even with 100 KB, and a heavy slice used 7 CPU seconds in 60 s. The search ended with a tail of 20 s | A round waits for the slowest of 199 machines | None. The full job is long enough to hide it |
+| `dfs` took 78 s, with the cores 70% idle | Not profiled | None |
+
+### Sizing for the full job
+
+From the runs above, before the start. The graph takes 338 GB. A machine has 3,590 MiB available, less about 250 for 1,000
+tunnels and up to 360 for socket buffers, hence `--node-memory 2800MiB`, G about 166 and six replicas. The search sends
+about 7.6 GB a machine at 28 MB/s, after 55 s of loading; the first phases take about 150 s. That made 8 to 9 minutes. The
+run had G = 171, 9.0 GB a machine, 201 s before the search, and 9.1 minutes. The disks held at most 1.6 GB.
+
+Reading the code for this size found two faults first (`independent-review.md`): a completion check that could never finish
+with 100,000 segments, and a comparison of etcd members that would have loaded the seeds.
+
+### 1,000 machines: the full mesh broke the network
+
+The 300M-edge graphs ran at once. Ingest of `tiled-38b` failed twice, and I stopped its third attempt. With 38,000 edges
+per pair of workers, the exchange chose direct connections: 997 tunnels and about 5,000 sockets a machine. On about 25
+machines some tunnels then stayed silent, so an attempt aborted after the 30 s silence timeout. The coordinator found the
+cut pairs and excluded 17 nodes, but they held node-local files, so it had to wait and take them back. The same mesh had
+worked on 400 machines, so the rehearsal did not show it. I did not find which limit of the virtual network was reached.
+
+Forwarding every batch through the grid needs 64 tunnels. I restarted the nodes with that one change, and without the 32
+machines whose tunnels had failed or that the new program did not reach. So the two remedies were not tried apart. The job
+then ran with no failed phase attempt and no node marked down. It is now the rule above 512 workers; the limit lies
+somewhere between 400 and 997, and a real network may not need it.
+
+Forwarding doubles the bytes of the first three phases: 201 s, against 79 s for the same load per machine on 80. Two
+things would recover most of that. Forward by machine count instead of worker count, and only after a direct attempt has
+failed; and let the phases continue around a cut pair by forwarding only its batches.
+
+In the search a core was 19% user time, 9% system time, 54% tunnel and steal, and 18% idle. The first minute loads the
+partitions, and the next is bound by the heavy starts' round trips, at 15 MB/s a machine instead of 33.

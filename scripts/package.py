@@ -14,7 +14,7 @@ PROGRAM = Path("build/release/bin/roundtrip")
 ETCD = ENVIRONMENT / "bin/etcd"
 # Packages whose code is compiled into the program, so that no shared library reveals them.
 HEADER_PACKAGES = {"cli11", "indicators", "libboost-headers", "nlohmann_json"}
-DOCUMENTS = ("README.md", "LICENSE", "docs", "deploy")
+DOCUMENTS = ("README.md", "CHANGELOG.md", "docs", "deploy")
 
 
 def get_package_path() -> Path:
@@ -74,7 +74,7 @@ def main() -> None:
         for name, path in libraries.items():
             copy_binary(path, root / "lib" / name, "$ORIGIN")
         copy_licences([ETCD, *libraries.values()], root / "licenses")
-        for path in filter(Path.exists, map(Path, DOCUMENTS)):
+        for path in map(Path, DOCUMENTS):
             (shutil.copytree if path.is_dir() else shutil.copy)(path, root / path)
         archive_path = Path(staging_directory) / package_path.name
         with tarfile.open(archive_path, "w:gz", compresslevel=6) as archive:
