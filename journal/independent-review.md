@@ -1,6 +1,6 @@
 # Independent reviews of the promises
 
-Two reviews, each by a model that wrote none of the reviewed code.
+Three reviews, each by a model that wrote none of the reviewed code.
 
 ## First review
 
@@ -122,7 +122,7 @@ up to `d87523a`, the five fixes that had no second reader, and every change to t
 | A2 | Tests stay as strict | Since `eae28f3` two of a partition's three nodes must return, not one. The test was relaxed to one fixed pair | The diff | `6e11875` tests all six orders, and the stall in between |
 | A3 | Progress without an operator | Ingest was planned while one node was paused, and ran out of memory after its return. The job failed, although it fits all nodes | Five nodes of 256 MiB, 5.6 million accounts; repeated after the fix | Fixed in `6e11875`: `RetriesAnAttemptThatLackedMemoryWhileANodeWasDown` |
 | A4 | None; cost | etcd visits every remaining key for each page, and the comparison of members read four pages a second from each supervisor | One page took 43 ms of CPU time at 100,000 keys, and 125 ms at 300,000 | Paced in `e56138e`: `PausesBetweenThePagesOfAPass` |
-| A5 | `--node-memory` bounds a node | Eight HTTP streams of cycles beside a running job took a node of 256 MiB to 348 MiB (306 at `ac74320`). A node that only took part in a `verify` reached 260 MiB | One run each | **Open**, and documented; see `design-review-cluster.md` |
+| A5 | `--node-memory` bounds a node | Eight HTTP streams of cycles beside a running job took a node of 256 MiB to 348 MiB (306 at `ac74320`). A node that only took part in a `verify` reached 260 MiB | One run each | Fixed in `335d2b7`; measured in the third review |
 | A6 | The same | The search of `powerlaw-30m` alone took three nodes of 256 MiB to 259 MiB at `d87523a`; 252 at `8ad0550`, 249 at `ac74320` | Two runs, two and one | Fixed in `42dff3d`, found independently: at most 250 MiB in three runs |
 
 The five earlier fixes are correct as far as reading shows. The cause of finding 9 could return: `eae28f3` searches a parsed
@@ -167,3 +167,40 @@ repository.
 - Separate machines, real disks, power loss, and any job of the full size.
 - Under faults: S3, Parquet input, five seeds, an external etcd, full disks, rolled-back disks and clock jumps.
 - The contents of `members` and `largest-components`. `cycles --account` was compared for 20 accounts, without faults.
+
+## Third review
+
+A further model, which wrote no product code, repeated the check after the last fixes, on `040b869`. It read every change to
+`src` from `8ad0550` to that commit. Since `d87523a`, `tests/faults` has changed only in two source paths of a planted bug.
+No finding is open.
+
+| # | Promise | What happened | State |
+|---|---|---|---|
+| C1 | P1 | Since `d875349`, the transfer `A,B` below the header `a,b` was ignored as a repeated header. A triangle gave no cycle, no warning and exit code 0; `ac74320` finds it | Fixed in `a462f67`; the reproduction now gives the cycle |
+| C2 | `under_replicated_blob_count` of 0 means all copies | On four nodes, a job of under a second had three copies at the first 0 in 40 of 40 runs. With a further job queued, it had two in 12 of 40. P2 held | The code is unchanged. Since `fe90057` the manual also requires that no job runs |
+| A5 | `--node-memory` bounds a node | Eight streams of cycles and a `verify` beside `powerlaw-30m`, on nodes of 256 MiB | Fixed: peaks of 239, 241 and 244 MiB at `335d2b7`, and 245 at `040b869`. The fix's author measured up to 258 (`result-reads.md`), so the limit is still an estimate |
+
+The second review's recorder read cycles only through the command line, which downloads blobs, so it never reached the
+preemption of streams. It now has seven more clients and two more checks:
+
+| Promise | Added check |
+|---|---|
+| P1 and P4, for streams that the server formats | Cycles, components and ranks over HTTP, mostly from one node, by clients that pause; also with `account` and `limit` |
+| P5 | All pages of `members`, each through a random node; `largest-components` |
+| `latest` is the newest complete job | Against the statuses, with the lease of 4 s |
+| `submit` is idempotent and refuses other options | After each random job |
+| The third copy | On the disks at the first `under_replicated_blob_count` of 0, after each random job |
+
+| Commit | Seed | Jobs | Faults | Requests | Answers checked | Partial and not empty | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `335d2b7` | 101 | 12 | 22 | 8,585 | 7,716 | 684 | 0 |
+| `040b869` | 202 | 15 | 29 | 9,531 | 8,330 | 544 | 0 |
+| `040b869` | 303 | 16 | 33 | 9,478 | 8,427 | 698 | 0 |
+
+Each history ran once, and the checker reported each of 11 alterations of the first. Without faults, 60 random graphs with
+hubs at `335d2b7` and 40 at `040b869` equalled the reference program. So did, at both commits, a graph of 17.6 million ranked
+vertices, which take four bytes each.
+
+Forwarding through the grid above 512 workers (`60797e1`) and the longer silence timeout of a large cluster (`903db42`) were
+read, but not run at that size. The second review's limits still apply, except those on `members`, `largest-components`
+and `cycles --account`.
