@@ -18,7 +18,7 @@ namespace roundtrip {
 struct ElectionOptions {
   // This candidate's peer address.
   std::string node;
-  std::chrono::milliseconds heartbeat_interval{100};
+  std::chrono::milliseconds heartbeat_interval{200};
   // A candidate takes over after this many of its own requests in a row succeeded, one per
   // heartbeat_interval, without a heartbeat between them. A store that is slow for everyone therefore causes
   // no election.

@@ -105,24 +105,8 @@ void Coordinator::ping_down_nodes() {
     *command.mutable_term() = context_.term;
     // The outcome says nothing about a process that has come up meanwhile, so it bypasses the membership.
     context_.environment.send_command(member.get_address(), command, kCommandTimeoutSeconds,
-                                      [this, node](const std::optional<Error>& error, const CommandReply&) {
-                                        pinged_nodes_.erase(node);
-                                        if (error) unreachable_nodes_.insert(node);
-                                      });
+                                      [this, node](auto&&...) { pinged_nodes_.erase(node); });
   }
-}
-
-// Whether the warm-up has nothing to wait for. One unreachable node is usually the previous coordinator;
-// several may be a cluster that is still starting.
-bool Coordinator::have_nodes_reported() const {
-  std::vector<NodeIndex> missing_nodes;
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    const Member& member = context_.membership[node];
-    if (!member.is_usable() && !member.record.is_decommissioned()) missing_nodes.push_back(node);
-  }
-  return context_.membership.size() > 0 &&
-         (missing_nodes.empty() ||
-          (missing_nodes.size() == 1 && unreachable_nodes_.contains(missing_nodes[0])));
 }
 
 void Coordinator::handle_request(ClientRequest request, ClientCallback on_reply) {
@@ -136,7 +120,9 @@ void Coordinator::advance_state() {
     context_.membership.check_timeouts();
     ping_down_nodes();
   }
-  has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ || have_nodes_reported();
+  const Membership& membership = context_.membership;
+  has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ ||
+                       (membership.size() > 0 && membership.are_all_nodes_usable());
   if (!has_warm_up_ended_) return;
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {

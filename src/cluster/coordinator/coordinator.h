@@ -33,7 +33,6 @@ class Coordinator {
  private:
   void check_node_term(const Heartbeat& heartbeat);
   void ping_down_nodes();
-  bool have_nodes_reported() const;
 
   CoordinatorContext context_;
   JobRunner runner_{context_};
@@ -49,7 +48,6 @@ class Coordinator {
   double tick_time_ = 0;
   double ping_time_ = 0;
   std::set<NodeIndex> pinged_nodes_;
-  std::set<NodeIndex> unreachable_nodes_;  // a ping has failed
 };
 
 }  // namespace roundtrip
