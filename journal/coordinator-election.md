@@ -47,3 +47,24 @@ wall-clock deadline. A clock that is set back would stop the heartbeats. The mod
 The first version of `commit.pml` passed 18 million states without finishing. Checking "survives the loss of either
 disk" as an invariant instead of as a step, clearing abandoned attempts, and fixing each attempt's split brought it to
 3.8 million.
+
+## Shortening a failover in the search
+
+Killing the coordinator of `powerlaw-300m` on 32 local nodes added 5.8 to 7.7 s on the benchmark machine, against a target
+of 5 s. In the logs of one run on the development machine, which added 4.1 s, the election took 1.2 s and loading the state
+0.04 s. By the code, the successor then waits 1.3 s for the dead node's heartbeat, and repeats every attempt that was in
+flight. The kill comes 2 s into the search, when those are the long slices of the heaviest starts. Losing the node as a
+worker costs 2.5 s by itself.
+
+Two alternating runs each, against one run without the fault, on the otherwise idle development machine:
+
+| Version | Added seconds | Busy share in the search |
+|---|---|---|
+| Unchanged | 4.0, 4.2 | 84%, 83% |
+| The warm-up ends once the only missing node has refused a ping | 6.7, 1.6 | 88%, 87% |
+| ... and an election heartbeat of 100 ms instead of 200 | 0.7, -0.8 | 89%, 94% |
+
+The noise is about 2 s, but the busy share rises with each change. Both are in 804b5a2, which the next commit removes. The
+second lets a coordinator be deposed after 0.7 s of silence, and its one core was up to 88% busy on 400 machines; neither has
+been through the fault schedules or a large cluster. Test them there and restore them. Beyond that, the successor would have
+to adopt the attempts in flight.

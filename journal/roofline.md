@@ -72,7 +72,7 @@ would refuse graphs that fit today.
 |---|---|---|---|
 | 45 GB in the search | 53 GB | Filters, fingerprints and fuller rounds took it from 77 GB (`search-data-flow.md`). G = 6 moves more, 56 GB: its workers have less memory | About 6 GB load partitions and copy segments. Sorted, delta-coded sets are estimated to save a quarter of the rows' bytes for half as much CPU time again |
 | Two nodes in 20.3 s | 22.7 to 23.6 s; 20.8 to 23.2 s on other machines, at earlier commits | The search's CPU time is 1.0 to 1.2 R, and the cores are 96% busy once it runs. The earlier phases take 6.1 s of the 6.8 s that the target allows beyond R/32 | The cores are under 40% busy for 2 s, around the sync and the loading of the pieces. Start the search from the pieces in memory while they sync |
-| A coordinator failure adds 5 s | 5.8 to 7.7 s in four runs; 3.1 s in one run of 8ad0550 | No fix; it was found last. The cores are idle for about 5 s more than without the fault. Whether it is a regression is not established. One run on a busy machine added 1.8 s to a job of 39 s; there etcd elected a new leader, and the new coordinator started 1 s after that | Cut the time from the logs into lease expiry, etcd's own election (the node also runs a member), loading the job and dispatch |
+| A coordinator failure adds 5 s | 5.8 to 7.7 s in four runs; 3.1 s in one run of 8ad0550 | Two changes shorten it, but are not yet safe to keep: see `coordinator-election.md` | Test both on a large cluster |
 | `explosive` in 50.9 s | 42.9 to 54.0 s | In the slow runs the nodes are 83% to 87% busy, against 93% to 95% | Find whether the idle time is a tail of heavy starts or the host |
 | Parquet no slower than CSV | 2% slower, within the noise | Ingest takes 0.37 against 0.34 s, since plain text has a fast path | Compare on 300M edges, where ingest is measurable |
 
