@@ -1,6 +1,6 @@
 # Baseline
 
-The baseline (tag `baseline`) is commit `83f67ec7c95d29d997f761724154e76b547d88d7`, the first on which the whole job runs.
+The baseline is commit `83f67ec7c95d29d997f761724154e76b547d88d7`, the first on which the whole job runs.
 Its parent has the node, but no etcd store or election behind the metadata interfaces.
 
 It is not a naive version: it already has both strategies, and splits heavy start vertices across tasks. The
