@@ -29,6 +29,7 @@ class ShimSettings:
     clock_offset_seconds: int = 0
     sync_delay_microseconds: int = 0
     send_delay_microseconds: int = 0
+    blocks_segments: int = False
 
 
 class Machine:
@@ -67,7 +68,7 @@ class Machine:
     def configure_shim(self, **changes: int) -> None:
         with self.lock, self._shim_path.open("r+b") as file:
             self._shim_settings = replace(self._shim_settings, **changes)
-            file.write(struct.pack("3q", *vars(self._shim_settings).values()))
+            file.write(struct.pack("4q", *vars(self._shim_settings).values()))
 
     def start(self, crash_point: str = "") -> None:
         """Start the node unless it has been started. `crash_point` is NAME:N; see base/crash_point.h."""

@@ -18,7 +18,6 @@ from tests.faults.history import PHASES, Event
 from tests.faults.injection import Injection, run_step
 from tests.faults.machine import Machine
 from tests.faults.scenario_steps import (
-    HELD_SYNC_MICROSECONDS,
     run_complete_job,
     set_sync_delay,
     start_slow_search,
@@ -32,7 +31,7 @@ SEARCH = PHASES.index("search")
 HOLD_SECONDS = 4
 # No scrubber runs during a scenario that has it.
 NO_SCRUB_SECONDS = 86400
-OBSERVED_SEGMENT_COUNT = 10
+OBSERVATION_COUNT = 20
 LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
     *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
@@ -283,18 +282,23 @@ def crash_during_recovery(testbed: Testbed) -> None:
 
 
 def count_copies_at_commit(testbed: Testbed) -> None:
-    """The disks are observed right after each commit, and are so slow that no repair can finish first."""
-    job = testbed.reach_progress(SEARCH)
-    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
-
-    def observe_segments() -> bool:
-        reply = testbed.workload.request_until_answered("segments", job)
+    """Only one disk can store segments, so neither a hedged write nor a repair can add a second copy."""
+    storing, *blocked = reversed(testbed.machines)
+    for machine in blocked:
+        machine.configure_shim(blocks_segments=True)
+    job = testbed.submit_job()
+    testbed.workload.wait_until(
+        lambda: storing.disk.list_blob_files("*+segment*.blob"), f"{storing.id} stores a segment"
+    )
+    # A status waits for the metadata store as a commit does, so this interval grows with the load.
+    for _ in range(OBSERVATION_COUNT):
+        time.sleep(HOLD_SECONDS / OBSERVATION_COUNT)
         testbed.workload.request_until_answered("status", job)
-        testbed.observe_disks()
-        return len(reply["segments"]) >= OBSERVED_SEGMENT_COUNT or not reply["partial"]
-
-    testbed.workload.wait_until(observe_segments, f"{OBSERVED_SEGMENT_COUNT} segments are committed")
-    set_sync_delay(testbed, 0)
+        copies = testbed.observe_disks()
+    holder_ids = {node for blob_id, nodes in copies.items() if "/segment" in blob_id for node in nodes}
+    assert holder_ids <= {storing.id}, f"the shim let {holder_ids} store segments"
+    for machine in blocked:
+        machine.configure_shim(blocks_segments=False)
 
 
 def interrupt_large_groups(testbed: Testbed) -> None:

@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <time.h>
@@ -23,10 +24,12 @@ struct Settings {
   int64_t clock_offset_seconds;
   int64_t sync_delay_microseconds;
   int64_t send_delay_microseconds;
+  int64_t blocks_segments;
 };
 
 // A deadline below this value is on the monotonic clock, which counts from the boot.
 static const time_t kWallClockSecondsMin = 500000000;
+static const int64_t kPollMicroseconds = 10000;
 static const struct Settings kDefaultSettings;
 static const volatile struct Settings* settings = &kDefaultSettings;
 static __typeof__(pthread_cond_timedwait)* next_timed_wait;
@@ -78,6 +81,12 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 int fsync(int descriptor) {
   sleep_microseconds(settings->sync_delay_microseconds);
   return CALL_NEXT(fsync, descriptor);
+}
+
+// A copy of a segment exists once its temporary file has been renamed.
+int rename(const char* source, const char* target) {
+  while (settings->blocks_segments && strstr(target, "+segment")) sleep_microseconds(kPollMicroseconds);
+  return CALL_NEXT(rename, source, target);
 }
 
 ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {
