@@ -204,3 +204,33 @@ vertices, which take four bytes each.
 Forwarding through the grid above 512 workers (`60797e1`) and the longer silence timeout of a large cluster (`903db42`) were
 read, but not run at that size. The second review's limits still apply, except those on `members`, `largest-components`
 and `cycles --account`.
+
+## Review of `count_copies_at_commit`
+
+A model that did not write `d1f7e85` checked its replacement of the scenario. The old scenario delayed each fsync by 1 s.
+The replacement blocks the rename of segments on all disks but one.
+
+**The test was wrong, not the product.** Under load, the old scenario detected `commit_with_one_copy` in 27 of 32 runs. With
+the write hedge delay of that program raised from 1 s to 30 s, it did in 32 of 32. So hedged writes hid the missing copy.
+
+**The replacement alone was not as strict.** It stops each worker at its first segment, so it never observes a later commit.
+The scenario now runs the old steps unchanged on the first job, and blocks the segments of a second job. The table counts the
+runs that reported a violation of P2.
+
+| Planted bug | Old | Replacement | Both |
+|---|--:|--:|--:|
+| `commit_with_one_copy` | 33 of 38 | 6 of 6 | 44 of 44 |
+| The writer returns at the first reply and lists both holders | 4 of 6 | 6 of 6 | 12 of 12 |
+| The same, from a node's second segment on | 5 of 6 | 0 of 6 | 12 of 12 |
+| The writer counts an overdue holder as a copy | 0 of 6 | 6 of 6 | 12 of 12 |
+| A holder replies before it writes | 6 of 6 | 6 of 6 | 12 of 12 |
+| A holder omits the directory sync | 0 of 6 | 0 of 6 | Not run |
+
+A scan of the disks sees a renamed file whether or not its directory is synced, so the last bug is left to the unit tests of
+`LocalStore`.
+
+**Timing.** The correct program passed 44 of 44 runs, with 24 to 40 cases at once on 32 cores and a load average of up to 397.
+A run took at most 60 s. In 18 runs of `commit_with_one_copy`, a status counted the commit at most 0.17 s after a scan first
+found a segment, and the second copy appeared at least 4.75 s after that scan. A miss therefore needs a commit that stalls
+for over 4 s while 20 statuses are answered. If the coordinator excludes the storing node as slow, the exclusion lasts 30 s,
+against a timeout of 180 s; that case was read, not run.

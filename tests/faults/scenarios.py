@@ -18,6 +18,7 @@ from tests.faults.history import PHASES, Event
 from tests.faults.injection import Injection, run_step
 from tests.faults.machine import Machine
 from tests.faults.scenario_steps import (
+    HELD_SYNC_MICROSECONDS,
     run_complete_job,
     set_sync_delay,
     start_slow_search,
@@ -31,6 +32,7 @@ SEARCH = PHASES.index("search")
 HOLD_SECONDS = 4
 # No scrubber runs during a scenario that has it.
 NO_SCRUB_SECONDS = 86400
+OBSERVED_SEGMENT_COUNT = 10
 OBSERVATION_COUNT = 20
 LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
@@ -281,24 +283,49 @@ def crash_during_recovery(testbed: Testbed) -> None:
         testbed.wait_until_repaired()
 
 
-def count_copies_at_commit(testbed: Testbed) -> None:
+def observe_slow_commits(testbed: Testbed) -> None:
+    """Scan the disks after each commit. A hedged write can still hide a missing copy."""
+    job = testbed.reach_progress(SEARCH)
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+
+    def observe_segments() -> bool:
+        reply = testbed.workload.request_until_answered("segments", job)
+        testbed.workload.request_until_answered("status", job)
+        testbed.observe_disks()
+        return len(reply["segments"]) >= OBSERVED_SEGMENT_COUNT or not reply["partial"]
+
+    testbed.workload.wait_until(observe_segments, f"{OBSERVED_SEGMENT_COUNT} segments are committed")
+    set_sync_delay(testbed, testbed.setup.sync_delay_microseconds)
+    testbed.workload.wait_for_progress(job)
+    testbed.wait_until_repaired()
+
+
+def block_second_copies(testbed: Testbed) -> None:
     """Only one disk can store segments, so neither a hedged write nor a repair can add a second copy."""
     storing, *blocked = reversed(testbed.machines)
     for machine in blocked:
         machine.configure_shim(blocks_segments=True)
     job = testbed.submit_job()
+    job_id = testbed.workload.request_until_answered("status", job)["job_id"]
+    pattern = f"{job_id}+*+segment*.blob"
     testbed.workload.wait_until(
-        lambda: storing.disk.list_blob_files("*+segment*.blob"), f"{storing.id} stores a segment"
+        lambda: storing.disk.list_blob_files(pattern), f"{storing.id} stores a segment of {job}"
     )
     # A status waits for the metadata store as a commit does, so this interval grows with the load.
     for _ in range(OBSERVATION_COUNT):
         time.sleep(HOLD_SECONDS / OBSERVATION_COUNT)
         testbed.workload.request_until_answered("status", job)
-        copies = testbed.observe_disks()
-    holder_ids = {node for blob_id, nodes in copies.items() if "/segment" in blob_id for node in nodes}
-    assert holder_ids <= {storing.id}, f"the shim let {holder_ids} store segments"
+        testbed.observe_disks()
+    for machine in blocked:
+        assert not machine.disk.list_blob_files(pattern), f"the shim let {machine.id} store a segment"
     for machine in blocked:
         machine.configure_shim(blocks_segments=False)
+
+
+def count_copies_at_commit(testbed: Testbed) -> None:
+    """Blocking stops each worker at the job's first segment, so another job covers the later segments."""
+    observe_slow_commits(testbed)
+    block_second_copies(testbed)
 
 
 def interrupt_large_groups(testbed: Testbed) -> None:
