@@ -23,13 +23,16 @@ const NodeOptions& prepare_process(const NodeOptions& options) {
   return options;
 }
 
-MetadataOptions make_metadata_options(const NodeOptions& options, const Credentials& credentials) {
+MetadataOptions make_metadata_options(const NodeOptions& options, const NodeServices& services) {
   return {.seeds = options.seeds,
           .directory = options.data_directory / "metadata",
           .listen_host = options.listen_address.host,
-          .credentials = credentials,
+          .credentials = services.credentials,
           .etcd_program = options.etcd_path,
-          .external_endpoints = options.etcd_endpoints};
+          .external_endpoints = options.etcd_endpoints,
+          .has_lost_coordinator = [&link = services.link](uint64_t epoch) {
+            return link.has_lost_coordinator(epoch);
+          }};
 }
 
 }  // namespace
@@ -68,7 +71,7 @@ Node::Node(NodeOptions options) {
   }
   NodeServices& services = state_->services;
   if (services.info.is_metadata_member()) {
-    state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services.credentials),
+    state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services),
                                      options.copy_count);
   }
   state_->heartbeats.emplace(services, options.seeds);

@@ -16,6 +16,8 @@ constexpr uint32_t kTermFormatVersion = 1;
 // The first misses are counted by local reads, which cost no fsync. The others are counted by writes, which
 // are as slow as the heartbeats themselves.
 constexpr unsigned kMissesByReadMax = 2;
+// One miss can be jitter between the heartbeats and the candidate's requests.
+constexpr unsigned kLostCoordinatorMissLimit = 2;
 constexpr std::chrono::milliseconds kResignTimeout{200};
 constexpr std::chrono::milliseconds kDelayAfterError{1000};
 
@@ -88,6 +90,9 @@ void Election::run_candidate(const std::stop_token& stop_token) {
 std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_token& stop_token) {
   while (wait_for_vacancy(stop_token)) {
     const CoordinatorTerm term = make_next_term(term_entry_, options_.node);
+    std::string failed_predecessor =
+        heartbeat_revision_ == 0 || term_entry_.revision == 0 ? "" : parse_term(term_entry_.value).node();
+    if (failed_predecessor == options_.node) failed_predecessor.clear();
     Transaction takeover;
     takeover.require_revision(std::string(kTermKey), term_entry_.revision)
         .require_revision(std::string(kHeartbeatKey), heartbeat_revision_)
@@ -97,7 +102,7 @@ std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_to
     // If the outcome is unknown and it did commit, the next observation shows this node's name.
     if (submit_observing(std::move(takeover)) == TransactionOutcome::kCommitted) {
       hit_crash_point("metadata.elected");
-      return std::make_shared<FencedStore>(store_, term);
+      return std::make_shared<FencedStore>(store_, term, std::move(failed_predecessor));
     }
   }
   return nullptr;
@@ -108,7 +113,7 @@ bool Election::wait_for_vacancy(const std::stop_token& stop_token) {
   auto delay = std::chrono::milliseconds(0);
   while (sleep_unless_stopped(delay, stop_token)) {
     delay = options_.heartbeat_interval;
-    if (miss_count < kMissesByReadMax) {
+    if (miss_count < kMissesByReadMax && !has_lost_coordinator()) {
       miss_count = has_new_heartbeat_hint() ? 0 : miss_count + 1;
       continue;
     }
@@ -120,14 +125,21 @@ bool Election::wait_for_vacancy(const std::stop_token& stop_token) {
       continue;
     }
     miss_count = heartbeat_revision_ == previous_revision ? miss_count + 1 : 0;
+    const unsigned miss_limit =
+        has_lost_coordinator() ? kLostCoordinatorMissLimit : options_.missed_heartbeat_limit;
     // Without a heartbeat key the coordinator has resigned. A term in this node's name is from before a
     // restart, or has been given up.
-    if (miss_count >= options_.missed_heartbeat_limit || heartbeat_revision_ == 0 ||
-        term_entry_.revision == 0 || parse_term(term_entry_.value).node() == options_.node) {
+    if (miss_count >= miss_limit || heartbeat_revision_ == 0 || term_entry_.revision == 0 ||
+        parse_term(term_entry_.value).node() == options_.node) {
       return true;
     }
   }
   return false;
+}
+
+bool Election::has_lost_coordinator() const {
+  const std::optional<CoordinatorTerm> term = get_observed_term();
+  return term && options_.has_lost_coordinator && options_.has_lost_coordinator(term->epoch());
 }
 
 bool Election::has_new_heartbeat_hint() {

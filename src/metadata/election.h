@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -23,6 +24,9 @@ struct ElectionOptions {
   // heartbeat_interval, without a heartbeat between them. A store that is slow for everyone therefore causes
   // no election.
   unsigned missed_heartbeat_limit = 7;
+  // Whether this node's latest request to the coordinator of `epoch` has failed, as after a crash. Two missed
+  // heartbeats then suffice. Called on the candidate's thread; must not block.
+  std::function<bool(uint64_t epoch)> has_lost_coordinator;
 };
 
 // Campaigns on its own thread from construction on, and again after every loss of the epoch.
@@ -49,6 +53,7 @@ class Election {
   // These two return null or false if a stop is requested.
   std::shared_ptr<FencedStore> campaign_until_elected(const std::stop_token& stop_token);
   bool wait_for_vacancy(const std::stop_token& stop_token);
+  bool has_lost_coordinator() const;
   bool has_new_heartbeat_hint();
   TransactionOutcome submit_observing(Transaction transaction);
   void record_observation(std::span<const KeyValue> entries);

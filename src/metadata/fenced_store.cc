@@ -23,8 +23,11 @@ Transaction make_heartbeat() { return Transaction().put_value(std::string(kHeart
 
 }  // namespace
 
-FencedStore::FencedStore(KeyValueStore& store, CoordinatorTerm term)
-    : store_(store), term_(std::move(term)), term_value_(term_.SerializeAsString()) {
+FencedStore::FencedStore(KeyValueStore& store, CoordinatorTerm term, std::string failed_predecessor)
+    : store_(store),
+      term_(std::move(term)),
+      term_value_(term_.SerializeAsString()),
+      failed_predecessor_(std::move(failed_predecessor)) {
   for (size_t index = 0; index < kWriterCount; ++index) {
     idle_writers_.push_back({fmt::format("{}{}", kWriterPrefix, index)});
   }

@@ -25,9 +25,11 @@ inline constexpr std::string_view kWriterPrefix = "election/writer/";
 class FencedStore {
  public:
   // Election constructs it, after a transaction that stored `term` and deleted the keys under kWriterPrefix.
-  FencedStore(KeyValueStore& store, CoordinatorTerm term);
+  FencedStore(KeyValueStore& store, CoordinatorTerm term, std::string failed_predecessor = {});
 
   const CoordinatorTerm& get_term() const { return term_; }
+  // The node whose missed heartbeats caused this election. Empty after a resignation or this node's restart.
+  const std::string& get_failed_predecessor() const { return failed_predecessor_; }
 
   // Returns true if `transaction` committed, exactly once, and false if one of its conditions failed and it
   // can never commit. Waits for as long as the store is unreachable. After kAborted the transaction may or
@@ -76,6 +78,7 @@ class FencedStore {
   KeyValueStore& store_;
   const CoordinatorTerm term_;
   const std::string term_value_;
+  const std::string failed_predecessor_;
   std::stop_source deposed_;
   AdaptiveTimeout write_timeout_;
 

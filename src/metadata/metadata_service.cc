@@ -77,7 +77,8 @@ MetadataService::MetadataService(const MetadataOptions& options, Transport& tran
       clients.push_back(make_external_client(url, options));
     parts_->store.emplace(clients, kExternalAgreeingMemberCount);
   }
-  parts_->election.emplace(*parts_->store, ElectionOptions{node});
+  parts_->election.emplace(
+      *parts_->store, ElectionOptions{.node = node, .has_lost_coordinator = options.has_lost_coordinator});
 }
 
 MetadataService::~MetadataService() = default;

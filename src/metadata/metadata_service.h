@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -34,6 +35,8 @@ struct MetadataOptions {
   std::vector<std::string> external_endpoints;
   // Prepended to every key. Clusters that share an external etcd need different prefixes.
   std::string key_prefix = "roundtrip/";
+  // See ElectionOptions.
+  std::function<bool(uint64_t epoch)> has_lost_coordinator;
 };
 
 // A seed with peer port P gives its n-th member (from 0) the client port P + 2 + 2n and the etcd peer port

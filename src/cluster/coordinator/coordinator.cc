@@ -13,11 +13,13 @@ constexpr double kDownNodePingSeconds = 1;
 
 }  // namespace
 
-Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term, unsigned copy_count,
+Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term,
+                         const std::string& failed_predecessor, unsigned copy_count,
                          std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries)
     : context_(environment, std::move(term), copy_count) {
   context_.membership.load_records(node_entries);
   context_.jobs.load_jobs(job_entries);
+  failed_predecessor_ = context_.membership.find_node(failed_predecessor);
   warm_up_end_time_ =
       context_.get_time_seconds() + kWarmUpIntervals * context_.membership.get_heartbeat_interval_seconds();
 }
@@ -122,7 +124,7 @@ void Coordinator::advance_state() {
   }
   const Membership& membership = context_.membership;
   has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ ||
-                       (membership.size() > 0 && membership.are_all_nodes_usable());
+                       (membership.size() > 0 && membership.are_all_nodes_usable(failed_predecessor_));
   if (!has_warm_up_ended_) return;
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {

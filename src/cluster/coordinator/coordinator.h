@@ -2,9 +2,9 @@
 // nodes' heartbeats. See docs/cluster.md.
 #pragma once
 
+#include <set>
 #include <span>
 
-#include <set>
 #include "cluster/coordinator/client_request_handler.h"
 #include "cluster/coordinator/maintenance/garbage_collector.h"
 #include "cluster/coordinator/maintenance/manifest_keeper.h"
@@ -19,8 +19,10 @@ inline constexpr double kCoordinatorTickSeconds = 0.05;
 
 class Coordinator {
  public:
-  // The entries are those under kNodeKeyPrefix and kJobKeyPrefix. Throws kCorrupt.
-  Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term, unsigned copy_count,
+  // For `failed_predecessor`, see FencedStore. The entries are those under kNodeKeyPrefix and kJobKeyPrefix.
+  // Throws kCorrupt.
+  Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term,
+              const std::string& failed_predecessor, unsigned copy_count,
               std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries);
 
   // Throws kConflict if the node belongs to another cluster or has seen a later epoch.
@@ -41,6 +43,8 @@ class Coordinator {
   ManifestKeeper manifests_{context_};
   NameReleaser names_{context_};
   ClientRequestHandler requests_{context_, runner_, repairer_};
+  // The election has waited for this node already, so the warm-up does not.
+  std::optional<NodeIndex> failed_predecessor_;
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

@@ -141,8 +141,8 @@ void CoordinatorHost::run_terms(const std::stop_token& stop_token) {
 void CoordinatorHost::run_term(FencedStore& store) {
   const auto events = std::make_shared<EventQueue<Event>>();
   Environment environment(transport_, store, events);
-  Coordinator coordinator(environment, store.get_term(), copy_count_, store.read_prefix(kNodeKeyPrefix),
-                          store.read_prefix(kJobKeyPrefix));
+  Coordinator coordinator(environment, store.get_term(), store.get_failed_predecessor(), copy_count_,
+                          store.read_prefix(kNodeKeyPrefix), store.read_prefix(kJobKeyPrefix));
   const auto publish_events = [&](std::shared_ptr<EventQueue<Event>> published) {
     const std::lock_guard lock(mutex_);
     term_ = store.get_term();

@@ -15,6 +15,11 @@ std::string CoordinatorLink::get_last_error() const {
   return last_error_;
 }
 
+bool CoordinatorLink::has_lost_coordinator(uint64_t epoch) const {
+  const std::lock_guard lock(mutex_);
+  return !is_connected_ && term_.epoch() == epoch;
+}
+
 bool CoordinatorLink::is_node_live(const std::string& address) const {
   const std::lock_guard lock(mutex_);
   return !down_nodes_.contains(address);

@@ -23,6 +23,8 @@ class CoordinatorLink {
   // Nothing while the last heartbeat has failed.
   std::optional<Route> find_route() const;
   std::string get_last_error() const;
+  // Whether the coordinator of `epoch` was the last to answer a heartbeat, and a later one has failed.
+  bool has_lost_coordinator(uint64_t epoch) const;
   bool is_node_live(const std::string& address) const;
   // Changes whenever a job name may have come to mean another job.
   uint64_t get_job_cache_version() const { return job_cache_version_; }

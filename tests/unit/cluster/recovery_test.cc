@@ -117,6 +117,23 @@ TEST_P(PhaseFaultTest, IsNotHeldUpByASlowNode) {
   EXPECT_LT(cluster.get_time_seconds() - start_time, 20);
 }
 
+TEST(RecoveryTest, SuccessorWaitsForEveryNodeButItsFailedPredecessor) {
+  for (const std::string predecessor : {kFirstNode, kSecondNode}) {
+    SimulatedCluster cluster(8);
+    JobClient job(cluster);
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+    cluster.run_for(0.5);
+    cluster.get_node(kFirstNode).is_dead = true;
+    cluster.replace_coordinator(predecessor);
+    cluster.sent_commands.clear();
+    // Three of the warm-up's four heartbeat intervals.
+    cluster.run_for(0.6);
+    EXPECT_EQ(count_attempt_commands(cluster) > 0, predecessor == kFirstNode);
+    job.expect_exact_completion();
+  }
+}
+
 // Each piece is on two of the partition's three nodes, so any two must return, and no single one suffices.
 TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
   std::array<int, 3> return_order = {0, 1, 2};

@@ -24,12 +24,13 @@ SimulatedCluster::SimulatedCluster(size_t node_count, size_t machine_count, uint
 
 SimulatedCluster::~SimulatedCluster() { coordinator_.reset(); }
 
-void SimulatedCluster::replace_coordinator() {
+void SimulatedCluster::replace_coordinator(const std::string& failed_predecessor) {
   coordinator_.reset();
   queued_writes_.clear();
   term_.set_epoch(term_.epoch() + 1);
-  coordinator_ = std::make_unique<Coordinator>(static_cast<CoordinatorEnvironment&>(*this), term_, 2,
-                                               read_prefix(kNodeKeyPrefix), read_prefix(kJobKeyPrefix));
+  coordinator_ =
+      std::make_unique<Coordinator>(static_cast<CoordinatorEnvironment&>(*this), term_, failed_predecessor, 2,
+                                    read_prefix(kNodeKeyPrefix), read_prefix(kJobKeyPrefix));
 }
 
 void SimulatedCluster::lose_metadata() {

@@ -19,7 +19,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   ~SimulatedCluster() override;
 
   // Starts the next epoch. Queued transactions and answers in flight are lost.
-  void replace_coordinator();
+  void replace_coordinator(const std::string& failed_predecessor = {});
   void lose_metadata();
   // While the store is stalled, no transaction commits and no epoch is confirmed.
   void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+
 #include "unit/support/error_code.h"
 #include "unit/support/memory_store.h"
 #include "unit/support/wait_until.h"
@@ -45,11 +47,54 @@ TEST(Election, ReplacesADisconnectedCoordinatorWhichLearnsItOnReconnecting) {
   Election second(store, make_options("b", 7));
   const auto handle = second.wait_until_elected({});
   EXPECT_EQ(handle->get_term().epoch(), 2);
+  EXPECT_EQ(handle->get_failed_predecessor(), "a");
   EXPECT_EQ(handle->get_term().cluster_id(), old_handle->get_term().cluster_id());
 
   link.set_connected(true);
   wait_until([&] { return old_handle->is_deposed() && first.get_observed_term()->node() == "b"; });
   EXPECT_EQ(first.get_handle(), nullptr);
+}
+
+TEST(Election, ReplacesASilentCoordinatorEarlyOnlyAfterLosingItsEpoch) {
+  MemoryStore store;
+  FaultyStore link(store);
+  Election first(link, make_options("a", kUnreachableLimit));
+  first.wait_until_elected({});
+  link.set_connected(false);
+  std::atomic<uint64_t> lost_epoch = 0;
+  std::atomic<unsigned> call_count = 0;
+  ElectionOptions options = make_options("b", kUnreachableLimit);
+  options.has_lost_coordinator = [&](uint64_t epoch) {
+    ++call_count;
+    return epoch == lost_epoch;
+  };
+  const Election second(store, options);
+  wait_until([&] { return call_count > 20; });
+  EXPECT_EQ(second.get_handle(), nullptr);
+  lost_epoch = 1;
+  EXPECT_EQ(wait_for_handle(second)->get_term().epoch(), 2);
+}
+
+TEST(Election, KeepsALostCoordinatorThatMissesOnlySingleHeartbeats) {
+  MemoryStore store;
+  FaultyStore link(store);
+  Election first(link, make_options("a", kUnreachableLimit));
+  first.wait_until_elected({});
+  link.set_connected(false);
+  unsigned call_count = 0;
+  std::atomic<unsigned> heartbeat_count = 0;
+  ElectionOptions options = make_options("b", kUnreachableLimit);
+  // The candidate calls it before and after each request, so every second request sees a new heartbeat.
+  options.has_lost_coordinator = [&](uint64_t) {
+    if (call_count++ % 4 == 0) {
+      store.commit_transaction(Transaction().put_value(std::string(kHeartbeatKey), ""), {});
+      ++heartbeat_count;
+    }
+    return true;
+  };
+  const Election second(store, options);
+  wait_until([&] { return heartbeat_count > 20 || second.get_handle(); });
+  EXPECT_EQ(second.get_handle(), nullptr);
 }
 
 TEST(Election, OutageOfTheStoreCausesNoElection) {
@@ -76,6 +121,7 @@ TEST(Election, ResignationHandsOverWithoutMissedHeartbeats) {
   first.reset();
   EXPECT_TRUE(old_handle->is_deposed());
   EXPECT_EQ(wait_for_handle(second)->get_term().epoch(), 2);
+  EXPECT_EQ(second.get_handle()->get_failed_predecessor(), "");
 }
 
 TEST(Election, RestartedCoordinatorTakesANewEpochWithoutMissedHeartbeats) {
@@ -86,6 +132,7 @@ TEST(Election, RestartedCoordinatorTakesANewEpochWithoutMissedHeartbeats) {
   link.set_connected(false);
   const Election restarted(store, make_options("a", kUnreachableLimit));
   EXPECT_EQ(wait_for_handle(restarted)->get_term().epoch(), 2);
+  EXPECT_EQ(restarted.get_handle()->get_failed_predecessor(), "");
 }
 
 TEST(Election, RecoversFromALostReplyToItsTakeover) {

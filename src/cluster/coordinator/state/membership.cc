@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+
 #include "cluster/coordinator/state/stored_record.h"
 
 namespace roundtrip {
@@ -101,9 +102,12 @@ std::vector<std::string> Membership::list_down_addresses() const {
   return addresses;
 }
 
-bool Membership::are_all_nodes_usable() const {
-  return std::ranges::all_of(
-      members_, [](const Member& member) { return member.is_usable() || member.record.is_decommissioned(); });
+bool Membership::are_all_nodes_usable(std::optional<NodeIndex> ignored_node) const {
+  for (NodeIndex node = 0; node < size(); ++node) {
+    const Member& member = members_[node];
+    if (!member.is_usable() && !member.record.is_decommissioned() && node != ignored_node) return false;
+  }
+  return true;
 }
 
 bool Membership::has_several_machines() const {

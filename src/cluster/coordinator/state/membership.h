@@ -63,7 +63,7 @@ class Membership {
   std::vector<std::string> list_addresses(std::span<const NodeIndex> nodes) const;
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.
-  bool are_all_nodes_usable() const;
+  bool are_all_nodes_usable(std::optional<NodeIndex> ignored_node = std::nullopt) const;
   // Whether the nodes that are not decommissioned are on more than one machine.
   bool has_several_machines() const;
   double get_heartbeat_interval_seconds() const;
