@@ -241,6 +241,15 @@ TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReported) {
   }
 }
 
+TEST(RecoveryTest, CountsAMissingThirdCopyWhileAJobRuns) {
+  SimulatedCluster cluster(4, 4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  // The SCC phase commits the first blobs that need three copies.
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  EXPECT_GT(job.call_action(ACTION_GET_CLUSTER).cluster().under_replicated_blob_count(), 0);
+}
+
 TEST(ScanLimiterTest, PausesForSeveralTimesTheDurationOfAScan) {
   SimulatedCluster cluster(1);
   ScanLimiter limiter(cluster.get_environment());

@@ -52,7 +52,9 @@ void Repairer::repair_blobs() {
 }
 
 bool Repairer::is_scan_due() const {
-  if (under_replicated_count_ == 0 && is_scan_outdated()) return scan_limiter_.is_due(0);
+  // A running job changes the catalog with every commit, which only the routine scans follow.
+  if (under_replicated_count_ == 0 && is_scan_outdated() && context_.running_job == nullptr)
+    return scan_limiter_.is_due(0);
   if (scanned_membership_version_ != context_.membership.get_version()) {
     return scan_limiter_.is_due(kPromptScanSeconds);
   }
@@ -63,10 +65,9 @@ bool Repairer::is_scan_due() const {
                          std::max(kScanSeconds, static_cast<double>(blob_count) / kScannedBlobsPerSecondMax));
 }
 
-// A running job changes the catalog with every commit, which only the routine scans follow.
 bool Repairer::is_scan_outdated() const {
   return scanned_membership_version_ != context_.membership.get_version() ||
-         (context_.running_job == nullptr && scanned_catalog_version_ != context_.catalog.get_version());
+         scanned_catalog_version_ != context_.catalog.get_version();
 }
 
 uint64_t Repairer::get_under_replicated_count() const {
