@@ -19,7 +19,9 @@ Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm te
     : context_(environment, std::move(term), copy_count) {
   context_.membership.load_records(node_entries);
   context_.jobs.load_jobs(job_entries);
-  failed_predecessor_ = context_.membership.find_node(failed_predecessor);
+  // The election has waited for that node already, so neither the warm-up nor repair does.
+  if (const std::optional<NodeIndex> node = context_.membership.find_node(failed_predecessor))
+    context_.membership[*node].is_awaited = false;
   warm_up_end_time_ =
       context_.get_time_seconds() + kWarmUpIntervals * context_.membership.get_heartbeat_interval_seconds();
 }
@@ -124,7 +126,7 @@ void Coordinator::advance_state() {
   }
   const Membership& membership = context_.membership;
   has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ ||
-                       (membership.size() > 0 && membership.are_all_nodes_usable(failed_predecessor_));
+                       (membership.size() > 0 && !membership.has_awaited_node());
   if (!has_warm_up_ended_) return;
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {

@@ -43,8 +43,6 @@ class Coordinator {
   ManifestKeeper manifests_{context_};
   NameReleaser names_{context_};
   ClientRequestHandler requests_{context_, runner_, repairer_};
-  // The election has waited for this node already, so the warm-up does not.
-  std::optional<NodeIndex> failed_predecessor_;
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

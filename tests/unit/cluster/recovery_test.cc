@@ -134,6 +134,21 @@ TEST(RecoveryTest, SuccessorWaitsForEveryNodeButItsFailedPredecessor) {
   }
 }
 
+TEST(RecoveryTest, SuccessorRepairsOnlyTheBlobsOfItsFailedPredecessorAtOnce) {
+  for (const std::string predecessor : {kFirstNode, kSecondNode}) {
+    SimulatedCluster cluster(8);
+    JobClient job(cluster);
+    job.call_action(ACTION_SUBMIT);
+    job.expect_exact_completion();
+    cluster.get_node(kFirstNode).is_dead = true;
+    cluster.replace_coordinator(predecessor);
+    cluster.sent_commands.clear();
+    cluster.run_for(2);
+    const auto is_copy = [](const auto& sent) { return sent.second.has_copy_blob(); };
+    EXPECT_EQ(std::ranges::any_of(cluster.sent_commands, is_copy), predecessor == kFirstNode);
+  }
+}
+
 // Each piece is on two of the partition's three nodes, so any two must return, and no single one suffices.
 TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
   std::array<int, 3> return_order = {0, 1, 2};

@@ -99,7 +99,7 @@ Repairer::CopyCounts Repairer::count_copies(const CatalogEntry& entry, double gr
     if (has_several_machines_ && std::any_of(entry.copies.begin(), copy, is_same_domain)) continue;
     counts.safe += member.is_up;
     const double timeout_seconds =
-        member.session == 0 ? std::max(grace_seconds, kFirstReportSeconds) : grace_seconds;
+        member.is_awaited ? std::max(grace_seconds, kFirstReportSeconds) : grace_seconds;
     counts.expected += member.is_up || now < member.heartbeat_time + timeout_seconds;
   }
   return counts;

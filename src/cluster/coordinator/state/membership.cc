@@ -102,12 +102,14 @@ std::vector<std::string> Membership::list_down_addresses() const {
   return addresses;
 }
 
-bool Membership::are_all_nodes_usable(std::optional<NodeIndex> ignored_node) const {
-  for (NodeIndex node = 0; node < size(); ++node) {
-    const Member& member = members_[node];
-    if (!member.is_usable() && !member.record.is_decommissioned() && node != ignored_node) return false;
-  }
-  return true;
+bool Membership::are_all_nodes_usable() const {
+  return std::ranges::all_of(
+      members_, [](const Member& member) { return member.is_usable() || member.record.is_decommissioned(); });
+}
+
+bool Membership::has_awaited_node() const {
+  return std::ranges::any_of(
+      members_, [](const Member& member) { return member.is_awaited && !member.record.is_decommissioned(); });
 }
 
 bool Membership::has_several_machines() const {
@@ -142,6 +144,7 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
   }
   if (member.is_up) return;
   member.is_up = true;
+  member.is_awaited = false;
   ++member.session;
   ++version_;
   spdlog::info("node_up node={}", member.get_address());

@@ -24,6 +24,8 @@ struct Member {
   ServingState serving;
   std::vector<std::string> jobs_of_dropped_copies;
   bool is_up = false;
+  // The node may be up, but has not found this coordinator yet.
+  bool is_awaited = true;
   // Advances whenever the node comes up, so that holders of an older value know that it was down meanwhile.
   uint64_t session = 0;
   uint64_t inventory_sequence = 0;
@@ -63,7 +65,9 @@ class Membership {
   std::vector<std::string> list_addresses(std::span<const NodeIndex> nodes) const;
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.
-  bool are_all_nodes_usable(std::optional<NodeIndex> ignored_node = std::nullopt) const;
+  bool are_all_nodes_usable() const;
+  // Whether a node that is not decommissioned is awaited.
+  bool has_awaited_node() const;
   // Whether the nodes that are not decommissioned are on more than one machine.
   bool has_several_machines() const;
   double get_heartbeat_interval_seconds() const;
