@@ -28,6 +28,8 @@ using PacketSender = std::function<void(Packet)>;
 struct EndpointOptions {
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
+  // The workers of one node share its connections.
+  uint32_t node_count = 1;
   // Equal for all workers. A third each is for open batches, sent batches and received batches.
   size_t buffer_bytes = 0;
   // A worker that has waited this long calls send_probes.
@@ -40,6 +42,7 @@ class Endpoint {
 
   uint32_t get_worker_index() const { return options_.worker_index; }
   uint32_t get_worker_count() const { return options_.worker_count; }
+  uint32_t get_node_count() const { return options_.node_count; }
   const Grid& get_grid() const { return grid_; }
   // From now on, a link that has carried no packet yet leads through the grid. Its relay forwards a packet
   // when it polls. It cannot end too early, because the packets that close a round take the same hops later.

@@ -7,11 +7,11 @@
 namespace roundtrip {
 namespace {
 
-// With fewer records per pair of workers, opening a connection costs more than forwarding them all does.
+// With fewer records per pair of nodes, opening a connection costs more than forwarding them all does.
 constexpr uint64_t kRecordsPerConnectionMin = 10'000;
 // A larger group would need more connections than a virtual network sustains; see
 // journal/separate-machines.md.
-constexpr uint64_t kFullMeshWorkerCountMax = 512;
+constexpr uint64_t kFullMeshNodeCountMax = 512;
 constexpr size_t kDirectVectorSizeMax = 256;
 
 // Sends `bytes` to every other worker and returns their packets.
@@ -121,14 +121,15 @@ void Exchange::open_links() {
   }
 }
 
-bool should_forward_batches(uint64_t worker_count, uint64_t record_count) {
-  return worker_count > kFullMeshWorkerCountMax ||
+bool should_forward_batches(uint64_t worker_count, uint64_t node_count, uint64_t record_count) {
+  return node_count > kFullMeshNodeCountMax ||
          (worker_count > kDirectWorkerCountMax &&
-          record_count < kRecordsPerConnectionMin * worker_count * worker_count);
+          record_count < kRecordsPerConnectionMin * node_count * node_count);
 }
 
 void Exchange::select_routes(uint64_t record_count) {
-  if (should_forward_batches(get_worker_count(), record_count)) endpoint_.forward_unused_links();
+  if (should_forward_batches(get_worker_count(), endpoint_.get_node_count(), record_count))
+    endpoint_.forward_unused_links();
 }
 
 void Exchange::propagate_abort(std::string_view reason) {

@@ -23,9 +23,9 @@ class Endpoint;
 // a quadratic number of packets. Larger groups reduce in a tree, and end their rounds with a GridStep.
 inline constexpr uint32_t kDirectWorkerCountMax = 16;
 
-// Whether all batches travel along the links of the grid, which doubles their bytes: if the group is very
-// large, or if `record_count`, the records of its largest round, gives each pair of workers few.
-bool should_forward_batches(uint64_t worker_count, uint64_t record_count);
+// Whether all batches travel along the links of the grid, which doubles their bytes: if the group spans very
+// many nodes, or if `record_count`, the records of its largest round, gives each pair of nodes few.
+bool should_forward_batches(uint64_t worker_count, uint64_t node_count, uint64_t record_count);
 
 class Exchange {
  public:

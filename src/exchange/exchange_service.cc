@@ -2,6 +2,7 @@
 
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "exchange/endpoint.h"
 
@@ -147,7 +148,11 @@ void ExchangeService::run_worker(const GroupMembership& membership, std::stop_to
   PacketRouter router(impl_->transport, impl_->registry, membership);
   const std::stop_callback abort_on_stop(std::move(stop_token),
                                          [&] { router.get_mailbox().abort("the attempt was cancelled"); });
-  Endpoint endpoint({membership.worker_index, static_cast<uint32_t>(worker_count), membership.buffer_bytes},
+  const size_t node_count = std::unordered_set<std::string_view>(membership.worker_addresses.begin(),
+                                                                 membership.worker_addresses.end())
+                                .size();
+  Endpoint endpoint({membership.worker_index, static_cast<uint32_t>(worker_count),
+                     static_cast<uint32_t>(node_count), membership.buffer_bytes},
                     router.get_mailbox(), [&](Packet packet) { router.send_packet(std::move(packet)); });
   Exchange exchange(endpoint);
   try {

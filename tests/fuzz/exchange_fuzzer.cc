@@ -37,7 +37,7 @@ void run_worker(ByteReader input) {
   // Each packet that the worker sends is answered from the input. A waiting worker probes the links that it
   // has used, so keeping one link used at all times turns every wait into progress through the input.
   Mailbox mailbox;
-  Endpoint endpoint({worker_index, worker_count, 0, {}}, mailbox, [&](Packet packet) {
+  Endpoint endpoint({worker_index, worker_count, worker_count, 0, {}}, mailbox, [&](Packet packet) {
     if (packet.header.kind == PacketKind::kAbort) return;
     mailbox.push_packet(read_packet(input));
     endpoint.send_abort(packet.header.destination == 0 ? 1 : 0, "");

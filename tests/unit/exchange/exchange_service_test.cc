@@ -74,6 +74,30 @@ TEST_F(ExchangeServiceTest, ConcurrentGroupsDoNotInterfere) {
   }
 }
 
+TEST_F(ExchangeServiceTest, ForwardsBatchesOnlyWithFewRecordsPerPairOfNodes) {
+  static constexpr uint32_t kWorkerCount = 25, kRecordsPerPair = 20'000;
+  const auto count_sent_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const Node& node : nodes) {
+      for (const MethodTraffic& traffic : node.transport.get_traffic()) bytes += traffic.sent_bytes;
+    }
+    return bytes;
+  };
+  const auto measure_shuffle = [&](uint64_t record_count) {
+    const uint64_t start_bytes = count_sent_bytes();
+    const auto results = run_group(std::to_string(record_count), kWorkerCount, [&](Exchange& exchange) {
+      exchange.select_routes(record_count);
+      Round round(exchange, {handle_records<uint32_t>([](uint32_t) {})});
+      for (uint32_t i = 0; i < kRecordsPerPair * kWorkerCount; ++i) round.send(i % kWorkerCount, i);
+      round.finish();
+    });
+    EXPECT_THAT(results, Each(std::nullopt));
+    return static_cast<double>(count_sent_bytes() - start_bytes);
+  };
+  // Both counts are below 10,000 per pair of workers, but only the first is below that per pair of nodes.
+  EXPECT_GT(measure_shuffle(50'000), 1.3 * measure_shuffle(500'000));
+}
+
 TEST_F(ExchangeServiceTest, KeepsPacketsForAWorkerThatStartsLate) {
   auto early_worker = start_worker("attempt", 0, 2, shuffle_records);
   while (nodes[1].transport.get_traffic().empty()) std::this_thread::yield();

@@ -166,10 +166,10 @@ TEST(Exchange, SparseAllToAllRoundOfALargeGroupUsesFewLinks) {
 }
 
 TEST(Exchange, ForwardsBatchesInSparseOrVeryLargeGroups) {
-  EXPECT_FALSE(should_forward_batches(16, 0));
-  EXPECT_TRUE(should_forward_batches(400, 300'000'000));
-  EXPECT_FALSE(should_forward_batches(400, 38'000'000'000));
-  EXPECT_TRUE(should_forward_batches(1000, 38'000'000'000));
+  EXPECT_FALSE(should_forward_batches(16, 16, 0));
+  EXPECT_TRUE(should_forward_batches(400, 400, 300'000'000));
+  EXPECT_FALSE(should_forward_batches(400, 400, 38'000'000'000));
+  EXPECT_TRUE(should_forward_batches(1000, 1000, 38'000'000'000));
 }
 
 TEST(Exchange, ForwardsTheTrafficOfAHubOverTheLinksOfTheGrid) {

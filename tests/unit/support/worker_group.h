@@ -60,8 +60,9 @@ inline WorkerGroupTotals run_worker_group(const WorkerGroupOptions& options, Blo
 
   const auto run_worker = [&](uint32_t index) {
     try {
-      Endpoint endpoint({index, options.worker_count, options.buffer_bytes, options.probe_delay},
-                        mailboxes[index], options.intercept_packet ? intercept : deliver);
+      Endpoint endpoint(
+          {index, options.worker_count, options.worker_count, options.buffer_bytes, options.probe_delay},
+          mailboxes[index], options.intercept_packet ? intercept : deliver);
       Exchange exchange(endpoint);
       WorkerContext context{.exchange = exchange,
                             .blobs = blobs,
