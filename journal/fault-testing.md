@@ -141,6 +141,27 @@ sent `ranges` to a program that did not know it. Run a campaign from a copy of t
 The same commits made groups of over 16 workers relay their packets, which no case reached. `interrupt_large_groups` does,
 with 19 workers and 18 partitions.
 
+## A planted bug that was detected by luck
+
+CI failed once because `commit_with_one_copy` passed. With 64 cases at once it passed 47 times.
+
+The scenario slowed every `fsync` to 1 s, so that no repair could hide the missing copy. A write then took 2 s, and the
+writer hedges after 1 s: the buggy program wrote a second copy by itself, which appeared about a second after the first. The
+bug showed only if a commit, a status and a disk scan all fitted into that second. The disk scans of a missed run show
+segments with up to four copies.
+
+A longer or shorter delay would only move the race. The shim now blocks the rename that publishes a segment on every
+machine but one, so a second copy cannot exist, and any commit is a violation.
+
+| Program, 64 cases at once | Old scenario | Blocking |
+|---|--:|--:|
+| `commit_with_one_copy` detected | 17 of 64, often by one violation | 64 of 64, by at least 1,349 |
+| The correct program passed | not run | 64 of 64 |
+
+Blocking alone stops each worker at its first segment. A review showed that this misses a bug in later commits
+(`independent-review.md`), so the scenario runs both forms. The other four planted bugs were each detected in 40 of 40 runs
+at once. A planted bug needs such a count before it is trusted: one detection on an idle machine shows little.
+
 ## Found by review, not by the campaign
 
 Reviews by models found four defects that the campaign had missed. The first three tests fail on the sources before the

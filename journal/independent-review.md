@@ -177,7 +177,7 @@ No finding is open.
 | # | Promise | What happened | State |
 |---|---|---|---|
 | C1 | P1 | Since `d875349`, the transfer `A,B` below the header `a,b` was ignored as a repeated header. A triangle gave no cycle, no warning and exit code 0; `ac74320` finds it | Fixed in `a462f67`; the reproduction now gives the cycle |
-| C2 | `under_replicated_blob_count` of 0 means all copies | On four nodes, a job of under a second had three copies at the first 0 in 40 of 40 runs. With a further job queued, it had two in 12 of 40. P2 held | The code is unchanged. Since `fe90057` the manual also requires that no job runs |
+| C2 | `under_replicated_blob_count` of 0 means all copies | On four nodes, a job of under a second had three copies at the first 0 in 40 of 40 runs. With a further job queued, it had two in 12 of 40. P2 held | Since `fe90057` the manual also requires that no job runs. Since `9e7e91d` an outdated 0 is reported as 1 during a job too |
 | A5 | `--node-memory` bounds a node | Eight streams of cycles and a `verify` beside `powerlaw-30m`, on nodes of 256 MiB | Fixed: peaks of 239, 241 and 244 MiB at `335d2b7`, and 245 at `040b869`. The fix's author measured up to 258 (`result-reads.md`), so the limit is still an estimate |
 
 The second review's recorder read cycles only through the command line, which downloads blobs, so it never reached the

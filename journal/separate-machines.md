@@ -225,5 +225,12 @@ Forwarding doubles the bytes of the first three phases: 201 s, against 79 s for 
 things would recover most of that. Forward by machine count instead of worker count, and only after a direct attempt has
 failed; and let the phases continue around a cut pair by forwarding only its batches.
 
+The first half of the first remedy was built later: both thresholds now count nodes, whose workers share connections. Before
+that, 400 machines of two or more threads would have forwarded the full job. On 32 local nodes of 8 threads, `powerlaw-300m`
+then sent 17.8 to 18.0 GB before the search instead of 20.2 to 20.4, and took the same time (45.4 to 49.1 s against 44.3 to
+47.7 s, three alternating runs on a busy machine). The gain is below half, probably because a pair's last batch is relayed
+anyway, and at this size it is much of the pair's data. Nodes of one thread are unaffected. It was not run on many
+machines of several threads, which open up to eight bulk connections per peer.
+
 In the search a core was 19% user time, 9% system time, 54% tunnel and steal, and 18% idle. The first minute loads the
 partitions, and the next is bound by the heavy starts' round trips, at 15 MB/s a machine instead of 33.
