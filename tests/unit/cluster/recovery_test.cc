@@ -236,12 +236,7 @@ TEST(RecoveryTest, FailsAJobThatLacksMemoryOnAllNodes) {
   EXPECT_TRUE(job.wait_for_state(JOB_FAILED, 2 * kSimulatedPhaseSeconds));
 }
 
-TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReported) {
-  SimulatedCluster cluster(4);
-  JobClient job(cluster);
-  job.call_action(ACTION_SUBMIT);
-  job.expect_exact_completion();
-  cluster.run_for(10);
+void expect_missing_copies_are_counted(SimulatedCluster& cluster, JobClient& job) {
   const auto fetch_count = [&] {
     return job.call_action(ACTION_GET_CLUSTER).cluster().under_replicated_blob_count();
   };
@@ -256,13 +251,26 @@ TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReported) {
   }
 }
 
-TEST(RecoveryTest, CountsAMissingThirdCopyWhileAJobRuns) {
-  SimulatedCluster cluster(4, 4);
+TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReported) {
+  SimulatedCluster cluster(4);
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
-  // The SCC phase commits the first blobs that need three copies.
-  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
-  EXPECT_GT(job.call_action(ACTION_GET_CLUSTER).cluster().under_replicated_blob_count(), 0);
+  job.expect_exact_completion();
+  cluster.run_for(10);
+  expect_missing_copies_are_counted(cluster, job);
+}
+
+TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReportedWhileAJobRuns) {
+  SimulatedCluster cluster(4);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_INGEST));
+  cluster.run_for(1);
+  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 100;
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SCC));
+  cluster.run_for(2);
+  expect_missing_copies_are_counted(cluster, job);
+  EXPECT_EQ(job.fetch_status().phase(), PHASE_SCC);
 }
 
 TEST(ScanLimiterTest, PausesForSeveralTimesTheDurationOfAScan) {
