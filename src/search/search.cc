@@ -36,7 +36,7 @@ class SearchWorker {
         partitions_(partitions),
         request_(request),
         limits_(request, context.memory_bytes, estimate_account_bytes(partitions, request.layout())),
-        tasks_(request.time_slice_seconds()),
+        tasks_(request),
         account_reader_(partitions, request.layout()),
         writer_([this](auto vertices, auto& accounts) { account_reader_.fetch_accounts(vertices, accounts); },
                 request.count_only() ? BlockConsumer() : [this](ByteSpan block) { store_block(block); }),

@@ -17,7 +17,9 @@ constexpr size_t kBlockUnitsBase = size_t{576} << 10;
 constexpr size_t kBlockUnitBytes = 24;
 // A larger start vertex is searched as fast in slices.
 constexpr size_t kStartBytesMax = size_t{64} << 20;
-constexpr size_t kTravellingPathBytes = 32;
+// A path in a bundle has only its prefix. A head travels alone, and each tail starts a bundle.
+constexpr size_t kBundledPathBytes = 8;
+constexpr double kBundledPathsPerHalfPath = 3;
 
 }  // namespace
 
@@ -43,7 +45,8 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   block_size_max = std::min(block_bytes / (kBlockUnitBytes + account_bytes), kBlockPathCountMax / 2);
   block_size_target = std::min(block_size_max, kBlockUnitsBase + partition_count * kBlockUnitsPerPartition);
   block_pair_count_target =
-      request.send_paths() ? static_cast<double>(path_queue_bytes) / kTravellingPathBytes : 0x1p27;
+      request.send_paths() ? static_cast<double>(path_queue_bytes) / kBundledPathBytes : 0x1p27;
+  half_path_pair_count = request.send_paths() ? kBundledPathsPerHalfPath : 0;
   meeting_pair_count_max = request.send_paths() ? 0x1p26 : 0x1p31;
 }
 

@@ -27,6 +27,7 @@ struct SearchLimits {
   size_t block_size_target;
   size_t block_size_max;
   double block_pair_count_target;  // pairs of a head and a tail
+  double half_path_pair_count;     // how many pairs a head or a tail adds by itself
   double meeting_pair_count_max;   // a meeting vertex above it is split into slices
 
   size_t path_queue_bytes;  // each of the two queues of the strategy dfs

@@ -13,7 +13,8 @@ class TaskStack {
  public:
   using Clock = std::chrono::steady_clock;
 
-  explicit TaskStack(double time_slice_seconds) : time_slice_seconds_(time_slice_seconds) {}
+  explicit TaskStack(const SearchRequest& request)
+      : time_slice_seconds_(request.time_slice_seconds()), sends_paths_(request.send_paths()) {}
 
   // In units of the time slice.
   double get_time_since(Clock::time_point time) const {
@@ -34,7 +35,12 @@ class TaskStack {
   // blocking pass, so each must be worth several times `blocking_time`. Times are in time slices.
   bool try_defer_remainder(Slice slice, Vertex first_meeting_vertex, double blocking_time,
                            double elapsed_time, double remaining_ratio) {
-    const double child_count = elapsed_time * remaining_ratio / std::max(2.0, 4 * blocking_time);
+    double child_count = elapsed_time * remaining_ratio / std::max(2.0, 4 * blocking_time);
+    // A slice begins with its hubs, which have the most cycles per edge. The strategy dfs takes time for each
+    // cycle, so `remaining_ratio` is far too high for it, and only the elapsed time justifies children.
+    // See journal/dfs-traffic.md.
+    if (sends_paths_ && blocking_time > 0)
+      child_count = std::min(child_count, elapsed_time / (kWaveTimePerBlockingTime * blocking_time));
     if (elapsed_time <= std::max(1.0, blocking_time) || child_count <= 1) return false;
     slice.first_meeting_vertex = first_meeting_vertex;
     push_slices(slice.split_meeting_class(std::min(child_count, kRemainderChildCountMax)));
@@ -48,9 +54,12 @@ class TaskStack {
 
  private:
   static constexpr double kRemainderChildCountMax = 16;
+  // Four times the factor for the strategy join, because a wave mostly waits for the other workers.
+  static constexpr double kWaveTimePerBlockingTime = 16;
 
   Clock::time_point start_time_ = Clock::now();
   double time_slice_seconds_;
+  bool sends_paths_;
   std::vector<SearchTask> tasks_;
 };
 

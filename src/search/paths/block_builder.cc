@@ -116,7 +116,8 @@ void BlockBuilder::add_group(Vertex meeting, const NodeList& heads, const NodeLi
   for (const Match match : tails.matches)
     *reference++ = make_pending_reference(get_node_index(match), kBackward);
   pending_size_max_ += size_max;
-  pair_count_ += heads.walk_count * tails.walk_count;
+  pair_count_ += heads.walk_count * tails.walk_count +
+                 limits_.half_path_pair_count * (heads.walk_count + tails.walk_count);
   flush_full_block();
 }
 

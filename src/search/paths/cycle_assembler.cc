@@ -1,5 +1,6 @@
 #include "search/paths/cycle_assembler.h"
 
+#include "base/hash.h"
 #include "base/sort.h"
 
 namespace roundtrip {
@@ -17,6 +18,7 @@ void CycleAssembler::start_graph(const CycleGraph& wave) {
   forward_roots_.clear();
   distinct_member_count_ = 0;
   cycle_count_ = 0;
+  added_head_lists_.clear();
   for (const CycleGraph::Group& group : wave.groups) {
     if (graph_.nodes.empty() || graph_.nodes.back().vertex != group.start) {
       for (const Direction direction : kDirections) graph_.add_node(group.start, 0, direction, {});
@@ -34,17 +36,29 @@ uint32_t CycleAssembler::find_or_add_node(uint32_t parent, Vertex vertex) {
   return child->second;
 }
 
-void CycleAssembler::add_cycle(uint32_t group_index, std::span<const Vertex> cycle) {
-  const Vertex meeting = wave_->groups[group_index].meeting;
-  uint32_t head = forward_roots_[group_index];
-  uint32_t tail = head + 1;
-  for (const Vertex* vertex = &cycle.front(); *vertex != meeting; ++vertex)
-    head = find_or_add_node(head, *vertex);
-  for (const Vertex* vertex = &cycle.back(); *vertex != meeting; --vertex)
-    tail = find_or_add_node(tail, *vertex);
-  members_.push_back((2 * uint64_t{group_index} + kForward) << 32 | head);
-  members_.push_back((2 * uint64_t{group_index} + kBackward) << 32 | tail);
-  ++cycle_count_;
+void CycleAssembler::add_heads(const PathBundle& bundle) {
+  if (!added_head_lists_.insert(compute_checksum(bundle.prefixes) ^ mix_bits(bundle.group_index)).second)
+    return;
+  for (size_t path = 0; path < bundle.path_count; ++path) {
+    uint32_t head = forward_roots_[bundle.group_index];
+    for (unsigned i = 0; i < bundle.prefix_length; ++i)
+      head =
+          find_or_add_node(head, codec_.load_vertex(bundle.prefixes.data(), path * bundle.prefix_length + i));
+    members_.push_back((2 * uint64_t{bundle.group_index} + kForward) << 32 | head);
+  }
+}
+
+void CycleAssembler::add_cycles(const PathBundle& bundle) {
+  if (bundle.group_index >= forward_roots_.size()) {
+    throw Error(ErrorCode::kCorrupt, "closed paths have group_index {}, but the wave has {} groups",
+                bundle.group_index, forward_roots_.size());
+  }
+  add_heads(bundle);
+  uint32_t tail = forward_roots_[bundle.group_index] + 1;
+  for (size_t i = bundle.suffix.size() / codec_.get_width() - 1; i > 0; --i)
+    tail = find_or_add_node(tail, codec_.load_vertex(bundle.suffix.data(), i));
+  members_.push_back((2 * uint64_t{bundle.group_index} + kBackward) << 32 | tail);
+  cycle_count_ += bundle.path_count;
   if (members_.size() > 2 * distinct_member_count_ + kDuplicateMemberCountMax) {
     sort_unique_keys(members_);
     distinct_member_count_ = members_.size();

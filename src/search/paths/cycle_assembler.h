@@ -3,17 +3,20 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
-#include "results/cycle_graph.h"
+#include "search/paths/path_bundle.h"
 
 namespace roundtrip {
 
 class CycleAssembler {
  public:
+  explicit CycleAssembler(VertexCodec codec) : codec_(codec) {}
+
   // `wave` holds the groups that the cycles will belong to, and must outlive finish_graph.
   void start_graph(const CycleGraph& wave);
-  // `cycle` has the vertices after the start.
-  void add_cycle(uint32_t group_index, std::span<const Vertex> cycle);
+  // Adds the paths of `bundle`, which have closed. Throws kCorrupt if the wave does not have its group.
+  void add_cycles(const PathBundle& bundle);
   // The result pairs every head of a group with every tail that it does not intersect. That is exactly the
   // set of added cycles if all of the group's cycles were added; the caller checks the count.
   CycleGraph& finish_graph();
@@ -21,7 +24,9 @@ class CycleAssembler {
 
  private:
   uint32_t find_or_add_node(uint32_t parent, Vertex vertex);
+  void add_heads(const PathBundle& bundle);
 
+  VertexCodec codec_;
   const CycleGraph* wave_ = nullptr;
   CycleGraph graph_;
   Array<uint32_t> forward_roots_;  // by group; the backward root follows the forward root
@@ -29,6 +34,9 @@ class CycleAssembler {
   Array<uint64_t> members_;  // (2 * group + Direction) << 32 | node, with duplicates
   size_t distinct_member_count_ = 0;
   uint64_t cycle_count_ = 0;
+  // A hash of the group and the prefixes of each bundle. The heads of a group return once per tail. A
+  // collision would omit heads, and fail the caller's check of the count.
+  boost::unordered_flat_set<uint64_t> added_head_lists_;
 };
 
 }  // namespace roundtrip

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/sort.h"
+
 namespace roundtrip {
 namespace {
 
@@ -10,6 +12,19 @@ enum Channel : uint32_t { kPathChannel = 0, kCycleChannel = 1 };
 constexpr size_t kEdgesPerRecordMax = 64;
 constexpr uint64_t kSearchingWorker = 1;
 constexpr uint64_t kWorkerWithWave = uint64_t{1} << 32;
+
+// The fields of a gathered path's key, from the lowest. The origin has the remaining 16 bits.
+constexpr unsigned kPathIndexBitCount = 20;
+constexpr unsigned kRouteIndexBitCount = 28;
+constexpr uint64_t kGatheredPathCountMax = uint64_t{1} << kPathIndexBitCount;
+constexpr uint64_t kRouteNodeCountMax = uint64_t{1} << kRouteIndexBitCount;
+
+bool contains_vertex(ByteSpan vertices, VertexCodec codec, Vertex vertex) {
+  bool is_found = false;
+  for (size_t offset = 0; offset < vertices.size(); offset += codec.get_width())
+    is_found |= codec.load_vertex(vertices.data() + offset) == vertex;
+  return is_found;
+}
 
 bool is_root(const CycleGraph& wave, size_t route_index) {
   return route_index < wave.nodes.size() && wave.nodes[route_index].depth == 0;
@@ -47,12 +62,15 @@ PathRouter::PathRouter(WorkerContext& context, const GraphLayout& layout, size_t
       workers_(context.exchange.get_worker_count()),
       writer_(writer),
       queues_{SpillQueue(context, queue_bytes), SpillQueue(context, queue_bytes)},
-      installed_(context.exchange.get_worker_count()) {
-  check_invariant(installed_.size() <= UINT16_MAX, "a path's origin fits its header");
+      installed_(context.exchange.get_worker_count()),
+      assembler_(codec_),
+      gathered_bytes_max_(queue_bytes / 4) {
+  check_invariant(installed_.size() <= UINT16_MAX, "a path's origin fits its key");
 }
 
 void PathRouter::list_edges(const CycleGraph& wave) {
   const size_t route_count = wave.nodes.size() + wave.groups.size();
+  check_invariant(route_count <= kRouteNodeCountMax, "a route index fits a path's key");
   Array<uint32_t> route_counts(installed_.size(), 0);
   Array<RouteEdge> arrivals(route_count);
   for (size_t route_index = 0; route_index < route_count; ++route_index) {
@@ -111,87 +129,119 @@ void PathRouter::receive_route_nodes(uint32_t origin, ByteSpan batch) {
   }
 }
 
-// Sends the path of `length` vertices after the start over each of `edges`. Returns the number of open paths
-// sent.
-uint64_t PathRouter::send_paths(Round& round, PathHeader header, const uint8_t* vertices, unsigned length,
-                                std::span<const RouteEdge> edges) {
-  const VertexCodec codec = codec_;
-  const size_t path_bytes = size_t{length} * codec.get_width();
-  std::array<Vertex, kCycleLengthMax> path{};
-  for (unsigned i = 0; i < length; ++i) path[i] = codec.load_vertex(vertices, i);
-  uint64_t sent_count = 0;
-  for (const RouteEdge edge : edges) {
-    if (edge.vertex == kNoVertex) {
-      uint8_t* record = round.reserve(header.origin, sizeof(uint32_t) + path_bytes, kCycleChannel);
-      store_unaligned(record, uint32_t{header.group_index});
-      std::memcpy(record + sizeof(uint32_t), vertices, kArrayPaddingBytes);
-      round.commit(header.origin, record + sizeof(uint32_t) + path_bytes, kCycleChannel);
-      continue;
-    }
-    bool is_simple = true;
-    for (unsigned i = 0; i < length; ++i) is_simple &= path[i] != edge.vertex;
-    if (!is_simple) continue;
-    const uint32_t owner = get_owner(edge.vertex);
-    uint8_t* record = round.reserve(owner, sizeof(PathHeader) + path_bytes + codec.get_width(), kPathChannel);
-    header.route_index = edge.route_index;
-    store_unaligned(record, header);
-    std::memcpy(record + sizeof(PathHeader), vertices, kArrayPaddingBytes);
-    round.commit(owner, codec.store_vertex(record + sizeof(PathHeader) + path_bytes, edge.vertex),
-                 kPathChannel);
-    ++sent_count;
-  }
-  return sent_count;
+std::span<const PathRouter::RouteEdge> PathRouter::get_edges(uint32_t origin, uint32_t route_index) const {
+  const RouteNode& route_node = installed_[origin].route_nodes[route_index];
+  return std::span(installed_[origin].edges).subspan(route_node.first_edge, route_node.edge_count);
 }
 
-uint64_t PathRouter::extend_paths(Round& round, SpillQueue& queue, unsigned length) {
-  uint64_t sent_count = 0;
-  for (Buffer batch; queue.try_pop_batch(batch);) {
-    for (ByteReader reader(batch); !reader.is_at_end();) {
-      auto header = reader.read_value<PathHeader>();
-      const ByteSpan vertices = reader.read_bytes(size_t{length} * codec_.get_width());
-      if (header.origin >= installed_.size() ||
-          header.route_index >= installed_[header.origin].route_nodes.size()) {
-        throw Error(ErrorCode::kCorrupt, "a path names a node that its origin did not install");
-      }
-      const InstalledWave& installed = installed_[header.origin];
-      const RouteNode route_node = installed.route_nodes[header.route_index];
-      if (route_node.group_index != kNoGroup) header.group_index = route_node.group_index;
-      sent_count +=
-          send_paths(round, header, vertices.data(), length,
-                     std::span(installed.edges).subspan(route_node.first_edge, route_node.edge_count));
+// Removes the paths that have `vertex`. Returns false if none is left. `bundle` is valid until the next call.
+inline bool PathRouter::try_exclude_vertex(PathBundle& bundle, Vertex vertex) {
+  if (contains_vertex(bundle.suffix, codec_, vertex)) return false;
+  if (!contains_vertex(bundle.prefixes, codec_, vertex)) return true;
+  const size_t prefix_bytes = size_t{bundle.prefix_length} * codec_.get_width();
+  remaining_prefixes_.clear();
+  for (size_t offset = 0; offset < bundle.prefixes.size(); offset += prefix_bytes) {
+    const ByteSpan prefix = bundle.prefixes.subspan(offset, prefix_bytes);
+    if (contains_vertex(prefix, codec_, vertex)) {
+      --bundle.path_count;
+    } else {
+      remaining_prefixes_.append(prefix);
     }
   }
-  return sent_count;
+  bundle.prefixes = remaining_prefixes_;
+  return bundle.path_count > 0;
+}
+
+// An open bundle is preceded by varint(origin) and varint(route index), and has the recipient's vertex.
+void PathRouter::send_bundle(Round& round, uint32_t origin, const PathBundle& bundle,
+                             std::span<const RouteEdge> edges) {
+  const size_t record_bytes_max = 2 * kVarintBytesMax + bundle.get_record_bytes_max() + sizeof(Vertex);
+  for (const RouteEdge edge : edges) {
+    if (edge.vertex == kNoVertex) {
+      round.commit(origin, bundle.write_record(round.reserve(origin, record_bytes_max, kCycleChannel)),
+                   kCycleChannel);
+      continue;
+    }
+    PathBundle simple_paths = bundle;
+    if (!try_exclude_vertex(simple_paths, edge.vertex)) continue;
+    const uint32_t owner = get_owner(edge.vertex);
+    uint8_t* end = round.reserve(owner, record_bytes_max, kPathChannel);
+    end = simple_paths.write_record(write_varint(write_varint(end, origin), edge.route_index));
+    round.commit(owner, codec_.store_vertex(end, edge.vertex), kPathChannel);
+    ++sent_bundle_count_;
+  }
+}
+
+void PathRouter::send_gathered_paths(Round& round, unsigned length) {
+  sort_keys(gathered_keys_);
+  const size_t path_bytes = size_t{length} * codec_.get_width();
+  const size_t prefix_bytes = path_bytes - codec_.get_width();
+  for (const uint64_t* key = gathered_keys_.begin(); key != gathered_keys_.end();) {
+    const uint64_t node_key = *key / kGatheredPathCountMax;
+    const auto origin = static_cast<uint32_t>(node_key / kRouteNodeCountMax);
+    const auto route_index = static_cast<uint32_t>(node_key % kRouteNodeCountMax);
+    PathBundle bundle{installed_[origin].route_nodes[route_index].group_index, 0, length - 1};
+    bundled_prefixes_.clear();
+    do {
+      const ByteSpan path(&gathered_paths_[*key % kGatheredPathCountMax * path_bytes], path_bytes);
+      bundled_prefixes_.append(path.first(prefix_bytes));
+      bundle.suffix = path.subspan(prefix_bytes);
+      ++bundle.path_count;
+    } while (++key != gathered_keys_.end() && *key / kGatheredPathCountMax == node_key &&
+             bundle.path_count < PathBundle::kPathCountMax);
+    bundle.prefixes = bundled_prefixes_;
+    send_bundle(round, origin, bundle, get_edges(origin, route_index));
+  }
+  gathered_keys_.clear();
+  gathered_paths_.clear();
+}
+
+void PathRouter::extend_paths(Round& round, SpillQueue& queue, unsigned length) {
+  for (Buffer batch; queue.try_pop_batch(batch);) {
+    for (ByteReader reader(batch); !reader.is_at_end();) {
+      const auto origin = static_cast<uint32_t>(reader.read_varint());
+      const auto route_index = static_cast<uint32_t>(reader.read_varint());
+      const PathBundle bundle = PathBundle::read_record(reader, codec_, length);
+      if (origin >= installed_.size() || route_index >= installed_[origin].route_nodes.size())
+        throw Error(ErrorCode::kCorrupt, "a path names a node that its origin did not install");
+      if (bundle.group_index != PathBundle::kNoGroup ||
+          installed_[origin].route_nodes[route_index].group_index == PathBundle::kNoGroup) {
+        send_bundle(round, origin, bundle, get_edges(origin, route_index));
+        continue;
+      }
+      gathered_keys_.push_back((origin * kRouteNodeCountMax + route_index) * kGatheredPathCountMax +
+                               gathered_keys_.size());
+      gathered_paths_.append(bundle.suffix);
+      if (gathered_keys_.size() == kGatheredPathCountMax ||
+          gathered_keys_.size_bytes() + gathered_paths_.size() >= gathered_bytes_max_) {
+        send_gathered_paths(round, length);
+      }
+    }
+  }
+  send_gathered_paths(round, length);
 }
 
 void PathRouter::receive_cycles(ByteSpan batch, unsigned length) {
-  std::array<Vertex, kCycleLengthMax> cycle{};
-  for (ByteReader reader(batch); !reader.is_at_end();) {
-    const auto group_index = reader.read_value<uint32_t>();
-    const ByteSpan vertices = reader.read_bytes(size_t{length} * codec_.get_width());
-    for (unsigned i = 0; i < length; ++i) cycle[i] = codec_.load_vertex(vertices.data(), i);
-    assembler_.add_cycle(group_index, std::span(cycle).first(length));
-  }
+  for (ByteReader reader(batch); !reader.is_at_end();)
+    assembler_.add_cycles(PathBundle::read_record(reader, codec_, length));
 }
 
 bool PathRouter::run_wave(const CycleGraph& wave, bool is_searching) {
   const uint64_t worker_counts = install_wave(wave, is_searching);
   assembler_.start_graph(wave);
-  uint64_t open_path_count = worker_counts / kWorkerWithWave;
-  for (unsigned length = 0; open_path_count > 0; ++length) {
+  uint64_t open_bundle_count = worker_counts / kWorkerWithWave;
+  for (unsigned length = 0; open_bundle_count > 0; ++length) {
     Round round(context_.exchange,
                 {[&](uint32_t, ByteSpan batch) { queues_[(length + 1) % 2].push_batch(batch); },
                  [&](uint32_t, ByteSpan batch) { receive_cycles(batch, length); }});
-    uint64_t sent_count = extend_paths(round, queues_[length % 2], length);
+    extend_paths(round, queues_[length % 2], length);
     for (size_t route_index = 0; length == 0 && route_index < wave.nodes.size(); ++route_index) {
       if (!is_root(wave, route_index)) continue;
       static constexpr std::array<uint8_t, kArrayPaddingBytes> kEmptyPath{};
-      const PathHeader header{0, kNoGroup, static_cast<uint16_t>(context_.exchange.get_worker_index())};
-      sent_count += send_paths(
-          round, header, kEmptyPath.data(), 0,
-          {edges_.data() + first_edges_[route_index], edges_.data() + first_edges_[route_index + 1]});
+      send_bundle(round, context_.exchange.get_worker_index(), {.suffix = std::span(kEmptyPath).first(0)},
+                  {edges_.data() + first_edges_[route_index], edges_.data() + first_edges_[route_index + 1]});
     }
-    open_path_count = round.finish(sent_count);
+    open_bundle_count = round.finish(std::exchange(sent_bundle_count_, 0));
   }
   const uint64_t written_count = writer_.write_block(assembler_.finish_graph());
   if (written_count != assembler_.get_cycle_count()) {

@@ -4,7 +4,8 @@
 // The workers of a cell run waves together. In a wave each worker contributes one block of unblocked nodes,
 // or none. It first tells the owner of each node's vertex which edges out of that node are unblocked. Then
 // every round moves all paths one edge: an owner extends a path over each unblocked edge whose target is not
-// on it. A wave's paths all end before the next wave starts, and the collector bounds their number, so the
+// on it. The owner of a meeting vertex gathers its paths into bundles (search/paths/path_bundle.h).
+// A wave's paths all end before the next wave starts, and the collector bounds their number, so the
 // traversal is depth-first from wave to wave. Paths that exceed the memory budget nevertheless are spilled.
 #pragma once
 
@@ -36,7 +37,7 @@ class PathRouter {
   struct RouteNode {
     uint32_t first_edge;
     uint32_t edge_count;
-    uint32_t group_index;  // kNoGroup unless it is a meeting vertex
+    uint32_t group_index;  // PathBundle::kNoGroup unless it is a meeting vertex
   };
 
   struct InstalledWave {
@@ -44,24 +45,17 @@ class PathRouter {
     Array<RouteEdge> edges;
   };
 
-  // Followed by the path's vertices after the start; the last is the one that the recipient owns.
-  struct [[gnu::packed]] PathHeader {
-    uint32_t route_index;
-    uint32_t group_index;
-    uint16_t origin;
-  };
-
-  static constexpr uint32_t kNoGroup = UINT32_MAX;
-
   uint32_t get_owner(Vertex vertex) const {
     return workers_.get_remainder(partitions_.get_remainder(vertex));
   }
   void list_edges(const CycleGraph& wave);
   uint64_t install_wave(const CycleGraph& wave, bool is_searching);
   void receive_route_nodes(uint32_t origin, ByteSpan batch);
-  uint64_t send_paths(Round& round, PathHeader header, const uint8_t* vertices, unsigned length,
-                      std::span<const RouteEdge> edges);
-  uint64_t extend_paths(Round& round, SpillQueue& queue, unsigned length);
+  std::span<const RouteEdge> get_edges(uint32_t origin, uint32_t route_index) const;
+  bool try_exclude_vertex(PathBundle& bundle, Vertex vertex);
+  void send_bundle(Round& round, uint32_t origin, const PathBundle& bundle, std::span<const RouteEdge> edges);
+  void send_gathered_paths(Round& round, unsigned length);
+  void extend_paths(Round& round, SpillQueue& queue, unsigned length);
   void receive_cycles(ByteSpan batch, unsigned length);
 
   WorkerContext& context_;
@@ -72,6 +66,14 @@ class PathRouter {
   std::array<SpillQueue, 2> queues_;      // by the parity of the paths' length
   std::vector<InstalledWave> installed_;  // by origin
   CycleAssembler assembler_;
+  uint64_t sent_bundle_count_ = 0;  // the open ones of the current round
+
+  // The paths that have reached their meeting vertex in this round.
+  size_t gathered_bytes_max_;
+  Buffer gathered_paths_;
+  Array<uint64_t> gathered_keys_;  // origin, route index, and the index in gathered_paths_
+  Buffer bundled_prefixes_;
+  Buffer remaining_prefixes_;
 
   // The origin's own wave. Its route nodes are the nodes, then the groups.
   Array<uint32_t> first_edges_;

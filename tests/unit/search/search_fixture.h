@@ -105,6 +105,7 @@ struct SearchOutcome {
   CycleTotals stored_totals;
   size_t slice_task_count = 0;
   uint64_t spilled_bytes = 0;
+  uint64_t packet_bytes = 0;          // between the workers of a cell
   uint64_t requested_edge_count = 0;  // after their fingerprints matched
 };
 
@@ -151,10 +152,10 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
       const uint32_t index = context.exchange.get_worker_index();
       results[index] = run_search(context, partitions, requests[index]);
     };
-    outcome.spilled_bytes +=
-        run_worker_group({.worker_count = worker_count, .memory_bytes = options.memory_bytes}, blobs,
-                         run_worker)
-            .spilled_bytes;
+    const WorkerGroupTotals totals = run_worker_group(
+        {.worker_count = worker_count, .memory_bytes = options.memory_bytes}, blobs, run_worker);
+    outcome.spilled_bytes += totals.spilled_bytes;
+    outcome.packet_bytes += totals.packet_bytes;
     for (const SearchResult& result : results) {
       tasks.insert(tasks.end(), result.children().begin(), result.children().end());
       outcome.slice_task_count += std::ranges::count_if(result.children(), &SearchTask::has_slice);

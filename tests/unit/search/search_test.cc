@@ -3,9 +3,11 @@
 #include <random>
 
 #include "graph/digest.h"
+#include "search/paths/cycle_assembler.h"
 #include "search/query/meeting_scan.h"
 #include "search/query/partition_query.h"
 #include "search/query/row_codec.h"
+#include "search/task_stack.h"
 #include "search_fixture.h"
 
 namespace roundtrip {
@@ -362,11 +364,67 @@ TEST_P(SearchTest, CountsWithoutStoring) {
 
 // All paths pass through the vertices 1, 2 and 3, so no wave can hold fewer than all of them.
 TEST(PathRouterTest, SpillsPathsThatExceedTheBudget) {
-  constexpr Vertex kWidth = 200;
+  constexpr Vertex kWidth = 250;
   EdgeSet edges = {{1, 2}, {2, 3}};
   for (Vertex i = 4; i < 4 + kWidth; ++i) edges.insert({{0, i}, {i, 1}, {3, i + kWidth}, {i + kWidth, 0}});
-  const SearchOptions options{.partition_count = 1, .send_paths = true, .memory_bytes = size_t{5} << 20};
+  const SearchOptions options{
+      .partition_count = 1, .send_paths = true, .memory_bytes = size_t{5} << 20, .first_rank = 1U << 24};
   EXPECT_GT(expect_exact_search(edges, 4 + 2 * kWidth, options).spilled_bytes, 0);
+}
+
+// 0 -> a -> b -> 1 -> c -> d -> 0, with more heads than one bundle holds. Some vertices a are also vertices
+// d.
+TEST(PathRouterTest, SendsOnlyThePrefixOfABundledPath) {
+  constexpr Vertex kWidth = PathBundle::kPathCountMax + 44;
+  EdgeSet edges;
+  for (Vertex a = 2; a < 2 + kWidth; ++a) {
+    const Vertex b = a + kWidth;
+    const Vertex c = b + kWidth;
+    const Vertex d = a % 10 == 0 ? a : c + kWidth;
+    edges.insert({{0, a}, {a, b}, {b, 1}, {1, c}, {c, d}, {d, 0}});
+  }
+  SearchOptions options{.partition_count = 8,
+                        .send_paths = true,
+                        .tasks = {Slice{.search_depth = 6, .forward_depth = 3}.to_task()}};
+  options.tasks.emplace_back().set_first_start(1);
+  options.tasks.back().set_end_start(2 + 4 * kWidth);
+  const SearchOutcome outcome = expect_exact_search(edges, 2 + 4 * kWidth, options);
+  // Three hops after the meeting vertex, with two prefix vertices of two bytes.
+  EXPECT_LT(outcome.packet_bytes, outcome.cycles.size() * 3 * 2 * 2);
+}
+
+TEST(PathRouterTest, RejectsMalformedBundles) {
+  const VertexCodec codec(256);
+  const auto add_record = [&](std::string_view bytes) {
+    const Buffer record(as_bytes(bytes));
+    CycleGraph wave;
+    wave.add_group(0, 0, {}, {});
+    CycleAssembler assembler(codec);
+    assembler.start_graph(wave);
+    ByteReader reader(record);
+    assembler.add_cycles(PathBundle::read_record(reader, codec, 2));
+    return assembler.get_cycle_count();
+  };
+  EXPECT_EQ(add_record("\x01\x21\x05\x06\x07"), 2);
+  EXPECT_THROW(add_record("\x01\x21\x05\x06"), Error);      // truncated
+  EXPECT_THROW(add_record("\x01\x12\x05\x06"), Error);      // no suffix
+  EXPECT_THROW(add_record("\x02\x21\x05\x06\x07"), Error);  // unknown group
+}
+
+// Every child repeats the blocking pass, and the hubs at which a slice begins inflate `remaining_ratio`.
+TEST(TaskStackTest, LimitsTheChildrenOfTravellingPathsByTheElapsedTime) {
+  const auto count_children = [](bool send_paths, double blocking_time, double elapsed_time) {
+    SearchRequest request;
+    request.set_send_paths(send_paths);
+    TaskStack tasks(request);
+    tasks.try_defer_remainder({.search_depth = 6, .forward_depth = 3}, 0, blocking_time, elapsed_time,
+                              /*remaining_ratio=*/1000);
+    return tasks.get_tasks().size();
+  };
+  EXPECT_EQ(count_children(false, 1, 2), 16);
+  EXPECT_EQ(count_children(true, 1, 2), 0);
+  EXPECT_EQ(count_children(true, 1, 20), 2);
+  EXPECT_EQ(count_children(true, 0, 2), 16);
 }
 
 TEST(PartitionQueryTest, RejectsMalformedQueries) {
