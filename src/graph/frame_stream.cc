@@ -1,5 +1,7 @@
 #include "graph/frame_stream.h"
 
+#include "base/divider.h"
+
 namespace roundtrip {
 namespace {
 
@@ -41,7 +43,7 @@ ByteSpan FrameReader::read_bytes(size_t size) {
                   missing_size - (blob_.size() - next_offset_));
     }
     // Aligned reads let the blob store verify each of its chunks once.
-    const size_t aligned_size = (missing_size + kReadAheadBytes - 1) / kReadAheadBytes * kReadAheadBytes;
+    const size_t aligned_size = divide_rounding_up(missing_size, kReadAheadBytes) * kReadAheadBytes;
     const size_t read_size = std::min<uint64_t>(aligned_size, blob_.size() - next_offset_);
     if (buffered_size > 0) std::memmove(buffer_.data(), buffer_.data() + position_, buffered_size);
     buffer_.resize(buffered_size + read_size);

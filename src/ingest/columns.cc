@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <vector>
 
 #include "base/error.h"
@@ -69,7 +68,7 @@ std::vector<uint32_t> find_columns(ColumnRole role, std::string_view name,
   std::vector<uint32_t> exact_matches;
   for (uint32_t index = 0; index < names.size(); ++index) {
     const std::string_view candidate = trim_spaces(names[index]);
-    if (name.empty() ? matches_name_pattern(role, candidate) : boost::iequals(candidate, name))
+    if (name.empty() ? matches_name_pattern(role, candidate) : is_equal_ignoring_case(candidate, name))
       matches.push_back(index);
     if (!name.empty() && candidate == name) exact_matches.push_back(index);
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/divider.h"
 #include "graph/vertex.h"
 
 namespace roundtrip {
@@ -18,8 +19,8 @@ class OutEdgeCodec {
   // Positions are below 2^position_bits, and `position_bits` is at most 48.
   OutEdgeCodec(unsigned position_bits, uint64_t mean_distance)
       : position_bits_(position_bits),
-        record_bytes_(std::min<size_t>((position_bits + std::bit_width(2 * mean_distance + 1) + 7) / 8,
-                                       sizeof(uint64_t))),
+        record_bytes_(std::min<size_t>(
+            divide_rounding_up(position_bits + std::bit_width(2 * mean_distance + 1), 8), sizeof(uint64_t))),
         escape_distance_(UINT64_MAX >> (64 - 8 * record_bytes_ + position_bits)) {}
 
   // `last_target` is the state of the stream, and starts at 0. Returns the end of the record.

@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "base/divider.h"
 #include "base/sort.h"
 #include "scc/worker.h"
 
@@ -20,7 +21,7 @@ class Traversal {
       : worker_(worker),
         rows_(rows),
         index_bits_(std::bit_width(worker.row_count_max)),
-        record_bytes_((index_bits_ + label_bits + 7) / 8),
+        record_bytes_(divide_rounding_up(index_bits_ + label_bits, 8)),
         is_active_{std::vector<bool>(worker.row_count), std::vector<bool>(worker.row_count)} {}
 
   void activate_vertex(Direction direction, uint32_t index) {

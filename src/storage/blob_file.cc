@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "base/divider.h"
 #include "base/hash.h"
 
 namespace roundtrip {
@@ -26,7 +27,7 @@ struct Footer {
 static_assert(sizeof(Footer) == 40);
 
 uint64_t compute_seed(std::string_view blob_id) { return compute_checksum(as_bytes(blob_id)); }
-uint64_t get_chunk_count(uint64_t size) { return (size + kChunkBytes - 1) / kChunkBytes; }
+uint64_t get_chunk_count(uint64_t size) { return divide_rounding_up(size, kChunkBytes); }
 
 // Mixing the index in afterwards keeps XXH3 on its unseeded path, which derives no secret per call.
 uint64_t compute_chunk_checksum(ByteSpan chunk, uint64_t seed, uint64_t chunk_index) {
