@@ -31,7 +31,7 @@ constexpr double kRowsPerPeer = 2500;
 // A pass of the second shuffle should fill a few batches per pair of workers, and a few parts of a blob.
 constexpr uint64_t kPassRowsPerPairMin = 16 << 10;
 constexpr uint64_t kPassRowsPerWorkerMin = 1 << 20;
-constexpr uint64_t kPassCountMax = 4;
+constexpr uint64_t kPassCountMax = 8;
 
 // Each split pays for opening its file and selecting the layout.
 constexpr uint64_t kSplitBytesMin = 256 << 10;
