@@ -12,6 +12,9 @@ constexpr size_t kBlockUnitsPerPartition = size_t{24} << 10;
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
 constexpr size_t kBlockUnitsBase = size_t{576} << 10;
+// A single partition is local, so a round sends no message, and its answer should stay in the second-level
+// cache.
+constexpr size_t kLocalRoundBytes = size_t{128} << 10;
 
 // Plus one account: a node counts five units, and its account is copied as often on its way into a block.
 constexpr size_t kBlockUnitBytes = 24;
@@ -35,7 +38,8 @@ SearchLimits::SearchLimits(const SearchRequest& request, size_t memory_bytes, si
   // A tenth is left for the answers that this node owes its peers.
   completion_bytes_max = std::min(blocking_bytes * 35 / 100, kStartBytesMax);
   batch_bytes_max = blocking_bytes * 9 / 10 - completion_bytes_max;
-  round_bytes_target = (partition_count + 1) * kRoundBytesPerPartition;
+  round_bytes_target =
+      partition_count == 1 ? kLocalRoundBytes : (partition_count + 1) * kRoundBytesPerPartition;
 
   slice_stream_bytes_max = blocking_bytes / 5;
   slice_state_bytes_max = blocking_bytes * 3 / 4;

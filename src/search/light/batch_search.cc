@@ -64,7 +64,8 @@ std::span<BatchSearch::Layer> BatchSearch::get_layers(const LightSearch& search,
 FetchedLayer BatchSearch::get_fetched_layer(Layer layer, bool has_fingerprints) const {
   return {{vertices_.data() + layer.first, layer.get_size()},
           {layer.first < rows_.size() ? &rows_[layer.first] : last_rows_.data(), layer.get_size()},
-          reader_.get_row_codec(has_fingerprints)};
+          reader_.get_row_codec(has_fingerprints),
+          reader_.has_single_partition() && !has_fingerprints};
 }
 
 // The result is valid until the next call for `direction`.

@@ -31,8 +31,17 @@ void gather_vertices(std::span<const Vertex> vertices, std::span<const uint32_t>
 }  // namespace
 
 void append_neighbors(const FetchedLayer& layer, size_t neighbor_count_max, Array<Vertex>& neighbors) {
+  std::span<const Row> rows = layer.rows;
+  // One long row fills every vector, and has no mispredicted branch at the end of each short row.
+  Row joined_row;
+  if (layer.is_contiguous && !rows.empty()) {
+    const size_t leading_count =
+        8 * (rows.back().neighbors - rows[0].neighbors) / layer.codec.get_bit_count();
+    joined_row = {rows[0].neighbors, static_cast<uint32_t>(leading_count) + rows.back().size};
+    rows = {&joined_row, 1};
+  }
   Vertex* target = neighbors.extend(neighbor_count_max);
-  neighbors.resize(decode_rows(layer.codec, layer.rows, target) - neighbors.data());
+  neighbors.resize(decode_rows(layer.codec, rows, target) - neighbors.data());
 }
 
 void MeetingFinder::find_meetings(const std::array<FetchedSide, 2>& sides, MeetingQueue& queue) {

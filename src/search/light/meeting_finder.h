@@ -13,6 +13,7 @@ struct FetchedLayer {
   std::span<const Vertex> vertices;
   std::span<const Row> rows;  // one per vertex
   RowCodec codec;
+  bool is_contiguous;  // each row starts at the bit where its predecessor ends
 };
 
 struct FetchedSide {

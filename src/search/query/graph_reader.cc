@@ -20,6 +20,12 @@ void GraphReader::request_rows(std::span<const Vertex> vertices, Direction direc
   const uint64_t fingerprint_field = uint64_t{wants_fingerprints} << key_bit_count_;
   Request* const requests = requests_.data();
   uint16_t* partitions = request_partitions_.extend(vertices.size());
+  if (has_single_partition() && !vertices.empty()) {
+    std::fill_n(partitions, vertices.size(), 0);
+    return requests[0].row_keys.append_keys(vertices.size(), bit_count, [=](size_t i) {
+      return make_key(vertices[i], direction) | fingerprint_field;
+    });
+  }
   for (const Vertex vertex : vertices) {
     const uint32_t partition = divider.get_remainder(vertex);
     requests[partition].row_keys.append_key(
@@ -121,8 +127,7 @@ RowTotals GraphReader::read_rows(std::span<Row> rows, bool has_fingerprints) {
   Cursor* const cursors = cursors_.data();
   const RowCodec codec = get_row_codec(has_fingerprints);
   RowTotals totals;
-  for (Row& row : rows) {
-    Cursor& cursor = cursors[*partition++];
+  const auto read_row = [&](Cursor& cursor, Row& row) {
     const uint64_t length = cursor.lengths.read_varint();
     const auto size = static_cast<uint32_t>(length / 2);
     totals.neighbor_count += size;
@@ -132,6 +137,13 @@ RowTotals GraphReader::read_rows(std::span<Row> rows, bool has_fingerprints) {
     } else {
       row = {cursor.neighbors.read_bytes(codec.get_row_bytes(size)).data(), size};
     }
+  };
+  if (has_single_partition() && !rows.empty()) {
+    Cursor cursor = cursors[0];  // a copy stays in registers
+    for (Row& row : rows) read_row(cursor, row);
+    cursors[0] = cursor;
+  } else {
+    for (Row& row : rows) read_row(cursors[*partition++], row);
   }
   return totals;
 }

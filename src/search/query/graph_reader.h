@@ -20,6 +20,9 @@ class GraphReader {
  public:
   GraphReader(PartitionClient& partitions, const GraphLayout& layout);
 
+  // If so, the rows of one fetch are consecutive in memory.
+  bool has_single_partition() const { return requests_.size() == 1; }
+
   // For the fingerprints of the following fetches, or 0. No row request may be pending.
   void set_fingerprint_bit_count(unsigned bit_count) { fingerprint_bit_count_ = bit_count; }
   RowCodec get_row_codec(bool has_fingerprints) const {

@@ -23,11 +23,26 @@ class KeyWriter {
   uint32_t get_count() const { return count_; }
   ByteSpan get_bytes() const { return bytes_; }
 
+  // Appends `get_key(i)` for each i below `key_count`, which is positive.
+  template <class KeySource>
+  void append_keys(size_t key_count, size_t bit_count, KeySource get_key) {
+    const size_t position = count_ * bit_count;
+    count_ += key_count;
+    bytes_.resize((position + key_count * bit_count + 7) / 8);
+    uint8_t* target = bytes_.data() + position / 8;
+    size_t pending_count = position % 8;
+    uint64_t pending_bits = *target & ((1U << pending_count) - 1);
+    for (size_t i = 0; i < key_count; ++i) {
+      pending_bits |= get_key(i) << pending_count;
+      store_unaligned(target, pending_bits);
+      pending_count += bit_count;
+      target += pending_count / 8;
+      pending_bits >>= pending_count / 8 * 8;
+      pending_count %= 8;
+    }
+  }
   void append_key(uint64_t key, size_t bit_count) {
-    const size_t position = count_++ * bit_count;
-    bytes_.resize((position + bit_count + 7) / 8);
-    uint8_t* const target = bytes_.data() + position / 8;
-    store_unaligned(target, (*target & ((1U << position % 8) - 1)) | key << position % 8);
+    append_keys(1, bit_count, [key](size_t) { return key; });
   }
 
  private:

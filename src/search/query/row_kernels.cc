@@ -223,29 +223,52 @@ uint8_t* copy_selected_rows(VertexCodec codec, std::span<Row> rows, const Neighb
   return target;
 }
 
-uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
-                   uint8_t* target) {
-  return predicate.filter.words.empty() ? copy_selected_rows<false>(codec, rows, predicate, target)
-                                        : copy_selected_rows<true>(codec, rows, predicate, target);
-}
-
-uint8_t* copy_fingerprints(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
-                           uint8_t* target) {
+// Copies the prefix of each row that is at least `min_vertex`, through `store_vector(source, vertices,
+// target)`. A step has the same length for every vector size, because each further step of a row is a
+// mispredicted branch.
+template <class VectorWriter>
+uint8_t* copy_prefixes(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
+                       uint8_t* target, VectorWriter store_vector) {
+  constexpr size_t kStepSize = kArrayPaddingBytes / sizeof(Vertex);
   const Unpacker unpacker(codec);
-  const FingerprintPacker packer(target_codec);
   const Vector min_vertices = hn::Set(kTag, min_vertex);
   for (Row& stored : rows) {
     const Row row = stored;
     size_t count = 0;
-    for (size_t index = 0; count == index && index < row.size; index += kLaneCount) {
-      const Vector vertices = unpacker.load_fields(row.neighbors + index * codec.get_width());
-      packer.store_fingerprints(vertices, target + target_codec.get_row_bytes(index));
-      count += hn::CountTrue(kTag, hn::And(select_first(row.size - index), hn::Ge(vertices, min_vertices)));
+    for (size_t first = 0; count == first && first < row.size; first += kStepSize) {
+      uint64_t selected_bits = 0;
+      for (size_t offset = 0; offset < kStepSize; offset += kLaneCount) {
+        const uint8_t* source = row.neighbors + (first + offset) * codec.get_width();
+        const Vector vertices = unpacker.load_fields(source);
+        store_vector(source, vertices, target + target_codec.get_row_bytes(first + offset));
+        selected_bits |= hn::BitsFromMask(kTag, hn::Ge(vertices, min_vertices)) << offset;
+      }
+      count += std::countr_one(selected_bits);
     }
-    stored.size = static_cast<uint32_t>(count);
-    target += target_codec.get_row_bytes(count);
+    stored.size = static_cast<uint32_t>(std::min<size_t>(count, row.size));
+    target += target_codec.get_row_bytes(stored.size);
   }
   return target;
+}
+
+uint8_t* copy_rows(VertexCodec codec, std::span<Row> rows, const NeighborPredicate& predicate,
+                   uint8_t* target) {
+  if (!predicate.filter.words.empty()) return copy_selected_rows<true>(codec, rows, predicate, target);
+  if (!predicate.vertex_class.contains_all())
+    return copy_selected_rows<false>(codec, rows, predicate, target);
+  return copy_prefixes(codec, rows, predicate.min_vertex, codec, target,
+                       [](const uint8_t* source, Vector, uint8_t* output) {
+                         hn::StoreU(hn::LoadU(ByteTag(), source), ByteTag(), output);
+                       });
+}
+
+uint8_t* copy_fingerprints(VertexCodec codec, std::span<Row> rows, Vertex min_vertex, RowCodec target_codec,
+                           uint8_t* target) {
+  const FingerprintPacker packer(target_codec);
+  return copy_prefixes(codec, rows, min_vertex, target_codec, target,
+                       [&packer](const uint8_t*, Vector vertices, uint8_t* output) {
+                         packer.store_fingerprints(vertices, output);
+                       });
 }
 
 Vertex* decode_rows(RowCodec codec, std::span<const Row> rows, Vertex* target) {

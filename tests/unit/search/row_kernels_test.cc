@@ -66,6 +66,7 @@ TEST_P(RowKernelsTest, CopiesTheSelectedNeighborsAtEveryWidthAndSize) {
       const auto min_vertex = static_cast<Vertex>(vertex_count * (size % 7) / 7);
       std::vector<Vertex> prefix = row;
       std::erase_if(prefix, [&](Vertex vertex) { return vertex < min_vertex; });
+      EXPECT_EQ(copy_row(codec, row, {.min_vertex = min_vertex}), prefix);
       Buffer words;
       const VertexFilter filter =
           build_filter(Array<Vertex>(draw_vertices(40, vertex_count)), {8, 1}, {}, words);
