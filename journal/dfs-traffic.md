@@ -52,6 +52,20 @@ The next rows are `explosive-30m` on 32 nodes of 256 MiB, alternating on a share
 | A worker that waits for packets preempts the other worker of its thread | 16.6, 16.8 | 346, 339 | no: near the noise, and every phase shares that wait |
 | A meeting vertex is split above 2^24 pairs instead of 2^26 | 16.7, 16.9 | 346, 345 | no |
 
+## Result
+
+The strategy `dfs` on 32 nodes of 512 MiB, G = 8, on a shared machine. The runs on `hub-50m` alternated; the others did not,
+so only their bytes compare. Every complete run had the expected counts and digests.
+
+| Graph | Before (d1f7e85): job, s | Search, GB | After (8809b5f): job, s | Search, GB | Peak RSS, MiB |
+|---|---|---|---|---|--:|
+| `hub-50m` | 59.4, 52.8, 51.7 | 99, 102, 100 | 18.4, 27.5, 17.9 | 23, 29, 23 | 309 |
+| `explosive-300m` | over 280 | over 696 | 162 | 226 | 422 |
+| `powerlaw-300m` | 63.4 (3bb7260, idle machine) | 142 | 60.0 | 84 | 409 |
+
+Attempts are longer now: those of the heaviest start took 6.5 s on average, against 1.8 s. A failure discards more work, and
+a single heavy start can leave a longer tail.
+
 ## Left
 
 The cores are about 63% busy. In the full run, workers spent 67% of their time in waves, computing or waiting, and 18% in
