@@ -97,7 +97,8 @@ double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds
   // A replica that failed earlier may have recovered while the awaited ones stay silent.
   if (is_forced) query.tried_nodes = query.awaited_nodes;
   const auto node = router_.select_replica(query.partition_index, query.tried_nodes, is_forced, now);
-  if (node && (is_forced || router_.try_spend_hedge())) call_replica(query_index, *node, now);
+  if (node && (is_forced || router_.try_spend_hedge(query.partition_index)))
+    call_replica(query_index, *node, now);
   return now + hedge_delay_seconds;
 }
 
@@ -137,7 +138,7 @@ void QueryFanOut::handle_completion(Completion& completion, double now) {
     router_.avoid_replica(*slower, now);
   const double latency_seconds =
       std::max(completion.latency_seconds - get_size_allowance_seconds(query.body), 0.0);
-  router_.record_answer(completion.node, latency_seconds);
+  router_.record_answer(query.partition_index, completion.node, latency_seconds);
   *query.answer = std::move(completion.result.reply.body);
   query.is_answered = true;
   query.body = {};

@@ -61,13 +61,14 @@ std::optional<std::string> ReplicaRouter::select_replica(uint32_t partition_inde
   return accepts_avoided && last_resort != nullptr ? std::optional(last_resort->first) : std::nullopt;
 }
 
-void ReplicaRouter::record_answer(const std::string& node, double latency_seconds) {
+void ReplicaRouter::record_answer(uint32_t partition_index, const std::string& node, double latency_seconds) {
   const std::lock_guard lock(mutex_);
   health_by_node_[node].avoid_seconds *= 1 - kAvoidanceDecayPerAnswer;
   const double difference = latency_seconds - mean_latency_seconds_;
   mean_latency_seconds_ += kLatencyWeight * difference;
   latency_deviation_seconds_ += kLatencyWeight * (std::abs(difference) - latency_deviation_seconds_);
-  hedge_debt_ = std::max(hedge_debt_ - kHedgesPerAnswer, 0.0);
+  for (double* debt : {&hedge_debt_, &hedge_debt_by_partition_[partition_index]})
+    *debt = std::max(*debt - kHedgesPerAnswer, 0.0);
 }
 
 void ReplicaRouter::avoid_replica(const std::string& node, double now) {
@@ -84,10 +85,12 @@ double ReplicaRouter::get_hedge_delay_seconds() const {
                   mean_latency_seconds_ + kHedgeDeviationCount * latency_deviation_seconds_);
 }
 
-bool ReplicaRouter::try_spend_hedge() {
+bool ReplicaRouter::try_spend_hedge(uint32_t partition_index) {
   const std::lock_guard lock(mutex_);
-  if (hedge_debt_ + 1 > kHedgeBurstMax) return false;
+  double& partition_debt = hedge_debt_by_partition_[partition_index];
+  if (std::max(hedge_debt_, partition_debt) + 1 > kHedgeBurstMax) return false;
   ++hedge_debt_;
+  ++partition_debt;
   return true;
 }
 

@@ -25,13 +25,14 @@ class ReplicaRouter {
   std::optional<std::string> select_replica(uint32_t partition_index,
                                             std::span<const std::string> tried_nodes, bool accepts_avoided,
                                             double now);
-  void record_answer(const std::string& node, double latency_seconds);
+  void record_answer(uint32_t partition_index, const std::string& node, double latency_seconds);
   void avoid_replica(const std::string& node, double now);
 
   // The latency beyond which a query is unusually slow for this node.
   double get_hedge_delay_seconds() const;
-  // Answers earn the budget for hedges, so that they add little load when every replica is slow.
-  bool try_spend_hedge();
+  // Answers earn the budget for hedges, so that they add little load when every replica is slow. Each
+  // partition also has a budget of its own, or the replicas of an overloaded one would get all the hedges.
+  bool try_spend_hedge(uint32_t partition_index);
 
  private:
   struct Health {
@@ -47,6 +48,7 @@ class ReplicaRouter {
   double mean_latency_seconds_ = 0;
   double latency_deviation_seconds_ = 0;
   double hedge_debt_ = 0;
+  std::map<uint32_t, double> hedge_debt_by_partition_;
 };
 
 }  // namespace roundtrip

@@ -42,11 +42,22 @@ TEST(ReplicaRouterTest, BoundsHedgesAndFollowsTheUsualLatency) {
   ReplicaRouter router("a");
   size_t hedge_count = 0;
   for (int query = 0; query < 10000; ++query) {
-    hedge_count += router.try_spend_hedge();
-    router.record_answer("b", 0.4);
+    hedge_count += router.try_spend_hedge(0);
+    router.record_answer(0, "b", 0.4);
   }
   EXPECT_THAT(hedge_count, testing::AllOf(testing::Gt(100), testing::Lt(500)));
   EXPECT_GT(router.get_hedge_delay_seconds(), 0.39);
+}
+
+TEST(ReplicaRouterTest, AnswersOfOtherPartitionsEarnNoHedgesForAnOverloadedOne) {
+  ReplicaRouter router("a");
+  size_t hedge_count = 0;
+  for (int round = 0; round < 10000; ++round) {
+    hedge_count += router.try_spend_hedge(0);
+    for (uint32_t partition = 0; partition < 8; ++partition) router.record_answer(partition, "b", 0.4);
+  }
+  EXPECT_LT(hedge_count, 500);
+  EXPECT_TRUE(router.try_spend_hedge(1));
 }
 
 class QueryFanOutTest : public testing::Test {
