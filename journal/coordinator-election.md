@@ -65,6 +65,20 @@ Two alternating runs each, against one run without the fault, on the otherwise i
 | ... and an election heartbeat of 100 ms instead of 200 | 0.7, -0.8 | 89%, 94% |
 
 The noise is about 2 s, but the busy share rises with each change. Both are in 804b5a2, which the next commit removes. The
-second lets a coordinator be deposed after 0.7 s of silence, and its one core was up to 88% busy on 400 machines; neither has
-been through the fault schedules or a large cluster. Test them there and restore them. Beyond that, the successor would have
-to adopt the attempts in flight.
+second lets a coordinator be deposed after 0.7 s of silence, and its one core was up to 88% busy on 400 machines. The first
+was also wrong: a ping to a live node that has not reported yet can fail too.
+
+What was built instead uses evidence, so a slow coordinator keeps its 1.4 s:
+
+| Change | Why it is safe |
+|---|---|
+| A seed whose own heartbeat to the coordinator got an error takes over after two misses | It still needs a committed write that sees no new heartbeat. The evidence names an epoch, so it cannot depose a successor that is loading its state |
+| The warm-up does not wait for the node whose silence caused the election | The election has waited for it. After a resignation, which precedes a restart of the whole cluster, it is awaited as before |
+| Repair does not wait 10 s for that node either | The same. Its blobs had one copy during that time |
+
+From the first failed heartbeat to the successor's start then took 0.35, 0.42 and 0.70 s in three runs. Five alternating runs
+on the benchmark machine added 3.3, 5.2, 2.4, 4.0 and 7.2 s, against 5.7, 6.1, 5.4, 6.0 and 4.2 s. The three changes were
+not timed apart.
+
+**Wrong guess:** that the rest was the repeated attempts. It was not the failover at all, but
+[hedged queries](failure-detection.md#hedges-overloaded-the-remaining-replicas).

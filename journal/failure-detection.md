@@ -54,3 +54,32 @@ phases took 0.9, 1.0 and 1.7 s instead of 0.3, 0.1 and 0.2, each too short for a
 That did not help in a repeat at a load average of 105: no node was excluded, and the job took 9.0 s against 4.4 s. The
 likely reason is that on so busy a machine the median node gets well under half a core, so a tenth is not a quarter of it.
 The exclusion has fired once on real processes, at a load average of 48, and is otherwise tested in simulation only.
+
+## Hedges overloaded the remaining replicas
+
+With a failover of half a second, killing the coordinator of `powerlaw-300m` still added 2 to 7 s. A timeline of CPU use on
+an idle machine showed why. The cores were 95% busy for 7 s after the kill, and then fell to 55 to 75% for 10 s or more, in
+five runs of six. Samples per node found three nodes at 100% and the others near 55%: the three remaining replicas of the dead
+node's partition. On a machine with other load the idle time was filled, which had hidden it.
+
+Those replicas should get 1.3 to 1.4 times their usual queries, which cannot halve the throughput.
+
+| Guess | Finding |
+|---|---|
+| Repair competes for the disk | The first dip began exactly when repair did. With repair 10 s earlier, the dip stayed |
+| The orphaned cell is spread unevenly | At most 1.43 times the load, by the routing rule |
+| Hedges | Confirmed by a build without them |
+
+The budget was 3% of a node's answers from all partitions. The overloaded partition is the slowest, so it got all of that:
+a fifth more queries at G = 8, and probably the most expensive ones, since those are late first. That made it slower still.
+Each partition now has a budget too.
+
+| Hedges | Added seconds | Busiest node over the mean | Search wire, GB |
+|---|---|---|---|
+| One budget (six runs on another machine) | 7.0, 4.1, 5.7, 1.4, 7.4, 5.0 | 1.16 to 1.20 | 56.7 to 58.3 |
+| A budget per partition | 0.2, 0.6, 2.5 | 1.04 to 1.05 | 52.7 to 53.8 |
+| None before 1 s | -1.2, 1.8, 1.4 | 1.02 to 1.06 | 50.6 to 52.5 |
+
+The last two rows alternated. Without early hedges, a paused or slow replica would cost each query a second, so they stay. A
+short dip remains in some runs. Hedges also cost about 2 GB of the search's bytes here; cancelling the losing query is the
+next thing to try.
