@@ -1,6 +1,6 @@
 # Independent reviews of the promises
 
-Three reviews, each by a model that wrote none of the reviewed code.
+Four reviews, each by a model that wrote none of the reviewed code.
 
 ## First review
 
@@ -234,3 +234,56 @@ A run took at most 60 s. In 18 runs of `commit_with_one_copy`, a status counted 
 found a segment, and the second copy appeared at least 4.75 s after that scan. A miss therefore needs a commit that stalls
 for over 4 s while 20 statuses are answered. If the coordinator excludes the storing node as slow, the exclusion lasts 30 s,
 against a timeout of 180 s; that case was read, not run.
+
+## Fourth review
+
+A further model, which wrote no product code, read every change to `src` from `040b869` to `83f164f` and repeated the check
+on `83f164f`, with a new recorder and checker. It found no violation of P1 to P5.
+
+### Method
+
+Four to eight nodes of one, two or four threads run on loopback, as one failure domain or several. Thirteen clients use the
+HTTP API and the command line. Jobs use both strategies and have up to 50 million edges. The oracle is the reference program's
+search in the product's rank order. The scripts are not in the repository.
+
+Faults hit every phase: kills, pauses and wiped disks of the coordinator or a worker; four coordinator kills in a row; an
+immediate restart; a kill or pause of the starting successor; a kill while another seed starts; a rejected peer port; kills of
+all nodes, or of all replicas of a partition; and 12 busy processes per core.
+
+| Promise | Check |
+|---|---|
+| P1, P4 | Every status, stream and `verify` has the counts and digest of exactly its ranges. Without a partition's replicas the job stalls and names them |
+| P2 | A listed segment stays listed and has two files, wiped disks included. After each job, its files are identical and have the listed checksum |
+| P3 | Ranges, phase, committed cycles, bytes and epoch never fall below an earlier reply. An epoch has one coordinator |
+| P5 | Every lookup is correct, and none fails while only one other node is down |
+| `under_replicated_blob_count` | At each 0, the disks of the nodes reported as `up` have two copies, or three with several failure domains. Often one or two disks are then wiped at once |
+
+| Commit | Histories | Jobs | Faults | Requests | Answers checked | Partial and not empty | Zeros compared with disks | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `fedd681` | 3 | 25 | 99 | 31,823 | 29,864 | 3,422 | 2,350 | 0 |
+| A draft of `15b6779` | 1 | 10 | 46 | 15,842 | 14,271 | 1,805 | 946 | 0 |
+| `15b6779` | 2 | 16 | 67 | 26,071 | 22,975 | 3,085 | 1,882 | 0 |
+| `83f164f` | 3 | 12 | 62 | 23,659 | 22,317 | 2,281 | 2,436 | 0 |
+
+Each history ran once. The checker reported each of 14 alterations of the first history and of one on `83f164f`. One
+alteration had to be corrected: it marked a status as complete whose ranges had all finished, which is a valid reply.
+Without faults, 71 random graphs on the draft and 5 on `83f164f` equalled the reference program, in four jobs each, with k up to 12.
+
+A successor started 0.50 to 1.47 s after 22 kills of the coordinator. No election followed 12 periods of CPU load or 13
+rejections of a live coordinator's peer port.
+
+### Observations
+
+None breaks a promise, and none was changed.
+
+| # | What happened | Evidence |
+|---|---|---|
+| D1 | After SIGTERM, a coordinator often elects itself once more before it resigns, which uses one epoch | Logs |
+| D2 | After an unknown outcome or a failed takeover, a candidate that has lost the coordinator takes over after one request without a heartbeat, not two. Fencing keeps that safe | Reading |
+| D3 | After an election, the error for an unreachable segment can name its original holders instead of the paused node that has the repaired copy | One reply; the copy's location was inferred |
+
+### Not verified
+
+- Separate machines, power loss, network partitions, TLS and more than 20 workers. One history ran on a disk, the others on tmpfs.
+- `export`, `cancel`, `resume`, `members` and the reuse of job names.
+- The hedge budget of `83f164f` and the routes that forwarding selects were read, and checked only through results.
