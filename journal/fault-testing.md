@@ -74,6 +74,7 @@ Each needed more than one line, or another line than expected:
 | `1c0bea0` | Seeds 300 to 379, which are outside the fixed set, and the scenarios | All 107 passed |
 | `98bdec4` | Seeds 0 to 299 and the scenarios | All 327 passed; `metadata.outcome_unknown` was the only crash point not hit |
 | `87961cf` | `tests/faults` under pytest | All passed, and the five planted bugs were reported |
+| `040b869`, `15b6779`, `83f164f` | Seeds 0 to 299 and the scenarios | All 327 passed each time; the last two hit every crash point |
 
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.

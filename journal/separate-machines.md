@@ -112,6 +112,7 @@ and digests. Power loss drops the unsynced writes.
 | b442826 | A worker and a seed destroyed, overlapping, and replaced; 20 IOPS on a worker, then on the coordinator | 14 | 2 | 25,300 | 0 |
 | 04b24fb with spread pieces | 16 random faults in 145 s, two of them power loss of all; seeded graph only | 186 | 4 | 37,800 | 0 |
 | final | The kinds of the first row, then 20 IOPS on a worker, and a seed destroyed and replaced | 12 | 8 | 22,900 | 0 |
+| 83f164f | The same kinds, with `generated-10m` as the larger graph | 32 | 6 | 45,100 | 0 |
 
 A run before these was void: its jobs failed on the modification times, and its clients on the certificates.
 
