@@ -70,18 +70,19 @@ would refuse graphs that fit today.
 
 | Target | Measured | Tried | Next |
 |---|---|---|---|
-| 45 GB in the search | 53 GB | Filters, fingerprints and fuller rounds took it from 77 GB (`search-data-flow.md`). G = 6 moves more, 56 GB: its workers have less memory | About 6 GB load partitions and copy segments. Sorted, delta-coded sets are estimated to save a quarter of the rows' bytes for half as much CPU time again |
-| Two nodes in 20.3 s | 22.7 to 23.6 s; 20.8 to 23.2 s on other machines, at earlier commits | The search's CPU time is 1.0 to 1.2 R, and the cores are 96% busy once it runs. The earlier phases take 6.1 s of the 6.8 s that the target allows beyond R/32 | The cores are under 40% busy for 2 s, around the sync and the loading of the pieces. Start the search from the pieces in memory while they sync |
-| A coordinator failure adds 5 s | 5.8 to 7.7 s in four runs; 3.1 s in one run of 8ad0550 | Two changes shorten it, but are not yet safe to keep: see `coordinator-election.md` | Test both on a large cluster |
+| 45 GB in the search | 53 GB | Filters, fingerprints and fuller rounds took it from 77 GB (`search-data-flow.md`). G = 6 moves more, 56 GB: its workers have less memory | About 6 GB load partitions and copy segments. Sorted, delta-coded sets are estimated to save a quarter of the rows' bytes for half as much CPU time again. Hedged queries cost about 2 GB after a failure (`failure-detection.md`); not measured without one |
+| Two nodes in 20.3 s | 21.0, 21.4, 19.2 s at 83f164f; 20.7, 19.2, 19.2 s on another machine just before it; 22.7 to 23.6 s at 98bdec4 | Cache-sized rounds and more passes in ingest (`large-nodes.md`) | The sync of the pieces idles the cores for 1.1 s. Smaller output blocks gain 0.8 s for 16% more stored bytes |
 | `explosive` in 50.9 s | 42.9 to 54.0 s | In the slow runs the nodes are 83% to 87% busy, against 93% to 95% | Find whether the idle time is a tail of heavy starts or the host |
 | Parquet no slower than CSV | 2% slower, within the noise | Ingest takes 0.37 against 0.34 s, since plain text has a fast path | Compare on 300M edges, where ingest is measurable |
 
 ## Other observations
 
 - `dfs` on `explosive-300m` regressed: 237 s and 683 GB in the search at 8ad0550, against 202 s and 464 GB recorded for
-  the previous release. The cause is not established. On `powerlaw-300m` it improved from 86 to 63 s.
+  the previous release. After the fix (`dfs-traffic.md`) the job takes 100 s and 218 GB on an idle machine, and
+  `powerlaw-300m` 42.5 s instead of 63; one run each.
+- A coordinator failure added 5.8 to 7.7 s, and now 0.2 to 2.5 s: see `coordinator-election.md` and `failure-detection.md`.
 - At G = 12 on 32 nodes, some partitions have two replicas and others three, and the busiest node has 1.2 to 1.3 times the
-  mean CPU time. The planner avoids such counts.
+  mean CPU time. The planner avoids such counts. That was measured before each partition had a hedge budget.
 - At G = 256 on 512 local nodes the search sends 1.14 times the bytes of G = 16, but uses 4.1 times the CPU time, and its
   busiest node has 8 times the mean.
 - The worst lookup with a node killed took 1.2 s in the run of 8ad0550, and 97 ms in that of 98bdec4.
