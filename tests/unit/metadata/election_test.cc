@@ -24,6 +24,18 @@ std::shared_ptr<FencedStore> wait_for_handle(const Election& election) {
   return handle;
 }
 
+// Node "a" wins the first epoch, and then loses its link to the store.
+struct SilentCoordinator {
+  explicit SilentCoordinator(MemoryStore& store)
+      : link(store), election(link, make_options("a", kUnreachableLimit)) {
+    election.wait_until_elected({});
+    link.set_connected(false);
+  }
+
+  FaultyStore link;
+  Election election;
+};
+
 TEST(Election, ElectsOneOfManyCandidatesAndTellsTheOthers) {
   MemoryStore store;
   std::vector<std::unique_ptr<Election>> candidates;
@@ -57,10 +69,7 @@ TEST(Election, ReplacesADisconnectedCoordinatorWhichLearnsItOnReconnecting) {
 
 TEST(Election, ReplacesASilentCoordinatorEarlyOnlyAfterLosingItsEpoch) {
   MemoryStore store;
-  FaultyStore link(store);
-  Election first(link, make_options("a", kUnreachableLimit));
-  first.wait_until_elected({});
-  link.set_connected(false);
+  const SilentCoordinator coordinator(store);
   std::atomic<uint64_t> lost_epoch = 0;
   std::atomic<unsigned> call_count = 0;
   ElectionOptions options = make_options("b", kUnreachableLimit);
@@ -77,10 +86,7 @@ TEST(Election, ReplacesASilentCoordinatorEarlyOnlyAfterLosingItsEpoch) {
 
 TEST(Election, KeepsALostCoordinatorThatMissesOnlySingleHeartbeats) {
   MemoryStore store;
-  FaultyStore link(store);
-  Election first(link, make_options("a", kUnreachableLimit));
-  first.wait_until_elected({});
-  link.set_connected(false);
+  const SilentCoordinator coordinator(store);
   unsigned call_count = 0;
   std::atomic<unsigned> heartbeat_count = 0;
   ElectionOptions options = make_options("b", kUnreachableLimit);
@@ -126,10 +132,7 @@ TEST(Election, ResignationHandsOverWithoutMissedHeartbeats) {
 
 TEST(Election, RestartedCoordinatorTakesANewEpochWithoutMissedHeartbeats) {
   MemoryStore store;
-  FaultyStore link(store);
-  Election crashed(link, make_options("a", kUnreachableLimit));
-  crashed.wait_until_elected({});
-  link.set_connected(false);
+  const SilentCoordinator coordinator(store);
   const Election restarted(store, make_options("a", kUnreachableLimit));
   EXPECT_EQ(wait_for_handle(restarted)->get_term().epoch(), 2);
   EXPECT_EQ(restarted.get_handle()->get_failed_predecessor(), "");
