@@ -24,18 +24,25 @@ RemainingHitCounts parse_crash_points(const char* specification) {
   return counts;
 }
 
-}  // namespace
-
-void hit_crash_point(std::string_view name) {
-  static RemainingHitCounts counts = parse_crash_points(std::getenv("ROUNDTRIP_CRASH_POINT"));
+void raise_at_last_hit(RemainingHitCounts& counts, std::string_view name, std::string_view event,
+                       int signal_number) {
   if (counts.empty()) [[likely]] {
     return;
   }
   const auto point = counts.find(name);
   if (point == counts.end() || --point->second != 0) return;
-  spdlog::critical("crash_point name={}", name);
+  spdlog::critical("{} name={}", event, name);
   spdlog::default_logger()->flush();
-  std::raise(SIGKILL);
+  std::raise(signal_number);
+}
+
+}  // namespace
+
+void hit_crash_point(std::string_view name) {
+  static RemainingHitCounts pause_counts = parse_crash_points(std::getenv("ROUNDTRIP_PAUSE_POINT"));
+  static RemainingHitCounts crash_counts = parse_crash_points(std::getenv("ROUNDTRIP_CRASH_POINT"));
+  raise_at_last_hit(pause_counts, name, "pause_point", SIGSTOP);
+  raise_at_last_hit(crash_counts, name, "crash_point", SIGKILL);
 }
 
 }  // namespace roundtrip

@@ -1,7 +1,9 @@
-// Named points at which a fault test can crash the process.
+// Named points at which a fault test can crash or pause the process.
 //
 // ROUNDTRIP_CRASH_POINT=NAME[:N][,NAME[:N]...] sends the process SIGKILL on the N-th hit of the point NAME;
-// N defaults to 1. A name is "module.step". Without the variable, a point costs one load and one branch.
+// N defaults to 1. ROUNDTRIP_PAUSE_POINT has the same form and sends SIGSTOP, so the process continues from
+// the point on SIGCONT. A name is "module.step". Without the variables, a point costs a few loads and
+// branches.
 #pragma once
 
 #include <string_view>
