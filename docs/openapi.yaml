@@ -470,11 +470,14 @@ components:
         count_only: {type: boolean}
         ranges: {type: integer, description: For tests. Chosen by the planner if absent.}
         scc_gather_limit: {type: integer, description: For tests.}
-        source_column: {type: string}
-        target_column: {type: string}
+        source_column: {$ref: "#/components/schemas/EndpointColumns"}
+        target_column: {$ref: "#/components/schemas/EndpointColumns"}
+        ids: {type: string, enum: [exact, normalized], description: "If absent, two spellings of one ID fail the job."}
         amount_column: {type: string}
         time_column: {type: string}
         delimiter: {type: string}
+        escape: {type: string}
+        decimal_separator: {type: string, enum: [".", ","]}
         header: {type: boolean}
         skip_lines: {type: integer}
         max_rejected_rows: {type: integer}
@@ -488,6 +491,9 @@ components:
         since: {type: string}
         until: {type: string}
         excluded_accounts: {type: array, items: {type: string}, description: A job's status omits it.}
+    EndpointColumns:
+      description: A column name or position, or several for a composite ID.
+      oneOf: [{type: string}, {type: array, items: {type: string}}]
     Rows:
       type: object
       description: read = kept + filtered + rejected.

@@ -50,9 +50,10 @@ bool matches_name_pattern(ColumnRole role, std::string_view name) {
 }
 
 const std::string& get_column_option(const InputSpec& spec, ColumnRole role) {
-  const std::array options{&spec.source_column(), &spec.target_column(), &spec.amount_column(),
-                           &spec.time_column()};
-  return *options[role];
+  static const std::string no_option;
+  if (role > kTargetColumn) return role == kAmountColumn ? spec.amount_column() : spec.time_column();
+  const auto& options = role == kSourceColumn ? spec.source_column() : spec.target_column();
+  return options.empty() ? no_option : options[0];
 }
 
 bool is_column_read(const InputSpec& spec, ColumnRole role) {

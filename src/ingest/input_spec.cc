@@ -48,6 +48,23 @@ void validate_filters(const InputSpec& spec) {
   }
 }
 
+void validate_id_options(const InputSpec& spec) {
+  if (!spec.ids().empty() && spec.ids() != "exact" && spec.ids() != "normalized") {
+    throw Error(ErrorCode::kInvalidInput, "--ids must be exact or normalized, not {}",
+                quote_excerpt(spec.ids()));
+  }
+  const int part_count = std::max(spec.source_column_size(), spec.target_column_size());
+  if (part_count <= 1) return;
+  if (spec.source_column_size() != spec.target_column_size()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a composite ID needs as many --source-column as --target-column options, not {} and {}",
+                spec.source_column_size(), spec.target_column_size());
+  }
+  if (std::ranges::count(spec.source_column(), "") + std::ranges::count(spec.target_column(), "") > 0) {
+    throw Error(ErrorCode::kInvalidInput, "a repeated --source-column or --target-column is empty");
+  }
+}
+
 }  // namespace
 
 void validate_input_spec(const InputSpec& spec) {
@@ -64,6 +81,12 @@ void validate_input_spec(const InputSpec& spec) {
     throw Error(ErrorCode::kInvalidInput, "--expect-files is {}, but --manifest lists {} files",
                 spec.expect_files(), spec.manifest_size());
   }
+  if (!spec.decimal_separator().empty() && spec.decimal_separator() != "." &&
+      spec.decimal_separator() != ",") {
+    throw Error(ErrorCode::kInvalidInput, "--decimal-separator must be a point or a comma, not {}",
+                quote_excerpt(spec.decimal_separator()));
+  }
+  validate_id_options(spec);
   validate_column_options(spec);
   get_delimiter_candidates(spec);
   validate_filters(spec);

@@ -9,8 +9,8 @@ namespace {
 InputSpec make_spec(uint8_t option_bits) {
   InputSpec spec;
   if ((option_bits & 1) != 0) spec.set_header((option_bits & 2) != 0);
-  if ((option_bits & 4) != 0) spec.set_source_column("a");
-  if ((option_bits & 8) != 0) spec.set_target_column("3");
+  if ((option_bits & 4) != 0) spec.add_source_column("a");
+  if ((option_bits & 8) != 0) spec.add_target_column("3");
   if ((option_bits & 16) != 0) spec.set_delimiter("space");
   if ((option_bits & 32) != 0) spec.set_skip_lines(1);
   if ((option_bits & 64) != 0) spec.set_min_amount("1");

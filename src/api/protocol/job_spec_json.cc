@@ -2,11 +2,16 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <array>
+
 #include "base/error.h"
 #include "cluster/job_spec.h"
 
 namespace roundtrip {
 namespace {
+
+// The value of each is a string, or an array of strings for a composite ID.
+constexpr std::array kEndpointColumnKeys{"source_column", "target_column"};
 
 // Removes `key` from `object`, and returns its value.
 Json take_value(Json& object, const char* key, Json default_value) {
@@ -35,6 +40,11 @@ JobSpec parse_job_spec(const std::string& name, const Json& document) {
                  {"strategy", strategy == "dfs" ? STRATEGY_DFS : STRATEGY_JOIN},
                  {"count_only", take_value(input, "count_only", false)},
                  {"scc_gather_limit", take_value(input, "scc_gather_limit", nullptr)}};
+  for (const char* key : kEndpointColumnKeys) {
+    Json columns = take_value(input, key, "");
+    if (!columns.is_array()) columns = Json::array({columns});
+    if (columns != Json::array({""})) input[key] = std::move(columns);
+  }
   Json paths = take_value(input, "inputs", Json::array());
   fields["input"] = std::move(input);
   fields["input"]["paths"] = std::move(paths);
@@ -56,6 +66,9 @@ Json describe_job_spec(const JobSpec& spec) {
   check_invariant(google::protobuf::util::MessageToJsonString(spec.input(), &text, options).ok(),
                   "an InputSpec has a JSON form");
   Json input = Json::parse(text);
+  for (const char* key : kEndpointColumnKeys) {
+    if (input.contains(key) && input[key].size() == 1) input[key] = Json(input[key][0]);
+  }
   Json document = {{"inputs", take_value(input, "paths", Json::array())},
                    {"min_length", spec.min_length()},
                    {"max_length", spec.max_length()},

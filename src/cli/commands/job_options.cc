@@ -44,13 +44,24 @@ void add_search_options(CLI::App& app, Json& fields) {
 
 void add_format_options(CLI::App& app, Json& fields) {
   app.option_defaults()->group("Input options");
-  add_field<std::string>(app, fields, "--source-column", "COLUMN",
-                         "The sender's column: a name, or a position from 1");
-  add_field<std::string>(app, fields, "--target-column", "COLUMN", "The recipient's column");
+  add_field<std::vector<std::string>>(
+      app, fields, "--source-column", "COLUMN",
+      "The sender's column: a name, or a position from 1. Repeat it for a composite ID")
+      ->allow_extra_args(false);
+  add_field<std::vector<std::string>>(app, fields, "--target-column", "COLUMN",
+                                      "The recipient's column, likewise")
+      ->allow_extra_args(false);
+  add_field<std::string>(
+      app, fields, "--ids", "exact|normalized",
+      "Whether two spellings of an ID are two accounts or one; by default they fail the job");
   add_field<std::string>(app, fields, "--amount-column", "COLUMN", "The column for --min-amount");
   add_field<std::string>(app, fields, "--time-column", "COLUMN", "The column for --since and --until");
   add_field<std::string>(app, fields, "--delimiter", "CHARACTER",
                          "Also `tab` or `space`; detected by default");
+  add_field<std::string>(app, fields, "--escape", "CHARACTER",
+                         "The escape character of text files, such as a backslash");
+  add_field<std::string>(app, fields, "--decimal-separator", ".|,",
+                         "The decimal separator of amounts in the input");
   add_flag_field(app, fields, "--header,!--no-header", "header",
                  "Whether text files have a header; detected by default");
   add_field<uint32_t>(app, fields, "--skip-lines", "N", "Lines to ignore at the start of each text file");

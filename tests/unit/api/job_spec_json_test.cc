@@ -20,10 +20,28 @@ TEST(JobSpecJsonTest, DescribesWhatItParsed) {
   EXPECT_EQ(nlohmann::json(describe_job_spec(parse_job_spec("job", document))), document);
 }
 
+TEST(JobSpecJsonTest, DescribesCompositeIdsAndFormatOptions) {
+  const auto options =
+      Json::parse(R"({"inputs": ["/a"], "source_column": ["a", "b"], "target_column": ["c", "d"],
+      "ids": "normalized", "decimal_separator": ",", "escape": "\\"})");
+  const Json description = describe_job_spec(parse_job_spec("job", options));
+  for (const auto& [key, value] : options.items()) EXPECT_EQ(description[key], value);
+}
+
+// A resubmission is compared with the stored job by its serialized bytes.
+TEST(JobSpecJsonTest, SingleColumnKeepsItsStoredEncoding) {
+  const JobSpec spec =
+      parse_job_spec("job", {{"inputs", {"/a"}}, {"source_column", "s"}, {"target_column", ""}});
+  EXPECT_EQ(spec.input().SerializeAsString(), "\x0A\x02/a\x2A\x01s");
+  EXPECT_EQ(describe_job_spec(spec)["source_column"], "s");
+}
+
 TEST(JobSpecJsonTest, RefusesUnknownKeysAndBadValues) {
   for (const char* change :
        {R"({"min_ammount": "5"})", R"({"max_length": -1})", R"({"max_length": 99})", R"({"max_length": 2.5})",
-        R"({"strategy": "bfs"})", R"({"inputs": []})", R"({"paths": ["/b"]})", R"({"ranges": 65537})"}) {
+        R"({"strategy": "bfs"})", R"({"inputs": []})", R"({"paths": ["/b"]})", R"({"ranges": 65537})",
+        R"({"ids": "fuzzy"})", R"({"decimal_separator": ";"})",
+        R"({"source_column": ["a", "b"], "target_column": "c"})"}) {
     Json document = {{"inputs", {"/a"}}};
     document.update(Json::parse(change));
     EXPECT_EQ(catch_error_code([&] { parse_job_spec("job", document); }), ErrorCode::kInvalidInput) << change;

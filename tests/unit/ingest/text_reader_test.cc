@@ -87,8 +87,8 @@ TEST_F(TextReaderTest, IgnoresARepeatedHeaderInAnotherLetterCase) {
 }
 
 TEST_F(TextReaderTest, KeepsATransferThatDiffersFromAnUnusualHeaderInLetterCase) {
-  spec.set_source_column("a");
-  spec.set_target_column("b");
+  spec.add_source_column("a");
+  spec.add_target_column("b");
   EXPECT_EQ(ingest_text("a,b\nA,B\na,b\nB,A\n").edges, (EdgeSet{{"A", "B"}, {"B", "A"}}));
 }
 
