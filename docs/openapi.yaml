@@ -434,6 +434,7 @@ components:
       properties:
         id: {type: string, description: "The peer address, `host:port`."}
         state: {type: string, enum: [up, down, decommissioning, decommissioned]}
+        disk_fault: {type: string, nullable: true, description: "Why the node is down, if its data disk has failed or hangs."}
         endpoint: {type: string, description: The URL of the node's API.}
         pid: {type: integer, nullable: true}
         data_dir: {type: string}

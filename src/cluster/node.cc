@@ -74,7 +74,7 @@ Node::Node(NodeOptions options) {
     state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services),
                                      options.copy_count);
   }
-  state_->heartbeats.emplace(services, options.seeds);
+  state_->heartbeats.emplace(services, state_->commands, options.seeds);
   if (options.copy_count == 1) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
   spdlog::info("node_started node={} threads={} memory_bytes={}", services.info.address(),
                options.thread_count, options.memory_bytes);
@@ -90,7 +90,9 @@ MemoryBudget& Node::get_work_memory() { return state_->services.memory; }
 const Credentials& Node::get_credentials() const { return state_->services.credentials; }
 const NodeInfo& Node::get_info() const { return state_->services.info; }
 NodeLoad Node::get_load() const { return state_->services.measure_load(); }
-bool Node::is_ready() const { return state_->services.link.find_route().has_value(); }
+bool Node::is_ready() const {
+  return state_->services.link.find_route().has_value() && state_->services.disk_health.get_fault().empty();
+}
 bool Node::is_coordinator() const {
   return state_->coordinator_host && state_->coordinator_host->is_coordinator();
 }

@@ -20,8 +20,12 @@ using Path = FileSystem::Path;
   ErrorCode code = ErrorCode::kUnavailable;
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
   if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) code = ErrorCode::kDiskFull;
-  throw Error(code, "cannot {} {}: {}", operation, path.string(),
-              std::generic_category().message(error_number));
+  const std::string message = fmt::format("cannot {} {}: {}", operation, path.string(),
+                                          std::generic_category().message(error_number));
+  if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) {
+    throw ResourceShortage(Error(code, "{}", message));
+  }
+  throw Error(code, "{}", message);
 }
 
 class PosixFile : public File {

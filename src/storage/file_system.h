@@ -9,8 +9,15 @@
 #include <vector>
 
 #include "base/array.h"
+#include "base/error.h"
 
 namespace roundtrip {
+
+// A kUnavailable error for lack of file descriptors or kernel memory, which says nothing about the disk.
+class ResourceShortage : public Error {
+ public:
+  explicit ResourceShortage(const Error& error) : Error(error) {}
+};
 
 class File {
  public:

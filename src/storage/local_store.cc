@@ -3,12 +3,14 @@
 //   JOB+ATTEMPT+NAME.blob     a listed copy
 //   JOB+ATTEMPT+NAME.corrupt  a dropped copy
 //   N.tmp                     an unfinished copy
+//   probe                     written by probe_disk
 #include "storage/local_store.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/crash_point.h"
 #include "base/error.h"
 #include "storage/blob_file.h"
@@ -205,6 +207,7 @@ std::optional<BlobRef> LocalStore::find_blob(const std::string& blob_id) const {
 
 void LocalStore::set_copy(const std::string& blob_id, std::optional<Copy> copy) {
   ++status_.inventory_version;
+  unreadable_ids_.erase(blob_id);
   if (const auto previous = copies_.extract(blob_id)) {
     stored_bytes_ -= previous.mapped().size;
     status_.blob_count -= previous.mapped().is_listed;
@@ -226,8 +229,10 @@ void LocalStore::publish_copy(const BlobRef& blob, const std::filesystem::path& 
   if (is_fenced(blob.id())) throw Error(ErrorCode::kAborted, "blob {} is fenced", blob.id());
   const std::optional<Copy> previous = find_copy(blob.id());
   if (previous && previous->is_listed) {
-    if (previous->checksum == blob.checksum()) return file_system_.remove_file(temporary_path);
-    throw Error(ErrorCode::kConflict, "blob {} already exists with other contents", blob.id());
+    if (previous->checksum != blob.checksum()) {
+      throw Error(ErrorCode::kConflict, "blob {} already exists with other contents", blob.id());
+    }
+    if (has_copy(blob.id())) return file_system_.remove_file(temporary_path);
   }
   const std::filesystem::path path = get_path(blob.id(), true);
   file_system_.rename_file(temporary_path, path);
@@ -258,9 +263,13 @@ void LocalStore::read_file(const std::string& blob_id, const Copy& copy,
                            const std::function<void(File&)>& read) {
   try {
     read(*file_system_.open_file(get_path(blob_id, copy.is_listed)));
+  } catch (const ResourceShortage&) {
+    throw;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound) {
       drop_copy(blob_id, copy, error.what());
+    } else {
+      set_readable(blob_id, copy, false);
     }
     throw;
   }
@@ -274,24 +283,36 @@ void LocalStore::drop_copy(const std::string& blob_id, const Copy& copy, std::st
   spdlog::error("blob_copy_dropped blob={} reason={:?}", blob_id, reason);
   try {
     file_system_.rename_file(get_path(blob_id, true), get_path(blob_id, false));
-  } catch (const Error&) {
-    try_remove_file(file_system_, get_path(blob_id, true));
+  } catch (const Error& error) {
+    // The fault may be the file system's and not the file's, so the file must stay.
+    if (error.get_code() != ErrorCode::kNotFound) return set_readable(blob_id, copy, false);
   }
   const std::lock_guard lock(mutex_);
   set_copy(blob_id, Copy{.size = copy.size, .checksum = copy.checksum, .is_listed = false});
   ++status_.dropped_copy_count;
 }
 
+void LocalStore::set_readable(const std::string& blob_id, const Copy& copy, bool is_readable) {
+  const std::lock_guard lock(mutex_);
+  const auto current = copies_.find(blob_id);
+  if (!copy.is_listed || current == copies_.end() || current->second.generation != copy.generation) return;
+  if (is_readable ? unreadable_ids_.erase(blob_id) > 0 : unreadable_ids_.insert(blob_id).second) {
+    ++status_.inventory_version;
+  }
+}
+
 bool LocalStore::has_copy(const std::string& blob_id, std::optional<uint64_t> checksum) const {
   const std::optional<Copy> copy = find_copy(blob_id);
-  return copy && copy->is_listed && (!checksum || checksum == copy->checksum);
+  const std::lock_guard lock(mutex_);
+  return copy && copy->is_listed && !unreadable_ids_.contains(blob_id) &&
+         (!checksum || checksum == copy->checksum);
 }
 
 std::vector<std::string> LocalStore::list_blobs(std::string_view prefix) const {
   std::vector<std::string> blob_ids;
   const std::lock_guard lock(mutex_);
   for (const auto& [blob_id, copy] : find_prefix_range(copies_, prefix)) {
-    if (copy.is_listed) blob_ids.push_back(blob_id);
+    if (copy.is_listed && !unreadable_ids_.contains(blob_id)) blob_ids.push_back(blob_id);
   }
   return blob_ids;
 }
@@ -299,6 +320,7 @@ std::vector<std::string> LocalStore::list_blobs(std::string_view prefix) const {
 std::set<std::string> LocalStore::list_jobs_of_dropped_copies() const {
   std::set<std::string> job_ids;
   const std::lock_guard lock(mutex_);
+  for (const std::string& blob_id : unreadable_ids_) job_ids.emplace(get_job_prefix(blob_id));
   if (copies_.size() == status_.blob_count) return job_ids;
   for (const auto& [blob_id, copy] : copies_) {
     if (!copy.is_listed) job_ids.emplace(get_job_prefix(blob_id));
@@ -309,6 +331,7 @@ std::set<std::string> LocalStore::list_jobs_of_dropped_copies() const {
 LocalStoreStatus LocalStore::get_status() const {
   std::unique_lock lock(mutex_);
   LocalStoreStatus status = status_;
+  status.blob_count -= unreadable_ids_.size();
   lock.unlock();
   status.stored_bytes = stored_bytes_;
   try {
@@ -355,6 +378,7 @@ bool LocalStore::is_fenced(std::string_view blob_id) const {
 bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || !copy->is_listed) return false;
+  const bool is_retry = !has_copy(blob_id);
   try {
     read_file(blob_id, *copy, [&](File& file) {
       file.drop_cache();
@@ -369,10 +393,32 @@ bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
         read_verified_range(file, *blob, offset, bytes);
       }
     });
+    set_readable(blob_id, *copy, true);
   } catch (const Error& error) {
-    spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
+    if (!is_retry)
+      spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
   }
   return has_copy(blob_id);
+}
+
+void LocalStore::retry_unreadable_copies(const Pace& pace) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> blob_ids(unreadable_ids_.begin(), unreadable_ids_.end());
+  lock.unlock();
+  for (const std::string& blob_id : blob_ids) {
+    if (pace && !pace(0)) return;
+    verify_copy(blob_id, pace);
+  }
+}
+
+void LocalStore::probe_disk() {
+  constexpr std::string_view kContents = "roundtrip disk probe\n";
+  const std::unique_ptr<File> file = file_system_.create_file(options_.directory / "probe");
+  file->append(as_bytes(kContents));
+  file->sync();
+  file->drop_cache();
+  Buffer bytes(kContents.size());
+  file->read_at(0, bytes);
 }
 
 }  // namespace roundtrip

@@ -1,7 +1,8 @@
 // The copies of blobs on one node's disk. A copy is listed in the inventory only once it is durable. When a
 // read or the scrubber finds it corrupt it is dropped from the inventory, but its file stays until it is
 // replaced or deleted, and its intact chunks still serve reads: copies damaged at different offsets lose no
-// data. Thread-safe; methods block on the disk.
+// data. A copy whose file cannot be read for another cause is left out of the inventory until a retry
+// succeeds. Thread-safe; methods block on the disk.
 #pragma once
 
 #include <atomic>
@@ -63,7 +64,7 @@ class LocalStore {
   std::optional<BlobRef> find_blob(const std::string& blob_id) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
   std::vector<std::string> list_blobs(std::string_view prefix = {}) const;
-  // The jobs of the dropped copies, whose files only fence_and_delete and a repair remove.
+  // The jobs of the dropped and the unreadable copies, whose files only fence_and_delete and a repair remove.
   std::set<std::string> list_jobs_of_dropped_copies() const;
   LocalStoreStatus get_status() const;
 
@@ -77,8 +78,12 @@ class LocalStore {
 
   // Called before each read with the size of the previous one. Returns false to stop early.
   using Pace = std::function<bool(size_t read_bytes)>;
-  // Verifies one copy from the device. Returns false if it is absent or was dropped.
+  // Verifies one copy from the device. Returns false if it is absent, dropped or unreadable.
   bool verify_copy(const std::string& blob_id, const Pace& pace = {});
+  // Lists the unreadable copies again that pass verify_copy.
+  void retry_unreadable_copies(const Pace& pace = {});
+  // Writes and syncs a small file, and reads it from the device. Throws as FileSystem does.
+  void probe_disk();
 
  private:
   class BlobClaim;
@@ -95,9 +100,10 @@ class LocalStore {
   uint64_t get_available_bytes() const;
   std::optional<Copy> find_copy(const std::string& blob_id) const;
   void publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path);
-  // Runs `read` on the file of `copy`, and drops the copy if the file is corrupt or missing.
+  // Runs `read` on the file of `copy`, and unlists the copy if the file is corrupt, missing or unreadable.
   void read_file(const std::string& blob_id, const Copy& copy, const std::function<void(File&)>& read);
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
+  void set_readable(const std::string& blob_id, const Copy& copy, bool is_readable);
 
   // Requires `mutex_`.
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
@@ -110,6 +116,8 @@ class LocalStore {
 
   mutable std::mutex mutex_;
   std::map<std::string, Copy, std::less<>> copies_;
+  std::set<std::string, std::less<>>
+      unreadable_ids_;  // their copies keep Copy::is_listed and their file name
   std::set<std::string, std::less<>> fenced_prefixes_;
   std::set<std::string, std::less<>> claimed_ids_;
   std::condition_variable claim_released_;

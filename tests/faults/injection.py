@@ -10,6 +10,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from tests.faults.disk import flip_bit
+from tests.faults.disk_faults import DiskFault, break_disks
 from tests.faults.history import PHASES
 from tests.faults.machine import Machine
 from tests.faults.network import RESET
@@ -182,6 +183,14 @@ class Injection:
         yield
         for machine in self._machines:
             machine.configure_shim(sync_delay_microseconds=self._testbed.setup.sync_delay_microseconds)
+
+    def inject_dead_disk(self) -> Iterator[None]:
+        with break_disks(self._machines, self._generator.choice((DiskFault.DEAD, DiskFault.READ_ONLY))):
+            yield
+
+    def inject_hung_disk(self) -> Iterator[None]:
+        with break_disks(self._machines, DiskFault.HUNG):
+            yield
 
     def inject_clock_jump(self) -> Iterator[None]:
         """The clock stays wrong, so the cluster must also recover with it."""

@@ -30,6 +30,7 @@ class ShimSettings:
     sync_delay_microseconds: int = 0
     send_delay_microseconds: int = 0
     blocks_segments: int = False
+    disk_fault: int = 0  # a DiskFault of disk_faults.py
 
 
 class Machine:
@@ -60,7 +61,10 @@ class Machine:
         self._shim_path.touch()
         self._shim_settings = ShimSettings()
         self.configure_shim()
-        self._environment = program.get_environment() | {"FAULT_SHIM_FILE": str(self._shim_path)}
+        self._environment = program.get_environment() | {
+            "FAULT_SHIM_FILE": str(self._shim_path),
+            "FAULT_DISK_DIRECTORY": str(self.disk.directory),
+        }
         self._process: subprocess.Popen[bytes] | None = None
         self._crash_point = ""
         self._log_offset = 0
@@ -68,7 +72,7 @@ class Machine:
     def configure_shim(self, **changes: int) -> None:
         with self.lock, self._shim_path.open("r+b") as file:
             self._shim_settings = replace(self._shim_settings, **changes)
-            file.write(struct.pack("4q", *vars(self._shim_settings).values()))
+            file.write(struct.pack("5q", *vars(self._shim_settings).values()))
 
     def start(self, crash_point: str = "") -> None:
         """Start the node unless it has been started. `crash_point` is NAME:N; see base/crash_point.h."""

@@ -6,6 +6,7 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 
+from tests.faults.disk_faults import fail_disks_in_turn, hang_disks, remount_holders_read_only
 from tests.faults.disk_scenarios import (
     corrupt_checkpoints,
     corrupt_every_disk,
@@ -373,6 +374,9 @@ SCENARIOS: dict[str, Scenario] = {
             (destroy_graph_blobs, ("join", "dfs"), 5, 2, {}),
             (corrupt_checkpoints, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
             (interrupt_large_groups, ("join", "dfs"), 6, DIRECT_WORKER_COUNT_MAX + 2, LARGE_GROUP_OPTIONS),
+            (fail_disks_in_turn, ("join",), 6, 2, {}),
+            (remount_holders_read_only, ("join",), 8, 2, {}),
+            (hang_disks, ("join", "dfs"), 6, 2, {}),
         ]
     )
     for strategy in strategies

@@ -1,15 +1,20 @@
-// Preloaded into a node, to shift its wall clock and to delay its disk and network. The file named by
+// Preloaded into a node, to shift its wall clock, to delay its disk and network, and to break the disk at FAULT_DISK_DIRECTORY. The file named by
 // FAULT_SHIM_FILE holds a `struct Settings`, which the test may overwrite at any time. etcd is linked
 // statically, so none of this applies to it.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -20,11 +25,14 @@
     next(__VA_ARGS__);                             \
   })
 
+enum DiskFault { kHealthyDisk, kDeadDisk, kReadOnlyDisk, kHungDisk };
+
 struct Settings {
   int64_t clock_offset_seconds;
   int64_t sync_delay_microseconds;
   int64_t send_delay_microseconds;
   int64_t blocks_segments;
+  int64_t disk_fault;
 };
 
 // A deadline below this value is on the monotonic clock, which counts from the boot.
@@ -78,7 +86,48 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
   return is_distant || offset_seconds != settings->clock_offset_seconds ? 0 : result;
 }
 
+// Blocks while the disk of `path` hangs. Returns whether the access fails, and then sets errno.
+static int apply_disk_fault(const char* path, int is_write) {
+  if (settings->disk_fault == kHealthyDisk) return 0;
+  const char* directory = getenv("FAULT_DISK_DIRECTORY");
+  if (strncmp(path, directory, strlen(directory)) != 0) return 0;
+  while (settings->disk_fault == kHungDisk) sleep_microseconds(kPollMicroseconds);
+  const int64_t fault = settings->disk_fault;
+  if (fault != kDeadDisk && !(fault == kReadOnlyDisk && is_write)) return 0;
+  errno = fault == kDeadDisk ? EIO : EROFS;
+  return 1;
+}
+
+static int apply_disk_fault_to_descriptor(int descriptor, int is_write) {
+  if (settings->disk_fault == kHealthyDisk) return 0;
+  char link[32];
+  char path[PATH_MAX] = "";
+  snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
+  return readlink(link, path, sizeof(path) - 1) > 0 && apply_disk_fault(path, is_write);
+}
+
+int open(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = flags & (O_CREAT | O_TMPFILE) ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  return apply_disk_fault(path, (flags & O_ACCMODE) != O_RDONLY) ? -1 : CALL_NEXT(open, path, flags, mode);
+}
+
+ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  return apply_disk_fault_to_descriptor(descriptor, 0) ? -1 : CALL_NEXT(pread, descriptor, bytes, size, offset);
+}
+
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  return apply_disk_fault_to_descriptor(descriptor, 1) ? -1 : CALL_NEXT(write, descriptor, bytes, size);
+}
+
+int mkdir(const char* path, mode_t mode) { return apply_disk_fault(path, 1) ? -1 : CALL_NEXT(mkdir, path, mode); }
+
+int unlink(const char* path) { return apply_disk_fault(path, 1) ? -1 : CALL_NEXT(unlink, path); }
+
 int fsync(int descriptor) {
+  if (apply_disk_fault_to_descriptor(descriptor, 1)) return -1;
   sleep_microseconds(settings->sync_delay_microseconds);
   return CALL_NEXT(fsync, descriptor);
 }
@@ -86,7 +135,7 @@ int fsync(int descriptor) {
 // A copy of a segment exists once its temporary file has been renamed.
 int rename(const char* source, const char* target) {
   while (settings->blocks_segments && strstr(target, "+segment")) sleep_microseconds(kPollMicroseconds);
-  return CALL_NEXT(rename, source, target);
+  return apply_disk_fault(source, 1) ? -1 : CALL_NEXT(rename, source, target);
 }
 
 ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {

@@ -160,6 +160,7 @@ Json describe_node(const NodeStatus& node, std::string_view coordinator) {
   const NodeLoad& load = node.load();
   return {{"id", info.address()},
           {"state", get_node_state_name(node.state())},
+          {"disk_fault", node.disk_fault().empty() ? Json() : Json(node.disk_fault())},
           {"endpoint", info.api_endpoint()},
           {"pid", info.pid() == 0 ? Json() : Json(info.pid())},
           {"data_dir", info.data_directory()},

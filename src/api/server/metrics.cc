@@ -67,6 +67,11 @@ void add_cluster_values(MetricSnapshot& snapshot, const ClusterStatus& cluster) 
                        std::ranges::count(cluster.nodes(), state, &NodeStatus::state),
                        {{"state", get_node_state_name(state)}});
   }
+  for (const NodeStatus& node : cluster.nodes()) {
+    if (node.disk_fault().empty()) continue;
+    snapshot.add_value("cluster_disk_fault", "1 for each node whose data disk has failed or hangs.", 1,
+                       {{"node", node.info().address()}, {"cause", node.disk_fault()}});
+  }
   snapshot.add_value("cluster_epoch", "Rises with each coordinator election.", cluster.epoch());
   snapshot.add_value("cluster_under_replicated_blobs", "Blobs that await repair.",
                      cluster.under_replicated_blob_count());

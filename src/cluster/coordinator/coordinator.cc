@@ -68,7 +68,7 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   member.serving = heartbeat.serving();
   member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
                                        heartbeat.jobs_of_dropped_copies().end());
-  membership.record_heartbeat(node, heartbeat.info());
+  membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
   if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
   context_.record_load(node, heartbeat.load());

@@ -29,6 +29,12 @@ void describe_state(const Job& job, JobStatus& status) {
   status.mutable_missing_nodes()->Add(job.stall->missing_nodes.begin(), job.stall->missing_nodes.end());
 }
 
+void explain_queue(const Job* running_job, JobStatus& status) {
+  if (status.state() != JOB_QUEUED || running_job == nullptr || !running_job->stall) return;
+  status.set_reason(fmt::format("waiting for job '{}', which is stalled: {}", running_job->get_spec().name(),
+                                running_job->stall->reason));
+}
+
 void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
   status.set_input_file_count(checkpoint.input().files_size());
   for (const FrozenFile& file : checkpoint.input().files())
@@ -107,6 +113,7 @@ JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
   status.set_coordinator(context.term.node());
   status.set_epoch(context.term.epoch());
   describe_state(job, status);
+  explain_queue(context.running_job, status);
   describe_graph(job.checkpoint, status);
   if (job.checkpoint.has_partition()) describe_search(job, status);
   return status;

@@ -48,7 +48,10 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
     throw Error(ErrorCode::kUnavailable, "node {} has restarted", services_.info.address());
   }
   if (try_execute_inline(command)) return responder.send_reply(encode_message(CommandReply()));
-  pool_.submit_job([this, command = std::move(command), responder] {
+  std::unique_lock lock(mutex_);
+  const auto entry = running_responders_.insert(running_responders_.end(), responder);
+  lock.unlock();
+  pool_.submit_job([this, command = std::move(command), responder, entry] {
     CommandReply reply;
     if (const std::optional<Error> error = catch_error([&] { execute_blocking(command, reply); })) {
       reply.set_error_code(static_cast<uint32_t>(error->get_code()));
@@ -56,7 +59,16 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
     }
     catch_error([&] { *reply.mutable_load() = services_.measure_load(); });
     responder.send_reply(encode_message(reply));
+    const std::lock_guard erase_lock(mutex_);
+    running_responders_.erase(entry);
   });
+}
+
+void CommandHandler::fail_running_commands(const Error& error) {
+  std::unique_lock lock(mutex_);
+  const std::list<Responder> responders = running_responders_;
+  lock.unlock();
+  for (const Responder& responder : responders) responder.send_error(error);
 }
 
 bool CommandHandler::try_execute_inline(const NodeCommand& command) {

@@ -1,6 +1,9 @@
 // Executes the coordinator's commands on a node, after checking their cluster, epoch and incarnation.
 #pragma once
 
+#include <list>
+#include <mutex>
+
 #include "base/blocking_pool.h"
 #include "cluster/node/node_services.h"
 
@@ -10,6 +13,9 @@ class CommandHandler {
  public:
   // Registers its handlers. The transport must be stopped before the handler is destroyed.
   explicit CommandHandler(NodeServices& services);
+
+  // Answers every running command with `error` at once. Their threads may be blocked on the disk for ever.
+  void fail_running_commands(const Error& error);
 
  private:
   void handle_command(NodeCommand command, const Responder& responder);
@@ -21,6 +27,8 @@ class CommandHandler {
   void delete_blobs(const DeleteBlobsCommand& command);
 
   NodeServices& services_;
+  std::mutex mutex_;
+  std::list<Responder> running_responders_;
   BlockingPool pool_;
 };
 

@@ -23,8 +23,10 @@ constexpr double kLogSeconds = 10;
 
 }  // namespace
 
-HeartbeatSender::HeartbeatSender(NodeServices& services, const std::vector<std::string>& seeds)
+HeartbeatSender::HeartbeatSender(NodeServices& services, CommandHandler& commands,
+                                 const std::vector<std::string>& seeds)
     : services_(services),
+      commands_(commands),
       locator_(services, seeds),
       interval_seconds_(kInitialIntervalSeconds),
       thread_([this](const std::stop_token& stop_token) { run_heartbeats(stop_token); }) {}
@@ -79,6 +81,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   Heartbeat heartbeat;
   *heartbeat.mutable_info() = services_.info;
   *heartbeat.mutable_load() = services_.measure_load();
+  heartbeat.set_disk_fault(services_.disk_health.get_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
   *heartbeat.mutable_inventory() = make_inventory_update();
   for (const std::string& job_id : services_.local_store.list_jobs_of_dropped_copies()) {
@@ -124,6 +127,11 @@ void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatRep
   needs_full_inventory_ = reply.needs_full_inventory();
   if (needs_full_inventory_) return;
   services_.link.record_reply(reply);
+  // The coordinator now counts this node as down, and expects its calls to end as if the connection had
+  // closed.
+  if (!heartbeat.disk_fault().empty()) {
+    commands_.fail_running_commands(Error(ErrorCode::kUnavailable, "{}", heartbeat.disk_fault()));
+  }
   for (const std::string& attempt_id : reply.ended_attempts()) services_.workers.cancel_attempt(attempt_id);
   if (reply.releases_partitions())
     services_.partitions.release_unchanged_partitions(heartbeat.serving().change_count());

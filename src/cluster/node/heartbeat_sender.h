@@ -3,13 +3,14 @@
 
 #include <thread>
 
+#include "cluster/node/command_handler.h"
 #include "cluster/node/coordinator_locator.h"
 
 namespace roundtrip {
 
 class HeartbeatSender {
  public:
-  HeartbeatSender(NodeServices& services, const std::vector<std::string>& seeds);
+  HeartbeatSender(NodeServices& services, CommandHandler& commands, const std::vector<std::string>& seeds);
 
  private:
   void run_heartbeats(const std::stop_token& stop_token);
@@ -21,6 +22,7 @@ class HeartbeatSender {
   InventoryUpdate make_inventory_update();
 
   NodeServices& services_;
+  CommandHandler& commands_;
   CoordinatorLocator locator_;
   double interval_seconds_;
   // What the coordinator has acknowledged, or is being sent.

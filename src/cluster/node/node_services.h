@@ -6,6 +6,7 @@
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"
 #include "cluster/node_options.h"
+#include "storage/disk_health_check.h"
 #include "storage/scrubber.h"
 
 namespace roundtrip {
@@ -23,6 +24,7 @@ class NodeServices {
   const Address address;
   LocalStore local_store;
   Scrubber scrubber;
+  DiskHealthCheck disk_health{local_store};
   const Credentials credentials;
   TermGuard term_guard;
   CoordinatorLink link;

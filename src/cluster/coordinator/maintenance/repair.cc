@@ -90,7 +90,7 @@ Repairer::CopyCounts Repairer::count_copies(const CatalogEntry& entry, double gr
   for (auto copy = entry.copies.begin(); copy != entry.copies.end(); ++copy) {
     const Member& member = context_.membership[copy->node];
     counts.live += member.is_up;
-    if (member.record.is_decommissioned()) continue;
+    if (member.record.is_decommissioned() || !member.disk_fault.empty()) continue;
     const auto is_same_domain = [&](const CatalogEntry::Copy& earlier) {
       const Member& other = context_.membership[earlier.node];
       return other.is_up && !other.record.is_decommissioned() &&
@@ -190,6 +190,11 @@ std::vector<NodeIndex> Repairer::list_sources(const std::string& id, const Catal
       const Member& member = context_.membership[node];
       return member.is_up && std::ranges::count(member.jobs_of_dropped_copies, job_id) > 0;
     });
+    // A disk that has failed may still serve reads, as after the kernel has remounted it read-only.
+    for (const CatalogEntry::Copy& copy : entry.copies) {
+      const Member& member = context_.membership[copy.node];
+      if (!member.disk_fault.empty() && !member.record.is_decommissioned()) sources.push_back(copy.node);
+    }
   }
   return sources;
 }

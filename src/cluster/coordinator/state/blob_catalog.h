@@ -56,6 +56,7 @@ class BlobCatalog {
   // Call it for every heartbeat, in order.
   void apply_inventory(NodeIndex node, const InventoryUpdate& update);
 
+  const Membership& get_membership() const { return membership_; }
   const std::map<std::string, CatalogEntry>& get_entries() const { return entries_; }
   // The blobs that have a copy and are not committed.
   const std::set<std::string>& get_uncommitted_ids() const { return uncommitted_ids_; }

@@ -130,7 +130,7 @@ double Membership::get_heartbeat_interval_seconds() const {
                   node_count / kHeartbeatsPerSecondMax);
 }
 
-void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
+void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault) {
   Member& member = members_[node];
   member.heartbeat_time = environment_.get_time_seconds();
   if (member.get_info().incarnation() != info.incarnation()) {
@@ -142,12 +142,17 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info) {
     member.is_excluded = false;
     member.exclusion_seconds = 0;
   }
-  if (member.is_up) return;
-  member.is_up = true;
+  const bool is_healthy = disk_fault.empty();
+  if (std::exchange(member.disk_fault, disk_fault) == disk_fault && member.is_up == is_healthy) return;
+  member.is_up = is_healthy;
   member.is_awaited = false;
   ++member.session;
   ++version_;
-  spdlog::info("node_up node={}", member.get_address());
+  if (is_healthy) {
+    spdlog::info("node_up node={}", member.get_address());
+  } else {
+    spdlog::error("node_down node={} cause=\"{}\"", member.get_address(), disk_fault);
+  }
 }
 
 void Membership::mark_down(NodeIndex node, std::string_view cause) {

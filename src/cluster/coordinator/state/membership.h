@@ -23,10 +23,13 @@ struct Member {
   NodeLoad load;
   ServingState serving;
   std::vector<std::string> jobs_of_dropped_copies;
+  // From the last heartbeat. A node with a disk fault is down: it gets no work, and its copies do not count.
+  std::string disk_fault;
   bool is_up = false;
   // The node may be up, but has not found this coordinator yet.
   bool is_awaited = true;
   // Advances whenever the node comes up, so that holders of an older value know that it was down meanwhile.
+  // 0 until its first heartbeat.
   uint64_t session = 0;
   uint64_t inventory_sequence = 0;
   double heartbeat_time = 0;
@@ -72,7 +75,7 @@ class Membership {
   bool has_several_machines() const;
   double get_heartbeat_interval_seconds() const;
 
-  void record_heartbeat(NodeIndex node, const NodeInfo& info);
+  void record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault = {});
   // Until its next heartbeat.
   void mark_down(NodeIndex node, std::string_view cause);
   // For at least `seconds_min`, and twice as long as the last time if that ended recently.

@@ -5,10 +5,24 @@
 #include "cluster/coordinator/item_list.h"
 
 namespace roundtrip {
+namespace {
+
+std::string format_down_nodes(const Membership& membership, const auto& addresses) {
+  std::vector<std::string> descriptions;
+  for (const std::string& address : addresses) {
+    const std::optional<NodeIndex> node = membership.find_node(address);
+    const std::string fault = node ? membership[*node].disk_fault : "";
+    descriptions.push_back(fault.empty() ? address : fmt::format("{} ({})", address, fault));
+  }
+  return format_items(descriptions);
+}
+
+}  // namespace
 
 Stall make_node_stall(const Membership& membership, ErrorCode code, std::string reason) {
   const std::vector<std::string> down_nodes = membership.list_down_addresses();
-  if (!down_nodes.empty()) reason += fmt::format("; these nodes are down: {}", format_items(down_nodes));
+  if (!down_nodes.empty())
+    reason += fmt::format("; these nodes are down: {}", format_down_nodes(membership, down_nodes));
   return {code, std::move(reason), {}, {down_nodes.begin(), down_nodes.end()}};
 }
 
@@ -36,7 +50,8 @@ std::optional<Stall> MissingBlobs::make_stall() const {
   Stall stall = stall_;
   stall.reason = fmt::format("no replica is reachable for {}", fmt::join(subjects, " and "));
   if (!stall.missing_nodes.empty())
-    stall.reason += "; waiting for the nodes " + format_items(stall.missing_nodes);
+    stall.reason +=
+        "; waiting for the nodes " + format_down_nodes(catalog_.get_membership(), stall.missing_nodes);
   return stall;
 }
 

@@ -1,0 +1,80 @@
+#include "storage/disk_health_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/sleep.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr std::chrono::hours kTimeoutResetDelay{1};
+
+// Empty unless the probe shows a fault of the disk. A full disk still serves its copies.
+std::string find_probe_error(LocalStore& store) {
+  try {
+    store.probe_disk();
+    return {};
+  } catch (const ResourceShortage&) {
+    return {};
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::kDiskFull ? "" : error.what();
+  }
+}
+
+}  // namespace
+
+DiskHealthCheck::DiskHealthCheck(LocalStore& store, DiskHealthOptions options)
+    : store_(store),
+      options_(options),
+      timeout_(options.probe_timeout),
+      thread_([this](const std::stop_token& stop_token) { run_probes(stop_token); }) {}
+
+std::string DiskHealthCheck::get_fault() const {
+  const std::lock_guard lock(mutex_);
+  if (probe_start_time_ && Clock::now() > *probe_start_time_ + timeout_) {
+    return fmt::format("the data disk hangs: a probe has not finished within {:g} s",
+                       std::chrono::duration<double>(timeout_).count());
+  }
+  return error_.empty() ? "" : "the data disk has failed: " + error_;
+}
+
+void DiskHealthCheck::run_probes(const std::stop_token& stop_token) {
+  while (sleep_unless_stopped(options_.probe_interval, stop_token)) {
+    restart_timer();
+    std::string error = find_probe_error(store_);
+    if (error.empty()) {
+      store_.retry_unreadable_copies([&](size_t) {
+        restart_timer();
+        return !stop_token.stop_requested();
+      });
+    } else {
+      error = find_probe_error(store_);  // a single error is no fault
+    }
+    record_outcome(std::move(error));
+  }
+}
+
+void DiskHealthCheck::restart_timer() {
+  const std::lock_guard lock(mutex_);
+  probe_start_time_ = Clock::now();
+}
+
+void DiskHealthCheck::record_outcome(std::string error) {
+  std::unique_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  const bool had_hung = now > std::exchange(probe_start_time_, std::nullopt).value_or(now) + timeout_;
+  if (had_hung) {
+    timeout_ *= 2;
+    timeout_reset_time_ = now + kTimeoutResetDelay;
+  } else if (now > timeout_reset_time_) {
+    timeout_ = options_.probe_timeout;
+  }
+  const bool has_changed = std::exchange(error_, error) != error || had_hung;
+  // The log may be on the same disk.
+  lock.unlock();
+  if (has_changed) spdlog::warn("disk_health is_healthy={} error={:?}", error.empty(), error);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,48 @@
+// Detects a disk that has failed or hangs, by writing, syncing and reading a small file periodically on a
+// thread of its own. While the disk is healthy, it also retries the store's unreadable copies.
+#pragma once
+
+#include <chrono>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "storage/local_store.h"
+
+namespace roundtrip {
+
+struct DiskHealthOptions {
+  std::chrono::milliseconds probe_interval{2000};
+  // The disk hangs if a probe takes longer. Each hang that ends doubles the timeout, so that a disk which is
+  // merely overloaded cannot restart the same work for ever. An hour without a hang restores it.
+  std::chrono::milliseconds probe_timeout{15000};
+};
+
+class DiskHealthCheck {
+ public:
+  // `store` must outlive this object.
+  explicit DiskHealthCheck(LocalStore& store, DiskHealthOptions options = {});
+
+  // The cause if the disk has failed or hangs, and otherwise empty. Thread-safe; never blocks on the disk.
+  std::string get_fault() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void run_probes(const std::stop_token& stop_token);
+  void restart_timer();
+  void record_outcome(std::string error);
+
+  LocalStore& store_;
+  const DiskHealthOptions options_;
+
+  mutable std::mutex mutex_;
+  std::optional<Clock::time_point> probe_start_time_;
+  std::chrono::milliseconds timeout_;
+  Clock::time_point timeout_reset_time_;
+  std::string error_;
+  std::jthread thread_;
+};
+
+}  // namespace roundtrip

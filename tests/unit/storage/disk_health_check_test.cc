@@ -1,0 +1,98 @@
+#include "storage/disk_health_check.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "unit/storage/faulty_file_system.h"
+#include "unit/storage/test_blobs.h"
+#include "unit/support/wait_until.h"
+
+namespace roundtrip {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class UnreadableFileSystem : public FaultyFileSystem {
+ public:
+  std::unique_ptr<File> open_file(const Path& path) override {
+    if (lacks_descriptors) throw ResourceShortage(Error(ErrorCode::kUnavailable, "too many open files"));
+    if (fails_opens) throw Error(ErrorCode::kUnavailable, "I/O error");
+    return FaultyFileSystem::open_file(path);
+  }
+
+  std::atomic<bool> fails_opens = false;
+  std::atomic<bool> lacks_descriptors = false;
+};
+
+class DiskHealthCheckTest : public testing::Test {
+ protected:
+  UnreadableFileSystem disk;
+  LocalStore store{{.directory = "/blobs", .reserve_bytes = 0}, disk};
+  BlobRef blob = write_copy(store, "job/attempt/name", 5000);
+};
+
+TEST_F(DiskHealthCheckTest, ReportsAFailedDiskUntilItRecovers) {
+  const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 1h});
+  disk.stop_after_writes(0);
+  wait_until([&] { return !check.get_fault().empty(); });
+  EXPECT_THAT(check.get_fault(), HasSubstr("has failed: the machine has stopped"));
+  disk.crash(CrashKind::kProcessKill);
+  wait_until([&] { return check.get_fault().empty(); });
+}
+
+TEST_F(DiskHealthCheckTest, ReportsAHungDiskAndThenRaisesTheTimeout) {
+  const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 50ms});
+  const auto hang_disk = [&] {
+    disk.set_paused(true);
+    disk.wait_until_blocked();
+    std::string fault;
+    wait_until([&] { return !(fault = check.get_fault()).empty(); });
+    disk.set_paused(false);
+    wait_until([&] { return check.get_fault().empty(); });
+    return fault;
+  };
+  const std::string first_fault = hang_disk();
+  EXPECT_THAT(first_fault, HasSubstr("hangs"));
+  EXPECT_NE(hang_disk(), first_fault);
+}
+
+TEST_F(DiskHealthCheckTest, UnreadableCopyIsUnlistedUntilItCanBeReadAgain) {
+  const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 1h});
+  const uint64_t version = store.get_status().inventory_version;
+  disk.fails_opens = true;
+  EXPECT_FALSE(store.verify_copy(blob.id()));
+  EXPECT_THAT(store.list_blobs(), IsEmpty());
+  EXPECT_THAT(store.list_jobs_of_dropped_copies(), ElementsAre("job"));
+  EXPECT_GT(store.get_status().inventory_version, version);
+  disk.fails_opens = false;
+  wait_until([&] { return has_intact_copy(store, blob); });
+}
+
+TEST_F(DiskHealthCheckTest, RepairReplacesAnUnreadableCopy) {
+  disk.fails_opens = true;
+  EXPECT_FALSE(store.verify_copy(blob.id()));
+  write_copy(store, blob.id(), blob.size());
+  EXPECT_THAT(store.list_blobs(), ElementsAre(blob.id()));
+}
+
+TEST_F(DiskHealthCheckTest, DescriptorShortageUnlistsNoCopy) {
+  disk.lacks_descriptors = true;
+  EXPECT_TRUE(store.verify_copy(blob.id()));
+}
+
+TEST_F(DiskHealthCheckTest, CopySurvivesReadErrorsOfAFailedFileSystem) {
+  const auto flip_bit = [](std::string& bytes) { bytes[0] ^= 1; };
+  disk.stop_after_writes(0);
+  disk.edit_file(get_file_path(blob.id()), flip_bit);
+  EXPECT_FALSE(store.verify_copy(blob.id()));
+  disk.edit_file(get_file_path(blob.id()), flip_bit);
+  store.retry_unreadable_copies();
+  EXPECT_TRUE(has_intact_copy(store, blob));
+}
+
+}  // namespace
+}  // namespace roundtrip
