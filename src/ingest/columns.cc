@@ -5,49 +5,11 @@
 #include <vector>
 
 #include "base/error.h"
+#include "ingest/column_names.h"
 #include "ingest/field_text.h"
 
 namespace roundtrip {
 namespace {
-
-using WordList = std::vector<std::string_view>;
-
-// A usual name is a stem, alone or with an affix on either side.
-struct NamePattern {
-  WordList stems;
-  WordList affixes;
-};
-
-const NamePattern& get_name_pattern(ColumnRole role) {
-  static const WordList account_affixes{"id",      "account", "accountid", "accountnumber", "accountno",
-                                        "acct",    "acctid",  "node",      "nodeid",        "vertex",
-                                        "address", "iban",    "name"};
-  static const std::array<NamePattern, kColumnRoles.size()> patterns{{
-      {{"src", "source", "from", "sender", "payer", "origin", "orig", "originator", "debtor"},
-       account_affixes},
-      {{"dst", "target", "to", "dest", "destination", "receiver", "recipient", "payee", "beneficiary", "bene",
-        "creditor"},
-       account_affixes},
-      {{"amount", "amt", "value"}, {"transaction", "transfer", "tx", "base"}},
-      {{"time", "timestamp", "date", "datetime", "ts", "createdat"},
-       {"transaction", "transfer", "tx", "tran", "block", "booking", "create"}},
-  }};
-  return patterns[role];
-}
-
-bool matches_name_pattern(ColumnRole role, std::string_view name) {
-  std::string word;  // lower case, without ASCII punctuation
-  for (const unsigned char character : name) {
-    if (std::isalnum(character) || character >= 0x80) word += static_cast<char>(std::tolower(character));
-  }
-  const NamePattern& pattern = get_name_pattern(role);
-  return std::ranges::any_of(pattern.stems, [&](std::string_view stem) {
-    return word == stem ||
-           (word.starts_with(stem) && std::ranges::count(pattern.affixes, word.substr(stem.size())) > 0) ||
-           (word.ends_with(stem) &&
-            std::ranges::count(pattern.affixes, word.substr(0, word.size() - stem.size())) > 0);
-  });
-}
 
 const std::string& get_column_option(const InputSpec& spec, ColumnRole role) {
   static const std::string no_option;
@@ -69,11 +31,23 @@ std::vector<uint32_t> find_columns(ColumnRole role, std::string_view name,
   std::vector<uint32_t> exact_matches;
   for (uint32_t index = 0; index < names.size(); ++index) {
     const std::string_view candidate = trim_spaces(names[index]);
-    if (name.empty() ? matches_name_pattern(role, candidate) : is_equal_ignoring_case(candidate, name))
+    if (name.empty() ? find_usual_role(candidate) == role : is_equal_ignoring_case(candidate, name))
       matches.push_back(index);
     if (!name.empty() && candidate == name) exact_matches.push_back(index);
   }
   return exact_matches.empty() ? matches : exact_matches;
+}
+
+[[noreturn]] void throw_ambiguous_column(ColumnRole role, std::span<const std::string> names,
+                                         uint32_t first_index, uint32_t second_index) {
+  throw Error(
+      ErrorCode::kInvalidInput,
+      "ambiguous header: both {} and {} (positions {} and {}) could be the {} column; pass {} with {}",
+      quote_excerpt(names[first_index]), quote_excerpt(names[second_index]), first_index + 1,
+      second_index + 1, kColumnRoleNames[role],
+      role <= kTargetColumn ? "--source-column and --target-column"
+                            : fmt::format("--{}-column", kColumnRoleNames[role]),
+      names[first_index] == names[second_index] ? "a position" : "a name or a position");
 }
 
 uint32_t select_named_column(ColumnRole role, std::string_view name, std::span<const std::string> names) {
@@ -85,10 +59,17 @@ uint32_t select_named_column(ColumnRole role, std::string_view name, std::span<c
                 kColumnRoleNames[role], name.empty() ? "" : " named " + quote_excerpt(name),
                 quote_excerpt(fmt::to_string(fmt::join(names, ", "))));
   }
-  throw Error(ErrorCode::kInvalidInput,
-              "ambiguous header: both {1} and {2} could be the {0} column; pass --{0}-column with a name or "
-              "a position",
-              kColumnRoleNames[role], quote_excerpt(names[matches[0]]), quote_excerpt(names[matches[1]]));
+  throw_ambiguous_column(role, names, matches[0], matches[1]);
+}
+
+// A usual name such as "sender_name" or "source" may hold something else than the account.
+void check_no_competing_column(ColumnRole role, const ColumnIndices& indices,
+                               std::span<const std::string> names) {
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    if (std::ranges::count(indices, std::optional(index)) == 0 &&
+        is_competing_account_name(names[*indices[role]], names[index]))
+      throw_ambiguous_column(role, names, *indices[role], index);
+  }
 }
 
 // Applies the options that are positions, and `select_column(role, option)` to the others.
@@ -128,6 +109,10 @@ void validate_column_options(const InputSpec& spec) {
   }
 }
 
+bool has_endpoint_options(const InputSpec& spec) {
+  return !get_column_option(spec, kSourceColumn).empty() || !get_column_option(spec, kTargetColumn).empty();
+}
+
 bool has_endpoint_names(const InputSpec& spec, std::span<const std::string> fields) {
   bool has_option_name = false;
   size_t found_count = 0;
@@ -145,11 +130,16 @@ ColumnIndices select_named_columns(const InputSpec& spec, std::span<const std::s
   // Two columns can only be the endpoints; they are in the usual order unless a name says otherwise.
   const bool is_plain_pair = names.size() == 2 && find_columns(kSourceColumn, "", names.last(1)).empty() &&
                              find_columns(kTargetColumn, "", names.first(1)).empty();
-  return select_columns(spec, names.size(), [&](ColumnRole role, const std::string& name) -> uint32_t {
-    if (is_plain_pair && name.empty() && role <= kTargetColumn && find_columns(role, "", names).empty())
-      return role;
-    return select_named_column(role, name, names);
-  });
+  const ColumnIndices indices =
+      select_columns(spec, names.size(), [&](ColumnRole role, const std::string& name) -> uint32_t {
+        if (is_plain_pair && name.empty() && role <= kTargetColumn && find_columns(role, "", names).empty())
+          return role;
+        return select_named_column(role, name, names);
+      });
+  for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+    if (get_column_option(spec, role).empty()) check_no_competing_column(role, indices, names);
+  }
+  return indices;
 }
 
 ColumnIndices select_unnamed_columns(const InputSpec& spec, size_t column_count) {

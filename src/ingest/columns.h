@@ -21,6 +21,9 @@ using ColumnIndices = std::array<std::optional<uint32_t>, kColumnRoles.size()>;
 // Throws kInvalidInput if a position is out of range.
 void validate_column_options(const InputSpec& spec);
 
+// Whether --source-column or --target-column is passed.
+bool has_endpoint_options(const InputSpec& spec);
+
 // Whether `fields` contains the names of both endpoint columns.
 bool has_endpoint_names(const InputSpec& spec, std::span<const std::string> fields);
 

@@ -11,6 +11,8 @@ namespace roundtrip {
 
 inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
+inline bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
+
 inline std::string_view trim_spaces(std::string_view text) {
   while (!text.empty() && text.front() == ' ') text.remove_prefix(1);
   while (!text.empty() && text.back() == ' ') text.remove_suffix(1);
@@ -39,11 +41,19 @@ std::optional<uint64_t> try_parse_unsigned(std::string_view text);
 // A finite decimal number with an optional sign, point and exponent, and no grouping or unit.
 std::optional<double> try_parse_number(std::string_view text);
 
+// A number with the `decimal_separator` "." or ",". The other one, a space or an apostrophe may group its
+// digits.
+std::optional<double> try_parse_amount(std::string_view text, char decimal_separator);
+
+// Whether `text` is a number whose point cannot group thousands: "1.50" is, and "1.500" is not.
+bool has_certain_decimal_point(std::string_view text);
+
 // Only values of the same kind are comparable, because the unit of a number is unknown.
 struct TimeValue {
   bool is_iso_8601;
   long double value;  // nanoseconds since 1970 in UTC, or the number; exact for 64-bit integers
 };
+// Other times that start with the year, such as "2026/1/2 8:15 -0800", count as ISO 8601.
 std::optional<TimeValue> try_parse_time(std::string_view text);
 
 }  // namespace roundtrip

@@ -8,6 +8,17 @@
 #include "ingest/input_warnings.h"
 
 namespace roundtrip {
+namespace {
+
+// A worker counts this many bad rows beyond --max-rejected-rows, so that the error can state their total.
+constexpr uint64_t kExcessRejectedCountMax = 100'000;
+
+bool is_count_abandoned(uint64_t rejected_count, const InputSpec& spec) {
+  return rejected_count > kExcessRejectedCountMax &&
+         rejected_count - kExcessRejectedCountMax > spec.max_rejected_rows();
+}
+
+}  // namespace
 
 InputScan::InputScan(WorkerContext& context, const IngestRequest& request, bool is_text_split)
     : context_(context), spec_(request.spec()), filter_(spec_) {
@@ -49,6 +60,7 @@ bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index,
                           ? open_parquet_reader(file_system, spec_, split)
                           : open_text_reader(file_system, spec_, split);
   const uint64_t previous_read_count = get_read_count();
+  if (const auto choice = reader->get_column_choice()) add_column_choice(column_choices_, *choice);
   while (const RowBatch* batch = reader->read_batch()) {
     context_.throw_if_cancelled();
     ComputePool::run_pending_jobs();
@@ -56,7 +68,12 @@ bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index,
     kept_count_ += filtered.edges.size();
     filtered_count_ += filtered.filtered_count;
     add_rejected_rows(split_index, *reader, *batch, filtered);
-    if (rejected_count_ > spec_.max_rejected_rows()) return false;
+    if (const auto& row = filtered.ambiguous_row) {
+      problems_.push_back(
+          {split_index, {reader->find_line_index(row->index), row->cause}, /*is_fatal=*/true});
+      return false;
+    }
+    if (is_count_abandoned(rejected_count_, spec_)) return false;
     visit(filtered.edges, (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_);
   }
   finished_bytes_ += split_bytes;
@@ -88,7 +105,22 @@ void InputScan::add_rejected_rows(size_t split_index, const RowReader& reader, c
   for (BadRow& row : rows) problems_.push_back({split_index, std::move(row), /*is_fatal=*/false});
 }
 
+bool InputScan::has_problems() const {
+  return !problems_.empty() || std::ranges::any_of(column_choices_.choices(), &ColumnChoice::is_default);
+}
+
+void InputScan::check_column_choices() {
+  ColumnChoices all_choices;
+  for (const Buffer& bytes : context_.exchange.gather_all(as_bytes(column_choices_.SerializeAsString()))) {
+    ColumnChoices choices;
+    check_invariant(choices.ParseFromString(as_text(bytes)), "a worker sends valid column choices");
+    for (const ColumnChoice& choice : choices.choices()) add_column_choice(all_choices, choice);
+  }
+  check_column_agreement(all_choices);
+}
+
 bool InputScan::try_resolve_problems() {
+  check_column_choices();
   std::vector<SplitReport> all_reports;
   const ByteSpan report_bytes(reinterpret_cast<const uint8_t*>(reports_.data()),
                               std::span(reports_).size_bytes());
@@ -98,15 +130,17 @@ bool InputScan::try_resolve_problems() {
   }
   if (std::ranges::any_of(all_reports, &SplitReport::is_misaligned)) return false;
 
-  const Problem* fatal_problem = has_problems() && problems_.back().is_fatal ? &problems_.back() : nullptr;
+  const Problem* fatal_problem =
+      !problems_.empty() && problems_.back().is_fatal ? &problems_.back() : nullptr;
   std::array<uint64_t, 2> totals{rejected_count_, fatal_problem != nullptr};
   context_.exchange.reduce_all(totals, Reduction::kSum);
   const auto [rejected_count, fatal_count] = totals;
   if (rejected_count > spec_.max_rejected_rows()) {
     const std::string description =
-        share_first_problem(has_problems() ? problems_.data() : nullptr, all_reports);
-    throw Error(ErrorCode::kInvalidInput, "{} (bad rows found: {}; --max-rejected-rows allows {})",
-                description, rejected_count, spec_.max_rejected_rows());
+        share_first_problem(problems_.empty() ? nullptr : problems_.data(), all_reports);
+    throw Error(ErrorCode::kInvalidInput, "{} (bad rows found: {}{}; --max-rejected-rows allows {})",
+                description, fatal_count > 0 || is_count_abandoned(rejected_count, spec_) ? "at least " : "",
+                rejected_count, spec_.max_rejected_rows());
   }
   if (fatal_count > 0)
     throw Error(ErrorCode::kInvalidInput, "{}", share_first_problem(fatal_problem, all_reports));

@@ -1,8 +1,8 @@
 // One worker's pass over its splits, and the group's agreement on the outcome.
 //
 // A worker cannot report a bad row by itself: it knows neither how many lines precede its split, nor whether
-// the split starts on a row, nor how many rows the others rejected. It stops reading instead, and the group
-// decides once all have stopped. Every worker then reports the same row, the first in file order.
+// the split starts on a row, nor how many rows the others rejected. The group
+// decides once all have finished or stopped. Every worker then reports the same row, the first in file order.
 #pragma once
 
 #include <functional>
@@ -23,8 +23,8 @@ class InputScan {
   InputScan(WorkerContext& context, const IngestRequest& request, bool is_text_split);
 
   void read_splits(const EdgeVisitor& visit);
-  // Whether the worker rejected a row or stopped early.
-  bool has_problems() const { return !problems_.empty(); }
+  // Whether the worker rejected a row, stopped early, or chose columns that the other files must confirm.
+  bool has_problems() const;
 
   // Collective; required if any worker has problems. Returns false if a split boundary was inside a quoted
   // field, which makes the scan void. Throws kInvalidInput if the input is bad.
@@ -52,6 +52,8 @@ class InputScan {
   uint64_t get_read_count() const { return kept_count_ + filtered_count_ + rejected_count_; }
   // Returns false if the worker must stop reading.
   bool try_read_split(InputFileSystem& file_system, size_t split_index, const EdgeVisitor& visit);
+  // Collective. Throws kInvalidInput if the files disagree about their endpoint columns.
+  void check_column_choices();
   void add_rejected_rows(size_t split_index, const RowReader& reader, const RowBatch& batch,
                          const FilteredBatch& filtered);
   void check_file_unchanged(InputFileSystem& file_system, const ListedFile& file) const;
@@ -73,6 +75,7 @@ class InputScan {
   std::vector<Problem> problems_;     // the first rejected rows, then at most one fatal problem
   std::vector<std::string> rejected_examples_;
   InputAnomalies anomalies_;
+  ColumnChoices column_choices_;
 };
 
 }  // namespace roundtrip

@@ -88,7 +88,7 @@ void validate_input_spec(const InputSpec& spec) {
   }
   validate_id_options(spec);
   validate_column_options(spec);
-  get_delimiter_candidates(spec);
+  for (const char delimiter : get_delimiter_candidates(spec)) make_text_dialect(spec, delimiter);
   validate_filters(spec);
 }
 

@@ -28,8 +28,7 @@ InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& fil
   if (range_bytes_ == 0) throw Error(ErrorCode::kInvalidInput, "{}: the compressed file has 0 bytes", path_);
   const auto compression =
       format == FileFormat::kGzipText ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
-  codec_ = get_read_result(arrow::util::Codec::Create(compression), path_);
-  stream_ = get_read_result(arrow::io::CompressedInputStream::Make(codec_.get(), stream_, pool), path_);
+  decompressor_.emplace(compression, stream_, path_);
 }
 
 bool InputStream::try_append(Buffer& buffer, size_t size) {
@@ -37,7 +36,9 @@ bool InputStream::try_append(Buffer& buffer, size_t size) {
   if (is_s3_uri(path_)) blocking.emplace();
   while (size > 0) {
     const size_t old_size = buffer.size();
-    const size_t read_size = get_read_result(stream_->Read(size, buffer.extend(size)), path_);
+    uint8_t* output = buffer.extend(size);
+    const size_t read_size = decompressor_ ? decompressor_->read_bytes(size, output)
+                                           : get_read_result(stream_->Read(size, output), path_);
     buffer.resize(old_size + read_size);
     if (read_size == 0) return false;
     size -= read_size;

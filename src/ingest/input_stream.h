@@ -1,12 +1,13 @@
 #pragma once
 
 #include <arrow/io/interfaces.h>
-#include <arrow/util/compression.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/array.h"
+#include "ingest/decompressor.h"
 
 namespace roundtrip {
 
@@ -23,9 +24,9 @@ class InputStream {
  private:
   std::string path_;
   uint64_t range_bytes_;
-  std::unique_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> range_;
   std::shared_ptr<arrow::io::InputStream> stream_;
+  std::optional<Decompressor> decompressor_;  // reads `stream_`
 };
 
 }  // namespace roundtrip

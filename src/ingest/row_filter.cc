@@ -40,10 +40,24 @@ std::string describe_bad_account(const RowBatch& batch, size_t index, ColumnRole
                          : "is not valid UTF-8");
 }
 
+std::string describe_bad_amount(std::string_view text) {
+  const auto with_point = try_parse_amount(text, '.');
+  const auto with_comma = try_parse_amount(text, ',');
+  if (with_point && with_comma) {
+    return fmt::format(
+        "is ambiguous; pass --decimal-separator , to read it as {}, or --decimal-separator . for {}",
+        *with_comma, *with_point);
+  }
+  if (with_point || with_comma)
+    return fmt::format("needs --decimal-separator {} to be a number", with_point ? '.' : ',');
+  return "is not a decimal number such as 1234.50, which --min-amount requires";
+}
+
 }  // namespace
 
 RowFilter::RowFilter(const InputSpec& spec)
     : min_amount_(try_parse_number(spec.min_amount())),
+      decimal_separator_(spec.decimal_separator()[0]),
       since_(try_parse_time(spec.since())),
       until_(try_parse_time(spec.until())) {
   arrow::util::InitializeUTF8();
@@ -57,6 +71,8 @@ const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {
   result_.edges.clear();
   result_.filtered_count = 0;
   result_.rejected_rows.clear();
+  result_.ambiguous_row.reset();
+  is_decimal_point_certain_ = batch.is_decimal_point_certain || decimal_separator_ != '\0';
   size_t begin = 0;
   for (const uint32_t ignored_index : batch.ignored_rows) {
     filter_rows(batch, begin, ignored_index);
@@ -81,6 +97,16 @@ void RowFilter::filter_rows(const RowBatch& batch, size_t begin, size_t end) {
   result_.edges.resize(edge - result_.edges.data());
 }
 
+void RowFilter::check_decimal_point(const RowBatch& batch, size_t index, double amount) {
+  const auto& texts = batch.columns[kAmountColumn].texts;
+  const std::string_view text = trim_spaces(texts[index]);
+  if ((try_parse_amount(text, ',').value_or(amount) >= *min_amount_) == (amount >= *min_amount_)) return;
+  is_decimal_point_certain_ = true;  // or else the job fails
+  if (std::ranges::any_of(texts, has_certain_decimal_point)) return;
+  result_.ambiguous_row = {index,
+                           fmt::format("the amount {} {}", quote_excerpt(text), describe_bad_amount(text))};
+}
+
 bool RowFilter::apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge) {
   const auto reject_row = [&](ColumnRole role, std::string_view cause) {
     result_.rejected_rows.push_back(
@@ -90,10 +116,11 @@ bool RowFilter::apply_filters(const RowBatch& batch, size_t index, const Account
   };
   bool is_kept = !excluded_accounts_.contains(edge.source) && !excluded_accounts_.contains(edge.target);
   if (min_amount_) {
-    const auto amount = try_parse_number(trim_spaces(batch.columns[kAmountColumn].texts[index]));
-    if (!amount)
-      return reject_row(kAmountColumn,
-                        "is not a decimal number such as 1234.50, which --min-amount requires");
+    const std::string_view text = trim_spaces(batch.columns[kAmountColumn].texts[index]);
+    const auto amount =
+        decimal_separator_ == '\0' ? try_parse_number(text) : try_parse_amount(text, decimal_separator_);
+    if (!amount) return reject_row(kAmountColumn, describe_bad_amount(text));
+    if (!is_decimal_point_certain_) check_decimal_point(batch, index, *amount);
     is_kept &= *amount >= *min_amount_;
   }
   if (since_ || until_) {
@@ -101,7 +128,8 @@ bool RowFilter::apply_filters(const RowBatch& batch, size_t index, const Account
     if (!time)
       return reject_row(
           kTimeColumn,
-          "is neither an ISO 8601 time from 1678 to 2261, such as 2024-01-31T09:30:00Z, nor a number");
+          "is neither an ISO 8601 time from 1678 to 2261, such as 2024-01-31T09:30:00Z, nor a number; "
+          "write times with the year first");
     if (time->is_iso_8601 != (since_ ? since_ : until_)->is_iso_8601) {
       return reject_row(kTimeColumn,
                         time->is_iso_8601

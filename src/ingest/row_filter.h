@@ -25,6 +25,8 @@ struct FilteredBatch {
   Array<AccountEdge> edges;  // point into the RowBatch
   uint64_t filtered_count = 0;
   std::vector<RejectedRow> rejected_rows;
+  // The first row that is kept by one reading of its amount and filtered by another. It fails the job.
+  std::optional<RejectedRow> ambiguous_row;
 };
 
 class RowFilter {
@@ -43,8 +45,11 @@ class RowFilter {
   void filter_rows(const RowBatch& batch, size_t begin, size_t end);
   // Counts the row as filtered or rejected if it returns false.
   bool apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge);
+  void check_decimal_point(const RowBatch& batch, size_t index, double amount);
 
   std::optional<double> min_amount_;
+  char decimal_separator_;                 // NUL if not stated
+  bool is_decimal_point_certain_ = false;  // in the current batch
   std::optional<TimeValue> since_;
   std::optional<TimeValue> until_;
   boost::unordered_flat_set<AccountView, AccountHash> excluded_accounts_;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/array.h"
-#include "ingest/columns.h"
+#include "ingest/column_agreement.h"
 
 namespace roundtrip {
 
@@ -34,8 +34,11 @@ struct RowBatch {
   std::array<ColumnValues, kColumnRoles.size()> columns;  // by role
   // Ascending indices of the comments, blank rows and repeated headers among the `size` rows.
   std::vector<uint32_t> ignored_rows;
-  // Rows with the wrong number of fields, which are not among the `size` rows, and comments that span lines.
+  // Rows with the wrong number of fields, which are not among the `size` rows, and those of `ignored_rows`
+  // that could also be transfers.
   std::vector<BadRow> malformed_rows;
+  // Whether the amount "1.500" is known to be a decimal fraction.
+  bool is_decimal_point_certain = true;
 };
 
 // Why a reader stopped before the end of its split.
@@ -55,6 +58,8 @@ class RowReader {
   // For row `index` of the current batch. Slow.
   virtual uint64_t find_line_index(size_t index) const = 0;
   virtual double get_fraction_read() const = 0;
+  // Nothing for a file without columns.
+  virtual std::optional<ColumnChoice> get_column_choice() const { return std::nullopt; }
 
   // These two are valid once read_batch has returned null.
   virtual uint64_t get_line_count() const = 0;

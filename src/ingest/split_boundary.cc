@@ -14,7 +14,7 @@ constexpr size_t kProbedLineCountMax = 256;
 // Whether the first rows of `text` are well-formed, as they rarely are when read from inside a quoted field.
 bool is_probable_row_start(std::string_view text, const TextLayout& layout) {
   for (size_t index = 0; index < kProbedRowCount && !text.empty(); ++index) {
-    const auto row = try_parse_row(text, layout.delimiter);
+    const auto row = try_parse_row(text, layout.dialect);
     if (!row) return index > 0;
     if (row->fields.size() != layout.column_count) return false;
     if (std::ranges::count(text.substr(0, row->size), '"') % 2 != 0) return false;

@@ -3,14 +3,22 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "ingest/column_names.h"
 #include "ingest/field_text.h"
+#include "ingest/file_signature.h"
+#include "ingest/headerless_checks.h"
+#include "ingest/matrix_market.h"
+#include "ingest/text_quotes.h"
 #include "ingest/text_rows.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr std::string_view kPunctuationDelimiters = ",\t;|";
+constexpr std::string_view kPunctuationDelimiters = kUsualDelimiters.substr(0, kUsualDelimiters.find(' '));
 constexpr size_t kExaminedLineCountMax = 32;
+// Of a file without a header. With more than two columns, enough for some account to both send and receive.
+constexpr size_t kPairSampleLineCount = 256;
+constexpr size_t kWideSampleLineCount = 4096;
 // Column names such as "node1" have fewer digits than this.
 constexpr ptrdiff_t kIdDigitCountMin = 4;
 
@@ -23,15 +31,37 @@ std::string get_digit_pattern(std::string_view text) {
   return shape;
 }
 
+std::vector<TextFields> select_sample_rows(std::string_view sample, const TextLayout& layout) {
+  std::vector<TextFields> rows = parse_first_rows(sample.substr(layout.data_offset), layout.dialect,
+                                                  layout.column_count, kExaminedLineCountMax);
+  const auto is_header = [&](const TextFields& row) {
+    return has_endpoint_names(InputSpec(), row) ||
+           std::ranges::all_of(get_endpoints(row, layout),
+                               [&](std::string_view field) { return contains_name(layout.header, field); });
+  };
+  std::vector<TextFields> sample_rows;
+  for (size_t index = 1; index + 1 < rows.size(); ++index) {
+    if (std::ranges::none_of(std::span(rows).subspan(index - 1, 3), is_header))
+      sample_rows.push_back(rows[index]);
+  }
+  return sample_rows;
+}
+
 class LayoutSelector {
  public:
-  LayoutSelector(const InputSpec& spec, std::string_view sample)
-      : spec_(spec), sample_(sample), delimiters_(get_delimiter_candidates(spec)) {}
+  LayoutSelector(const InputSpec& spec, std::string_view sample, bool is_whole_file)
+      : spec_(spec),
+        sample_(sample),
+        is_whole_file_(is_whole_file),
+        delimiters_(get_delimiter_candidates(spec)) {}
 
-  std::optional<TextLayout> select_layout(bool is_whole_file) {
+  std::optional<TextLayout> select_layout() {
+    if (const auto format = describe_binary_format(sample_))
+      throw Error(ErrorCode::kInvalidInput, "{}", *format);
     if (get_first_line(sample_).find('\0') != std::string_view::npos) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "the file is not UTF-8 text; convert UTF-16, and name other formats .gz, .zst or .parquet");
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "the file is not UTF-8 text, because it has a NUL byte; convert it to UTF-8 CSV or to Parquet");
     }
     find_lines(delimiters_.size() == 1 ? delimiters_ : kPunctuationDelimiters);
     // "#1 #2" is a comment in a file with another delimiter, and a row in one that is delimited by spaces.
@@ -40,7 +70,7 @@ class LayoutSelector {
       find_lines(delimiters_);
     }
     if (lines_.empty()) {
-      if (is_whole_file) return std::nullopt;
+      if (is_whole_file_) return std::nullopt;
       throw Error(ErrorCode::kInvalidInput, "the first {} bytes contain no row", sample_.size());
     }
     if (!spec_.has_header() || spec_.header()) {
@@ -86,14 +116,50 @@ class LayoutSelector {
 
   // No fields if the row is incomplete.
   TextRow parse_row(size_t offset, char delimiter) const {
-    return try_parse_row(sample_.substr(offset), delimiter).value_or(TextRow{});
+    return try_parse_row(sample_.substr(offset), make_text_dialect(spec_, delimiter)).value_or(TextRow{});
   }
 
   TextLayout make_header_layout(size_t offset, char delimiter, TextRow header) {
     examined_offset_ = offset;
-    const bool is_named = has_endpoint_names(spec_, header.fields);
-    return {delimiter, header.fields.size(), select_named_columns(spec_, header.fields),
-            is_named ? header.fields : std::vector<std::string>(), offset + header.size};
+    TextLayout layout{make_text_dialect(spec_, delimiter), header.fields.size(),
+                      select_named_columns(spec_, header.fields), header.fields, offset + header.size};
+    check_header_width(layout);
+    return layout;
+  }
+
+  // R omits the name of its column of row names, and some programs end every row, or only the header, with a
+  // delimiter.
+  void check_header_width(const TextLayout& layout) const {
+    std::vector<TextFields> rows;
+    for (const size_t offset : lines_) {
+      if (offset < layout.data_offset) continue;
+      rows.push_back(parse_row(offset, layout.dialect.delimiter).fields);
+      const size_t field_count = rows.back().size();
+      if (field_count != rows[0].size() ||
+          (field_count != layout.column_count + 1 && field_count + 1 != layout.column_count))
+        return;
+      const std::string_view line = get_first_line(sample_.substr(offset));
+      if (explain_field_count(line, line, layout)) return;
+    }
+    if (rows.size() < 2) return;
+    const auto format_options = [&](uint32_t first_position) {
+      std::string options = fmt::format("--skip-lines {} --no-header", get_line_number());
+      for (const ColumnRole role : kColumnRoles) {
+        if (layout.columns[role])
+          options +=
+              fmt::format(" --{}-column {}", kColumnRoleNames[role], *layout.columns[role] + first_position);
+      }
+      return options;
+    };
+    const bool may_have_row_names =
+        rows[0].size() > layout.column_count &&
+        std::ranges::any_of(rows, [](const TextFields& row) { return !row.back().empty(); });
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "the header has {} fields, but the rows have {}; pass {}{} if the names start at the first field",
+        layout.column_count, rows[0].size(),
+        may_have_row_names ? format_options(2) + " if each row starts with a row name, or " : "",
+        format_options(1));
   }
 
   std::optional<TextLayout> find_named_header() {
@@ -115,13 +181,17 @@ class LayoutSelector {
     if (delimiters_.size() == 1) return false;
     const std::string_view text = sample_.substr(lines_[index], lines_.back() - lines_[index]);
     const std::string_view last_line = get_first_line(sample_.substr(lines_.back()));
+    const size_t field_count = parse_row(lines_[index], ' ').fields.size();
+    const size_t last_field_count = parse_row(lines_.back(), ' ').fields.size();
+    const bool is_short_header = field_count + 1 == last_field_count &&
+                                 !has_endpoint_names(spec_, parse_row(lines_[index + 1], ' ').fields);
     return text.find_first_of(kPunctuationDelimiters) != std::string_view::npos ||
            last_line.find_first_of(kPunctuationDelimiters) != std::string_view::npos ||
-           parse_row(lines_[index], ' ').fields.size() != parse_row(lines_.back(), ' ').fields.size();
+           (field_count != last_field_count && !is_short_header);
   }
 
   void check_title(size_t offset, const TextLayout& layout) {
-    const TextRow row = parse_row(offset, layout.delimiter);
+    const TextRow row = parse_row(offset, layout.dialect.delimiter);
     const auto has_value = [&](ColumnRole role) {
       return !trim_spaces(row.fields[*layout.columns[role]]).empty();
     };
@@ -143,10 +213,12 @@ class LayoutSelector {
       if (parse_row(lines_[0], delimiter).fields.size() > 1) candidates += delimiter;
     }
     if (candidates.empty()) {
+      const std::string_view line = get_first_line(sample_.substr(lines_[0]));
       throw Error(
           ErrorCode::kInvalidInput,
-          "{} is not a complete row of two or more fields; pass --delimiter, or --skip-lines for a title",
-          quote_excerpt(get_first_line(sample_.substr(lines_[0]))));
+          "{} is not a complete row of two or more fields; pass --delimiter, or --skip-lines for a title{}",
+          quote_excerpt(line),
+          line.find('"') == std::string_view::npos ? "" : fmt::format("; {}", kEscapeRemedy));
     }
     std::string consistent_candidates = candidates;
     std::erase_if(consistent_candidates, [&](char delimiter) {
@@ -158,8 +230,7 @@ class LayoutSelector {
     });
     if (consistent_candidates.size() == 1) return consistent_candidates[0];
     if (candidates.size() == 1) return candidates[0];
-    throw Error(ErrorCode::kInvalidInput, "ambiguous delimiter: it could be {:?} or {:?}; pass --delimiter",
-                candidates[0], candidates[1]);
+    throw_ambiguous_delimiter(candidates[0], candidates[1]);
   }
 
   TextLayout select_from_first_row() {
@@ -182,9 +253,20 @@ class LayoutSelector {
         return make_header_layout(offset, delimiter, std::move(comment));
       }
     }
-    TextLayout layout{
-        delimiter, row.fields.size(), select_unnamed_columns(spec_, row.fields.size()), {}, lines_[0]};
+    TextLayout layout{make_text_dialect(spec_, delimiter),
+                      row.fields.size(),
+                      select_unnamed_columns(spec_, row.fields.size()),
+                      {},
+                      lines_[0]};
+    if (delimiters_.size() > 1) {
+      const auto unquoted_rows =
+          parse_first_rows(sample_.substr(lines_[0]), {.delimiter = delimiter, .has_quoting = false},
+                           row.fields.size(), kExaminedLineCountMax);
+      if (!unquoted_rows.empty()) check_delimiter_separates_ids(unquoted_rows, delimiter, layout.columns);
+    }
     if (!spec_.has_header() && !resembles_data(row, layout)) {
+      if (has_endpoint_options(spec_) && is_certain_header(row.fields, layout))
+        return make_header_layout(lines_[0], delimiter, std::move(row));
       throw Error(
           ErrorCode::kInvalidInput,
           "ambiguous header: {} has no usual source and target column names, and does not resemble a "
@@ -192,14 +274,50 @@ class LayoutSelector {
           "--skip-lines for a title",
           quote_excerpt(get_first_line(sample_.substr(lines_[0]))));
     }
+    check_headerless_layout(layout);
     return layout;
+  }
+
+  void check_headerless_layout(const TextLayout& layout) const {
+    if (spec_.has_header() && has_endpoint_options(spec_)) return;
+    const std::string_view text = sample_.substr(layout.data_offset);
+    const auto rows =
+        parse_first_rows(text, layout.dialect, layout.column_count,
+                         layout.column_count == 2 || has_endpoint_options(spec_) ? kPairSampleLineCount
+                                                                                 : kWideSampleLineCount);
+    if (rows.empty()) return;
+    if (!spec_.has_header()) {
+      std::optional<uint64_t> row_count;
+      if (is_whole_file_) row_count = count_line_ends(text.substr(0, text.find_last_not_of("\r\n"))) + 1;
+      check_no_size_line(rows, row_count, get_line_number());
+    }
+    if (!has_endpoint_options(spec_)) check_leading_columns_are_endpoints(rows);
+  }
+
+  // True if `row` has no number, and has a word above a column of numbers or the same word above both
+  // endpoints.
+  bool is_certain_header(const TextFields& row, const TextLayout& layout) const {
+    const auto rows = parse_first_rows(sample_.substr(layout.data_offset), layout.dialect,
+                                       layout.column_count, kExaminedLineCountMax);
+    const auto [source, target] = get_endpoints(row, layout);
+    bool has_label = false;
+    for (size_t column = 0; column < row.size() && rows.size() > 1; ++column) {
+      const std::string_view field = trim_spaces(row[column]);
+      if (try_parse_time(field)) return false;
+      const bool is_label = !field.empty() && !has_digit(field) &&
+                            std::ranges::all_of(std::span(rows).subspan(1), [&](const TextFields& later) {
+                              return has_digit(later[column]);
+                            });
+      has_label |= is_label && (source == target || (field != source && field != target));
+    }
+    return has_label;
   }
 
   // True if an endpoint of `row` recurs in a later row, or if both have the form of an ID.
   bool resembles_data(const TextRow& row, const TextLayout& layout) const {
     std::vector<std::string> later_ids;
     for (const size_t offset : std::span(lines_).subspan(1)) {
-      const TextRow later = parse_row(offset, layout.delimiter);
+      const TextRow later = parse_row(offset, layout.dialect.delimiter);
       if (later.fields.size() != layout.column_count || later.fields == row.fields) continue;
       for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
         later_ids.emplace_back(trim_spaces(later.fields[*layout.columns[role]]));
@@ -223,6 +341,7 @@ class LayoutSelector {
 
   const InputSpec& spec_;
   std::string_view sample_;
+  bool is_whole_file_;
   std::string delimiters_;
   std::vector<size_t> lines_;  // the offsets of the first lines that are neither blank nor comments
   std::optional<size_t> last_leading_comment_;
@@ -231,15 +350,38 @@ class LayoutSelector {
 
 }  // namespace
 
+std::array<std::string_view, 2> get_endpoints(const TextFields& row, const TextLayout& layout) {
+  const auto get_field = [&](ColumnRole role) {
+    return trim_spaces(remove_byte_order_mark(row[*layout.columns[role]]));
+  };
+  return {get_field(kSourceColumn), get_field(kTargetColumn)};
+}
+
+TextDialect make_text_dialect(const InputSpec& spec, char delimiter) {
+  const std::string& option = spec.escape();
+  if (option.empty() || option == "\"") return {.delimiter = delimiter};
+  if (option == "none") return {.delimiter = delimiter, .has_quoting = false};
+  if (option == "backslash") return {.delimiter = delimiter, .escape = '\\'};
+  if (option.size() > 1 || !std::ispunct(static_cast<unsigned char>(option[0])) || option[0] == delimiter) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        R"(--escape {} is not "none", "backslash" or one punctuation character other than a delimiter)",
+        quote_excerpt(option));
+  }
+  return {.delimiter = delimiter, .escape = option[0]};
+}
+
 std::string get_delimiter_candidates(const InputSpec& spec) {
   const std::string& option = spec.delimiter();
-  if (option.empty()) return std::string(kPunctuationDelimiters) + ' ';
+  if (option.empty()) return std::string(kUsualDelimiters);
   if (option == "tab" || option == "\\t") return "\t";
   if (option == "space") return " ";
+  if (option == "ctrl-a" || option == "\\x01" || option == "\\001") return "\x01";
   if (option.size() > 1 || option.find_first_of("\"\r\n") == 0) {
     throw Error(
         ErrorCode::kInvalidInput,
-        "--delimiter {} is not \"tab\", \"space\" or one ASCII character other than a quote or a line end",
+        "--delimiter {} is not \"tab\", \"space\", \"ctrl-a\" or one ASCII character other than a quote "
+        "or a line end",
         quote_excerpt(option));
   }
   return option;
@@ -247,11 +389,16 @@ std::string get_delimiter_candidates(const InputSpec& spec) {
 
 std::optional<TextLayout> select_text_layout(const InputSpec& spec, std::string_view path,
                                              std::string_view sample, bool is_whole_file) {
-  LayoutSelector selector(spec, sample);
+  std::optional<InputSpec> entry_spec;
+  std::optional<LayoutSelector> selector;
   try {
-    return selector.select_layout(is_whole_file);
+    entry_spec = make_matrix_market_spec(spec, sample);
+    auto layout = selector.emplace(entry_spec ? *entry_spec : spec, sample, is_whole_file).select_layout();
+    if (layout) layout->sample_rows = select_sample_rows(sample, *layout);
+    return layout;
   } catch (const Error& error) {
-    throw Error(error.get_code(), "{}: line {}: {}", path, selector.get_line_number(), error.what());
+    throw Error(error.get_code(), "{}: line {}: {}", path, selector ? selector->get_line_number() : 1,
+                error.what());
   }
 }
 

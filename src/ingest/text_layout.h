@@ -4,24 +4,32 @@
 // without such a row is read as headerless only if its first row resembles data. Anything else is refused.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "ingest/columns.h"
+#include "ingest/text_rows.h"
 
 namespace roundtrip {
 
 struct TextLayout {
-  char delimiter;
+  TextDialect dialect;
   size_t column_count;
   ColumnIndices columns;
-  // A row that repeats it is ignored. Empty unless a header names the endpoint columns: with --header, a row
-  // "0,1" below the header "0,1" is a transfer.
-  std::vector<std::string> header;
+  TextFields header;   // empty if the file has none
   size_t data_offset;  // of the line after the header, or of the first row
+  // Some of the first rows, without those that could be a header, a row of units or a trailer.
+  std::vector<TextFields> sample_rows;
 };
+
+// The source and the target field, without surrounding spaces.
+std::array<std::string_view, 2> get_endpoints(const TextFields& row, const TextLayout& layout);
+
+// Applies --escape. Throws kInvalidInput if the option is malformed.
+TextDialect make_text_dialect(const InputSpec& spec, char delimiter);
 
 // The delimiter that `spec` states, or all the usual ones. Throws kInvalidInput if the option is malformed.
 std::string get_delimiter_candidates(const InputSpec& spec);

@@ -1,13 +1,18 @@
 // Delimited text, through PlainRows or else Arrow's block parser.
 #include <arrow/csv/parser.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "ingest/field_text.h"
 #include "ingest/plain_rows.h"
+#include "ingest/row_classifier.h"
 #include "ingest/row_reader.h"
 #include "ingest/split_boundary.h"
 #include "ingest/text_layout.h"
+#include "ingest/text_quotes.h"
 #include "ingest/text_rows.h"
 
 namespace roundtrip {
@@ -19,7 +24,10 @@ constexpr size_t kBlockBytes = 64 << 10;
 class TextReader : public RowReader {
  public:
   TextReader(InputFileSystem& file_system, const InputSpec& spec, const InputSplit& split)
-      : window_(file_system, split.file()) {
+      : spec_(spec),
+        window_(file_system, split.file()),
+        is_first_split_(split.begin() == 0),
+        is_below_header_(is_first_split_) {
     const uint64_t file_size = split.file().size();
     const bool is_whole_file = split.begin() == 0 && split.end() == file_size;
     window_.open_range(0, is_whole_file ? file_size : std::min<uint64_t>(file_size, kRowBytesMax + 1));
@@ -30,8 +38,14 @@ class TextReader : public RowReader {
     window_.skip_text(layout_->data_offset);
     if (!is_whole_file) open_split(split);
 
-    arrow::csv::ParseOptions options;
-    options.delimiter = layout_->delimiter;
+    classifier_.emplace(spec, *layout_);
+    if (const auto column = layout_->columns[kAmountColumn]) {
+      batch_.is_decimal_point_certain = std::ranges::any_of(layout_->sample_rows, [&](const TextFields& row) {
+        return has_certain_decimal_point(row[*column]);
+      });
+    }
+
+    arrow::csv::ParseOptions options = make_parse_options(layout_->dialect);
     options.invalid_row_handler = [this](const arrow::csv::InvalidRow& row) {
       add_malformed_row(row);
       return arrow::csv::InvalidRowResult::Skip;
@@ -50,6 +64,11 @@ class TextReader : public RowReader {
       failure_ = describe_incomplete_row();
       return nullptr;
     }
+    if (!is_block_plain_ && spec_.escape().empty()) {
+      if (auto problem = find_quote_problem(block_, *layout_))
+        fail_at_offset(problem->offset, std::move(problem->cause));
+    }
+    all_columns_.clear();
     batch_.size = is_block_plain_ ? plain_rows_.get_row_count() : parser_->num_rows();
     batch_.ignored_rows.clear();
     const bool has_integer_accounts = try_parse_integer_accounts();
@@ -59,12 +78,14 @@ class TextReader : public RowReader {
     }
     // A plain row with integer accounts is not blank, a comment or a header.
     if (!has_integer_accounts) find_ignored_rows();
-    return &batch_;
+    classify_rows(has_integer_accounts);
+    return failure_ ? nullptr : &batch_;
   }
 
   uint64_t find_line_index(size_t index) const override {
+    if (is_block_plain_) return line_count_ + index;
     size_t offset = 0;
-    while (const auto row = try_parse_row(block_.substr(offset), layout_->delimiter)) {
+    while (const auto row = try_parse_row(block_.substr(offset), layout_->dialect)) {
       if (row->fields.size() == layout_->column_count && index-- == 0) break;
       offset += row->size;
     }
@@ -72,6 +93,11 @@ class TextReader : public RowReader {
   }
 
   double get_fraction_read() const override { return window_.get_fraction_read(); }
+  std::optional<ColumnChoice> get_column_choice() const override {
+    if (!layout_) return std::nullopt;
+    return make_column_choice(spec_, window_.get_file().path(), layout_->header, layout_->column_count,
+                              layout_->columns);
+  }
   uint64_t get_line_count() const override { return line_count_; }
   std::optional<ReadFailure> get_failure() const override { return failure_; }
 
@@ -87,9 +113,11 @@ class TextReader : public RowReader {
     const std::string_view text = window_.peek_text(kBlockBytes);
     block_ = text.substr(0, text.rfind('\n') + 1);
     batch_.malformed_rows.clear();
+    if (layout_->dialect.escape != '\0' && block_.find(layout_->dialect.escape) != std::string_view::npos)
+      return false;
     // With one column, an empty line would count as a row.
     return layout_->column_count > 1 &&
-           plain_rows_.try_split_text(block_, layout_->delimiter, layout_->column_count);
+           plain_rows_.try_split_text(block_, layout_->dialect.delimiter, layout_->column_count);
   }
 
   // Sets the integers of both account columns, or of neither.
@@ -112,6 +140,7 @@ class TextReader : public RowReader {
     block_ = window_.peek_text(size);
     // Arrow's vectorized scan overlooks the delimiters and line ends that closely follow a NUL byte.
     block_ = block_.substr(0, block_.find('\0'));
+    if (layout_->dialect.escape == '\\') replace_null_markers();
     batch_.malformed_rows.clear();
     counted_offset_ = 0;
     uint32_t parsed_size = 0;
@@ -120,20 +149,49 @@ class TextReader : public RowReader {
     return parsed_size > 0;
   }
 
+  // Unescaping would turn the null marker \N into the account "N". An empty quoted field has the same size.
+  void replace_null_markers() {
+    const std::string field_ends{layout_->dialect.delimiter, '\r', '\n'};
+    const auto is_field_end = [&](size_t offset) {
+      return offset >= block_.size() || field_ends.find(block_[offset]) != std::string::npos;
+    };
+    block_ = block_copy_.assign(block_);
+    for (size_t offset = block_.find("\\N"); offset != std::string_view::npos;
+         offset = block_.find("\\N", offset + 2)) {
+      if ((offset == 0 || is_field_end(offset - 1)) && is_field_end(offset + 2))
+        std::fill_n(&block_copy_[offset], 2, '"');
+    }
+  }
+
+  void fail_at_line(uint64_t line_index, std::string cause) {
+    if (!failure_ || line_index < failure_->row.line_index)
+      failure_ = ReadFailure{{line_index, std::move(cause)}};
+  }
+
+  void fail_at_offset(size_t offset, std::string cause) {
+    fail_at_line(line_count_ + count_line_ends(block_.substr(0, offset)), std::move(cause));
+  }
+
   ReadFailure describe_incomplete_row() {
     const std::string_view text = window_.peek_text(kRowBytesMax);
     const std::string row = "the row " + quote_excerpt(text);
     if (text.find('\0') != std::string_view::npos) return {{line_count_, row + " contains a NUL byte"}};
     if (window_.is_range_buffered())
-      return {{line_count_, row + " has an unclosed quote"}, /*is_misaligned=*/!window_.is_last_range()};
-    return {{line_count_, fmt::format("{} exceeds {} bytes, or has an unclosed quote", row, kRowBytesMax)}};
+      return {{line_count_, fmt::format("{} has an unclosed quote; {}", row, kEscapeRemedy)},
+              /*is_misaligned=*/!window_.is_last_range()};
+    return {{line_count_, fmt::format("{} exceeds {} bytes, or has an unclosed quote; {}", row, kRowBytesMax,
+                                      kEscapeRemedy)}};
   }
 
   void add_malformed_row(const arrow::csv::InvalidRow& row) {
-    const std::string_view delimiter(&layout_->delimiter, 1);
+    const std::string_view delimiter(&layout_->dialect.delimiter, 1);
     if (is_blank_line(row.text, delimiter)) return;
     if (is_comment_line(row.text, delimiter) && get_first_line(row.text) == row.text) return;
     const size_t offset = row.text.data() - block_.data();
+    if (spec_.escape().empty() && !failure_) {
+      if (auto cause = explain_field_count(block_, row.text, *layout_))
+        fail_at_offset(offset, *std::move(cause));
+    }
     const uint64_t counted_line_index =
         batch_.malformed_rows.empty() ? line_count_ : batch_.malformed_rows.back().line_index;
     batch_.malformed_rows.push_back(
@@ -159,32 +217,100 @@ class TextReader : public RowReader {
     check_read_status(status, window_.get_file().path());
   }
 
-  void get_column(uint32_t column, Array<std::string_view>& texts) const {
+  void get_column(uint32_t column, Array<std::string_view>& texts) {
     texts.resize(batch_.size);
-    visit_column(column, [output = texts.data()](uint32_t index, std::string_view text, bool) {
-      output[index] = text;
+    visit_column(column, [&, output = texts.data()](uint32_t index, std::string_view text, bool is_quoted) {
+      output[index] = !is_quoted && has_padded_quote(text) ? remove_padded_quotes(index, column, text) : text;
     });
   }
 
-  // Letter case is ignored only for usual endpoint names: below the header "a,b", "A,B" is a transfer.
-  bool is_repeated_header(uint32_t index) const {
-    if (layout_->header.empty()) return false;
-    const auto get_text = [&](ColumnRole role) {
-      return remove_byte_order_mark(batch_.columns[role].texts[index]);
-    };
-    const std::string& source_name = layout_->header[*layout_->columns[kSourceColumn]];
-    const std::string& target_name = layout_->header[*layout_->columns[kTargetColumn]];
-    if (!is_equal_ignoring_case(get_text(kSourceColumn), source_name) ||
-        !is_equal_ignoring_case(get_text(kTargetColumn), target_name)) {
-      return false;
+  std::string_view remove_padded_quotes(uint32_t index, uint32_t column, std::string_view text) {
+    if (!layout_->dialect.has_quoting) return text;
+    const auto content = try_remove_padded_quotes(text);
+    if (!content && !failure_ && std::ranges::count(layout_->columns, std::optional(column)) > 0)
+      fail_at_line(find_line_index(index), std::string(kPaddedQuoteCause));
+    return content.value_or(text);
+  }
+
+  TextFields get_row_fields(uint32_t index) {
+    TextFields fields;
+    for (uint32_t column = 0; column < layout_->column_count; ++column) {
+      if (!is_block_plain_ && column == all_columns_.size()) get_column(column, all_columns_.emplace_back());
+      fields.emplace_back(is_block_plain_ ? plain_rows_.get_field(index, column)
+                                          : all_columns_[column][index]);
     }
-    return (get_text(kSourceColumn) == source_name && get_text(kTargetColumn) == target_name) ||
-           has_endpoint_names(InputSpec(), std::array{source_name, target_name});
+    return fields;
+  }
+
+  bool is_ignored(uint32_t index) const { return std::ranges::binary_search(batch_.ignored_rows, index); }
+
+  void ignore_row(uint32_t index) {
+    batch_.ignored_rows.insert(std::ranges::lower_bound(batch_.ignored_rows, index), index);
+  }
+
+  void reject_row(uint32_t index, std::string_view kind) {
+    ignore_row(index);
+    // The line index is slow to find, and only that of the first few rows is shown.
+    const uint64_t line_index =
+        rejected_count_++ < kBadRowExampleCountMax ? find_line_index(index) : UINT64_MAX;
+    batch_.malformed_rows.push_back(
+        {line_index, fmt::format("the row {} resembles {}; skip it with --max-rejected-rows, or pass --ids "
+                                 "exact if it is a transfer",
+                                 quote_excerpt(fmt::to_string(
+                                     fmt::join(get_row_fields(index), {&layout_->dialect.delimiter, 1}))),
+                                 kind)});
+  }
+
+  void classify_rows(bool has_integer_accounts) {
+    const auto& sources = batch_.columns[kSourceColumn].texts;
+    const auto& targets = batch_.columns[kTargetColumn].texts;
+    is_below_header_ &= !has_integer_accounts;
+    for (uint32_t index = 0; !has_integer_accounts && index < batch_.size && !failure_; ++index) {
+      if ((is_below_header_ || classifier_->needs_classification(sources[index], targets[index])) &&
+          !is_ignored(index))
+        classify_row(index);
+    }
+    const bool is_last_block =
+        window_.is_last_range() && window_.is_range_buffered() &&
+        window_.peek_text(2 * kRowBytesMax).find_first_not_of(" \r\n", block_.size()) ==
+            std::string_view::npos;
+    if (is_last_block) check_trailer(batch_.size);
+    row_count_ += batch_.size - batch_.ignored_rows.size();
+  }
+
+  void classify_row(uint32_t index) {
+    const TextFields row = get_row_fields(index);
+    const HeaderMatch match = classifier_->match_header(row);
+    const bool is_below_header = std::exchange(is_below_header_, match == HeaderMatch::kRepeated);
+    if (match == HeaderMatch::kRepeated) {
+      check_trailer(index);
+      ignore_row(index);
+    } else if (match == HeaderMatch::kDifferent) {
+      fail_at_line(
+          find_line_index(index),
+          "the row is a header that differs from the columns above it; split the file before this line");
+    } else if (classifier_->is_rule(row)) {
+      reject_row(index, "a horizontal rule");
+    } else if (is_below_header && classifier_->is_subheader(row)) {
+      reject_row(index, "a row of units or a second line of the header");
+    }
+  }
+
+  // Examines the last row before `end_index` that is not ignored.
+  void check_trailer(uint32_t end_index) {
+    while (end_index > 0 && is_ignored(end_index - 1)) --end_index;
+    if (end_index == 0) return;
+    const uint32_t index = end_index - 1;
+    const size_t ignored_count =
+        std::ranges::lower_bound(batch_.ignored_rows, index) - batch_.ignored_rows.begin();
+    const auto row_count = is_first_split_ ? std::optional(row_count_ + index - ignored_count) : std::nullopt;
+    if (classifier_->is_trailer(get_row_fields(index), row_count))
+      reject_row(index, "a trailer or a row of totals");
   }
 
   bool starts_comment(std::string_view first_field) const {
     return first_field.starts_with("# ") || first_field.starts_with("% ") ||
-           (layout_->delimiter == ' ' && (first_field == "#" || first_field == "%"));
+           (layout_->dialect.delimiter == ' ' && (first_field == "#" || first_field == "%"));
   }
 
   void find_ignored_rows() {
@@ -196,8 +322,6 @@ class TextReader : public RowReader {
         blank_rows.push_back(index);
       } else if (!is_quoted && starts_comment(text)) {
         comment_rows.push_back(index);
-        ignored.push_back(index);
-      } else if (is_repeated_header(index)) {
         ignored.push_back(index);
       }
     });
@@ -222,13 +346,21 @@ class TextReader : public RowReader {
     return true;
   }
 
+  const InputSpec& spec_;
   TextWindow window_;
-  std::string_view block_;     // the text of the current batch
-  uint64_t line_count_ = 0;    // before `block_`
-  size_t counted_offset_ = 0;  // of the last malformed row in `block_`
+  bool is_first_split_;
+  bool is_below_header_;         // whether the next row directly follows a header
+  uint64_t row_count_ = 0;       // before `block_`, without the ignored rows
+  uint64_t rejected_count_ = 0;  // by reject_row
+  std::string block_copy_;       // holds `block_` if that was modified
+  std::string_view block_;       // the text of the current batch
+  uint64_t line_count_ = 0;      // before `block_`
+  size_t counted_offset_ = 0;    // of the last malformed row in `block_`
 
   std::optional<TextLayout> layout_;
   std::optional<arrow::csv::BlockParser> parser_;
+  std::optional<RowClassifier> classifier_;
+  std::vector<Array<std::string_view>> all_columns_;  // of the parser's block; filled on demand
   PlainRows plain_rows_;
   bool is_block_plain_ = false;
   std::array<Array<int64_t>, kColumnRoles.size()> integers_;

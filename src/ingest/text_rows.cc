@@ -5,7 +5,26 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/error.h"
+#include "ingest/field_text.h"
+
 namespace roundtrip {
+namespace {
+
+std::string_view unquote_field(std::string_view field, bool is_quoted, TextDialect dialect) {
+  return !is_quoted && dialect.has_quoting && has_padded_quote(field)
+             ? try_remove_padded_quotes(field).value_or(field)
+             : field;
+}
+
+// As the argument of --delimiter in a shell.
+std::string format_delimiter(char delimiter) {
+  if (delimiter == '\x01') return "ctrl-a";
+  return delimiter == '\t' ? "tab" : delimiter == ' ' ? "space" : fmt::format("'{}'", delimiter);
+}
+
+}  // namespace
 
 std::string_view get_first_line(std::string_view text) {
   return {text.begin(), std::ranges::find_if(text, [](char byte) { return byte == '\n' || byte == '\r'; })};
@@ -43,20 +62,74 @@ bool is_blank_line(std::string_view line, std::string_view delimiters) {
   });
 }
 
-std::optional<TextRow> try_parse_row(std::string_view text, char delimiter) {
+arrow::csv::ParseOptions make_parse_options(TextDialect dialect) {
   arrow::csv::ParseOptions options;
-  options.delimiter = delimiter;
+  options.delimiter = dialect.delimiter;
+  options.quoting = dialect.has_quoting;
+  options.escaping = dialect.escape != '\0';
+  options.escape_char = dialect.escape;
+  return options;
+}
+
+void throw_ambiguous_delimiter(char first, char second) {
+  throw Error(
+      ErrorCode::kInvalidInput,
+      "ambiguous delimiter: pass either --delimiter {} or --delimiter {}, whichever separates the accounts",
+      format_delimiter(first), format_delimiter(second));
+}
+
+std::optional<std::string_view> try_remove_padded_quotes(std::string_view field) {
+  field = trim_spaces(field.substr(field.find('"') + 1));
+  if (field.empty() || field.find('"') != field.size() - 1) return std::nullopt;
+  return field.substr(0, field.size() - 1);
+}
+
+std::optional<TextRow> try_parse_row(std::string_view text, TextDialect dialect) {
+  arrow::csv::ParseOptions options = make_parse_options(dialect);
   options.ignore_empty_lines = false;
   arrow::csv::BlockParser parser(arrow::system_memory_pool(), options, /*num_cols=*/-1, /*first_row=*/-1,
                                  /*max_num_rows=*/1);
   uint32_t size = 0;
   if (!parser.Parse(text, &size).ok() || parser.num_rows() == 0) return std::nullopt;
   TextRow row{.size = size};
-  const auto add_field = [&](const uint8_t* data, uint32_t field_size, bool) {
-    row.fields.emplace_back(reinterpret_cast<const char*>(data), field_size);
+  const auto add_field = [&](const uint8_t* data, uint32_t field_size, bool is_quoted) {
+    row.fields.emplace_back(unquote_field(as_text({data, field_size}), is_quoted, dialect));
     return arrow::Status::OK();
   };
   return parser.VisitLastRow(add_field).ok() ? std::optional(std::move(row)) : std::nullopt;
+}
+
+TextFields split_fields(std::string_view row, TextDialect dialect) {
+  return try_parse_row(std::string(row) + '\n', dialect).value_or(TextRow{}).fields;
+}
+
+std::vector<TextFields> parse_first_rows(std::string_view text, TextDialect dialect, size_t column_count,
+                                         size_t line_count) {
+  const std::string_view delimiter(&dialect.delimiter, 1);
+  std::string lines;
+  for (; line_count > 0 && get_first_line(text).size() < text.size(); --line_count) {
+    const std::string_view line = get_first_line(text);
+    if (!is_blank_line(line, delimiter) && !is_comment_line(line, delimiter))
+      lines.append(line).push_back('\n');
+    text.remove_prefix(find_next_line(text));
+  }
+  arrow::csv::ParseOptions options = make_parse_options(dialect);
+  options.invalid_row_handler = [](const arrow::csv::InvalidRow&) {
+    return arrow::csv::InvalidRowResult::Skip;
+  };
+  arrow::csv::BlockParser parser(arrow::system_memory_pool(), options, column_count);
+  uint32_t size = 0;
+  if (!parser.Parse(lines, &size).ok()) return {};
+  std::vector<TextFields> rows(parser.num_rows(), TextFields(column_count));
+  for (size_t column = 0; column < column_count; ++column) {
+    auto row = rows.begin();
+    const auto set_field = [&](const uint8_t* data, uint32_t field_size, bool is_quoted) {
+      (*row++)[column] = unquote_field(as_text({data, field_size}), is_quoted, dialect);
+      return arrow::Status::OK();
+    };
+    if (!parser.VisitColumn(column, set_field).ok()) return {};
+  }
+  return rows;
 }
 
 }  // namespace roundtrip

@@ -53,7 +53,7 @@ void check_plain_rows(std::string_view text, Layout layout) {
   PlainRows rows;
   if (!rows.try_split_text(text, layout.delimiter, layout.column_count)) return;
   for (size_t row = 0; row < rows.get_row_count(); ++row) {
-    const TextRow expected = try_parse_row(text, layout.delimiter).value_or(TextRow());
+    const TextRow expected = try_parse_row(text, {.delimiter = layout.delimiter}).value_or(TextRow());
     check_invariant(expected.fields.size() == layout.column_count, "the field counts are equal");
     for (size_t column = 0; column < layout.column_count; ++column) {
       check_invariant(rows.get_field(row, column) == expected.fields[column], "the fields are equal");
@@ -102,6 +102,8 @@ ReadOutcome read_text(std::string_view content, char delimiter) {
   if (const auto failure = reader->get_failure()) outcome.failure_line_index = failure->row.line_index;
   outcome.line_count = reader->get_line_count();
   std::ranges::sort(outcome.bad_rows);
+  // A failure discards the rows of its block, wherever that starts.
+  if (outcome.failure_line_index) return {.failure_line_index = outcome.failure_line_index};
   check_invariant(!outcome.transfers.empty(), "the padding row is read");
   outcome.transfers.erase(outcome.transfers.begin());
   return outcome;

@@ -44,7 +44,8 @@ TEST_F(PlainRowsTest, AgreesWithTheFullParserOnRandomText) {
     ASSERT_TRUE(try_split(text, column_count));
     ASSERT_EQ(rows.get_row_count(), 50);
     for (size_t row = 0, offset = 0; row < rows.get_row_count(); ++row) {
-      const TextRow expected = try_parse_row(std::string_view(text).substr(offset), ',').value_or(TextRow());
+      const TextRow expected =
+          try_parse_row(std::string_view(text).substr(offset), {.delimiter = ','}).value_or(TextRow());
       offset += expected.size;
       for (size_t column = 0; column < column_count; ++column)
         ASSERT_EQ(rows.get_field(row, column), expected.fields.at(column));

@@ -13,7 +13,7 @@ std::string get_first_edge(std::string_view text, const std::string& options) {
   InputSpec spec;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(options, &spec));
   const TextLayout layout = select_text_layout(spec, "a.csv", text, /*is_whole_file=*/true).value();
-  const auto fields = try_parse_row(text.substr(layout.data_offset), layout.delimiter).value().fields;
+  const auto fields = try_parse_row(text.substr(layout.data_offset), layout.dialect).value().fields;
   return fields.at(*layout.columns[kSourceColumn]) + ">" + fields.at(*layout.columns[kTargetColumn]);
 }
 
@@ -35,7 +35,7 @@ TEST(TextLayoutTest, FindsTheFirstEdge) {
       {"Transfers from May to June\nfrom to\na b\n", "a>b"},
       {"# Nodes: 2, edges: 1\n# ToNodeId\tFromNodeId\n1\t2\n", "2>1"},
       {"% sym unweighted\n1 2\n", "1>2"},
-      {"6,2,4,1289241911.72836\n", "6>2"},
+      {"6,2,4,1289241911.72836\n2,6,4,1289241941.53378\n", "6>2"},
       {"alice,bob\nbob,carol\n", "alice>bob"},
       {"DE89370400440532013000,GB29NWBK60161331926819\n", "DE89370400440532013000>GB29NWBK60161331926819"},
       {"A1;A2;x,y\nA30;A4;z\n", "A1>A2"},

@@ -169,5 +169,13 @@ TEST_F(TextReaderTest, ReadsConcatenatedStreamsAndRefusesTruncatedOnes) {
   }
 }
 
+TEST_F(TextReaderTest, AcceptsOnlyZeroPaddingAfterACompressedStream) {
+  const std::string bytes = compress_text(arrow::Compression::GZIP, make_rows(0, 50));
+  const std::string padding(100'000, '\0');
+  EXPECT_EQ(ingest_path(write_file("a.gz", bytes + padding)).edges, make_edges(50));
+  for (const std::string& suffix : {padding + bytes, make_rows(50, 5)})
+    EXPECT_THAT([&] { ingest_path(write_file("a.gz", bytes + suffix)); }, throws_bad_input("trailing"));
+}
+
 }  // namespace
 }  // namespace roundtrip

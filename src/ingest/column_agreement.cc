@@ -1,0 +1,75 @@
+#include "ingest/column_agreement.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/error.h"
+#include "ingest/column_names.h"
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+auto get_names(const ColumnChoice& choice) {
+  return std::pair(normalize_column_name(choice.source_name()), normalize_column_name(choice.target_name()));
+}
+
+auto get_indices(const ColumnChoice& choice) {
+  return std::pair(choice.source_index(), choice.target_index());
+}
+
+void check_default_choice(const ColumnChoice& choice, const ColumnChoice& named) {
+  if (choice.has_names() && get_names(choice) != get_names(named)) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{}: the columns {} and {} would be read by position, but {} has {} and {}; pass --source-column "
+        "and --target-column with names, or with positions if all files have the same order",
+        choice.path(), quote_excerpt(choice.source_name()), quote_excerpt(choice.target_name()), named.path(),
+        quote_excerpt(named.source_name()), quote_excerpt(named.target_name()));
+  }
+  if (choice.column_count() == named.column_count() && get_indices(choice) != get_indices(named)) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{0}: the file has no header, and the header of {1} has the accounts in columns {2} and {3}; pass "
+        "--source-column {2} --target-column {3} if all files have that order, or else add a header to each",
+        choice.path(), named.path(), named.source_index() + 1, named.target_index() + 1);
+  }
+}
+
+}  // namespace
+
+ColumnChoice make_column_choice(const InputSpec& spec, const std::string& path,
+                                std::span<const std::string> names, size_t column_count,
+                                const ColumnIndices& columns) {
+  ColumnChoice choice;
+  choice.set_path(path);
+  choice.set_column_count(column_count);
+  choice.set_source_index(*columns[kSourceColumn]);
+  choice.set_target_index(*columns[kTargetColumn]);
+  choice.set_has_names(!names.empty());
+  if (!names.empty()) {
+    choice.set_source_name(names[choice.source_index()]);
+    choice.set_target_name(names[choice.target_index()]);
+  }
+  choice.set_is_default(!has_endpoint_options(spec) &&
+                        find_usual_role(choice.source_name()) != kSourceColumn &&
+                        find_usual_role(choice.target_name()) != kTargetColumn);
+  return choice;
+}
+
+void add_column_choice(ColumnChoices& choices, const ColumnChoice& choice) {
+  const auto get_key = [](const ColumnChoice& entry) {
+    return std::tuple(entry.column_count(), get_indices(entry), entry.has_names(), get_names(entry));
+  };
+  if (std::ranges::count(choices.choices(), get_key(choice), get_key) == 0) *choices.add_choices() = choice;
+}
+
+void check_column_agreement(const ColumnChoices& choices) {
+  for (const ColumnChoice& choice : choices.choices()) {
+    for (const ColumnChoice& other : choices.choices()) {
+      if (choice.is_default() && other.has_names()) check_default_choice(choice, other);
+    }
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,26 @@
+// What the name of a column says about its content. Pure.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "ingest/columns.h"
+
+namespace roundtrip {
+
+// In lower case, without ASCII spaces and punctuation.
+std::string normalize_column_name(std::string_view name);
+
+// Whether one of `names` is `name`, apart from letter case and the spaces around it.
+bool contains_name(std::span<const std::string> names, std::string_view name);
+
+// The role for which `name` is a usual name.
+std::optional<ColumnRole> find_usual_role(std::string_view name);
+
+// Whether the column `other_name` could hold the account instead of `usual_name`, a usual endpoint name, as
+// "sender_acct_no" could instead of "sender_name".
+bool is_competing_account_name(std::string_view usual_name, std::string_view other_name);
+
+}  // namespace roundtrip

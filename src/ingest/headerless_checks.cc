@@ -1,0 +1,128 @@
+#include "ingest/headerless_checks.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cctype>
+
+#include "base/error.h"
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kComparedColumnCountMax = 16;
+
+// The ASCII punctuation and control characters of `value`: "--" for a date, "." for 5.25, nothing for 5.0.
+std::string get_punctuation(std::string_view value) {
+  if (value.ends_with(".0")) value.remove_suffix(2);
+  std::string punctuation(value);
+  std::erase_if(punctuation, [](unsigned char byte) { return !std::ispunct(byte) && !std::iscntrl(byte); });
+  return punctuation;
+}
+
+struct ColumnSample {
+  boost::unordered_flat_set<std::string_view> values;
+  boost::unordered_flat_set<std::string> punctuations;
+  bool has_digits = false;
+  bool is_counter = true;  // whether the values are strictly increasing integers
+};
+
+ColumnSample sample_column(std::span<const TextFields> rows, size_t column) {
+  ColumnSample sample;
+  std::optional<uint64_t> previous_number;
+  for (const TextFields& row : rows) {
+    const std::string_view value = trim_spaces(row[column]);
+    const auto number = try_parse_unsigned(value);
+    sample.is_counter &= number > previous_number;
+    previous_number = number;
+    sample.has_digits |= has_digit(value);
+    if (value.empty()) continue;
+    if (sample.values.insert(value).second) sample.punctuations.insert(get_punctuation(value));
+  }
+  return sample;
+}
+
+template <class Set>
+size_t count_shared(const Set& left, const Set& right) {
+  return std::ranges::count_if(left, [&](const auto& value) { return right.contains(value); });
+}
+
+// Accounts both send and receive, so the endpoint columns are the pair that shares the most values.
+bool has_other_endpoint_pair(std::span<const ColumnSample> columns, size_t row_count) {
+  const size_t shared_count = count_shared(columns[0].values, columns[1].values);
+  const bool is_first_unique = columns[0].values.size() == row_count;
+  // Row numbers equal some small account numbers by chance; the sources of a chain or ring equal most
+  // targets.
+  const bool has_evidence = shared_count > 0 && (!columns[0].is_counter || 2 * shared_count >= row_count);
+  for (size_t right = 2; right < columns.size(); ++right) {
+    const bool is_constant = columns[right].values.size() == 1 && row_count > 2;
+    if (is_constant && shared_count > 0) continue;
+    const bool has_id_form = columns[1].has_digits == columns[right].has_digits &&
+                             count_shared(columns[1].punctuations, columns[right].punctuations) > 0;
+    if (!has_evidence && has_id_form) return true;
+    for (size_t left = 0; left < right; ++left) {
+      const size_t other_count = count_shared(columns[left].values, columns[right].values);
+      if (other_count > shared_count || (other_count > 0 && left > 0 && is_first_unique)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void check_delimiter_separates_ids(std::span<const TextFields> rows, char delimiter,
+                                   const ColumnIndices& columns) {
+  for (const char other : kUsualDelimiters) {
+    const auto has_other = [&](const TextFields& row, ColumnRole role) {
+      const std::string_view field = trim_spaces(row[*columns[role]]);
+      return field.find(other) != std::string_view::npos && !field.starts_with('"') && !try_parse_time(field);
+    };
+    if (std::ranges::all_of(rows, [&](const TextFields& row) {
+          return has_other(row, kSourceColumn) || has_other(row, kTargetColumn);
+        })) {
+      throw_ambiguous_delimiter(delimiter, other);
+    }
+  }
+}
+
+void check_no_size_line(std::span<const TextFields> rows, std::optional<uint64_t> row_count,
+                        uint64_t line_number) {
+  const TextFields& first = rows[0];
+  const auto vertex_count = try_parse_unsigned(first[0]);
+  const auto edge_count = try_parse_unsigned(first.back());
+  if (!vertex_count || !edge_count || rows.size() < 3 || first.size() > 3 ||
+      first[0] != first[first.size() - 2])
+    return;
+  boost::unordered_flat_set<std::string_view> ids;
+  uint64_t id_max = 0;
+  for (const TextFields& row : rows.subspan(1)) {
+    for (const std::string& id : std::span(row).first(2)) {
+      ids.insert(id);
+      id_max = std::max(id_max, try_parse_unsigned(id).value_or(UINT64_MAX));
+    }
+  }
+  if (id_max > *vertex_count && ids.size() != *vertex_count) return;
+  if (row_count ? *edge_count != *row_count - 1 : *edge_count <= *vertex_count + 1) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the first row could be a size line, as in Matrix Market, for {} vertices and {} edges; pass "
+              "--skip-lines {} if it is, or --no-header if it is a transfer",
+              *vertex_count, *edge_count, line_number);
+}
+
+void check_leading_columns_are_endpoints(std::span<const TextFields> rows) {
+  std::vector<ColumnSample> columns;
+  for (size_t column = 0; column < std::min(rows[0].size(), kComparedColumnCountMax); ++column)
+    columns.push_back(sample_column(rows, column));
+  const bool has_different_forms = !columns[0].values.empty() && !columns[1].values.empty() &&
+                                   count_shared(columns[0].punctuations, columns[1].punctuations) == 0;
+  if (!has_different_forms && !has_other_endpoint_pair(columns, rows.size())) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the file has no header, and columns 1 and 2 ({} and {}) {}; pass --source-column and "
+              "--target-column with the positions of the accounts{}",
+              quote_excerpt(rows[0][0]), quote_excerpt(rows[0][1]),
+              has_different_forms ? "hold different kinds of value"
+                                  : "are not the only ones that could be the accounts",
+              has_different_forms ? ", or --delimiter if the fields are split wrongly" : "");
+}
+
+}  // namespace roundtrip
