@@ -63,16 +63,16 @@ class HttpClient::Connection {
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
     timeout_ = request.timeout;
+    is_server_alive_ = request.is_server_alive;
     run_stream_step("send to", [&](auto& stream, auto done) { http::async_write(stream, message, done); });
 
     parser_.emplace();
     parser_->header_limit(kHeaderBytesMax);
     parser_->body_limit(std::numeric_limits<uint64_t>::max());
     parser_->skip(message.method() == http::verb::head);
-    run_stream_step(
-        "read a response from",
-        [&](auto& stream, auto done) { http::async_read_header(stream, buffer_, *parser_, done); },
-        request.is_server_alive);
+    run_stream_step("read a response from", [&](auto& stream, auto done) {
+      http::async_read_header(stream, buffer_, *parser_, done);
+    });
     HttpResponseHeader header{parser_->get().result_int()};
     for (const auto& field : parser_->get()) header.headers.emplace_back(field.name_string(), field.value());
     return header;
@@ -93,12 +93,12 @@ class HttpClient::Connection {
 
  private:
   template <class Start>
-  void run_step(const char* action, Start start, const std::function<bool()>& is_server_alive = {}) {
+  void run_step(const char* action, Start start) {
     beast::error_code result;
     tcp_.expires_after(timeout_);
     start([&result](beast::error_code error, auto&&...) { result = error; });
     io_context_.restart();
-    const bool has_liveness_check_failed = is_server_alive && !run_while_alive(is_server_alive);
+    const bool has_liveness_check_failed = is_server_alive_ && !run_while_alive();
     if (has_liveness_check_failed) tcp_.close();
     io_context_.run();
     if (has_liveness_check_failed) result = beast::error::timeout;
@@ -106,18 +106,18 @@ class HttpClient::Connection {
   }
 
   // Returns whether the step has ended.
-  bool run_while_alive(const std::function<bool()>& is_server_alive) {
+  bool run_while_alive() {
     do {
       io_context_.run_for(kLivenessCheckInterval);
-    } while (!io_context_.stopped() && is_server_alive());
+    } while (!io_context_.stopped() && is_server_alive_());
     // The response may have arrived during the last check.
     io_context_.poll();
     return io_context_.stopped();
   }
 
   template <class Start>
-  void run_stream_step(const char* action, Start start, const std::function<bool()>& is_server_alive = {}) {
-    run_step(action, [&](auto done) { tls_ ? start(*tls_, done) : start(tcp_, done); }, is_server_alive);
+  void run_stream_step(const char* action, Start start) {
+    run_step(action, [&](auto done) { tls_ ? start(*tls_, done) : start(tcp_, done); });
   }
 
   void check_step(const char* action, beast::error_code error) {
@@ -130,6 +130,7 @@ class HttpClient::Connection {
 
   const std::string server_;
   std::chrono::milliseconds timeout_;
+  std::function<bool()> is_server_alive_;
   asio::io_context io_context_{1};
   beast::tcp_stream tcp_{io_context_};
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;

@@ -33,7 +33,7 @@ struct HttpClientRequest {
   std::string body;
   // Bounds each wait for the server: sending, the response header, and every part of the body.
   std::chrono::milliseconds timeout{30000};
-  // If set, it is called every second until the response header arrives. False fails the request.
+  // If set, it is called after every second of waiting for the server. False fails the request.
   std::function<bool()> is_server_alive;
 };
 

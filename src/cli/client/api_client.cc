@@ -112,15 +112,16 @@ HttpClientRequest ApiClient::make_request(const ApiCall& call) const {
       .body = call.body,
       .timeout = call.is_bulk ? kBulkRequestTimeout : call.timeout};
   if (!call.is_bulk) return request;
-  request.is_server_alive = [this, timeout = call.timeout, answer_time = Clock::now()]() mutable {
+  request.is_server_alive = [this, timeout = call.timeout, deadline = Clock::time_point::max()]() mutable {
+    deadline = std::min(deadline, Clock::now() + timeout);
     try {
       // Any status shows that the node runs.
       create_http_client(timeout)->send_request({.target = "/health", .timeout = timeout});
-      answer_time = Clock::now();
+      deadline = Clock::time_point::max();
       return true;
     } catch (const Error&) {
       // A busy node may refuse a connection.
-      return Clock::now() < answer_time + timeout;
+      return Clock::now() < deadline;
     }
   };
   return request;
@@ -171,8 +172,9 @@ std::string ApiClient::fetch_body(const ApiCall& call) {
 
 Json ApiClient::fetch_json(const ApiCall& call) { return Json::parse(fetch_body(call)); }
 
-void ApiClient::stream_lines(const ApiCall& call, const std::function<void(const HttpHeaders&)>& on_header,
+void ApiClient::stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                              const std::function<void(std::string_view)>& on_lines) {
+  call.is_bulk = true;
   send_call(call, [&](const HttpResponseHeader& header) { on_header(header.headers); });
   // The last line is held back until more follows, because in a stream that breaks off it is the error.
   std::string pending;

@@ -49,7 +49,8 @@ class ApiClient {
   std::string fetch_body(const ApiCall& call);
   Json fetch_json(const ApiCall& call);
   // Passes whole lines to `on_lines`. A stream that breaks off is not repeated; its error is thrown.
-  void stream_lines(const ApiCall& call, const std::function<void(const HttpHeaders&)>& on_header,
+  // A stream may be silent for any time, so it is always a bulk call.
+  void stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                     const std::function<void(std::string_view)>& on_lines);
   // Asks the current node.
   NodeHealth probe_health();

@@ -19,8 +19,6 @@ namespace {
 
 // More threads would only wait for stdout.
 constexpr unsigned kDecoderThreadCountMax = 6;
-// A search for one account's cycles sends nothing until it finds one.
-constexpr std::chrono::minutes kStreamTimeout{5};
 
 void add_reachable_only_flag(CLI::App& app, bool& reachable_only) {
   app.add_flag("--reachable-only", reachable_only,
@@ -82,7 +80,7 @@ struct CyclesCommand {
     if (account) parameters.emplace_back("account", *account);
     if (limit) parameters.emplace_back("limit", std::to_string(*limit));
     client.stream_lines(
-        {.target = make_job_target(job, "cycles", parameters), .timeout = kStreamTimeout},
+        {.target = make_job_target(job, "cycles", parameters)},
         [&](const HttpHeaders& headers) { output.begin_output(parse_coverage_headers(headers)); },
         [&](std::string_view lines) { output.write_lines(lines); });
   }
@@ -137,7 +135,7 @@ struct TableCommand {
     JsonElementWriter elements;
     connect_client(invocation.connection)
         .stream_lines(
-            {.target = make_job_target(job, table), .timeout = kStreamTimeout},
+            {.target = make_job_target(job, table)},
             [&](const HttpHeaders&) { write_output(invocation.json ? "[" : ""); },
             [&](std::string_view lines) {
               invocation.json ? write_output(elements.convert_csv(lines)) : write_output(lines);

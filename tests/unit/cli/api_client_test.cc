@@ -122,6 +122,25 @@ TEST(ApiClientTest, ABrokenStreamThrowsItsErrorAndKeepsItOutOfTheLines) {
   EXPECT_EQ(lines, "a\nb\n");
 }
 
+TEST(ApiClientTest, AStreamOutlastsItsTimeoutUntilTheNodePauses) {
+  constexpr std::chrono::milliseconds kTimeout{1500};
+  FakeNode node([&](const ServerRequest&) {
+    return ServerResponse{.stream_body = [&](const BodySink& sink) {
+      sink("a\n");
+      std::this_thread::sleep_for(2 * kTimeout);
+      sink("b\nc\n");
+      node.is_paused = true;
+      node.is_paused.wait(true);
+    }};
+  });
+  std::string lines;
+  ApiClient client({{node.get_endpoint()}});
+  const auto append_lines = [&](std::string_view part) { lines += part; };
+  EXPECT_THAT([&] { client.stream_lines({.timeout = kTimeout}, [](const HttpHeaders&) {}, append_lines); },
+              ThrowsMessage<Error>(HasSubstr("incomplete")));
+  EXPECT_EQ(lines, "a\nb\n");
+}
+
 TEST(ApiClientTest, RefusesAnEndpointThatWouldExposeTheToken) {
   EXPECT_THAT([] { ApiClient({{"http://node.invalid:7401"}}); }, ThrowsMessage<Error>(HasSubstr("https")));
   EXPECT_THAT([] { ApiClient({{"https://node.invalid:7401"}}); },
