@@ -1,6 +1,7 @@
 // The limits and defaults of the API that docs/openapi.yaml states.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 
 namespace roundtrip {
@@ -8,8 +9,10 @@ namespace roundtrip {
 inline constexpr size_t kRequestBodyBytesMax = size_t{4} << 20;
 inline constexpr size_t kRequestHeaderBytesMax = size_t{64} << 10;
 inline constexpr unsigned kConnectionCountMax = 1024;
-// A further stream waits for a slot, and then fails with `unavailable`.
-inline constexpr ptrdiff_t kStreamCountMax = 8;
+// A request that has waited this long for a slot or for memory fails with `unavailable`.
+inline constexpr std::chrono::seconds kQueueTimeout{30};
+inline constexpr std::chrono::seconds kStreamQueueTimeout{10};
+inline constexpr unsigned kStreamCountMax = 8;
 inline constexpr size_t kBatchAccountCountMax = 10'000;
 
 inline constexpr size_t kDefaultMemberCount = 1000;

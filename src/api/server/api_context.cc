@@ -3,12 +3,10 @@
 #include <unordered_set>
 
 #include "api/protocol/api_error.h"
-#include "base/scope_exit.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr std::chrono::seconds kStreamSlotTimeout{10};
 constexpr int kJsonDepthMax = 8;
 
 }  // namespace
@@ -49,18 +47,28 @@ ResultSnapshot ApiContext::get_results(const std::string& job, bool reachable_on
   return snapshot;
 }
 
-void ApiContext::run_stream(const std::function<void()>& stream) {
-  if (!stream_slots.try_acquire_for(kStreamSlotTimeout)) {
-    throw Error(ErrorCode::kUnavailable, "this node already serves {} streams; ask another node",
-                kStreamCountMax);
+ServerResponse make_json_array_response(size_t count, const std::function<Json(size_t)>& describe_element,
+                                        const Json& envelope) {
+  const std::string envelope_text = format_json(envelope);
+  const size_t array_end = envelope_text.rfind("[]") + 1;
+  std::string body = envelope_text.substr(0, array_end);
+  for (size_t index = 0; index < count; ++index) {
+    if (index > 0) body += ',';
+    body += format_json(describe_element(index));
+    body.pop_back();  // the newline
   }
-  const ScopeExit release_slot([&] { stream_slots.release(); });
-  stream();
+  body.append(envelope_text, array_end);
+  return {.body = std::move(body)};
 }
 
-Json parse_json_body(const ServerRequest& request) {
-  // Copying and printing a document recurse, so its depth must be bounded.
-  return Json::parse(request.body, [](int depth, Json::parse_event_t, const Json&) {
+Json parse_json_body(const ServerRequest& request, size_t element_count_max) {
+  size_t element_count = 0;
+  return Json::parse(request.body, [&](int depth, Json::parse_event_t, const Json&) {
+    if (depth > 1 && ++element_count > element_count_max) {
+      throw ApiError(ApiErrorKind::kTooLarge, "the request body exceeds the limit of {} list elements",
+                     element_count_max);
+    }
+    // Copying and printing a document recurse, so its depth must be bounded.
     if (depth > kJsonDepthMax) {
       throw Error(ErrorCode::kInvalidInput, "the request body is nested deeper than {} levels",
                   kJsonDepthMax);

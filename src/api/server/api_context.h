@@ -1,7 +1,7 @@
 // What the route handlers of one node share.
 #pragma once
 
-#include <semaphore>
+#include <cstdint>
 
 #include "api/bulk/part_scheduler.h"
 #include "api/protocol/json.h"
@@ -23,8 +23,6 @@ struct ApiContext {
   // The coordinator needs seconds to notice a failure, so with `reachable_only` this asks the replicas
   // itself.
   ResultSnapshot get_results(const std::string& job, bool reachable_only);
-  // Runs `stream` while it holds one of the kStreamCountMax slots.
-  void run_stream(const std::function<void()>& stream);
 
   Node& node;
   ClusterClient& client;
@@ -33,7 +31,6 @@ struct ApiContext {
   ResultBlobCache blob_cache;
   LookupCache lookup_cache{kLookupCacheGenerationSize};
   Metrics metrics;
-  std::counting_semaphore<> stream_slots{kStreamCountMax};
 };
 
 struct RouteCall {
@@ -46,8 +43,14 @@ struct RouteCall {
 
 inline ServerResponse make_json_response(const Json& document) { return {.body = format_json(document)}; }
 
-// Throws kInvalidInput.
-Json parse_json_body(const ServerRequest& request);
+// Formats the array of `describe_element(0)` to `describe_element(count - 1)` one element at a time, because
+// a Json value takes about ten times the memory of its text. The last empty array of `envelope` receives
+// them.
+ServerResponse make_json_array_response(size_t count, const std::function<Json(size_t)>& describe_element,
+                                        const Json& envelope = Json::array());
+
+// Throws kInvalidInput, or `too_large` as soon as the body exceeds `element_count_max` values below its keys.
+Json parse_json_body(const ServerRequest& request, size_t element_count_max = SIZE_MAX);
 
 // Calls `query` with the job's component table, and once more with current replicas if they have moved.
 // Throws `not_finished` before the SCC phase has committed.

@@ -12,43 +12,77 @@ namespace {
 
 enum class Role : uint8_t { kAnonymous, kReader, kOperator };
 
+// Selects the queue in which a route's requests wait for their handler.
+enum class Cost : uint8_t {
+  kUnqueued,  // needs little memory, and may block for any time
+  kByRequestSize,
+  kLarge,  // grows with the jobs, the nodes or `limit`
+  kStream,
+};
+
+constexpr size_t kSmallRequestBytesMax = 1024;
+constexpr unsigned kSmallRequestSlotCount = 64;
+// A large answer takes a few MiB to build. That and the buffers come from the process overhead, which grows
+// with --node-memory.
+constexpr uint64_t kNodeBytesPerLargeRequestSlot = uint64_t{256} << 20;
+constexpr uint64_t kLargeRequestSlotCountMin = 2;
+constexpr uint64_t kBufferedBytesDivisor = 64;
+
 struct Route {
   std::string_view method;
   std::string_view path;  // a segment in braces matches any
   Role role;
+  Cost cost;
   ServerResponse (*handler)(const RouteCall&);
   std::vector<std::string_view> parameters;
 };
 
 const std::vector<Route>& get_routes() {
+  using enum Cost;
   using enum Role;
   static const std::vector<Route> table = {
-      {"GET", "/", kAnonymous, routes::get_status_page},
-      {"GET", "/health", kAnonymous, routes::get_health},
-      {"GET", "/metrics", kReader, routes::get_metrics},
-      {"GET", "/v1/cluster", kReader, routes::get_cluster},
-      {"POST", "/v1/nodes/{node}/decommission", kOperator, routes::decommission_node},
-      {"GET", "/v1/jobs", kReader, routes::list_jobs},
-      {"PUT", "/v1/jobs/{job}", kOperator, routes::submit_job},
-      {"GET", "/v1/jobs/{job}", kReader, routes::get_job, {"wait_seconds"}},
-      {"DELETE", "/v1/jobs/{job}", kOperator, routes::delete_job},
-      {"POST", "/v1/jobs/{job}/cancel", kOperator, routes::cancel_job},
-      {"POST", "/v1/jobs/{job}/resume", kOperator, routes::resume_job},
-      {"POST", "/v1/jobs/{job}/verify", kReader, routes::verify_job, {"reachable_only"}},
-      {"POST", "/v1/jobs/{job}/export", kOperator, routes::export_job},
-      {"GET", "/v1/jobs/{job}/component", kReader, routes::get_component, {"account"}},
-      {"POST", "/v1/jobs/{job}/component", kReader, routes::get_component_batch},
-      {"GET", "/v1/jobs/{job}/members", kReader, routes::list_members, {"account", "limit", "cursor"}},
-      {"GET", "/v1/jobs/{job}/largest-components", kReader, routes::list_largest_components, {"limit"}},
+      {"GET", "/", kAnonymous, kUnqueued, routes::get_status_page},
+      {"GET", "/health", kAnonymous, kUnqueued, routes::get_health},
+      {"GET", "/metrics", kReader, kLarge, routes::get_metrics},
+      {"GET", "/v1/cluster", kReader, kLarge, routes::get_cluster},
+      {"POST", "/v1/nodes/{node}/decommission", kOperator, kUnqueued, routes::decommission_node},
+      {"GET", "/v1/jobs", kReader, kLarge, routes::list_jobs},
+      {"PUT", "/v1/jobs/{job}", kOperator, kByRequestSize, routes::submit_job},
+      {"GET", "/v1/jobs/{job}", kReader, kByRequestSize, routes::get_job, {"wait_seconds"}},
+      {"DELETE", "/v1/jobs/{job}", kOperator, kUnqueued, routes::delete_job},
+      {"POST", "/v1/jobs/{job}/cancel", kOperator, kUnqueued, routes::cancel_job},
+      {"POST", "/v1/jobs/{job}/resume", kOperator, kUnqueued, routes::resume_job},
+      {"POST", "/v1/jobs/{job}/verify", kReader, kUnqueued, routes::verify_job, {"reachable_only"}},
+      {"POST", "/v1/jobs/{job}/export", kOperator, kUnqueued, routes::export_job},
+      {"GET", "/v1/jobs/{job}/component", kReader, kByRequestSize, routes::get_component, {"account"}},
+      {"POST", "/v1/jobs/{job}/component", kReader, kByRequestSize, routes::get_component_batch},
+      {"GET",
+       "/v1/jobs/{job}/members",
+       kReader,
+       kLarge,
+       routes::list_members,
+       {"account", "limit", "cursor"}},
+      {"GET",
+       "/v1/jobs/{job}/largest-components",
+       kReader,
+       kLarge,
+       routes::list_largest_components,
+       {"limit"}},
       {"GET",
        "/v1/jobs/{job}/cycles",
        kReader,
+       kStream,
        routes::stream_cycles,
-       {"format", "account", "limit", "reachable_only"}},
-      {"GET", "/v1/jobs/{job}/components", kReader, routes::stream_components},
-      {"GET", "/v1/jobs/{job}/ranks", kReader, routes::stream_ranks},
-      {"GET", "/v1/jobs/{job}/segments", kReader, routes::list_segments, {"reachable_only", "format"}},
-      {"GET", "/v1/jobs/{job}/blob", kReader, routes::read_blob, {"id", "offset", "size"}},
+       {"format", "account", "limit", "reachable_only", "end_line"}},
+      {"GET", "/v1/jobs/{job}/components", kReader, kStream, routes::stream_components, {"end_line"}},
+      {"GET", "/v1/jobs/{job}/ranks", kReader, kStream, routes::stream_ranks, {"end_line"}},
+      {"GET",
+       "/v1/jobs/{job}/segments",
+       kReader,
+       kLarge,
+       routes::list_segments,
+       {"reachable_only", "format"}},
+      {"GET", "/v1/jobs/{job}/blob", kReader, kStream, routes::read_blob, {"id", "offset", "size"}},
   };
   return table;
 }
@@ -70,16 +104,33 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::span<c
   return index == segments.size() ? std::optional(subject) : std::nullopt;
 }
 
-std::pair<const Route&, std::string_view> find_route(const ServerRequest& request) {
+std::pair<const Route&, std::string_view> find_route(std::string_view method, const RequestTarget& target) {
   bool is_known_path = false;
   for (const Route& route : get_routes()) {
-    const auto subject = match_path(route.path, request.target.path_segments);
-    if (subject && route.method == request.method) return {route, *subject};
+    const auto subject = match_path(route.path, target.path_segments);
+    if (subject && route.method == method) return {route, *subject};
     is_known_path |= subject.has_value();
   }
   throw ApiError(is_known_path ? ApiErrorKind::kMethodNotAllowed : ApiErrorKind::kNotFound,
-                 "there is no operation {} {}", request.method,
-                 format_request_target({request.target.path_segments}));
+                 "there is no operation {} {}", method, format_request_target({target.path_segments}));
+}
+
+// Each route has its own queues, so that slow requests of one kind delay no other kind.
+std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget& target, size_t request_bytes,
+                                        uint64_t node_memory_bytes) {
+  if (route.cost == Cost::kStream) {
+    return QueuePolicy{.name = "streams", .slot_count = kStreamCountMax, .timeout = kStreamQueueTimeout};
+  }
+  if (route.cost == Cost::kUnqueued || target.get_number("wait_seconds", kStatusWaitMax.count()) > 0) {
+    return std::nullopt;
+  }
+  const std::string name = fmt::format("requests for {} {}", route.method, route.path);
+  if (route.cost == Cost::kByRequestSize && request_bytes <= kSmallRequestBytesMax) {
+    return QueuePolicy{.name = "small " + name, .slot_count = kSmallRequestSlotCount};
+  }
+  const auto slot_count = static_cast<unsigned>(std::clamp<uint64_t>(
+      node_memory_bytes / kNodeBytesPerLargeRequestSlot, kLargeRequestSlotCountMin, kSmallRequestSlotCount));
+  return QueuePolicy{.name = name, .slot_count = slot_count, .has_large_response = true};
 }
 
 void authorize_request(const ServerRequest& request, Role role, const Credentials& credentials) {
@@ -120,7 +171,7 @@ ServerResponse call_handler(const Route& route, const RouteCall& call) {
 }
 
 ServerResponse handle_request(ApiContext& context, const ServerRequest& request) {
-  const auto [route, subject] = find_route(request);
+  const auto [route, subject] = find_route(request.method, request.target);
   const auto start_time = std::chrono::steady_clock::now();
   const auto record_request = [&](unsigned status) {
     context.metrics.record_request(route.method, route.path, status,
@@ -148,7 +199,12 @@ struct ApiServer::State {
 };
 
 ApiServer::ApiServer(Node& node, const Address& listen_address) : state_(std::make_unique<State>(node)) {
-  HttpServerOptions options{.listen_address = listen_address};
+  const uint64_t memory_bytes = node.get_info().memory_bytes();
+  HttpServerOptions options{.listen_address = listen_address,
+                            .buffered_bytes_max = memory_bytes / kBufferedBytesDivisor};
+  options.select_queue = [=](std::string_view method, const RequestTarget& target, size_t request_bytes) {
+    return select_queue(find_route(method, target).first, target, request_bytes, memory_bytes);
+  };
   if (!is_loopback_host(listen_address.host)) {
     options.tls_context = create_server_tls_context(node.get_credentials());
   }

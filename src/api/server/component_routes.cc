@@ -16,7 +16,8 @@ std::vector<std::optional<Component>> find_components(LookupCache& cache, const 
   return {component};
 }
 
-Json look_up_accounts(const RouteCall& call, const std::vector<std::string>& accounts) {
+std::vector<std::optional<Component>> look_up_accounts(const RouteCall& call,
+                                                       const std::vector<std::string>& accounts) {
   if (accounts.size() > kBatchAccountCountMax) {
     throw ApiError(ApiErrorKind::kTooLarge, "the batch has {} accounts; the limit is {}", accounts.size(),
                    kBatchAccountCountMax);
@@ -25,14 +26,17 @@ Json look_up_accounts(const RouteCall& call, const std::vector<std::string>& acc
   query_components(call, [&](const JobComponents& job) {
     components = find_components(call.context.lookup_cache, job, accounts);
   });
-  Json rows = Json::array();
-  for (size_t index = 0; index < accounts.size(); ++index) {
+  return components;
+}
+
+ServerResponse make_lookup_response(const std::vector<std::string>& accounts,
+                                    const std::vector<std::optional<Component>>& components) {
+  return make_json_array_response(accounts.size(), [&](size_t index) -> Json {
     const std::optional<Component>& component = components[index];
-    rows.push_back({{"account", accounts[index]},
-                    {"component", component ? Json(component->label) : Json()},
-                    {"component_size", component ? Json(component->size) : Json()}});
-  }
-  return rows;
+    return {{"account", accounts[index]},
+            {"component", component ? Json(component->label) : Json()},
+            {"component_size", component ? Json(component->size) : Json()}};
+  });
 }
 
 }  // namespace
@@ -40,15 +44,17 @@ Json look_up_accounts(const RouteCall& call, const std::vector<std::string>& acc
 ServerResponse get_component(const RouteCall& call) {
   const std::vector<std::string> accounts = call.target.list_values("account");
   if (accounts.empty()) throw Error(ErrorCode::kInvalidInput, "parameter account is required");
-  const Json rows = look_up_accounts(call, accounts);
+  const std::vector<std::optional<Component>> components = look_up_accounts(call, accounts);
   for (size_t index = 0; index < accounts.size(); ++index) {
-    if (rows[index]["component"].is_null()) throw_unknown_account(call.subject, accounts[index]);
+    if (!components[index]) throw_unknown_account(call.subject, accounts[index]);
   }
-  return make_json_response(rows);
+  return make_lookup_response(accounts, components);
 }
 
 ServerResponse get_component_batch(const RouteCall& call) {
-  return make_json_response(look_up_accounts(call, parse_json_body(call.request).at("accounts")));
+  const std::vector<std::string> accounts =
+      parse_json_body(call.request, kBatchAccountCountMax).at("accounts");
+  return make_lookup_response(accounts, look_up_accounts(call, accounts));
 }
 
 ServerResponse list_members(const RouteCall& call) {

@@ -7,11 +7,15 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <future>
+#include <map>
 #include <set>
 #include <thread>
 
 #include "api/protocol/api_error.h"
+#include "api/server/buffer_budget.h"
+#include "api/server/handler_queue.h"
 #include "base/blocking_pool.h"
+#include "base/scope_exit.h"
 
 namespace roundtrip {
 namespace {
@@ -21,11 +25,14 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::awaitable;
 using asio::ip::tcp;
+using Clock = std::chrono::steady_clock;
 using RequestParser = http::request_parser<http::string_body>;
 
 constexpr std::chrono::seconds kHandshakeTimeout{10};
 constexpr std::chrono::seconds kDrainTimeout{2};
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+// A request up to this size never waits for the budget. The connection limit bounds their sum.
+constexpr size_t kUnbudgetedRequestBytes = size_t{4} << 10;
 
 ServerResponse make_error_response(const ApiError& error) {
   ServerResponse response{.status = get_traits(error.get_kind()).http_status,
@@ -53,10 +60,12 @@ struct ServerContext {
   HttpServerOptions options;
   HttpHandler handler;
   std::optional<asio::ssl::context> tls_context;
+  BufferBudget request_budget{options.buffered_bytes_max, options.request_stall_timeout};
+  BufferBudget response_budget{options.buffered_bytes_max, options.response_stall_timeout};
+  std::map<std::string, HandlerQueue> queues;  // by QueuePolicy::name
   asio::io_context io{1};
   BlockingPool threads{options.connection_count_max};
   std::set<Connection*> connections;
-  size_t body_bytes_total = 0;
 };
 
 // Serves the requests of one socket in turn. While a handler runs, the coroutine is suspended, and the
@@ -67,10 +76,7 @@ class Connection {
     server_.connections.insert(this);
   }
   Connection(const Connection&) = delete;
-  ~Connection() {
-    reserve_body_bytes(0);
-    server_.connections.erase(this);
-  }
+  ~Connection() { server_.connections.erase(this); }
 
   void close_socket() { tcp_.close(); }
 
@@ -83,50 +89,92 @@ class Connection {
       co_await tls_->async_handshake(asio::ssl::stream_base::server);
     }
     for (keep_alive_ = true; keep_alive_;) {
-      RequestParser parser;
-      if (const std::optional<ApiError> error = co_await read_request(parser)) {
-        keep_alive_ = false;
-        const std::string text = format_response(make_error_response(*error));
-        co_await write_bytes(text);
-        co_await drain_socket();
-        co_return;
-      }
-      keep_alive_ = parser.keep_alive();
-      const std::string unsent = co_await run_handler(parser.get());
-      reserve_body_bytes(0);
-      co_await write_bytes(unsent);
+      BufferBudget::Lease response_lease(server_.response_budget, [this] { close_socket(); });
+      const std::string unsent = co_await serve_request(response_lease);
+      response_lease.set_size(unsent.size());
+      co_await write_bytes(unsent, {}, &response_lease);
+      if (has_sent_header_) set_reset_on_close(false);
     }
+    if (has_unread_input_) co_await drain_socket();
   }
 
  private:
-  // Returns the error to answer with, or throws if the connection is unusable.
-  awaitable<std::optional<ApiError>> read_request(RequestParser& parser) {
+  // Returns the bytes that remain to be sent.
+  awaitable<std::string> serve_request(BufferBudget::Lease& response_lease) {
+    BufferBudget::Lease request_lease(server_.request_budget, [this] { close_socket(); });
+    RequestParser parser;
+    const std::optional<ApiError> error = co_await read_request(parser, request_lease);
+    request_lease.suspend_transfer();
+    if (error) buffer_.clear();
+    if (buffer_.capacity() > kUnbudgetedRequestBytes) buffer_.shrink_to_fit();
+    RequestParser::value_type& message = parser.get();
+    is_head_request_ = message.method() == http::verb::head;
+    if (is_head_request_) message.method(http::verb::get);
+    has_sent_header_ = false;
+    has_unread_input_ = error.has_value();
+    keep_alive_ = !error && parser.keep_alive();
+    if (error) co_return format_response(make_error_response(*error));
+
+    const std::optional<QueuePolicy> policy = select_queue(message);
+    if (!policy) co_return co_await run_handler(message);
+    HandlerQueue& queue = server_.queues.try_emplace(policy->name, policy->slot_count).first->second;
+    const Clock::time_point deadline = Clock::now() + policy->timeout;
+    if (co_await queue.acquire_slot(deadline)) {
+      const ScopeExit release_slot([&queue] { queue.release_slot(); });
+      bool has_capacity = true;
+      if (policy->has_large_response) has_capacity = co_await response_lease.wait_for_capacity(deadline);
+      // The server closes the sockets when it stops.
+      if (has_capacity && tcp_.socket().is_open()) co_return co_await run_handler(message);
+    }
+    co_return format_response(make_error_response(
+        ApiError(ApiErrorKind::kUnavailable,
+                 "this node has too many concurrent {}; retry, or ask another node", policy->name)));
+  }
+
+  std::optional<QueuePolicy> select_queue(const RequestParser::value_type& message) const {
+    if (!server_.options.select_queue) return std::nullopt;
+    try {
+      return server_.options.select_queue(message.method_string(), parse_request_target(message.target()),
+                                          message.target().size() + message.body().size());
+    } catch (const Error&) {
+      return std::nullopt;  // answer_request reports the error
+    }
+  }
+
+  // Returns the error to answer with, or throws if the connection is unusable. `lease` counts the bytes as
+  // they arrive, so a declared length reserves nothing.
+  awaitable<std::optional<ApiError>> read_request(RequestParser& parser, BufferBudget::Lease& lease) {
     parser.header_limit(kRequestHeaderBytesMax);
     parser.body_limit(kRequestBodyBytesMax);
+    buffer_.max_size(std::max(kUnbudgetedRequestBytes, buffer_.capacity()));
     beast::error_code error;
     const auto token = asio::redirect_error(asio::deferred, error);
-    tcp_.expires_after(server_.options.read_timeout);
-    if (tls_) {
-      co_await http::async_read_header(*tls_, buffer_, parser, token);
-    } else {
-      co_await http::async_read_header(tcp_, buffer_, parser, token);
-    }
-    if (!error && !parser.is_done()) {
-      if (!reserve_body_bytes(parser.content_length().value_or(kRequestBodyBytesMax))) {
-        co_return ApiError(ApiErrorKind::kUnavailable, "this node is receiving too many large requests");
+    const Clock::time_point deadline = Clock::now() + server_.options.read_timeout;
+    for (size_t parsed_bytes = 0; !parser.is_done() && !error;) {
+      if (const size_t size = parsed_bytes + buffer_.size(); size >= kUnbudgetedRequestBytes) {
+        if (!co_await lease.wait_for_capacity(Clock::now() + kQueueTimeout)) {
+          co_return ApiError(ApiErrorKind::kUnavailable, "this node is receiving too many large requests");
+        }
+        buffer_.reserve(kRequestHeaderBytesMax);  // raises max_size too
+        lease.set_size(parsed_bytes + buffer_.capacity());
+        lease.record_transfer(size);
       }
-      if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
-        co_await write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
-        tcp_.expires_after(server_.options.read_timeout);
-      }
+      const bool had_header = parser.is_header_done();
+      tcp_.expires_at(deadline);
       if (tls_) {
-        co_await http::async_read(*tls_, buffer_, parser, token);
+        parsed_bytes += co_await http::async_read_some(*tls_, buffer_, parser, token);
       } else {
-        co_await http::async_read(tcp_, buffer_, parser, token);
+        parsed_bytes += co_await http::async_read_some(tcp_, buffer_, parser, token);
+      }
+      if (error == http::error::buffer_overflow && buffer_.max_size() < kRequestHeaderBytesMax) error = {};
+      if (!error && !had_header && parser.is_header_done() && !parser.is_done() &&
+          beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+        co_await write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
       }
     }
     if (!error) co_return std::nullopt;
-    if (error == http::error::body_limit || error == http::error::header_limit) {
+    if (error == http::error::body_limit || error == http::error::header_limit ||
+        error == http::error::buffer_overflow) {
       co_return ApiError(ApiErrorKind::kTooLarge, "a request is limited to {} bytes of header and {} of body",
                          kRequestHeaderBytesMax, kRequestBodyBytesMax);
     }
@@ -135,30 +183,30 @@ class Connection {
     co_return ApiError(ApiErrorKind::kInvalidInput, "malformed HTTP request: {}", error.message());
   }
 
-  // Replaces this connection's reservation.
-  bool reserve_body_bytes(size_t size) {
-    const size_t total = server_.body_bytes_total - body_bytes_ + size;
-    if (total > server_.options.body_bytes_total_max) return false;
-    server_.body_bytes_total = total;
-    body_bytes_ = size;
-    return true;
-  }
-
   awaitable<void> write_bytes(std::string_view first, std::string_view second = {},
-                              std::string_view third = {}) {
-    const std::array buffers = {asio::buffer(first), asio::buffer(second), asio::buffer(third)};
+                              BufferBudget::Lease* lease = nullptr) {
+    const std::array buffers = {asio::buffer(first), asio::buffer(second)};
+    const auto record_transfer = [lease](const beast::error_code& error, size_t transferred_bytes) {
+      if (lease != nullptr) lease->record_transfer(transferred_bytes);
+      return asio::transfer_all()(error, transferred_bytes);
+    };
     tcp_.expires_after(server_.options.write_timeout);
     if (tls_) {
-      co_await asio::async_write(*tls_, buffers);
+      co_await asio::async_write(*tls_, buffers, record_transfer, asio::deferred);
     } else {
-      co_await asio::async_write(tcp_, buffers);
+      co_await asio::async_write(tcp_, buffers, record_transfer, asio::deferred);
     }
   }
 
+  // If this process dies during a stream, the client gets a connection reset instead of an end of file.
+  void set_reset_on_close(bool is_enabled) { tcp_.socket().set_option(tcp::socket::linger(is_enabled, 0)); }
+
   // Returns the error, because ThreadSanitizer reports a race for an exception that two threads share.
-  awaitable<beast::error_code> try_write_chunk(std::string_view prefix, std::string_view bytes) {
+  awaitable<beast::error_code> try_write_chunk(std::string_view prefix, std::string_view bytes,
+                                               bool is_first) {
     try {
-      co_await write_bytes(prefix, bytes, bytes.empty() ? "" : "\r\n");
+      if (is_first) set_reset_on_close(true);
+      co_await write_bytes(prefix, bytes);
       co_return beast::error_code();
     } catch (const beast::system_error& error) {
       co_return error.code();
@@ -170,8 +218,7 @@ class Connection {
   awaitable<void> drain_socket() {
     tcp_.socket().shutdown(tcp::socket::shutdown_send);
     tcp_.expires_after(kDrainTimeout);
-    buffer_.clear();
-    while (true) co_await tcp_.async_read_some(buffer_.prepare(kRequestHeaderBytesMax));
+    while (true) co_await tcp_.async_read_some(buffer_.prepare(kUnbudgetedRequestBytes));
   }
 
   // Returns the bytes that remain to be sent.
@@ -188,7 +235,6 @@ class Connection {
 
   // The methods below run on the handler's thread.
   std::string answer_request(RequestParser::value_type& message) {
-    has_sent_header_ = false;
     try {
       const ServerResponse response = server_.handler({
           .method = message.method_string(),
@@ -200,9 +246,9 @@ class Connection {
       if (!response.stream_body) return format_response(response);
       if (message.version() < 11)
         throw Error(ErrorCode::kInvalidInput, "a streamed result requires HTTP/1.1");
+      if (is_head_request_) return format_response_header(response, keep_alive_, true);
       response.stream_body([&](std::string_view bytes) { send_chunk(response, bytes); });
-      send_chunk(response, {});
-      return "0\r\n\r\n";
+      return format_chunk_prefix(response, 0) + "\r\n";
     } catch (const std::exception& exception) {
       const ApiError error = to_api_error(exception);
       if (has_sent_header_ || error.get_kind() == ApiErrorKind::kInternal) {
@@ -211,26 +257,33 @@ class Connection {
       }
       if (!has_sent_header_) return format_response(make_error_response(error));
       keep_alive_ = false;
-      return format_chunk(format_error_json(error));
+      const std::string line = format_error_json(error);
+      return format_chunk_prefix({}, line.size()) + line;
     }
-  }
-
-  static std::string format_chunk(std::string_view bytes) {
-    return bytes.empty() ? "" : fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes);
   }
 
   std::string format_response(const ServerResponse& response) const {
-    return format_response_header(response, keep_alive_, false) + response.body;
+    std::string text = format_response_header(response, keep_alive_, false);
+    if (!is_head_request_) text += response.body;
+    return text;
+  }
+
+  // What precedes the data of a chunk of `size` bytes. That includes the CRLF that ends the previous chunk,
+  // so that no write ends between two chunks, where Python's readline takes an end of file for the body's
+  // end.
+  std::string format_chunk_prefix(const ServerResponse& response, size_t size) {
+    if (std::exchange(has_sent_header_, true)) return fmt::format("\r\n{:x}\r\n", size);
+    std::string prefix = format_response_header(response, keep_alive_, true);
+    if (!response.body.empty()) prefix += fmt::format("{:x}\r\n{}\r\n", response.body.size(), response.body);
+    return prefix + fmt::format("{:x}\r\n", size);
   }
 
   void send_chunk(const ServerResponse& response, std::string_view bytes) {
-    std::string prefix;
-    if (!std::exchange(has_sent_header_, true)) {
-      prefix = format_response_header(response, keep_alive_, true) + format_chunk(response.body);
-    }
-    if (!bytes.empty()) prefix += fmt::format("{:x}\r\n", bytes.size());
+    if (bytes.empty()) return;
+    const bool is_first = !has_sent_header_;
+    const std::string prefix = format_chunk_prefix(response, bytes.size());
     const beast::error_code error =
-        asio::co_spawn(server_.io, try_write_chunk(prefix, bytes), asio::use_future).get();
+        asio::co_spawn(server_.io, try_write_chunk(prefix, bytes, is_first), asio::use_future).get();
     if (error) throw Error(ErrorCode::kAborted, "the client stopped reading: {}", error.message());
   }
 
@@ -239,7 +292,8 @@ class Connection {
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   std::string client_address_;
-  size_t body_bytes_ = 0;
+  bool is_head_request_ = false;
+  bool has_unread_input_ = false;
   bool keep_alive_ = true;
   bool has_sent_header_ = false;
 };

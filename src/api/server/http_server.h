@@ -3,11 +3,15 @@
 // One thread does all socket I/O, so an idle connection costs no thread. Each request in progress has a
 // thread of its own, started on demand, so a handler may block and a client may read a stream slowly without
 // delaying other requests. The connection limit therefore bounds the threads too.
+//
+// Memory does not grow with the number of clients: a HandlerQueue limits the handlers that build a response
+// at one time, and a BufferBudget for each direction limits the bytes that are in transit.
 #pragma once
 
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,20 +40,38 @@ struct ServerResponse {
   std::string body;
   std::vector<std::pair<std::string, std::string>> headers;
   // If set, produces the rest of the body, in chunks. An exception before its first write becomes an ordinary
-  // error response. After that, the error is sent as a last line and the final chunk is omitted, so that no
-  // client takes the body for complete.
+  // error response. After that, the error is sent as a last line and the connection closes inside that
+  // chunk, so that no client takes the body for complete.
   std::function<void(const BodySink& sink)> stream_body;
 };
 
-// An exception becomes an error response; see api/protocol/api_error.h.
+// An exception becomes an error response; see api/protocol/api_error.h. A HEAD request arrives as GET.
 using HttpHandler = std::function<ServerResponse(const ServerRequest& request)>;
+
+// Of the requests with the same `name`, at most `slot_count` are in their handler or `stream_body`. The
+// others wait, and are answered with `unavailable` after `timeout`.
+struct QueuePolicy {
+  std::string name;
+  unsigned slot_count = 1;
+  bool has_large_response = false;  // if so, the handler starts only below `buffered_bytes_max`
+  std::chrono::milliseconds timeout = kQueueTimeout;
+};
+
+// Runs on the I/O thread. `request_bytes` is the size of the target and the body. If it returns nothing or
+// throws an Error, the handler starts at once.
+using QueueSelector = std::function<std::optional<QueuePolicy>(
+    std::string_view method, const RequestTarget& target, size_t request_bytes)>;
 
 struct HttpServerOptions {
   Address listen_address = {"127.0.0.1", 0};  // port 0 selects a free port
   TlsContext tls_context;                     // null for plain HTTP
   unsigned connection_count_max = kConnectionCountMax;
-  // For all request bodies in memory. A request beyond it is answered with `unavailable`.
-  size_t body_bytes_total_max = size_t{16} << 20;
+  QueueSelector select_queue;
+  // For all requests in memory, and again for all responses; see BufferBudget.
+  size_t buffered_bytes_max = size_t{4} << 20;
+  std::chrono::milliseconds request_stall_timeout{2000};
+  // Longer, because the kernel reports progress only after a third of its send buffer has drained.
+  std::chrono::milliseconds response_stall_timeout{5000};
   std::chrono::seconds read_timeout{120};
   // Long, because a consumer such as a database loader may stop reading a stream for a while.
   std::chrono::seconds write_timeout{600};

@@ -47,12 +47,12 @@ std::string describe_differences(JobSpec spec, const JobSpec& existing) {
 
 ServerResponse list_jobs(const RouteCall& call) {
   const JobList list = call.context.client.list_jobs();
-  Json jobs = Json::array();
-  for (const JobStatus& status : list.jobs()) {
-    jobs.push_back(describe_job(status));
-    for (const char* key : {"finished_ranges", "partitions", "node_usage"}) jobs.back().erase(key);
-  }
-  return make_json_response({{"jobs", std::move(jobs)}});
+  const auto describe_element = [&](size_t index) {
+    Json job = describe_job(list.jobs(static_cast<int>(index)));
+    for (const char* key : {"finished_ranges", "partitions", "node_usage"}) job.erase(key);
+    return job;
+  };
+  return make_json_array_response(list.jobs().size(), describe_element, {{"jobs", Json::array()}});
 }
 
 ServerResponse submit_job(const RouteCall& call) {

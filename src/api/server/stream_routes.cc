@@ -28,12 +28,17 @@ void write_account_blocks(ApiContext& context, std::span<const RangeSegment> seg
             });
 }
 
-void write_cycles(ApiContext& context, const ResultSelection& selection, const CycleTextOptions& options,
-                  PreemptibleWriter& writer) {
+// Returns the number of cycles.
+uint64_t write_cycles(ApiContext& context, const ResultSelection& selection, const CycleTextOptions& options,
+                      PreemptibleWriter& writer) {
   CycleStream stream(context.node.get_blobs(), options, writer);
-  if (options.account) return write_account_blocks(context, selection.segments, *options.account, stream);
-  stream.write_segments(selection.segments);
-  check_cycle_count(selection, options.cycle_count_max, stream.get_cycle_count());
+  if (options.account) {
+    write_account_blocks(context, selection.segments, *options.account, stream);
+  } else {
+    stream.write_segments(selection.segments);
+    check_cycle_count(selection, options.cycle_count_max, stream.get_cycle_count());
+  }
+  return stream.get_cycle_count();
 }
 
 CycleTextOptions parse_cycle_options(const RequestTarget& target) {
@@ -46,25 +51,53 @@ CycleTextOptions parse_cycle_options(const RequestTarget& target) {
           .cycle_count_max = target.get_integer("limit", UINT64_MAX)};
 }
 
-ServerResponse make_stream_response(ApiContext& context, std::string content_type,
-                                    std::string_view header_line,
-                                    std::function<void(const BodySink&)> write_body) {
-  return {.content_type = std::move(content_type),
-          .body = std::string(header_line),
-          .stream_body = [&context, write_body = std::move(write_body)](const BodySink& sink) {
-            context.run_stream([&] { write_body(sink); });
-          }};
+struct TextStream {
+  std::string job_id;
+  std::string content_type = kCsvType;
+  std::string header_line;
+  std::optional<uint64_t> row_count;  // if it is known in advance
+  // Decodes stored results under a share of the reader memory. Returns the number of rows.
+  std::function<uint64_t(PreemptibleWriter&)> write_rows;
+};
+
+// The row count, in a header or in the last line, lets a client check the body without relying on HTTP
+// framing.
+ServerResponse make_text_response(const RouteCall& call, TextStream stream) {
+  ServerResponse response{.content_type = std::move(stream.content_type),
+                          .body = std::move(stream.header_line),
+                          .headers = {{"Roundtrip-Job-Id", stream.job_id}}};
+  if (stream.row_count)
+    response.headers.emplace_back("Roundtrip-Row-Count", std::to_string(*stream.row_count));
+  response.stream_body = [&context = call.context, write_rows = std::move(stream.write_rows),
+                          has_end_line = call.target.get_flag("end_line")](const BodySink& sink) {
+    PreemptibleWriter writer(context.reader_memory, sink);
+    const uint64_t row_count = write_rows(writer);
+    writer.finish();
+    if (has_end_line) sink(format_json({{"end", {{"row_count", row_count}}}}));
+  };
+  return response;
 }
 
-// For the streams that decode stored results, and so need a share of the reader memory.
-ServerResponse make_text_response(ApiContext& context, std::string content_type, std::string_view header_line,
-                                  std::function<void(PreemptibleWriter&)> write_lines) {
-  return make_stream_response(context, std::move(content_type), header_line,
-                              [&context, write_lines = std::move(write_lines)](const BodySink& sink) {
-                                PreemptibleWriter writer(context.reader_memory, sink);
-                                write_lines(writer);
-                                writer.finish();
-                              });
+// `write_blob` writes the rows of one of `blob_count` blobs, and returns their number.
+ServerResponse make_table_response(const RouteCall& call, const JobStatus& status,
+                                   std::string_view header_line, uint64_t expected_row_count, int blob_count,
+                                   std::function<uint64_t(int index, const TextSink& sink)> write_blob) {
+  auto write_rows = [=, write_blob = std::move(write_blob)](PreemptibleWriter& writer) {
+    uint64_t row_count = 0;
+    writer.write_units(blob_count, [&](int index, const TextSink& sink) {
+      row_count += write_blob(index, sink);
+      return true;
+    });
+    if (row_count != expected_row_count) {
+      throw Error(ErrorCode::kCorrupt, "the table decoded to {} rows; {} were expected", row_count,
+                  expected_row_count);
+    }
+    return row_count;
+  };
+  return make_text_response(call, {.job_id = status.job_id(),
+                                   .header_line = std::string(header_line),
+                                   .row_count = expected_row_count,
+                                   .write_rows = std::move(write_rows)});
 }
 
 // Returns the snapshot once the job has passed `phase`.
@@ -93,38 +126,35 @@ ServerResponse stream_cycles(const RouteCall& call) {
     });
   }
   ResultSelection selection = select_results(snapshot, reachable_only);
-  HttpHeaders headers = format_coverage_headers(selection);
-  ServerResponse response = make_text_response(
-      call.context, options.format == CycleTextFormat::kCsv ? kCsvType : "application/x-ndjson",
-      format_cycle_header(options),
-      [&context = call.context, selection = std::move(selection), options](PreemptibleWriter& writer) {
-        write_cycles(context, selection, options, writer);
-      });
-  response.headers = std::move(headers);
+  const HttpHeaders coverage_headers = format_coverage_headers(selection);
+  TextStream stream{.job_id = snapshot.status().job_id(), .header_line = format_cycle_header(options)};
+  if (options.format == CycleTextFormat::kJsonl) stream.content_type = "application/x-ndjson";
+  if (!options.account) stream.row_count = std::min(count_cycles(selection.totals), options.cycle_count_max);
+  stream.write_rows = [&context = call.context, selection = std::move(selection),
+                       options](PreemptibleWriter& writer) {
+    return write_cycles(context, selection, options, writer);
+  };
+  ServerResponse response = make_text_response(call, std::move(stream));
+  response.headers.insert(response.headers.end(), coverage_headers.begin(), coverage_headers.end());
   return response;
 }
 
 ServerResponse stream_components(const RouteCall& call) {
   const ResultSnapshot snapshot = get_results_after(call, PHASE_SCC, "SCC");
-  return make_text_response(call.context, kCsvType, kComponentCsvHeader,
-                            [&blobs = call.context.node.get_blobs(),
-                             shards = snapshot.component_table()](PreemptibleWriter& writer) {
-                              writer.write_units(shards.size(), [&](int index, const TextSink& sink) {
-                                format_component_csv(blobs, shards[index], sink);
-                                return true;
-                              });
-                            });
+  return make_table_response(
+      call, snapshot.status(), kComponentCsvHeader, snapshot.status().account_count(),
+      snapshot.component_table_size(),
+      [&blobs = call.context.node.get_blobs(), shards = snapshot.component_table()](
+          int index, const TextSink& sink) { return format_component_csv(blobs, shards[index], sink); });
 }
 
 ServerResponse stream_ranks(const RouteCall& call) {
   const ResultSnapshot snapshot = get_results_after(call, PHASE_PARTITION, "partition");
-  return make_text_response(
-      call.context, kCsvType, kRankCsvHeader,
-      [&blobs = call.context.node.get_blobs(), pieces = snapshot.pieces()](PreemptibleWriter& writer) {
-        writer.write_units(pieces.size(), [&](int index, const TextSink& sink) {
-          format_rank_csv(blobs, pieces[index], index, pieces.size(), sink);
-          return true;
-        });
+  return make_table_response(
+      call, snapshot.status(), kRankCsvHeader, snapshot.status().layout().vertex_count(),
+      snapshot.pieces_size(),
+      [&blobs = call.context.node.get_blobs(), pieces = snapshot.pieces()](int index, const TextSink& sink) {
+        return format_rank_csv(blobs, pieces[index], index, pieces.size(), sink);
       });
 }
 
@@ -139,37 +169,40 @@ ServerResponse list_segments(const RouteCall& call) {
     return {.content_type = "application/x-protobuf", .body = snapshot.SerializeAsString()};
 
   const ResultSelection selection = select_results(snapshot, reachable_only);
-  Json document = describe_coverage(selection);
-  Json& segments = document["segments"] = Json::array();
-  for (const RangeSegment& segment : selection.segments) {
-    segments.push_back({{"id", segment.blob().id()},
-                        {"size", segment.blob().size()},
-                        {"checksum", format_digest(segment.blob().checksum())},
-                        {"replicas", segment.blob().replicas()},
-                        {"cycle_count", count_cycles(segment.totals())}});
-  }
-  return make_json_response(document);
+  Json envelope = describe_coverage(selection);
+  envelope["segments"] = Json::array();
+  const auto describe_segment = [&](size_t index) -> Json {
+    const RangeSegment& segment = selection.segments[index];
+    return {{"id", segment.blob().id()},
+            {"size", segment.blob().size()},
+            {"checksum", format_digest(segment.blob().checksum())},
+            {"replicas", segment.blob().replicas()},
+            {"cycle_count", count_cycles(segment.totals())}};
+  };
+  return make_json_array_response(selection.segments.size(), describe_segment, envelope);
 }
 
 ServerResponse read_blob(const RouteCall& call) {
   BlobRef blob = call.context.blob_cache.find_blob(call.subject, call.target.require_text("id"), false);
   const uint64_t begin = call.target.get_integer("offset", 0, 0, blob.size());
   const uint64_t end = begin + call.target.get_integer("size", blob.size() - begin, 0, blob.size() - begin);
-  return make_stream_response(
-      call.context, "application/octet-stream", {},
-      [&context = call.context, job = call.subject, blob, begin, end](const BodySink& sink) mutable {
-        Buffer chunk;
-        for (uint64_t offset = begin; offset < end; offset += chunk.size()) {
-          chunk.resize(std::min(kBlobChunkBytes, end - offset));
-          try {
-            context.node.get_blobs().read_range(blob, offset, chunk);
-          } catch (const Error&) {
-            blob = context.blob_cache.find_blob(job, blob.id(), true);
-            context.node.get_blobs().read_range(blob, offset, chunk);
-          }
-          sink(as_text(chunk));
-        }
-      });
+  auto write_range = [&context = call.context, job = call.subject, blob, begin,
+                      end](const BodySink& sink) mutable {
+    Buffer chunk;
+    for (uint64_t offset = begin; offset < end; offset += chunk.size()) {
+      chunk.resize(std::min(kBlobChunkBytes, end - offset));
+      try {
+        context.node.get_blobs().read_range(blob, offset, chunk);
+      } catch (const Error&) {
+        blob = context.blob_cache.find_blob(job, blob.id(), true);
+        context.node.get_blobs().read_range(blob, offset, chunk);
+      }
+      sink(as_text(chunk));
+    }
+  };
+  return {.content_type = "application/octet-stream",
+          .headers = {{"Roundtrip-Byte-Count", std::to_string(end - begin)}},
+          .stream_body = std::move(write_range)};
 }
 
 }  // namespace roundtrip::routes

@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <boost/asio.hpp>
 #include <deque>
+#include <future>
+#include <thread>
 
 #include "api/protocol/api_error.h"
 #include "net/http_client.h"
@@ -10,11 +14,44 @@
 namespace roundtrip {
 namespace {
 
+namespace asio = boost::asio;
+using testing::EndsWith;
 using testing::HasSubstr;
 
 constexpr size_t kBodyBytesMax = size_t{8} << 20;
 
 HttpClient connect_to(const HttpServer& server) { return HttpClient({{"127.0.0.1", server.get_port()}}); }
+
+// Sends `request` as it is, and reads only on demand.
+class RawClient {
+ public:
+  RawClient(const HttpServer& server, std::string_view request) {
+    socket_.connect({asio::ip::address_v4::loopback(), server.get_port()});
+    asio::write(socket_, asio::buffer(request));
+  }
+
+  // Both return everything that has arrived so far.
+  const std::string& read_until(std::string_view delimiter) {
+    asio::read_until(socket_, asio::dynamic_buffer(received_), std::string(delimiter));
+    return received_;
+  }
+  const std::string& read_until_closed() {
+    boost::system::error_code error;
+    asio::read(socket_, asio::dynamic_buffer(received_), error);
+    return received_;
+  }
+
+ private:
+  asio::io_context io_;
+  asio::ip::tcp::socket socket_{io_};
+  std::string received_;
+};
+
+QueueSelector make_selector(const QueuePolicy& policy) {
+  return [=](std::string_view, const RequestTarget& target, size_t) {
+    return target.path_segments.empty() ? std::nullopt : std::optional(policy);
+  };
+}
 
 ServerResponse echo_body(const ServerRequest& request) { return {.body = request.body}; }
 
@@ -37,7 +74,7 @@ TEST(HttpServerTest, ServesSeveralRequestsOnOneConnection) {
 }
 
 TEST(HttpServerTest, RefusesRequestsBeyondItsLimits) {
-  const HttpServer server({.body_bytes_total_max = 100}, echo_body);
+  const HttpServer server({}, echo_body);
   const auto get_status = [&](const HttpClientRequest& request) {
     return connect_to(server).send_request(request).status;
   };
@@ -45,10 +82,103 @@ TEST(HttpServerTest, RefusesRequestsBeyondItsLimits) {
             413);
   EXPECT_EQ(get_status({.target = "/" + std::string(kRequestHeaderBytesMax - 10, 'a')}), 413);
   EXPECT_EQ(get_status({.target = "/%zz"}), 400);
-  EXPECT_EQ(get_status({.method = "POST", .target = "/", .body = std::string(101, 'a')}), 503);
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_EQ(get_status({.method = "POST", .target = "/", .body = std::string(100, 'a')}), 200);
+  for (const size_t size : {4000, 4090, 4096, 4100, 60'000}) {
+    EXPECT_EQ(get_status({.target = "/" + std::string(size, 'a')}), 200) << size;
+    EXPECT_EQ(get_status({.target = "/", .headers = {{"Cookie", std::string(size, 'a')}}}), 200) << size;
   }
+}
+
+TEST(HttpServerTest, StalledUploadsBlockNoOtherUpload) {
+  const HttpServer server(
+      {.buffered_bytes_max = 1 << 20, .request_stall_timeout = std::chrono::milliseconds(500)}, echo_body);
+  std::deque<RawClient> stalled_clients;
+  for (const size_t sent_bytes : {1, 1, 1, 1, 1, 100'000, 3'000'000}) {
+    for (const char* framing :
+         {"Transfer-Encoding: chunked\r\n\r\n3fffff\r\n", "Content-Length: 4000000\r\n\r\n"}) {
+      stalled_clients.emplace_back(
+          server, fmt::format("POST / HTTP/1.1\r\n{}{}", framing, std::string(sent_bytes, 'a')));
+    }
+  }
+  for (const size_t size : {size_t{1}, kRequestBodyBytesMax}) {
+    EXPECT_EQ(connect_to(server)
+                  .send_request({.method = "POST", .target = "/", .body = std::string(size, 'b')})
+                  .status,
+              200);
+  }
+  EXPECT_EQ(stalled_clients.back().read_until_closed(), "");
+}
+
+TEST(HttpServerTest, ConcurrentUploadsBeyondTheBudgetAreServedOneAtATime) {
+  std::atomic<int> handler_count = 0;
+  const HttpServer server({.buffered_bytes_max = 100'000, .request_stall_timeout = std::chrono::minutes(1)},
+                          [&](const ServerRequest&) {
+                            EXPECT_EQ(++handler_count, 1);
+                            std::this_thread::sleep_for(std::chrono::milliseconds(20));
+                            --handler_count;
+                            return ServerResponse();
+                          });
+  std::array<std::jthread, 8> clients;
+  for (std::jthread& client : clients) {
+    client = std::jthread([&] {
+      const std::string body(1'000'000, 'a');
+      EXPECT_EQ(connect_to(server).send_request({.method = "POST", .target = "/", .body = body}).status, 200);
+    });
+  }
+}
+
+TEST(HttpServerTest, FullQueueTimesOutItsRequestsAndDelaysNoOthers) {
+  std::promise<void> started;
+  std::promise<void> released;
+  const HttpServer server(
+      {.select_queue = make_selector({.name = "pages", .timeout = std::chrono::milliseconds(50)})},
+      [&](const ServerRequest& request) {
+        if (request.method == "POST") {
+          started.set_value();
+          released.get_future().wait();
+        }
+        return ServerResponse();
+      });
+  RawClient holder(server, "POST /queued HTTP/1.1\r\n\r\n");
+  started.get_future().wait();
+  EXPECT_EQ(connect_to(server).send_request({.target = "/queued"}).status, 503);
+  EXPECT_EQ(connect_to(server).send_request({.target = "/"}).status, 200);
+  released.set_value();
+  holder.read_until("200 OK");
+  EXPECT_EQ(connect_to(server).send_request({.target = "/queued"}).status, 200);
+}
+
+TEST(HttpServerTest, UnreadResponseIsDiscardedBeforeTheNextLargeOneIsBuilt) {
+  constexpr size_t kResponseBytes = size_t{32} << 20;  // more than the socket buffers hold
+  const HttpServer server(
+      {.select_queue = make_selector({.name = "pages", .has_large_response = true}),
+       .response_stall_timeout = std::chrono::milliseconds(100)},
+      [](const ServerRequest&) { return ServerResponse{.body = std::string(kResponseBytes, 'a')}; });
+  RawClient stalled_client(server, "GET /queued HTTP/1.1\r\nConnection: close\r\n\r\n");
+  stalled_client.read_until("200 OK");
+  HttpClient client = connect_to(server);
+  client.send_request({.target = "/queued"});
+  EXPECT_EQ(client.read_body(kResponseBytes).size(), kResponseBytes);
+  EXPECT_LT(stalled_client.read_until_closed().size(), kResponseBytes);
+}
+
+TEST(HttpServerTest, HeadResponseHasNoBody) {
+  const HttpServer server({}, make_streaming_handler([](const BodySink&) { ADD_FAILURE(); }));
+  RawClient client(server, "HEAD / HTTP/1.1\r\n\r\nHEAD /stream HTTP/1.1\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(client.read_until_closed(), testing::AllOf(HasSubstr("Content-Length: 5\r\n\r\nHTTP/1.1 200"),
+                                                         EndsWith("chunked\r\n\r\n")));
+}
+
+TEST(HttpServerTest, UnfinishedStreamNeverEndsBetweenTwoChunks) {
+  std::promise<void> received;
+  const HttpServer server({}, make_streaming_handler([&](const BodySink& sink) {
+                            sink("row\n");
+                            received.get_future().wait();
+                            throw Error(ErrorCode::kUnavailable, "segment 7");
+                          }));
+  RawClient client(server, "GET /stream HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(client.read_until("row\n"), EndsWith("row\n"));
+  received.set_value();
+  EXPECT_THAT(client.read_until_closed(), EndsWith("segment 7\"}}\n"));
 }
 
 TEST(HttpServerTest, StreamErrorBeforeTheFirstWriteIsAnErrorResponse) {
