@@ -134,6 +134,7 @@ Json describe_job(const JobStatus& status) {
               {"input_file_count", status.input_file_count()},
               {"input_bytes", status.input_bytes()},
               {"rows", describe_rows(status.rows())},
+              {"excluded_account_count", status.excluded_account_count()},
               {"rejected_examples", status.rejected_examples()},
               {"warnings", status.warnings()},
               {"specification", describe_job_spec(status.spec())}});

@@ -108,6 +108,7 @@ JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
   JobStatus status;
   InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
   input.clear_manifest();
+  status.set_excluded_account_count(input.excluded_accounts_size());
   input.clear_excluded_accounts();
   status.set_job_id(job.get_id());
   status.set_coordinator(context.term.node());
