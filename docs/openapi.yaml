@@ -10,11 +10,15 @@ info:
     A rank interval `[first, end]` includes `first` and excludes `end`.
 
     A streamed result comes from one snapshot, which the response headers describe. If a stream fails
-    after it has begun, its last line is an `Error` object, and the connection closes without the final
-    HTTP chunk, so that every HTTP client reports an incomplete body.
+    after it has begun, its last line is an `Error` object, and the connection closes inside an HTTP chunk.
+    If the node dies, the connection is reset. To check a body without relying on the HTTP client or on
+    proxies, compare it with `Roundtrip-Row-Count` or `Roundtrip-Byte-Count`, or pass `end_line=true`.
+
+    Every GET operation also answers HEAD, with the same headers and no body.
 
     Limits: 4 MiB per request body, 64 KiB per request header, 10,000 accounts per batch or page,
-    1,024 bytes per account ID, 1,024 connections and 8 concurrent streams per node. An unknown query
+    1,024 bytes per account ID, 1,024 connections and 8 concurrent streams per node. A request that has
+    waited 30 s for memory, or a stream 10 s for a slot, is an `unavailable` error. An unknown query
     parameter, or an unknown key in a job specification, is an `invalid_input` error.
 security:
   - bearer: []
@@ -145,16 +149,21 @@ paths:
       parameters:
         - {name: format, in: query, schema: {type: string, enum: [csv, jsonl], default: csv}}
         - {name: account, in: query, schema: {type: string}, description: Only cycles through this account.}
-        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
         - $ref: "#/components/parameters/ReachableOnly"
+        - $ref: "#/components/parameters/EndLine"
       responses:
         "200":
           description: "CSV `length,account_1,...,account_K` with a header row, or one JSON object per line."
           headers:
+            Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+            Roundtrip-Row-Count: {$ref: "#/components/headers/RowCount"}
             Roundtrip-Partial:
+              required: true
               description: False only if the job is complete and no range is left out.
               schema: {type: boolean}
             Roundtrip-Finished-Ranges:
+              required: true
               description: "Rank intervals such as `0-10,25-40`. A long list continues in further fields of this name."
               schema: {type: string}
           content:
@@ -167,8 +176,10 @@ paths:
     get:
       operationId: streamComponents
       summary: Streams CSV `account,component,component_size`. Available after the SCC phase.
+      parameters:
+        - $ref: "#/components/parameters/EndLine"
       responses:
-        "200": {description: CSV with a header row., content: {text/csv: {schema: {type: string}}}}
+        "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/ranks:
     parameters:
@@ -176,8 +187,10 @@ paths:
     get:
       operationId: streamRanks
       summary: Streams CSV `account,rank`. A cycle belongs to the range that holds its lowest rank.
+      parameters:
+        - $ref: "#/components/parameters/EndLine"
       responses:
-        "200": {description: CSV with a header row., content: {text/csv: {schema: {type: string}}}}
+        "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/component:
     parameters:
@@ -213,7 +226,7 @@ paths:
       summary: One page of the members of an account's component.
       parameters:
         - {name: account, in: query, required: true, schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000}}
         - {name: cursor, in: query, schema: {type: string}, description: "`next_cursor` of the previous page."}
       responses:
         "200":
@@ -225,7 +238,7 @@ paths:
                 required: [component, component_size, members, next_cursor]
                 properties:
                   component: {type: string}
-                  component_size: {type: integer}
+                  component_size: {type: integer, format: int64}
                   members: {type: array, items: {type: string}}
                   next_cursor: {type: string, nullable: true, description: Null on the last page.}
         default: {$ref: "#/components/responses/Error"}
@@ -236,7 +249,7 @@ paths:
       operationId: listLargestComponents
       summary: The largest components, by descending size.
       parameters:
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 10}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 1000, default: 10}}
       responses:
         "200":
           description: The components.
@@ -247,7 +260,7 @@ paths:
                 items:
                   type: object
                   required: [component, component_size]
-                  properties: {component: {type: string}, component_size: {type: integer}}
+                  properties: {component: {type: string}, component_size: {type: integer, format: int64}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/segments:
     parameters:
@@ -280,10 +293,10 @@ paths:
                       required: [id, size, checksum, replicas]
                       properties:
                         id: {type: string}
-                        size: {type: integer}
+                        size: {type: integer, format: int64}
                         checksum: {$ref: "#/components/schemas/Digest"}
                         replicas: {type: array, items: {type: string}}
-                        cycle_count: {type: integer}
+                        cycle_count: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/blob:
     parameters:
@@ -293,11 +306,13 @@ paths:
       summary: Streams the raw bytes of a segment or of a part of the component table.
       parameters:
         - {name: id, in: query, required: true, schema: {type: string}}
-        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: size, in: query, schema: {type: integer, minimum: 0}, description: The rest by default.}
+        - {name: offset, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: size, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The rest by default.}
       responses:
         "200":
           description: The bytes.
+          headers:
+            Roundtrip-Byte-Count: {required: true, description: The size of the whole body., schema: {type: integer, format: int64}}
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/verify:
@@ -322,9 +337,9 @@ paths:
                   components_verified: {type: boolean}
                   partial: {type: boolean}
                   finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
-                  segment_count: {type: integer}
-                  cycle_count: {type: integer}
-                  cycle_count_by_length: {type: array, items: {type: integer}}
+                  segment_count: {type: integer, format: int64}
+                  cycle_count: {type: integer, format: int64}
+                  cycle_count_by_length: {type: array, items: {type: integer, format: int64}}
                   cycle_digest: {$ref: "#/components/schemas/Digest"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/export:
@@ -368,7 +383,23 @@ components:
       in: query
       description: Leaves out the finished ranges that have an unreachable segment, instead of failing.
       schema: {type: boolean, default: false}
+    EndLine:
+      name: end_line
+      in: query
+      description: 'Appends the line `{"end":{"row_count":N}}` to a whole body, in every format.'
+      schema: {type: boolean, default: false}
+  headers:
+    JobId: {required: true, description: "The `job_id` of the job that is read.", schema: {type: string}}
+    RowCount:
+      description: The rows of the whole body, without the header row and the end line. Absent with `account`.
+      schema: {type: integer, format: int64}
   responses:
+    Table:
+      description: CSV with a header row.
+      headers:
+        Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+        Roundtrip-Row-Count: {$ref: "#/components/headers/RowCount"}
+      content: {text/csv: {schema: {type: string}}}
     Error:
       description: An error.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -387,7 +418,7 @@ components:
               properties:
                 account: {type: string}
                 component: {type: string, nullable: true}
-                component_size: {type: integer, nullable: true}
+                component_size: {type: integer, format: int64, nullable: true}
   schemas:
     Error:
       type: object
@@ -412,7 +443,7 @@ components:
     RankIntervals:
       type: array
       description: Ascending and disjoint; adjacent ranges are merged.
-      items: {type: array, minItems: 2, maxItems: 2, items: {type: integer}}
+      items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, format: int64}}
     Health:
       type: object
       required: [ready, id]
@@ -424,9 +455,9 @@ components:
       required: [coordinator, nodes]
       properties:
         coordinator: {type: string}
-        epoch: {type: integer, description: Rises with each election.}
-        under_replicated_blob_count: {type: integer}
-        unreachable_blob_count: {type: integer}
+        epoch: {type: integer, format: int64, description: Rises with each election.}
+        under_replicated_blob_count: {type: integer, format: int64}
+        unreachable_blob_count: {type: integer, format: int64}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       type: object
@@ -436,41 +467,41 @@ components:
         state: {type: string, enum: [up, down, decommissioning, decommissioned]}
         disk_fault: {type: string, nullable: true, description: "Why the node is down, if its data disk has failed or hangs."}
         endpoint: {type: string, description: The URL of the node's API.}
-        pid: {type: integer, nullable: true}
+        pid: {type: integer, format: int64, nullable: true}
         data_dir: {type: string}
         metadata_member: {type: boolean}
         coordinator: {type: boolean}
         machine: {type: string, description: The failure domain.}
-        threads: {type: integer}
-        memory_bytes: {type: integer}
+        threads: {type: integer, format: int64}
+        memory_bytes: {type: integer, format: int64}
         load:
           type: object
           description: From the node's last heartbeat. Totals cover the life of its process.
           properties:
             busy_cores: {type: number}
             cpu_seconds: {type: number}
-            worker_count: {type: integer}
-            resident_bytes: {type: integer}
-            peak_resident_bytes: {type: integer}
-            sent_bytes: {type: integer}
-            spilled_bytes: {type: integer}
-            blob_count: {type: integer}
-            stored_bytes: {type: integer}
-            available_disk_bytes: {type: integer}
-            dropped_copy_count: {type: integer, description: Corrupt copies that were found.}
+            worker_count: {type: integer, format: int64}
+            resident_bytes: {type: integer, format: int64}
+            peak_resident_bytes: {type: integer, format: int64}
+            sent_bytes: {type: integer, format: int64}
+            spilled_bytes: {type: integer, format: int64}
+            blob_count: {type: integer, format: int64}
+            stored_bytes: {type: integer, format: int64}
+            available_disk_bytes: {type: integer, format: int64}
+            dropped_copy_count: {type: integer, format: int64, description: Corrupt copies that were found.}
     JobSpecification:
       type: object
       description: The options of `roundtrip submit`, which docs/cli.md and docs/input.md describe.
       required: [inputs]
       properties:
         inputs: {type: array, items: {type: string}, description: "Absolute paths, globs or `s3://` URIs."}
-        min_length: {type: integer, default: 1}
-        max_length: {type: integer, default: 6}
-        partitions: {type: integer, description: Chosen by the planner if absent.}
+        min_length: {type: integer, format: int64, default: 1}
+        max_length: {type: integer, format: int64, default: 6}
+        partitions: {type: integer, format: int64, description: Chosen by the planner if absent.}
         strategy: {type: string, enum: [dfs, join], default: join}
         count_only: {type: boolean}
-        ranges: {type: integer, description: For tests. Chosen by the planner if absent.}
-        scc_gather_limit: {type: integer, description: For tests.}
+        ranges: {type: integer, format: int64, description: For tests. Chosen by the planner if absent.}
+        scc_gather_limit: {type: integer, format: int64, description: For tests.}
         source_column: {$ref: "#/components/schemas/EndpointColumns"}
         target_column: {$ref: "#/components/schemas/EndpointColumns"}
         ids: {type: string, enum: [exact, normalized], description: "If absent, two spellings of one ID fail the job."}
@@ -480,14 +511,14 @@ components:
         escape: {type: string}
         decimal_separator: {type: string, enum: [".", ","]}
         header: {type: boolean}
-        skip_lines: {type: integer}
-        max_rejected_rows: {type: integer}
+        skip_lines: {type: integer, format: int64}
+        max_rejected_rows: {type: integer, format: int64}
         node_local: {type: boolean}
-        expect_files: {type: integer}
+        expect_files: {type: integer, format: int64}
         manifest:
           type: array
           description: A job's status omits it.
-          items: {type: object, required: [name], properties: {name: {type: string}, size: {type: integer}}}
+          items: {type: object, required: [name], properties: {name: {type: string}, size: {type: integer, format: int64}}}
         min_amount: {type: string}
         since: {type: string}
         until: {type: string}
@@ -498,7 +529,11 @@ components:
     Rows:
       type: object
       description: read = kept + filtered + rejected.
-      properties: {read: {type: integer}, kept: {type: integer}, filtered: {type: integer}, rejected: {type: integer}}
+      properties:
+        read: {type: integer, format: int64}
+        kept: {type: integer, format: int64}
+        filtered: {type: integer, format: int64}
+        rejected: {type: integer, format: int64}
     Answer:
       type: object
       description: A figure is 0 until its phase has committed. Cycle figures cover the finished ranges only.
@@ -512,15 +547,15 @@ components:
         specification: {$ref: "#/components/schemas/JobSpecification"}
         rows: {$ref: "#/components/schemas/Rows"}
         warnings: {type: array, items: {type: string}, description: About input that is valid but probably unintended.}
-        min_length: {type: integer}
-        max_length: {type: integer}
-        account_count: {type: integer}
-        edge_count: {type: integer}
-        cycle_count: {type: integer}
-        cycle_count_by_length: {type: array, items: {type: integer}, description: "`max_length` elements, from length 1."}
+        min_length: {type: integer, format: int64}
+        max_length: {type: integer, format: int64}
+        account_count: {type: integer, format: int64}
+        edge_count: {type: integer, format: int64}
+        cycle_count: {type: integer, format: int64}
+        cycle_count_by_length: {type: array, items: {type: integer, format: int64}, description: "`max_length` elements, from length 1."}
         cycle_digest: {$ref: "#/components/schemas/Digest"}
-        component_count: {type: integer}
-        largest_component_size: {type: integer}
+        component_count: {type: integer, format: int64}
+        largest_component_size: {type: integer, format: int64}
         component_digest: {$ref: "#/components/schemas/Digest"}
     JobSummary:
       allOf:
@@ -531,13 +566,13 @@ components:
           properties:
             reason: {type: string, description: "Explains `stalled` and `failed`; otherwise empty."}
             error_code: {type: string, nullable: true, description: "The kind of `reason`, as in `Error`."}
-            missing_partitions: {type: array, items: {type: integer}}
+            missing_partitions: {type: array, items: {type: integer, format: int64}}
             missing_nodes: {type: array, items: {type: string}}
             phase: {type: string, enum: [ingest, scc, partition, search, done]}
             phase_progress: {type: number, description: From 0 to 1. A hint that a retry resets.}
-            range_count: {type: integer}
-            finished_range_count: {type: integer}
-            committed_cycle_count: {type: integer, description: Includes the committed parts of unfinished ranges.}
+            range_count: {type: integer, format: int64}
+            finished_range_count: {type: integer, format: int64}
+            committed_cycle_count: {type: integer, format: int64, description: Includes the committed parts of unfinished ranges.}
             submitted_at: {type: string, format: date-time}
             finished_at: {type: string, format: date-time, nullable: true}
             estimate:
@@ -545,8 +580,8 @@ components:
               nullable: true
               description: Null until the search is planned.
               properties:
-                cycle_count: {type: integer}
-                segment_bytes: {type: integer}
+                cycle_count: {type: integer, format: int64}
+                segment_bytes: {type: integer, format: int64}
                 remaining_seconds: {type: number}
                 measured:
                   type: boolean
@@ -560,34 +595,36 @@ components:
                     type: object
                     properties:
                       account: {type: string}
-                      in_degree: {type: integer}
-                      out_degree: {type: integer}
+                      in_degree: {type: integer, format: int64}
+                      out_degree: {type: integer, format: int64}
                       committed_cycle_count:
                         type: integer
+                        format: int64
                         nullable: true
                         description: Of the cycles on which it has the lowest rank; null if it is not among the largest.
-            input_file_count: {type: integer}
-            input_bytes: {type: integer}
+            input_file_count: {type: integer, format: int64}
+            input_bytes: {type: integer, format: int64}
+            excluded_account_count: {type: integer, format: int64, description: "The length of the specification's `excluded_accounts`."}
             rejected_examples: {type: array, items: {type: string}}
-            partition_count: {type: integer}
+            partition_count: {type: integer, format: int64}
             phase_seconds:
               type: object
               description: Includes stalls and outages. The interval of a coordinator failover is measured by the two machines' wall clocks.
               additionalProperties: {type: number}
-            network_bytes: {type: integer}
-            spilled_bytes: {type: integer}
-            segment_bytes: {type: integer, description: Of one copy.}
+            network_bytes: {type: integer, format: int64}
+            spilled_bytes: {type: integer, format: int64}
+            segment_bytes: {type: integer, format: int64, description: Of one copy.}
             phase_costs:
               type: object
               additionalProperties:
                 type: object
                 properties:
-                  network_bytes: {type: integer}
-                  spilled_bytes: {type: integer}
-                  attempt_count: {type: integer}
-                  worker_count: {type: integer}
+                  network_bytes: {type: integer, format: int64}
+                  spilled_bytes: {type: integer, format: int64}
+                  attempt_count: {type: integer, format: int64}
+                  worker_count: {type: integer, format: int64}
             coordinator: {type: string}
-            epoch: {type: integer}
+            epoch: {type: integer, format: int64}
     JobStatus:
       allOf:
         - $ref: "#/components/schemas/JobSummary"
@@ -609,14 +646,14 @@ components:
                 properties:
                   node: {type: string}
                   search_cpu_seconds: {type: number}
-                  peak_resident_bytes: {type: integer}
+                  peak_resident_bytes: {type: integer, format: int64}
     Manifest:
       allOf:
         - $ref: "#/components/schemas/Answer"
         - type: object
           required: [manifest_version, format, finished_ranges, input_files, has_components, files]
           properties:
-            manifest_version: {type: integer}
+            manifest_version: {type: integer, format: int64}
             format: {type: string, enum: [parquet, csv]}
             finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
             has_components: {type: boolean}
@@ -626,11 +663,11 @@ components:
                 type: object
                 properties:
                   path: {type: string}
-                  size: {type: integer}
-                  modified_ns: {type: integer}
+                  size: {type: integer, format: int64}
+                  modified_ns: {type: integer, format: int64}
                   node: {type: string, description: A node that holds a node-local file.}
             files:
               type: array
               items:
                 type: object
-                properties: {path: {type: string}, row_count: {type: integer}, size: {type: integer}}
+                properties: {path: {type: string}, row_count: {type: integer, format: int64}, size: {type: integer, format: int64}}

@@ -65,7 +65,13 @@ def call_operation(api, operation_id, subject, body=None, **query):
     schema = build_closed_schema(description["content"][media_type]["schema"])
     if media_type == "application/json":
         jsonschema.validate(response.parse_json(), schema)
-    assert all(name in response.headers for name in description.get("headers", ()))
+    headers = description.get("headers", {})
+    required_headers = {name for name, header in headers.items() if resolve_reference(header).get("required")}
+    assert (
+        required_headers
+        <= {name for name in response.headers if name.startswith("Roundtrip-")}
+        <= set(headers)
+    )
     return response
 
 
@@ -137,6 +143,26 @@ def test_operation_needs_its_token(cluster, operation_id):
     assert (get_status_code(cluster.read_token("read-only")) == 403) == operation.get(
         "x-operator-only", False
     )
+
+
+def list_integer_schemas(node):
+    if isinstance(node, dict) and node.get("type") == "integer":
+        yield node
+    elif isinstance(node, dict | list):
+        for child in node.values() if isinstance(node, dict) else node:
+            yield from list_integer_schemas(child)
+
+
+def test_every_integer_has_64_bits():
+    """Generated clients use 32 bits for an integer without a format."""
+    assert {schema.get("format") for schema in list_integer_schemas(DOCUMENT)} == {"int64"}
+
+
+def test_head_is_get_without_the_body(cluster):
+    with ApiClient(cluster.list_nodes()[0].endpoint, None) as api:
+        for path, status_code in [("/health", 200), ("/", 200), ("/v1/jobs", 401)]:
+            head, get = api.send_request("HEAD", path), api.send_request("GET", path)
+            assert (head.status, int(head.headers["Content-Length"])) == (status_code, len(get.body))
 
 
 def test_error_codes(jobs, cluster):
