@@ -16,7 +16,7 @@ pytestmark = pytest.mark.skipif(
 
 MARKUP_ACCOUNT = '<img src=x onerror="document.title=1">'
 RING = [MARKUP_ACCOUNT, "007", "DE89370400440532013000", "=1+1", "a,b", "&amp;"]
-# Makes the page see states that a real job passes too quickly: `statusOverrides` replaces fields of every job.
+# Injects states that a real job leaves too quickly: `statusOverrides` replaces fields of every job.
 STATUS_OVERRIDE_SCRIPT = """void (window.fetch = ((fetch) => async (path, options) => {
   const response = await fetch(path, options);
   const headers = new Headers(response.headers);
