@@ -1,7 +1,7 @@
 #include "ingest/column_names.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <cctype>
 #include <vector>
 
 #include "ingest/field_text.h"
@@ -38,6 +38,9 @@ constexpr std::string_view kAccountWords[] = {"account", "acct", "iban", "wallet
 // Too short to search for inside a name.
 constexpr std::string_view kAccountSuffixes[] = {"acc", "card"};
 constexpr std::string_view kIdSuffixes[] = {"uuid", "id", "no", "nr", "num", "number", "key", "ref", "code"};
+constexpr std::string_view kAccountStems[] = {"debit", "credit", "dr", "cr", "drac", "crac", "remitter"};
+// Usual affixes of a column that may describe the holder of an account.
+constexpr std::string_view kHolderSuffixes[] = {"name", "address"};
 // Of a column that describes an account and does not identify it.
 constexpr std::string_view kAttributeWords[] = {"type",     "name",    "holder",     "owner",
                                                 "currency", "balance", "country",    "status",
@@ -56,12 +59,22 @@ bool contains_word(std::string_view text, std::span<const std::string_view> word
       words, [&](std::string_view word) { return text.find(word) != std::string_view::npos; });
 }
 
+bool starts_with_word(std::string_view name, std::string_view word) {
+  if (name.size() <= word.size() || !is_equal_ignoring_case(name.substr(0, word.size()), word)) return false;
+  const unsigned char last = name[word.size() - 1];
+  const unsigned char next = name[word.size()];
+  return !std::isalpha(next) || (std::islower(last) && std::isupper(next));
+}
+
 }  // namespace
 
 std::string normalize_column_name(std::string_view name) {
+  // The functions of <cctype> are too slow to call for every row.
   std::string word;
-  for (const unsigned char character : name) {
-    if (std::isalnum(character) || character >= 0x80) word += static_cast<char>(std::tolower(character));
+  for (const char character : name) {
+    const auto lower_case = static_cast<char>(character | 0x20);
+    if (lower_case >= 'a' && lower_case <= 'z') word += lower_case;
+    if (is_digit(character) || static_cast<unsigned char>(character) >= 0x80) word += character;
   }
   return word;
 }
@@ -71,7 +84,7 @@ bool contains_name(std::span<const std::string> names, std::string_view name) {
       names, [&](std::string_view entry) { return is_equal_ignoring_case(trim_spaces(entry), name); });
 }
 
-std::optional<ColumnRole> find_usual_role(std::string_view name) {
+const boost::unordered_flat_map<std::string, ColumnRole>& get_roles_by_usual_name() {
   static const auto roles_by_name = [] {
     boost::unordered_flat_map<std::string, ColumnRole> roles;
     for (const ColumnRole role : kColumnRoles) {
@@ -85,6 +98,11 @@ std::optional<ColumnRole> find_usual_role(std::string_view name) {
     }
     return roles;
   }();
+  return roles_by_name;
+}
+
+std::optional<ColumnRole> find_usual_role(std::string_view name) {
+  const auto& roles_by_name = get_roles_by_usual_name();
   const auto entry = roles_by_name.find(normalize_column_name(name));
   return entry == roles_by_name.end() ? std::nullopt : std::optional(entry->second);
 }
@@ -97,11 +115,13 @@ bool is_competing_account_name(std::string_view usual_name, std::string_view oth
   const bool is_id = try_remove_suffix(other_stem, kIdSuffixes);
   if (contains_word(other_word, kAccountWords) || try_remove_suffix(other_stem, kAccountSuffixes))
     return true;
-  if (!is_id) return false;
-  // "sender_no" competes with any name of the source, and "sender_customer_id" with "sender_name".
+  if (std::ranges::count(kAccountStems, other_stem) > 0) return true;
+  if (is_id && find_usual_role(other_stem) == find_usual_role(usual_name)) return true;
+  // "sender_phone" competes with "sender_name"; "token_address" and "to_address_label" do not with
+  // "to_address".
   std::string_view usual_stem = usual_word;
-  return find_usual_role(other_stem) == find_usual_role(usual_name) ||
-         (try_remove_suffix(usual_stem, kAttributeWords) && other_stem.starts_with(usual_stem));
+  return try_remove_suffix(usual_stem, kHolderSuffixes) && !other_word.starts_with(usual_word) &&
+         starts_with_word(trim_spaces(other_name), usual_stem);
 }
 
 }  // namespace roundtrip

@@ -1,6 +1,7 @@
 // What the name of a column says about its content. Pure.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +17,8 @@ std::string normalize_column_name(std::string_view name);
 // Whether one of `names` is `name`, apart from letter case and the spaces around it.
 bool contains_name(std::span<const std::string> names, std::string_view name);
 
+// The keys are normalized.
+const boost::unordered_flat_map<std::string, ColumnRole>& get_roles_by_usual_name();
 // The role for which `name` is a usual name.
 std::optional<ColumnRole> find_usual_role(std::string_view name);
 

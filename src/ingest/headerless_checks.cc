@@ -12,11 +12,16 @@ namespace {
 
 constexpr size_t kComparedColumnCountMax = 16;
 
-// The ASCII punctuation and control characters of `value`: "--" for a date, "." for 5.25, nothing for 5.0.
+// The punctuation and control characters of `value`: "--" for a date, "." for 5.25, nothing for 5.0.
 std::string get_punctuation(std::string_view value) {
   if (value.ends_with(".0")) value.remove_suffix(2);
-  std::string punctuation(value);
-  std::erase_if(punctuation, [](unsigned char byte) { return !std::ispunct(byte) && !std::iscntrl(byte); });
+  std::string punctuation;
+  for (size_t index = 0; index < value.size(); ++index) {
+    const unsigned char byte = value[index];
+    // After a digit, a character outside ASCII is more likely a delimiter than a letter.
+    if (std::ispunct(byte) || std::iscntrl(byte) || (byte >= 0x80 && index > 0 && is_digit(value[index - 1])))
+      punctuation += value[index];
+  }
   return punctuation;
 }
 

@@ -31,20 +31,27 @@ std::string get_digit_pattern(std::string_view text) {
   return shape;
 }
 
-std::vector<TextFields> select_sample_rows(std::string_view sample, const TextLayout& layout) {
-  std::vector<TextFields> rows = parse_first_rows(sample.substr(layout.data_offset), layout.dialect,
-                                                  layout.column_count, kExaminedLineCountMax);
-  const auto is_header = [&](const TextFields& row) {
-    return has_endpoint_names(InputSpec(), row) ||
-           std::ranges::all_of(get_endpoints(row, layout),
-                               [&](std::string_view field) { return contains_name(layout.header, field); });
-  };
-  std::vector<TextFields> sample_rows;
-  for (size_t index = 1; index + 1 < rows.size(); ++index) {
-    if (std::ranges::none_of(std::span(rows).subspan(index - 1, 3), is_header))
-      sample_rows.push_back(rows[index]);
+// In "(1, 2)" or "1,2;" the punctuation would be part of one endpoint only, so no target would equal a
+// source.
+void check_no_row_punctuation(const TextLayout& layout) {
+  for (const char mark : std::string_view("()[]{}\",;|\t")) {
+    std::array<size_t, 2> counts{};
+    for (const TextFields& row : layout.sample_rows) {
+      const auto endpoints = get_endpoints(row, layout);
+      for (size_t index = 0; index < counts.size(); ++index)
+        counts[index] += endpoints[index].starts_with(mark) || endpoints[index].ends_with(mark);
+    }
+    const auto [count_min, count_max] = std::ranges::minmax(counts);
+    if (count_min > 0 || count_max < std::max<size_t>(layout.sample_rows.size(), 2)) continue;
+    const size_t role = counts[kSourceColumn] > 0 ? kSourceColumn : kTargetColumn;
+    const std::string_view id = get_endpoints(layout.sample_rows[0], layout)[role];
+    if (id == get_endpoints(layout.sample_rows.back(), layout)[role]) continue;  // possibly a single account
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "every {} ID, such as {}, starts or ends with {:?}, unlike the other IDs; remove that character from "
+        "the rows, or pass --ids exact if it is part of the IDs",
+        kColumnRoleNames[role], quote_excerpt(id), mark);
   }
-  return sample_rows;
 }
 
 class LayoutSelector {
@@ -279,6 +286,16 @@ class LayoutSelector {
   }
 
   void check_headerless_layout(const TextLayout& layout) const {
+    const auto get_field_count = [&](size_t offset) {
+      return parse_row(offset, layout.dialect.delimiter).fields.size();
+    };
+    if (lines_.size() > 2 && std::ranges::count(lines_, layout.column_count, get_field_count) == 1) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "the first row has {} fields, unlike the next ones; pass --skip-lines {} if it is a title, or a "
+          "size line as in Matrix Market",
+          layout.column_count, get_line_number());
+    }
     if (spec_.has_header() && has_endpoint_options(spec_)) return;
     const std::string_view text = sample_.substr(layout.data_offset);
     const auto rows =
@@ -394,7 +411,10 @@ std::optional<TextLayout> select_text_layout(const InputSpec& spec, std::string_
   try {
     entry_spec = make_matrix_market_spec(spec, sample);
     auto layout = selector.emplace(entry_spec ? *entry_spec : spec, sample, is_whole_file).select_layout();
-    if (layout) layout->sample_rows = select_sample_rows(sample, *layout);
+    if (!layout) return std::nullopt;
+    layout->sample_rows = parse_first_rows(sample.substr(layout->data_offset), layout->dialect,
+                                           layout->column_count, kExaminedLineCountMax);
+    if (spec.ids() != "exact") check_no_row_punctuation(*layout);
     return layout;
   } catch (const Error& error) {
     throw Error(error.get_code(), "{}: line {}: {}", path, selector ? selector->get_line_number() : 1,

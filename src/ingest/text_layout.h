@@ -19,11 +19,14 @@ struct TextLayout {
   TextDialect dialect;
   size_t column_count;
   ColumnIndices columns;
-  TextFields header;   // empty if the file has none
-  size_t data_offset;  // of the line after the header, or of the first row
-  // Some of the first rows, without those that could be a header, a row of units or a trailer.
-  std::vector<TextFields> sample_rows;
+  TextFields header;                    // empty if the file has none
+  size_t data_offset;                   // of the line after the header, or of the first row
+  std::vector<TextFields> sample_rows;  // the first few with `column_count` fields
 };
+
+inline bool is_endpoint_column(size_t column, const TextLayout& layout) {
+  return column == layout.columns[kSourceColumn] || column == layout.columns[kTargetColumn];
+}
 
 // The source and the target field, without surrounding spaces.
 std::array<std::string_view, 2> get_endpoints(const TextFields& row, const TextLayout& layout);

@@ -33,22 +33,27 @@ QuotedField scan_quoted_field(std::string_view block, size_t open_offset) {
   return field;
 }
 
-// Whether, with quotes as ordinary characters, each of `lines` is a row with IDs like those of the first.
-bool is_each_line_a_row(std::string_view lines, const TextLayout& layout) {
+// Whether, with quotes as ordinary characters, the first, the last and most of `lines` are rows with similar
+// IDs.
+bool are_lines_rows(std::string_view lines, const TextLayout& layout) {
   const TextDialect unquoted{.delimiter = layout.dialect.delimiter, .has_quoting = false};
-  std::optional<bool> first_has_digits;
+  const auto is_row = [&](std::string_view line) {
+    return std::cmp_equal(std::ranges::count(line, unquoted.delimiter) + 1, layout.column_count);
+  };
+  const auto has_digits_in_ids = [&](std::string_view line) {
+    const TextFields fields = split_fields(line, unquoted);
+    return fields.size() == layout.column_count &&
+           std::ranges::all_of(get_endpoints(fields, layout), has_digit);
+  };
+  const std::string_view first_line = get_first_line(lines);
+  const std::string_view last_line = lines.substr(lines.find_last_of("\r\n") + 1);
+  if (!is_row(last_line) || !is_row(first_line)) return false;
+  ptrdiff_t row_surplus = 0;
   for (; !lines.empty(); lines.remove_prefix(find_next_line(lines))) {
-    if (get_first_line(lines).empty()) continue;
-    if (std::cmp_not_equal(std::ranges::count(get_first_line(lines), unquoted.delimiter) + 1,
-                           layout.column_count))
-      return false;
-    const TextFields fields = split_fields(get_first_line(lines), unquoted);
-    if (fields.size() != layout.column_count) return false;
-    const bool has_digits = std::ranges::all_of(get_endpoints(fields, layout), has_digit);
-    if (has_digits != first_has_digits.value_or(has_digits)) return false;
-    first_has_digits = has_digits;
+    if (const std::string_view line = get_first_line(lines); !line.empty())
+      row_surplus += is_row(line) ? 1 : -1;
   }
-  return true;
+  return row_surplus > 0 && has_digits_in_ids(first_line) == has_digits_in_ids(last_line);
 }
 
 std::optional<std::string> check_quoted_field(std::string_view block, const QuotedField& field,
@@ -63,13 +68,12 @@ std::optional<std::string> check_quoted_field(std::string_view block, const Quot
   const std::string_view lines =
       block.substr(line_offset, end - line_offset + get_first_line(block.substr(end)).size());
   if (is_comment_line(get_first_line(lines), {&delimiter, 1})) return std::nullopt;
-  if (!has_suffix && !is_each_line_a_row(lines, layout)) return std::nullopt;
+  if (!has_suffix && !are_lines_rows(lines, layout)) return std::nullopt;
   if (!field.has_line_end) {
     // In another column, a field such as `"Spring" order` changes nothing that the job reads.
     const size_t column =
         split_fields(block.substr(line_offset, end - line_offset), layout.dialect).size() - 1;
-    if (column != layout.columns[kSourceColumn] && column != layout.columns[kTargetColumn])
-      return std::nullopt;
+    if (!is_endpoint_column(column, layout)) return std::nullopt;
   }
   if (lines.find("\\\"") != std::string_view::npos) return std::string(kBackslashCause);
   return fmt::format(

@@ -21,13 +21,13 @@ namespace {
 // A block, its parsed copy and the batch stay in the second-level cache.
 constexpr size_t kBlockBytes = 64 << 10;
 
+constexpr const char* kDifferentHeaderCause =
+    "the row is a header that differs from the columns above it; split the file before this line";
+
 class TextReader : public RowReader {
  public:
   TextReader(InputFileSystem& file_system, const InputSpec& spec, const InputSplit& split)
-      : spec_(spec),
-        window_(file_system, split.file()),
-        is_first_split_(split.begin() == 0),
-        is_below_header_(is_first_split_) {
+      : spec_(spec), window_(file_system, split.file()) {
     const uint64_t file_size = split.file().size();
     const bool is_whole_file = split.begin() == 0 && split.end() == file_size;
     window_.open_range(0, is_whole_file ? file_size : std::min<uint64_t>(file_size, kRowBytesMax + 1));
@@ -38,7 +38,8 @@ class TextReader : public RowReader {
     window_.skip_text(layout_->data_offset);
     if (!is_whole_file) open_split(split);
 
-    classifier_.emplace(spec, *layout_);
+    classifier_.emplace(spec, *layout_, split.begin() == 0,
+                        [this](uint32_t index, uint32_t column) { return get_field(index, column); });
     if (const auto column = layout_->columns[kAmountColumn]) {
       batch_.is_decimal_point_certain = std::ranges::any_of(layout_->sample_rows, [&](const TextFields& row) {
         return has_certain_decimal_point(row[*column]);
@@ -68,6 +69,7 @@ class TextReader : public RowReader {
       if (auto problem = find_quote_problem(block_, *layout_))
         fail_at_offset(problem->offset, std::move(problem->cause));
     }
+    if (!is_block_plain_) check_comments();
     all_columns_.clear();
     batch_.size = is_block_plain_ ? plain_rows_.get_row_count() : parser_->num_rows();
     batch_.ignored_rows.clear();
@@ -78,7 +80,7 @@ class TextReader : public RowReader {
     }
     // A plain row with integer accounts is not blank, a comment or a header.
     if (!has_integer_accounts) find_ignored_rows();
-    classify_rows(has_integer_accounts);
+    classify_rows();
     return failure_ ? nullptr : &batch_;
   }
 
@@ -232,80 +234,55 @@ class TextReader : public RowReader {
     return content.value_or(text);
   }
 
-  TextFields get_row_fields(uint32_t index) {
-    TextFields fields;
-    for (uint32_t column = 0; column < layout_->column_count; ++column) {
-      if (!is_block_plain_ && column == all_columns_.size()) get_column(column, all_columns_.emplace_back());
-      fields.emplace_back(is_block_plain_ ? plain_rows_.get_field(index, column)
-                                          : all_columns_[column][index]);
+  std::string_view get_field(uint32_t index, uint32_t column) {
+    if (is_block_plain_) return plain_rows_.get_field(index, column);
+    for (size_t next = all_columns_.size(); next <= column; ++next)
+      get_column(next, all_columns_.emplace_back());
+    return all_columns_[column][index];
+  }
+
+  void classify_rows() {
+    const bool is_end_of_file =
+        window_.is_last_range() && window_.is_range_buffered() &&
+        window_.peek_text(2 * kRowBytesMax).find_first_not_of(" \r\n", block_.size()) ==
+            std::string_view::npos;
+    std::vector<RowFinding> findings = classifier_->classify_batch(batch_, is_end_of_file);
+    std::ranges::sort(findings, {}, &RowFinding::index);
+    for (const auto [index, kind] : findings) {
+      batch_.ignored_rows.push_back(index);
+      if (kind == RowKind::kRule) reject_row(index, "a horizontal rule");
+      if (kind == RowKind::kSubheader) reject_row(index, "a row of units or a second line of the header");
+      if (kind == RowKind::kTrailer) reject_row(index, "a trailer, a control record or a row of totals");
+      if (kind == RowKind::kDifferentHeader && !failure_)
+        fail_at_line(find_line_index(index), kDifferentHeaderCause);
     }
-    return fields;
+    std::ranges::sort(batch_.ignored_rows);
   }
 
-  bool is_ignored(uint32_t index) const { return std::ranges::binary_search(batch_.ignored_rows, index); }
-
-  void ignore_row(uint32_t index) {
-    batch_.ignored_rows.insert(std::ranges::lower_bound(batch_.ignored_rows, index), index);
-  }
-
-  void reject_row(uint32_t index, std::string_view kind) {
-    ignore_row(index);
+  void reject_row(uint32_t index, std::string_view description) {
+    std::string row(get_field(index, 0));
+    for (uint32_t column = 1; column < layout_->column_count; ++column)
+      (row += layout_->dialect.delimiter) += get_field(index, column);
     // The line index is slow to find, and only that of the first few rows is shown.
     const uint64_t line_index =
         rejected_count_++ < kBadRowExampleCountMax ? find_line_index(index) : UINT64_MAX;
     batch_.malformed_rows.push_back(
-        {line_index, fmt::format("the row {} resembles {}; skip it with --max-rejected-rows, or pass --ids "
-                                 "exact if it is a transfer",
-                                 quote_excerpt(fmt::to_string(
-                                     fmt::join(get_row_fields(index), {&layout_->dialect.delimiter, 1}))),
-                                 kind)});
+        {line_index, fmt::format("the row {} resembles {}; skip it with --max-rejected-rows, or pass "
+                                 "--ids exact if it is a transfer",
+                                 quote_excerpt(row), description)});
   }
 
-  void classify_rows(bool has_integer_accounts) {
-    const auto& sources = batch_.columns[kSourceColumn].texts;
-    const auto& targets = batch_.columns[kTargetColumn].texts;
-    is_below_header_ &= !has_integer_accounts;
-    for (uint32_t index = 0; !has_integer_accounts && index < batch_.size && !failure_; ++index) {
-      if ((is_below_header_ || classifier_->needs_classification(sources[index], targets[index])) &&
-          !is_ignored(index))
-        classify_row(index);
+  // Concatenated edge lists may each have their header in a comment.
+  void check_comments() {
+    if (layout_->header.empty()) return;
+    for (size_t offset = block_.find("# "); offset != std::string_view::npos;
+         offset = block_.find("# ", offset + 1)) {
+      if (offset > 0 && block_[offset - 1] != '\n') continue;
+      const TextFields fields = split_fields(get_first_line(block_.substr(offset + 2)), layout_->dialect);
+      if (fields.size() == layout_->column_count &&
+          classifier_->classify_row(fields) == RowKind::kDifferentHeader)
+        fail_at_offset(offset, kDifferentHeaderCause);
     }
-    const bool is_last_block =
-        window_.is_last_range() && window_.is_range_buffered() &&
-        window_.peek_text(2 * kRowBytesMax).find_first_not_of(" \r\n", block_.size()) ==
-            std::string_view::npos;
-    if (is_last_block) check_trailer(batch_.size);
-    row_count_ += batch_.size - batch_.ignored_rows.size();
-  }
-
-  void classify_row(uint32_t index) {
-    const TextFields row = get_row_fields(index);
-    const HeaderMatch match = classifier_->match_header(row);
-    const bool is_below_header = std::exchange(is_below_header_, match == HeaderMatch::kRepeated);
-    if (match == HeaderMatch::kRepeated) {
-      check_trailer(index);
-      ignore_row(index);
-    } else if (match == HeaderMatch::kDifferent) {
-      fail_at_line(
-          find_line_index(index),
-          "the row is a header that differs from the columns above it; split the file before this line");
-    } else if (classifier_->is_rule(row)) {
-      reject_row(index, "a horizontal rule");
-    } else if (is_below_header && classifier_->is_subheader(row)) {
-      reject_row(index, "a row of units or a second line of the header");
-    }
-  }
-
-  // Examines the last row before `end_index` that is not ignored.
-  void check_trailer(uint32_t end_index) {
-    while (end_index > 0 && is_ignored(end_index - 1)) --end_index;
-    if (end_index == 0) return;
-    const uint32_t index = end_index - 1;
-    const size_t ignored_count =
-        std::ranges::lower_bound(batch_.ignored_rows, index) - batch_.ignored_rows.begin();
-    const auto row_count = is_first_split_ ? std::optional(row_count_ + index - ignored_count) : std::nullopt;
-    if (classifier_->is_trailer(get_row_fields(index), row_count))
-      reject_row(index, "a trailer or a row of totals");
   }
 
   bool starts_comment(std::string_view first_field) const {
@@ -348,9 +325,6 @@ class TextReader : public RowReader {
 
   const InputSpec& spec_;
   TextWindow window_;
-  bool is_first_split_;
-  bool is_below_header_;         // whether the next row directly follows a header
-  uint64_t row_count_ = 0;       // before `block_`, without the ignored rows
   uint64_t rejected_count_ = 0;  // by reject_row
   std::string block_copy_;       // holds `block_` if that was modified
   std::string_view block_;       // the text of the current batch

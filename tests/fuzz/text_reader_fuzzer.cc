@@ -1,10 +1,11 @@
 // The fast path for plain text reads exactly what the full parser reads. This compares PlainRows with
 // try_parse_row, and the text reader on a file with the same reader on a copy that the fast path declines.
-// The first byte selects the layout, and the second where the reader's first block ends.
+// The first byte selects the layout, and the second --escape and where the reader's first block ends.
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "ingest/field_text.h"
@@ -22,6 +23,7 @@ constexpr size_t kIntegerDigitCountMax = 16;
 struct Layout {
   char delimiter;
   size_t column_count;
+  const char* escape;
 };
 
 struct ReadOutcome {
@@ -89,14 +91,18 @@ void add_batch(const RowReader& reader, const RowBatch& batch, ReadOutcome& outc
   for (const BadRow& row : batch.malformed_rows) outcome.bad_rows.emplace_back(row.line_index, row.cause);
 }
 
-ReadOutcome read_text(std::string_view content, char delimiter) {
+ReadOutcome read_text(std::string_view content, const InputSpec& spec) {
   InputFileSystem file_system;
-  InputSpec spec;
-  spec.set_delimiter(std::string(1, delimiter));
   InputSplit split;
   *split.mutable_file() = file_system.get_info(write_memory_file(content)).file;
   split.set_end(content.size());
-  const auto reader = open_text_reader(file_system, spec, split);
+  std::unique_ptr<RowReader> reader;
+  try {
+    reader = open_text_reader(file_system, spec, split);
+  } catch (const Error& error) {
+    check_invariant(error.get_code() == ErrorCode::kInvalidInput, "a refused layout is bad input");
+    return {.failure_line_index = 0};
+  }
   ReadOutcome outcome;
   while (const RowBatch* batch = reader->read_batch()) add_batch(*reader, *batch, outcome);
   if (const auto failure = reader->get_failure()) outcome.failure_line_index = failure->row.line_index;
@@ -115,10 +121,14 @@ void check_reader(std::string_view text, Layout layout, std::optional<size_t> bl
   const std::string header = "src" + delimiters + "dst\n";
   const std::string short_row = "1" + delimiters + "2\n";
   const size_t padding_size = block_end_offset ? kReaderBlockBytes - short_row.size() - *block_end_offset : 0;
-  const ReadOutcome actual = read_text(
-      fmt::format("{}{}{}{}\n", header, std::string(padding_size, '1'), short_row, text), layout.delimiter);
-  const ReadOutcome expected =
-      read_text(fmt::format("{}{}{}\n\n", header, short_row, text), layout.delimiter);
+  InputSpec spec;
+  spec.set_delimiter(std::string(1, layout.delimiter));
+  spec.set_escape(layout.escape);
+  // A trailer is compared with the rows of its own block.
+  if (block_end_offset) spec.set_ids("exact");
+  const ReadOutcome actual =
+      read_text(fmt::format("{}{}{}{}\n", header, std::string(padding_size, '1'), short_row, text), spec);
+  const ReadOutcome expected = read_text(fmt::format("{}{}{}\n\n", header, short_row, text), spec);
   check_invariant(actual.transfers == expected.transfers, "the transfers are equal");
   check_invariant(actual.bad_rows == expected.bad_rows, "the bad rows are equal");
   check_invariant(actual.last_transfer_line_index == expected.last_transfer_line_index,
@@ -132,7 +142,9 @@ void check_reader(std::string_view text, Layout layout, std::optional<size_t> bl
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 2 || size > kReaderBlockBytes / 2) return -1;
-  const Layout layout{.delimiter = ",\t; "[data[0] % 4], .column_count = size_t{2} + data[0] / 4 % 4};
+  const Layout layout{.delimiter = ",\t; "[data[0] % 4],
+                      .column_count = size_t{2} + data[0] / 4 % 4,
+                      .escape = std::array{"", "", "none", "backslash"}[data[1] % 4]};
   const std::string_view text = as_text({data + 2, size - 2});
   check_plain_rows(text, layout);
   // Rare, because the padding row makes a run many times slower.

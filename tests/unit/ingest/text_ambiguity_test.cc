@@ -89,13 +89,14 @@ TEST_F(TextAmbiguityTest, RefusesADefaultThatAnotherFileContradicts) {
 TEST_F(TextAmbiguityTest, RefusesAUsualNameBesideAnotherAccountColumn) {
   for (const std::string header :
        {"sender_name,sender_acct_no,receiver_acct_no,receiver_name",
-        "origin,debit_account,credit_account,destination", "payer,payer_no,payee_no,payee",
+        "origin,debit_account,credit_account,destination", "source,debit,credit,target",
+        "to_name,from_phone,to_phone,from_name", "payer,payer_no,payee_no,payee",
         "FromName,FromCustomerId,ToCustomerId,ToName"}) {
     expect_remedy(header + format_ring("\nx,{},{},y"), "--source-column", kSecondAndThirdColumn, kRing);
   }
   for (const std::string header :
        {"account_type,src,dst,transfer_id", "fee_account,from_account,to_account,to_bank_id",
-        "id,sender,to_account,total"})
+        "id,sender,to_account,total", "token_address,from_address,to_address,to_address_label"})
     expect_edges(header + format_ring("\nx,{},{},y"), kRing);
 }
 
@@ -169,6 +170,32 @@ TEST_F(TextAmbiguityTest, RejectsRulesUnitsAndTrailers) {
   expect_edges(header + rows + "C,3,2,5\n", "1>2 2>3 3>2 3>4 4>1");
 }
 
+TEST_F(TextAmbiguityTest, RejectsLabelsAndControlRecordsAnywhere) {
+  const std::string rows = format_ring("D,{},{}\n");
+  for (const std::string row : {"T,4,10", "H,20260101,7", "D,Subtotal,10", "D,All,All", "D,***,***"})
+    expect_remedy(fmt::format("kind,src,dst\n{0}{1}\n{0}", rows, row), "line 6: the row",
+                  "max_rejected_rows: 1", kRing);
+  expect_remedy("kind,src,dst\n" + format_ring("6,{0},{1}\n6,{0},{1}\n") + "8,8,20\n9,11,21\n",
+                "bad rows found: 2;", "max_rejected_rows: 2", kRing);
+  expect_remedy("src,dst\nid,id\nchar(8),char(8)\na,b\n", "bad rows found: 2;", "max_rejected_rows: 2",
+                "a>b");
+  for (const std::string row : {"Insgesamt,10,10", ",10,10", "7,99999,99999", "7,Rows: 4,Sum: 10"})
+    expect_remedy("id,src,dst\n" + format_ring("{0},{0},{1}\n") + row, "line 6: the row",
+                  "max_rejected_rows: 1", kRing);
+}
+
+TEST_F(TextAmbiguityTest, KeepsTheLastRowOfAFileSortedByItsFirstColumn) {
+  std::string text = "step,src,dst\n";
+  for (int row = 0; row < 200; ++row) text += fmt::format("{},A{},B{}\n", row / 50, row, row);
+  EXPECT_EQ(ingest_text(text).edges.size(), 200);
+}
+
+TEST_F(TextAmbiguityTest, RefusesPunctuationAroundEveryRow) {
+  expect_refusal("src,dst;\n" + format_ring("{},{};\n"), "every target ID");
+  expect_refusal("(src, dst)\n" + format_ring("({}, {})\n"), "every source ID");
+  expect_edges("src,dst\n1,2;\n2,3;\n", "1>2; 2>3;", "ids: 'exact'");
+}
+
 TEST_F(TextAmbiguityTest, FindsTheTrailerOfASplitFileOfIntegers) {
   std::string text = "record,src,dst\n";
   for (int row = 0; row < 30'000; ++row) text += fmt::format("D,{},{}\n", row, row + 1);
@@ -183,6 +210,7 @@ TEST_F(TextAmbiguityTest, RefusesADifferentHeaderEvenIfRowsMayBeRejected) {
   for (const std::string header : {"dst,src,amount", "amount,src,dst", "To,From,Value", "note,payee,payer"})
     expect_refusal("src,dst,amount\n" + format_ring("{},{},5\n") + header + "\n",
                    "line 6: the row is a header", "max_rejected_rows: 9");
+  expect_refusal("# src dst\n1 2\n# src dst\n2 3\n# dst src\n1 3\n", "line 5: the row is a header");
   expect_refusal("src,dst,memo\n1,2,x\n2,3,x\nnote,payee,payer\n7,4,3\n7,1,4\n",
                  "line 4: the row is a header");
   expect_refusal("out,in\n" + format_ring("{},{}\n") + "4,1\nin,out\n", "line 7: the row is a header",

@@ -1,0 +1,24 @@
+// The words and marks that reports write in the rows around their data. Pure.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace roundtrip {
+
+enum class LabelKind : uint8_t {
+  kNone,
+  kRule,           // "-----"
+  kColumnName,     // "debit"
+  kType,           // "varchar(20)"
+  kTotal,          // "Grand total"
+  kPossibleTotal,  // "All", which could also be a name
+};
+
+LabelKind classify_label(std::string_view text);
+
+// In the first column of a file that has several types of record.
+bool is_detail_record_code(std::string_view text);
+bool is_control_record_code(std::string_view text);
+
+}  // namespace roundtrip
