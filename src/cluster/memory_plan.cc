@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/divider.h"
+
 namespace roundtrip {
 namespace {
 
@@ -27,6 +29,12 @@ uint64_t get_work_memory_bytes(uint64_t node_memory_bytes) {
   const uint64_t overhead_bytes =
       kFixedOverheadBytes + kApiMemoryBytes + node_memory_bytes / kProportionalOverheadDivisor;
   return node_memory_bytes - std::min(overhead_bytes, node_memory_bytes);
+}
+
+uint64_t find_node_memory_bytes(uint64_t work_memory_bytes) {
+  uint64_t node_memory_bytes = divide_rounding_up(work_memory_bytes, kMebibyte) * kMebibyte;
+  while (get_work_memory_bytes(node_memory_bytes) < work_memory_bytes) node_memory_bytes += 16 * kMebibyte;
+  return node_memory_bytes;
 }
 
 WorkerShare divide_worker_share(uint64_t share_bytes, uint32_t group_size) {

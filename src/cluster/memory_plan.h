@@ -15,6 +15,8 @@ inline constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 inline constexpr uint64_t kApiMemoryBytes = 16 * kMebibyte;
 
 uint64_t get_work_memory_bytes(uint64_t node_memory_bytes);
+// Its inverse, rounded up to whole mebibytes.
+uint64_t find_node_memory_bytes(uint64_t work_memory_bytes);
 
 struct WorkerShare {
   uint64_t exchange_bytes = 0;

@@ -72,21 +72,16 @@ TEST(PlannerTest, ObeysAPartitionCountAboveTheNodeCount) {
   EXPECT_EQ(plan_graph(make_cluster(3, 512), 1'000'000, 100'000, 50).partition_count, 50);
 }
 
-TEST(PlannerTest, RefusesAGraphWithTheMemoryThatWouldSuffice) {
+TEST(PlannerTest, RefusesAGraphOnlyBelowTheMemoryThatItNames) {
   for (const uint32_t partition_count : {0, 3}) {
-    try {
-      plan_graph(make_cluster(4, 512), kGraphBytes, kEdgeCount, partition_count);
-      FAIL() << "the graph does not fit";
-    } catch (const Error& error) {
-      EXPECT_EQ(error.get_code(), ErrorCode::kOutOfMemory);
-      const std::string message = error.what();
-      const std::string option = "--node-memory ";
-      ASSERT_THAT(message, testing::HasSubstr(option));
-      const uint64_t mebibytes = std::stoull(message.substr(message.find(option) + option.size()));
-      EXPECT_NO_THROW(plan_graph(make_cluster(4, mebibytes), kGraphBytes, kEdgeCount, partition_count));
-      EXPECT_THROW(plan_graph(make_cluster(4, mebibytes - 32), kGraphBytes, kEdgeCount, partition_count),
-                   Error);
-    }
+    JobSpec spec;
+    spec.set_max_length(6);
+    spec.set_partition_count(partition_count);
+    ClusterShape cluster = make_cluster(4, 512);
+    cluster.work_memory_bytes = find_search_work_memory_bytes_min(spec, kGraphBytes, kEdgeCount, cluster);
+    EXPECT_NO_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster));
+    --cluster.work_memory_bytes;
+    EXPECT_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster), Error);
   }
 }
 

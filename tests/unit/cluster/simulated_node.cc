@@ -142,6 +142,8 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
 
 WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCommand& command,
                                         const WorkerRequest& request) {
+  if (fits_memory && !fits_memory(command, request))
+    throw Error(ErrorCode::kOutOfMemory, "the shard is too large");
   if (request.has_ingest() && ingest_error) {
     // As in a real group, only the worker with the bad row knows the cause.
     if (static_cast<int>(request.worker_index()) == command.worker_addresses_size() - 1)

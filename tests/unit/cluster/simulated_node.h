@@ -2,6 +2,7 @@
 // mix_bits(v).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -60,6 +61,8 @@ class SimulatedNodes {
 
   // Planted behavior.
   std::optional<Error> ingest_error;
+  // A worker for which it returns false fails with kOutOfMemory.
+  std::function<bool(const RunWorkersCommand&, const WorkerRequest&)> fits_memory;
   // Changing these changes the component digest and the pieces' checksums.
   uint64_t component_digest = 1;
   uint64_t edge_digest = 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <ranges>
 
 #include "base/divider.h"
 #include "cluster/job_spec.h"
@@ -123,37 +124,31 @@ class PartitionCandidate {
   double hub_bytes_;
 };
 
-uint64_t find_node_memory_bytes(uint64_t work_memory_bytes) {
-  uint64_t node_memory_bytes = divide_rounding_up(work_memory_bytes, kMebibyte) * kMebibyte;
-  while (get_work_memory_bytes(node_memory_bytes) < work_memory_bytes) node_memory_bytes += 16 * kMebibyte;
-  return node_memory_bytes;
-}
-
-uint32_t select_partition_count(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds,
-                                const ClusterShape& cluster) {
+auto list_partition_counts(const JobSpec& spec, const ClusterShape& cluster) {
   const uint32_t first_count = std::max(spec.partition_count(), 1U);
   // More than one partition per node and replica only evens out the memory.
   const uint32_t last_count =
       spec.partition_count() != 0 ? first_count : std::min(cluster.node_count, kPartitionCountMax);
-  uint64_t required_bytes_min = UINT64_MAX;
+  return std::views::iota(first_count, last_count + 1);
+}
+
+uint32_t select_partition_count(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds,
+                                const ClusterShape& cluster) {
   for (const Headroom headroom :
        {Headroom::kTakeover, Headroom::kPreferredWorkers, Headroom::kAllWorkers, Headroom::kOneWorker}) {
     std::optional<std::pair<double, uint32_t>> best;
-    for (uint32_t count = first_count; count <= last_count; ++count) {
+    for (const uint32_t count : list_partition_counts(spec, cluster)) {
       const PartitionCandidate candidate(spec, graph_bytes, cpu_seconds, cluster, count);
-      const uint64_t required_bytes = candidate.get_required_work_memory_bytes(headroom);
-      required_bytes_min = std::min(required_bytes_min, required_bytes);
-      if (required_bytes > cluster.work_memory_bytes) continue;
+      if (candidate.get_required_work_memory_bytes(headroom) > cluster.work_memory_bytes) continue;
       const std::pair cost(candidate.estimate_seconds(), count);
       if (!best || cost < *best) best = cost;
     }
     if (best) return best->second;
   }
-  throw Error(ErrorCode::kOutOfMemory,
-              "the ranked graph takes {} MiB per replica: on {} nodes{} it needs --node-memory {}MiB or more",
-              divide_rounding_up(graph_bytes, kMebibyte), cluster.node_count,
-              spec.partition_count() != 0 ? fmt::format(" with --partitions {}", first_count) : "",
-              find_node_memory_bytes(required_bytes_min) / kMebibyte);
+  throw Error(
+      ErrorCode::kOutOfMemory, "the ranked graph takes {} MiB per replica, which does not fit {} nodes{}",
+      divide_rounding_up(graph_bytes, kMebibyte), cluster.node_count,
+      spec.partition_count() != 0 ? fmt::format(" with --partitions {}", spec.partition_count()) : "");
 }
 
 }  // namespace
@@ -187,6 +182,17 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
   return {static_cast<uint32_t>(worker_count),
           std::clamp((free_bytes - reserved_bytes) / worker_count, share_bytes_min,
                      get_worker_share_bytes(kSearchMemoryBytesMax, group_size))};
+}
+
+uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
+                                           const ClusterShape& cluster) {
+  const double cpu_seconds = estimate_search_cpu_seconds(edge_count, spec.max_length());
+  uint64_t bytes = UINT64_MAX;
+  for (const uint32_t count : list_partition_counts(spec, cluster)) {
+    const PartitionCandidate candidate(spec, graph_bytes, cpu_seconds, cluster, count);
+    bytes = std::min(bytes, candidate.get_required_work_memory_bytes(Headroom::kOneWorker));
+  }
+  return bytes;
 }
 
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,

@@ -35,7 +35,10 @@ struct SearchShape {
   uint32_t partition_count = 1;
   uint32_t range_count = 1;
 };
-// Throws kOutOfMemory, with the node memory that the graph needs, if two replicas of it do not fit.
+// The least work memory per node in which two replicas of the graph and one worker fit.
+uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
+                                           const ClusterShape& cluster);
+// Throws kOutOfMemory if the nodes have less.
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
                         const ClusterShape& cluster);
 

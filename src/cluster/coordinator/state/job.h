@@ -33,6 +33,9 @@ struct Job {
   SearchForecast forecast;
   std::map<std::string, NodeUsage> usage_by_node;
   std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
+  // After a phase has run out of memory: ingest must run again with one worker per node, which gives each the
+  // most memory.
+  bool needs_resharding = false;
   // Only in the copy of a job whose phases run again: they must repeat this one's shard count and layout.
   const JobCheckpoint* original_checkpoint = nullptr;
 

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <ratio>
 
+#include "cluster/coordinator/planning/memory_advice.h"
 #include "cluster/coordinator/steps/completion_check.h"
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/phase_runner.h"
 #include "cluster/coordinator/steps/search_scheduler.h"
 #include "cluster/job_status.h"
+#include "cluster/memory_plan.h"
 
 namespace roundtrip {
 namespace {
@@ -67,6 +69,8 @@ void JobRunner::stop_job(Job& job) {
   context_.running_job = nullptr;
   job.is_running = false;
   job.stall.reset();
+  job.needs_resharding = false;
+  resharded_membership_version_ = 0;
   job.forecast = {};
   job.serving_nodes.clear();
   is_recomputing_ = false;
@@ -86,7 +90,7 @@ bool JobRunner::advance_job(Job& job) {
   try {
     advance_steps(job);
   } catch (const Error& error) {
-    context_.jobs.change_state(job, JOB_FAILED, error);
+    handle_error(job, error);
   }
   const bool was_stalled = std::exchange(step_stall_, job.stall).has_value();
   if (job.stall) losses_->explain_stall(*job.stall);
@@ -95,6 +99,29 @@ bool JobRunner::advance_job(Job& job) {
                  job.stall ? job.stall->reason : "");
   }
   return is_terminal_state(job.record.state());
+}
+
+// Whether a job fits must not depend on the thread count, or on the nodes that were up during its ingest. So
+// it fails for memory only after a try with one shard on each of the present nodes.
+void JobRunner::handle_error(Job& job, const Error& error) {
+  const ClusterShape shape = Placement(context_.membership, context_.copy_count).get_shape();
+  if (error.get_code() != ErrorCode::kOutOfMemory || shape.node_count == 0) {
+    return context_.jobs.change_state(job, JOB_FAILED, error);
+  }
+  const JobCheckpoint& checkpoint = job.checkpoint;
+  const uint32_t shard_count =
+      checkpoint.has_ingest() ? checkpoint.ingest().shards_size() : job.get_phase_cost().worker_count();
+  const uint64_t version = context_.membership.get_version();
+  if (!checkpoint.has_partition() && shard_count != shape.node_count && may_search_fit(checkpoint, shape) &&
+      std::exchange(resharded_membership_version_, version) != version) {
+    spdlog::warn("resharding_started job={} cause=\"{}\"", job.get_spec().name(), error.what());
+    job.needs_resharding = true;
+    return step_.reset();
+  }
+  context_.jobs.change_state(
+      job, JOB_FAILED,
+      Error(ErrorCode::kOutOfMemory, "{}; --node-memory {}MiB is enough on {} nodes", error.what(),
+            find_sufficient_node_memory_bytes(checkpoint, shape) / kMebibyte, shape.node_count));
 }
 
 void JobRunner::advance_steps(Job& job) {
@@ -109,6 +136,7 @@ void JobRunner::advance_steps(Job& job) {
     if (!step_->advance_step()) return;
     step_.reset();
     is_recomputing_ = false;
+    if (job.checkpoint.has_ingest()) job.needs_resharding = false;
     job.stall.reset();
   }
 }

@@ -24,11 +24,13 @@ class JobRunner {
   // Returns true if the job has ended.
   bool advance_job(Job& job);
   void advance_steps(Job& job);
+  void handle_error(Job& job, const Error& error);
 
   CoordinatorContext& context_;
   // These belong to the running job.
   std::optional<LossHandler> losses_;
   std::unique_ptr<JobStep> step_;
+  uint64_t resharded_membership_version_ = 0;
   bool is_recomputing_ = false;
   std::optional<Stall> step_stall_;  // Job::stall as the step has set it
   double charged_time_ = 0;

@@ -28,18 +28,20 @@ void assign_workers(const Membership& membership, std::vector<NodeIndex> worker_
   plan.worker_nodes = std::move(worker_nodes);
 }
 
+uint32_t select_shard_count(const Job& job, const ClusterShape& shape) {
+  if (job.needs_resharding) return shape.node_count;
+  if (job.original_checkpoint != nullptr) return job.original_checkpoint->ingest().shards_size();
+  const uint32_t slot_count = get_phase_slot_count(shape.thread_count, shape.work_memory_bytes);
+  const uint32_t worker_count_max = shape.node_count * slot_count;
+  return select_ingest_worker_count(
+      job.checkpoint.input(), worker_count_max,
+      divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
+}
+
 void plan_ingest_workers(const Membership& membership, const Job& job, const Placement& placement,
                          AttemptPlan& plan) {
   const FrozenInput& input = job.checkpoint.input();
-  const ClusterShape shape = placement.get_shape();
-  const uint32_t slot_count = get_phase_slot_count(shape.thread_count, shape.work_memory_bytes);
-  const uint32_t worker_count_max = shape.node_count * slot_count;
-  const uint32_t worker_count =
-      job.original_checkpoint != nullptr
-          ? job.original_checkpoint->ingest().shards_size()
-          : select_ingest_worker_count(
-                input, worker_count_max,
-                divide_worker_share(shape.work_memory_bytes / slot_count, worker_count_max).program_bytes);
+  const uint32_t worker_count = select_shard_count(job, placement.get_shape());
 
   std::vector<std::vector<NodeIndex>> preferred_nodes;
   for (const std::string& reader :

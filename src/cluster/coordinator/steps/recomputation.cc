@@ -14,6 +14,9 @@ namespace {
 constexpr double kStallSecondsMax = 30;
 
 bool have_same_shards(const IngestSummary& left, const IngestSummary& right) {
+  if (left.shards_size() != right.shards_size()) {
+    return left.account_count() == right.account_count() && left.edge_count() == right.edge_count();
+  }
   const auto get_counts = [](const GraphShard& shard) {
     return std::pair(shard.account_count(), shard.edge_count());
   };
@@ -41,6 +44,9 @@ bool matches_original(JobPhase phase, const JobCheckpoint& part, const JobCheckp
 }  // namespace
 
 std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& context, const Job& job) {
+  // New shards need new component IDs, because accounts without an out-edge are numbered in order of arrival.
+  const JobPhase last_phase = job.checkpoint.components().empty() ? PHASE_INGEST : PHASE_SCC;
+  if (job.needs_resharding && job.checkpoint.has_ingest()) return PhaseInterval{PHASE_INGEST, last_phase};
   // This runs after every event, and usually finds nothing.
   const auto first_id = context.lost_blob_ids.lower_bound(job.get_id());
   if (first_id == context.lost_blob_ids.end() || !first_id->starts_with(job.get_id())) return std::nullopt;
@@ -59,8 +65,6 @@ std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& 
       std::ranges::none_of(job.checkpoint.ingest().shards(), [&](const GraphShard& shard) {
         return is_destroyed(shard.accounts()) || is_destroyed(shard.in_edges());
       });
-  // New shards need new component IDs, because accounts without an out-edge are numbered in order of arrival.
-  const JobPhase last_phase = job.checkpoint.components().empty() ? PHASE_INGEST : PHASE_SCC;
   return PhaseInterval{has_shards ? PHASE_SCC : PHASE_INGEST,
                        has_destroyed_piece ? PHASE_PARTITION : last_phase};
 }
@@ -71,6 +75,7 @@ Recomputation::Recomputation(CoordinatorContext& context, Job& job, JobPhase fir
   rerun_job_.record = job.record;
   rerun_job_.record.set_phase(first_phase);
   rerun_job_.original_checkpoint = &job.checkpoint;
+  rerun_job_.needs_resharding = job.needs_resharding;
   *rerun_job_.checkpoint.mutable_spec() = job.get_spec();
   *rerun_job_.checkpoint.mutable_input() = job.checkpoint.input();
   if (first_phase > PHASE_INGEST) *rerun_job_.checkpoint.mutable_ingest() = job.checkpoint.ingest();
@@ -84,6 +89,7 @@ bool Recomputation::advance_step() {
     return advance_phases();
   } catch (const Error& error) {
     spdlog::error("recomputation_failed job={} error=\"{}\"", job_.get_spec().name(), error.what());
+    job_.needs_resharding = false;
     on_failure_(error);
     return true;
   }
@@ -134,7 +140,8 @@ void Recomputation::update_stall() {
   if (stall && now > *stall_start_time_ + kStallSecondsMax) throw Error(stall->code, "{}", stall->reason);
   job_.stall = stall.value_or(Stall());
   job_.stall->reason =
-      fmt::format("running the {} phase again{}{}", get_phase_name(rerun_job_.record.phase()),
+      fmt::format("running the {} phase again{}{}{}", get_phase_name(rerun_job_.record.phase()),
+                  job_.needs_resharding ? " with one shard per node, for lack of memory" : "",
                   stall ? ": " : "", job_.stall->reason);
 }
 
@@ -142,6 +149,7 @@ void Recomputation::commit_results() {
   const JobCheckpoint& rerun = rerun_job_.checkpoint;
   JobCheckpoint checkpoint = job_.checkpoint;
   *checkpoint.mutable_ingest()->mutable_shards() = rerun.ingest().shards();
+  if (std::exchange(job_.needs_resharding, false)) *checkpoint.mutable_components() = rerun.components();
   for (int shard = 0; shard < checkpoint.components_size(); ++shard) {
     const BlobRef table = checkpoint.components(shard).component_table();
     SccResult& result = *checkpoint.mutable_components(shard) = rerun.components(shard);
@@ -152,6 +160,8 @@ void Recomputation::commit_results() {
   if (rerun.has_partition()) *checkpoint.mutable_partition()->mutable_pieces() = rerun.partition().pieces();
   release_results();
   context_.jobs.replace_checkpoint(job_, std::move(checkpoint));
+  if (rerun_job_.needs_resharding)
+    context_.environment.confirm_writes([&context = context_] { context.invalidate_job_caches(); });
 }
 
 void Recomputation::release_results() {

@@ -3,7 +3,7 @@
 //
 // Nothing is stored until one commit swaps the blobs, so a later coordinator starts over. The worker count
 // and the layout are the original ones, which gives the same ranks; the results are compared with the
-// originals.
+// originals. For Job::needs_resharding, which precedes the ranks, the worker count changes instead.
 #pragma once
 
 #include <functional>
@@ -19,7 +19,8 @@ struct PhaseInterval {
   JobPhase last;
 };
 
-// Nothing unless CoordinatorContext::lost_blob_ids has a blob of `job` that a phase can write again.
+// Nothing unless CoordinatorContext::lost_blob_ids has a blob of `job` that a phase can write again, or the
+// job needs resharding.
 std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& context, const Job& job);
 
 class Recomputation : public JobStep {
