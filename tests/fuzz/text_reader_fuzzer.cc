@@ -147,6 +147,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                       .escape = std::array{"", "", "none", "backslash"}[data[1] % 4]};
   const std::string_view text = as_text({data + 2, size - 2});
   check_plain_rows(text, layout);
+  // A final backslash would escape the line end that check_reader appends.
+  if (text.ends_with('\\')) return 0;
   // Rare, because the padding row makes a run many times slower.
   const bool has_block_end = data[0] >= 240 && size % 8 == 0;
   check_reader(text, layout, has_block_end ? std::optional<size_t>(data[1]) : std::nullopt);
