@@ -10,6 +10,7 @@
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
+#include "cluster/excluded_accounts.h"
 #include "cluster/job_spec.h"
 
 namespace roundtrip::routes {
@@ -103,7 +104,8 @@ ServerResponse export_job(const RouteCall& call) {
   const Json body = parse_json_body(call.request);
   const ExportFormat format = parse_export_format(body.value("format", "parquet"));
   const bool reachable_only = body.value("reachable_only", false);
-  const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
+  ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
+  restore_excluded_accounts(call.context.node.get_blobs(), snapshot, reachable_only);
   const PartCluster cluster = call.context.find_part_cluster();
   const ExportDirectory directory = open_export_directory(body);
   spdlog::info("export_started job={:?} directory={:?} client={}", call.subject, directory.get_location(),

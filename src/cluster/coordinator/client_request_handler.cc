@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/job_report.h"
+#include "cluster/excluded_accounts.h"
 #include "cluster/job_spec.h"
 #include "cluster/job_status.h"
 
@@ -150,8 +151,7 @@ Job& ClientRequestHandler::submit_job(const JobSpec& spec) {
   validate_job_spec(spec);
   Job* job = context_.jobs.find_job_by_name(spec.name());
   if (job == nullptr) return context_.jobs.create_job(spec);
-  // Without map fields, equal messages have equal encodings.
-  if (job->get_spec().SerializeAsString() != spec.SerializeAsString()) {
+  if (!matches_submitted_spec(job->checkpoint, spec)) {
     throw Error(ErrorCode::kConflict, "job '{}' exists with a different specification", spec.name());
   }
   return *job;

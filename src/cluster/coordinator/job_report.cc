@@ -45,7 +45,9 @@ void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
                                           ingest.rejected_examples().end());
   status.set_account_count(ingest.account_count());
   status.set_edge_count(ingest.edge_count());
-  for (const std::string& warning : list_input_warnings(checkpoint.spec().input(), ingest)) {
+  InputSpec spec = checkpoint.spec().input();
+  if (checkpoint.has_exclusions()) spec.add_excluded_accounts(checkpoint.exclusions().first_account());
+  for (const std::string& warning : list_input_warnings(spec, ingest)) {
     status.add_warnings(warning);
   }
   if (checkpoint.components().empty()) return;
@@ -108,7 +110,8 @@ JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
   JobStatus status;
   InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
   input.clear_manifest();
-  status.set_excluded_account_count(input.excluded_accounts_size());
+  status.set_excluded_account_count(input.excluded_accounts_size() +
+                                    job.checkpoint.exclusions().account_count());
   input.clear_excluded_accounts();
   status.set_job_id(job.get_id());
   status.set_coordinator(context.term.node());
@@ -146,6 +149,10 @@ ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job
   for (BlobRef& shard : *snapshot.mutable_component_table()) context.catalog.refresh_replicas(shard);
   *snapshot.mutable_status() = make_job_status(context, job);
   *snapshot.mutable_status()->mutable_spec() = job.get_spec();
+  if (job.checkpoint.has_exclusions()) {
+    context.catalog.refresh_replicas(*snapshot.mutable_excluded_accounts() =
+                                         job.checkpoint.exclusions().blob());
+  }
   *snapshot.mutable_input() = job.checkpoint.input();
   for (const PieceRecord& piece : job.checkpoint.partition().pieces()) {
     context.catalog.refresh_replicas(*snapshot.add_pieces() = piece.blob());

@@ -118,7 +118,12 @@ std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const Coordinator
     throw Error(ErrorCode::kUnavailable, "the coordinator at {} has changed", term.node());
   }
   apply_reply(heartbeat, reply);
-  services_.term_guard.save_term();
+  if (!is_saving_term_.exchange(true)) {
+    disk_pool_.submit_job([this] {
+      services_.term_guard.save_term();
+      is_saving_term_ = false;
+    });
+  }
   return std::nullopt;
 }
 

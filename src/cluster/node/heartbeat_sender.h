@@ -1,6 +1,7 @@
 // Finds the coordinator through the seeds and reports to it periodically, on a thread of its own.
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "cluster/node/command_handler.h"
@@ -30,6 +31,9 @@ class HeartbeatSender {
   uint64_t inventory_sequence_ = 0;
   uint64_t inventory_version_ = 0;
   std::vector<std::string> inventory_;
+  // The heartbeats must not wait for the disk, or they could not report that it hangs.
+  std::atomic<bool> is_saving_term_ = false;
+  BlockingPool disk_pool_{1};
   std::jthread thread_;
 };
 

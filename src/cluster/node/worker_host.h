@@ -39,8 +39,8 @@ class WorkerHost {
 
   RunningAttempt& register_attempt(const RunWorkersCommand& command, uint64_t epoch);
   void unregister_attempt(const std::string& attempt_id);
-  WorkerResult run_worker(const RunWorkersCommand& command, int local_index, RunningAttempt& attempt,
-                          BlobAccess& blobs);
+  WorkerResult run_worker(const RunWorkersCommand& command, const WorkerRequest& request, int local_index,
+                          RunningAttempt& attempt, BlobAccess& blobs);
   WorkerResult run_program(WorkerContext& context, const WorkerRequest& request, const std::string& graph_id);
 
   BlobStore& blobs_;

@@ -30,6 +30,19 @@ bool has_disk_space(const Member& member, uint64_t bytes) {
   return member.load.available_disk_bytes() >= bytes + kFreeDiskBytesMin;
 }
 
+std::pair<NodeIndex, NodeCommand> plan_blob_write(const Placement& placement, uint64_t random,
+                                                  const std::string& prefix, const std::string& name,
+                                                  std::string contents) {
+  const NodeIndex node = placement.get_nodes()[random % placement.get_nodes().size()];
+  NodeCommand command;
+  WriteBlobCommand& write = *command.mutable_write_blob();
+  write.set_prefix(prefix);
+  write.set_name(name);
+  write.set_contents(std::move(contents));
+  for (std::string& address : placement.place_copies(node)) write.add_placement(std::move(address));
+  return {node, std::move(command)};
+}
+
 Placement::Placement(const Membership& membership, unsigned copy_count)
     : membership_(membership),
       copy_count_(copy_count),

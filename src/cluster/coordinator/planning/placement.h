@@ -48,6 +48,11 @@ class Placement {
   std::vector<size_t> position_by_node_;
 };
 
+// A node that `random` selects, and the command that makes it write the blob `prefix`/`name`.
+std::pair<NodeIndex, NodeCommand> plan_blob_write(const Placement& placement, uint64_t random,
+                                                  const std::string& prefix, const std::string& name,
+                                                  std::string contents);
+
 // Whether the node's disk has room for `bytes` and then some.
 bool has_disk_space(const Member& member, uint64_t bytes = 0);
 

@@ -12,7 +12,15 @@
 
 namespace roundtrip {
 
-enum class BlobKind : uint8_t { kUncommitted, kCheckpoint, kComponentTable, kPiece, kSegment, kManifest };
+enum class BlobKind : uint8_t {
+  kUncommitted,
+  kCheckpoint,
+  kComponentTable,
+  kPiece,
+  kSegment,
+  kManifest,
+  kExclusions
+};
 
 struct CatalogEntry {
   struct Copy {

@@ -14,6 +14,8 @@ namespace {
 // A record keeps the first version unless its checkpoint is replaced, which that version cannot express.
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
+// A program that ignored JobCheckpoint::exclusions would give a wrong answer.
+constexpr uint32_t kExclusionsFormatVersion = 3;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
@@ -30,14 +32,13 @@ std::string get_chunk_key(const std::string& job_id, uint32_t index) {
 std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
 
 bool has_known_format(const JobRecord& record) {
-  return record.format_version() >= kFormatVersion &&
-         record.format_version() <= kReplacedCheckpointFormatVersion;
+  return record.format_version() >= kFormatVersion && record.format_version() <= kExclusionsFormatVersion;
 }
 
 void check_format_version(const JobRecord& record) {
   if (!has_known_format(record)) {
     throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
-                record.job_id(), record.format_version(), kFormatVersion, kReplacedCheckpointFormatVersion);
+                record.job_id(), record.format_version(), kFormatVersion, kExclusionsFormatVersion);
   }
 }
 
@@ -189,9 +190,11 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 
   JobRecord& record = job.record;
   const uint32_t old_first_index = record.first_chunk_index();
-  record.set_format_version(kReplacedCheckpointFormatVersion);
+  record.set_format_version(job.checkpoint.has_exclusions() ? kExclusionsFormatVersion
+                                                            : kReplacedCheckpointFormatVersion);
   record.set_first_chunk_index(record.chunk_count());
   queue_chunks(job, job.checkpoint);
+  if (!job.checkpoint.has_input()) record.set_spec_chunk_count(record.chunk_count());
   queue_record(job, "checkpoint_replacement");
   for (uint32_t index = old_first_index; index < record.first_chunk_index(); ++index) {
     environment_.queue_transaction(Transaction().delete_key(get_chunk_key(job.get_id(), index)),
@@ -283,6 +286,7 @@ Job& JobStore::add_job(const JobRecord& record) {
 void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
   job.checkpoint.MergeFrom(part);
   if (part.has_spec()) job_by_name_[part.spec().name()] = &job;
+  if (part.has_exclusions()) catalog_.commit_blob(part.exclusions().blob(), BlobKind::kExclusions);
   if (part.has_partition()) {
     const auto& range_ends = part.partition().plan().range_ends();
     job.ledger = TaskLedger({range_ends.data(), static_cast<size_t>(range_ends.size())});

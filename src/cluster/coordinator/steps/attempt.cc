@@ -58,6 +58,7 @@ Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<vo
   common.set_attempt_id(id_);
   common.set_graph_id(plan.graph_id);
   common.set_worker_share_bytes(plan.worker_share_bytes);
+  if (plan.excluded_accounts) *common.mutable_excluded_accounts() = *plan.excluded_accounts;
   for (uint32_t worker = 0; worker < worker_nodes_.size(); ++worker) {
     const Member& member = context.membership[worker_nodes_[worker]];
     common.add_worker_addresses(member.get_address());

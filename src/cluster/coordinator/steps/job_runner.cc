@@ -7,9 +7,11 @@
 
 #include "cluster/coordinator/planning/memory_advice.h"
 #include "cluster/coordinator/steps/completion_check.h"
+#include "cluster/coordinator/steps/exclusion_writer.h"
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/phase_runner.h"
 #include "cluster/coordinator/steps/search_scheduler.h"
+#include "cluster/excluded_accounts.h"
 #include "cluster/job_status.h"
 #include "cluster/memory_plan.h"
 
@@ -78,6 +80,9 @@ void JobRunner::stop_job(Job& job) {
 }
 
 std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
+  if (!job.checkpoint.has_input() && has_long_exclusion_list(job.get_spec().input())) {
+    return std::make_unique<ExclusionWriter>(context_, job);
+  }
   if (!job.checkpoint.has_input()) return std::make_unique<InputFreezer>(context_, job);
   if (job.record.phase() < PHASE_SEARCH) return std::make_unique<PhaseRunner>(context_, job);
   if (!job.ledger.get_open_tasks().empty()) return std::make_unique<SearchScheduler>(context_, job);

@@ -58,6 +58,14 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
   }
 }
 
+std::optional<BlobRef> locate_excluded_accounts(const BlobCatalog& catalog, const JobCheckpoint& checkpoint) {
+  if (!checkpoint.has_exclusions()) return std::nullopt;
+  BlobRef blob = checkpoint.exclusions().blob();
+  if (catalog.refresh_replicas(blob)) return blob;
+  throw Error(ErrorCode::kUnavailable, "no replica is reachable for the excluded accounts, blob {}",
+              blob.id());
+}
+
 // Places worker i with shard i, and returns the shards with their current replicas.
 std::vector<GraphShard> place_shard_workers(const CoordinatorContext& context, const Job& job,
                                             const Placement& placement, AttemptPlan& plan) {
@@ -135,6 +143,7 @@ AttemptPlan plan_phase_attempt(const CoordinatorContext& context, const Job& job
   plan.place_copies = [&placement](NodeIndex node) { return placement.place_copies(node); };
   switch (job.record.phase()) {
     case PHASE_INGEST:
+      plan.excluded_accounts = locate_excluded_accounts(context.catalog, job.checkpoint);
       plan_ingest_workers(context.membership, job, placement, plan);
       break;
     case PHASE_SCC:

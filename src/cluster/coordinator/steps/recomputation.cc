@@ -78,6 +78,8 @@ Recomputation::Recomputation(CoordinatorContext& context, Job& job, JobPhase fir
   rerun_job_.needs_resharding = job.needs_resharding;
   *rerun_job_.checkpoint.mutable_spec() = job.get_spec();
   *rerun_job_.checkpoint.mutable_input() = job.checkpoint.input();
+  if (job.checkpoint.has_exclusions())
+    *rerun_job_.checkpoint.mutable_exclusions() = job.checkpoint.exclusions();
   if (first_phase > PHASE_INGEST) *rerun_job_.checkpoint.mutable_ingest() = job.checkpoint.ingest();
   spdlog::warn("recomputation_started job={} phase={}", job.get_spec().name(), get_phase_name(first_phase));
 }

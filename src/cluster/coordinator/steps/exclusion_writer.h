@@ -1,0 +1,30 @@
+// Moves a job's excluded accounts into a blob; see cluster/excluded_accounts.h.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/steps/job_step.h"
+
+namespace roundtrip {
+
+class ExclusionWriter : public JobStep {
+ public:
+  ExclusionWriter(CoordinatorContext& context, Job& job) : context_(context), job_(job) {}
+  ~ExclusionWriter() override { context_.close_attempt(attempt_id_); }
+
+  bool advance_step() override;
+
+ private:
+  void start_write();
+
+  CoordinatorContext& context_;
+  Job& job_;
+  std::string attempt_id_;  // empty between two writes
+  std::optional<BlobRef> blob_;
+  double retry_time_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace roundtrip

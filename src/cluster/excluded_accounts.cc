@@ -1,0 +1,64 @@
+#include "cluster/excluded_accounts.h"
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kInlineListBytesMax = 1024;
+
+uint64_t compute_list_checksum(const InputSpec& spec) {
+  return compute_checksum(as_bytes(encode_excluded_accounts(spec)));
+}
+
+}  // namespace
+
+bool has_long_exclusion_list(const InputSpec& spec) {
+  return encode_excluded_accounts(spec).size() > kInlineListBytesMax;
+}
+
+std::string encode_excluded_accounts(const InputSpec& spec) {
+  InputSpec list;
+  *list.mutable_excluded_accounts() = spec.excluded_accounts();
+  return list.SerializeAsString();
+}
+
+void detach_excluded_accounts(JobCheckpoint& checkpoint, const BlobRef& blob) {
+  InputSpec& spec = *checkpoint.mutable_spec()->mutable_input();
+  ExclusionRecord& record = *checkpoint.mutable_exclusions();
+  *record.mutable_blob() = blob;
+  record.set_checksum(compute_list_checksum(spec));
+  record.set_account_count(spec.excluded_accounts_size());
+  record.set_first_account(spec.excluded_accounts(0));
+  // Unlike Clear, this frees the strings.
+  google::protobuf::RepeatedPtrField<std::string>().Swap(spec.mutable_excluded_accounts());
+}
+
+void load_excluded_accounts(BlobSource& blobs, const BlobRef& blob, InputSpec& spec) {
+  if (!spec.MergeFromString(as_text(blobs.read_blob(blob)))) {
+    throw Error(ErrorCode::kCorrupt, "blob {} is not a list of accounts", blob.id());
+  }
+}
+
+void restore_excluded_accounts(BlobSource& blobs, ResultSnapshot& snapshot, bool reachable_only) {
+  if (!snapshot.has_excluded_accounts()) return;
+  try {
+    load_excluded_accounts(blobs, snapshot.excluded_accounts(),
+                           *snapshot.mutable_status()->mutable_spec()->mutable_input());
+  } catch (const Error& error) {
+    if (!reachable_only || error.get_code() != ErrorCode::kUnavailable) throw;
+  }
+}
+
+bool matches_submitted_spec(const JobCheckpoint& checkpoint, JobSpec spec) {
+  if (checkpoint.has_exclusions()) {
+    if (compute_list_checksum(spec.input()) != checkpoint.exclusions().checksum()) return false;
+    spec.mutable_input()->clear_excluded_accounts();
+  }
+  // Without map fields, equal messages have equal encodings.
+  return checkpoint.spec().SerializeAsString() == spec.SerializeAsString();
+}
+
+}  // namespace roundtrip
