@@ -125,8 +125,9 @@ void JobRunner::handle_error(Job& job, const Error& error) {
   }
   context_.jobs.change_state(
       job, JOB_FAILED,
-      Error(ErrorCode::kOutOfMemory, "{}; --node-memory {}MiB is enough on {} nodes", error.what(),
-            find_sufficient_node_memory_bytes(checkpoint, shape) / kMebibyte, shape.node_count));
+      Error(ErrorCode::kOutOfMemory, "{}; --node-memory {}MiB is enough on {} nodes{}", error.what(),
+            find_sufficient_node_memory_bytes(checkpoint, shape) / kMebibyte, shape.node_count,
+            checkpoint.has_ingest() ? "" : " even if every row has new accounts"));
 }
 
 void JobRunner::advance_steps(Job& job) {
