@@ -5,6 +5,7 @@
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
 #include "cluster/node/coordinator_link.h"
+#include "ingest/account_spelling.h"
 
 namespace roundtrip {
 namespace {
@@ -56,8 +57,9 @@ struct ClusterClient::State {
     const ResultSnapshot snapshot = call_coordinator(make_request(ACTION_GET_COMPONENTS, job)).results();
     const std::vector<BlobRef> shards(snapshot.component_table().begin(), snapshot.component_table().end());
     if (shards.empty()) return nullptr;
-    const auto components =
-        std::make_shared<const JobComponents>(snapshot.status().job_id(), ComponentTable(blobs, shards));
+    const auto components = std::make_shared<const JobComponents>(
+        snapshot.status().job_id(), ComponentTable(blobs, shards, ComponentTable::kDefaultCacheBytes,
+                                                   make_id_normalizer(snapshot.status().spec().input())));
     cache.store_components(job, components, cache_version, request_time);
     return components;
   }

@@ -75,10 +75,7 @@ void check_no_competing_column(ColumnRole role, const ColumnIndices& indices,
 // Applies the options that are positions, and `select_column(role, option)` to the others.
 template <class Selector>
 ColumnIndices select_columns(const InputSpec& spec, size_t column_count, Selector select_column) {
-  ColumnIndices indices;
-  for (const ColumnRole role : kColumnRoles) {
-    if (!is_column_read(spec, role)) continue;
-    const std::string& option = get_column_option(spec, role);
+  const auto select_index = [&](ColumnRole role, const std::string& option) -> uint32_t {
     const auto position = try_parse_unsigned(option);
     const uint64_t index = position ? *position - 1 : select_column(role, option);
     if (index >= column_count) {
@@ -87,9 +84,18 @@ ColumnIndices select_columns(const InputSpec& spec, size_t column_count, Selecto
                   "--{0}-column",
                   kColumnRoleNames[role], index + 1, column_count);
     }
-    indices[role] = index;
+    return index;
+  };
+  ColumnIndices indices;
+  for (const ColumnRole role : kColumnRoles) {
+    if (is_column_read(spec, role)) indices[role] = select_index(role, get_column_option(spec, role));
   }
-  if (indices[kSourceColumn] == indices[kTargetColumn]) {
+  auto& [source_parts, target_parts] = indices.further_id_parts;
+  for (int part = 1; part < spec.source_column_size(); ++part) {
+    source_parts.push_back(select_index(kSourceColumn, spec.source_column(part)));
+    target_parts.push_back(select_index(kTargetColumn, spec.target_column(part)));
+  }
+  if (indices[kSourceColumn] == indices[kTargetColumn] && source_parts == target_parts) {
     throw Error(
         ErrorCode::kInvalidInput,
         "column {} is both the source and the target; pass different --source-column and --target-column",

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "ingest/ingest.pb.h"
 
@@ -16,7 +17,10 @@ inline constexpr std::array<std::string_view, kColumnRoles.size()> kColumnRoleNa
                                                                                     "amount", "time"};
 
 // By role; absent if the job does not read that column.
-using ColumnIndices = std::array<std::optional<uint32_t>, kColumnRoles.size()>;
+struct ColumnIndices : std::array<std::optional<uint32_t>, kColumnRoles.size()> {
+  // By endpoint role: the columns of a composite ID after the first.
+  std::array<std::vector<uint32_t>, 2> further_id_parts;
+};
 
 // Throws kInvalidInput if a position is out of range.
 void validate_column_options(const InputSpec& spec);

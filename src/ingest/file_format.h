@@ -7,7 +7,7 @@ namespace roundtrip {
 
 enum class FileFormat : uint8_t { kText, kGzipText, kZstdText, kParquet };
 
-// By the extension of `path`, in any letter case. Content is never inspected.
+// By the extension of `path`, in any letter case. is_parquet_file also inspects the content.
 FileFormat get_file_format(std::string_view path);
 
 inline bool is_compressed_text(FileFormat format) {

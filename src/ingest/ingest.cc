@@ -15,6 +15,7 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/shard.h"
+#include "ingest/account_conflicts.h"
 #include "ingest/account_dictionary.h"
 #include "ingest/account_stream.h"
 #include "ingest/distinct_sorter.h"
@@ -80,14 +81,17 @@ class ShardBuilder {
     return problem_count > 0;
   }
 
-  GraphShard write_shard(InputAnomalies& anomalies) {
+  GraphShard write_shard(const InputSpec& spec, InputAnomalies& anomalies) {
     const Array<uint32_t> source_indices = dictionary_.sort_accounts();
     // The receiver knows the source's shard, so its local index is enough.
     index_codec_ = VertexCodec(context_.exchange.reduce_all(dictionary_.size(), Reduction::kMax));
     ShardWriter writer(context_.blobs, context_.exchange.get_worker_index());
     for (uint32_t pass = 0; pass < pass_count_; ++pass) {
       shuffle_by_target(pass, source_indices);
-      if (pass + 1 == pass_count_) write_accounts(writer, anomalies);
+      if (pass + 1 == pass_count_) {
+        check_account_spellings(context_, spec, dictionary_);
+        write_accounts(writer, anomalies);
+      }
       write_edges(writer, sorter_, pass_count_ == 1 ? kNoVertex : source_indices.size());
     }
     write_edges(writer, sink_sorter_, kNoVertex);
@@ -250,7 +254,7 @@ std::optional<IngestResult> try_ingest(WorkerContext& context, const IngestReque
   ShardBuilder builder(context, request.pass_count_max());
   if (builder.shuffle_by_source(scan) && !scan.try_resolve_problems()) return std::nullopt;
   IngestResult result;
-  *result.mutable_shard() = builder.write_shard(*result.mutable_anomalies());
+  *result.mutable_shard() = builder.write_shard(request.spec(), *result.mutable_anomalies());
   scan.check_files_unchanged();
   scan.add_statistics(result);
   context.counters.progress = 1;

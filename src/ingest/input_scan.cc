@@ -56,9 +56,9 @@ void InputScan::read_splits(const EdgeVisitor& visit) {
 bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index, const EdgeVisitor& visit) {
   const InputSplit& split = splits_[split_index];
   const uint64_t split_bytes = split.end() - split.begin();
-  const auto reader = get_file_format(split.file().path()) == FileFormat::kParquet
-                          ? open_parquet_reader(file_system, spec_, split)
-                          : open_text_reader(file_system, spec_, split);
+  is_parquet_split_.push_back(is_parquet_file(file_system, split.file()));
+  const auto reader = is_parquet_split_.back() ? open_parquet_reader(file_system, spec_, split)
+                                               : open_text_reader(file_system, spec_, split);
   const uint64_t previous_read_count = get_read_count();
   if (const auto choice = reader->get_column_choice()) add_column_choice(column_choices_, *choice);
   while (const RowBatch* batch = reader->read_batch()) {
@@ -171,7 +171,7 @@ std::string InputScan::describe_problem(const Problem& problem,
       line_number += report.line_count;
   }
   const std::string& path = split.file().path();
-  if (get_file_format(path) == FileFormat::kParquet)
+  if (is_parquet_split_[problem.split_index])
     return fmt::format("{}: row {}: {}", path, line_number, problem.row.cause);
   return fmt::format("{}: line {}: {}", path, line_number, problem.row.cause);
 }

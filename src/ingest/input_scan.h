@@ -63,7 +63,8 @@ class InputScan {
 
   WorkerContext& context_;
   const InputSpec& spec_;
-  std::vector<InputSplit> splits_;  // in file order
+  std::vector<InputSplit> splits_;      // in file order
+  std::vector<bool> is_parquet_split_;  // for the splits opened so far
   RowFilter filter_;
   uint64_t total_bytes_ = 0;
   uint64_t finished_bytes_ = 0;

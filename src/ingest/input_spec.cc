@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "ingest/account_spelling.h"
 #include "ingest/columns.h"
 #include "ingest/field_text.h"
 #include "ingest/text_layout.h"
@@ -49,7 +50,7 @@ void validate_filters(const InputSpec& spec) {
 }
 
 void validate_id_options(const InputSpec& spec) {
-  if (!spec.ids().empty() && spec.ids() != "exact" && spec.ids() != "normalized") {
+  if (!spec.ids().empty() && spec.ids() != kExactIds && spec.ids() != kNormalizedIds) {
     throw Error(ErrorCode::kInvalidInput, "--ids must be exact or normalized, not {}",
                 quote_excerpt(spec.ids()));
   }

@@ -1,26 +1,17 @@
 #include "ingest/input_warnings.h"
 
 #include <fmt/format.h>
-#include <strings.h>
 
 #include <algorithm>
 
+#include "ingest/account_spelling.h"
 #include "ingest/field_text.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr std::string_view kMissingValueMarkers[] = {"null",  "none",    "nil",  "nan",     "na",
-                                                     "n/a",   "\\n",     "-",    "unknown", "#div/0!",
-                                                     "#ref!", "#value!", "#n/a", "inf",     "<na>"};
 // Text IDs are an anomaly if there are at least this many numeric IDs for each.
 constexpr uint64_t kNumericIdsPerTextIdMin = 4;
-
-bool is_missing_value_marker(std::string_view id) {
-  return std::ranges::any_of(kMissingValueMarkers, [id](std::string_view marker) {
-    return marker.size() == id.size() && strncasecmp(marker.data(), id.data(), id.size()) == 0;
-  });
-}
 
 // True for "1,234,567", "1.234.567" and "1 234 567". `id` has a character that is not a digit.
 bool has_digit_groups(std::string_view id) {
@@ -88,7 +79,7 @@ std::vector<std::string> list_input_warnings(const InputSpec& spec, const Ingest
   warn_about_ids(anomalies.missing_value_ids(), "resemble a missing value",
                  "each is read as one account, unless --exclude-accounts lists it");
   warn_about_ids(anomalies.formatted_number_ids(), "resemble a reformatted number",
-                 "IDs are compared as text, so 1000, 1000.0 and 1,000 are three accounts");
+                 "IDs are compared as text, so 1000 and 1,000 are two accounts");
   const uint64_t text_count = anomalies.other_text_ids().count();
   const uint64_t numeric_count = summary.account_count() - text_count -
                                  anomalies.missing_value_ids().count() -

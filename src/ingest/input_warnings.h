@@ -1,5 +1,5 @@
-// Describes input that is valid but probably unintended. Account IDs are opaque, so "1000.0" and "NULL" are
-// accounts of their own; a warning tells the user that an export may have produced them.
+// Describes input that is valid but probably unintended. Account IDs are opaque, so "1,000" is an account of
+// its own; a warning tells the user that an export may have produced it.
 #pragma once
 
 #include <string>

@@ -2,17 +2,22 @@
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
 #include <arrow/compute/exec.h>
+#include <arrow/extension_type.h>
 #include <arrow/record_batch.h>
+#include <fmt/ranges.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 
+#include <functional>
 #include <set>
 
 #include "base/compute_pool.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
 #include "ingest/field_text.h"
+#include "ingest/file_format.h"
 #include "ingest/input_file.h"
+#include "ingest/parquet_ids.h"
 #include "ingest/row_reader.h"
 
 namespace roundtrip {
@@ -22,14 +27,66 @@ constexpr int64_t kBatchRowCount = 4096;
 // Column chunks are streamed, whatever the size of the row group. Pages larger than this buffer bypass it.
 constexpr int64_t kColumnBufferBytes = 32 << 10;
 
-// Floating-point IDs are refused because different accounts may have been rounded to one value.
-bool is_id_type(const arrow::DataType& type) {
-  if (type.id() == arrow::Type::DICTIONARY) {
-    return is_id_type(*static_cast<const arrow::DictionaryType&>(type).value_type());
+using parquet::arrow::SchemaField;
+
+// The type of the values of a dictionary or an extension.
+const arrow::DataType& get_value_type(const arrow::DataType& type) {
+  if (type.id() == arrow::Type::EXTENSION)
+    return *static_cast<const arrow::ExtensionType&>(type).storage_type();
+  if (type.id() == arrow::Type::DICTIONARY)
+    return *static_cast<const arrow::DictionaryType&>(type).value_type();
+  return type;
+}
+
+// The columns that a job may select, with their names.
+struct NamedFields {
+  std::vector<const SchemaField*> fields;
+  std::vector<std::string> names;
+
+  void add_field(const SchemaField& field, const std::string& name) {
+    fields.push_back(&field);
+    names.push_back(name);
   }
-  return arrow::is_integer(type.id()) || arrow::is_decimal(type.id()) ||
-         arrow::is_base_binary_like(type.id()) || arrow::is_binary_view_like(type.id()) ||
-         type.id() == arrow::Type::FIXED_SIZE_BINARY || type.id() == arrow::Type::NA;
+  // Adds the leaves of `parent`, if it is a struct, with names such as "debtor.account".
+  void add_struct_leaves(const SchemaField& parent, const std::string& parent_name) {
+    if (parent.field->type()->id() != arrow::Type::STRUCT) return;
+    for (const SchemaField& child : parent.children) {
+      const std::string name = parent_name + "." + child.field->name();
+      child.is_leaf() ? add_field(child, name) : add_struct_leaves(child, name);
+    }
+  }
+};
+
+// The top-level columns, then the fields of structs that an option names.
+NamedFields list_selectable_fields(const InputSpec& spec, std::span<const SchemaField> columns) {
+  NamedFields selectable;
+  NamedFields nested;
+  for (const SchemaField& column : columns) {
+    selectable.add_field(column, column.field->name());
+    nested.add_struct_leaves(column, column.field->name());
+  }
+  std::vector<std::string_view> options{spec.amount_column(), spec.time_column()};
+  options.insert(options.end(), spec.source_column().begin(), spec.source_column().end());
+  options.insert(options.end(), spec.target_column().begin(), spec.target_column().end());
+  for (size_t index = 0; index < nested.names.size(); ++index) {
+    const std::string& name = nested.names[index];
+    if (std::ranges::any_of(options, std::bind_front(is_equal_ignoring_case, name)))
+      selectable.add_field(*nested.fields[index], name);
+  }
+  return selectable;
+}
+
+void check_column_type(ColumnRole role, const SchemaField& field, const std::string& name) {
+  const arrow::DataType& type = get_value_type(*field.field->type());
+  if (field.is_leaf() && (role > kTargetColumn || is_id_type(type))) return;
+  NamedFields nested;
+  nested.add_struct_leaves(field, name);
+  throw Error(ErrorCode::kInvalidInput, "the {} column {} has the unsupported type {}; {}",
+              kColumnRoleNames[role], quote_excerpt(name), type.name(),
+              nested.names.empty()
+                  ? "export it again as integers or strings"
+                  : fmt::format("pass --{}-column with one of its fields: {}", kColumnRoleNames[role],
+                                quote_excerpt(fmt::to_string(fmt::join(nested.names, ", ")))));
 }
 
 class ParquetReader : public RowReader {
@@ -50,6 +107,9 @@ class ParquetReader : public RowReader {
     file_ = get_read_result(
         builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties)->Build(), path_);
 
+    // The schema of a file without rows is arbitrary: pandas gives each column of an empty frame the type
+    // double.
+    if (count_file_rows() == 0) return;
     std::vector<int> leaf_columns;
     try {
       leaf_columns = select_leaf_columns(spec);
@@ -69,9 +129,10 @@ class ParquetReader : public RowReader {
                   path_, row_index_, row_count_);
     }
     batch_.size = records->num_rows();
-    for (const ColumnRole role : kColumnRoles) {
-      if (batch_columns_[role]) convert_column(role, records->column(*batch_columns_[role]));
-    }
+    id_text_.release();
+    arrow::ArrayVector leaves;
+    append_leaf_arrays(records->columns(), leaves);
+    for (SelectedColumn& column : columns_) convert_column(column, leaves[column.leaf_index]);
     return &batch_;
   }
 
@@ -79,40 +140,62 @@ class ParquetReader : public RowReader {
   double get_fraction_read() const override {
     return static_cast<double>(row_index_) / std::max<uint64_t>(row_count_, 1);
   }
+  std::optional<ColumnChoice> get_column_choice() const override { return column_choice_; }
   uint64_t get_line_count() const override { return row_index_; }
 
  private:
-  // Returns the Parquet column indices to read, in ascending order, and sets `batch_columns_`.
+  struct SelectedColumn {
+    ColumnValues* values;  // in `batch_`
+    bool is_id;
+    bool is_uuid;
+    int column_index;                               // among the leaves of the file
+    size_t leaf_index = 0;                          // among the leaves that are read
+    std::shared_ptr<arrow::Array> array = nullptr;  // owns `values`
+  };
+
+  // Returns the Parquet column indices to read, in ascending order, and sets `columns_`.
   std::vector<int> select_leaf_columns(const InputSpec& spec) {
-    const auto& fields = file_->manifest().schema_fields;
-    std::vector<std::string> names;
-    for (const auto& field : fields) names.push_back(field.field->name());
-    const ColumnIndices columns = select_named_columns(spec, names);
+    const auto [fields, names] = list_selectable_fields(spec, file_->manifest().schema_fields);
     std::set<int> leaves;
+    const auto add_column = [&](ColumnRole role, uint32_t index, ColumnValues& values) {
+      check_column_type(role, *fields[index], names[index]);
+      const int column_index = fields[index]->column_index;
+      columns_.push_back({.values = &values,
+                          .is_id = role <= kTargetColumn,
+                          .is_uuid = file_->manifest().descr->Column(column_index)->logical_type()->is_UUID(),
+                          .column_index = column_index});
+      leaves.insert(column_index);
+    };
+    const ColumnIndices columns = select_named_columns(spec, names);
+    column_choice_ = make_column_choice(spec, path_, names, names.size(), columns);
     for (const ColumnRole role : kColumnRoles) {
-      if (!columns[role]) continue;
-      const parquet::arrow::SchemaField& field = fields[*columns[role]];
-      if (!field.is_leaf() || (role <= kTargetColumn && !is_id_type(*field.field->type()))) {
-        throw Error(ErrorCode::kInvalidInput, "the {} column {} has the unsupported type {}",
-                    kColumnRoleNames[role], quote_excerpt(field.field->name()), field.field->type()->name());
-      }
-      leaves.insert(field.column_index);
+      if (columns[role]) add_column(role, *columns[role], batch_.columns[role]);
     }
-    for (const ColumnRole role : kColumnRoles) {
-      if (!columns[role]) continue;
-      batch_columns_[role] = std::distance(leaves.begin(), leaves.find(fields[*columns[role]].column_index));
+    for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+      const std::vector<uint32_t>& indices = columns.further_id_parts[role];
+      std::vector<ColumnValues>& parts = batch_.further_id_parts[role];
+      parts.resize(indices.size());
+      for (size_t part = 0; part < parts.size(); ++part) add_column(role, indices[part], parts[part]);
+    }
+    for (SelectedColumn& column : columns_) {
+      column.leaf_index = std::distance(leaves.begin(), leaves.find(column.column_index));
     }
     return {leaves.begin(), leaves.end()};
+  }
+
+  uint64_t count_file_rows() const {
+    const auto metadata = file_->parquet_reader()->metadata();
+    uint64_t row_count = 0;
+    for (int group = 0; group < metadata->num_row_groups(); ++group)
+      row_count += metadata->RowGroup(group)->num_rows();
+    return row_count;
   }
 
   // A row group belongs to the split that contains its middle row, with the rows spread evenly over the
   // bytes.
   std::vector<int> select_row_groups(const InputSplit& split) {
     const auto metadata = file_->parquet_reader()->metadata();
-    uint64_t total_row_count = 0;
-    for (int group = 0; group < metadata->num_row_groups(); ++group) {
-      total_row_count += metadata->RowGroup(group)->num_rows();
-    }
+    const uint64_t total_row_count = count_file_rows();
     std::vector<int> groups;
     uint64_t first_row = 0;
     for (int group = 0; group < metadata->num_row_groups(); ++group) {
@@ -130,6 +213,7 @@ class ParquetReader : public RowReader {
   }
 
   std::shared_ptr<arrow::RecordBatch> read_records() {
+    if (batches_ == nullptr) return nullptr;
     std::optional<ComputePool::BlockingScope> blocking;
     if (is_s3_uri(path_)) blocking.emplace();
     return get_read_result(batches_->Next(), path_);
@@ -141,14 +225,29 @@ class ParquetReader : public RowReader {
         arrow::compute::Cast(array, type, arrow::compute::CastOptions::Unsafe(), &cast_context_), path_);
   }
 
-  void convert_column(ColumnRole role, std::shared_ptr<arrow::Array> array) {
-    ColumnValues& values = batch_.columns[role];
+  // A field of a null struct is null.
+  void append_leaf_arrays(const arrow::ArrayVector& arrays, arrow::ArrayVector& leaves) const {
+    for (const auto& array : arrays) {
+      if (array->type_id() != arrow::Type::STRUCT) {
+        leaves.push_back(array);
+        continue;
+      }
+      const auto& parent = static_cast<const arrow::StructArray&>(*array);
+      append_leaf_arrays(get_read_result(parent.Flatten(arrow::system_memory_pool()), path_), leaves);
+    }
+  }
+
+  void convert_column(SelectedColumn& column, std::shared_ptr<arrow::Array> array) {
+    ColumnValues& values = *column.values;
+    if (array->type_id() == arrow::Type::EXTENSION) {
+      array = std::shared_ptr(static_cast<const arrow::ExtensionArray&>(*array).storage());
+    }
     if (array->type_id() == arrow::Type::DICTIONARY) {
       array = cast_array(*array, static_cast<const arrow::DictionaryType&>(*array->type()).value_type());
     }
-    if (role <= kTargetColumn && arrow::is_integer(array->type_id()) && array->null_count() == 0) {
-      arrays_[role] = cast_array(*array, arrow::int64());
-      values.integers = {arrays_[role]->data()->GetValues<int64_t>(1), batch_.size};
+    if (column.is_id && arrow::is_integer(array->type_id()) && array->null_count() == 0) {
+      column.array = cast_array(*array, arrow::int64());
+      values.integers = {column.array->data()->GetValues<int64_t>(1), batch_.size};
       int64_t sign_bits = 0;
       for (const int64_t value : values.integers) sign_bits |= value;
       if (sign_bits >= 0) return;
@@ -159,26 +258,39 @@ class ParquetReader : public RowReader {
       const auto unit = static_cast<const arrow::TimestampType&>(*array->type()).unit();
       array = get_read_result(array->View(arrow::timestamp(unit)), path_);
     }
-    arrays_[role] = cast_array(*array, arrow::utf8());
-    const auto& texts = static_cast<const arrow::StringArray&>(*arrays_[role]);
+    column.array = cast_array(*array, arrow::utf8());
+    const auto& texts = static_cast<const arrow::StringArray&>(*column.array);
     values.texts.resize(batch_.size);
     for (size_t index = 0; index < batch_.size; ++index) {
       values.texts[index] = texts.IsNull(index) ? std::string_view() : texts.GetView(index);
     }
+    if (column.is_id) format_typed_ids(*array->type(), column.is_uuid, values.texts, id_text_);
   }
 
   std::string path_;
   arrow::compute::ExecContext cast_context_{arrow::system_memory_pool()};
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::unique_ptr<arrow::RecordBatchReader> batches_;
-  ColumnIndices batch_columns_;
-  std::array<std::shared_ptr<arrow::Array>, kColumnRoles.size()> arrays_;  // own the values of `batch_`
+  std::optional<ColumnChoice> column_choice_;
+  std::vector<SelectedColumn> columns_;
+  std::pmr::monotonic_buffer_resource id_text_;  // of the current batch
   RowBatch batch_;
   uint64_t row_index_ = 0;  // of the current batch, from the start of the split
   uint64_t row_count_ = 0;
 };
 
 }  // namespace
+
+bool is_parquet_file(InputFileSystem& file_system, const ListedFile& file) {
+  if (get_file_format(file.path()) == FileFormat::kParquet) return true;
+  // "PAR1" alone may start an ID. The Thrift field header that follows it is a control character.
+  constexpr std::string_view kSignature = "PAR1\x15";
+  if (file.size() < kSignature.size()) return false;
+  std::optional<ComputePool::BlockingScope> blocking;
+  const auto input = file_system.open_file(file);
+  if (is_s3_uri(file.path())) blocking.emplace();
+  return std::string_view(*get_read_result(input->ReadAt(0, kSignature.size()), file.path())) == kSignature;
+}
 
 std::unique_ptr<RowReader> open_parquet_reader(InputFileSystem& file_system, const InputSpec& spec,
                                                const InputSplit& split) {

@@ -1,44 +1,9 @@
 #include "ingest/row_filter.h"
 
-#include <arrow/util/utf8.h>
 #include <fmt/format.h>
 
 namespace roundtrip {
 namespace {
-
-// The inline test for ASCII halves the time of the library call on a short ID.
-bool is_valid_utf8(std::string_view text) {
-  uint64_t bits = 0;
-  if (text.size() >= sizeof(bits)) {
-    const uint8_t* last_word = as_bytes(text).data() + text.size() - sizeof(bits);
-    for (const uint8_t* word = as_bytes(text).data(); word < last_word; word += sizeof(bits)) {
-      bits |= load_unaligned<uint64_t>(word);
-    }
-    if (((bits | load_unaligned<uint64_t>(last_word)) & 0x8080808080808080) == 0) return true;
-  }
-  return arrow::util::ValidateUTF8(text);
-}
-
-[[gnu::always_inline]] inline bool try_parse_account(const ColumnValues& values, size_t index,
-                                                     AccountView& account) {
-  if (!values.integers.empty()) {
-    account = AccountView::from_integer(values.integers[index]);
-    return true;
-  }
-  const std::string_view text = trim_spaces(values.texts[index]);
-  if (text.empty() || text.size() > kAccountIdBytesMax) return false;
-  account = AccountView::parse_text(text);
-  return account.is_integer() || is_valid_utf8(text);
-}
-
-std::string describe_bad_account(const RowBatch& batch, size_t index, ColumnRole role) {
-  const std::string_view text = trim_spaces(batch.columns[role].texts[index]);
-  if (text.empty()) return fmt::format("the {} account is empty", kColumnRoleNames[role]);
-  return fmt::format("the {} account {} {}", kColumnRoleNames[role], quote_excerpt(text),
-                     text.size() > kAccountIdBytesMax
-                         ? fmt::format("has {} bytes; the limit is {}", text.size(), kAccountIdBytesMax)
-                         : "is not valid UTF-8");
-}
 
 std::string describe_bad_amount(std::string_view text) {
   const auto with_point = try_parse_amount(text, '.');
@@ -56,19 +21,20 @@ std::string describe_bad_amount(std::string_view text) {
 }  // namespace
 
 RowFilter::RowFilter(const InputSpec& spec)
-    : min_amount_(try_parse_number(spec.min_amount())),
+    : account_parser_(spec),
+      min_amount_(try_parse_number(spec.min_amount())),
       decimal_separator_(spec.decimal_separator()[0]),
       since_(try_parse_time(spec.since())),
       until_(try_parse_time(spec.until())) {
-  arrow::util::InitializeUTF8();
   for (const std::string& account : spec.excluded_accounts()) {
     if (const auto text = trim_spaces(account); !text.empty())
-      excluded_accounts_.insert(AccountView::parse_text(text));
+      excluded_accounts_.insert(account_parser_.parse_excluded_account(text));
   }
 }
 
 const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {
   result_.edges.clear();
+  account_parser_.release_text();
   result_.filtered_count = 0;
   result_.rejected_rows.clear();
   result_.ambiguous_row.reset();
@@ -86,10 +52,12 @@ void RowFilter::filter_rows(const RowBatch& batch, size_t begin, size_t end) {
   const bool has_filters = min_amount_ || since_ || until_ || !excluded_accounts_.empty();
   AccountEdge* edge = result_.edges.extend(end - begin);
   for (size_t index = begin; index < end; ++index) {
-    if (!try_parse_account(batch.columns[kSourceColumn], index, edge->source)) [[unlikely]] {
-      result_.rejected_rows.push_back({index, describe_bad_account(batch, index, kSourceColumn)});
-    } else if (!try_parse_account(batch.columns[kTargetColumn], index, edge->target)) [[unlikely]] {
-      result_.rejected_rows.push_back({index, describe_bad_account(batch, index, kTargetColumn)});
+    if (!account_parser_.try_parse_account(batch, kSourceColumn, index, edge->source)) [[unlikely]] {
+      result_.rejected_rows.push_back(
+          {index, account_parser_.describe_bad_account(batch, kSourceColumn, index)});
+    } else if (!account_parser_.try_parse_account(batch, kTargetColumn, index, edge->target)) [[unlikely]] {
+      result_.rejected_rows.push_back(
+          {index, account_parser_.describe_bad_account(batch, kTargetColumn, index)});
     } else if (!has_filters || apply_filters(batch, index, *edge)) {
       ++edge;
     }

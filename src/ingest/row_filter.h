@@ -6,6 +6,7 @@
 #include <string>
 
 #include "graph/account.h"
+#include "ingest/account_parser.h"
 #include "ingest/field_text.h"
 #include "ingest/row_reader.h"
 
@@ -47,6 +48,7 @@ class RowFilter {
   bool apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge);
   void check_decimal_point(const RowBatch& batch, size_t index, double amount);
 
+  AccountParser account_parser_;
   std::optional<double> min_amount_;
   char decimal_separator_;                 // NUL if not stated
   bool is_decimal_point_certain_ = false;  // in the current batch

@@ -32,6 +32,8 @@ struct ColumnValues {
 struct RowBatch {
   size_t size = 0;
   std::array<ColumnValues, kColumnRoles.size()> columns;  // by role
+  // By endpoint role: the parts of a composite ID after the first.
+  std::array<std::vector<ColumnValues>, 2> further_id_parts;
   // Ascending indices of the comments, blank rows and repeated headers among the `size` rows.
   std::vector<uint32_t> ignored_rows;
   // Rows with the wrong number of fields, which are not among the `size` rows, and those of `ignored_rows`
@@ -65,6 +67,9 @@ class RowReader {
   virtual uint64_t get_line_count() const = 0;
   virtual std::optional<ReadFailure> get_failure() const { return std::nullopt; }
 };
+
+// By its extension or its first bytes.
+bool is_parquet_file(InputFileSystem& file_system, const ListedFile& file);
 
 std::unique_ptr<RowReader> open_text_reader(InputFileSystem& file_system, const InputSpec& spec,
                                             const InputSplit& split);

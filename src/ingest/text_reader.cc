@@ -78,6 +78,7 @@ class TextReader : public RowReader {
       if (layout_->columns[role] && batch_.columns[role].integers.empty())
         get_column(*layout_->columns[role], batch_.columns[role].texts);
     }
+    get_further_id_parts();
     // A plain row with integer accounts is not blank, a comment or a header.
     if (!has_integer_accounts) find_ignored_rows();
     classify_rows();
@@ -224,6 +225,15 @@ class TextReader : public RowReader {
     visit_column(column, [&, output = texts.data()](uint32_t index, std::string_view text, bool is_quoted) {
       output[index] = !is_quoted && has_padded_quote(text) ? remove_padded_quotes(index, column, text) : text;
     });
+  }
+
+  void get_further_id_parts() {
+    for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+      const std::vector<uint32_t>& columns = layout_->columns.further_id_parts[role];
+      std::vector<ColumnValues>& parts = batch_.further_id_parts[role];
+      parts.resize(columns.size());
+      for (size_t part = 0; part < parts.size(); ++part) get_column(columns[part], parts[part].texts);
+    }
   }
 
   std::string_view remove_padded_quotes(uint32_t index, uint32_t column, std::string_view text) {

@@ -1,6 +1,7 @@
 #include "results/component_table.h"
 
 #include <algorithm>
+#include <iterator>
 #include <sstream>
 
 #include "base/compute_pool.h"
@@ -124,10 +125,12 @@ void visit_component_rows(BlobSource& blobs, const BlobRef& shard, const Compone
   scan_buckets(blobs, shard, 0, decode_bucket, flush_rows);
 }
 
-ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max)
+ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max,
+                               IdNormalizer normalize_id)
     : blobs_(blobs),
       shards_(std::move(shards)),
       cache_bytes_max_(cache_bytes_max),
+      normalize_id_(std::move(normalize_id)),
       indexes_(shards_.size()) {}
 
 void ComponentTable::load_indexes(std::span<const size_t> shard_numbers) const {
@@ -200,6 +203,11 @@ std::optional<Component> ComponentTable::find_component(std::string_view account
 std::vector<std::optional<Component>> ComponentTable::find_components(
     std::span<const std::string> accounts) const {
   if (shards_.empty()) return std::vector<std::optional<Component>>(accounts.size());
+  std::vector<std::string> normalized_accounts;
+  if (normalize_id_) {
+    std::ranges::transform(accounts, std::back_inserter(normalized_accounts), normalize_id_);
+    accounts = normalized_accounts;
+  }
   std::vector<std::optional<Component>> results;
   std::vector<AccountView> batch;
   for (const std::string& account : accounts) {

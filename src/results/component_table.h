@@ -54,8 +54,13 @@ struct MemberPage {
 // directories if they fit `cache_bytes_max` (16 accounts per byte). A lookup then takes one read.
 class ComponentTable {
  public:
-  // `shards` is in shard order. `blobs` must outlive the table.
-  ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max = 2 << 20);
+  using IdNormalizer = std::function<std::string(std::string_view id)>;
+  static constexpr size_t kDefaultCacheBytes = 2 << 20;
+
+  // `shards` is in shard order. `blobs` must outlive the table. `normalize_id`, if set, maps the account of
+  // each lookup to the spelling that the table holds.
+  ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max = kDefaultCacheBytes,
+                 IdNormalizer normalize_id = {});
 
   // Returns nothing for an unknown account, an empty or overlong `account` included.
   std::optional<Component> find_component(std::string_view account) const;
@@ -82,6 +87,7 @@ class ComponentTable {
   BlobSource& blobs_;
   std::vector<BlobRef> shards_;
   size_t cache_bytes_max_;
+  IdNormalizer normalize_id_;
   mutable std::vector<std::atomic<std::shared_ptr<const ShardIndex>>> indexes_;  // null until first used
 };
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.cluster.files import INPUT_SUFFIXES, write_input
 from tests.cluster.jobs import STRATEGIES, draw_sample_edges
-from tests.harness.graphs import AMBIGUOUS_IDS, build_ring, write_edges
+from tests.harness.graphs import AMBIGUOUS_IDS, EXACT_ONLY_IDS, build_ring, write_edges
 
 pytestmark = pytest.mark.sanitized
 
@@ -36,13 +36,18 @@ def test_files_directories_and_globs(jobs, tmp_path):
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
 def test_ambiguous_ids_stay_distinct_and_unchanged(jobs, strategy):
-    count = len(AMBIGUOUS_IDS)
-    edges = [
-        (AMBIGUOUS_IDS[index], AMBIGUOUS_IDS[index - step])
-        for index in range(count)
-        for step in (1, 5, count - 2)
-    ]
-    jobs.check_graph(edges, strategy=strategy, partitions=2)
+    ids = AMBIGUOUS_IDS + EXACT_ONLY_IDS
+    edges = [(ids[index], ids[index - step]) for index in range(len(ids)) for step in (1, 5, len(ids) - 2)]
+    jobs.check_graph(edges, strategy=strategy, partitions=2, ids="exact")
+
+
+def test_two_spellings_are_refused_or_normalized_in_input_and_lookups(jobs, tmp_path):
+    path = tmp_path / "edges.csv"
+    path.write_text("from_bank,from_account,to_bank,to_account\nAB,1,CD,2.0\ncd,2,AB,1\n")
+    columns = ("--source-column", "from_bank", "--source-column", "2", "--target-column", "3", "--target-column", "to_account")
+    refusal = jobs.client.run("submit", *columns, path, "--job", "spellings", "--wait", expected_exit_code=2)
+    assert '"CD:2.0" and "cd:2"' in refusal.stderr
+    jobs.client.run("submit", *columns, path, "--job", "normalized", "--ids", "normalized", "--wait")
 
 
 def test_suspicious_input_gives_warnings(jobs, tmp_path):
@@ -50,7 +55,7 @@ def test_suspicious_input_gives_warnings(jobs, tmp_path):
     directory.mkdir()
     write_edges(directory / "rows.csv", [("1", "NULL"), ("NULL", "2.0"), ("2", "1")])
     (directory / "empty.csv").touch()
-    status = jobs.run_job(directory)
+    status = jobs.run_job(directory, ids="exact")
     for warning, example in zip(status["warnings"], ['"NULL"', '"2.0"', "empty.csv"], strict=True):
         assert example in warning
         assert f"warning: {warning}" in jobs.client.run("wait", status["job"]).stderr

@@ -18,21 +18,10 @@ DIRECTORY = Path(__file__).parent / "inputs"
 KINDS = json.loads((DIRECTORY / "expected.json").read_text())
 # Not yet supported.
 PENDING_KINDS = (
-    "invisible_character_a.csv",
-    "hex_case_a.csv",
-    "bank_scoped_id_a.csv",
-    "null_marker_a.tsv",
-    "zero_fraction_id_a.csv",
     "stale_table_files_a",
-    "parquet_binary_id_a.parquet",
-    "parquet_no_extension_a",
-    "column_order_a",
     "partition_column_a",
-    "parquet_gz_name_a.parquet.gzip",
     "duplicate_file_a",
-    "struct_field_a.parquet",
     "recursive_glob_a/**/*.csv",
-    "empty_part_a",
 )
 
 # The options that a user takes from each refusal. A pattern finds them in the message, complete with values.

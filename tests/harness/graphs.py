@@ -14,17 +14,19 @@ type IdKind = Literal["integer", "string", "mixed"]
 ID_KINDS: tuple[IdKind, ...] = ("integer", "string", "mixed")
 # IDs that a parser or an integer fast path may merge, reorder or lose.
 AMBIGUOUS_IDS = (
-    *("0", "00", "7", "007", "+7", "-7", "7.0", "1e3", "1000", "0x10", "NA", "null", "true"),
+    *("0", "00", "7", "007", "+7", "-7", "7.5", "1e3", "1000", "0x10", "NO", "false", "true"),
     *(str(2**bits + offset) for bits in (32, 53, 63, 64) for offset in (-1, 0, 1)),
-    *("a", "A", "é", "ab", "口座", "a b", "a,b", 'a"b', "=1+1", "<b>x</b>", "z" * 300),
+    *("a", "B", "é", "ab", "口座", "a b", "a,b", 'a"b', "=1+1", "<b>x</b>", "z" * 300),
 )
+# Beside AMBIGUOUS_IDS, these are accounts only with `--ids exact`.
+EXACT_ONLY_IDS = ("7.0", "A", "e\u0301", "ab\u200b", "NA", "null", "1.23457E+17")
 
 
 def draw_id(generator: random.Random, kind: IdKind) -> str:
     if kind == "integer":
         return str(generator.randrange(10 ** generator.randint(1, 18)))
     if kind == "string":
-        return generator.choice("DFG") + "".join(generator.choices("0123ABab", k=generator.randint(1, 24)))
+        return generator.choice("DFG") + "".join(generator.choices("0123ABcd", k=generator.randint(1, 24)))
     if generator.random() < 0.5:
         return generator.choice(AMBIGUOUS_IDS)
     return draw_id(generator, generator.choice(("integer", "string")))

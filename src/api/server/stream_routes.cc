@@ -5,6 +5,7 @@
 #include "api/server/cycle_stream.h"
 #include "api/server/routes.h"
 #include "cluster/job_status.h"
+#include "ingest/account_spelling.h"
 #include "results/text_output.h"
 
 namespace roundtrip::routes {
@@ -124,6 +125,8 @@ ServerResponse stream_cycles(const RouteCall& call) {
     query_components({call.context, call.request, call.target, job}, [&](const JobComponents& components) {
       if (!components.table.find_component(*options.account)) throw_unknown_account(job, *options.account);
     });
+    if (const auto normalize = make_id_normalizer(snapshot.status().spec().input()))
+      options.account = normalize(*options.account);
   }
   ResultSelection selection = select_results(snapshot, reachable_only);
   const HttpHeaders coverage_headers = format_coverage_headers(selection);

@@ -67,6 +67,7 @@ TEST_F(IngestTest, BuildsTheSameGraphInSeveralPasses) {
 }
 
 TEST_F(IngestTest, KeepsIdsExactlyApartFromSurroundingSpaces) {
+  spec.set_ids("exact");
   const IngestOutcome outcome = ingest_text(
       "src,dst\n007, 7 \n7,7\n0,00\nNA,-1\n\"a,\"\"b\"\"\",=1+1\n#1,a b\n1234567:,123456789/\n"
       "9223372036854775807,9223372036854775808\n");

@@ -1,3 +1,5 @@
+#include <arrow/builder.h>
+#include <arrow/extension/uuid.h>
 #include <arrow/io/file.h>
 #include <arrow/json/from_string.h>
 #include <arrow/memory_pool.h>
@@ -13,8 +15,11 @@ class ParquetReaderTest : public IngestFixture {
  protected:
   void add_column(const std::string& name, const std::shared_ptr<arrow::DataType>& type,
                   const std::string& json) {
-    fields_.push_back(arrow::field(name, type));
-    arrays_.push_back(arrow::json::ArrayFromJSONString(type, json).ValueOrDie());
+    add_array(name, arrow::json::ArrayFromJSONString(type, json).ValueOrDie());
+  }
+  void add_array(const std::string& name, const std::shared_ptr<arrow::Array>& array) {
+    fields_.push_back(arrow::field(name, array->type()));
+    arrays_.push_back(array);
   }
 
   // Writes the added columns in row groups of two rows.
@@ -46,7 +51,7 @@ TEST_F(ParquetReaderTest, ReadsIdsOfEveryTypeAsTheirText) {
       {arrow::uint32(), "[7, 4294967295]", "4294967295"},
       {arrow::decimal128(22, 0), R"(["7", "1000000000000000000000"])", "1000000000000000000000"},
       {arrow::utf8(), R"(["7", " 007 "])", "007"},
-      {arrow::large_utf8(), R"(["7", "NA"])", "NA"},
+      {arrow::large_utf8(), R"(["7", "NO"])", "NO"},
       {arrow::binary(), R"(["7", "x"])", "x"},
       {arrow::dictionary(arrow::int32(), arrow::utf8()), R"(["7", "é"])", "é"},
   };
@@ -58,6 +63,50 @@ TEST_F(ParquetReaderTest, ReadsIdsOfEveryTypeAsTheirText) {
     EXPECT_EQ(outcome.edges, (EdgeSet{{"7", "7"}, {expected_id, "a"}})) << type->ToString();
     EXPECT_EQ(outcome.summary.account_count(), 3);
   }
+}
+
+TEST_F(ParquetReaderTest, WholeDecimalEqualsTheInteger) {
+  spec.set_ids("exact");
+  add_column("src", arrow::decimal128(38, 10), R"(["0.0000000000", "100.0000000000", "-3.0000000000"])");
+  add_column("dst", arrow::decimal128(9, 2), R"(["0.00", "7.00", "7.50"])");
+  EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"0", "0"}, {"100", "7"}, {"-3", "7.50"}}));
+}
+
+TEST_F(ParquetReaderTest, DifferentBinaryIdsStayDifferent) {
+  arrow::BinaryBuilder builder;
+  ASSERT_TRUE(builder.AppendValues({"a", " a", "a ", "\xFF", "\\xff"}).ok());
+  add_array("src", builder.Finish().ValueOrDie());
+  add_column("dst", arrow::fixed_size_binary(2), R"(["  ", " \u0001", "\u0001 ", "\u0000\u0000", "42"])");
+  EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"a", "\\x2020"},
+                                                       {"\\x2061", "\\x2001"},
+                                                       {"\\x6120", "\\x0120"},
+                                                       {"\\xff", "\\x0000"},
+                                                       {"\\x5c786666", "42"}}));
+}
+
+TEST_F(ParquetReaderTest, UuidEqualsItsText) {
+  const auto bytes =
+      arrow::json::ArrayFromJSONString(arrow::fixed_size_binary(16), R"(["0123456789JKLMNO"])");
+  add_array("src", arrow::ExtensionType::WrapArray(arrow::extension::uuid(), *bytes));
+  add_column("dst", arrow::utf8(), R"(["30313233-3435-3637-3839-4a4b4c4d4e4f"])");
+  EXPECT_EQ(ingest_path(write_table()).summary.account_count(), 1);
+}
+
+TEST_F(ParquetReaderTest, SelectsFieldsOfStructs) {
+  const auto party = arrow::struct_({{"account", arrow::int64()},
+                                     {"memo", arrow::list(arrow::int8())},
+                                     {"bank", arrow::struct_({{"code", arrow::utf8()}})}});
+  add_column("creditor", party, R"([[2, [], ["Y"]], [3, [1], ["Y"]]])");
+  add_column("debtor", party, R"([[1, [5, 6], ["X"]], null])");
+  const std::string path = write_table();
+  EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("debtor.account, debtor.bank.code"));
+  spec.set_max_rejected_rows(1);
+  spec.add_source_column("debtor.bank.code");
+  spec.add_target_column("creditor.bank.code");
+  EXPECT_EQ(ingest_path(path).edges, (EdgeSet{{"X", "Y"}}));
+  spec.add_source_column("debtor.account");
+  spec.add_target_column("creditor.account");
+  EXPECT_EQ(ingest_path(path).edges, (EdgeSet{{"X:1", "Y:2"}}));
 }
 
 TEST_F(ParquetReaderTest, ReadsEachRowGroupOnceAndNamesTheBadRow) {
@@ -73,6 +122,35 @@ TEST_F(ParquetReaderTest, ReadsEachRowGroupOnceAndNamesTheBadRow) {
     EXPECT_EQ(summary.rows().read(), 9);
     EXPECT_EQ(summary.edge_count(), 8);
   }
+}
+
+TEST_F(ParquetReaderTest, RecognizesTheFormatUnderAnyName) {
+  spec.set_max_rejected_rows(1);
+  for (const char* name : {"20260105_00001_abcde", "a.parquet.gzip", "a.parquet.snappy", "a.csv"}) {
+    add_column("src", arrow::int64(), "[1, 2, 3]");
+    add_column("dst", arrow::int64(), "[2, 1, null]");
+    const std::string path = directory.get_path() / name;
+    std::filesystem::rename(write_table(), path);
+    for (const IngestOutcome& outcome : {ingest_path(path), run_requests(split_evenly(path, 4))}) {
+      EXPECT_EQ(outcome.edges, (EdgeSet{{"1", "2"}, {"2", "1"}}));
+      EXPECT_THAT(outcome.summary.rejected_examples(),
+                  testing::ElementsAre(testing::StartsWith(path + ": row 3")));
+    }
+  }
+  EXPECT_EQ(ingest_text("PAR1,PAR2\nPAR2,PAR1").summary.edge_count(), 2);
+}
+
+TEST_F(ParquetReaderTest, RefusesTwoUnusualColumnsInDifferentOrders) {
+  add_column("debit", arrow::int64(), "[1]");
+  add_column("credit", arrow::int64(), "[2]");
+  std::filesystem::rename(write_table(), directory.get_path() / "other.parquet");
+  add_column("credit", arrow::int64(), "[4]");
+  add_column("debit", arrow::int64(), "[3]");
+  write_table();
+  EXPECT_THAT([&] { ingest_path(directory.get_path()); }, throws_bad_input("--source-column"));
+  spec.add_source_column("debit");
+  spec.add_target_column("credit");
+  EXPECT_EQ(ingest_path(directory.get_path()).edges, (EdgeSet{{"1", "2"}, {"3", "4"}}));
 }
 
 TEST_F(ParquetReaderTest, FiltersOnTypedColumns) {
@@ -96,9 +174,8 @@ TEST_F(ParquetReaderTest, DoesNotWrapInt96Times) {
   EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("2286"));
 }
 
-TEST_F(ParquetReaderTest, AcceptsATableWithoutRows) {
-  add_column("src", arrow::int64(), "[]");
-  add_column("dst", arrow::int64(), "[]");
+TEST_F(ParquetReaderTest, AcceptsAnySchemaForATableWithoutRows) {
+  add_column("src", arrow::float64(), "[]");
   EXPECT_EQ(ingest_path(write_table()).summary.rows().read(), 0);
 }
 

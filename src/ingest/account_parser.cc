@@ -1,0 +1,100 @@
+#include "ingest/account_parser.h"
+
+#include <arrow/util/utf8.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+AccountView store_account(std::string_view id, std::pmr::memory_resource& memory) {
+  auto* copy = static_cast<char*>(memory.allocate(id.size(), 1));
+  std::ranges::copy(id, copy);
+  return AccountView::parse_text({copy, id.size()});
+}
+
+// By words, which halves the time of the library call on a short ID.
+bool is_ascii(std::string_view text) {
+  uint64_t bits = 0;
+  if (text.size() < sizeof(bits)) return std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; });
+  const uint8_t* last_word = as_bytes(text).data() + text.size() - sizeof(bits);
+  for (const uint8_t* word = as_bytes(text).data(); word < last_word; word += sizeof(bits)) {
+    bits |= load_unaligned<uint64_t>(word);
+  }
+  return ((bits | load_unaligned<uint64_t>(last_word)) & 0x8080808080808080) == 0;
+}
+
+}  // namespace
+
+AccountParser::AccountParser(const InputSpec& spec)
+    : is_composite_(has_composite_ids(spec)),
+      is_exact_(spec.ids() == kExactIds),
+      is_normalizing_(spec.ids() == kNormalizedIds) {
+  arrow::util::InitializeUTF8();
+}
+
+bool AccountParser::is_plain_id(std::string_view text) {
+  return text.size() <= kAccountIdBytesMax && is_ascii(text) && !may_be_scientific_notation(text) &&
+         (text.size() > kMarkerBytesMax || !is_missing_value_marker(text));
+}
+
+// A row with an excluded missing-value marker is filtered rather than rejected.
+AccountView AccountParser::parse_excluded_account(std::string_view id) {
+  const AccountView account = is_normalizing_ ? store_account(normalize_id(id, is_composite_), excluded_text_)
+                                              : AccountView::parse_text(id);
+  if (is_missing_value_marker(id)) excluded_markers_.push_back(account.to_string());
+  return account;
+}
+
+bool AccountParser::try_build_account(const RowBatch& batch, ColumnRole role, size_t index,
+                                      AccountView& account) {
+  if (!build_id(batch, role, index).empty()) return false;
+  account = store_account(id_, text_);
+  return true;
+}
+
+std::string AccountParser::describe_bad_account(const RowBatch& batch, ColumnRole role, size_t index) {
+  return fmt::format("{}the {} account {}", is_composite_ ? "a part of " : "", kColumnRoleNames[role],
+                     build_id(batch, role, index));
+}
+
+std::string AccountParser::build_id(const RowBatch& batch, ColumnRole role, size_t index) {
+  id_.clear();
+  std::string fault = append_part(batch.columns[role], index);
+  for (const ColumnValues& values : batch.further_id_parts[role]) {
+    if (fault.empty()) fault = append_part(values, index);
+  }
+  return fault;
+}
+
+std::string AccountParser::append_part(const ColumnValues& values, size_t index) {
+  AccountView::DigitBuffer digits;
+  const std::string_view text = values.integers.empty()
+                                    ? trim_spaces(values.texts[index])
+                                    : AccountView::from_integer(values.integers[index]).get_text(digits);
+  if (!arrow::util::ValidateUTF8(text)) return quote_excerpt(text) + " is not valid UTF-8";
+  const std::string normalized = is_normalizing_ ? normalize_id(text) : std::string();
+  const std::string_view part = is_normalizing_ ? normalized : text;
+  if (part.empty() || (!is_exact_ && is_invisible(part))) return "is empty";
+  if (!is_exact_ && is_missing_value_marker(part) && std::ranges::count(excluded_markers_, part) == 0) {
+    return fmt::format("is empty: {} marks a missing value, unless --ids exact makes it an account",
+                       quote_excerpt(text));
+  }
+  if (!is_exact_ && is_scientific_notation(part)) {
+    return fmt::format(
+        "{} is a number that a spreadsheet has rounded to scientific notation, which merges accounts; export "
+        "the "
+        "ID columns again as text (--ids exact is only for IDs that really have this form)",
+        quote_excerpt(text));
+  }
+  if (is_composite_) {
+    append_id_part(part, id_);
+  } else {
+    id_ = part;
+  }
+  if (id_.size() <= kAccountIdBytesMax) return {};
+  return fmt::format("{} has {} bytes; the limit is {}", quote_excerpt(id_), id_.size(), kAccountIdBytesMax);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,61 @@
+// Turns the endpoint fields of a row into accounts, according to `--ids`.
+#pragma once
+
+#include <memory_resource>
+#include <string>
+#include <vector>
+
+#include "graph/account.h"
+#include "ingest/account_spelling.h"
+#include "ingest/field_text.h"
+#include "ingest/row_reader.h"
+
+namespace roundtrip {
+
+class AccountParser {
+ public:
+  explicit AccountParser(const InputSpec& spec);
+
+  // Returns false if the endpoint `role` makes row `index` a bad row. `account` points into the batch, or
+  // into text that the parser keeps until release_text.
+  [[gnu::always_inline]] bool try_parse_account(const RowBatch& batch, ColumnRole role, size_t index,
+                                                AccountView& account) {
+    const ColumnValues& values = batch.columns[role];
+    if (!is_composite_) [[likely]] {
+      if (!values.integers.empty()) {
+        account = AccountView::from_integer(values.integers[index]);
+        return true;
+      }
+      const std::string_view text = trim_spaces(values.texts[index]);
+      if (text.empty()) return false;
+      account = AccountView::parse_text(text);
+      if (account.is_integer() || (!is_normalizing_ && is_plain_id(text))) return true;
+    }
+    return try_build_account(batch, role, index, account);
+  }
+  // Why try_parse_account returned false.
+  std::string describe_bad_account(const RowBatch& batch, ColumnRole role, size_t index);
+  void release_text() { text_.release(); }
+
+  // An ID of --exclude-accounts, as try_parse_account would return it. Valid while `id` and the parser live.
+  AccountView parse_excluded_account(std::string_view id);
+
+ private:
+  // A sufficient condition for a valid ID, which is fast enough for every row.
+  static bool is_plain_id(std::string_view text);
+
+  bool try_build_account(const RowBatch& batch, ColumnRole role, size_t index, AccountView& account);
+  // These two return what is wrong with the ID, or else empty text and leave it in `id_`.
+  std::string build_id(const RowBatch& batch, ColumnRole role, size_t index);
+  std::string append_part(const ColumnValues& values, size_t index);
+
+  bool is_composite_;
+  bool is_exact_;
+  bool is_normalizing_;
+  std::vector<std::string> excluded_markers_;
+  std::string id_;
+  std::pmr::monotonic_buffer_resource text_;
+  std::pmr::monotonic_buffer_resource excluded_text_;
+};
+
+}  // namespace roundtrip

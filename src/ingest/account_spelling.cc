@@ -1,0 +1,155 @@
+#include "ingest/account_spelling.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <memory>
+#include <new>
+
+#include "base/bytes.h"
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr char kPartSeparator = ':';
+constexpr char kPartEscape = '\\';
+
+constexpr std::string_view kMissingValueMarkers[] = {
+    "\\n",  "null",    "(null)", "<null>",  "[null]", "none",  "nil",     "<nil>",
+    "nan",  "na",      "<na>",   "n/a",     "-",      "inf",   "unknown", "undefined",
+    "#n/a", "#div/0!", "#ref!",  "#value!", "#name?", "#num!", "#null!"};
+
+// Independent of letter case. `id` is not empty.
+constexpr uint8_t compute_marker_signature(std::string_view id) {
+  return id.size() * 67 + (id.front() | ' ') * size_t{7} + (id.back() | ' ');
+}
+
+// Spares nearly all IDs the comparison with each marker.
+constexpr auto kIsMarkerSignature = [] {
+  std::array<bool, 256> flags{};
+  for (const std::string_view marker : kMissingValueMarkers) flags[compute_marker_signature(marker)] = true;
+  return flags;
+}();
+static_assert(kMarkerBytesMax == std::ranges::max(kMissingValueMarkers, {}, &std::string_view::size).size());
+
+bool is_digit_sequence(std::string_view text) { return !text.empty() && std::ranges::all_of(text, is_digit); }
+
+// NFKC_Casefold removes the zero-width space, but neither control characters nor line separators.
+utf8proc_int32_t replace_control_character(utf8proc_int32_t code_point, void* /*data*/) {
+  constexpr utf8proc_int32_t kZeroWidthSpace = 0x200B;
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  const bool is_control = category == UTF8PROC_CATEGORY_CC || category == UTF8PROC_CATEGORY_ZL ||
+                          category == UTF8PROC_CATEGORY_ZP;
+  return is_control ? kZeroWidthSpace : code_point;
+}
+
+std::string fold_characters(std::string_view text) {
+  std::string folded(text);
+  uint8_t is_printable_ascii = 1;
+  for (char& character : folded) {
+    is_printable_ascii &= static_cast<uint8_t>(character - ' ') <= '~' - ' ';
+    character =
+        static_cast<char>(character + (static_cast<uint8_t>(character - 'A') <= 'Z' - 'A' ? 'a' - 'A' : 0));
+  }
+  if (is_printable_ascii != 0) return folded;
+
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(
+      UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t size = utf8proc_map_custom(as_bytes(text).data(), std::ssize(text), &bytes, kOptions,
+                                                    replace_control_character, nullptr);
+  const std::unique_ptr<void, void (*)(void*)> owner(bytes, std::free);
+  if (size == UTF8PROC_ERROR_NOMEM) throw std::bad_alloc();
+  return std::string(size < 0 ? text : as_text({bytes, static_cast<size_t>(size)}));
+}
+
+std::string normalize_part(std::string_view part) {
+  std::string folded = fold_characters(part);
+  const std::string_view trimmed = remove_zero_fraction(trim_spaces(folded));
+  if (trimmed.size() == folded.size()) return folded;
+  return std::string(trimmed);
+}
+
+}  // namespace
+
+void append_id_part(std::string_view part, std::string& id) {
+  if (!id.empty()) id += kPartSeparator;
+  for (const char character : part) {
+    if (character == kPartSeparator || character == kPartEscape) id += kPartEscape;
+    id += character;
+  }
+}
+
+bool is_missing_value_marker(std::string_view id) {
+  if (id.empty() || id.size() > kMarkerBytesMax || !kIsMarkerSignature[compute_marker_signature(id)])
+    return false;
+  return std::ranges::any_of(kMissingValueMarkers,
+                             [id](std::string_view marker) { return is_equal_ignoring_case(marker, id); });
+}
+
+bool is_invisible(std::string_view id) {
+  for (ByteSpan bytes = as_bytes(id); !bytes.empty();) {
+    utf8proc_int32_t code_point = 0;
+    const utf8proc_ssize_t size = utf8proc_iterate(bytes.data(), std::ssize(bytes), &code_point);
+    const utf8proc_category_t category = utf8proc_category(code_point);
+    if (category != UTF8PROC_CATEGORY_ZS && category != UTF8PROC_CATEGORY_CF) return false;
+    bytes = bytes.subspan(size);
+  }
+  return true;
+}
+
+bool is_scientific_notation(std::string_view id) {
+  if (!may_be_scientific_notation(id)) return false;
+  const size_t exponent_index = id.find_first_of("eE");
+  if (exponent_index == id.npos) return false;
+  const std::string_view fraction = id.substr(1, exponent_index - 1);
+  const std::string_view exponent = id.substr(exponent_index + 1);
+  const bool has_sign = exponent.starts_with('+');
+  if (!is_digit_sequence(exponent.substr(has_sign ? 1 : 0))) return false;
+  if (fraction.empty()) return has_sign;
+  return (fraction[0] == '.' || fraction[0] == ',') && is_digit_sequence(fraction.substr(1));
+}
+
+std::string_view remove_zero_fraction(std::string_view id) {
+  const size_t separator_index = id.find_last_not_of('0');
+  if (separator_index == id.npos || (id[separator_index] != '.' && id[separator_index] != ',')) return id;
+  // "1,000" is far more often a thousand than one.
+  if (id.ends_with(',') || id.ends_with(",000")) return id;
+  const std::string_view whole = id.substr(0, separator_index);
+  return is_digit_sequence(whole.substr(whole.starts_with('-') ? 1 : 0)) ? whole : id;
+}
+
+std::string normalize_id(std::string_view id, bool is_composite) {
+  if (!is_composite) return normalize_part(id);
+  std::string normalized;
+  std::string part;
+  for (size_t index = 0; index <= id.size(); ++index) {
+    if (index == id.size() || id[index] == kPartSeparator) {
+      append_id_part(normalize_part(part), normalized);
+      part.clear();
+      continue;
+    }
+    if (id[index] == kPartEscape && index + 1 < id.size()) ++index;
+    part += id[index];
+  }
+  return normalized;
+}
+
+std::function<std::string(std::string_view id)> make_id_normalizer(const InputSpec& spec) {
+  if (spec.ids() != kNormalizedIds) return {};
+  return [is_composite = has_composite_ids(spec)](std::string_view id) {
+    return normalize_id(id, is_composite);
+  };
+}
+
+InputSpec extract_id_options(const InputSpec& spec) {
+  InputSpec options;
+  options.set_ids(spec.ids());
+  *options.mutable_source_column() = spec.source_column();
+  return options;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,49 @@
+// The forms in which exporters write an account ID, and the normalized form of `--ids`. Pure.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "ingest/field_text.h"
+#include "ingest/ingest.pb.h"
+
+namespace roundtrip {
+
+// The values of InputSpec::ids.
+inline constexpr std::string_view kExactIds = "exact";
+inline constexpr std::string_view kNormalizedIds = "normalized";
+
+inline bool has_composite_ids(const InputSpec& spec) { return spec.source_column_size() > 1; }
+
+// Appends `part` to the composite ID `id`, so that different lists of parts give different IDs.
+void append_id_part(std::string_view part, std::string& id);
+
+// True for "\N", "NULL" and the like, in any letter case.
+bool is_missing_value_marker(std::string_view id);
+inline constexpr size_t kMarkerBytesMax = 9;
+
+// True if `id` has nothing but spaces of any kind and formatting characters.
+bool is_invisible(std::string_view id);
+
+// True for "1.23457E+17" and "1e+05", but not for "1e5", which may be hexadecimal.
+bool is_scientific_notation(std::string_view id);
+// A necessary condition, fast enough for every row.
+inline bool may_be_scientific_notation(std::string_view id) {
+  return id.size() >= 4 && (id[1] == '.' || id[1] == ',' || id[2] == '+') && is_digit(id[0]);
+}
+
+// Returns "7" for "7.0" and "7,00", and any other kind of text unchanged.
+std::string_view remove_zero_fraction(std::string_view id);
+
+// Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces and a zero fraction,
+// in each part of a composite ID. The result may be empty. Invalid UTF-8 is returned unchanged.
+std::string normalize_id(std::string_view id, bool is_composite = false);
+
+// Maps an ID that a user passes to the spelling in the results of the job. Empty unless the job normalizes
+// IDs.
+std::function<std::string(std::string_view id)> make_id_normalizer(const InputSpec& spec);
+// The fields of `spec` that make_id_normalizer reads.
+InputSpec extract_id_options(const InputSpec& spec);
+
+}  // namespace roundtrip
