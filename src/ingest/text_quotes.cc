@@ -16,6 +16,18 @@ constexpr std::string_view kBackslashCause =
 
 bool is_line_end(char character) { return character == '\n' || character == '\r'; }
 
+// Whether some quote neither starts nor ends a field.
+bool has_inner_quote(std::string_view block, char delimiter) {
+  const auto is_inside_field = [delimiter](char byte) {
+    return (byte != delimiter) & (byte != '\n') & (byte != '\r');
+  };
+  // Without branches the compiler vectorizes the loop.
+  uint8_t is_found = 0;
+  for (size_t i = 2; i < block.size(); ++i)
+    is_found |= is_inside_field(block[i - 2]) & (block[i - 1] == '"') & is_inside_field(block[i]);
+  return is_found != 0;
+}
+
 struct QuotedField {
   size_t open_offset;
   size_t close_offset;
@@ -73,7 +85,7 @@ std::optional<std::string> check_quoted_field(std::string_view block, const Quot
     // In another column, a field such as `"Spring" order` changes nothing that the job reads.
     const size_t column =
         split_fields(block.substr(line_offset, end - line_offset), layout.dialect).size() - 1;
-    if (!is_endpoint_column(column, layout)) return std::nullopt;
+    if (!is_endpoint_column(column, layout) || !has_inner_quote(lines, delimiter)) return std::nullopt;
   }
   if (lines.find("\\\"") != std::string_view::npos) return std::string(kBackslashCause);
   return fmt::format(
@@ -85,7 +97,10 @@ std::optional<std::string> check_quoted_field(std::string_view block, const Quot
 
 }  // namespace
 
-std::optional<QuoteProblem> find_quote_problem(std::string_view block, const TextLayout& layout) {
+std::optional<QuoteProblem> find_quote_problem(std::string_view block, size_t row_count,
+                                               const TextLayout& layout) {
+  if (count_line_ends(block) == row_count && !has_inner_quote(block, layout.dialect.delimiter))
+    return std::nullopt;
   for (size_t offset = block.find('"'); offset != std::string_view::npos;
        offset = block.find('"', offset + 1)) {
     if (offset > 0 && block[offset - 1] != layout.dialect.delimiter && !is_line_end(block[offset - 1]))

@@ -20,8 +20,9 @@ struct QuoteProblem {
   std::string cause;
 };
 
-// `block` consists of complete rows.
-std::optional<QuoteProblem> find_quote_problem(std::string_view block, const TextLayout& layout);
+// `block` consists of complete rows, of which `row_count` are well-formed.
+std::optional<QuoteProblem> find_quote_problem(std::string_view block, size_t row_count,
+                                               const TextLayout& layout);
 
 // The cause and remedy, if another convention explains the wrong field count of `row`, a part of `block`.
 std::optional<std::string> explain_field_count(std::string_view block, std::string_view row,

@@ -66,7 +66,7 @@ class TextReader : public RowReader {
       return nullptr;
     }
     if (!is_block_plain_ && spec_.escape().empty()) {
-      if (auto problem = find_quote_problem(block_, *layout_))
+      if (auto problem = find_quote_problem(block_, parser_->num_rows(), *layout_))
         fail_at_offset(problem->offset, std::move(problem->cause));
     }
     if (!is_block_plain_) check_comments();

@@ -44,7 +44,16 @@ def test_ambiguous_ids_stay_distinct_and_unchanged(jobs, strategy):
 def test_two_spellings_are_refused_or_normalized_in_input_and_lookups(jobs, tmp_path):
     path = tmp_path / "edges.csv"
     path.write_text("from_bank,from_account,to_bank,to_account\nAB,1,CD,2.0\ncd,2,AB,1\n")
-    columns = ("--source-column", "from_bank", "--source-column", "2", "--target-column", "3", "--target-column", "to_account")
+    columns = (
+        "--source-column",
+        "from_bank",
+        "--source-column",
+        "2",
+        "--target-column",
+        "3",
+        "--target-column",
+        "to_account",
+    )
     refusal = jobs.client.run("submit", *columns, path, "--job", "spellings", "--wait", expected_exit_code=2)
     assert '"CD:2.0" and "cd:2"' in refusal.stderr
     jobs.client.run("submit", *columns, path, "--job", "normalized", "--ids", "normalized", "--wait")
