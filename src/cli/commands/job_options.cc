@@ -57,9 +57,9 @@ void add_format_options(CLI::App& app, Json& fields) {
   add_field<std::string>(app, fields, "--amount-column", "COLUMN", "The column for --min-amount");
   add_field<std::string>(app, fields, "--time-column", "COLUMN", "The column for --since and --until");
   add_field<std::string>(app, fields, "--delimiter", "CHARACTER",
-                         "Also `tab` or `space`; detected by default");
+                         "Also `tab`, `space` or `ctrl-a`; detected by default");
   add_field<std::string>(app, fields, "--escape", "CHARACTER",
-                         "The escape character of text files, such as a backslash");
+                         "Also `backslash`, or `none` if quotes are ordinary characters");
   add_field<std::string>(app, fields, "--decimal-separator", ".|,",
                          "The decimal separator of amounts in the input");
   add_flag_field(app, fields, "--header,!--no-header", "header",
