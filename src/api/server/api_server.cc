@@ -52,7 +52,7 @@ const std::vector<Route>& get_routes() {
       {"DELETE", "/v1/jobs/{job}", kOperator, kUnqueued, routes::delete_job},
       {"POST", "/v1/jobs/{job}/cancel", kOperator, kUnqueued, routes::cancel_job},
       {"POST", "/v1/jobs/{job}/resume", kOperator, kUnqueued, routes::resume_job},
-      {"POST", "/v1/jobs/{job}/verify", kReader, kUnqueued, routes::verify_job, {"reachable_only"}},
+      {"POST", "/v1/jobs/{job}/verify", kReader, kByRequestSize, routes::verify_job, {"reachable_only"}},
       {"POST", "/v1/jobs/{job}/export", kOperator, kUnqueued, routes::export_job},
       {"GET", "/v1/jobs/{job}/component", kReader, kByRequestSize, routes::get_component, {"account"}},
       {"POST", "/v1/jobs/{job}/component", kReader, kByRequestSize, routes::get_component_batch},

@@ -61,17 +61,19 @@ ServerResponse list_members(const RouteCall& call) {
   const std::string account = call.target.require_text("account");
   const std::string cursor = call.target.find_text("cursor").value_or("");
   const uint64_t limit = call.target.get_integer("limit", kDefaultMemberCount, 1, kBatchAccountCountMax);
-  Json document;
+  Json envelope;
+  MemberPage page;
   query_components(call, [&](const JobComponents& job) {
     const std::optional<Component> component = job.table.find_component(account);
     if (!component) throw_unknown_account(call.subject, account);
-    const MemberPage page = job.table.list_members(*component, cursor, limit);
-    document = {{"component", component->label},
+    page = job.table.list_members(*component, cursor, limit);
+    envelope = {{"component", component->label},
                 {"component_size", component->size},
-                {"members", page.accounts},
+                {"members", Json::array()},
                 {"next_cursor", page.next_cursor.empty() ? Json() : Json(page.next_cursor)}};
   });
-  return make_json_response(document);
+  return make_json_array_response(
+      page.accounts.size(), [&](size_t index) -> Json { return std::move(page.accounts[index]); }, envelope);
 }
 
 ServerResponse list_largest_components(const RouteCall& call) {

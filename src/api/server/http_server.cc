@@ -26,7 +26,8 @@ namespace http = beast::http;
 using asio::awaitable;
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
-using RequestParser = http::request_parser<http::string_body>;
+// string_body would allocate the declared length before the bytes arrive.
+using RequestParser = http::request_parser<http::dynamic_body>;
 
 constexpr std::chrono::seconds kHandshakeTimeout{10};
 constexpr std::chrono::seconds kDrainTimeout{2};
@@ -236,11 +237,12 @@ class Connection {
   // The methods below run on the handler's thread.
   std::string answer_request(RequestParser::value_type& message) {
     try {
+      std::string body = beast::buffers_to_string(std::exchange(message.body(), {}).data());
       const ServerResponse response = server_.handler({
           .method = message.method_string(),
           .target = parse_request_target(message.target()),
           .authorization = message[http::field::authorization],
-          .body = std::move(message.body()),
+          .body = std::move(body),
           .client_address = client_address_,
       });
       if (!response.stream_body) return format_response(response);
