@@ -1,0 +1,48 @@
+"""Many or stalled clients neither exhaust a node's memory nor block other clients."""
+
+import contextlib
+import itertools
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import write_edges
+from tests.harness.processes import read_peak_rss_bytes
+
+NODE_MEMORY_MIB = 256
+CLIENT_COUNT = 32
+
+
+def test_concurrent_large_answers_fit_the_node_memory(program, tmp_path):
+    """The pages of 10 MB would together exceed the node's memory."""
+    accounts = [f"a{index:0999}" for index in range(10_000)]
+    path = write_edges(tmp_path / "ring.csv", list(itertools.pairwise([*accounts, accounts[0]])))
+    options = {"nodes": 1, "threads": 1, "node_memory": f"{NODE_MEMORY_MIB}MiB"}
+    with LocalCluster(program, tmp_path / "cluster", **options) as cluster:
+        cluster.client.submit_job("job", path, wait=True)
+        [node] = cluster.list_nodes()
+
+        def count_members(account):
+            with cluster.connect_api(node) as api:
+                return len(
+                    api.get_json("/v1/jobs/job/members", account=account, limit=len(accounts))["members"]
+                )
+
+        with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+            assert set(pool.map(count_members, accounts[:CLIENT_COUNT])) == {len(accounts)}
+        assert read_peak_rss_bytes(node.pid) < NODE_MEMORY_MIB << 20
+
+
+def test_stalled_uploads_block_no_request(jobs, cluster):
+    job, node = jobs.check_graph([("a", "b")])["job"], cluster.list_nodes()[0]
+    path, url = f"/v1/jobs/{job}/component", urlsplit(node.endpoint)
+    header = f"POST {path} HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
+    with contextlib.ExitStack() as stack, cluster.connect_api(node) as api:
+        for _ in range(CLIENT_COUNT):
+            connection = stack.enter_context(socket.create_connection((url.hostname, url.port)))
+            connection.sendall(header.encode())
+            assert connection.recv(1024).startswith(b"HTTP/1.1 100")
+            connection.sendall(b"1\r\n{\r\n")
+        for account_count in (1, 10_000):
+            assert api.send_request("POST", path, {"accounts": ["a"] * account_count}).status == 200
