@@ -131,13 +131,14 @@ class SpellingChecker {
   }
 
   void visit_accounts(auto visit) const {
-    for (size_t index = 0; index < accounts_.size(); ++index) {
-      if (index % kYieldAccountCount == 0) {
+    size_t visited_count = 0;
+    accounts_.visit_accounts([&](AccountView account) {
+      if (++visited_count % kYieldAccountCount == 0) {
         context_.throw_if_cancelled();
         ComputePool::run_pending_jobs();
       }
-      visit(accounts_.get_account(index));
-    }
+      visit(account);
+    });
   }
 
   // Every worker has the list, and the first one accounts for it.

@@ -17,6 +17,21 @@ class AccountDictionary {
   size_t size() const { return keys_.size(); }
   // Valid until the dictionary changes.
   AccountView get_account(size_t index) const { return decode_key(keys_[index]); }
+  // After sort_accounts, each get_account of a text ID is a cache miss. `index` may exceed the size.
+  void prefetch_account(size_t index) const {
+    if (index < size() && keys_[index] >= kTextFlag) __builtin_prefetch(&text_[keys_[index] & kOffsetMask]);
+  }
+  // Calls `visit(AccountView)` for each account, in an order without cache misses.
+  void visit_accounts(auto visit) const {
+    for (const uint64_t key : keys_) {
+      if (key < kTextFlag) visit(AccountView::from_integer(key));
+    }
+    for (size_t offset = 0; offset < text_.size();) {
+      const AccountView account = decode_key(kTextFlag | offset);
+      visit(account);
+      offset += sizeof(uint16_t) + account.get_non_integer().size();
+    }
+  }
 
   // A bound on the memory in use until `batch_size` more accounts have been interned and sort_accounts has
   // returned, apart from the text of those accounts.

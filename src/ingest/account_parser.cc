@@ -14,17 +14,6 @@ AccountView store_account(std::string_view id, std::pmr::memory_resource& memory
   return AccountView::parse_text({copy, id.size()});
 }
 
-// By words, which halves the time of the library call on a short ID.
-bool is_ascii(std::string_view text) {
-  uint64_t bits = 0;
-  if (text.size() < sizeof(bits)) return std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; });
-  const uint8_t* last_word = as_bytes(text).data() + text.size() - sizeof(bits);
-  for (const uint8_t* word = as_bytes(text).data(); word < last_word; word += sizeof(bits)) {
-    bits |= load_unaligned<uint64_t>(word);
-  }
-  return ((bits | load_unaligned<uint64_t>(last_word)) & 0x8080808080808080) == 0;
-}
-
 }  // namespace
 
 AccountParser::AccountParser(const InputSpec& spec)
@@ -32,11 +21,6 @@ AccountParser::AccountParser(const InputSpec& spec)
       is_exact_(spec.ids() == kExactIds),
       is_normalizing_(spec.ids() == kNormalizedIds) {
   arrow::util::InitializeUTF8();
-}
-
-bool AccountParser::is_plain_id(std::string_view text) {
-  return text.size() <= kAccountIdBytesMax && is_ascii(text) && !may_be_scientific_notation(text) &&
-         (text.size() > kMarkerBytesMax || !is_missing_value_marker(text));
 }
 
 // A row with an excluded missing-value marker is filtered rather than rejected.

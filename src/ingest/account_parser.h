@@ -1,6 +1,7 @@
 // Turns the endpoint fields of a row into accounts, according to `--ids`.
 #pragma once
 
+#include <algorithm>
 #include <memory_resource>
 #include <string>
 #include <vector>
@@ -41,8 +42,23 @@ class AccountParser {
   AccountView parse_excluded_account(std::string_view id);
 
  private:
+  // By words, which halves the time of the library call on a short ID.
+  static bool is_ascii(std::string_view text) {
+    uint64_t bits = 0;
+    if (text.size() < sizeof(bits))
+      return std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; });
+    const uint8_t* last_word = as_bytes(text).data() + text.size() - sizeof(bits);
+    for (const uint8_t* word = as_bytes(text).data(); word < last_word; word += sizeof(bits)) {
+      bits |= load_unaligned<uint64_t>(word);
+    }
+    return ((bits | load_unaligned<uint64_t>(last_word)) & 0x8080808080808080) == 0;
+  }
+
   // A sufficient condition for a valid ID, which is fast enough for every row.
-  static bool is_plain_id(std::string_view text);
+  [[gnu::always_inline]] static bool is_plain_id(std::string_view text) {
+    return text.size() <= kAccountIdBytesMax && is_ascii(text) && !may_be_scientific_notation(text) &&
+           (!may_be_missing_value_marker(text) || !is_missing_value_marker(text));
+  }
 
   bool try_build_account(const RowBatch& batch, ColumnRole role, size_t index, AccountView& account);
   // These two return what is wrong with the ID, or else empty text and leave it in `id_`.

@@ -33,7 +33,7 @@ constexpr auto kIsMarkerSignature = [] {
   for (const std::string_view marker : kMissingValueMarkers) flags[compute_marker_signature(marker)] = true;
   return flags;
 }();
-static_assert(kMarkerBytesMax == std::ranges::max(kMissingValueMarkers, {}, &std::string_view::size).size());
+static_assert(std::ranges::all_of(kMissingValueMarkers, may_be_missing_value_marker));
 
 bool is_digit_sequence(std::string_view text) { return !text.empty() && std::ranges::all_of(text, is_digit); }
 
@@ -84,8 +84,7 @@ void append_id_part(std::string_view part, std::string& id) {
 }
 
 bool is_missing_value_marker(std::string_view id) {
-  if (id.empty() || id.size() > kMarkerBytesMax || !kIsMarkerSignature[compute_marker_signature(id)])
-    return false;
+  if (!may_be_missing_value_marker(id) || !kIsMarkerSignature[compute_marker_signature(id)]) return false;
   return std::ranges::any_of(kMissingValueMarkers,
                              [id](std::string_view marker) { return is_equal_ignoring_case(marker, id); });
 }

@@ -21,7 +21,11 @@ void append_id_part(std::string_view part, std::string& id);
 
 // True for "\N", "NULL" and the like, in any letter case.
 bool is_missing_value_marker(std::string_view id);
-inline constexpr size_t kMarkerBytesMax = 9;
+// A necessary condition, fast enough for every row.
+constexpr bool may_be_missing_value_marker(std::string_view id) {
+  constexpr size_t kMarkerBytesMax = 9;
+  return !id.empty() && id.size() <= kMarkerBytesMax && (id.back() < '0' || id.back() > '9');
+}
 
 // True if `id` has nothing but spaces of any kind and formatting characters.
 bool is_invisible(std::string_view id);

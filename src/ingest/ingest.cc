@@ -124,7 +124,9 @@ class ShardBuilder {
   }
 
   void write_accounts(ShardWriter& writer, InputAnomalies& anomalies) {
+    constexpr size_t kPrefetchDistance = 16;
     for (size_t index = 0; index < dictionary_.size(); ++index) {
+      dictionary_.prefetch_account(index + kPrefetchDistance);
       const AccountView account = dictionary_.get_account(index);
       writer.append_account(account);
       count_account_form(account, anomalies);
