@@ -57,6 +57,10 @@ def test_two_spellings_are_refused_or_normalized_in_input_and_lookups(jobs, tmp_
     refusal = jobs.client.run("submit", *columns, path, "--job", "spellings", "--wait", expected_exit_code=2)
     assert '"CD:2.0" and "cd:2"' in refusal.stderr
     jobs.client.run("submit", *columns, path, "--job", "normalized", "--ids", "normalized", "--wait")
+    assert jobs.client.run_json("component", "normalized", "Cd:2.00") == [
+        {"account": "Cd:2.00", "component": "ab:1", "component_size": 2}
+    ]
+    assert "2,ab:1,cd:2" in jobs.client.run("cycles", "normalized", "--account", "AB:1").stdout
 
 
 def test_suspicious_input_gives_warnings(jobs, tmp_path):

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/coordinator/steps/phase_plans.h"
+#include "ingest/account_spelling.h"
 #include "ingest/input_warnings.h"
 
 namespace roundtrip {
@@ -137,6 +138,7 @@ JobStatus make_job_status(const CoordinatorContext& context, const Job& job) {
 ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const Job& job) {
   ResultSnapshot snapshot;
   snapshot.mutable_status()->set_job_id(job.get_id());
+  *snapshot.mutable_status()->mutable_spec()->mutable_input() = extract_id_options(job.get_spec().input());
   for (const SccResult& result : job.checkpoint.components()) {
     // Nodes cache this snapshot, and a holder that is down now may later be the only one that answers.
     context.catalog.list_all_replicas(*snapshot.add_component_table() = result.component_table());
