@@ -2,6 +2,8 @@
 
 ## Suspect IDs
 
+[account-ids.md](account-ids.md) later replaced most of these warnings with refusals.
+
 224 mechanical variants of three sample files, one of them also with filters, were submitted to a cluster. No change
 of layout was misread. Rewritten ID columns (`1001.0`, `1.001E+03`, `1,001`, `NaN`, a row of units) gave another
 digest with no message. JSON Lines, tried separately, was split at its commas into accounts such as `{"src":1`.
