@@ -72,9 +72,16 @@ void check_no_competing_column(ColumnRole role, const ColumnIndices& indices,
   }
 }
 
+// See partition_reader.h.
+bool is_partition_column(const InputSpec& spec, ColumnRole role, std::span<const std::string> names) {
+  return role == kTimeColumn && spec.has_partition_time() &&
+         (!spec.time_column().empty() || find_columns(role, "", names).empty());
+}
+
 // Applies the options that are positions, and `select_column(role, option)` to the others.
 template <class Selector>
-ColumnIndices select_columns(const InputSpec& spec, size_t column_count, Selector select_column) {
+ColumnIndices select_columns(const InputSpec& spec, size_t column_count, std::span<const std::string> names,
+                             Selector select_column) {
   const auto select_index = [&](ColumnRole role, const std::string& option) -> uint32_t {
     const auto position = try_parse_unsigned(option);
     const uint64_t index = position ? *position - 1 : select_column(role, option);
@@ -88,7 +95,8 @@ ColumnIndices select_columns(const InputSpec& spec, size_t column_count, Selecto
   };
   ColumnIndices indices;
   for (const ColumnRole role : kColumnRoles) {
-    if (is_column_read(spec, role)) indices[role] = select_index(role, get_column_option(spec, role));
+    if (is_column_read(spec, role) && !is_partition_column(spec, role, names))
+      indices[role] = select_index(role, get_column_option(spec, role));
   }
   auto& [source_parts, target_parts] = indices.further_id_parts;
   for (int part = 1; part < spec.source_column_size(); ++part) {
@@ -137,7 +145,7 @@ ColumnIndices select_named_columns(const InputSpec& spec, std::span<const std::s
   const bool is_plain_pair = names.size() == 2 && find_columns(kSourceColumn, "", names.last(1)).empty() &&
                              find_columns(kTargetColumn, "", names.first(1)).empty();
   const ColumnIndices indices =
-      select_columns(spec, names.size(), [&](ColumnRole role, const std::string& name) -> uint32_t {
+      select_columns(spec, names.size(), names, [&](ColumnRole role, const std::string& name) -> uint32_t {
         if (is_plain_pair && name.empty() && role <= kTargetColumn && find_columns(role, "", names).empty())
           return role;
         return select_named_column(role, name, names);
@@ -149,7 +157,7 @@ ColumnIndices select_named_columns(const InputSpec& spec, std::span<const std::s
 }
 
 ColumnIndices select_unnamed_columns(const InputSpec& spec, size_t column_count) {
-  return select_columns(spec, column_count, [](ColumnRole role, const std::string& name) -> uint32_t {
+  return select_columns(spec, column_count, {}, [](ColumnRole role, const std::string& name) -> uint32_t {
     if (name.empty() && role <= kTargetColumn) return role;
     throw Error(ErrorCode::kInvalidInput,
                 "no header names the {0} column{1}; pass --{0}-column with a position",

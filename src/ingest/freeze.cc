@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "ingest/partition_path.h"
 
 namespace roundtrip {
 namespace {
@@ -34,21 +35,27 @@ std::map<std::string, std::vector<std::string>> find_paths_to_hash(const Listing
   return hash_paths;
 }
 
-FrozenInput merge_copies(const Listings& listings, bool is_node_local) {
+FrozenInput merge_copies(const InputSpec& spec, const Listings& listings) {
   FrozenInput input;
-  std::map<std::tuple<uint64_t, uint64_t, std::string>, FrozenFile*> distinct_files;
+  std::map<std::tuple<uint64_t, uint64_t, std::string, std::optional<std::string>>, FrozenFile*>
+      distinct_files;
   for (const auto& [node, listing] : listings) {
     for (const ListedFile& file : listing.files()) {
-      FrozenFile*& frozen = distinct_files[{file.size(), file.sample_hash(),
-                                            is_node_local ? file.content_hash() : file.path()}];
+      const bool is_hashed = spec.node_local() || !file.content_hash().empty();
+      // Equal files in different partitions hold different rows.
+      FrozenFile*& frozen =
+          distinct_files[{file.size(), file.sample_hash(), is_hashed ? file.content_hash() : file.path(),
+                          find_partition_time(spec, file.path())}];
       if (frozen == nullptr) frozen = input.add_files();
       frozen->set_size(file.size());
-      FileCopy& copy = *frozen->add_copies();
-      if (is_node_local) copy.set_node(node);
-      copy.set_path(file.path());
-      copy.set_modified_ns(file.modified_ns());
+      frozen->set_sample_hash(file.sample_hash());
+      frozen->set_content_hash(file.content_hash());
+      add_file_copy(*frozen, spec.node_local() ? node : "", file);
     }
-    if (!is_node_local) break;
+    if (!spec.node_local()) {
+      input.set_listing_node(node);
+      break;
+    }
   }
   return input;
 }
@@ -80,6 +87,14 @@ const ManifestEntry* find_missing_entry(const InputSpec& spec, const FrozenInput
 
 }  // namespace
 
+void add_file_copy(FrozenFile& file, const std::string& node, const ListedFile& listed) {
+  FileCopy& copy = *file.add_copies();
+  copy.set_node(node);
+  copy.set_path(listed.path());
+  copy.set_modified_ns(listed.modified_ns());
+  copy.set_change_token(listed.change_token());
+}
+
 FreezeOutcome freeze_input(const InputSpec& spec, const Listings& listings) {
   if (listings.empty()) return {.wait_reason = "no node has listed the input"};
   if (spec.node_local()) {
@@ -87,7 +102,7 @@ FreezeOutcome freeze_input(const InputSpec& spec, const Listings& listings) {
       return {.hash_paths = std::move(hash_paths)};
     }
   }
-  FrozenInput input = merge_copies(listings, spec.node_local());
+  FrozenInput input = merge_copies(spec, listings);
   const uint64_t file_count = input.files_size();
   const uint64_t expected_count = spec.manifest().empty() ? spec.expect_files() : spec.manifest_size();
   if (expected_count == 0) return {.input = std::move(input)};

@@ -20,6 +20,9 @@ struct FreezeOutcome {
   std::string wait_reason;
 };
 
+// `node` is empty for shared input.
+void add_file_copy(FrozenFile& file, const std::string& node, const ListedFile& listed);
+
 // `listings` is keyed by peer address: that of every reachable node for node-local input, and that of any one
 // node otherwise. Throws kInvalidInput if there are more distinct files than `spec` expects.
 FreezeOutcome freeze_input(const InputSpec& spec, const std::map<std::string, InputListing>& listings);

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +19,10 @@ namespace roundtrip {
 // Each read of an S3 object is one request.
 inline constexpr int64_t kS3ReadBytes = int64_t{4} << 20;
 
-// Throws kUnavailable if `status` is a network or device failure, and kInvalidInput for any other failure.
+inline std::string get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+// Throws kUnavailable if `status` is a fault of the node, the network or the server, kInternal if an
+// allocation has failed, and kInvalidInput for any other failure.
 void check_read_status(const arrow::Status& status, std::string_view path);
 
 template <class T>
@@ -38,13 +42,15 @@ struct PathInfo {
 // Paths are absolute or s3:// URIs. Holds one connection per bucket. Not thread-safe.
 class InputFileSystem {
  public:
-  // Follows symbolic links.
+  // Follows symbolic links. If an S3 key is both an object and a prefix, it is the prefix if the object is
+  // empty or `path` ends with a slash.
   PathInfo get_info(const std::string& path);
   // A dangling symbolic link is listed as NotFound.
   std::vector<PathInfo> list_directory(const std::string& path);
   std::shared_ptr<arrow::io::RandomAccessFile> open_file(const ListedFile& file);
-  // Throws kInvalidInput if the file's size or modification time differs from that in `file`.
-  void check_unchanged(const ListedFile& file);
+  // The current size, modification time and change token; absent unless `path` is a regular file. Opens the
+  // file, so it also throws if that is not permitted.
+  std::optional<ListedFile> find_version(const std::string& path);
 
  private:
   arrow::fs::FileSystem& get_file_system(std::string_view path);

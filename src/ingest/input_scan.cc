@@ -38,17 +38,17 @@ void InputScan::read_splits(const EdgeVisitor& visit) {
   InputFileSystem file_system;
   for (size_t index = 0; index < splits_.size(); ++index) {
     const ListedFile& file = splits_[index].file();
-    check_file_unchanged(file_system, file);
+    version_check_.check_file(file_system, file);
     bool is_continuing = false;
     try {
       is_continuing = try_read_split(file_system, index, visit);
     } catch (const Error& error) {
       // A change to the file explains a read failure better than the failure itself does.
-      if (error.get_code() == ErrorCode::kInvalidInput) check_file_unchanged(file_system, file);
+      if (error.get_code() == ErrorCode::kInvalidInput) version_check_.check_file(file_system, file);
       throw;
     }
     if (is_continuing) continue;
-    check_file_unchanged(file_system, file);
+    version_check_.check_file(file_system, file);
     return;
   }
 }
@@ -56,9 +56,12 @@ void InputScan::read_splits(const EdgeVisitor& visit) {
 bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index, const EdgeVisitor& visit) {
   const InputSplit& split = splits_[split_index];
   const uint64_t split_bytes = split.end() - split.begin();
-  is_parquet_split_.push_back(is_parquet_file(file_system, split.file()));
-  const auto reader = is_parquet_split_.back() ? open_parquet_reader(file_system, spec_, split)
-                                               : open_text_reader(file_system, spec_, split);
+  is_parquet_split_.push_back(false);
+  const auto reader = reader_factory_.open_reader(split.file().path(), [&](const InputSpec& spec) {
+    is_parquet_split_.back() = is_parquet_file(file_system, split.file());
+    return is_parquet_split_.back() ? open_parquet_reader(file_system, spec, split)
+                                    : open_text_reader(file_system, spec, split);
+  });
   const uint64_t previous_read_count = get_read_count();
   if (const auto choice = reader->get_column_choice()) add_column_choice(column_choices_, *choice);
   while (const RowBatch* batch = reader->read_batch()) {
@@ -77,7 +80,8 @@ bool InputScan::try_read_split(InputFileSystem& file_system, size_t split_index,
     visit(filtered.edges, (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_);
   }
   finished_bytes_ += split_bytes;
-  if (split_bytes == split.file().size() && get_read_count() == previous_read_count) {
+  if (split_bytes == split.file().size() && get_read_count() == previous_read_count &&
+      !reader->is_file_skipped()) {
     count_empty_file(split.file().path(), anomalies_);
   }
 
@@ -176,17 +180,9 @@ std::string InputScan::describe_problem(const Problem& problem,
   return fmt::format("{}: line {}: {}", path, line_number, problem.row.cause);
 }
 
-void InputScan::check_file_unchanged(InputFileSystem& file_system, const ListedFile& file) const {
-  // The node may have been replaced by one with an empty disk, and the file may yet be restored.
-  if (spec_.node_local() && file_system.get_info(file.path()).type == arrow::fs::FileType::NotFound) {
-    throw Error(ErrorCode::kUnavailable, "{}: the node-local input file is missing", file.path());
-  }
-  file_system.check_unchanged(file);
-}
-
-void InputScan::check_files_unchanged() const {
+void InputScan::check_files_unchanged() {
   InputFileSystem file_system;
-  for (const InputSplit& split : splits_) check_file_unchanged(file_system, split.file());
+  for (const InputSplit& split : splits_) version_check_.check_file(file_system, split.file());
 }
 
 void InputScan::add_statistics(IngestResult& result) const {

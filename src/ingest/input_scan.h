@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "exchange/worker_context.h"
+#include "ingest/file_version_check.h"
+#include "ingest/partition_reader.h"
 #include "ingest/row_filter.h"
 
 namespace roundtrip {
@@ -30,8 +32,8 @@ class InputScan {
   // field, which makes the scan void. Throws kInvalidInput if the input is bad.
   bool try_resolve_problems();
 
-  // Throws kInvalidInput if a file has changed since it was listed.
-  void check_files_unchanged() const;
+  // Throws what FileVersionCheck throws.
+  void check_files_unchanged();
   // The row counts, the examples of rejected rows and the empty files.
   void add_statistics(IngestResult& result) const;
 
@@ -56,7 +58,6 @@ class InputScan {
   void check_column_choices();
   void add_rejected_rows(size_t split_index, const RowReader& reader, const RowBatch& batch,
                          const FilteredBatch& filtered);
-  void check_file_unchanged(InputFileSystem& file_system, const ListedFile& file) const;
   std::string describe_problem(const Problem& problem, std::span<const SplitReport> all_reports) const;
   // Collective. Returns the description of the group's first problem among those passed.
   std::string share_first_problem(const Problem* problem, std::span<const SplitReport> all_reports);
@@ -66,6 +67,8 @@ class InputScan {
   std::vector<InputSplit> splits_;      // in file order
   std::vector<bool> is_parquet_split_;  // for the splits opened so far
   RowFilter filter_;
+  FileVersionCheck version_check_{spec_.node_local()};
+  PartitionReaderFactory reader_factory_{spec_};
   uint64_t total_bytes_ = 0;
   uint64_t finished_bytes_ = 0;
 

@@ -93,7 +93,9 @@ std::vector<std::string> list_input_warnings(const InputSpec& spec, const Ingest
         fmt::format("input files without rows: {}, such as {}", files.count(), files.example()));
   }
   const RowCounts& rows = summary.rows();
-  if (rows.kept() == 0 && rows.filtered() > 0) warnings.emplace_back("the filters removed every row");
+  // The rows of a skipped partition are not counted.
+  if (rows.kept() == 0 && (rows.filtered() > 0 || !spec.since().empty() || !spec.until().empty()))
+    warnings.emplace_back("the filters removed every row");
   if (rows.kept() > 0 && rows.filtered() == 0 && !spec.excluded_accounts().empty()) {
     warnings.push_back(fmt::format("--exclude-accounts matched no row; its first ID is {}",
                                    quote_excerpt(spec.excluded_accounts(0))));

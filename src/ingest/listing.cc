@@ -2,10 +2,12 @@
 
 #include <xxhash.h>
 
+#include <map>
 #include <set>
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/s3_uri.h"
 #include "ingest/input_file.h"
 #include "ingest/path_expansion.h"
 
@@ -45,6 +47,19 @@ void add_hashes(InputFileSystem& file_system, ListedFile& listed, bool is_conten
   }
 }
 
+// Hashes no more than is needed to tell which files are copies of one.
+void hash_possible_copies(InputFileSystem& file_system, InputListing& listing) {
+  for (const bool is_content_hash_required : {false, true}) {
+    std::map<std::pair<uint64_t, uint64_t>, size_t> candidate_counts;
+    for (const ListedFile& file : listing.files()) ++candidate_counts[{file.size(), file.sample_hash()}];
+    for (ListedFile& file : *listing.mutable_files()) {
+      if (file.content_hash().empty() && candidate_counts[{file.size(), file.sample_hash()}] > 1) {
+        add_hashes(file_system, file, is_content_hash_required);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory) {
@@ -52,13 +67,23 @@ InputListing list_input(const ListInputRequest& request, const std::filesystem::
   InputFileSystem file_system;
   const std::set<std::string> hash_paths(request.hash_paths().begin(), request.hash_paths().end());
   std::set<std::filesystem::path> canonical_paths;
+  uint64_t remaining_hash_bytes = request.hashed_bytes_max();
   InputListing listing;
   for (auto& [path, file] : expand_input_paths(file_system, spec, base_directory)) {
     std::error_code error;
     const auto canonical_path = std::filesystem::canonical(path, error);
     if (!error && !canonical_paths.insert(canonical_path).second) continue;
-    if (spec.node_local()) add_hashes(file_system, file, hash_paths.contains(path));
+    // The change token of an S3 object would cost one request per object.
+    if (!is_s3_uri(path)) file = file_system.find_version(path).value_or(file);
+    if (spec.node_local()) {
+      const bool is_within_budget = file.size() <= remaining_hash_bytes;
+      if (is_within_budget) remaining_hash_bytes -= file.size();
+      add_hashes(file_system, file, is_within_budget || hash_paths.contains(path));
+    }
     *listing.add_files() = std::move(file);
+  }
+  if (!spec.node_local() && (spec.expect_files() > 0 || !spec.manifest().empty())) {
+    hash_possible_copies(file_system, listing);
   }
   return listing;
 }

@@ -8,7 +8,7 @@
 namespace roundtrip {
 
 // Lists the result of expand_input_paths in path order, each file once, and throws what that throws. Blocks
-// for as long as it takes to read the files of `hash_paths`, so it must not run on a network thread.
+// for as long as it takes to read the files to hash, so it must not run on a network thread.
 InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory);
 
 // Throws kInvalidInput if one of the files exists and differs from its listing. A node-local file differs

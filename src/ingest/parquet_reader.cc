@@ -119,7 +119,7 @@ class ParquetReader : public RowReader {
     batches_ = get_read_result(file_->GetRecordBatchReader(select_row_groups(split), leaf_columns), path_);
   }
 
-  const RowBatch* read_batch() override {
+  RowBatch* read_batch() override {
     row_index_ += batch_.size;
     batch_.size = 0;
     const auto records = read_records();

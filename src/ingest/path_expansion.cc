@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/s3_uri.h"
+#include "ingest/directory_check.h"
 
 namespace roundtrip {
 namespace {
@@ -14,7 +15,16 @@ using arrow::fs::FileType;
 constexpr unsigned kDirectoryDepthMax = 32;
 constexpr const char* kGlobCharacters = "*?[";
 
-std::string get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+std::string remove_trailing_slashes(std::string path) {
+  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+void check_depth(const std::string& path, unsigned depth) {
+  if (depth == kDirectoryDepthMax) {
+    throw Error(ErrorCode::kInvalidInput, "{}: directories are nested more than {} deep", path, depth);
+  }
+}
 
 bool is_hidden_name(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
 
@@ -40,15 +50,17 @@ class PathExpander {
 
   // Returns the number of files that `pattern` denotes. A path that exists is never read as a glob.
   size_t add_pattern(const std::string& pattern) {
-    const PathInfo info = file_system_.get_info(pattern);
-    return info.type != FileType::NotFound ? add_path(info, 0) : add_glob(pattern, 0);
+    const std::string path = remove_trailing_slashes(pattern);
+    PathInfo info = file_system_.get_info(is_s3_uri(path) && path != pattern ? path + "/" : path);
+    info.file.set_path(path);
+    return info.type != FileType::NotFound ? add_path(info, 0) : add_glob(path, 0, 0);
   }
 
   std::map<std::string, ListedFile> take_files() { return std::move(files_); }
 
  private:
   // The first `literal_size` bytes of `pattern` are already expanded.
-  size_t add_glob(const std::string& pattern, size_t literal_size) {
+  size_t add_glob(const std::string& pattern, size_t literal_size, unsigned depth) {
     const size_t glob_index = pattern.find_first_of(kGlobCharacters, literal_size);
     if (glob_index == std::string::npos) {
       const PathInfo info = file_system_.get_info(pattern);
@@ -65,8 +77,21 @@ class PathExpander {
       return 0;
     }
 
+    const bool is_recursive = name_pattern == "**";
+    if (!is_recursive && name_pattern.find("**") != std::string::npos) {
+      throw Error(ErrorCode::kInvalidInput, "{}: ** must be a whole path component, as in DIRECTORY/**/*.csv",
+                  pattern);
+    }
+    check_depth(directory, depth);
+    const std::vector<PathInfo> entries = file_system_.list_directory(directory);
     size_t file_count = 0;
-    for (const PathInfo& entry : file_system_.list_directory(directory)) {
+    if (name_end == pattern.size()) {
+      directory_check_.check_entries(remove_trailing_slashes(directory), entries);
+    } else if (is_recursive) {
+      file_count += add_glob(directory + pattern.substr(name_end + 1), directory.size(), depth);
+    }
+    const std::string remaining_pattern = pattern.substr(is_recursive ? name_begin - 1 : name_end);
+    for (const PathInfo& entry : entries) {
       const std::string name = get_file_name(entry.file.path());
       if (is_hidden_name(name) && !is_hidden_name(name_pattern)) continue;
       if (name != name_pattern && fnmatch(name_pattern.c_str(), name.c_str(), 0) != 0) continue;
@@ -75,7 +100,7 @@ class PathExpander {
       } else if (entry.type == FileType::NotFound) {
         throw_dangling_link(entry.file.path());
       } else if (entry.type == FileType::Directory) {
-        file_count += add_glob(entry.file.path() + pattern.substr(name_end), entry.file.path().size());
+        file_count += add_glob(entry.file.path() + remaining_pattern, entry.file.path().size(), depth + 1);
       }
     }
     return file_count;
@@ -87,6 +112,7 @@ class PathExpander {
       if (!arrow::util::ValidateUTF8(path)) {
         throw Error(ErrorCode::kInvalidInput, "{:?}: the path is not valid UTF-8", path);
       }
+      directory_check_.check_ancestors(path);
       files_.emplace(path, info.file);
       return 1;
     }
@@ -94,17 +120,18 @@ class PathExpander {
     if (info.type != FileType::Directory) {
       throw Error(ErrorCode::kInvalidInput, "{}: not a regular file or a directory", path);
     }
-    if (depth == kDirectoryDepthMax) {
-      throw Error(ErrorCode::kInvalidInput, "{}: directories are nested more than {} deep", path, depth);
-    }
+    check_depth(path, depth);
+    const std::vector<PathInfo> entries = file_system_.list_directory(path);
+    directory_check_.check_entries(path, entries);
     size_t file_count = 0;
-    for (const PathInfo& entry : file_system_.list_directory(path)) {
+    for (const PathInfo& entry : entries) {
       if (!is_hidden_name(get_file_name(entry.file.path()))) file_count += add_path(entry, depth + 1);
     }
     return file_count;
   }
 
   InputFileSystem& file_system_;
+  DirectoryCheck directory_check_{file_system_};
   std::map<std::string, ListedFile> files_;
 };
 
@@ -114,17 +141,21 @@ std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_syste
                                                      const std::filesystem::path& base_directory) {
   arrow::util::InitializeUTF8();
   PathExpander expander(file_system);
+  std::string problem;
   for (const std::string& path : spec.paths()) {
-    std::string pattern = is_s3_uri(path) ? path : std::filesystem::absolute(base_directory / path).string();
-    while (pattern.size() > 1 && pattern.ends_with('/')) pattern.pop_back();
-    if (expander.add_pattern(pattern) == 0 && !spec.node_local()) {
-      throw Error(ErrorCode::kInvalidInput, "{}: {}", path,
-                  file_system.get_info(pattern).type == FileType::Directory
-                      ? "the directory contains no input file"
-                      : "no such file or directory");
+    const std::string pattern =
+        is_s3_uri(path) ? path : std::filesystem::absolute(base_directory / path).string();
+    if (expander.add_pattern(pattern) == 0 && !spec.node_local() && problem.empty()) {
+      problem = fmt::format("{}: {}", path,
+                            file_system.get_info(pattern).type == FileType::Directory
+                                ? "the directory contains no input file"
+                                : "no such file or directory");
     }
   }
-  return expander.take_files();
+  std::map<std::string, ListedFile> files = expander.take_files();
+  if (!problem.empty())
+    throw Error(files.empty() ? ErrorCode::kNotFound : ErrorCode::kInvalidInput, "{}", problem);
+  return files;
 }
 
 }  // namespace roundtrip

@@ -86,6 +86,7 @@ class SplitAssigner {
       split.mutable_file()->set_path(copy->path());
       split.mutable_file()->set_size(file.size());
       split.mutable_file()->set_modified_ns(copy->modified_ns());
+      split.mutable_file()->set_change_token(copy->change_token());
       split.set_begin(begin);
       split.set_end(end);
       costs_[worker] += (end - begin) * byte_cost + kSplitCostBytes;

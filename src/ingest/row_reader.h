@@ -56,16 +56,18 @@ class RowReader {
   virtual ~RowReader() = default;
 
   // Returns null at the end. The batch is valid until the next call.
-  virtual const RowBatch* read_batch() = 0;
+  virtual RowBatch* read_batch() = 0;
   // For row `index` of the current batch. Slow.
   virtual uint64_t find_line_index(size_t index) const = 0;
   virtual double get_fraction_read() const = 0;
   // Nothing for a file without columns.
   virtual std::optional<ColumnChoice> get_column_choice() const { return std::nullopt; }
 
-  // These two are valid once read_batch has returned null.
+  // These are valid once read_batch has returned null.
   virtual uint64_t get_line_count() const = 0;
   virtual std::optional<ReadFailure> get_failure() const { return std::nullopt; }
+  // Whether the filters exclude the whole file.
+  virtual bool is_file_skipped() const { return false; }
 };
 
 // By its extension or its first bytes.

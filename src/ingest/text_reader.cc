@@ -55,7 +55,7 @@ class TextReader : public RowReader {
                     kRowBytesMax);
   }
 
-  const RowBatch* read_batch() override {
+  RowBatch* read_batch() override {
     line_count_ += is_block_plain_ && !block_.empty() ? batch_.size : count_line_ends(block_);
     window_.skip_text(block_.size());
     block_ = {};

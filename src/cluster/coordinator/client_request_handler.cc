@@ -36,6 +36,12 @@ void ClientRequestHandler::execute_new_requests(const std::optional<Error>& halt
 
 void ClientRequestHandler::answer_due_requests() {
   std::erase_if(waiting_requests_, [this](const WaitingRequest& waiting) {
+    try {
+      if (waiting.input_check && !waiting.input_check->poll_completion()) return false;
+    } catch (const Error& error) {
+      answer_request(waiting, error);
+      return true;
+    }
     if (!is_answer_due(waiting)) return false;
     answer_request(waiting, std::nullopt);
     return true;
@@ -49,6 +55,9 @@ void ClientRequestHandler::execute_request(WaitingRequest waiting) {
       return new_requests_.push_back(std::move(waiting));
     }
     apply_action(waiting.request);
+    if (waiting.request.action() == ACTION_SUBMIT) {
+      waiting.input_check = ResubmissionCheck::try_start(context_, get_job(waiting.request));
+    }
   } catch (const Error& error) {
     return answer_request(waiting, error);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 #include "cluster/coordinator/maintenance/repair.h"
 #include "cluster/coordinator/steps/job_runner.h"
+#include "cluster/coordinator/steps/resubmission_check.h"
 
 namespace roundtrip {
 
@@ -26,6 +27,7 @@ class ClientRequestHandler {
     ClientRequest request;
     ClientCallback on_reply;
     double deadline;
+    std::unique_ptr<ResubmissionCheck> input_check;
   };
 
   void execute_request(WaitingRequest waiting);

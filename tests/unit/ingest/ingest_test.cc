@@ -129,7 +129,8 @@ TEST_F(IngestTest, FailsIfAFileChangesAfterListing) {
   std::filesystem::last_write_time(path, listed_time + std::chrono::seconds(1));
   EXPECT_THAT([&] { run_requests(requests); }, throws_bad_input(path + ": the file changed"));
   std::filesystem::remove(path);
-  EXPECT_THAT([&] { run_requests(requests); }, throws_bad_input(path + ": the file was removed"));
+  EXPECT_THAT([&] { run_requests(requests); },
+              throws_error(ErrorCode::kUnavailable, path + ": the input file is missing"));
 }
 
 TEST_F(IngestTest, FailsIfAFileChangesAfterItWasRead) {

@@ -46,8 +46,8 @@ class ListingTest : public IngestFixture {
 };
 
 TEST_F(ListingTest, ExpandsDirectoriesAndGlobsWithoutHiddenFiles) {
-  for (const char* name : {"d[1]/a.csv", "d[1]/_SUCCESS", "d[1]/.a.crc", "d[1]/_temporary/b.csv",
-                           "d[1]/e/c.csv", "f/a.csv", "f/b.txt", "f/_c.csv"}) {
+  for (const char* name : {"d[1]/a.csv", "d[1]/_SUCCESS", "d[1]/.a.crc", "d[1]/_logs/b.csv", "d[1]/e/c.csv",
+                           "f/a.csv", "f/b.txt", "f/_c.csv"}) {
     write_file(name, "");
   }
   EXPECT_THAT(list_names({"d[1]/"}), ElementsAre("d[1]/a.csv", "d[1]/e/c.csv"));

@@ -23,12 +23,6 @@ bool reads_local_files(const Job& job) {
 }  // namespace
 
 bool PhaseRunner::advance_step() {
-  // A listed copy of a file may have gone with its node's disk while another exists, so list them again.
-  if (!attempt_ && retries_.can_retry() && reads_local_files(job_) && retries_.make_stall() &&
-      retries_.make_stall()->code == ErrorCode::kUnavailable) {
-    context_.jobs.discard_input(job_);
-    return true;
-  }
   const std::optional<JobCheckpoint> part = advance_phase();
   if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
   return part.has_value();
@@ -45,7 +39,7 @@ std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
     replace_slow_node();
   }
-  if (!attempt_ && retries_.can_retry()) start_attempt();
+  if (!attempt_ && input_locator_.advance_check() && retries_.can_retry()) start_attempt();
   return std::nullopt;
 }
 
@@ -62,6 +56,14 @@ void PhaseRunner::replace_slow_node() {
   attempt_.reset();
 }
 
+AttemptPlan PhaseRunner::plan_attempt(const Placement& placement) const {
+  const std::optional<FrozenInput>& located_input = input_locator_.get_located_input();
+  if (!located_input) return plan_phase_attempt(context_, job_, placement);
+  Job located_job = job_;
+  *located_job.checkpoint.mutable_input() = *located_input;
+  return plan_phase_attempt(context_, located_job, placement);
+}
+
 void PhaseRunner::start_attempt() {
   MissingBlobs missing_blobs(context_.catalog);
   visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
@@ -73,12 +75,13 @@ void PhaseRunner::start_attempt() {
     if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
       throw Error(ErrorCode::kUnavailable, "{}", shortage);
     }
-    attempt_ = std::make_unique<Attempt>(context_, plan_phase_attempt(context_, job_, placement));
+    attempt_ = std::make_unique<Attempt>(context_, plan_attempt(placement));
   } catch (const Error& error) {
     const bool can_recover =
         error.get_code() == ErrorCode::kUnavailable ||
         (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
     if (!can_recover) throw;
+    if (reads_local_files(job_)) input_locator_.request_relocation();
     job_.stall = retries_.make_stall();
     if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
     return;
@@ -101,7 +104,10 @@ void PhaseRunner::handle_failure() {
   visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
     for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);
   });
-  retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  // The check throws a kInvalidInput failure itself, unless the node turns out to be at fault.
+  if (!input_locator_.try_start_check(failure) || failure.error.get_code() != ErrorCode::kInvalidInput) {
+    retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  }
   failed_attempt_seconds_ = attempt->get_elapsed_seconds();
   job_.stall = retries_.make_stall();
   job_.phase_progress = 0;

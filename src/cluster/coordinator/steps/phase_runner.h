@@ -3,10 +3,13 @@
 
 #include <memory>
 
+#include "cluster/coordinator/steps/input_locator.h"
 #include "cluster/coordinator/steps/job_step.h"
 #include "cluster/coordinator/steps/retry_policy.h"
 
 namespace roundtrip {
+
+class Placement;
 
 class PhaseRunner : public JobStep {
  public:
@@ -17,6 +20,7 @@ class PhaseRunner : public JobStep {
   std::optional<JobCheckpoint> advance_phase();
 
  private:
+  AttemptPlan plan_attempt(const Placement& placement) const;
   void start_attempt();
   void handle_failure();
   void replace_slow_node();
@@ -24,6 +28,7 @@ class PhaseRunner : public JobStep {
   CoordinatorContext& context_;
   Job& job_;
   RetryPolicy retries_;
+  InputLocator input_locator_{context_, job_};
   std::unique_ptr<Attempt> attempt_;
 
   unsigned replaced_node_count_ = 0;

@@ -1,0 +1,38 @@
+// Finds out, after ingest has failed, which nodes can read the frozen files. The set of files never changes.
+#pragma once
+
+#include <optional>
+
+#include "cluster/coordinator/steps/attempt.h"
+#include "cluster/coordinator/steps/listing_round.h"
+
+namespace roundtrip {
+
+class InputLocator {
+ public:
+  InputLocator(CoordinatorContext& context, Job& job) : context_(context), job_(job) {}
+
+  // Returns whether the failed node's view of the input may explain `failure`. If so, the input is listed
+  // again.
+  bool try_start_check(const AttemptFailure& failure);
+  // Looks for other copies of node-local files, without delaying an attempt.
+  void request_relocation() { is_listing_required_ = true; }
+  // Returns whether an attempt may start. Throws kInvalidInput if the input is at fault.
+  bool advance_check();
+  // The node-local files with their current copies, once they have been listed again.
+  const std::optional<FrozenInput>& get_located_input() const { return located_input_; }
+
+ private:
+  void finish_node_local_round(ListingRound& round);
+  void exclude_nodes_without_input(const ListingRound& round, const AttemptFailure& failure);
+
+  CoordinatorContext& context_;
+  Job& job_;
+  std::optional<AttemptFailure> failure_;  // until it is explained and the files are found
+  bool is_listing_required_ = false;
+  double listing_time_ = 0;
+  std::optional<ListingRound> round_;
+  std::optional<FrozenInput> located_input_;
+};
+
+}  // namespace roundtrip

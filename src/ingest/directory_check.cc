@@ -1,0 +1,127 @@
+#include "ingest/directory_check.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "base/error.h"
+#include "base/s3_uri.h"
+
+namespace roundtrip {
+namespace {
+
+using arrow::fs::FileType;
+
+constexpr const char* kHadoopStagingName = "_temporary";
+constexpr std::array kUncommittedPatterns{kHadoopStagingName, ".spark-staging-*", ".hive-staging*",
+                                          "__magic*", "*._COPYING_"};
+constexpr std::array kIcebergMetadataPatterns{"v[0-9]*.metadata.json*", "[0-9]*-*.metadata.json*",
+                                              "snap-*.avro", "version-hint.text"};
+// Databricks writes _started_ID before a job's files, and _committed_ID after them.
+constexpr std::string_view kStartedPrefix = "_started_";
+
+struct TableMarker {
+  const char* directory_name;
+  const char* format_name;
+};
+constexpr std::array kTableMarkers{TableMarker{"_delta_log", "Delta Lake"}, TableMarker{".hoodie", "Hudi"},
+                                   TableMarker{"_spark_metadata", "Spark streaming"}};
+
+bool matches_any(const std::string& name, std::span<const char* const> patterns) {
+  return std::ranges::any_of(patterns,
+                             [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
+}
+
+// Empty for a top-level directory and for a bucket.
+std::string get_parent_path(const std::string& path) {
+  return is_s3_uri(path) && path == get_s3_bucket_uri(path) ? "" : path.substr(0, path.rfind('/'));
+}
+
+[[noreturn]] void throw_uncommitted(const std::string& directory, std::string_view name) {
+  throw Error(ErrorCode::kInvalidInput,
+              "{0}: {1} shows that a writer, such as Spark, is still running or has failed, so files may be "
+              "missing; let it finish, or remove {1} if the output is complete",
+              directory, name);
+}
+
+[[noreturn]] void throw_table(const std::string& directory, const TableMarker& marker) {
+  throw Error(
+      ErrorCode::kInvalidInput,
+      "{}: {}/ marks a table in {} format, whose files may hold deleted or uncommitted rows; write the "
+      "table's current rows as plain Parquet or CSV to a directory outside it, and submit that",
+      directory, marker.directory_name, marker.format_name);
+}
+
+}  // namespace
+
+void DirectoryCheck::check_entries(const std::string& directory, std::span<const PathInfo> entries) {
+  std::set<std::string> names;
+  std::set<std::string>& subdirectory_names = subdirectory_names_[directory];
+  for (const PathInfo& entry : entries) {
+    const std::string& name = *names.insert(get_file_name(entry.file.path())).first;
+    if (entry.type == FileType::Directory) subdirectory_names.insert(name);
+  }
+  for (const std::string& name : names) {
+    if (matches_any(name, kUncommittedPatterns) ||
+        (name.starts_with(kStartedPrefix) &&
+         !names.contains("_committed_" + name.substr(kStartedPrefix.size())))) {
+      throw_uncommitted(directory, name);
+    }
+  }
+}
+
+void DirectoryCheck::check_ancestors(const std::string& file_path) {
+  std::string directory = get_parent_path(file_path);
+  if (!checked_parents_.insert(directory).second) return;
+  if (!is_s3_uri(directory)) {
+    std::error_code error;
+    if (const auto canonical_path = std::filesystem::canonical(directory, error); !error)
+      directory = canonical_path;
+  }
+  // A writer stages its files in the root of its output, which is above the KEY=VALUE directories.
+  for (bool is_in_output = true; !directory.empty(); directory = get_parent_path(directory)) {
+    if (checked_ancestors_.insert(directory).second) check_not_table(directory);
+    if (is_in_output && has_subdirectory(directory, kHadoopStagingName))
+      throw_uncommitted(directory, kHadoopStagingName);
+    is_in_output &= get_file_name(directory).find('=') != std::string::npos;
+  }
+}
+
+bool DirectoryCheck::has_subdirectory(const std::string& directory, const std::string& name) {
+  if (const auto entry = subdirectory_names_.find(directory); entry != subdirectory_names_.end()) {
+    return entry->second.contains(name);
+  }
+  try {
+    return file_system_.get_info(directory + "/" + name).type == FileType::Directory;
+  } catch (const Error& error) {
+    // Access may be limited to the input's own prefix.
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    return false;
+  }
+}
+
+void DirectoryCheck::check_not_table(const std::string& directory) {
+  for (const TableMarker& marker : kTableMarkers) {
+    if (has_subdirectory(directory, marker.directory_name)) throw_table(directory, marker);
+  }
+  if (std::ranges::all_of(std::array{"snapshot", "manifest", "schema"},
+                          [&](const char* name) { return has_subdirectory(directory, name); })) {
+    throw_table(directory, {"snapshot", "Paimon"});
+  }
+  if (!has_subdirectory(directory, "metadata")) return;
+  std::vector<PathInfo> entries;
+  try {
+    entries = file_system_.list_directory(directory + "/metadata");
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+  }
+  for (const PathInfo& entry : entries) {
+    if (matches_any(get_file_name(entry.file.path()), kIcebergMetadataPatterns)) {
+      throw_table(directory, {"metadata", "Iceberg"});
+    }
+  }
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,34 @@
+// Refuses directories whose files are not the data set: tables with a log, which keep superseded files, and
+// output that its writer has not committed.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+
+#include "ingest/input_file.h"
+
+namespace roundtrip {
+
+// The checks throw kInvalidInput, naming the marker and a remedy.
+class DirectoryCheck {
+ public:
+  explicit DirectoryCheck(InputFileSystem& file_system) : file_system_(file_system) {}
+
+  // For a directory that files are selected from, even if it has none yet.
+  void check_entries(const std::string& directory, std::span<const PathInfo> entries);
+  // A path or a glob may start below the root of a table, so each file's ancestors are checked.
+  void check_ancestors(const std::string& file_path);
+
+ private:
+  bool has_subdirectory(const std::string& directory, const std::string& name);
+  void check_not_table(const std::string& directory);
+
+  InputFileSystem& file_system_;
+  std::map<std::string, std::set<std::string>> subdirectory_names_;  // of the listed directories
+  std::set<std::string> checked_parents_;
+  std::set<std::string> checked_ancestors_;
+};
+
+}  // namespace roundtrip

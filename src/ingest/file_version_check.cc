@@ -1,0 +1,26 @@
+#include "ingest/file_version_check.h"
+
+#include "base/error.h"
+#include "ingest/input_file.h"
+
+namespace roundtrip {
+
+void FileVersionCheck::check_file(InputFileSystem& file_system, const ListedFile& file) {
+  const std::optional<ListedFile> current = file_system.find_version(file.path());
+  if (!current) throw Error(ErrorCode::kUnavailable, "{}: the input file is missing", file.path());
+  const auto [entry, is_first_check] = change_tokens_.emplace(file.path(), current->change_token());
+  // The machine or the file may have been restored. The coordinator compares the content.
+  if (is_node_local_ && is_first_check && current->size() <= file.size() &&
+      (current->size() < file.size() || current->modified_ns() != file.modified_ns() ||
+       (file.change_token() != 0 && current->change_token() != file.change_token()))) {
+    throw Error(ErrorCode::kUnavailable, "{}: the file was replaced after it was listed", file.path());
+  }
+  check_same_version(file, *current);
+  // chmod and link change the token too, so this repeats the read and does not fail the job.
+  if (entry->second != current->change_token()) {
+    throw Error(ErrorCode::kUnavailable, "{}: the file or its attributes changed while it was read",
+                file.path());
+  }
+}
+
+}  // namespace roundtrip

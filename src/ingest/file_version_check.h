@@ -1,0 +1,28 @@
+// Ensures that one worker's attempt reads one version of each file, and that it is the listed one.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "ingest/ingest.pb.h"
+
+namespace roundtrip {
+
+class InputFileSystem;
+
+class FileVersionCheck {
+ public:
+  explicit FileVersionCheck(bool is_node_local) : is_node_local_(is_node_local) {}
+
+  // Call it before the file is read, and again once all workers have read theirs. Throws kInvalidInput if the
+  // file has changed. Throws kUnavailable if this node alone may be at fault, or if the read must be
+  // repeated.
+  void check_file(InputFileSystem& file_system, const ListedFile& file);
+
+ private:
+  bool is_node_local_;
+  // By path, from the first check. The listing's token of a shared file is another node's, and may differ.
+  std::map<std::string, uint64_t> change_tokens_;
+};
+
+}  // namespace roundtrip

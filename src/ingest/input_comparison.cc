@@ -1,0 +1,116 @@
+#include "ingest/input_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "ingest/freeze.h"
+#include "ingest/partition_path.h"
+
+namespace roundtrip {
+namespace {
+
+enum class Match : uint8_t { kDifferent, kHashRequired, kEqual };
+
+// The sizes are equal. A job of version 0.1.0 has no hashes and no change tokens.
+Match match_file(const FrozenFile& frozen, const std::string& node, const ListedFile& listed) {
+  if (frozen.sample_hash() != 0 && frozen.sample_hash() != listed.sample_hash()) return Match::kDifferent;
+  if (!frozen.content_hash().empty() && !listed.content_hash().empty()) {
+    return frozen.content_hash() == listed.content_hash() ? Match::kEqual : Match::kDifferent;
+  }
+  for (const FileCopy& copy : frozen.copies()) {
+    if (copy.modified_ns() != listed.modified_ns()) continue;
+    const bool is_same_location = copy.node() == node && copy.path() == listed.path();
+    if (is_same_location && copy.change_token() == listed.change_token()) return Match::kEqual;
+    if (frozen.content_hash().empty() && (is_same_location || frozen.sample_hash() != 0))
+      return Match::kEqual;
+  }
+  return frozen.content_hash().empty() ? Match::kDifferent : Match::kHashRequired;
+}
+
+bool has_copy_at(const FrozenInput& input, const std::string& node, const std::string& path) {
+  return std::ranges::any_of(input.files(), [&](const FrozenFile& file) {
+    return std::ranges::any_of(
+        file.copies(), [&](const FileCopy& copy) { return copy.node() == node && copy.path() == path; });
+  });
+}
+
+}  // namespace
+
+InputComparison compare_node_local_input(const InputSpec& spec, const FrozenInput& input,
+                                         const std::map<std::string, InputListing>& listings) {
+  InputComparison result{.located_input = input};
+  std::multimap<std::pair<uint64_t, uint64_t>, int> file_indices;  // by size and sample hash
+  bool has_sample_hashes = false;
+  for (int index = 0; index < input.files_size(); ++index) {
+    const FrozenFile& file = input.files(index);
+    file_indices.emplace(std::pair(file.size(), file.sample_hash()), index);
+    has_sample_hashes |= file.sample_hash() != 0;
+    result.located_input.mutable_files(index)->clear_copies();
+  }
+  for (const auto& [node, listing] : listings) {
+    for (const ListedFile& listed : listing.files()) {
+      Match match = Match::kDifferent;
+      auto [entry, end] =
+          file_indices.equal_range({listed.size(), has_sample_hashes ? listed.sample_hash() : 0});
+      for (; entry != end && match != Match::kEqual; ++entry) {
+        const FrozenFile& file = input.files(entry->second);
+        if (find_partition_time(spec, file.copies(0).path()) != find_partition_time(spec, listed.path()))
+          continue;
+        match = std::max(match, match_file(file, node, listed));
+        if (match == Match::kEqual)
+          add_file_copy(*result.located_input.mutable_files(entry->second), node, listed);
+      }
+      if (match == Match::kHashRequired) result.hash_paths[node].push_back(listed.path());
+      if (match != Match::kEqual && result.difference.empty()) {
+        result.difference =
+            fmt::format("{} on node {} {}", listed.path(), node,
+                        has_copy_at(input, node, listed.path()) ? "has changed" : "was added");
+      }
+    }
+  }
+  for (int index = 0; index < input.files_size(); ++index) {
+    FrozenFile& located = *result.located_input.mutable_files(index);
+    for (const FileCopy& copy : input.files(index).copies()) {
+      if (!listings.contains(copy.node())) *located.add_copies() = copy;
+    }
+    if (!located.copies().empty()) continue;
+    located = input.files(index);
+    result.missing_file = &input.files(index);
+  }
+  return result;
+}
+
+std::string find_missing_path(const FrozenInput& input, const InputListing& listing) {
+  std::set<std::string_view> listed_paths;
+  for (const ListedFile& file : listing.files()) listed_paths.insert(file.path());
+  for (const FrozenFile& file : input.files()) {
+    for (const FileCopy& copy : file.copies()) {
+      if (!listed_paths.contains(copy.path())) return copy.path();
+    }
+  }
+  return "";
+}
+
+std::string find_shared_difference(const FrozenInput& input, const std::string& node,
+                                   const InputListing& listing) {
+  std::map<std::string_view, std::pair<uint64_t, const FileCopy*>> frozen_copies;  // by path, with the size
+  for (const FrozenFile& file : input.files()) {
+    for (const FileCopy& copy : file.copies()) frozen_copies[copy.path()] = {file.size(), &copy};
+  }
+  for (const ListedFile& listed : listing.files()) {
+    const auto entry = frozen_copies.find(listed.path());
+    if (entry == frozen_copies.end()) return listed.path() + " was added";
+    const auto [size, copy] = entry->second;
+    if (size != listed.size() || copy->modified_ns() != listed.modified_ns())
+      return listed.path() + " has changed";
+    if (node == input.listing_node() && copy->change_token() != listed.change_token()) {
+      return listed.path() + " was rewritten or its attributes have changed";
+    }
+  }
+  const std::string missing_path = find_missing_path(input, listing);
+  return missing_path.empty() ? "" : missing_path + " was removed";
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,131 @@
+"""The files of a job change, or one node cannot read them."""
+
+import dataclasses
+import os
+import resource
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.jobs import JobRunner, create_job_name, draw_sample_edges
+from tests.harness.graphs import write_edges
+from tests.harness.node_cluster import NodeCluster
+from tests.harness.program import format_options
+from tests.harness.waiting import wait_until
+
+
+def reverse_rows_with_same_time(path):
+    times = path.stat()
+    header, *rows = path.read_bytes().splitlines(keepends=True)
+    path.write_bytes(b"".join([header, *reversed(rows)]))
+    os.utime(path, ns=(times.st_atime_ns, times.st_mtime_ns))
+
+
+CHANGES = {
+    "added": ("2.csv", lambda path: write_edges(path, [("1", "2")])),
+    "replaced": ("1.csv", lambda path: write_edges(path, [("1", "2")])),
+    "rewritten": ("1.csv", reverse_rows_with_same_time),
+    "removed": ("1.csv", Path.unlink),
+}
+
+
+@pytest.mark.parametrize("node_local", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_resubmission_names_the_file_that_differs(jobs, cluster, change, node_local):
+    edges, job = draw_sample_edges(), create_job_name()
+    directory = cluster.list_nodes()[-1].data_directory / job
+    directory.mkdir()
+    for index in range(2):
+        write_edges(directory / f"{index}.csv", edges[index::2])
+    options = format_options(job=job, wait=True, node_local=node_local, expect_files=2)
+    command = ["submit", job if node_local else directory, *options]
+    job_id = jobs.client.run_json(*command)["job_id"]
+    assert jobs.client.run_json(*command)["job_id"] == job_id
+
+    name, apply_change = CHANGES[change]
+    apply_change(directory / name)
+    assert str(directory / name) in jobs.client.run(*command, expected_exit_code=2).stderr
+    shutil.rmtree(directory)
+    jobs.check_result(jobs.client.run_json(*command), edges)
+
+
+@pytest.mark.parametrize("old_name", ["yesterday.csv", "today.csv"])
+def test_restored_machine_does_not_change_the_input(program, tmp_path, old_name):
+    edges = draw_sample_edges()
+    with NodeCluster(program, tmp_path / "cluster", node_count=3, seed_count=1) as cluster:
+        directories = [cluster.get_data_directory(index) / "inbox" for index in range(3)]
+        for index, directory in enumerate(directories):
+            directory.mkdir()
+            write_edges(directory / "today.csv", edges[index::3] * 1000)
+        cluster.kill_nodes(2)
+        crash_point = {"ROUNDTRIP_CRASH_POINT": "cluster.after_checkpoint_sync"}
+        cluster.program = dataclasses.replace(program, extra_environment=crash_point)
+        cluster.start_nodes(2)
+        cluster.program = program
+        client = cluster.get_client(0)
+        client.submit_job("night", "inbox", node_local=True, expect_files=3)
+
+        def has_lost_listed_file():
+            status = client.get_status("night")
+            return status["state"] == "stalled" and status["input_file_count"] == 3
+
+        wait_until(has_lost_listed_file, "node 2 crashes in ingest")
+
+        (directories[2] / "today.csv").unlink()
+        write_edges(directories[2] / old_name, [("old", "old")])
+        cluster.start_nodes(2)
+
+        def is_waiting_for_file():
+            status = client.get_status("night")
+            assert status["state"] not in ("complete", "failed"), status
+            return "is missing or has changed" in (status["reason"] or "")
+
+        wait_until(is_waiting_for_file, "the job names the missing file")
+        write_edges(tmp_path / "restored.csv", edges[2::3] * 1000).rename(directories[1] / "restored.csv")
+        JobRunner(client, tmp_path).check_result(client.wait_for_job("night"), edges)
+
+
+def test_descriptor_shortage_does_not_fail_the_job(private_cluster, tmp_path):
+    edges, jobs = draw_sample_edges(), JobRunner(private_cluster.client, tmp_path)
+    client, node = private_cluster.client, private_cluster.list_workers()[0]
+    (node.data_directory / "inbox").mkdir()
+    write_edges(node.data_directory / "inbox" / "transfers.csv", edges)
+    jobs.run_job("inbox", node_local=True, expect_files=1)  # opens the connections between the nodes
+    limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        client.submit_job("night", "inbox", node_local=True, expect_files=1)
+        wait_until(lambda: client.get_status("night")["state"] not in ("queued", "running"), "the job stalls")
+    finally:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+    jobs.check_result(client.wait_for_job("night"), edges)
+
+
+def test_nodes_without_the_mount_do_not_fail_the_job(program, tmp_path, monkeypatch):
+    """/proc/self/cwd is one path that each node resolves to another directory."""
+    edges, path = draw_sample_edges(), "/proc/self/cwd/transfers"
+    directory = tmp_path / "mounted" / "transfers"
+    directory.mkdir(parents=True)
+    write_edges(directory / "part.csv", edges * (300_000 // len(edges)))
+    program = dataclasses.replace(program, path=program.path.resolve())
+    monkeypatch.chdir(directory.parent)
+    with NodeCluster(program, tmp_path / "cluster", node_count=4, seed_count=1) as cluster:
+        monkeypatch.chdir(tmp_path)
+        cluster.kill_nodes(0, 3)
+        cluster.start_nodes(0, 3)
+        jobs = JobRunner(cluster.get_client(0), tmp_path)
+        wait_until(
+            lambda: (
+                [node["state"] for node in jobs.client.run_json("cluster", "status")["nodes"]] == ["up"] * 4
+            ),
+            "all nodes are up",
+        )
+        jobs.check_result(jobs.run_job(path), edges)
+
+        # With files of their own, the nodes have node-local input, of which no part may be left out.
+        (tmp_path / "transfers").mkdir()
+        shutil.copy(directory / "part.csv", tmp_path / "transfers" / "other.csv")
+        cluster.kill_nodes(0)  # ends the exclusions
+        cluster.start_nodes(0)
+        assert "--node-local" in jobs.expect_rejection(path)
