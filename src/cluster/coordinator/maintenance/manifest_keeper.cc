@@ -49,8 +49,6 @@ void ManifestKeeper::update_manifests() {
 void ManifestKeeper::write_manifest(const Job& job) {
   const Placement placement(context_.membership, context_.copy_count);
   if (!placement.find_copy_shortage().empty()) return;
-  const NodeIndex node =
-      placement.get_nodes()[context_.environment.generate_random_id() % placement.get_nodes().size()];
   std::string contents = context_.jobs.make_manifest(job).SerializeAsString();
   if (contents.size() > kManifestBytesMax) {
     spdlog::error("manifest_too_large job={} bytes={}", job.get_spec().name(), contents.size());
@@ -58,12 +56,9 @@ void ManifestKeeper::write_manifest(const Job& job) {
     return;
   }
   const std::string attempt_id = context_.open_attempt();
-  NodeCommand command;
-  WriteBlobCommand& write = *command.mutable_write_blob();
-  write.set_prefix(job.get_id() + "/" + attempt_id);
-  write.set_name(get_manifest_name(job));
-  write.set_contents(std::move(contents));
-  for (std::string& address : placement.place_copies(node)) write.add_placement(std::move(address));
+  auto [node, command] =
+      plan_blob_write(placement, context_.environment.generate_random_id(), job.get_id() + "/" + attempt_id,
+                      get_manifest_name(job), std::move(contents));
 
   const auto on_reply = [this, job_id = job.get_id(), attempt_id](const std::optional<Error>& error,
                                                                   const CommandReply& reply) {
