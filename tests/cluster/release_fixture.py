@@ -1,0 +1,232 @@
+"""Writes the data directory that test_release_upgrade.py opens, with a released program:
+
+    ./dev exec python -m tests.cluster.release_fixture PROGRAM tests/cluster/releases/VERSION.tar.xz
+
+The archive holds `cluster/` without credentials and logs, and what the program reported in `jobs.json`.
+All jobs with one kind of ID have the same answer. It takes about seven minutes.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import json
+import lzma
+import random
+import re
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from dataclasses import astuple
+from pathlib import Path
+
+from tests.cluster.jobs import STRATEGIES
+from tests.faults.history import PHASES
+from tests.faults.machine import ShimSettings
+from tests.faults.sandbox import compile_shim
+from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import assign_ids, draw_graph, write_edges
+from tests.harness.oracle import check_answer, solve_with_networkx
+from tests.harness.program import REPOSITORY_ROOT, Program
+from tests.harness.waiting import wait_until
+
+MAX_LENGTH = 6
+ID_KINDS = ("integer", "mixed")
+# The stored addresses fix the ports. Other clusters take this block only when thousands of ports are in use.
+FIRST_PORT = 4608
+NODE_COUNT = 3
+HUB_COUNT = 3
+LAYER_SIZE = 1100
+BRIDGE_COUNT = 400
+# Small components, whose vertices fill the last ranges.
+TRIANGLE_COUNT = 1000
+TRY_COUNT_MAX = 10
+BLOB_FOOTER_BYTES = 40
+MANIFEST_DELAY_SECONDS = 1.5
+# Phases last long enough to be cancelled, and a search task returns children after its first step.
+THROTTLED = ShimSettings(sync_delay_microseconds=100_000, send_delay_microseconds=25_000)
+
+
+@contextlib.contextmanager
+def lock_ports():
+    with Path(tempfile.gettempdir(), f"roundtrip-test-{FIRST_PORT}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def build_graph(id_kind):
+    """Return a graph, and further edges that make its hubs heavy but change no cycle and no component.
+
+    hub -> "out" -> layer a -> layer b -> a path longer than MAX_LENGTH -> layer c -> layer d -> "in" -> hub.
+    Bridges from a to d close the hubs' cycles. The further edges join a to b, and c to d, completely.
+    """
+    generator = random.Random(1)
+    a, b, c, d = ([(name, index) for index in range(LAYER_SIZE)] for name in "abcd")
+    path = [("path", index) for index in range(MAX_LENGTH)]
+    edges = [*draw_graph(generator, MAX_LENGTH), *itertools.pairwise(path)]
+    for index in range(HUB_COUNT):
+        edges += itertools.pairwise((("in", index), ("hub", index), ("out", index)))
+        edges += [(("out", index), vertex) for vertex in a] + [(vertex, ("in", index)) for vertex in d]
+        # These cycles of length 2 give the hubs the lowest ranks.
+        for leaf in range(2 * round(LAYER_SIZE**0.5)):
+            edges += itertools.pairwise((("hub", index), ("leaf", index, leaf), ("hub", index)))
+    for index in range(LAYER_SIZE):
+        edges += [(a[index], b[index]), (b[index], path[0]), (path[-1], c[index]), (c[index], d[index])]
+    for index in range(BRIDGE_COUNT):
+        edges += itertools.pairwise((generator.choice(a), ("bridge", index), generator.choice(d)))
+    # Gives every range and every child range a cycle.
+    edges += [(vertex, vertex) for vertex in (*a, *b, *c, *d)]
+    # The center has rank 0, so the first range that finishes has cycles.
+    for index in range(LAYER_SIZE):
+        edges += itertools.pairwise(("center", ("leaf", index), "center"))
+    for index in range(TRIANGLE_COUNT):
+        edges += itertools.pairwise(("triangle", index, corner % 3) for corner in range(4))
+    vertices = list(dict.fromkeys(itertools.chain(*edges)))
+    loops = assign_ids(generator, zip(vertices, vertices, strict=True), id_kind)
+    ids = {vertex: account for vertex, (account, _) in zip(vertices, loops, strict=True)}
+    heavy_edges = [*itertools.product(a, b), *itertools.product(c, d)]
+    return [[(ids[source], ids[target]) for source, target in group] for group in (edges, heavy_edges)]
+
+
+def count_child_tasks(manifest_path):
+    """Count the committed and the open child tasks that are slices, or the rest of a range with a segment."""
+    content = manifest_path.read_bytes()
+    [size] = struct.unpack_from("Q", content, -BLOB_FOOTER_BYTES)
+    command = ["protoc", "--decode=roundtrip.JobManifest", "cluster/records.proto"]
+    text = subprocess.check_output(command, input=content[:size], cwd=REPOSITORY_ROOT / "src").decode()
+    open_tasks, counts = {}, Counter()
+    for commit in text.split("\ncommits {")[1:]:
+        fields = {name: int(value) for name, value in re.findall(r"(\w+_id): (\d+)", commit)}
+        if (kind := open_tasks.pop(fields.get("task_id"), None)) and "segment {" in commit:
+            counts[f"committed_{kind}"] += 1
+        for task_id, child in enumerate(commit.split("children {")[1:], fields["first_child_id"]):
+            if "forward_depth" in child:
+                open_tasks[task_id] = "slice"
+            elif "segment {" in commit and "slice {" not in child:
+                open_tasks[task_id] = "range"
+    return counts + Counter(f"open_{kind}" for kind in open_tasks.values())
+
+
+def describe_job(cluster, job):
+    status = cluster.client.get_status(job)
+    if status["phase"] not in ("search", "done"):
+        return {"status": status}
+    with cluster.connect_api(cluster.list_nodes()[0]) as api:
+        segments = api.get_json(f"/v1/jobs/{job}/segments")["segments"]
+    ranks = cluster.client.run("ranks", job).stdout
+    return {
+        "status": status,
+        "ranks": sorted(ranks.splitlines()),
+        "segment_ids": [segment["id"] for segment in segments],
+    }
+
+
+def cancel_when(client, job, is_reached):
+    def can_cancel():
+        status = client.get_status(job)
+        return is_reached(status) or not status["partial"]
+
+    wait_until(can_cancel, f"{job} can be cancelled", interval_seconds=0)
+    return client.run_json("cancel", job)
+
+
+def advance_search(cluster, job):
+    """Resume the cancelled job until it commits further cycles. Return its status and its child tasks."""
+    before = cluster.client.run_json("resume", job)
+    status = cancel_when(
+        cluster.client, job, lambda status: status["segment_bytes"] > before["segment_bytes"]
+    )
+    time.sleep(MANIFEST_DELAY_SECONDS)
+    paths = cluster.data_directory.glob(f"node-*/blobs/{status['job_id']}+*+manifest-*.blob")
+    return status, count_child_tasks(max(paths, key=lambda path: path.name.split("+")[-1]))
+
+
+def write_job(cluster, job, specification, phase, task_kinds):
+    """Leave the job in `phase`; in the search, with a finished cycle and child tasks of all `task_kinds`."""
+    for _ in range(TRY_COUNT_MAX):
+        with cluster.connect_api(cluster.list_nodes()[0]) as api:
+            api.send_request("PUT", f"/v1/jobs/{job}", specification)
+        status = cancel_when(
+            cluster.client, job, lambda status: PHASES.index(status["phase"]) >= PHASES.index(phase)
+        )
+        counts = {}
+        while status["phase"] == phase:
+            if not task_kinds or (status["cycle_count"] and counts.keys() >= task_kinds):
+                return counts
+            status, counts = advance_search(cluster, job)
+            print(job, status["finished_range_count"], status["cycle_count"], dict(counts), flush=True)
+        cluster.client.run("delete", job)
+    raise AssertionError(f"{job} passed the expected state {TRY_COUNT_MAX} times")
+
+
+def write_jobs(cluster, input_directory, id_kind):
+    edges, heavy_edges = build_graph(id_kind)
+    sparse_path = write_edges(input_directory / f"sparse-{id_kind}.csv", edges)
+    heavy_path = write_edges(input_directory / f"heavy-{id_kind}.csv", edges + heavy_edges)
+    for name, strategies, path, range_count, phase, task_kinds in (
+        ("ranges", STRATEGIES, heavy_path, 3, "search", {"open_range"}),
+        ("slices", STRATEGIES, heavy_path, 48, "search", {"committed_slice", "open_slice"}),
+        ("after-ingest", STRATEGIES, sparse_path, 5, "scc", set()),
+        ("after-scc", STRATEGIES, sparse_path, 5, "partition", set()),
+        ("complete", ["join"], sparse_path, 5, "done", set()),
+    ):
+        for strategy in strategies:
+            job = f"{id_kind}-{strategy}-{name}"
+            specification = {"inputs": [str(path)], "max_length": MAX_LENGTH, "strategy": strategy}
+            specification |= {"partitions": NODE_COUNT, "ranges": range_count}
+            yield job, write_job(cluster, job, specification, phase, task_kinds)
+    check_answer(cluster.client.read_answer(job), solve_with_networkx(edges, MAX_LENGTH))
+
+
+def write_fixture(program_path, scratch_directory):
+    directory = scratch_directory / "fixture"
+    (directory / "cluster").mkdir(parents=True)
+    layout = {"format": "roundtrip-local-cluster", "version": 1, "port_blocks": [FIRST_PORT], "etcd": ""}
+    layout |= {
+        "nodes": NODE_COUNT,
+        "seed_nodes": NODE_COUNT,
+        "threads": 1,
+        "node_memory": 128 << 20,
+        "node_disk": 0,
+    }
+    (directory / "cluster" / "cluster.json").write_text(json.dumps(layout))
+    settings_path = scratch_directory / "shim-settings"
+    settings_path.write_bytes(b"".join(struct.pack("q", value) for value in astuple(THROTTLED)))
+    environment = {"LD_PRELOAD": str(compile_shim(scratch_directory)), "FAULT_SHIM_FILE": str(settings_path)}
+    with lock_ports(), LocalCluster(Program(program_path, environment), directory / "cluster") as cluster:
+        jobs = {
+            job: describe_job(cluster, job) | {"id_kind": id_kind, "child_tasks": counts}
+            for id_kind in ID_KINDS
+            for job, counts in write_jobs(cluster, scratch_directory / "input", id_kind)
+        }
+    (directory / "jobs.json").write_text(json.dumps(jobs))
+    return directory
+
+
+def write_archive(directory, archive_path):
+    paths = [
+        path
+        for path in directory.rglob("*")
+        if path.suffix not in (".pem", ".log")
+        and "credentials" not in path.parts
+        and path.name != "client.json"
+    ]
+    # Equal and similar blobs become adjacent, which saves two fifths.
+    paths.sort(key=lambda path: (path.name.split("+")[-1], path.stat().st_size))
+    command = ["tar", "--create", "--no-recursion", "--sparse", "--hole-detection=raw", "--numeric-owner"]
+    content = subprocess.check_output(
+        [*command, *(path.relative_to(directory) for path in paths)], cwd=directory
+    )
+    archive_path.write_bytes(lzma.compress(content, preset=9 | lzma.PRESET_EXTREME))
+
+
+def main():
+    program_path, archive_path = map(Path, sys.argv[1:])
+    with tempfile.TemporaryDirectory() as scratch_directory:
+        write_archive(write_fixture(program_path.resolve(), Path(scratch_directory)), archive_path)
+
+
+if __name__ == "__main__":
+    main()

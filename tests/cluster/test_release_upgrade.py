@@ -1,0 +1,82 @@
+"""Opens the data directories that the released programs wrote; see release_fixture.py."""
+
+import json
+import lzma
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.jobs import check_complete
+from tests.cluster.release_fixture import ID_KINDS, MAX_LENGTH, describe_job, lock_ports
+from tests.harness.client import parse_components, parse_csv, parse_cycles
+from tests.harness.cluster import LocalCluster
+from tests.harness.oracle import check_answer, check_fields, check_same_items
+
+ARCHIVE_PATHS = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
+STORED_KEYS = (
+    *("job_id", "state", "phase", "account_count", "edge_count", "component_digest", "partition_count"),
+    *("range_count", "finished_ranges", "cycle_count", "cycle_digest", "segment_bytes"),
+)
+
+
+def read_expected_answer(cluster, recorded_status):
+    """Read a complete job. Its recorded digests are those of an answer that NetworkX has confirmed."""
+    answer = cluster.client.read_answer(recorded_status["job"])
+    check_fields(recorded_status, answer.compute_status_fields(MAX_LENGTH))
+    return answer
+
+
+def check_stored_job(cluster, job, recorded, expected):
+    """The job reads as the release left it, with exactly the cycles of its finished ranges."""
+    actual, status = describe_job(cluster, job), recorded["status"]
+    check_fields(actual["status"], {key: status[key] for key in STORED_KEYS})
+    if status["phase"] != "scc":
+        assert parse_components(cluster.client.run("components", job).stdout) == expected.components
+    if "ranks" not in recorded:
+        return
+    check_same_items("ranks", actual["ranks"], recorded["ranks"])
+    check_same_items("segments", actual["segment_ids"], recorded["segment_ids"])
+    ranks = {
+        account: int(rank) for account, rank in parse_csv("\n".join(recorded["ranks"])) if rank != "rank"
+    }
+    finished_ranks = {rank for first, end in status["finished_ranges"] for rank in range(first, end)}
+    result = cluster.client.run("cycles", job, expected_exit_code=3 if status["partial"] else 0)
+    check_same_items(
+        "cycles",
+        parse_cycles(result.stdout),
+        [cycle for cycle in expected.cycles if min(map(ranks.get, cycle)) in finished_ranks],
+    )
+
+
+def check_resumed_job(cluster, job, recorded, expected):
+    """The input no longer exists, so no committed phase can have run again."""
+    status = cluster.client.run_json("resume", job, "--wait")
+    check_complete(status)
+    check_fields(status, expected.compute_status_fields(MAX_LENGTH))
+    check_answer(cluster.client.read_answer(job), expected)
+    cluster.client.run("verify", job)
+    if "ranks" in recorded:
+        actual = describe_job(cluster, job)
+        check_same_items("ranks", actual["ranks"], recorded["ranks"])
+        assert status["range_count"] == recorded["status"]["range_count"]
+        assert set(actual["segment_ids"]) >= set(recorded["segment_ids"])
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_jobs_of_a_release_are_readable_and_resume_exactly(program, tmp_path, archive_path):
+    subprocess.run(
+        ["tar", "--extract", "--no-same-owner"],
+        input=lzma.decompress(archive_path.read_bytes()),
+        cwd=tmp_path,
+        check=True,
+    )
+    jobs = json.loads((tmp_path / "jobs.json").read_text())
+    with lock_ports(), LocalCluster(program, tmp_path / "cluster") as cluster:
+        answers = {
+            kind: read_expected_answer(cluster, jobs[f"{kind}-join-complete"]["status"]) for kind in ID_KINDS
+        }
+        for check_job in (check_stored_job, check_resumed_job):
+            for job, recorded in jobs.items():
+                print(check_job.__name__, job)
+                check_job(cluster, job, recorded, answers[recorded["id_kind"]])
