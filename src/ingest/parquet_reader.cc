@@ -253,6 +253,7 @@ class ParquetReader : public RowReader {
       if (sign_bits >= 0) return;
     }
     values.integers = {};
+    values.has_numeric_type = arrow::is_numeric(array->type_id()) || arrow::is_decimal(array->type_id());
     if (array->type_id() == arrow::Type::TIMESTAMP) {
       // The values are in UTC. Dropping the zone spares the cast a time zone database.
       const auto unit = static_cast<const arrow::TimestampType&>(*array->type()).unit();

@@ -179,13 +179,14 @@ RowKind RowClassifier::match_header(const TextFields& row) const {
 bool RowClassifier::is_subheader(const TextFields& row) const {
   if (is_exact_ || std::ranges::count(get_endpoints(row, layout_), "") > 0 || count_known_endpoints(row) > 0)
     return false;
-  bool has_label = false;
+  size_t endpoint_label_count = 0;
+  size_t other_label_count = 0;
   for (size_t column = 0; column < row.size(); ++column) {
     if (trim_spaces(row[column]).empty() || !holds_for_column(column, has_digit)) continue;
     if (has_digit(row[column])) return false;
-    has_label = true;
+    ++(is_endpoint_column(column, layout_) ? endpoint_label_count : other_label_count);
   }
-  return has_label;
+  return endpoint_label_count == 2 || other_label_count > 0;
 }
 
 void RowClassifier::find_trailers(std::vector<RowFinding>& findings) {

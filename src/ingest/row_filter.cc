@@ -85,10 +85,11 @@ bool RowFilter::apply_filters(const RowBatch& batch, size_t index, const Account
   bool is_kept = !excluded_accounts_.contains(edge.source) && !excluded_accounts_.contains(edge.target);
   if (min_amount_) {
     const std::string_view text = trim_spaces(batch.columns[kAmountColumn].texts[index]);
-    const auto amount =
-        decimal_separator_ == '\0' ? try_parse_number(text) : try_parse_amount(text, decimal_separator_);
+    const bool is_number = batch.columns[kAmountColumn].has_numeric_type;
+    const auto amount = is_number || decimal_separator_ == '\0' ? try_parse_number(text)
+                                                                : try_parse_amount(text, decimal_separator_);
     if (!amount) return reject_row(kAmountColumn, describe_bad_amount(text));
-    if (!is_decimal_point_certain_) check_decimal_point(batch, index, *amount);
+    if (!is_number && !is_decimal_point_certain_) check_decimal_point(batch, index, *amount);
     is_kept &= *amount >= *min_amount_;
   }
   if (since_ || until_) {

@@ -27,6 +27,7 @@ struct BadRow {
 struct ColumnValues {
   Array<std::string_view> texts;
   std::span<const int64_t> integers;
+  bool has_numeric_type = false;  // so `texts` have a decimal point and no groups of digits
 };
 
 struct RowBatch {
@@ -39,8 +40,8 @@ struct RowBatch {
   // Rows with the wrong number of fields, which are not among the `size` rows, and those of `ignored_rows`
   // that could also be transfers.
   std::vector<BadRow> malformed_rows;
-  // Whether the amount "1.500" is known to be a decimal fraction.
-  bool is_decimal_point_certain = true;
+  // Whether other rows of the file show that the amount "1.500" is a decimal fraction.
+  bool is_decimal_point_certain = false;
 };
 
 // Why a reader stopped before the end of its split.

@@ -7,6 +7,8 @@ import shlex
 import subprocess
 from pathlib import Path
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from tests.cluster.jobs import check_complete, create_job_name
@@ -16,13 +18,6 @@ pytestmark = pytest.mark.sanitized
 
 DIRECTORY = Path(__file__).parent / "inputs"
 KINDS = json.loads((DIRECTORY / "expected.json").read_text())
-# Not yet supported.
-PENDING_KINDS = (
-    "stale_table_files_a",
-    "partition_column_a",
-    "duplicate_file_a",
-    "recursive_glob_a/**/*.csv",
-)
 
 # The options that a user takes from each refusal. A pattern finds them in the message, complete with values.
 OPTION_REMEDIES = {
@@ -87,7 +82,7 @@ def apply_remedy(name, message, output_directory):
     return [DIRECTORY / name, *options]
 
 
-@pytest.mark.parametrize("name", [name for name in KINDS if name not in PENDING_KINDS])
+@pytest.mark.parametrize("name", KINDS)
 def test_input_kind(jobs, tmp_path, name):
     kind = KINDS[name]
 
@@ -106,3 +101,11 @@ def test_input_kind(jobs, tmp_path, name):
     assert result.exit_code == 0, result
     check_complete(result.parse_json())
     check_fields(result.parse_json(), expected)
+
+
+def test_decimal_separator_applies_to_parquet_strings_but_not_to_numbers(jobs, tmp_path):
+    for name, amount in {"number": 1.125, "string": "1.125"}.items():
+        table = pyarrow.table({"src": [name], "dst": ["a"], "amount": [amount]})
+        pyarrow.parquet.write_table(table, tmp_path / f"{name}.parquet")
+    assert re.search(r"string\.parquet.*--decimal-separator", jobs.expect_rejection(tmp_path, min_amount=500))
+    jobs.check_result(jobs.run_job(tmp_path, min_amount=500, decimal_separator=","), [("string", "a")])

@@ -167,6 +167,7 @@ TEST_F(TextAmbiguityTest, RejectsRulesUnitsAndTrailers) {
   expect_remedy(fmt::format("{0}{1}T,4,10,20\n{0}{1}", header, rows), "line 6: the row",
                 "max_rejected_rows: 1", kRing);
   expect_edges(header + "D,a,b,5\n" + rows + "D,c,d,5\n", "1>2 2>3 3>4 4>1 a>b c>d");
+  expect_edges("src,dst\n7,a\nb,1\nc,2\n", "7>a b>1 c>2");
   expect_edges(header + rows + "C,3,2,5\n", "1>2 2>3 3>2 3>4 4>1");
 }
 
