@@ -71,6 +71,7 @@ def test_restored_machine_does_not_change_the_input(program, tmp_path, old_name)
             return status["state"] == "stalled" and status["input_file_count"] == 3
 
         wait_until(has_lost_listed_file, "node 2 crashes in ingest")
+        cluster.kill_nodes(2)
 
         (directories[2] / "today.csv").unlink()
         write_edges(directories[2] / old_name, [("old", "old")])
@@ -102,12 +103,16 @@ def test_descriptor_shortage_does_not_fail_the_job(private_cluster, tmp_path):
     jobs.check_result(client.wait_for_job("night"), edges)
 
 
-def test_nodes_without_the_mount_do_not_fail_the_job(program, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_mount_nested", [False, True])
+def test_nodes_without_the_mount_do_not_affect_the_job(program, tmp_path, monkeypatch, is_mount_nested):
     """/proc/self/cwd is one path that each node resolves to another directory."""
     edges, path = draw_sample_edges(), "/proc/self/cwd/transfers"
     directory = tmp_path / "mounted" / "transfers"
     directory.mkdir(parents=True)
     write_edges(directory / "part.csv", edges * (300_000 // len(edges)))
+    (tmp_path / "transfers").mkdir()
+    if is_mount_nested:
+        os.link(write_edges(directory / "common.csv", edges[:1]), tmp_path / "transfers" / "common.csv")
     program = dataclasses.replace(program, path=program.path.resolve())
     monkeypatch.chdir(directory.parent)
     with NodeCluster(program, tmp_path / "cluster", node_count=4, seed_count=1) as cluster:
@@ -124,7 +129,6 @@ def test_nodes_without_the_mount_do_not_fail_the_job(program, tmp_path, monkeypa
         jobs.check_result(jobs.run_job(path), edges)
 
         # With files of their own, the nodes have node-local input, of which no part may be left out.
-        (tmp_path / "transfers").mkdir()
         shutil.copy(directory / "part.csv", tmp_path / "transfers" / "other.csv")
         cluster.kill_nodes(0)  # ends the exclusions
         cluster.start_nodes(0)

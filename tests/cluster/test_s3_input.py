@@ -16,7 +16,7 @@ EDGES = draw_sample_edges()
 INPUTS = [f"s3://{BUCKET}/{key}" for key in ("one.csv", "prefix/", "*.parquet")]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def server(tmp_path_factory):
     directory = tmp_path_factory.mktemp("objects")
     objects = {

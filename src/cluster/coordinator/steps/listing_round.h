@@ -1,5 +1,6 @@
-// Lists a job's input once. Node-local input is listed by every node. Shared input is listed by one node, and
-// by all others if that one fails, because its error may describe the node rather than the input.
+// Lists a job's input once. Node-local input is listed by every node. Shared input is listed by a few nodes,
+// and by all others if one fails or they disagree, because a node may lack a mount with some or all of the
+// files.
 #pragma once
 
 #include <map>
@@ -23,9 +24,9 @@ class ListingRound {
   // false if all of these were requested before.
   bool request_hashes(const std::map<std::string, std::vector<std::string>>& hash_paths);
 
-  // By peer address.
+  // By peer address. Of equal listings of shared input, only the first few are kept.
   const std::map<std::string, InputListing>& get_listings() const { return listings_; }
-  // The nodes that find no input or refuse it, as opposed to those with a transient fault.
+  // The nodes that lack files or refuse the input, as opposed to those with a transient fault.
   const std::map<NodeIndex, Error>& get_refusals() const { return refusals_; }
   // kInvalidInput if the input is bad, kNotFound if shared input has no file, and kUnavailable if no node
   // could list it.
@@ -34,11 +35,14 @@ class ListingRound {
  private:
   void request_listing(NodeIndex node);
   void ask_next_node();
+  void refuse_partial_listings();
 
   CoordinatorContext& context_;
   ListInputRequest request_;
   std::vector<NodeIndex> unasked_nodes_;  // the next one is last
   std::set<NodeIndex> pending_nodes_;
+  size_t listing_count_min_;
+  size_t reply_count_ = 0;
   double start_time_;
   double hedge_time_ = 0;
   double reply_time_ = 0;

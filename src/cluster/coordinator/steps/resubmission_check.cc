@@ -45,7 +45,9 @@ bool ResubmissionCheck::poll_completion() {
       }
     }
   } else {
-    difference = find_shared_difference(input, listings.begin()->first, listings.begin()->second);
+    for (const auto& [node, listing] : listings) {
+      if (difference.empty()) difference = find_shared_difference(input, node, listing);
+    }
   }
   if (difference.empty()) return true;
   throw Error(ErrorCode::kInvalidInput,
