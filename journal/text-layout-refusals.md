@@ -64,5 +64,5 @@ reach, and a vectorized test that spares regular blocks the quote scan. The fina
 
 - A trailer that differs from a transfer only in its numbers has one reading, the wrong one.
 - Of 211 mechanical variants, 9 still change a digest: they rewrite every ID, as `1002.0` or `1,002`. The graph is the
-  same, and the IDs are kept as written.
+  same, and the IDs are kept as written. A file with both `1002` and `1,002` did give two accounts, and is now refused.
 - Dates that start with the day or the month are refused; no option states their order.

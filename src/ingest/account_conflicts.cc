@@ -41,7 +41,7 @@ class SpellingChecker {
   SpellingChecker(WorkerContext& context, const InputSpec& spec, const AccountDictionary& accounts)
       : context_(context), spec_(spec), accounts_(accounts) {}
 
-  // Collective. False if all IDs are printable ASCII in one letter case, without a zero fraction.
+  // Collective. False if all IDs are printable ASCII in one letter case, without a separator of digits.
   bool is_conflict_possible() const {
     std::array<uint64_t, 3> flags{};
     const auto inspect_account = [&flags](AccountView account) {
@@ -52,7 +52,8 @@ class SpellingChecker {
       for (const uint8_t byte : account.get_non_integer()) {
         has_upper_case |= static_cast<uint8_t>(byte - 'A') <= 'Z' - 'A';
         has_lower_case |= static_cast<uint8_t>(byte - 'a') <= 'z' - 'a';
-        has_other_form |= (static_cast<uint8_t>(byte - ' ') > '~' - ' ') | (byte == '.') | (byte == ',');
+        has_other_form |=
+            (static_cast<uint8_t>(byte - '!') > '~' - '!') | (byte == '\'') | (byte == '.') | (byte == ',');
       }
       flags[0] |= has_upper_case;
       flags[1] |= has_lower_case;
@@ -123,7 +124,8 @@ class SpellingChecker {
 
   [[noreturn]] static void throw_conflict(const Spelling& first, const Spelling& second) {
     throw Error(ErrorCode::kInvalidInput,
-                "the account IDs {} and {}{} differ only in letter case, a zero fraction, Unicode form or "
+                "the account IDs {} and {}{} differ only in letter case, a zero fraction, "
+                "thousands separators, Unicode form or "
                 "invisible characters; pass --ids exact|normalized: --ids normalized reads them as one "
                 "account, and --ids exact as two",
                 quote_spelling(first.id), quote_spelling(second.id),

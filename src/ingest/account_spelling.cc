@@ -69,6 +69,7 @@ std::string fold_characters(std::string_view text) {
 std::string normalize_part(std::string_view part) {
   std::string folded = fold_characters(part);
   const std::string_view trimmed = remove_zero_fraction(trim_spaces(folded));
+  if (auto digits = try_remove_digit_groups(trimmed)) return *std::move(digits);
   if (trimmed.size() == folded.size()) return folded;
   return std::string(trimmed);
 }
@@ -119,6 +120,26 @@ std::string_view remove_zero_fraction(std::string_view id) {
   if (id.ends_with(',') || id.ends_with(",000")) return id;
   const std::string_view whole = id.substr(0, separator_index);
   return is_digit_sequence(whole.substr(whole.starts_with('-') ? 1 : 0)) ? whole : id;
+}
+
+std::optional<std::string> try_remove_digit_groups(std::string_view id) {
+  constexpr std::string_view kSeparators[] = {",", ".", "'", " ", "\u00a0", "\u202f"};
+  constexpr size_t kGroupDigitCount = 3;
+  const std::string_view prefix = id.substr(0, kGroupDigitCount + 1);
+  const size_t first_size = std::ranges::find_if_not(prefix, is_digit) - prefix.begin();
+  if (first_size == 0 || first_size == prefix.size() || id[0] == '0') return std::nullopt;
+  std::string digits(id.substr(0, first_size));
+  id.remove_prefix(first_size);
+  const auto* separator =
+      std::ranges::find_if(kSeparators, [id](std::string_view text) { return id.starts_with(text); });
+  if (separator == std::end(kSeparators)) return std::nullopt;
+  while (id.starts_with(*separator)) {
+    const std::string_view group = id.substr(separator->size(), kGroupDigitCount);
+    if (group.size() < kGroupDigitCount || !is_digit_sequence(group)) return std::nullopt;
+    digits += group;
+    id.remove_prefix(separator->size() + kGroupDigitCount);
+  }
+  return id.empty() ? std::optional(digits) : std::nullopt;
 }
 
 std::string normalize_id(std::string_view id, bool is_composite) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -40,8 +41,12 @@ inline bool may_be_scientific_notation(std::string_view id) {
 // Returns "7" for "7.0" and "7,00", and any other kind of text unchanged.
 std::string_view remove_zero_fraction(std::string_view id);
 
-// Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces and a zero fraction,
-// in each part of a composite ID. The result may be empty. Invalid UTF-8 is returned unchanged.
+// Returns "1234567" for "1,234,567", "1.234.567" and "1 234 567".
+std::optional<std::string> try_remove_digit_groups(std::string_view id);
+
+// Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces, a zero fraction and
+// thousands separators, in each part of a composite ID. The result may be empty. Invalid UTF-8 is returned
+// unchanged.
 std::string normalize_id(std::string_view id, bool is_composite = false);
 
 // Maps an ID that a user passes to the spelling in the results of the job. Empty unless the job normalizes

@@ -13,25 +13,10 @@ namespace {
 // Text IDs are an anomaly if there are at least this many numeric IDs for each.
 constexpr uint64_t kNumericIdsPerTextIdMin = 4;
 
-// True for "1,234,567", "1.234.567" and "1 234 567". `id` has a character that is not a digit.
-bool has_digit_groups(std::string_view id) {
-  constexpr std::string_view kSeparators[] = {",", ".", "'", " ", "\u00a0", "\u202f"};
-  constexpr size_t kGroupDigitCount = 3;
-  while (id.size() > kGroupDigitCount) {
-    if (!std::ranges::all_of(id.substr(id.size() - kGroupDigitCount), is_digit)) return false;
-    id.remove_suffix(kGroupDigitCount);
-    const auto* separator =
-        std::ranges::find_if(kSeparators, [id](std::string_view text) { return id.ends_with(text); });
-    if (separator == std::end(kSeparators)) return false;
-    id.remove_suffix(separator->size());
-  }
-  return std::ranges::all_of(id, is_digit);
-}
-
 // The hexadecimal ID "12e4" also parses as a number, so an exponent counts only with a point or a sign.
 bool is_formatted_number(std::string_view id) {
   return is_digit(id.front()) &&
-         (has_digit_groups(id) || (id.find_first_of(".+") != id.npos && try_parse_number(id)));
+         (try_remove_digit_groups(id) || (id.find_first_of(".+") != id.npos && try_parse_number(id)));
 }
 
 // The example is the least one, so that it does not depend on the number of workers.

@@ -240,6 +240,12 @@ TEST_F(TextAmbiguityTest, RefusesAnAmountWhoseReadingDecidesTheFilter) {
   expect_refusal("src;dst;amount\n1;2;1.200,5\n", "needs --decimal-separator ,", "min_amount: '1'");
 }
 
+TEST_F(TextAmbiguityTest, RefusesAnIdWithAndWithoutThousandsSeparators) {
+  for (const std::string id : {"1,002", "1.002", "1 002", "1\u00a0002", "1'002"})
+    expect_remedy("src;dst\n1002;7\n7;" + id + "\n", "--ids", "ids: 'normalized'", "1002>7 7>1002");
+  expect_edges("src;dst\n102;1.02\n0.102;1,002.5\n", "0.102>1,002.5 102>1.02");
+}
+
 TEST_F(TextAmbiguityTest, NamesBinaryFormats) {
   expect_refusal("BZh91AY&SY", "bzip2");
   expect_refusal("\xFD\x37zXZ", "xz -d");
