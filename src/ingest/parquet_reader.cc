@@ -290,7 +290,10 @@ bool is_parquet_file(InputFileSystem& file_system, const ListedFile& file) {
   std::optional<ComputePool::BlockingScope> blocking;
   const auto input = file_system.open_file(file);
   if (is_s3_uri(file.path())) blocking.emplace();
-  return std::string_view(*get_read_result(input->ReadAt(0, kSignature.size()), file.path())) == kSignature;
+  // The S3 client loses the cause of an error whose body is longer than the requested range.
+  constexpr int64_t kReadBytes = 4096;
+  return std::string_view(*get_read_result(input->ReadAt(0, kReadBytes), file.path()))
+      .starts_with(kSignature);
 }
 
 std::unique_ptr<RowReader> open_parquet_reader(InputFileSystem& file_system, const InputSpec& spec,
