@@ -5,8 +5,9 @@
 
 namespace roundtrip {
 
-// To a seed. It answers with its term if it is the coordinator, and otherwise fails with the reason.
-inline constexpr RpcMethod<EmptyMessage, CoordinatorTerm> kLocateMethod{{400, "cluster.locate"}};
+// To a seed, with the caller's highest term. It answers with its term if it is the coordinator, and otherwise
+// fails with the reason.
+inline constexpr RpcMethod<CoordinatorTerm, CoordinatorTerm> kLocateMethod{{400, "cluster.locate"}};
 inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{{401, "cluster.heartbeat"}};
 inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{{402, "cluster.request"}};
 inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{{403, "cluster.command"}};

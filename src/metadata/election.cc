@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/random_id.h"
 #include "base/sleep.h"
+#include "metadata/term_succession.h"
 
 namespace roundtrip {
 namespace {
@@ -18,6 +19,7 @@ constexpr uint32_t kTermFormatVersion = 1;
 constexpr unsigned kMissesByReadMax = 2;
 // One miss can be jitter between the heartbeats and the candidate's requests.
 constexpr unsigned kLostCoordinatorMissLimit = 2;
+constexpr size_t kObservedKeyCount = 4;
 constexpr std::chrono::milliseconds kResignTimeout{200};
 constexpr std::chrono::milliseconds kDelayAfterError{1000};
 
@@ -40,6 +42,7 @@ CoordinatorTerm make_next_term(const KeyValue& term_entry, const std::string& no
   }
   term.set_epoch(term.epoch() + 1);
   term.set_node(node);
+  term.set_election_id(generate_random_id());
   return term;
 }
 
@@ -89,11 +92,19 @@ void Election::run_candidate(const std::stop_token& stop_token) {
 
 std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_token& stop_token) {
   while (wait_for_vacancy(stop_token)) {
-    const CoordinatorTerm term = make_next_term(term_entry_, options_.node);
+    CoordinatorTerm term = make_next_term(term_entry_, options_.node);
     std::string failed_predecessor =
         heartbeat_revision_ == 0 || term_entry_.revision == 0 ? "" : parse_term(term_entry_.value).node();
     if (failed_predecessor == options_.node) failed_predecessor.clear();
     Transaction takeover;
+    if (is_loss_accepted_) {
+      CoordinatorTerm lost_term;
+      if (!lost_term.ParseFromString(lost_term_entry_.value)) lost_term.Clear();
+      skip_lost_terms(lost_term, term);
+      takeover.require_revision(kLostTermKey, lost_term_entry_.revision)
+          .delete_key(kLostTermKey)
+          .delete_key(kLossAcceptedKey);
+    }
     takeover.require_revision(std::string(kTermKey), term_entry_.revision)
         .require_revision(std::string(kHeartbeatKey), heartbeat_revision_)
         .put_value(std::string(kTermKey), term.SerializeAsString())
@@ -145,8 +156,8 @@ bool Election::has_lost_coordinator() const {
 bool Election::has_new_heartbeat_hint() {
   static_assert(kHeartbeatKey < kTermKey && kTermKey < kWriterPrefix);
   try {
-    const RangePage page =
-        store_.read_range({std::string(kHeartbeatKey), std::string(kWriterPrefix), 0, 2}, kRequestTimeoutMin);
+    const RangePage page = store_.read_range(
+        {std::string(kHeartbeatKey), std::string(kWriterPrefix), 0, kObservedKeyCount}, kRequestTimeoutMin);
     if (find_entry(page.entries, kHeartbeatKey).revision <= heartbeat_revision_) return false;
     record_observation(page.entries);
     return true;
@@ -157,7 +168,8 @@ bool Election::has_new_heartbeat_hint() {
 
 // Records the election's keys if a condition fails.
 TransactionOutcome Election::submit_observing(Transaction transaction) {
-  transaction.keys_to_read_on_failure = {std::string(kHeartbeatKey), std::string(kTermKey)};
+  transaction.keys_to_read_on_failure = {std::string(kHeartbeatKey), std::string(kTermKey), kLossAcceptedKey,
+                                         kLostTermKey};
   const auto start_time = Clock::now();
   const TransactionResult result = store_.commit_transaction(transaction, timeout_.get_timeout());
   timeout_.record_request(start_time, result.outcome != TransactionOutcome::kUnknown);
@@ -168,6 +180,8 @@ TransactionOutcome Election::submit_observing(Transaction transaction) {
 void Election::record_observation(std::span<const KeyValue> entries) {
   heartbeat_revision_ = find_entry(entries, kHeartbeatKey).revision;
   term_entry_ = find_entry(entries, kTermKey);
+  lost_term_entry_ = find_entry(entries, kLostTermKey);
+  is_loss_accepted_ = find_entry(entries, kLossAcceptedKey).revision != 0;
   if (term_entry_.revision == 0) return;
   const std::lock_guard lock(mutex_);
   observed_term_ = parse_term(term_entry_.value);

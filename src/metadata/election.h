@@ -65,6 +65,8 @@ class Election {
   AdaptiveTimeout timeout_;
   // The latest state seen. Only the candidate thread uses these.
   KeyValue term_entry_;
+  KeyValue lost_term_entry_;
+  bool is_loss_accepted_ = false;
   int64_t heartbeat_revision_ = 0;
 
   mutable std::mutex mutex_;

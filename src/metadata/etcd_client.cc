@@ -14,7 +14,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kReplyBytesMax = size_t{64} << 20;
+// Every page within kPageBytesMax fits, so the size of a member's own header never decides where a page ends.
+constexpr size_t kReplyBytesMax = 4 * kPageBytesMax;
 constexpr size_t kIdleConnectionCountMax = 16;
 constexpr unsigned kHttpStatusOk = 200;
 constexpr size_t kPageShrinkFactor = 4;
@@ -89,6 +90,11 @@ ErrorCode classify_failure(std::string_view reply) {
 
 }  // namespace
 
+std::string format_receipt(uint64_t transaction_id, TransactionOutcome outcome) {
+  return fmt::format("{:016x} {}", transaction_id,
+                     outcome == TransactionOutcome::kCommitted ? "committed" : "failed");
+}
+
 EtcdClient::EtcdClient(Address address, std::shared_ptr<ssl_ctx_st> tls_context, std::string key_prefix)
     : address_(std::move(address)),
       tls_context_(std::move(tls_context)),
@@ -127,6 +133,10 @@ auto EtcdClient::call_gateway(const char* path, const json& request, std::chrono
     return_connection(std::move(connection));
     if (status == kHttpStatusOk) return parse_reply(json::parse(reply));
   } catch (const std::exception& error) {
+    if (const auto* cause = dynamic_cast<const Error*>(&error);
+        cause && cause->get_code() == ErrorCode::kCorrupt && status == kHttpStatusOk && reply.empty()) {
+      throw Error(ErrorCode::kOutOfMemory, "etcd request {} failed: {}", path, error.what());
+    }
     // After a network failure the idle connections are probably dead too, and each would cost a timeout.
     const std::lock_guard lock(mutex_);
     idle_connections_.clear();
@@ -137,7 +147,8 @@ auto EtcdClient::call_gateway(const char* path, const json& request, std::chrono
 }
 
 TransactionResult EtcdClient::commit_transaction(const Transaction& transaction,
-                                                 std::chrono::milliseconds timeout) {
+                                                 std::chrono::milliseconds timeout,
+                                                 std::optional<uint64_t> transaction_id) {
   json request = json::object();
   for (const auto& condition : transaction.conditions) {
     request["compare"].push_back(encode_condition(condition, key_prefix_));
@@ -148,12 +159,21 @@ TransactionResult EtcdClient::commit_transaction(const Transaction& transaction,
   for (const auto& key : transaction.keys_to_read_on_failure) {
     request["failure"].push_back({{"request_range", {{"key", encode_base64(key_prefix_ + key)}}}});
   }
+  if (transaction_id) {
+    const auto encode_receipt = [&](TransactionOutcome outcome) {
+      return encode_operation(
+          {Transaction::Operation::Kind::kPut, kReceiptKey, format_receipt(*transaction_id, outcome)},
+          key_prefix_);
+    };
+    request["success"].push_back(encode_receipt(TransactionOutcome::kCommitted));
+    request["failure"].push_back(encode_receipt(TransactionOutcome::kConditionFailed));
+  }
   return call_gateway("/v3/kv/txn", request, timeout, [this](const json& reply) {
     TransactionResult result{TransactionOutcome::kCommitted, parse_status(reply).revision};
     if (reply.value("succeeded", false)) return result;
     result.outcome = TransactionOutcome::kConditionFailed;
     for (const json& response : reply.value("responses", json::array())) {
-      append_entries(response.at("response_range"), key_prefix_.size(), result.values);
+      append_entries(response.value("response_range", json::object()), key_prefix_.size(), result.values);
     }
     return result;
   });
@@ -167,11 +187,12 @@ RangePage EtcdClient::read_range(const RangeRequest& request, std::chrono::milli
   for (size_t limit = request.entry_count_max;; limit = std::max<size_t>(limit / kPageShrinkFactor, 1)) {
     message["limit"] = std::to_string(limit);
     try {
-      return call_gateway("/v3/kv/range", message, timeout, [this](const json& reply) {
-        RangePage page{.has_more = reply.value("more", false)};
-        append_entries(reply, key_prefix_.size(), page.entries);
-        return page;
+      RangePage page = call_gateway("/v3/kv/range", message, timeout, [this](const json& reply) {
+        RangePage parsed{.has_more = reply.value("more", false)};
+        append_entries(reply, key_prefix_.size(), parsed.entries);
+        return parsed;
       });
+      if (page.get_size_bytes() <= kPageBytesMax || limit == 1) return page;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kOutOfMemory || limit == 1) throw;
     }
@@ -182,6 +203,25 @@ EtcdStatus EtcdClient::commit_empty_entry(std::chrono::milliseconds timeout) {
   // Unlike a put, a deletion is also accepted when the quota is exhausted.
   const json request = {{"key", encode_base64(key_prefix_ + "never-stored")}};
   return call_gateway("/v3/kv/deleterange", request, timeout, parse_status);
+}
+
+KeyValue EtcdClient::read_key(const std::string& key, int64_t revision, std::chrono::milliseconds timeout) {
+  return find_entry(read_range({key, key + '\0', revision}, timeout).entries, key);
+}
+
+int64_t EtcdClient::fetch_current_revision(std::chrono::milliseconds timeout) {
+  const json request = {{"key", encode_base64(key_prefix_ + kReceiptKey)}};
+  return call_gateway("/v3/kv/range", request, timeout, parse_status).revision;
+}
+
+std::string EtcdClient::fetch_peer_url(std::chrono::milliseconds timeout) {
+  return call_gateway("/v3/cluster/member/list", json::object(), timeout, [](const json& reply) {
+    for (const json& member : reply.at("members")) {
+      if (get_integer(member, "ID") == parse_status(reply).member_id)
+        return member.at("peerURLs").at(0).get<std::string>();
+    }
+    return std::string();
+  });
 }
 
 EtcdStatus EtcdClient::fetch_status(std::chrono::milliseconds timeout) {

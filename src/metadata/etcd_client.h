@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,12 @@
 #include "net/http_client.h"
 
 namespace roundtrip {
+
+// Holds a random value that identifies the latest transaction, followed by its outcome.
+inline constexpr const char* kReceiptKey = "receipt";
+
+// The value of kReceiptKey after the transaction `transaction_id` has had `outcome`.
+std::string format_receipt(uint64_t transaction_id, TransactionOutcome outcome);
 
 struct EtcdStatus {
   uint64_t cluster_id = 0;
@@ -34,12 +41,18 @@ class EtcdClient {
   // Opens a connection unless an idle one exists. Sends no request.
   void ensure_connected(std::chrono::milliseconds timeout);
 
-  // The outcome is never kUnknown.
-  TransactionResult commit_transaction(const Transaction& transaction, std::chrono::milliseconds timeout);
-  // Reads this member's own copy. A page is cut short at etcd's response size limit, in the same way on every
-  // member. Throws kNotFound if the revision has been compacted, and kConflict if it has not been applied
-  // yet.
+  // The outcome is never kUnknown. With a `transaction_id`, either outcome also writes kReceiptKey.
+  TransactionResult commit_transaction(const Transaction& transaction, std::chrono::milliseconds timeout,
+                                       std::optional<uint64_t> transaction_id = std::nullopt);
+  // Reads this member's own copy. A page is cut short to fit kPageBytesMax, in the same way on every member.
+  // Throws kNotFound if the revision has been compacted, and kConflict if it has not been applied yet.
   RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout);
+  // As read_range. An absent key gives an empty entry.
+  KeyValue read_key(const std::string& key, int64_t revision, std::chrono::milliseconds timeout);
+  // This member's revision once it has processed every log entry that was committed before the call.
+  int64_t fetch_current_revision(std::chrono::milliseconds timeout);
+  // The peer URL of the member whose identity this process has; empty if that is not in the membership.
+  std::string fetch_peer_url(std::chrono::milliseconds timeout);
 
   // Commits a log entry that changes nothing. The result has no leader_id and no alarms.
   EtcdStatus commit_empty_entry(std::chrono::milliseconds timeout);

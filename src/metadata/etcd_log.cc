@@ -74,6 +74,7 @@ class LogScanner {
     }
     summary.set_condition(LogSummary::READABLE);
     summary.set_etcd_cluster_id(metadata_.cluster_id());
+    summary.set_etcd_member_id(metadata_.member_id());
     summary.set_last_term(end.first);
     summary.set_last_index(end.second);
     return summary;

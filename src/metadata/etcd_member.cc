@@ -52,6 +52,10 @@ File open_locked_output(const fs::path& path) {
   return file;
 }
 
+std::string format_identity(unsigned member_index, uint64_t etcd_member_id) {
+  return fmt::format("version=1 member={} id={:016x}", member_index, etcd_member_id);
+}
+
 std::string_view find_environment_error(std::string_view tail) {
   for (const std::string_view error : kEnvironmentErrors) {
     if (tail.find(error) != std::string::npos) return error;
@@ -75,7 +79,10 @@ LogSummary EtcdMember::read_log() const {
   LogSummary summary;
   try {
     if (!is_damaged) summary = read_log_summary(log_directory_, layout_.seeds.size());
-    if (summary.condition() == LogSummary::READABLE) return summary;
+    if (summary.condition() == LogSummary::READABLE) {
+      check_identity(summary.etcd_member_id());
+      return summary;
+    }
     if (!is_damaged && !exists(directory_ / kJoinedFileName)) return summary;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kCorrupt) throw;
@@ -93,7 +100,20 @@ bool EtcdMember::try_withdraw_suspicion() {
   return true;
 }
 
-void EtcdMember::mark_joined() const { std::ofstream(directory_ / kJoinedFileName, std::ios::app); }
+void EtcdMember::mark_joined(uint64_t etcd_member_id) const {
+  std::ofstream(directory_ / kJoinedFileName) << format_identity(member_index_, etcd_member_id);
+}
+
+// With another member's log, etcd would vote and acknowledge in that member's name.
+void EtcdMember::check_identity(uint64_t etcd_member_id) const {
+  std::string recorded;
+  std::getline(std::ifstream(directory_ / kJoinedFileName), recorded, '\0');
+  const std::string actual = format_identity(member_index_, etcd_member_id);
+  if (recorded.empty() || recorded == actual) return;
+  throw Error(ErrorCode::kCorrupt,
+              "{} holds another member's data: its identity is {:?}, but {} records {:?}",
+              directory_.string(), actual, kJoinedFileName, recorded);
+}
 
 void EtcdMember::discard_data() {
   const fs::path discarded_directory = directory_ / "data.discarded";

@@ -3,7 +3,7 @@
 //   member-INDEX/data/             etcd's data directory
 //   member-INDEX/data.discarded/   the last data that could not be used, kept for the operator
 //   member-INDEX/etcd.log          etcd's output; etcd.log.1 has older output
-//   member-INDEX/has-joined        marks that this member has been part of a quorum
+//   member-INDEX/has-joined        the identity with which this member has been part of a quorum
 //   member-INDEX/accept-data-loss  the operator's override, deleted when the member is in a quorum
 //
 // Not thread-safe. The process ends with the thread that started it. Methods throw Error or filesystem_error.
@@ -30,7 +30,7 @@ class EtcdMember {
   void mark_damaged() { is_damaged_ = true; }
   // Records that the data has been found intact, so earlier failures of etcd had another cause.
   void mark_intact() { failure_count_ = 0; }
-  void mark_joined() const;
+  void mark_joined(uint64_t etcd_member_id) const;
   void discard_data();
 
   bool has_override() const;
@@ -52,6 +52,7 @@ class EtcdMember {
   bool try_withdraw_suspicion();
 
  private:
+  void check_identity(uint64_t etcd_member_id) const;
   bool is_suspected() const;
   bool has_log_directory() const { return exists(log_directory_); }
 

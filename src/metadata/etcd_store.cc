@@ -3,13 +3,28 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
+#include "base/random_id.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr std::chrono::seconds kWarningInterval{5};
+constexpr std::chrono::microseconds kApplyPollIntervalMin{250};
+constexpr std::chrono::milliseconds kFallbackPollInterval{10};
+
+// Whether `member` has applied the transaction at the same revision and with the same result.
+bool has_same_result(EtcdClient& member, const Transaction& transaction, uint64_t transaction_id,
+                     const TransactionResult& result, std::chrono::milliseconds timeout) {
+  const KeyValue receipt{kReceiptKey, format_receipt(transaction_id, result.outcome), result.revision};
+  if (member.read_key(kReceiptKey, result.revision, timeout) != receipt) return false;
+  return result.outcome == TransactionOutcome::kCommitted ||
+         std::ranges::all_of(transaction.keys_to_read_on_failure, [&](const std::string& key) {
+           return member.read_key(key, result.revision, timeout) == find_entry(result.values, key);
+         });
+}
 
 }  // namespace
 
@@ -28,7 +43,8 @@ TransactionResult EtcdStore::commit_transaction(const Transaction& transaction,
     try {
       member->ensure_connected(timeout);
       may_be_sent = true;
-      return member->commit_transaction(transaction, timeout);
+      if (agreeing_member_count_ == 1) return member->commit_transaction(transaction, timeout);
+      return commit_and_confirm(member, transaction, timeout);
     } catch (const Error& error) {
       // No error proves that the transaction failed: etcd even applies some that it rejects for its quota.
       record_failure(member, error);
@@ -38,9 +54,52 @@ TransactionResult EtcdStore::commit_transaction(const Transaction& transaction,
   return {TransactionOutcome::kUnknown};
 }
 
+TransactionResult EtcdStore::commit_and_confirm(const std::shared_ptr<EtcdClient>& member,
+                                                const Transaction& transaction,
+                                                std::chrono::milliseconds timeout) {
+  const uint64_t transaction_id = generate_random_id();
+  TransactionResult result = member->commit_transaction(transaction, timeout, transaction_id);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  auto pending_members = get_members();
+  std::erase(pending_members, member);
+  unsigned agreeing_count = 1;
+  for (auto delay = kApplyPollIntervalMin;; delay = delay * 3 / 2) {
+    for (const auto& other : std::exchange(pending_members, {})) {
+      // A later member has failed more recently and may cost a timeout, so a short lag is awaited first.
+      if (!pending_members.empty() && delay < kFallbackPollInterval) {
+        pending_members.push_back(other);
+        continue;
+      }
+      try {
+        agreeing_count += has_same_result(*other, transaction, transaction_id, result, timeout);
+        if (agreeing_count < agreeing_member_count_) continue;
+        for (const auto& lagging_member : pending_members) {
+          record_failure(lagging_member,
+                         Error(ErrorCode::kConflict, "revision {} is not applied yet", result.revision));
+        }
+        return result;
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kConflict) {
+          pending_members.push_back(other);
+        } else {
+          record_failure(other, error);
+        }
+      }
+    }
+    if (pending_members.empty() ||
+        (delay >= kFallbackPollInterval && std::chrono::steady_clock::now() >= deadline)) {
+      throw Error(ErrorCode::kUnavailable,
+                  "fewer than {} etcd members confirm the transaction at revision {}", agreeing_member_count_,
+                  result.revision);
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
 RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::milliseconds timeout) {
   const unsigned required_count = request.revision == 0 ? 1 : agreeing_member_count_;
   std::vector<RangePage> pages;
+  ErrorCode error_code = ErrorCode::kUnavailable;
   std::string cause = "their copies differ";
   for (const auto& member : get_members()) {
     try {
@@ -48,7 +107,7 @@ RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::millis
       if (std::ranges::count(pages, page) + 1 >= required_count) return page;
       pages.push_back(std::move(page));
     } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kNotFound) throw;
+      if (error.get_code() == ErrorCode::kNotFound) error_code = ErrorCode::kNotFound;
       cause = error.what();
       // A member that is slightly behind has not failed.
       if (error.get_code() == ErrorCode::kConflict) continue;
@@ -56,7 +115,7 @@ RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::millis
       if (request.revision == 0) break;
     }
   }
-  throw Error(ErrorCode::kUnavailable, "fewer than {} etcd members returned the same keys at revision {}: {}",
+  throw Error(error_code, "fewer than {} etcd members returned the same keys at revision {}: {}",
               required_count, request.revision, cause);
 }
 

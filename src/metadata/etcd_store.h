@@ -13,7 +13,8 @@ namespace roundtrip {
 class EtcdStore : public KeyValueStore {
  public:
   // etcd's database file has no checksums, so a read at a fixed revision counts only when
-  // `agreeing_member_count` members return the same page.
+  // `agreeing_member_count` members return the same page, and a transaction's outcome is unknown unless that
+  // many members have the same result.
   EtcdStore(std::vector<std::shared_ptr<EtcdClient>> members, unsigned agreeing_member_count);
 
   TransactionResult commit_transaction(const Transaction& transaction,
@@ -22,6 +23,9 @@ class EtcdStore : public KeyValueStore {
   RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) override;
 
  private:
+  // Throws kUnavailable unless enough other members confirm the result that `member` reports.
+  TransactionResult commit_and_confirm(const std::shared_ptr<EtcdClient>& member,
+                                       const Transaction& transaction, std::chrono::milliseconds timeout);
   std::vector<std::shared_ptr<EtcdClient>> get_members() const;
   void record_failure(const std::shared_ptr<EtcdClient>& member, const std::exception& error);
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/scope_exit.h"
 #include "base/sleep.h"
+#include "metadata/term_succession.h"
 
 namespace roundtrip {
 namespace {
@@ -14,9 +15,11 @@ using Clock = std::chrono::steady_clock;
 
 // The transactions in flight at once; further callers wait.
 constexpr size_t kWriterCount = 8;
-// etcd visits every remaining key for each page. A page of task commits still fits its 4 MiB limit on
-// replies.
-constexpr size_t kPageEntryCount = 8192;
+// etcd visits every remaining key for each page, which favors long pages. It also builds a whole page before
+// the client can refuse its size, so a page's entry count grows only while the pages are small.
+constexpr size_t kFirstPageEntryCount = 32;
+constexpr size_t kPageEntryCountMax = 8192;
+constexpr size_t kPageGrowthFactor = 4;
 constexpr std::chrono::milliseconds kReadTimeoutMin{1000};
 
 Transaction make_heartbeat() { return Transaction().put_value(std::string(kHeartbeatKey), ""); }
@@ -155,7 +158,10 @@ int64_t FencedStore::confirm_epoch(std::chrono::milliseconds timeout) {
 void FencedStore::send_heartbeat() {
   try {
     // The timeout does not grow: a slow heartbeat still commits, whereas a lost one must be replaced soon.
-    submit_transaction(make_heartbeat(), kRequestTimeoutMin);
+    const TransactionResult result =
+        submit_transaction(make_heartbeat().require_absent(kLossAcceptedKey), kRequestTimeoutMin);
+    // The operator's override takes effect in an election.
+    if (result.outcome == TransactionOutcome::kConditionFailed) depose();
   } catch (const Error& error) {
     spdlog::debug("metadata.heartbeat_refused error=\"{}\"", error.what());
   }
@@ -175,17 +181,21 @@ std::vector<KeyValue> FencedStore::read_prefix(std::string_view prefix) {
 
 std::vector<KeyValue> FencedStore::read_prefix_at(std::string_view prefix, int64_t revision) {
   std::vector<KeyValue> entries;
-  RangeRequest request{std::string(prefix), get_prefix_end(prefix), revision, kPageEntryCount};
+  RangeRequest request{std::string(prefix), get_prefix_end(prefix), revision, kFirstPageEntryCount};
   auto timeout = kReadTimeoutMin;
   for (bool has_more = true; has_more;) {
     throw_if_deposed();
     try {
       RangePage page = store_.read_range(request, timeout);
       has_more = page.has_more;
+      const size_t growth_factor =
+          page.get_size_bytes() * kPageGrowthFactor <= kPageBytesMax ? kPageGrowthFactor : 1;
+      request.entry_count_max = std::min(page.entries.size() * growth_factor, kPageEntryCountMax);
       std::ranges::move(page.entries, std::back_inserter(entries));
       if (has_more) request.begin_key = entries.back().key + '\0';
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) throw;
+      request.entry_count_max = std::max<size_t>(request.entry_count_max / kPageGrowthFactor, 1);
       timeout = std::min(timeout * 4 / 3, kRequestTimeoutMax);
       sleep_unless_stopped(kRetryDelay, get_stop_token());
     }

@@ -66,6 +66,12 @@ size_t Transaction::get_size_bytes() const {
   return size;
 }
 
+size_t RangePage::get_size_bytes() const {
+  size_t size = 0;
+  for (const KeyValue& entry : entries) size += entry.key.size() + entry.value.size();
+  return size;
+}
+
 void validate_transaction(const Transaction& transaction) {
   if (transaction.operations.empty()) throw Error(ErrorCode::kInvalidInput, "a transaction has no operation");
   if (transaction.operations.size() > kEtcdOperationsMax ||

@@ -1,5 +1,5 @@
 // A replicated, multi-version key-value store for small records. Keys and values are arbitrary bytes. Every
-// transaction that changes a key advances the store's revision by one.
+// transaction that changes a key advances the store's revision by one; any other may do so.
 //
 // The coordinator uses it only through FencedStore. Every method blocks and is thread-safe.
 #pragma once
@@ -17,6 +17,8 @@ namespace roundtrip {
 // and values. The limits leave room within etcd's for what FencedStore adds.
 inline constexpr size_t kTransactionOperationsMax = 120;
 inline constexpr size_t kTransactionBytesMax = size_t{1} << 20;
+// The keys and values of a RangePage have at most this many bytes.
+inline constexpr size_t kPageBytesMax = size_t{3} << 20;
 
 struct KeyValue {
   std::string key;
@@ -89,6 +91,7 @@ struct RangePage {
   std::vector<KeyValue> entries;  // in key order; possibly fewer than requested, but not none if has_more
   bool has_more = false;
 
+  size_t get_size_bytes() const;
   bool operator==(const RangePage&) const = default;
 };
 

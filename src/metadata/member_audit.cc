@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/catch_error.h"
 #include "base/error.h"
 #include "base/scope_exit.h"
 
@@ -13,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 constexpr unsigned kAgreeingMemberCount = 2;
 constexpr std::chrono::milliseconds kReadTimeout{1000};
 constexpr std::chrono::seconds kDelayAfterFailure{1};
+constexpr std::chrono::seconds kDelayBetweenHistoryChecks{1};
 constexpr std::chrono::minutes kDelayBetweenPasses{10};
 // etcd visits every remaining key for each page, and three supervisors read each member. Pausing for this
 // many times the duration of a read keeps them to a twentieth of its time.
@@ -23,11 +25,52 @@ constexpr Clock::duration kPauseMax = std::chrono::seconds(20);
 
 MemberAudit::MemberAudit(std::shared_ptr<EtcdClient> member,
                          std::vector<std::shared_ptr<EtcdClient>> other_members)
-    : member_(std::move(member)), other_members_(std::move(other_members), kAgreeingMemberCount) {}
+    : member_(std::move(member)),
+      other_clients_(std::move(other_members)),
+      other_members_(other_clients_, kAgreeingMemberCount) {}
 
 void MemberAudit::restart_pass() {
   next_key_.clear();
   due_time_ = {};
+}
+
+std::vector<int64_t> MemberAudit::fetch_other_revisions() const {
+  std::vector<int64_t> revisions;
+  for (const auto& client : other_clients_) {
+    catch_error([&] { revisions.push_back(client->fetch_current_revision(kReadTimeout)); });
+  }
+  return revisions;
+}
+
+bool MemberAudit::has_different_history() {
+  // Linearizable reads of intact members return revisions that never decrease.
+  const std::vector<int64_t> earlier_revisions = fetch_other_revisions();
+  if (earlier_revisions.size() < kAgreeingMemberCount) return false;
+  const int64_t revision = member_->fetch_current_revision(kReadTimeout);
+  const auto is_higher = [revision](int64_t other) { return other > revision; };
+  const auto is_lower = [revision](int64_t other) { return other < revision; };
+  if (std::ranges::count_if(earlier_revisions, is_higher) >= kAgreeingMemberCount ||
+      std::ranges::count_if(fetch_other_revisions(), is_lower) >= kAgreeingMemberCount) {
+    return true;
+  }
+  // Concurrent writes hide a small offset from that comparison, but each revision has its own receipt.
+  const RangeRequest request{kReceiptKey, get_prefix_end(kReceiptKey), revision};
+  const RangePage expected = other_members_.read_range(request, kReadTimeout);
+  try {
+    return member_->read_range(request, kReadTimeout) != expected;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+  }
+  // Throws unless this member alone claims to have compacted the revision.
+  return other_members_.read_range(request, kReadTimeout) == expected;
+}
+
+bool MemberAudit::has_diverged() {
+  if (Clock::now() < history_due_time_) return false;
+  bool is_different = false;
+  catch_error([&] { is_different = has_different_history(); });
+  history_due_time_ = Clock::now() + kDelayBetweenHistoryChecks;
+  return is_different;
 }
 
 RangePage MemberAudit::read_own_page(const RangeRequest& request) {

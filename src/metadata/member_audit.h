@@ -27,13 +27,21 @@ class MemberAudit {
   void restart_pass();
   // Checks the next page at `revision`, if one is due.
   Finding check_next_page(int64_t revision);
+  // Whether the member has skipped or repeated log entries: two other members have another history of
+  // revisions. False if no check is due or too few members answer.
+  bool has_diverged();
 
  private:
+  // The current revisions of the other members that answer.
+  std::vector<int64_t> fetch_other_revisions() const;
+  bool has_different_history();
   // Also sets `due_time_`.
   RangePage read_own_page(const RangeRequest& request);
 
   std::shared_ptr<EtcdClient> member_;
+  std::vector<std::shared_ptr<EtcdClient>> other_clients_;
   EtcdStore other_members_;
+  std::chrono::steady_clock::time_point history_due_time_;
   std::string next_key_;
   std::chrono::steady_clock::time_point due_time_;
 };

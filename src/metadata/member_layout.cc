@@ -68,7 +68,7 @@ std::string resolve_ip_address(const std::string& host) {
     freeaddrinfo(addresses);
   }
   if (error != 0) {
-    throw Error(ErrorCode::kInvalidInput, "cannot resolve the listen host '{}': {}", host,
+    throw Error(ErrorCode::kUnavailable, "cannot resolve the listen host '{}': {}", host,
                 gai_strerror(error));
   }
   return text;

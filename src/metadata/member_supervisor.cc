@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 
+#include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/error.h"
 #include "base/random_id.h"
 #include "base/sleep.h"
+#include "metadata/term_succession.h"
 
 namespace roundtrip {
 namespace {
@@ -236,27 +238,43 @@ void MemberSupervisor::watch_until_stopped() {
 
 // Returns whether the member has a leader. Stops it if its data is damaged.
 bool MemberSupervisor::check_health() {
+  EtcdClient& client = *clients_[member_index_];
   EtcdStatus status;
   try {
-    status = clients_[member_index_]->fetch_status(kStatusTimeout);
+    status = client.fetch_status(kStatusTimeout);
+    const std::string peer_address = "//" + format_address(layout_.peer_addresses[member_index_]);
+    if (!has_joined_ && !client.fetch_peer_url(kStatusTimeout).ends_with(peer_address)) {
+      reject_data("identity", status.revision);
+      return true;
+    }
   } catch (const Error&) {
     return false;
   }
   if (status.leader_id == 0) return false;
-  if (!std::exchange(has_joined_, true)) member_.mark_joined();
+  if (!std::exchange(has_joined_, true)) member_.mark_joined(status.member_id);
   exit_cause_.clear();
   exit_count_ = 0;
-  member_.remove_override();
+  if (member_.has_override() &&
+      !catch_error([&] { client.commit_transaction(make_data_loss_acceptance(), kRequestTimeoutMax); })) {
+    member_.remove_override();
+  }
   set_wait_reason(status.alarms.empty() ? "" : "etcd reports " + status.alarms);
 
+  if (audit_.has_diverged()) {
+    reject_data("history", status.revision);
+    return true;
+  }
   const MemberAudit::Finding finding = audit_.check_next_page(status.revision);
   if (finding == MemberAudit::Finding::kIntact) member_.mark_intact();
-  if (finding == MemberAudit::Finding::kDiffers) {
-    spdlog::error("metadata.data_differs member={} revision={}", member_index_, status.revision);
-    member_.mark_damaged();
-    member_.stop_process();
-  }
+  if (finding == MemberAudit::Finding::kDiffers) reject_data("keys", status.revision);
   return true;
+}
+
+void MemberSupervisor::reject_data(std::string_view difference, int64_t revision) {
+  spdlog::error("metadata.data_differs member={} difference={} revision={}", member_index_, difference,
+                revision);
+  member_.mark_damaged();
+  member_.stop_process();
 }
 
 bool MemberSupervisor::is_stop_needed() {

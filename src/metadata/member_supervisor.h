@@ -44,6 +44,7 @@ class MemberSupervisor {
   // While running.
   void watch_until_stopped();
   bool check_health();
+  void reject_data(std::string_view difference, int64_t revision);
   bool is_stop_needed();
 
   void publish_report();

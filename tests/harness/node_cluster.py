@@ -52,10 +52,14 @@ class NodeCluster:
         self._resources.close()
         check_logs(self.directory)
 
-    def start_nodes(self, *indices: int) -> None:
-        """Start these nodes on their data directories, and wait until they are ready."""
+    def spawn_nodes(self, *indices: int) -> None:
+        """Start these nodes on their data directories without waiting for them."""
         for index in indices:
             self._spawn_node(index, self.credentials)
+
+    def start_nodes(self, *indices: int) -> None:
+        """Start these nodes on their data directories, and wait until they are ready."""
+        self.spawn_nodes(*indices)
         for index in indices:
             self._wait_until_ready(index)
 

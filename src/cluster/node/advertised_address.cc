@@ -1,11 +1,17 @@
 #include "cluster/node/advertised_address.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/udp.hpp>
 
 #include "base/error.h"
 
 namespace roundtrip {
+namespace {
+
+std::string get_first_label(const std::string& host) { return host.substr(0, host.find('.')); }
+
+}  // namespace
 
 Address select_advertised_address(const NodeOptions& options) {
   if (options.advertised_address) return *options.advertised_address;
@@ -17,7 +23,15 @@ Address select_advertised_address(const NodeOptions& options) {
   for (const std::string& text : options.seeds) {
     const Address seed = parse_address(text);
     boost::system::error_code error;
-    for (const auto& entry : udp::resolver(context).resolve(seed.host, std::to_string(seed.port), error)) {
+    const auto entries = udp::resolver(context).resolve(seed.host, std::to_string(seed.port), error);
+    // Under another address, this seed would run without its metadata member.
+    if (error && seed.port == options.listen_address.port &&
+        get_first_label(seed.host) == get_first_label(boost::asio::ip::host_name())) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the seed {} has this machine's host name and cannot be resolved: {}", text,
+                  error.message());
+    }
+    for (const auto& entry : entries) {
       udp::socket socket(context);
       if (socket.open(entry.endpoint().protocol(), error)) continue;
       // Only an address of this machine can be bound.
@@ -29,8 +43,9 @@ Address select_advertised_address(const NodeOptions& options) {
     }
   }
   if (!routed_address) {
-    throw Error(ErrorCode::kInvalidInput,
-                "no seed can be resolved and routed to; pass --advertise or correct --seeds");
+    throw Error(
+        ErrorCode::kUnavailable,
+        "no seed can be resolved and routed to; if the network is up, pass --advertise or correct --seeds");
   }
   return *routed_address;
 }

@@ -4,7 +4,8 @@
 
 namespace roundtrip {
 
-// See NodeOptions::advertised_address. Sends no packet. Throws kInvalidInput if no seed has a route.
+// See NodeOptions::advertised_address. Sends no packet. Throws kUnavailable while DNS or the routes are not
+// ready.
 Address select_advertised_address(const NodeOptions& options);
 
 }  // namespace roundtrip

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
+
 #include "base/catch_error.h"
 #include "base/clock.h"
 #include "base/random_id.h"
@@ -70,7 +72,10 @@ CoordinatorHost::CoordinatorHost(Transport& transport, const MetadataOptions& op
     : transport_(transport),
       copy_count_(copy_count),
       metadata_(std::make_unique<MetadataService>(options, transport)) {
-  register_rpc(transport, kLocateMethod, [this](const EmptyMessage&) { return get_current_term().first; });
+  register_rpc(transport, kLocateMethod, [this](const CoordinatorTerm& node_term) {
+    rollback_guard_.record_node_term(node_term);
+    return get_current_term().first;
+  });
   register_rpc(transport, kHeartbeatMethod, [this](Heartbeat heartbeat, const Responder& responder) {
     get_current_term().second->push_event(
         [heartbeat = std::move(heartbeat), responder](Coordinator& coordinator) {
@@ -114,6 +119,7 @@ std::pair<CoordinatorTerm, std::shared_ptr<EventQueue<CoordinatorHost::Event>>>
 CoordinatorHost::get_current_term() const {
   const std::lock_guard lock(mutex_);
   if (events_) return {term_, events_};
+  if (!rollback_reason_.empty()) throw Error(ErrorCode::kUnavailable, "{}", rollback_reason_);
   std::string reason;
   for (const MemberStatus& member :
        metadata_ ? metadata_->get_member_statuses() : std::vector<MemberStatus>()) {
@@ -138,7 +144,17 @@ void CoordinatorHost::run_terms(const std::stop_token& stop_token) {
   }
 }
 
+void CoordinatorHost::refuse_until_deposed(const FencedStore& store, const std::string& reason) {
+  spdlog::critical("metadata_rolled_back error={:?}", reason);
+  std::unique_lock lock(mutex_);
+  rollback_reason_ = reason;
+  std::condition_variable_any().wait(lock, store.get_stop_token(), [] { return false; });
+  rollback_reason_.clear();
+}
+
 void CoordinatorHost::run_term(FencedStore& store) {
+  if (const auto reason = find_rollback_reason(store)) return refuse_until_deposed(store, *reason);
+  rollback_guard_.check_node_terms(store);
   const auto events = std::make_shared<EventQueue<Event>>();
   Environment environment(transport_, store, events);
   Coordinator coordinator(environment, store.get_term(), store.get_failed_predecessor(), copy_count_,
@@ -157,6 +173,7 @@ void CoordinatorHost::run_term(FencedStore& store) {
   spdlog::info("coordinator_started epoch={}", store.get_term().epoch());
 
   for (double tick_time = 0; !store.is_deposed();) {
+    rollback_guard_.check_node_terms(store);
     bool needs_advance = false;
     for (Event& event :
          events->pop_events(std::chrono::duration<double>(tick_time - get_monotonic_seconds()))) {

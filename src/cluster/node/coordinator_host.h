@@ -9,6 +9,7 @@
 
 #include "base/event_queue.h"
 #include "cluster/control.pb.h"
+#include "cluster/node/rollback_guard.h"
 #include "metadata/metadata_service.h"
 #include "net/transport.h"
 
@@ -32,6 +33,7 @@ class CoordinatorHost {
   class Environment;
 
   void run_terms(const std::stop_token& stop_token);
+  void refuse_until_deposed(const FencedStore& store, const std::string& reason);
   void run_term(FencedStore& store);
   // Throws kUnavailable, with the reason, unless this node is the coordinator.
   std::pair<CoordinatorTerm, std::shared_ptr<EventQueue<Event>>> get_current_term() const;
@@ -40,6 +42,8 @@ class CoordinatorHost {
   const unsigned copy_count_;
   mutable std::mutex mutex_;
   std::unique_ptr<MetadataService> metadata_;
+  RollbackGuard rollback_guard_;
+  std::string rollback_reason_;  // set while this seed is elected and refuses to serve
   CoordinatorTerm term_;
   std::shared_ptr<EventQueue<Event>> events_;  // null between terms
   std::jthread thread_;

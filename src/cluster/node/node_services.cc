@@ -35,7 +35,7 @@ TransportOptions make_transport_options(const NodeOptions& options, const Addres
 
 NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard) {
   NodeInfo info;
-  info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0);
+  info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0 && !term_guard.is_cluster_unknown());
   info.set_address(format_address(address));
   info.set_incarnation(generate_random_id());
   info.set_api_endpoint(

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "metadata/term_succession.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {
@@ -36,23 +37,15 @@ TermGuard::TermGuard(std::filesystem::path path) : path_(std::move(path)) {
     highest_term_.set_cluster_id(stored.cluster_id);
     highest_term_.set_epoch(saved_epoch_ = stored.epoch);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) spdlog::warn("term_unreadable error=\"{}\"", error.what());
+    is_cluster_unknown_ = error.get_code() != ErrorCode::kNotFound;
+    if (is_cluster_unknown_) spdlog::warn("term_unreadable error=\"{}\"", error.what());
   }
 }
 
 bool TermGuard::accept_term(const CoordinatorTerm& term) {
   const std::lock_guard lock(mutex_);
-  if (highest_term_.epoch() != 0 && term.cluster_id() != highest_term_.cluster_id()) {
-    throw Error(ErrorCode::kConflict, "the coordinator is of cluster {:016x}, but {} names cluster {:016x}",
-                term.cluster_id(), path_.string(), highest_term_.cluster_id());
-  }
-  if (term.epoch() < highest_term_.epoch()) {
-    throw Error(ErrorCode::kConflict, "epoch {} has been replaced by epoch {}", term.epoch(),
-                highest_term_.epoch());
-  }
-  if (term.epoch() == highest_term_.epoch()) return false;
-  highest_term_ = term;
-  return true;
+  check_term_succession(highest_term_, term);
+  return std::exchange(highest_term_, term).epoch() < term.epoch();
 }
 
 CoordinatorTerm TermGuard::get_highest_term() const {
@@ -62,14 +55,17 @@ CoordinatorTerm TermGuard::get_highest_term() const {
 
 void TermGuard::save_term() {
   const CoordinatorTerm term = get_highest_term();
-  if (std::exchange(saved_epoch_, term.epoch()) == term.epoch()) return;
+  is_cluster_unknown_ = false;
+  if (saved_epoch_ == term.epoch()) return;
   StoredTerm stored{.cluster_id = term.cluster_id(), .epoch = term.epoch()};
   stored.checksum = stored.compute_checksum();
   Buffer bytes;
   append_value(bytes, stored);
   try {
     replace_file(get_posix_file_system(), path_, bytes);
+    saved_epoch_ = term.epoch();
   } catch (const Error& error) {
+    if (std::exchange(failed_epoch_, term.epoch()) == term.epoch()) return;
     spdlog::warn("term_not_saved epoch={} error=\"{}\"", term.epoch(), error.what());
   }
 }

@@ -31,6 +31,30 @@ TEST(TermGuardTest, RefusesEarlierEpochsAndOtherClustersAfterARestart) {
 
   std::fstream(path, std::ios::in | std::ios::out).seekp(20).put('x');
   EXPECT_EQ(TermGuard(path).get_highest_term().epoch(), 0) << "a damaged epoch must not lock the node out";
+  EXPECT_TRUE(TermGuard(path).is_cluster_unknown());
+}
+
+TEST(TermGuardTest, RepeatsAFailedWrite) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "term";
+  TermGuard guard(path);
+  EXPECT_FALSE(guard.is_cluster_unknown());
+  guard.accept_term(make_term(7, 3));
+  create_directory(path);
+  guard.save_term();
+  std::filesystem::remove(path);
+  guard.save_term();
+  EXPECT_EQ(TermGuard(path).get_highest_term().epoch(), 3);
+}
+
+TEST(TermGuardTest, RefusesAnEpochThatASecondElectionReuses) {
+  const TemporaryDirectory directory;
+  TermGuard guard(directory.get_path() / "term");
+  CoordinatorTerm term = make_term(7, 3);
+  term.set_election_id(1);
+  guard.accept_term(term);
+  term.set_election_id(2);
+  EXPECT_EQ(catch_error_code([&] { guard.accept_term(term); }), ErrorCode::kConflict);
 }
 
 }  // namespace

@@ -61,6 +61,37 @@ TEST(EtcdStore, AnswersLikeTheMemoryStore) {
   EXPECT_EQ(run_script(etcd_store), run_script(memory_store));
 }
 
+TEST(EtcdStore, DoesNotReportAnOutcomeThatOnlyOneMemberHas) {
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  cluster.write_value("progress", "1");
+  // Another key prefix gives this member a state in which the key is absent.
+  const auto diverged =
+      std::make_shared<EtcdClient>(cluster.get_layout().client_addresses[0], nullptr, "diverged/");
+  for (Transaction transaction :
+       {Transaction().require_absent("test/progress"), Transaction().require_value("test/progress", "1")}) {
+    EtcdStore store({diverged, cluster.make_client(1), cluster.make_client(2)}, 2);
+    transaction.put_value("test/other", "");
+    EXPECT_EQ(store.commit_transaction(transaction, kTestRequestTimeout).outcome,
+              TransactionOutcome::kUnknown);
+    wait_until([&] {
+      return store.commit_transaction(transaction, kTestRequestTimeout).outcome !=
+             TransactionOutcome::kUnknown;
+    });
+  }
+}
+
+TEST(EtcdClient, BoundsAPageThatEtcdWouldSendWhole) {
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  const std::string value(kPageBytesMax / 4 + 1, 'x');
+  for (const char* key : {"a", "b", "c", "d"}) cluster.write_value(key, value);
+  cluster.wait_for_member_value(0, "d", value);
+  const RangePage page = cluster.make_client(0)->read_range({"test/", "test0", 0, 100}, kTestRequestTimeout);
+  EXPECT_LE(page.get_size_bytes(), kPageBytesMax);
+  EXPECT_TRUE(page.has_more);
+}
+
 TEST(EtcdStore, CommitsAtTheLimitsAndReadsBeyondTheResponseLimit) {
   constexpr unsigned kTransactionCount = 6;
   SeedCluster cluster;

@@ -1,0 +1,62 @@
+#include "cluster/node/rollback_guard.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/catch_error.h"
+#include "base/clock.h"
+#include "cluster/coordinator/coordinator.h"
+#include "metadata/term_succession.h"
+
+namespace roundtrip {
+namespace {
+
+// A node without a coordinator repeats its report several times a second.
+constexpr double kReportLifetimeSeconds = 10;
+
+}  // namespace
+
+void RollbackGuard::record_node_term(const CoordinatorTerm& term) {
+  const std::lock_guard lock(mutex_);
+  Report& report = reports_[term.cluster_id()];
+  if (term.epoch() >= report.term.epoch()) report = {term, get_monotonic_seconds()};
+}
+
+void RollbackGuard::check_node_terms(FencedStore& store) {
+  std::unique_lock lock(mutex_);
+  const std::map<uint64_t, Report> reports = std::exchange(reports_, {});
+  lock.unlock();
+  const CoordinatorTerm& term = store.get_term();
+  for (const auto& [cluster_id, report] : reports) {
+    if (get_monotonic_seconds() > report.time_seconds + kReportLifetimeSeconds) continue;
+    const CoordinatorTerm& node_term = report.term;
+    const std::optional<Error> conflict = catch_error([&] { check_term_succession(node_term, term); });
+    if (!conflict) continue;
+    const bool is_other_cluster = cluster_id != term.cluster_id();
+    // Metadata with jobs was not just created on wiped seeds, so it is the node that is misconfigured.
+    if (is_other_cluster && (epoch_with_jobs_ == term.epoch() || !store.read_prefix(kJobKeyPrefix).empty())) {
+      epoch_with_jobs_ = term.epoch();
+      continue;
+    }
+    // The commit fails if this coordinator has merely been replaced. A reused epoch only needs a new
+    // election.
+    if (is_other_cluster || node_term.epoch() > term.epoch()) {
+      store.commit_transaction(Transaction().put_value(kLostTermKey, node_term.SerializeAsString()));
+    }
+    store.depose();
+    throw Error(ErrorCode::kAborted, "{}", conflict->what());
+  }
+}
+
+std::optional<std::string> find_rollback_reason(FencedStore& store) {
+  const std::vector<KeyValue> entries = store.read_prefix(kLostTermKey);
+  CoordinatorTerm lost_term;
+  if (entries.empty() || !lost_term.ParseFromString(entries.front().value)) return std::nullopt;
+  return fmt::format(
+      "the metadata was rolled back or lost: it has no record of epoch {} of cluster {:016x}, which a node "
+      "has "
+      "seen. Restore the seeds' current disks, or create metadata/member-INDEX/accept-data-loss on one seed",
+      lost_term.epoch(), lost_term.cluster_id());
+}
+
+}  // namespace roundtrip
