@@ -1,0 +1,1 @@
+add_module(pipeline PUBLIC roundtrip::exchange)
