@@ -173,7 +173,7 @@ def test_node_with_an_unreadable_term_rejoins_its_cluster(cluster):
     wait_until(lambda: path.read_bytes().startswith(b"RTTERM"), "the file is rewritten")
 
 
-@pytest.mark.parametrize(("is_term_damaged", "reason"), [(False, "names cluster")])
+@pytest.mark.parametrize(("is_term_damaged", "reason"), [(True, "is unreadable"), (False, "names cluster")])
 def test_node_of_another_cluster_is_refused_and_stops_nothing(cluster, tmp_path, is_term_damaged, reason):
     with NodeCluster(cluster.program, tmp_path / "other", len(SEEDS)) as other:
         run_job(other, "foreign")

@@ -78,8 +78,10 @@ CoordinatorHost::CoordinatorHost(Transport& transport, const MetadataOptions& op
   });
   register_rpc(transport, kHeartbeatMethod, [this](Heartbeat heartbeat, const Responder& responder) {
     get_current_term().second->push_event(
-        [heartbeat = std::move(heartbeat), responder](Coordinator& coordinator) {
+        [this, heartbeat = std::move(heartbeat), responder](Coordinator& coordinator) {
           try {
+            if (heartbeat.highest_term().is_cluster_unknown())
+              rollback_guard_.require_listed_node(*store_, heartbeat.info().address());
             responder.send_reply(encode_message(coordinator.handle_heartbeat(heartbeat)));
           } catch (const Error& error) {
             responder.send_error(error);
@@ -164,9 +166,11 @@ void CoordinatorHost::run_term(FencedStore& store) {
     term_ = store.get_term();
     events_ = std::move(published);
   };
+  store_ = &store;
   publish_events(events);
   const ScopeExit withdraw([&] {
     publish_events(nullptr);
+    store_ = nullptr;
     events->close();
   });
   const std::stop_callback on_deposed(store.get_stop_token(), [&events] { events->wake_consumer(); });

@@ -42,6 +42,7 @@ class CoordinatorHost {
   const unsigned copy_count_;
   mutable std::mutex mutex_;
   std::unique_ptr<MetadataService> metadata_;
+  FencedStore* store_ = nullptr;  // of the running term, for its events
   RollbackGuard rollback_guard_;
   std::string rollback_reason_;  // set while this seed is elected and refuses to serve
   CoordinatorTerm term_;

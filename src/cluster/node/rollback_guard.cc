@@ -48,6 +48,18 @@ void RollbackGuard::check_node_terms(FencedStore& store) {
   }
 }
 
+void RollbackGuard::require_listed_node(FencedStore& store, const std::string& address) {
+  const std::string key = std::string(kNodeKeyPrefix) + address;
+  uint64_t& refusal_epoch = refusal_epochs_[address];
+  if (refusal_epoch != store.get_term().epoch() && find_entry(store.read_prefix(key), key).revision != 0)
+    return;
+  refusal_epoch = store.get_term().epoch();
+  throw Error(ErrorCode::kConflict,
+              "the file `term` of node {} is unreadable and this cluster does not list the node, so its data "
+              "may be another cluster's; empty its data directory, or delete `term` to import its jobs",
+              address);
+}
+
 std::optional<std::string> find_rollback_reason(FencedStore& store) {
   const std::vector<KeyValue> entries = store.read_prefix(kLostTermKey);
   CoordinatorTerm lost_term;

@@ -19,6 +19,9 @@ class RollbackGuard {
   // If a term recorded since the last call contradicts that of `store`, ends the epoch by throwing kAborted.
   // A term that proves a loss is stored first. For one thread.
   void check_node_terms(FencedStore& store);
+  // For a node whose cluster is unknown: throws kConflict unless `store` lists `address`. For the same
+  // thread.
+  void require_listed_node(FencedStore& store, const std::string& address);
 
  private:
   struct Report {
@@ -29,6 +32,7 @@ class RollbackGuard {
   std::mutex mutex_;
   std::map<uint64_t, Report> reports_;  // the highest term of each cluster ID
   uint64_t epoch_with_jobs_ = 0;
+  std::map<std::string, uint64_t> refusal_epochs_;  // by address; saves a read for each repeated heartbeat
 };
 
 // The explanation for the operator, if `store` holds the proof of a loss.

@@ -50,7 +50,9 @@ bool TermGuard::accept_term(const CoordinatorTerm& term) {
 
 CoordinatorTerm TermGuard::get_highest_term() const {
   const std::lock_guard lock(mutex_);
-  return highest_term_;
+  CoordinatorTerm term = highest_term_;
+  term.set_is_cluster_unknown(is_cluster_unknown_);
+  return term;
 }
 
 void TermGuard::save_term() {
