@@ -504,7 +504,7 @@ components:
         scc_gather_limit: {type: integer, format: int64, description: For tests.}
         source_column: {$ref: "#/components/schemas/EndpointColumns"}
         target_column: {$ref: "#/components/schemas/EndpointColumns"}
-        ids: {type: string, enum: [exact, normalized], description: "If absent, two spellings of one ID fail the job."}
+        ids: {type: string, enum: [exact, normalized, distinct], description: "If absent, two spellings of one ID fail the job."}
         amount_column: {type: string}
         time_column: {type: string}
         delimiter: {type: string}

@@ -41,7 +41,7 @@ class SpellingChecker {
   SpellingChecker(WorkerContext& context, const InputSpec& spec, const AccountDictionary& accounts)
       : context_(context), spec_(spec), accounts_(accounts) {}
 
-  // Collective. False if all IDs are printable ASCII in one letter case, without a separator of digits.
+  // Collective. False if all IDs are printable ASCII in one letter case, without quoting or a separator.
   bool is_conflict_possible() const {
     std::array<uint64_t, 3> flags{};
     const auto inspect_account = [&flags](AccountView account) {
@@ -52,8 +52,8 @@ class SpellingChecker {
       for (const uint8_t byte : account.get_non_integer()) {
         has_upper_case |= static_cast<uint8_t>(byte - 'A') <= 'Z' - 'A';
         has_lower_case |= static_cast<uint8_t>(byte - 'a') <= 'z' - 'a';
-        has_other_form |=
-            (static_cast<uint8_t>(byte - '!') > '~' - '!') | (byte == '\'') | (byte == '.') | (byte == ',');
+        has_other_form |= (static_cast<uint8_t>(byte - '!') > '~' - '!') | (byte == '\'') | (byte == '.') |
+                          (byte == ',') | (byte == '=') | (byte == '{');
       }
       flags[0] |= has_upper_case;
       flags[1] |= has_lower_case;
@@ -92,7 +92,7 @@ class SpellingChecker {
     std::map<std::string, std::set<Spelling>> groups;
     const auto add_spelling = [&](AccountView account, bool is_excluded) {
       if (compute_normalized_hash(account) != hash) return;
-      std::set<Spelling>& group = groups[normalize_id(account.to_string(), has_composite_ids(spec_))];
+      std::set<Spelling>& group = groups[normalize_id(account.to_string(), spec_)];
       group.insert({is_excluded, account.to_string()});
       if (group.size() > 2) group.erase(std::prev(group.end()));
     };
@@ -124,10 +124,10 @@ class SpellingChecker {
 
   [[noreturn]] static void throw_conflict(const Spelling& first, const Spelling& second) {
     throw Error(ErrorCode::kInvalidInput,
-                "the account IDs {} and {}{} differ only in letter case, a zero fraction, "
-                "thousands separators, Unicode form or "
-                "invisible characters; pass --ids exact|normalized: --ids normalized reads them as one "
-                "account, and --ids exact as two",
+                "the account IDs {} and {}{} differ only in letter case, a zero fraction, digit grouping, "
+                "quoting, Unicode form or invisible characters; pass --ids exact|normalized|distinct: --ids "
+                "normalized reads them as one account, and --ids distinct as two. So does --ids exact, which "
+                "also reads NULL as an account and a row of totals as a transfer",
                 quote_spelling(first.id), quote_spelling(second.id),
                 second.is_excluded ? " (in --exclude-accounts)" : "");
   }
@@ -151,7 +151,7 @@ class SpellingChecker {
 
   uint64_t compute_normalized_hash(AccountView account) const {
     if (account.is_integer()) return account.compute_hash();
-    const std::string id = normalize_id(account.get_non_integer(), has_composite_ids(spec_));
+    const std::string id = normalize_id(account.get_non_integer(), spec_);
     return AccountView::parse_text(id).compute_hash();
   }
 

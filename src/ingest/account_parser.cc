@@ -17,7 +17,8 @@ AccountView store_account(std::string_view id, std::pmr::memory_resource& memory
 }  // namespace
 
 AccountParser::AccountParser(const InputSpec& spec)
-    : is_composite_(has_composite_ids(spec)),
+    : id_options_(extract_id_options(spec)),
+      is_composite_(has_composite_ids(spec)),
       is_exact_(spec.ids() == kExactIds),
       is_normalizing_(spec.ids() == kNormalizedIds) {
   arrow::util::InitializeUTF8();
@@ -25,7 +26,7 @@ AccountParser::AccountParser(const InputSpec& spec)
 
 // A row with an excluded missing-value marker is filtered rather than rejected.
 AccountView AccountParser::parse_excluded_account(std::string_view id) {
-  const AccountView account = is_normalizing_ ? store_account(normalize_id(id, is_composite_), excluded_text_)
+  const AccountView account = is_normalizing_ ? store_account(normalize_id(id, id_options_), excluded_text_)
                                               : AccountView::parse_text(id);
   if (is_missing_value_marker(id)) excluded_markers_.push_back(account.to_string());
   return account;
@@ -58,7 +59,16 @@ std::string AccountParser::append_part(const ColumnValues& values, size_t index)
                                     ? trim_spaces(values.texts[index])
                                     : AccountView::from_integer(values.integers[index]).get_text(digits);
   if (!arrow::util::ValidateUTF8(text)) return quote_excerpt(text) + " is not valid UTF-8";
-  const std::string normalized = is_normalizing_ ? normalize_id(text) : std::string();
+  const std::string& decimal_separator = id_options_.decimal_separator();
+  // "1.000" could be 1 or 1000.
+  if (is_normalizing_ && decimal_separator.empty() && has_point_groups(text) &&
+      remove_zero_fraction(text) != text) {
+    return quote_excerpt(text) +
+           " cannot be normalized; pass --decimal-separator , if its point separates thousands, and "
+           "otherwise "
+           "--decimal-separator .";
+  }
+  const std::string normalized = is_normalizing_ ? normalize_id_part(text, decimal_separator) : std::string();
   const std::string_view part = is_normalizing_ ? normalized : text;
   if (part.empty() || (!is_exact_ && is_invisible(part))) return "is empty";
   if (!is_exact_ && is_missing_value_marker(part) && std::ranges::count(excluded_markers_, part) == 0) {

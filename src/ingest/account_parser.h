@@ -65,6 +65,7 @@ class AccountParser {
   std::string build_id(const RowBatch& batch, ColumnRole role, size_t index);
   std::string append_part(const ColumnValues& values, size_t index);
 
+  InputSpec id_options_;
   bool is_composite_;
   bool is_exact_;
   bool is_normalizing_;

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <memory>
 #include <new>
+#include <utility>
 
 #include "base/bytes.h"
 #include "ingest/field_text.h"
@@ -18,9 +19,9 @@ constexpr char kPartSeparator = ':';
 constexpr char kPartEscape = '\\';
 
 constexpr std::string_view kMissingValueMarkers[] = {
-    "\\n",  "null",    "(null)", "<null>",  "[null]", "none",  "nil",     "<nil>",
-    "nan",  "na",      "<na>",   "n/a",     "-",      "inf",   "unknown", "undefined",
-    "#n/a", "#div/0!", "#ref!",  "#value!", "#name?", "#num!", "#null!"};
+    "\\n",   "null",    "(null)", "<null>", "[null]", "none",    "nil",       "<nil>", "nan",
+    "na",    "<na>",    "n/a",    "-",      "inf",    "unknown", "undefined", "#n/a",  "#div/0!",
+    "#ref!", "#value!", "#name?", "#num!",  "#null!", "--",      ".",         "?",     "(blank)"};
 
 // Independent of letter case. `id` is not empty.
 constexpr uint8_t compute_marker_signature(std::string_view id) {
@@ -66,12 +67,32 @@ std::string fold_characters(std::string_view text) {
   return std::string(size < 0 ? text : as_text({bytes, static_cast<size_t>(size)}));
 }
 
-std::string normalize_part(std::string_view part) {
-  std::string folded = fold_characters(part);
-  const std::string_view trimmed = remove_zero_fraction(trim_spaces(folded));
-  if (auto digits = try_remove_digit_groups(trimmed)) return *std::move(digits);
-  if (trimmed.size() == folded.size()) return folded;
-  return std::string(trimmed);
+bool is_folded_alphanumeric(char character) {
+  return is_digit(character) || (character >= 'a' && character <= 'z');
+}
+
+// SQL quotes a literal, spreadsheets mark a number as text, and Windows puts a UUID in braces.
+std::string_view remove_quoting(std::string_view id) {
+  constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
+      {"'", "'"}, {"'", ""}, {"=\"", "\""}, {"{", "}"}};
+  for (const auto& [prefix, suffix] : kAffixes) {
+    if (!id.starts_with(prefix) || !id.substr(prefix.size()).ends_with(suffix)) continue;
+    const std::string_view content = id.substr(prefix.size(), id.size() - prefix.size() - suffix.size());
+    if (has_digit(content) && is_folded_alphanumeric(content.front()) &&
+        is_folded_alphanumeric(content.back()))
+      return content;
+  }
+  return id;
+}
+
+// The printed form of an IBAN or a card number: "de89 3704 0044 05".
+bool has_groups_of_four(std::string_view id) {
+  constexpr size_t kStride = 5;
+  if (id.size() <= 2 * kStride || !is_digit(id[3])) return false;
+  for (size_t index = 0; index < id.size(); ++index) {
+    if ((index + 1) % kStride == 0 ? id[index] != ' ' : !is_folded_alphanumeric(id[index])) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -119,7 +140,9 @@ std::string_view remove_zero_fraction(std::string_view id) {
   // "1,000" is far more often a thousand than one.
   if (id.ends_with(',') || id.ends_with(",000")) return id;
   const std::string_view whole = id.substr(0, separator_index);
-  return is_digit_sequence(whole.substr(whole.starts_with('-') ? 1 : 0)) ? whole : id;
+  const bool is_number = is_digit_sequence(whole.substr(whole.starts_with('-') ? 1 : 0)) ||
+                         (whole.find(id[separator_index]) == whole.npos && try_remove_digit_groups(whole));
+  return is_number ? whole : id;
 }
 
 std::optional<std::string> try_remove_digit_groups(std::string_view id) {
@@ -142,13 +165,27 @@ std::optional<std::string> try_remove_digit_groups(std::string_view id) {
   return id.empty() ? std::optional(digits) : std::nullopt;
 }
 
-std::string normalize_id(std::string_view id, bool is_composite) {
-  if (!is_composite) return normalize_part(id);
+bool has_point_groups(std::string_view id) { return try_remove_digit_groups(id) && id.find('.') != id.npos; }
+
+std::string normalize_id_part(std::string_view part, std::string_view decimal_separator) {
+  std::string folded = fold_characters(part);
+  std::string_view id = remove_quoting(trim_spaces(folded));
+  if (decimal_separator != "," || !has_point_groups(id)) id = remove_zero_fraction(id);
+  if (decimal_separator != "." || !has_point_groups(id)) {
+    if (auto digits = try_remove_digit_groups(id)) return *std::move(digits);
+  }
+  if (id.size() != folded.size()) folded = std::string(id);
+  if (has_groups_of_four(folded)) std::erase(folded, ' ');
+  return folded;
+}
+
+std::string normalize_id(std::string_view id, const InputSpec& spec) {
+  if (!has_composite_ids(spec)) return normalize_id_part(id, spec.decimal_separator());
   std::string normalized;
   std::string part;
   for (size_t index = 0; index <= id.size(); ++index) {
     if (index == id.size() || id[index] == kPartSeparator) {
-      append_id_part(normalize_part(part), normalized);
+      append_id_part(normalize_id_part(part, spec.decimal_separator()), normalized);
       part.clear();
       continue;
     }
@@ -160,14 +197,13 @@ std::string normalize_id(std::string_view id, bool is_composite) {
 
 std::function<std::string(std::string_view id)> make_id_normalizer(const InputSpec& spec) {
   if (spec.ids() != kNormalizedIds) return {};
-  return [is_composite = has_composite_ids(spec)](std::string_view id) {
-    return normalize_id(id, is_composite);
-  };
+  return [options = extract_id_options(spec)](std::string_view id) { return normalize_id(id, options); };
 }
 
 InputSpec extract_id_options(const InputSpec& spec) {
   InputSpec options;
   options.set_ids(spec.ids());
+  options.set_decimal_separator(spec.decimal_separator());
   *options.mutable_source_column() = spec.source_column();
   return options;
 }

@@ -12,6 +12,7 @@
 namespace roundtrip {
 
 // The values of InputSpec::ids.
+inline constexpr std::string_view kDistinctIds = "distinct";
 inline constexpr std::string_view kExactIds = "exact";
 inline constexpr std::string_view kNormalizedIds = "normalized";
 
@@ -44,10 +45,15 @@ std::string_view remove_zero_fraction(std::string_view id);
 // Returns "1234567" for "1,234,567", "1.234.567" and "1 234 567".
 std::optional<std::string> try_remove_digit_groups(std::string_view id);
 
-// Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces, a zero fraction and
-// thousands separators, in each part of a composite ID. The result may be empty. Invalid UTF-8 is returned
-// unchanged.
-std::string normalize_id(std::string_view id, bool is_composite = false);
+// True for "1.009" and "1.000", whose point may separate thousands or a fraction.
+bool has_point_groups(std::string_view id);
+
+// Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces, quoting as in '7' or
+// ="7", a zero fraction and group separators. The result may be empty. Invalid UTF-8 is not folded.
+// "1.009" is 1009 unless `decimal_separator` is ".", and "1.000" is 1 unless it is ",".
+std::string normalize_id_part(std::string_view part, std::string_view decimal_separator);
+// Normalizes each part of an ID of the input `spec`.
+std::string normalize_id(std::string_view id, const InputSpec& spec);
 
 // Maps an ID that a user passes to the spelling in the results of the job. Empty unless the job normalizes
 // IDs.

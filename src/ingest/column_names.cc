@@ -107,6 +107,14 @@ std::optional<ColumnRole> find_usual_role(std::string_view name) {
   return entry == roles_by_name.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::optional<ColumnRole> find_bank_role(std::string_view name) {
+  constexpr std::string_view kBankSuffixes[] = {"bank", "bankname", "bic", "branch", "routing", "sort"};
+  const std::string word = normalize_column_name(name);
+  std::string_view stem = word;
+  try_remove_suffix(stem, kIdSuffixes);
+  return try_remove_suffix(stem, kBankSuffixes) ? find_usual_role(stem) : std::nullopt;
+}
+
 bool is_competing_account_name(std::string_view usual_name, std::string_view other_name) {
   const std::string usual_word = normalize_column_name(usual_name);
   const std::string other_word = normalize_column_name(other_name);

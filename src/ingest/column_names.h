@@ -22,6 +22,9 @@ const boost::unordered_flat_map<std::string, ColumnRole>& get_roles_by_usual_nam
 // The role for which `name` is a usual name.
 std::optional<ColumnRole> find_usual_role(std::string_view name);
 
+// The endpoint whose bank the column `name` holds, as "from_bank" and "Payee Sort Code" do.
+std::optional<ColumnRole> find_bank_role(std::string_view name);
+
 // Whether the column `other_name` could hold the account instead of `usual_name`, a usual endpoint name, as
 // "sender_acct_no" could instead of "sender_name".
 bool is_competing_account_name(std::string_view usual_name, std::string_view other_name);

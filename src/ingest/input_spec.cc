@@ -50,8 +50,9 @@ void validate_filters(const InputSpec& spec) {
 }
 
 void validate_id_options(const InputSpec& spec) {
-  if (!spec.ids().empty() && spec.ids() != kExactIds && spec.ids() != kNormalizedIds) {
-    throw Error(ErrorCode::kInvalidInput, "--ids must be exact or normalized, not {}",
+  if (!spec.ids().empty() && spec.ids() != kExactIds && spec.ids() != kNormalizedIds &&
+      spec.ids() != kDistinctIds) {
+    throw Error(ErrorCode::kInvalidInput, "--ids must be exact, normalized or distinct, not {}",
                 quote_excerpt(spec.ids()));
   }
   const int part_count = std::max(spec.source_column_size(), spec.target_column_size());

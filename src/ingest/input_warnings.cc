@@ -62,9 +62,9 @@ std::vector<std::string> list_input_warnings(const InputSpec& spec, const Ingest
                                    summary.account_count(), quote_excerpt(ids.example()), effect));
   };
   warn_about_ids(anomalies.missing_value_ids(), "resemble a missing value",
-                 "each is read as one account, unless --exclude-accounts lists it");
+                 "--ids exact reads each as one account, and --ids distinct as a bad row");
   warn_about_ids(anomalies.formatted_number_ids(), "resemble a reformatted number",
-                 "IDs are compared as text, so 1000 and 1,000 are two accounts");
+                 "results and lookups use this spelling");
   const uint64_t text_count = anomalies.other_text_ids().count();
   const uint64_t numeric_count = summary.account_count() - text_count -
                                  anomalies.missing_value_ids().count() -

@@ -1,6 +1,7 @@
 #include "ingest/text_layout.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "ingest/column_names.h"
@@ -52,6 +53,45 @@ void check_no_row_punctuation(const TextLayout& layout) {
         "the rows, or pass --ids exact if it is part of the IDs",
         kColumnRoleNames[role], quote_excerpt(id), mark);
   }
+}
+
+// Account numbers that are unique only within a bank would merge accounts. `text` starts at the first row.
+void check_one_bank_per_account(const TextLayout& layout, std::string_view text) {
+  std::array<size_t, 2> bank_columns{};
+  for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+    const auto name = std::ranges::find(layout.header, std::optional(role), find_bank_role);
+    if (name == layout.header.end()) return;
+    bank_columns[role] = name - layout.header.begin();
+  }
+  const auto rows = parse_first_rows(text, layout.dialect, layout.column_count, kWideSampleLineCount);
+  std::map<std::string_view, std::string_view> bank_by_account;
+  for (const TextFields& row : rows) {
+    for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+      const std::string_view account = get_endpoints(row, layout)[role];
+      const std::string_view bank = trim_spaces(row[bank_columns[role]]);
+      if (account.empty() || bank.empty()) continue;
+      const std::string_view first_bank = bank_by_account.emplace(account, bank).first->second;
+      if (first_bank == bank) continue;
+      throw Error(ErrorCode::kInvalidInput,
+                  "account {0} occurs at the banks {1} and {2}; pass --source-column {3} --source-column {4} "
+                  "--target-column {5} --target-column {6} if these are two accounts, or --source-column {4} "
+                  "--target-column {6} if they are one",
+                  quote_excerpt(account), quote_excerpt(first_bank), quote_excerpt(bank),
+                  bank_columns[kSourceColumn] + 1, *layout.columns[kSourceColumn] + 1,
+                  bank_columns[kTargetColumn] + 1, *layout.columns[kTargetColumn] + 1);
+    }
+  }
+}
+
+// pandas names the columns of a frame "0,1,2". That is also a transfer in a graph with small integer IDs.
+bool resembles_column_numbers(const TextFields& row, std::span<const std::string> later_ids) {
+  constexpr uint64_t kSmallIdMax = 99;
+  for (size_t column = 0; column < row.size(); ++column) {
+    if (row[column] != std::to_string(column)) return false;
+  }
+  return !later_ids.empty() && std::ranges::all_of(later_ids, [](const std::string& id) {
+    return try_parse_unsigned(id).value_or(UINT64_MAX) > kSmallIdMax;
+  });
 }
 
 class LayoutSelector {
@@ -340,6 +380,7 @@ class LayoutSelector {
         later_ids.emplace_back(trim_spaces(later.fields[*layout.columns[role]]));
       }
     }
+    if (resembles_column_numbers(row.fields, later_ids)) return false;
     size_t id_count = 0;
     bool is_recurring = false;
     for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
@@ -415,6 +456,7 @@ std::optional<TextLayout> select_text_layout(const InputSpec& spec, std::string_
     layout->sample_rows = parse_first_rows(sample.substr(layout->data_offset), layout->dialect,
                                            layout->column_count, kExaminedLineCountMax);
     if (spec.ids() != "exact") check_no_row_punctuation(*layout);
+    if (!has_endpoint_options(spec)) check_one_bank_per_account(*layout, sample.substr(layout->data_offset));
     return layout;
   } catch (const Error& error) {
     throw Error(error.get_code(), "{}: line {}: {}", path, selector ? selector->get_line_number() : 1,

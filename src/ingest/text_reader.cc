@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "ingest/account_spelling.h"
 #include "ingest/field_text.h"
 #include "ingest/plain_rows.h"
 #include "ingest/row_classifier.h"
@@ -300,6 +301,15 @@ class TextReader : public RowReader {
            (layout_->dialect.delimiter == ' ' && (first_field == "#" || first_field == "%"));
   }
 
+  // Whether the comment marker of row `index` could instead start a memo, as in "# 12 rent,1,2", or an ID.
+  bool could_be_transfer(uint32_t index) {
+    const uint32_t column = std::max(*layout_->columns[kSourceColumn], *layout_->columns[kTargetColumn]);
+    const std::string_view id = trim_spaces(get_field(index, column));
+    if (layout_->dialect.delimiter == ' ' || id.empty()) return false;
+    if (is_endpoint_column(0, *layout_)) return column > 0 && starts_comment(id);
+    return layout_->header.empty() || id != trim_spaces(layout_->header[column]);
+  }
+
   void find_ignored_rows() {
     std::vector<uint32_t>& ignored = batch_.ignored_rows;
     std::vector<uint32_t> blank_rows;
@@ -309,8 +319,14 @@ class TextReader : public RowReader {
         blank_rows.push_back(index);
       } else if (!is_quoted && starts_comment(text)) {
         comment_rows.push_back(index);
-        ignored.push_back(index);
       }
+    });
+    std::erase_if(comment_rows, [&](uint32_t index) {
+      const bool is_ambiguous = could_be_transfer(index);
+      if (is_ambiguous && spec_.ids() == kExactIds) return true;
+      if (is_ambiguous) reject_row(index, "a comment");
+      ignored.push_back(index);
+      return is_ambiguous;
     });
     Array<std::string_view> texts;
     for (uint32_t column = 1; column < layout_->column_count && !(blank_rows.empty() && comment_rows.empty());

@@ -52,8 +52,8 @@ void add_format_options(CLI::App& app, Json& fields) {
                                       "The recipient's column, likewise")
       ->allow_extra_args(false);
   add_field<std::string>(
-      app, fields, "--ids", "exact|normalized",
-      "Whether two spellings of an ID are two accounts or one; by default they fail the job");
+      app, fields, "--ids", "exact|normalized|distinct",
+      "Two spellings of an ID are one account (normalized) or two; `exact` also accepts IDs such as NULL");
   add_field<std::string>(app, fields, "--amount-column", "COLUMN", "The column for --min-amount");
   add_field<std::string>(app, fields, "--time-column", "COLUMN", "The column for --since and --until");
   add_field<std::string>(app, fields, "--delimiter", "CHARACTER",

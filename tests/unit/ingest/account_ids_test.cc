@@ -28,6 +28,15 @@ TEST_F(AccountIdsTest, TwoSpellingsRequireTheOption) {
   const std::array<std::string, 3> cases[] = {{"0xAB", "0xab", "0xab"},
                                               {"aB", "Ab", "ab"},
                                               {"7", "7.0", "7"},
+                                              {"4101", "4101.000", "4101"},
+                                              {"1,009", "1009", "1009"},
+                                              {"1,000.00", "1'000", "1000"},
+                                              {"12\u202f345", "12345", "12345"},
+                                              {"NO93 8601 1117 947", "NO9386011117947", "no9386011117947"},
+                                              {"4111 1111 1111", "411111111111", "411111111111"},
+                                              {"'007", "007", "007"},
+                                              {"'K7'", "K7", "k7"},
+                                              {"{6abc-43}", "6abc-43", "6abc-43"},
                                               {"-7.00", "-7,0", "-7"},
                                               {"\u00e9", "e\u0301", "\u00e9"},
                                               {"\u0416", "\u0436", "\u0436"},
@@ -41,11 +50,29 @@ TEST_F(AccountIdsTest, TwoSpellingsRequireTheOption) {
     const EdgeSet edges{{first, "2"}, {"2", second}};
     spec.clear_ids();
     EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("--ids exact|normalized"));
-    spec.set_ids("exact");
-    EXPECT_EQ(ingest_edges(edges).edges, edges);
+    for (const char* mode : {"exact", "distinct"}) {
+      spec.set_ids(mode);
+      EXPECT_EQ(ingest_edges(edges).edges, edges);
+    }
     spec.set_ids("normalized");
     EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{normalized, "2"}, {"2", normalized}}));
   }
+}
+
+TEST_F(AccountIdsTest, SpreadsheetFormulaIsASpelling) {
+  EXPECT_THAT([&] { ingest_text("src,dst\n1,2\n=\"2\",=\"1\"\n"); }, throws_bad_input("--ids normalized"));
+}
+
+TEST_F(AccountIdsTest, DecimalSeparatorDecidesWhetherAPointSeparatesThousands) {
+  const EdgeSet edges{{"1.009", "1.000"}, {"1000", "1009"}};
+  EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("\"1.009\" and \"1009\""));
+  spec.set_ids("normalized");
+  EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("--decimal-separator ,"));
+  spec.set_decimal_separator(",");
+  EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{"1009", "1000"}, {"1000", "1009"}}));
+  EXPECT_EQ(make_id_normalizer(extract_id_options(spec))("1.000"), "1000");
+  spec.set_decimal_separator(".");
+  EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{"1.009", "1"}, {"1000", "1009"}}));
 }
 
 TEST_F(AccountIdsTest, NamesTheSameSpellingsOnAnyWorkerCount) {
@@ -57,8 +84,9 @@ TEST_F(AccountIdsTest, NamesTheSameSpellingsOnAnyWorkerCount) {
 }
 
 TEST_F(AccountIdsTest, KeepsIdsWithOneSpellingUnchanged) {
-  const EdgeSet edges{{"007", "7"},  {"70", "7.5"},    {"8.0", "1,000"},
-                      {"aB", "a B"}, {"e\u0301", "e"}, {"Nancy", "12e4"}};
+  const EdgeSet edges{{"007", "7"},     {"70", "7.5"},     {"8.0", "1,000"},
+                      {"aB", "a B"},    {"e\u0301", "e"},  {"Nancy", "12e4"},
+                      {"1 23", "12 3"}, {"0.123", "0123"}, {"'t Hooft", "t Hooft"}};
   EXPECT_EQ(ingest_edges(edges).edges, edges);
   spec.set_ids("normalized");
   EXPECT_EQ(ingest_edges(edges).summary.account_count(), 2 * edges.size() + 1);
@@ -69,11 +97,11 @@ TEST_F(AccountIdsTest, MissingValuesAndRoundedNumbersAreBadRows) {
       {"\\N", "is empty"},        {"NULL", "is empty"},       {"NaN", "is empty"},
       {"#N/A", "is empty"},       {"undefined", "is empty"},  {"\u00a0", "is empty"},
       {"1.23457E+17", "rounded"}, {"1,23457E+17", "rounded"}, {"4e+15", "rounded"},
-      {"1.2345678E7", "rounded"}};
+      {"1.2345678E7", "rounded"}, {".", "is empty"},          {"?", "is empty"}};
   for (const auto& [id, cause] : cases) {
     SCOPED_TRACE(id);
     const EdgeSet edges{{"2", id}};
-    for (const char* mode : {"", "normalized"}) {
+    for (const char* mode : {"", "normalized", "distinct"}) {
       spec.set_ids(mode);
       spec.set_max_rejected_rows(0);
       EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input(cause));
@@ -125,7 +153,7 @@ TEST_F(AccountIdsTest, ChecksEachPartOfACompositeId) {
   EXPECT_THAT([&] { ingest_text(text); }, throws_bad_input("\"1.0:2\" and \"1:2.0\""));
   spec.set_ids("normalized");
   EXPECT_EQ(ingest_text(text).edges, (EdgeSet{{"1:2", "1:2"}}));
-  EXPECT_EQ(normalize_id("A\\:B:C\uff1aD", /*is_composite=*/true), "a\\:b:c\\:d");
+  EXPECT_EQ(normalize_id("A\\:B:C\uff1aD", spec), "a\\:b:c\\:d");
 }
 
 }  // namespace

@@ -220,6 +220,31 @@ TEST_F(TextAmbiguityTest, RefusesADifferentHeaderEvenIfRowsMayBeRejected) {
   expect_edges(fmt::format("{0}{0}", ",src,dst\n" + format_ring("0,{},{}\n")), kRing);
 }
 
+TEST_F(TextAmbiguityTest, RejectsACommentThatCouldBeATransfer) {
+  const std::string text = "memo,src,dst\n" + format_ring("x,{},{}\n");
+  for (const std::string row : {"# 12 rent,4,2\n", "% interest,4,2\n"}) {
+    expect_remedy(text + row, "line 6: the row", "ids: 'exact'", "1>2 2>3 3>4 4>1 4>2");
+    expect_edges(text + row, kRing, "max_rejected_rows: 1");
+  }
+  expect_remedy("src,dst\n# 1,# 2\n", "resembles a comment", "ids: 'exact'", "# 1># 2");
+  expect_edges(text + "# memo,src,dst\n# page 2,,\n# a, b\n", kRing);
+}
+
+TEST_F(TextAmbiguityTest, RefusesAnAccountNumberAtTwoBanks) {
+  const std::string header = "From Bank,from_account,to_sort_code,to_account\n";
+  const std::string text = header + "A,1,A,2\nA,2,B,1\n";
+  expect_remedy(text, "--source-column 1 --source-column 2 --target-column 3 --target-column 4",
+                "source_column: ['1', '2'] target_column: ['3', '4']", "A:1>A:2 A:2>B:1");
+  expect_edges(text, "1>2 2>1", "source_column: '2' target_column: '4'");
+  expect_edges(header + "A,1,B,2\nB,2,,1\n", "1>2 2>1");
+}
+
+TEST_F(TextAmbiguityTest, RefusesColumnNumbersAboveOtherIds) {
+  expect_remedy("0,1\n4101,4102\n", "--header or --no-header", "header: true", "4101>4102");
+  expect_remedy("0,1\nK1,K2\n", "--header or --no-header", "header: false", "0>1 K1>K2");
+  expect_edges("0,1\n2,3\n", "0>1 2>3");
+}
+
 TEST_F(TextAmbiguityTest, CountsAllBadRows) {
   std::string text = "src,dst,memo\n";
   for (int row = 0; row < 20; ++row) text += "1,," + std::string(20'000, 'x') + "\n";
