@@ -29,8 +29,10 @@ SpillQueue::SpillFile::~SpillFile() {
   std::filesystem::remove(path, ignored);
 }
 
-SpillQueue::SpillQueue(WorkerContext& context, size_t memory_bytes)
-    : context_(context),
+SpillQueue::SpillQueue(const std::filesystem::path& spill_directory, WorkerCounters& counters,
+                       size_t memory_bytes)
+    : spill_directory_(spill_directory),
+      counters_(counters),
       write_buffer_bytes_(std::min(memory_bytes / 4, kWriteBufferBytesMax)),
       free_memory_bytes_(memory_bytes - write_buffer_bytes_) {}
 
@@ -73,13 +75,13 @@ void SpillQueue::spill_batch(ByteSpan batch) {
     static std::atomic<uint64_t> file_count = 0;
     flush_write_buffer();
     files_.push_back(
-        std::make_unique<SpillFile>(context_.spill_directory / fmt::format("queue-{}", file_count++)));
+        std::make_unique<SpillFile>(spill_directory_ / fmt::format("queue-{}", file_count++)));
     write_buffer_.reserve(write_buffer_bytes_);
   }
   const RecordHeader header{batch.size(), compute_checksum(batch, files_.back()->size)};
   write_bytes({reinterpret_cast<const uint8_t*>(&header), sizeof(header)});
   write_bytes(batch);
-  context_.counters.spilled_bytes.fetch_add(batch.size(), std::memory_order_relaxed);
+  counters_.spilled_bytes.fetch_add(batch.size(), std::memory_order_relaxed);
 }
 
 void SpillQueue::write_bytes(ByteSpan bytes) {

@@ -13,7 +13,9 @@ namespace roundtrip {
 // kDiskFull or kCorrupt, after which the queue must be discarded.
 class SpillQueue {
  public:
-  SpillQueue(WorkerContext& context, size_t memory_bytes);
+  // `context` is a WorkerContext or a TaskContext.
+  SpillQueue(const auto& context, size_t memory_bytes)
+      : SpillQueue(context.spill_directory, context.counters, memory_bytes) {}
   SpillQueue(SpillQueue&&) = default;
 
   void push_batch(ByteSpan batch);
@@ -35,13 +37,16 @@ class SpillQueue {
     uint64_t read_offset = 0;
   };
 
+  SpillQueue(const std::filesystem::path& spill_directory, WorkerCounters& counters, size_t memory_bytes);
+
   bool try_reserve_memory(size_t batch_size);
   void spill_batch(ByteSpan batch);
   void write_bytes(ByteSpan bytes);
   void flush_write_buffer();
   void read_spilled_batch(Buffer& batch);
 
-  WorkerContext& context_;
+  const std::filesystem::path& spill_directory_;
+  WorkerCounters& counters_;
   size_t write_buffer_bytes_;
   size_t free_memory_bytes_;
   uint64_t size_bytes_ = 0;

@@ -46,6 +46,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
   bool checks_determinism = true;  // runs every task twice
   size_t batch_bytes = 16 << 10;   // small, so that chunks have several blocks
   std::stop_source stop_source;
+  WorkerCounters counters;  // of all executions
 
  private:
   using Output = std::map<uint32_t, std::vector<ChunkBatch>>;  // by channel
@@ -57,7 +58,6 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
     const std::string node_address = task.required_nodes.empty() ? "node" : task.required_nodes.front();
     for (uint64_t bytes = task.memory_bytes > 0 ? task.memory_bytes : shape_.task_memory_bytes;; bytes *= 2) {
       const TemporaryDirectory spill_directory;
-      WorkerCounters counters;
       TaskContext context{task_index_,
                           stage_.parameters,
                           task.arguments,
