@@ -56,7 +56,8 @@ void ChunkWriter::flush_batch() {
   }
   check_invariant(total_bytes <= UINT32_MAX, "a record is smaller than 4 GiB");
   ChunkBatch batch;
-  batch.bytes.reserve(total_bytes);
+  // Huge pages save page faults, and return to the operating system when the batch is spilled.
+  batch.bytes.reserve_for_random_access(total_bytes);
   std::vector<uint32_t>& offsets = batch.index.block_offsets;
   for (std::vector<ByteSpan>& pages : pages_) {
     const size_t first_block = batch.index.first_blocks.emplace_back(offsets.size());
