@@ -161,6 +161,18 @@ void ComputePool::release_slot() {
   condition.notify_one();
 }
 
+ComputePool::ExtraSlot::ExtraSlot(ComputePool& pool) : pool_(pool) {
+  const std::scoped_lock lock(pool.mutex_);
+  pool.increment_free_slots().notify_one();
+  ++pool.slot_count_;
+}
+
+ComputePool::ExtraSlot::~ExtraSlot() {
+  Lock lock(pool_.mutex_);
+  pool_.wait_for_slot(lock, Resumption::kQueued);
+  --pool_.slot_count_;
+}
+
 ComputePool::Slot::Slot(ComputePool& pool) { pool.acquire_slot(Resumption::kQueued); }
 ComputePool::Slot::~Slot() { held_pool->release_slot(); }
 

@@ -45,6 +45,18 @@ class ComputePool {
     ~Slot();
   };
 
+  // Adds a slot to the pool, in place of one whose holder is blocked without a BlockingScope.
+  class ExtraSlot {
+   public:
+    explicit ExtraSlot(ComputePool& pool);
+    ExtraSlot(const ExtraSlot&) = delete;
+    // Waits for a free slot.
+    ~ExtraSlot();
+
+   private:
+    ComputePool& pool_;
+  };
+
   // How a thread gets a slot when none is free.
   enum class Resumption : uint8_t {
     kQueued,
@@ -88,7 +100,7 @@ class ComputePool {
   // Returns false if no queued job is below the calling thread's cost limit.
   bool run_next_job(Lock& lock);
 
-  const unsigned slot_count_;
+  unsigned slot_count_;
   const double job_delay_seconds_max_;
   std::mutex mutex_;
   std::condition_variable slot_released_;

@@ -1,2 +1,2 @@
 add_module(cluster PUBLIC roundtrip::ingest roundtrip::metadata roundtrip::net roundtrip::partition
-                          roundtrip::results roundtrip::scc roundtrip::search)
+                          roundtrip::pipeline roundtrip::results roundtrip::scc roundtrip::search)

@@ -49,6 +49,7 @@ struct Node::State {
       services.link.shut_down();
       heartbeats.reset();
       services.workers.cancel_attempts_before(UINT64_MAX);
+      services.tasks.end_all_runs();
       services.partitions.release_partitions({UINT64_MAX, 0});
       if (coordinator_host) coordinator_host->stop();
       services.transport.stop();

@@ -21,7 +21,7 @@ inline constexpr uint16_t kMethodIdLimit = 1024;
 enum class TrafficClass : uint8_t { kControl, kBulk };
 
 // Each module defines its methods as constants, with IDs from its own range: exchange 100-199, storage
-// 200-299, metadata 300-399, cluster 400-499, api 600-699. IDs travel on the wire.
+// 200-299, metadata 300-399, cluster 400-499, pipeline 500-599, api 600-699. IDs travel on the wire.
 struct Method {
   uint16_t id;
   const char* name;  // a string literal, for errors and metrics

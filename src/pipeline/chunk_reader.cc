@@ -15,7 +15,8 @@ namespace {
 
 // The transport detects a silent peer sooner. This ends the wait for a source whose disk hangs.
 constexpr std::chrono::seconds kPullTimeout{120};
-// A pull that is unanswered for this long is followed by a probe of its link, and if that fails, by another route.
+// A pull that is unanswered for this long is followed by a probe of its link, and if that fails, by another
+// route.
 constexpr double kProbeDelaySeconds = 0.5;
 constexpr std::chrono::seconds kProbeTimeout{1};
 // A source lags if at most one in this many of the other streams also waits.
@@ -124,16 +125,22 @@ class ChunkReader::StreamMerger {
     const auto& sizes = stream.reply.block_sizes();
     if (sizes.size() != stream.reply.block_producers_size() ||
         std::accumulate(sizes.begin(), sizes.end(), size_t{0}) != stream.body.size()) {
-      throw Error(ErrorCode::kCorrupt, "the blocks from node {} do not match their header", stream.source_node);
+      throw Error(ErrorCode::kCorrupt, "the blocks from node {} do not match their header",
+                  stream.source_node);
     }
     if (stream.reply.has_remainder()) start_request(stream, stream.reply.remainder());
   }
 
   void wait_for_reply(Stream& stream) {
+    for (CallCompletion& completion : call_set_.take_completions()) handle_completion(std::move(completion));
+    if (stream.next_reply) return;
+    const ComputePool::BlockingScope blocking;
     const ScopeExit clear_wait([this] { reader_.set_wait(std::nullopt); });
     for (double time = get_monotonic_seconds(); !stream.next_reply;) {
-      const bool is_lagging = streams_.size() > 1 && waiting_count_ <= 1 + streams_.size() / kLaggingStreamDivisor;
-      for (CallCompletion& completion : call_set_.poll_completions()) handle_completion(std::move(completion));
+      const bool is_lagging =
+          streams_.size() > 1 && waiting_count_ <= 1 + streams_.size() / kLaggingStreamDivisor;
+      for (CallCompletion& completion : call_set_.poll_completions())
+        handle_completion(std::move(completion));
       const double previous_time = std::exchange(time, get_monotonic_seconds());
       if (stream.next_reply) return;
       if (is_lagging) stream.lag_seconds += time - previous_time;
@@ -168,10 +175,13 @@ class ChunkReader::StreamMerger {
   }
 
   // On the stream's latest route.
-  void start_call(Stream& stream, const Method& method, OutgoingMessage message, BlobClock::duration timeout) {
+  void start_call(Stream& stream, const Method& method, OutgoingMessage message,
+                  BlobClock::duration timeout) {
     const std::string& route = stream.tried_routes.back();
-    calls_.emplace(++call_count_, Call{&stream, stream.request_count, route, method.id == kLinkProbeMethod.id});
-    call_set_.start_call(call_count_, route.empty() ? stream.source_node : route, method, std::move(message), timeout);
+    calls_.emplace(++call_count_,
+                   Call{&stream, stream.request_count, route, method.id == kLinkProbeMethod.id});
+    call_set_.start_call(call_count_, route.empty() ? stream.source_node : route, method, std::move(message),
+                         timeout);
   }
 
   void handle_completion(CallCompletion completion) {
@@ -202,10 +212,12 @@ class ChunkReader::StreamMerger {
     };
     if (is_untried("")) return send_request(stream, "");
     const auto& relays = reader_.command_.relay_nodes();
-    if (const auto relay = std::ranges::find_if(relays, is_untried); relay != relays.end()) send_request(stream, *relay);
+    if (const auto relay = std::ranges::find_if(relays, is_untried); relay != relays.end())
+      send_request(stream, *relay);
   }
 
-  [[noreturn]] void throw_unavailable(const std::string& source_node, bool is_source_at_fault, const Error& cause) {
+  [[noreturn]] void throw_unavailable(const std::string& source_node, bool is_source_at_fault,
+                                      const Error& cause) {
     if (is_source_at_fault) reader_.failed_source_ = source_node;
     throw Error(ErrorCode::kUnavailable, "cannot read the chunks of node {}: {}", source_node, cause.what());
   }

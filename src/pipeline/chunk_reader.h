@@ -11,8 +11,8 @@ class ChunkReader {
   ChunkReader(ChunkService& service, const RunTaskCommand& command, std::stop_token stop_token)
       : service_(service), command_(command), stop_token_(std::move(stop_token)) {}
 
-  // See TaskRuntime::read_chunks. Throws kAborted after a stop request, and kUnavailable if no route to a source
-  // supplies its chunks.
+  // See TaskRuntime::read_chunks. Throws kAborted after a stop request, and kUnavailable if no route to a
+  // source supplies its chunks.
   void read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit);
 
   // After a failure: the node whose chunks must be computed again. Empty if this node may be at fault.

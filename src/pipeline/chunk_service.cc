@@ -52,19 +52,20 @@ void ChunkService::handle_pull(PullRequest request, const Responder& responder) 
 
 void ChunkService::relay_pull(PullRequest request, const Responder& responder) {
   const std::string source_node = std::exchange(*request.mutable_source_node(), {});
-  transport_.start_call(source_node, kPullMethod, encode_message(request), {kRelayTimeout},
-                        [responder](CallResult result) {
-                          if (result.error) {
-                            return responder.send_error(Error(ErrorCode::kNotFound, "{}", result.error->what()));
-                          }
-                          responder.send_reply({std::move(result.reply.header), std::move(result.reply.body)});
-                        });
+  transport_.start_call(
+      source_node, kPullMethod, encode_message(request), {kRelayTimeout}, [responder](CallResult result) {
+        if (result.error) {
+          return responder.send_error(Error(ErrorCode::kNotFound, "{}", result.error->what()));
+        }
+        responder.send_reply({std::move(result.reply.header), std::move(result.reply.body)});
+      });
 }
 
 std::string ChunkService::find_relay(const std::string& source_node) const {
   const std::lock_guard lock(mutex_);
   const auto route = route_by_source_.find(source_node);
-  const bool is_valid = route != route_by_source_.end() && get_monotonic_seconds() < route->second.expiry_time;
+  const bool is_valid =
+      route != route_by_source_.end() && get_monotonic_seconds() < route->second.expiry_time;
   return is_valid ? route->second.relay_node : "";
 }
 

@@ -1,5 +1,5 @@
-// Serves a node's chunks to its peers, relays pulls between peers whose link is cut, and remembers through which
-// relay this node reaches a peer. Thread-safe.
+// Serves a node's chunks to its peers, relays pulls between peers whose link is cut, and remembers through
+// which relay this node reaches a peer. Thread-safe.
 #pragma once
 
 #include "base/blocking_pool.h"
@@ -8,7 +8,8 @@
 
 namespace roundtrip {
 
-// From a PullRequest to a PullReply. kNotFound means that the receiver was reached, but has no access to the chunks.
+// From a PullRequest to a PullReply. kNotFound means that the receiver was reached, but has no access to the
+// chunks.
 inline constexpr Method kPullMethod{500, "pipeline.pull", TrafficClass::kBulk};
 // Tells a cut link from a busy one, because it does not queue behind chunks.
 inline constexpr Method kLinkProbeMethod{501, "pipeline.probe"};

@@ -10,7 +10,8 @@ namespace {
 
 uint64_t get_resident_bytes(const ChunkBatch& batch) {
   const BlockIndex& index = batch.index;
-  return std::min(batch.bytes.capacity(), divide_rounding_up(batch.bytes.size(), kHugePageBytes) * kHugePageBytes) +
+  return std::min(batch.bytes.capacity(),
+                  divide_rounding_up(batch.bytes.size(), kHugePageBytes) * kHugePageBytes) +
          (index.first_blocks.capacity() + index.block_offsets.capacity()) * sizeof(uint32_t);
 }
 
@@ -94,7 +95,8 @@ std::span<const std::shared_ptr<StoredBatch>> ChunkStore::find_batches(const Pul
                                                                        uint32_t producer) const {
   const auto stage = chunks_by_stage_.find(request.stage_id());
   if (stage == chunks_by_stage_.end() || !stage->second.contains(producer)) {
-    throw Error(ErrorCode::kNotFound, "it has no chunks of task {} of stage {:016x}", producer, request.stage_id());
+    throw Error(ErrorCode::kNotFound, "it has no chunks of task {} of stage {:016x}", producer,
+                request.stage_id());
   }
   const TaskChunks& chunks = stage->second.at(producer);
   const auto channel = chunks.find(request.channel());
@@ -116,7 +118,8 @@ BlockSelection ChunkStore::select_blocks(const PullRequest& request) const {
       for (; block + size_t{1} < offsets.size() && selection.size_bytes < request.bytes_max(); ++block) {
         selection.size_bytes += offsets[block + 1] - offsets[block];
       }
-      if (block > first_block) selection.ranges.push_back({*producer, batch, batch->pin_memory(), first_block, block});
+      if (block > first_block)
+        selection.ranges.push_back({*producer, batch, batch->pin_memory(), first_block, block});
       if (block + size_t{1} >= offsets.size()) continue;
       PullRequest& remainder = selection.remainder.emplace(request);
       remainder.mutable_producers()->Assign(producer, request.producers().end());

@@ -62,7 +62,8 @@ class ChunkStore {
  private:
   void spill_batch(StoredBatch& batch);
   // Requires `mutex_`.
-  std::span<const std::shared_ptr<StoredBatch>> find_batches(const PullRequest& request, uint32_t producer) const;
+  std::span<const std::shared_ptr<StoredBatch>> find_batches(const PullRequest& request,
+                                                             uint32_t producer) const;
 
   const std::filesystem::path spill_directory_;
   const MemoryAllocator try_acquire_memory_;

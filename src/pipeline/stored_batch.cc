@@ -29,7 +29,8 @@ void StoredBatch::visit_blocks(uint32_t destination, uint32_t first_block, uint3
   Buffer bytes(offsets[end_block] - offsets[first_block]);
   file.read_at(file_offset_ + offsets[first_block], bytes);
   for (uint32_t block = first_block; block < end_block; ++block) {
-    const ByteSpan block_bytes(&bytes[offsets[block] - offsets[first_block]], offsets[block + 1] - offsets[block]);
+    const ByteSpan block_bytes(&bytes[offsets[block] - offsets[first_block]],
+                               offsets[block + 1] - offsets[block]);
     if (compute_block_checksum(block_bytes) != block_checksums_[index_.first_blocks[destination] + block]) {
       throw Error(ErrorCode::kCorrupt, "the spilled block at offset {} fails its checksum",
                   file_offset_ + offsets[block]);

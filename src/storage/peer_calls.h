@@ -54,6 +54,8 @@ class CallSet {
   // Returns the calls completed since the last time, or none after a short interval, so that the caller can
   // check its deadlines. Throws kAborted after a stop request.
   std::vector<CallCompletion> poll_completions();
+  // The same without waiting.
+  std::vector<CallCompletion> take_completions() { return queue_->pop_events(); }
 
  private:
   using Queue = EventQueue<CallCompletion>;

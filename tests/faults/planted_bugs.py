@@ -29,7 +29,11 @@ PLANTED_BUGS = {
         "P2",
         [
             ("cluster/node/node_services.cc", "{.copy_count = options.copy_count,", "{.copy_count = 1,"),
-            ("cluster/coordinator/steps/attempt.cc", "replicas.size() < copy_count", "replicas.empty()"),
+            (
+                "cluster/coordinator/state/blob_catalog.cc",
+                "replicas.size() >= copy_count",
+                "!replicas.empty()",
+            ),
         ],
     ),
     "commit_without_fencing": PlantedBug(

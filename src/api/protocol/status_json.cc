@@ -162,6 +162,7 @@ Json describe_node(const NodeStatus& node, std::string_view coordinator) {
   return {{"id", info.address()},
           {"state", get_node_state_name(node.state())},
           {"disk_fault", node.disk_fault().empty() ? Json() : Json(node.disk_fault())},
+          {"warning", node.warning().empty() ? Json() : Json(node.warning())},
           {"endpoint", info.api_endpoint()},
           {"pid", info.pid() == 0 ? Json() : Json(info.pid())},
           {"data_dir", info.data_directory()},

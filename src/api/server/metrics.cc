@@ -72,6 +72,12 @@ void add_cluster_values(MetricSnapshot& snapshot, const ClusterStatus& cluster) 
     snapshot.add_value("cluster_disk_fault", "1 for each node whose data disk has failed or hangs.", 1,
                        {{"node", node.info().address()}, {"cause", node.disk_fault()}});
   }
+  for (const NodeStatus& node : cluster.nodes()) {
+    if (node.warning().empty()) continue;
+    snapshot.add_value("cluster_node_warning",
+                       "1 for each node that was slow or failed work in the last 5 minutes.", 1,
+                       {{"node", node.info().address()}, {"cause", node.warning()}});
+  }
   snapshot.add_value("cluster_epoch", "Rises with each coordinator election.", cluster.epoch());
   snapshot.add_value("cluster_under_replicated_blobs", "Blobs that await repair.",
                      cluster.under_replicated_blob_count());

@@ -201,6 +201,7 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node) const {
   *status.mutable_info() = member.get_info();
   *status.mutable_load() = member.load;
   status.set_disk_fault(member.disk_fault);
+  status.set_warning(member.warning);
   if (member.record.is_decommissioned()) {
     status.set_state(repairer_.is_drained(node) ? NODE_DECOMMISSIONED : NODE_DECOMMISSIONING);
   } else {

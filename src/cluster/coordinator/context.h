@@ -36,6 +36,11 @@ class CoordinatorContext {
   // An attempt's blobs are not garbage while it is open, and it cannot commit once it is closed.
   std::string open_attempt();
   void close_attempt(const std::string& attempt_id) { progress_by_attempt.erase(attempt_id); }
+  // A stored run of the pipeline is open in every epoch.
+  bool is_attempt_open(const std::string& attempt_id) const {
+    return progress_by_attempt.contains(attempt_id) || jobs.has_pipeline_run(attempt_id);
+  }
+  uint64_t allocate_execution_id() { return ++execution_count_; }
 
   CoordinatorEnvironment& environment;
   const CoordinatorTerm term;
@@ -56,6 +61,7 @@ class CoordinatorContext {
  private:
   uint64_t attempt_count_ = 0;
   uint64_t command_count_ = 0;
+  uint64_t execution_count_ = 0;
 };
 
 }  // namespace roundtrip

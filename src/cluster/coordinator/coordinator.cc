@@ -66,6 +66,7 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   member.inventory_sequence = inventory.sequence();
   member.serving = heartbeat.serving();
+  member.chunk_waits.assign(heartbeat.chunk_waits().begin(), heartbeat.chunk_waits().end());
   member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
                                        heartbeat.jobs_of_dropped_copies().end());
   membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
@@ -75,10 +76,10 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
 
   for (const auto& [attempt_id, progress] : heartbeat.progress_by_attempt()) {
     const auto attempt = context_.progress_by_attempt.find(attempt_id);
-    if (attempt == context_.progress_by_attempt.end()) {
-      reply.add_ended_attempts(attempt_id);
-    } else {
+    if (attempt != context_.progress_by_attempt.end()) {
       attempt->second[node] = progress;
+    } else if (!context_.is_attempt_open(attempt_id)) {
+      reply.add_ended_attempts(attempt_id);
     }
   }
   const Job* job = context_.running_job;

@@ -74,7 +74,10 @@ void CommandHandler::fail_running_commands(const Error& error) {
 bool CommandHandler::try_execute_inline(const NodeCommand& command) {
   switch (command.action_case()) {
     case NodeCommand::kCancelAttempt:
-      services_.workers.cancel_attempt(command.cancel_attempt());
+      services_.cancel_attempt(command.cancel_attempt());
+      return true;
+    case NodeCommand::kCancelExecution:
+      services_.tasks.cancel_execution(command.cancel_execution(), command.term().epoch());
       return true;
     case NodeCommand::kUpdateRoutes:
       services_.partitions.update_routes(command.update_routes(), get_order(command));
@@ -101,6 +104,15 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kRunWorkers:
       for (WorkerResult& result : services_.workers.run_workers(command.run_workers(), get_order(command))) {
         *reply.add_results() = std::move(result);
+      }
+      return;
+    case NodeCommand::kRunTask:
+      services_.partitions.release_partitions(get_order(command));
+      reply = services_.tasks.run_task(command.run_task(), command.term().epoch());
+      return;
+    case NodeCommand::kListTasks:
+      for (TaskOutcome& outcome : services_.tasks.list_tasks(command.list_tasks())) {
+        *reply.add_task_outcomes() = std::move(outcome);
       }
       return;
     case NodeCommand::kLoadPartitions:

@@ -89,6 +89,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   }
   const std::map<std::string, double> progress = services_.workers.get_progress_by_attempt();
   heartbeat.mutable_progress_by_attempt()->insert(progress.begin(), progress.end());
+  services_.tasks.describe_runs(heartbeat);
   *heartbeat.mutable_serving() = services_.partitions.get_state();
   heartbeat.set_membership_version(services_.link.get_membership_version(term.epoch()));
   return heartbeat;
@@ -137,7 +138,8 @@ void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatRep
   if (!heartbeat.disk_fault().empty()) {
     commands_.fail_running_commands(Error(ErrorCode::kUnavailable, "{}", heartbeat.disk_fault()));
   }
-  for (const std::string& attempt_id : reply.ended_attempts()) services_.workers.cancel_attempt(attempt_id);
+  for (const std::string& attempt_id : reply.ended_attempts()) services_.cancel_attempt(attempt_id);
+  services_.tasks.abandon_stuck_executions();
   if (reply.releases_partitions())
     services_.partitions.release_unchanged_partitions(heartbeat.serving().change_count());
 }

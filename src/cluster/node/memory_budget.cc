@@ -25,14 +25,17 @@ MemoryBudget::Lease MemoryBudget::try_acquire_spare_bytes(uint64_t bytes) {
   return is_idle() ? try_acquire_bytes(bytes) : nullptr;
 }
 
-MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_token& stop_token) {
+MemoryBudget::Lease MemoryBudget::acquire_bytes(uint64_t bytes, const std::stop_token& stop_token,
+                                                const std::function<bool()>& try_reclaim) {
   if (bytes > capacity_bytes_) {
     throw Error(ErrorCode::kOutOfMemory, "{} bytes are needed, but the node has {} bytes of work memory",
                 bytes, capacity_bytes_);
   }
   for (auto waited = std::chrono::milliseconds(0); waited < kAcquireTimeout; waited += kPollInterval) {
     spare_time_ = Clock::now() + idle_time_;
-    if (Lease lease = try_acquire_bytes(bytes)) return lease;
+    do {
+      if (Lease lease = try_acquire_bytes(bytes)) return lease;
+    } while (try_reclaim && try_reclaim());
     if (!sleep_unless_stopped(kPollInterval, stop_token))
       throw Error(ErrorCode::kAborted, "the work was cancelled");
   }

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <stop_token>
 
@@ -22,8 +23,12 @@ class MemoryBudget {
       : capacity_bytes_(capacity_bytes), idle_time_(idle_time) {}
 
   // Blocks. Throws kOutOfMemory if `bytes` exceed the capacity, kAborted after a stop request, or
-  // kUnavailable after a timeout, which breaks any cycle of waiting attempts.
-  Lease acquire_bytes(uint64_t bytes, const std::stop_token& stop_token);
+  // kUnavailable after a timeout, which breaks any cycle of waiting attempts. It waits only if `try_reclaim`
+  // frees nothing.
+  Lease acquire_bytes(uint64_t bytes, const std::stop_token& stop_token,
+                      const std::function<bool()>& try_reclaim = {});
+  // Returns null unless `bytes` are free.
+  Lease try_acquire_bytes(uint64_t bytes);
   // For work that must not delay a job. Returns null unless `bytes` are free and acquire_bytes has not run
   // for the idle time.
   Lease try_acquire_spare_bytes(uint64_t bytes);
@@ -32,8 +37,6 @@ class MemoryBudget {
 
  private:
   using Clock = std::chrono::steady_clock;
-
-  Lease try_acquire_bytes(uint64_t bytes);
 
   const uint64_t capacity_bytes_;
   const std::chrono::milliseconds idle_time_;

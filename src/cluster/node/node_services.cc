@@ -73,7 +73,8 @@ NodeServices::NodeServices(const NodeOptions& options)
       memory(get_work_memory_bytes(options.memory_bytes)),
       compute_pool(std::make_unique<ComputePool>(options.thread_count)),
       partitions(transport, blobs, *compute_pool, memory, options.thread_count),
-      workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill") {}
+      workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill"),
+      tasks(transport, blobs, *compute_pool, memory, options.data_directory / "spill") {}
 
 NodeServices::~NodeServices() {
   transport.stop();
@@ -84,12 +85,18 @@ void NodeServices::accept_term(const CoordinatorTerm& term) {
   if (term_guard.accept_term(term)) workers.cancel_attempts_before(term.epoch());
 }
 
+void NodeServices::cancel_attempt(const std::string& attempt_id) {
+  workers.cancel_attempt(attempt_id);
+  tasks.end_run(attempt_id);
+}
+
 NodeLoad NodeServices::measure_load() {
   NodeLoad load;
   measure_process(load);
   load.set_uptime_seconds(get_monotonic_seconds() - start_time_);
   load.set_busy_slot_seconds(compute_pool->get_busy_slot_seconds());
   workers.measure_workers(load);
+  tasks.measure_tasks(load);
   for (const MethodTraffic& traffic : transport.get_traffic())
     load.set_sent_bytes(load.sent_bytes() + traffic.sent_bytes);
   const LocalStoreStatus store = local_store.get_status();

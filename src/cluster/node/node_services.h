@@ -3,6 +3,7 @@
 
 #include "base/clock.h"
 #include "cluster/node/coordinator_link.h"
+#include "cluster/node/task_host.h"
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"
 #include "cluster/node_options.h"
@@ -19,6 +20,8 @@ class NodeServices {
 
   // Throws kConflict unless the node may obey the coordinator of `term`. A later term ends earlier attempts.
   void accept_term(const CoordinatorTerm& term);
+  // Stops the workers of an attempt or the tasks of a run. Does not block.
+  void cancel_attempt(const std::string& attempt_id);
   NodeLoad measure_load();
 
   const Address address;
@@ -36,6 +39,7 @@ class NodeServices {
   std::unique_ptr<ComputePool> compute_pool;
   PartitionServer partitions;
   WorkerHost workers;
+  TaskHost tasks;
 
  private:
   const double start_time_ = get_monotonic_seconds();

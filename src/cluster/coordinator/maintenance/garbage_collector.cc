@@ -24,7 +24,7 @@ void GarbageCollector::request_deletions() {
     if (job == nullptr) continue;
     const bool is_job_deleted = job->record.is_deleted();
     if (!is_job_deleted && (job->record.is_imported() || parts->epoch > context_.term.epoch() ||
-                            context_.progress_by_attempt.contains(parts->attempt_id))) {
+                            context_.is_attempt_open(parts->attempt_id))) {
       continue;
     }
     for (const NodeIndex node : context_.catalog.list_live_holders(id)) {

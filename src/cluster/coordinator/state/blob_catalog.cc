@@ -26,6 +26,13 @@ std::optional<BlobId> try_parse_blob_id(const std::string& id) {
   return parts;
 }
 
+std::optional<Error> find_missing_copies(const BlobRef& blob, unsigned copy_count) {
+  const std::set<std::string_view> replicas(blob.replicas().begin(), blob.replicas().end());
+  if (blob.id().empty() || replicas.size() >= copy_count) return std::nullopt;
+  return Error(ErrorCode::kInternal, "blob {} has {} synced copies; a commit requires {}", blob.id(),
+               replicas.size(), copy_count);
+}
+
 void BlobCatalog::commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
   CatalogEntry& entry = entries_[blob.id()];
   entry.kind = kind;

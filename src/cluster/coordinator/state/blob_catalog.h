@@ -50,6 +50,9 @@ struct BlobId {
 std::optional<BlobId> try_parse_blob_id(const std::string& id);
 std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter);
 
+// The error if a writer has returned `blob` with fewer than `copy_count` synced copies.
+std::optional<Error> find_missing_copies(const BlobRef& blob, unsigned copy_count);
+
 class BlobCatalog {
  public:
   explicit BlobCatalog(Membership& membership) : membership_(membership) {}

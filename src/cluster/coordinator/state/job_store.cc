@@ -63,6 +63,7 @@ void JobStore::load_jobs(std::span<const KeyValue> entries) {
     Job& job = add_job(parse_record<JobRecord>(entry.key, entry.value));
     if (!job.record.reserved_name().empty()) deleted_job_by_name_.emplace(job.record.reserved_name(), &job);
     if (job.record.is_deleted()) continue;
+    if (job.record.has_pipeline_run()) run_ids_.insert(job.record.pipeline_run().id());
     apply_checkpoint(job, read_checkpoint(entries, job.record));
     if (job.record.has_manifest()) catalog_.commit_blob(job.record.manifest(), BlobKind::kManifest);
     const std::string task_prefix = get_task_prefix(job.get_id());
@@ -146,6 +147,7 @@ bool JobStore::try_import_job(const JobManifest& manifest) {
   }
   JobRecord record = manifest.record();
   record.clear_manifest();
+  record.clear_pipeline_run();
   record.set_is_imported(true);
   record.set_first_chunk_index(0);
   record.set_chunk_count(0);
@@ -172,6 +174,7 @@ bool JobStore::try_import_job(const JobManifest& manifest) {
 void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase) {
   job.record.set_phase(phase);
   job.phase_progress = 0;
+  clear_pipeline_run(job);
   apply_checkpoint(job, part);
   queue_chunks(job, part);
   queue_record(job, "phase_commit");
@@ -217,9 +220,28 @@ void JobStore::commit_manifest(Job& job, const BlobRef& manifest) {
   queue_record(job, "manifest_commit");
 }
 
+void JobStore::commit_pipeline_run(Job& job, const PipelineRun& run) {
+  clear_pipeline_run(job);
+  *job.record.mutable_pipeline_run() = run;
+  run_ids_.insert(run.id());
+  queue_record(job, "run_start");
+}
+
+void JobStore::discard_pipeline_run(Job& job) {
+  if (!job.record.has_pipeline_run()) return;
+  clear_pipeline_run(job);
+  queue_record(job, "run_discard");
+}
+
+void JobStore::clear_pipeline_run(Job& job) {
+  run_ids_.erase(job.record.pipeline_run().id());
+  job.record.clear_pipeline_run();
+}
+
 void JobStore::discard_input(Job& job) {
   check_invariant(job.record.phase() == PHASE_INGEST, "no commit depends on the discarded input");
   job.checkpoint.clear_input();
+  clear_pipeline_run(job);
   job.record.set_chunk_count(job.record.spec_chunk_count());
   queue_record(job, "input_discard");
 }
@@ -227,6 +249,7 @@ void JobStore::discard_input(Job& job) {
 void JobStore::change_state(Job& job, JobState state, const std::optional<Error>& error) {
   JobRecord& record = job.record;
   record.set_state(state);
+  if (is_terminal_state(state)) clear_pipeline_run(job);
   record.set_state_sequence(++sequence_);
   record.set_reason(error ? std::string(error->what()).substr(0, kReasonBytesMax) : "");
   record.set_error_code(error ? static_cast<uint32_t>(error->get_code()) : 0);
@@ -251,6 +274,7 @@ void JobStore::delete_job(Job& job) {
   job_by_name_.erase(name);
   deleted_job_by_name_.emplace(name, &job);
   catalog_.release_job_blobs(job_id);
+  clear_pipeline_run(job);
   job = Job();
   job.record.set_format_version(kFormatVersion);
   job.record.set_job_id(job_id);

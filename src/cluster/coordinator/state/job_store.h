@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -48,6 +49,10 @@ class JobStore {
   void commit_manifest(Job& job, const BlobRef& manifest);
   // Stores the running job's costs, for a later coordinator.
   void commit_costs(Job& job) { queue_record(job, "cost_update"); }
+  // The run stays in the record until the next checkpoint, the end of the job or discard_pipeline_run.
+  void commit_pipeline_run(Job& job, const PipelineRun& run);
+  void discard_pipeline_run(Job& job);
+  bool has_pipeline_run(const std::string& run_id) const { return run_ids_.contains(run_id); }
   // Only before ingest has committed. The input is then listed and frozen again.
   void discard_input(Job& job);
   // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
@@ -62,6 +67,7 @@ class JobStore {
  private:
   Job& add_job(const JobRecord& record);
   void apply_checkpoint(Job& job, const JobCheckpoint& part);
+  void clear_pipeline_run(Job& job);
   void apply_task_commit(Job& job, const TaskCommit& commit);
   void queue_chunks(Job& job, const JobCheckpoint& part);
   void queue_task_commit(const Job& job, const TaskCommit& commit);
@@ -72,6 +78,7 @@ class JobStore {
   std::map<std::string, Job> jobs_;
   std::map<std::string, Job*> job_by_name_;
   std::multimap<std::string, Job*> deleted_job_by_name_;
+  std::set<std::string> run_ids_;
   uint64_t sequence_ = 0;
 };
 

@@ -32,6 +32,7 @@ constexpr size_t kDedicatedSeedsNodeCountMin = 100;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
 constexpr double kRepeatedFailureSeconds = 15;
+constexpr double kWarningSeconds = 300;
 
 }  // namespace
 
@@ -171,9 +172,15 @@ void Membership::exclude_node(NodeIndex node, double seconds_min, std::string_vi
   member.exclusion_seconds = std::clamp(2 * member.exclusion_seconds, seconds_min, kExclusionSecondsMax);
   member.exclusion_end_time = now + member.exclusion_seconds;
   member.is_excluded = true;
+  record_warning(node, cause);
   ++version_;
   spdlog::warn("node_excluded node={} seconds={} cause=\"{}\"", member.get_address(),
                member.exclusion_seconds, cause);
+}
+
+void Membership::record_warning(NodeIndex node, std::string_view cause) {
+  members_[node].warning = cause;
+  members_[node].warning_end_time = environment_.get_time_seconds() + kWarningSeconds;
 }
 
 void Membership::exclude_slow_node(NodeIndex node) {
@@ -215,6 +222,7 @@ void Membership::check_timeouts() {
     Member& member = members_[node];
     if (was_paused && member.is_up) member.heartbeat_time = now;
     if (now - member.heartbeat_time > silence_seconds_max) mark_down(node, "no heartbeat");
+    if (now >= member.warning_end_time) member.warning.clear();
     if (member.is_excluded && now >= member.exclusion_end_time) {
       member.is_excluded = false;
       ++version_;

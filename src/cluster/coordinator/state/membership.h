@@ -23,6 +23,7 @@ struct Member {
   NodeLoad load;
   ServingState serving;
   std::vector<std::string> jobs_of_dropped_copies;
+  std::vector<ChunkWait> chunk_waits;
   // From the last heartbeat. A node with a disk fault is down: it gets no work, and its copies do not count.
   std::string disk_fault;
   bool is_up = false;
@@ -37,6 +38,9 @@ struct Member {
   bool is_excluded = false;
   double exclusion_end_time = 0;
   double exclusion_seconds = 0;
+  // Why the node was recently slow or failed work, for operators.
+  std::string warning;
+  double warning_end_time = 0;
 
   const NodeInfo& get_info() const { return record.info(); }
   const std::string& get_address() const { return record.info().address(); }
@@ -81,6 +85,8 @@ class Membership {
   // For at least `seconds_min`, and twice as long as the last time if that ended recently.
   void exclude_node(NodeIndex node, double seconds_min, std::string_view cause);
   void exclude_slow_node(NodeIndex node);
+  // Sets Member::warning for some minutes. An exclusion does so too.
+  void record_warning(NodeIndex node, std::string_view cause);
   void decommission_node(NodeIndex node);
   // Raises the silence timeout to its limit, from which it falls again. For work that one wrong suspicion
   // would restart on all nodes.

@@ -1,7 +1,5 @@
 #include "cluster/coordinator/steps/attempt.h"
 
-#include <set>
-
 namespace roundtrip {
 namespace {
 
@@ -29,11 +27,7 @@ std::optional<Error> check_results(const CommandReply& reply, size_t worker_coun
   }
   for (const WorkerResult& result : reply.results()) {
     for (const BlobRef* blob : list_result_blobs(result)) {
-      const std::set<std::string_view> replicas(blob->replicas().begin(), blob->replicas().end());
-      if (!blob->id().empty() && replicas.size() < copy_count) {
-        return Error(ErrorCode::kInternal, "blob {} has {} synced copies; a commit requires {}", blob->id(),
-                     replicas.size(), copy_count);
-      }
+      if (std::optional<Error> error = find_missing_copies(*blob, copy_count)) return error;
     }
   }
   return std::nullopt;

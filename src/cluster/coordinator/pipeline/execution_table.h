@@ -1,0 +1,44 @@
+// The executions that a coordinator has started and that have not answered, and the load that they put on
+// nodes.
+#pragma once
+
+#include "cluster/coordinator/pipeline/task_graph.h"
+
+namespace roundtrip {
+
+struct Execution {
+  uint64_t id;
+  TaskRef task;
+  NodeIndex node;
+  uint64_t session;       // of the node
+  uint64_t memory_bytes;  // with its buffers
+  double start_time;
+  // It occupies its node until it answers, so a node whose tasks hang gets no more.
+  bool is_cancelled = false;
+};
+
+class ExecutionTable {
+ public:
+  struct Load {
+    uint32_t execution_count = 0;
+    uint64_t memory_bytes = 0;  // of those that are not cancelled
+  };
+
+  void add_execution(const Execution& execution);
+  void mark_cancelled(uint64_t id);
+  // Nothing if it was extracted before.
+  std::optional<Execution> extract_execution(uint64_t id);
+
+  const std::map<uint64_t, Execution>& get_executions() const { return executions_; }
+  Load get_load(NodeIndex node) const { return node < loads_.size() ? loads_[node] : Load(); }
+  // These two omit cancelled executions. The oldest is first.
+  bool is_running(TaskRef task) const { return ids_by_task_.contains(task); }
+  std::vector<Execution> list_executions(TaskRef task) const;
+
+ private:
+  std::map<uint64_t, Execution> executions_;
+  std::multimap<TaskRef, uint64_t> ids_by_task_;
+  std::vector<Load> loads_;
+};
+
+}  // namespace roundtrip

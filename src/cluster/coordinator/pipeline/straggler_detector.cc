@@ -1,0 +1,89 @@
+#include "cluster/coordinator/pipeline/straggler_detector.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace roundtrip {
+namespace {
+
+// A task is overdue after this multiple of its stage's median duration.
+constexpr double kOverdueFactor = 1.75;
+constexpr double kOverdueSecondsMin = 1;
+// While no task of the stage has finished.
+constexpr double kOverdueSecondsDefault = 10;
+// Each further execution of a task waits this many times as long.
+constexpr double kOverdueGrowthFactor = 4;
+constexpr double kSourceLagSecondsMin = 2;
+
+double get_median(const std::vector<double>& sorted_values) {
+  return sorted_values[sorted_values.size() / 2];
+}
+
+std::map<NodeIndex, std::set<NodeIndex>> group_waiting_nodes(std::span<const StragglerDetector::Wait> waits,
+                                                             double lag_seconds_min) {
+  std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source;
+  for (const StragglerDetector::Wait& wait : waits) {
+    if (wait.lag_seconds >= lag_seconds_min) nodes_by_source[wait.source].insert(wait.execution->node);
+  }
+  return nodes_by_source;
+}
+
+}  // namespace
+
+void StragglerDetector::record_duration(uint32_t stage_index, double seconds) {
+  std::vector<double>& durations = sorted_seconds_by_stage_[stage_index];
+  durations.insert(std::ranges::upper_bound(durations, seconds), seconds);
+}
+
+std::vector<StragglerDetector::Wait> StragglerDetector::list_waits() const {
+  std::vector<Wait> waits;
+  for (NodeIndex node = 0; node < membership_.size(); ++node) {
+    for (const ChunkWait& wait : membership_[node].chunk_waits) {
+      const auto entry = executions_.get_executions().find(wait.execution_id());
+      const std::optional<NodeIndex> source = membership_.find_node(wait.source_node());
+      if (entry == executions_.get_executions().end() || entry->second.is_cancelled || !source) continue;
+      waits.push_back({&entry->second, *source, wait.lag_seconds()});
+    }
+  }
+  return waits;
+}
+
+std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wait> waits) const {
+  double recomputation_seconds = 0;
+  for (const auto& [stage_index, durations] : sorted_seconds_by_stage_)
+    recomputation_seconds += get_median(durations);
+  std::set<NodeIndex> busy_nodes;
+  for (const auto& [id, execution] : executions_.get_executions()) busy_nodes.insert(execution.node);
+  for (const auto& [source, nodes] :
+       group_waiting_nodes(waits, std::max(recomputation_seconds, kSourceLagSecondsMin))) {
+    // One waiting node may itself be the slow one.
+    if (nodes.size() > 1 && 2 * nodes.size() >= busy_nodes.size()) return source;
+  }
+  return std::nullopt;
+}
+
+std::vector<TaskRef> StragglerDetector::list_overdue_tasks(std::span<const Wait> waits, double now) const {
+  const std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source = group_waiting_nodes(waits, 0);
+  std::set<TaskRef> skipped_tasks;
+  for (const Wait& wait : waits) {
+    if (nodes_by_source.at(wait.source).size() > 1) skipped_tasks.insert(wait.execution->task);
+  }
+  std::vector<TaskRef> tasks;
+  for (const auto& [id, execution] : executions_.get_executions()) {
+    if (execution.is_cancelled || !skipped_tasks.insert(execution.task).second) continue;
+    const auto durations = sorted_seconds_by_stage_.find(execution.task.stage_index);
+    const double overdue_seconds =
+        durations == sorted_seconds_by_stage_.end()
+            ? kOverdueSecondsDefault
+            : std::max(kOverdueFactor * get_median(durations->second), kOverdueSecondsMin);
+    const std::vector<Execution> siblings = executions_.list_executions(execution.task);
+    if (now - siblings.back().start_time >
+        overdue_seconds * std::pow(kOverdueGrowthFactor, siblings.size() - 1)) {
+      tasks.push_back(execution.task);
+    }
+  }
+  return tasks;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,34 @@
+// Finds the executions and the sources of chunks that hold up a stage. A wrong finding costs only time.
+#pragma once
+
+#include "cluster/coordinator/pipeline/execution_table.h"
+
+namespace roundtrip {
+
+class StragglerDetector {
+ public:
+  struct Wait {
+    const Execution* execution;
+    NodeIndex source;
+    double lag_seconds;
+  };
+
+  StragglerDetector(const Membership& membership, const ExecutionTable& executions)
+      : membership_(membership), executions_(executions) {}
+
+  void record_duration(uint32_t stage_index, double seconds);
+
+  // From the last heartbeats. The pointers are valid until an execution is extracted.
+  std::vector<Wait> list_waits() const;
+  // A node for whose chunks most executions have waited longer than it takes to compute those again.
+  std::optional<NodeIndex> find_slow_source(std::span<const Wait> waits) const;
+  // The running tasks that deserve another execution. One that waits for a source would wait anywhere.
+  std::vector<TaskRef> list_overdue_tasks(std::span<const Wait> waits, double now) const;
+
+ private:
+  const Membership& membership_;
+  const ExecutionTable& executions_;
+  std::map<uint32_t, std::vector<double>> sorted_seconds_by_stage_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,54 @@
+// Chooses the node for an execution.
+#pragma once
+
+#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/pipeline/execution_table.h"
+#include "cluster/coordinator/planning/placement.h"
+
+namespace roundtrip {
+
+// Valid for one version of the membership.
+class TaskPlacer {
+ public:
+  // In descending order of preference.
+  enum class Slot : uint8_t {
+    kIdleAtHome,
+    kIdleAnywhere,
+    kSharedAtHome,  // a second task per compute slot, which runs while the first waits for the network or the
+                    // disk
+  };
+  struct Request {
+    TaskRef task;
+    uint64_t memory_bytes;  // with the buffers
+    std::vector<NodeIndex> avoided_nodes;
+  };
+
+  TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph, const ExecutionTable& executions);
+
+  std::optional<NodeIndex> find_node(const Request& request, Slot slot);
+  bool has_idle_slot() const;
+  // The nodes that could run the task once they have room.
+  std::span<const NodeIndex> list_eligible_nodes(TaskRef task);
+
+  std::vector<std::string> place_blobs(TaskRef task, NodeIndex node) const;
+  std::vector<std::string> select_relays(NodeIndex node) const;
+
+ private:
+  struct Affinity {
+    std::optional<std::vector<NodeIndex>> required_nodes;
+    std::optional<NodeIndex> home;  // where most of its input or of its output is
+  };
+
+  const Affinity& get_affinity(TaskRef task);
+  std::vector<NodeIndex> list_preferred_nodes(TaskRef task) const;
+  std::vector<NodeIndex> resolve_addresses(std::span<const std::string> addresses) const;
+
+  const CoordinatorContext& context_;
+  const TaskGraph& graph_;
+  const ExecutionTable& executions_;
+  const Placement placement_;
+  std::vector<uint32_t> slot_counts_;  // by node; 0 if it is down
+  std::map<TaskRef, Affinity> affinities_;
+};
+
+}  // namespace roundtrip

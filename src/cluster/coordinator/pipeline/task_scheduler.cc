@@ -1,0 +1,310 @@
+#include "cluster/coordinator/pipeline/task_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace roundtrip {
+namespace {
+
+// A new coordinator waits this long for the nodes' listings before it starts tasks without some.
+constexpr double kListingSecondsMax = 2;
+constexpr double kStragglerCheckSeconds = 0.1;
+constexpr double kSlowSourceExclusionSeconds = 30;
+constexpr double kFaultyReaderExclusionSeconds = 10;
+// An execution names its node as slow if a later one finished in this fraction of its time.
+constexpr double kSlowDurationRatio = 0.4;
+constexpr double kNoProgressSecondsMax = 60;
+
+std::optional<Error> check_blobs(const TaskOutcome& outcome, unsigned copy_count) {
+  for (const BlobRef& blob : outcome.blobs()) {
+    if (std::optional<Error> error = find_missing_copies(blob, copy_count)) return error;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+TaskScheduler::TaskScheduler(CoordinatorContext& context, Options options)
+    : context_(context), options_(std::move(options)) {}
+
+bool TaskScheduler::poll_completion() {
+  synchronize_nodes();
+  for (const std::function<void()>& handle_reply : std::exchange(reply_handlers_, {})) handle_reply();
+  const size_t stage_count = graph_.get_stages().size();
+  const bool has_finished = graph_.advance_stages();
+  for (const TaskGraph::Stage& stage : graph_.get_stages() | std::views::drop(stage_count)) {
+    spdlog::info("stage_started run={} stage={} task_count={} adopted_count={}", options_.run_id,
+                 stage.plan.program, stage.tasks.size(), stage.finished_count);
+  }
+  return has_finished && !graph_.discard_blobs(std::bind_front(&TaskScheduler::is_blob_lost, this));
+}
+
+void TaskScheduler::synchronize_nodes() {
+  const Membership& membership = context_.membership;
+  nodes_.resize(membership.size());
+  if (std::exchange(membership_version_, membership.get_version()) == membership.get_version()) return;
+  placer_.emplace(context_, graph_, executions_);
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    NodeState& state = nodes_[node];
+    const uint64_t session = membership[node].is_up ? membership[node].session : 0;
+    if (state.session == session) continue;
+    if (state.session != 0) discard_chunks(node, "the node went down");
+    state.session = session;
+    state.up_time = context_.get_time_seconds();
+    // A node that was only silent still has its chunks.
+    if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
+  }
+  std::vector<uint64_t> lost_ids;
+  for (const auto& [id, execution] : executions_.get_executions()) {
+    if (execution.session != nodes_[execution.node].session) lost_ids.push_back(id);
+  }
+  for (const uint64_t id : lost_ids) executions_.extract_execution(id);
+}
+
+void TaskScheduler::request_listing(NodeIndex node) {
+  NodeCommand command;
+  command.set_list_tasks(options_.run_id);
+  nodes_[node].has_tasks = true;
+  ++pending_listing_count_;
+  send_command(node, std::move(command), kCommandTimeoutSeconds,
+               [this, node, session = nodes_[node].session](const std::optional<Error>&, CommandReply reply) {
+                 --pending_listing_count_;
+                 if (nodes_[node].session != session) return;
+                 for (TaskOutcome& outcome : *reply.mutable_task_outcomes()) {
+                   if (!check_blobs(outcome, context_.copy_count))
+                     graph_.adopt_outcome(node, std::move(outcome));
+                 }
+               });
+}
+
+void TaskScheduler::send_command(NodeIndex node, NodeCommand command, double timeout_seconds,
+                                 CommandCallback handle) {
+  context_.send_command(
+      node, std::move(command), timeout_seconds,
+      guard_.wrap_callback(
+          [this, handle = std::move(handle)](std::optional<Error> error, CommandReply reply) {
+            reply_handlers_.emplace_back(std::bind_front(handle, std::move(error), std::move(reply)));
+          }));
+}
+
+// The inventories lag, so a holder that has been up since the write counts too.
+bool TaskScheduler::is_blob_lost(const BlobRef& blob, double start_time) const {
+  return !context_.catalog.is_reachable(blob) &&
+         std::ranges::none_of(blob.replicas(), [&](const std::string& address) {
+           const std::optional<NodeIndex> node = context_.membership.find_node(address);
+           return node && nodes_[*node].session != 0 && nodes_[*node].up_time <= start_time;
+         });
+}
+
+void TaskScheduler::start_tasks() {
+  synchronize_nodes();
+  const double now = context_.get_time_seconds();
+  if (!retries_.can_retry() || (pending_listing_count_ > 0 && now < start_time_ + kListingSecondsMax)) return;
+  start_runnable_tasks();
+  if (now < straggler_check_time_ + kStragglerCheckSeconds) return;
+  straggler_check_time_ = now;
+  treat_stragglers();
+  if (const double progress = get_progress(); std::exchange(progress_, progress) != progress)
+    progress_time_ = now;
+}
+
+void TaskScheduler::start_runnable_tasks() {
+  std::vector<TaskRef> tasks;
+  for (const TaskRef task : graph_.list_runnable_tasks()) {
+    if (executions_.is_running(task)) continue;
+    if (const std::optional<NodeIndex> node = graph_.extract_inherited_node(task)) {
+      start_execution(task, *node);
+    } else {
+      tasks.push_back(task);
+    }
+  }
+  std::erase_if(tasks,
+                [this](TaskRef task) { return try_start_execution(task, TaskPlacer::Slot::kIdleAtHome); });
+  // The last tasks would wait longest for their home.
+  bool has_idle_slot = placer_->has_idle_slot();
+  for (auto task = tasks.rbegin(); has_idle_slot && task != tasks.rend(); ++task) {
+    if (try_start_execution(*task, TaskPlacer::Slot::kIdleAnywhere)) has_idle_slot = placer_->has_idle_slot();
+  }
+  has_unplaceable_task_ = false;
+  for (const TaskRef task : tasks) {
+    if (executions_.is_running(task) || try_start_execution(task, TaskPlacer::Slot::kSharedAtHome)) continue;
+    has_unplaceable_task_ |= placer_->list_eligible_nodes(task).empty();
+  }
+}
+
+void TaskScheduler::treat_stragglers() {
+  Membership& membership = context_.membership;
+  const double now = context_.get_time_seconds();
+  if (const auto node = context_.slow_node_detector.find_slow_node(now)) membership.exclude_slow_node(*node);
+  const std::vector<StragglerDetector::Wait> waits = stragglers_.list_waits();
+  if (const std::optional<NodeIndex> source = stragglers_.find_slow_source(waits)) {
+    constexpr std::string_view kCause = "it sends its chunks much more slowly than the other nodes";
+    membership.exclude_node(*source, kSlowSourceExclusionSeconds, kCause);
+    discard_chunks(*source, kCause, /*keeps_irreplaceable_chunks=*/true);
+  }
+  for (const StragglerDetector::Wait& wait : waits) {
+    if (wait.execution->start_time <= nodes_[wait.source].discard_time) cancel_execution(*wait.execution);
+  }
+  for (const TaskRef task : stragglers_.list_overdue_tasks(waits, now)) {
+    if (std::ranges::binary_search(graph_.list_runnable_tasks(), task) &&
+        try_start_execution(task, TaskPlacer::Slot::kIdleAnywhere)) {
+      spdlog::info("task_speculated run={} task=\"{}\"", options_.run_id, graph_.describe_task(task));
+    }
+  }
+}
+
+bool TaskScheduler::try_start_execution(TaskRef task, TaskPlacer::Slot slot) {
+  TaskPlacer::Request request{task, get_memory_bytes(task) + options_.buffers.total_bytes()};
+  for (const Execution& execution : executions_.list_executions(task))
+    request.avoided_nodes.push_back(execution.node);
+  if (const auto state = task_states_.find(task);
+      state != task_states_.end() && state->second.unconfirmed_failure) {
+    const NodeIndex failed_node = state->second.unconfirmed_failure->node;
+    if (can_run_elsewhere(task, failed_node)) request.avoided_nodes.push_back(failed_node);
+  }
+  const std::optional<NodeIndex> node = placer_->find_node(request, slot);
+  if (node) start_execution(task, *node);
+  return node.has_value();
+}
+
+void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
+  NodeCommand command;
+  RunTaskCommand& run = *command.mutable_run_task() = graph_.make_command(task, context_.membership);
+  run.set_job_id(options_.job_id);
+  run.set_run_id(options_.run_id);
+  run.set_execution_id(context_.allocate_execution_id());
+  for (BlobRef& blob : *run.mutable_input_blobs()) context_.catalog.refresh_replicas(blob);
+  for (std::string& address : placer_->select_relays(node)) run.add_relay_nodes(std::move(address));
+  for (std::string& address : placer_->place_blobs(task, node)) run.add_placement(std::move(address));
+  run.set_memory_bytes(get_memory_bytes(task));
+  *run.mutable_buffers() = options_.buffers;
+
+  const uint64_t id = run.execution_id();
+  progress_time_ = context_.get_time_seconds();
+  nodes_[node].has_tasks = true;
+  executions_.add_execution({id, task, node, nodes_[node].session,
+                             run.memory_bytes() + options_.buffers.total_bytes(),
+                             context_.get_time_seconds()});
+  send_command(node, std::move(command), kLongCommandTimeoutSeconds,
+               [this, id](std::optional<Error> error, CommandReply reply) {
+                 const std::optional<Execution> execution = executions_.extract_execution(id);
+                 if (!execution || execution->is_cancelled) return;
+                 if (!error) error = check_blobs(reply.task_outcomes().at(0), context_.copy_count);
+                 if (error) return handle_failure(*execution, *error, reply);
+                 handle_success(*execution, std::move(*reply.mutable_task_outcomes(0)));
+               });
+}
+
+uint64_t TaskScheduler::get_memory_bytes(TaskRef task) const {
+  uint64_t bytes = graph_.get_plan(task).memory_bytes;
+  if (bytes == 0) bytes = options_.shape.task_memory_bytes;
+  if (const auto state = task_states_.find(task); state != task_states_.end())
+    bytes = std::max(bytes, state->second.memory_bytes);
+  return std::min(bytes, options_.shape.task_memory_bytes_max);
+}
+
+void TaskScheduler::cancel_execution(const Execution& execution) {
+  NodeCommand command;
+  command.set_cancel_execution(execution.id);
+  context_.send_command(execution.node, std::move(command), kCommandTimeoutSeconds);
+  executions_.mark_cancelled(execution.id);
+}
+
+void TaskScheduler::discard_chunks(NodeIndex node, std::string_view cause, bool keeps_irreplaceable_chunks) {
+  const size_t task_count = graph_.discard_chunks(
+      node, [&](TaskRef task) { return !keeps_irreplaceable_chunks || can_run_elsewhere(task, node); });
+  if (task_count == 0) return;
+  nodes_[node].discard_time = context_.get_time_seconds();
+  spdlog::warn("chunks_discarded run={} node={} task_count={} cause=\"{}\"", options_.run_id,
+               context_.membership[node].get_address(), task_count, cause);
+}
+
+void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outcome) {
+  const double now = context_.get_time_seconds();
+  const double seconds = now - execution.start_time;
+  graph_.record_outcome(execution.task, execution.node, std::move(outcome), execution.start_time);
+  stragglers_.record_duration(execution.task.stage_index, seconds);
+  retries_.record_success({execution.node});
+  progress_time_ = now;
+  for (const Execution& other : executions_.list_executions(execution.task)) {
+    cancel_execution(other);
+    if (seconds > kSlowDurationRatio * (now - other.start_time)) continue;
+    context_.membership.record_warning(
+        other.node, fmt::format("it had not finished {} after {:.1f} s, and another node needed {:.1f} s",
+                                graph_.describe_task(other.task), now - other.start_time, seconds));
+  }
+  const auto state = task_states_.find(execution.task);
+  if (state == task_states_.end()) return;
+  if (const auto failure = std::exchange(state->second.unconfirmed_failure, std::nullopt)) {
+    context_.membership.exclude_node(failure->node, kFaultyReaderExclusionSeconds, failure->error.what());
+  }
+}
+
+void TaskScheduler::handle_failure(const Execution& execution, const Error& error,
+                                   const CommandReply& reply) {
+  spdlog::warn("task_failed run={} task=\"{}\" node={} error=\"{}\"", options_.run_id,
+               graph_.describe_task(execution.task), context_.membership[execution.node].get_address(),
+               error.what());
+  AttemptFailure failure{error, execution.node};
+  if (!reply.unreachable_peers().empty()) {
+    failure.node = context_.membership.find_node(reply.unreachable_peers(0)).value_or(execution.node);
+    if (execution.start_time <= nodes_[failure.node].discard_time) return;
+    discard_chunks(failure.node, error.what());
+  } else if (error.get_code() == ErrorCode::kOutOfMemory) {
+    const uint64_t memory_bytes = execution.memory_bytes - options_.buffers.total_bytes();
+    if (memory_bytes >= options_.shape.task_memory_bytes_max) throw error;
+    task_states_[execution.task].memory_bytes = 2 * memory_bytes;
+    return;
+  } else if (error.get_code() == ErrorCode::kInvalidInput) {
+    return handle_invalid_input(execution.task, failure);
+  } else if (graph_.get_stages()[execution.task.stage_index].plan.inputs.empty()) {
+    options_.try_check_input(failure);
+  }
+  retries_.record_failure(failure, {failure.node});
+}
+
+void TaskScheduler::handle_invalid_input(TaskRef task, const AttemptFailure& failure) {
+  const bool is_confirmed = std::exchange(task_states_[task].unconfirmed_failure, failure).has_value();
+  if (!is_confirmed && can_run_elsewhere(task, failure.node)) return;
+  if (!options_.try_check_input(failure)) throw Error(failure.error);
+}
+
+bool TaskScheduler::can_run_elsewhere(TaskRef task, NodeIndex node) {
+  return std::ranges::any_of(placer_->list_eligible_nodes(task),
+                             [node](NodeIndex other) { return other != node; });
+}
+
+void TaskScheduler::end_run() {
+  NodeCommand command;
+  command.set_cancel_attempt(options_.run_id);
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (nodes_[node].has_tasks && context_.membership[node].is_up)
+      context_.send_command(node, command, kCommandTimeoutSeconds);
+  }
+}
+
+double TaskScheduler::get_progress() const {
+  double running_task_count = 0;
+  for (const auto& [node, progress] : context_.progress_by_attempt.at(options_.run_id)) {
+    running_task_count += std::min<double>(progress, executions_.get_load(node).execution_count);
+  }
+  return graph_.get_progress(running_task_count);
+}
+
+std::optional<Stall> TaskScheduler::make_stall() const {
+  if (context_.get_time_seconds() > progress_time_ + kNoProgressSecondsMax) {
+    for (const auto& [id, execution] : executions_.get_executions()) {
+      if (execution.is_cancelled) continue;
+      return make_node_stall(
+          context_.membership, ErrorCode::kUnavailable,
+          fmt::format("{} has made no progress on node {} for over {} s; check its disks and mounts",
+                      graph_.describe_task(execution.task), context_.membership[execution.node].get_address(),
+                      kNoProgressSecondsMax));
+    }
+  }
+  return retries_.make_stall();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,92 @@
+// Drives the tasks of one run to completion. See docs/pipeline.md.
+#pragma once
+
+#include "cluster/coordinator/pipeline/straggler_detector.h"
+#include "cluster/coordinator/pipeline/task_placer.h"
+#include "cluster/coordinator/steps/retry_policy.h"
+
+namespace roundtrip {
+
+class TaskScheduler {
+ public:
+  struct Options {
+    std::string job_id;
+    std::string run_id;  // an open attempt
+    // Whether an earlier coordinator may have run tasks.
+    bool is_inherited = false;
+    PipelineShape shape;
+    TaskBuffers buffers;
+    StagePlanner planner;
+    // Gets the failures of tasks that read no chunks. Returns whether it will find out who is at fault.
+    std::function<bool(const AttemptFailure&)> try_check_input;
+  };
+
+  TaskScheduler(CoordinatorContext& context, Options options);
+
+  // Reacts to the replies and to the changes of the membership. Returns whether every stage has finished,
+  // with all blobs reachable. Throws ChunkMismatch, or an error that fails the job.
+  bool poll_completion();
+  // Starts what can run, and treats stragglers. Call it after poll_completion.
+  void start_tasks();
+  // Frees the nodes' chunks sooner than their heartbeats would.
+  void end_run();
+
+  const TaskGraph& get_graph() const { return graph_; }
+  double get_progress() const;
+  // Whether a task can run only on nodes that are down.
+  bool has_unplaceable_task() const { return has_unplaceable_task_; }
+  std::optional<Stall> make_stall() const;
+
+ private:
+  struct NodeState {
+    uint64_t session = 0;  // 0 while it is down
+    double up_time = 0;
+    double discard_time = 0;  // of its chunks
+    bool has_tasks = false;
+  };
+  struct TaskState {
+    uint64_t memory_bytes = 0;  // after kOutOfMemory
+    std::optional<AttemptFailure> unconfirmed_failure;
+  };
+
+  void synchronize_nodes();
+  void request_listing(NodeIndex node);
+  // Exceptions must reach the job, so `handle` runs in the next poll_completion.
+  void send_command(NodeIndex node, NodeCommand command, double timeout_seconds, CommandCallback handle);
+  bool is_blob_lost(const BlobRef& blob, double start_time) const;
+
+  void start_runnable_tasks();
+  void treat_stragglers();
+  bool try_start_execution(TaskRef task, TaskPlacer::Slot slot);
+  void start_execution(TaskRef task, NodeIndex node);
+  uint64_t get_memory_bytes(TaskRef task) const;
+  void cancel_execution(const Execution& execution);
+  void discard_chunks(NodeIndex node, std::string_view cause, bool keeps_irreplaceable_chunks = false);
+
+  void handle_success(const Execution& execution, TaskOutcome outcome);
+  void handle_failure(const Execution& execution, const Error& error, const CommandReply& reply);
+  void handle_invalid_input(TaskRef task, const AttemptFailure& failure);
+  bool can_run_elsewhere(TaskRef task, NodeIndex node);
+
+  CoordinatorContext& context_;
+  const Options options_;
+  TaskGraph graph_{options_.run_id, options_.planner};
+  ExecutionTable executions_;
+  StragglerDetector stragglers_{context_.membership, executions_};
+  RetryPolicy retries_{context_};
+  std::optional<TaskPlacer> placer_;
+  uint64_t membership_version_ = 0;
+  std::vector<NodeState> nodes_;
+  std::map<TaskRef, TaskState> task_states_;  // only of tasks that have failed
+  std::vector<std::function<void()>> reply_handlers_;
+
+  size_t pending_listing_count_ = 0;
+  const double start_time_ = context_.get_time_seconds();
+  double straggler_check_time_ = start_time_;
+  double progress_ = 0;
+  double progress_time_ = start_time_;
+  bool has_unplaceable_task_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace roundtrip

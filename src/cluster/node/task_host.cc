@@ -1,0 +1,191 @@
+#include "cluster/node/task_host.h"
+
+#include <algorithm>
+
+#include "base/catch_error.h"
+#include "base/clock.h"
+#include "base/crash_point.h"
+#include "base/scope_exit.h"
+#include "cluster/node/process.h"
+#include "cluster/task_programs.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kCancellationSecondsMax = 2;
+
+}  // namespace
+
+TaskHost::TaskHost(Transport& transport, BlobStore& blobs, ComputePool& pool, MemoryBudget& memory,
+                   std::filesystem::path spill_directory)
+    : blobs_(blobs),
+      pool_(pool),
+      memory_(memory),
+      spill_directory_(std::move(spill_directory)),
+      store_(spill_directory_, [&memory](uint64_t bytes) { return memory.try_acquire_bytes(bytes); }),
+      service_(transport, store_) {}
+
+CommandReply TaskHost::run_task(const RunTaskCommand& command, uint64_t epoch) {
+  std::unique_lock lock(mutex_);
+  if (has_ended_all_runs_) throw Error(ErrorCode::kAborted, "the node is stopping");
+  const std::shared_ptr<Run> run = runs_.try_emplace(command.run_id(), std::make_shared<Run>()).first->second;
+  const TaskKey key(command.stage_id(), command.task_index());
+  std::shared_ptr<Execution>& latest = run->latest_executions[key];
+  if (latest && latest->epoch < epoch && !latest->cancel_time &&
+      (run->outcomes.contains(key) || std::ranges::count(running_executions_, latest) > 0)) {
+    latest->epoch = epoch;
+    latest->id = command.execution_id();
+    const std::shared_future<CommandReply> reply = latest->reply;
+    lock.unlock();
+    return reply.get();
+  }
+  std::promise<CommandReply> promise;
+  const std::shared_ptr<Execution> execution = latest = std::make_shared<Execution>(
+      command.run_id(), epoch, command.execution_id(), promise.get_future().share());
+  const auto entry = running_executions_.insert(running_executions_.end(), execution);
+  lock.unlock();
+
+  CommandReply reply;
+  if (const std::optional<Error> error = catch_error([&] {
+        TaskOutcome outcome = execute_task(command, *run, *execution, reply);
+        *reply.add_task_outcomes() = std::move(outcome);
+      })) {
+    reply.set_error_code(static_cast<uint32_t>(error->get_code()));
+    reply.set_error_message(error->what());
+  }
+  promise.set_value(reply);
+  lock.lock();
+  running_executions_.erase(entry);
+  // Its destructor waits for a slot.
+  const std::unique_ptr<ComputePool::ExtraSlot> replacement_slot = std::move(execution->replacement_slot);
+  lock.unlock();
+  return reply;
+}
+
+TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Execution& execution,
+                                   CommandReply& reply) {
+  const TaskProgram& program = get_task_program(command.program());
+  const std::stop_token stop_token = execution.stop_source.get_token();
+  MemoryBudget::Lease lease =
+      memory_.acquire_bytes(command.memory_bytes() + command.buffers().total_bytes(), stop_token,
+                            [this] { return store_.try_spill_oldest_batch(); });
+  std::unique_lock lock(mutex_);
+  TaskExecution task(
+      command, fmt::format("e{}x{}", execution.epoch, execution.id),
+      {service_, blobs_, pool_, run.state_by_stage[command.stage_id()], spill_directory_, stop_token});
+  execution.memory_lease = std::move(lease);
+  execution.task = &task;
+  lock.unlock();
+  const ScopeExit unregister([&] {
+    if (!task.get_reader().get_failed_source().empty())
+      reply.add_unreachable_peers(task.get_reader().get_failed_source());
+    const std::lock_guard unregister_lock(mutex_);
+    execution.task = nullptr;
+    execution.memory_lease.reset();
+    ended_spilled_bytes_ += task.get_counters().spilled_bytes;
+  });
+
+  TaskOutcome outcome = task.run_program(program);
+  publish_outcome(run, execution, outcome, task.extract_chunks());
+  hit_crash_point(outcome.blobs().empty() ? "pipeline.after_chunks_written"
+                                          : "cluster.after_checkpoint_sync");
+  return outcome;
+}
+
+void TaskHost::publish_outcome(Run& run, const Execution& execution, const TaskOutcome& outcome,
+                               TaskChunks chunks) {
+  const std::lock_guard lock(mutex_);
+  // The run may have ended, and then nothing would remove the chunks.
+  if (execution.cancel_time) throw Error(ErrorCode::kAborted, "the task was cancelled");
+  store_.publish_chunks(outcome.stage_id(), outcome.task_index(), std::move(chunks));
+  run.outcomes[{outcome.stage_id(), outcome.task_index()}] = outcome;
+}
+
+std::vector<TaskOutcome> TaskHost::list_tasks(const std::string& run_id) const {
+  std::vector<TaskOutcome> outcomes;
+  const std::lock_guard lock(mutex_);
+  const auto run = runs_.find(run_id);
+  if (run == runs_.end()) return outcomes;
+  for (const auto& [key, execution] : run->second->latest_executions) {
+    if (const auto finished = run->second->outcomes.find(key); finished != run->second->outcomes.end()) {
+      outcomes.push_back(finished->second);
+    } else if (execution->task != nullptr && !execution->cancel_time) {
+      TaskOutcome& outcome = outcomes.emplace_back();
+      outcome.set_stage_id(key.first);
+      outcome.set_task_index(key.second);
+      outcome.set_is_running(true);
+    }
+  }
+  return outcomes;
+}
+
+void TaskHost::cancel_executions(const std::function<bool(const Execution&)>& is_selected) {
+  for (const std::shared_ptr<Execution>& execution : running_executions_) {
+    if (execution->cancel_time || !is_selected(*execution)) continue;
+    execution->cancel_time = get_monotonic_seconds();
+    execution->stop_source.request_stop();
+  }
+}
+
+void TaskHost::cancel_execution(uint64_t execution_id, uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  cancel_executions(
+      [&](const Execution& execution) { return execution.epoch == epoch && execution.id == execution_id; });
+}
+
+void TaskHost::end_run(const std::string& run_id) {
+  const std::lock_guard lock(mutex_);
+  auto entry = runs_.extract(run_id);
+  if (!entry) return;
+  cancel_executions([&](const Execution& execution) { return execution.run_id == run_id; });
+  std::vector<std::map<uint32_t, TaskChunks>> chunks;
+  for (const auto& [stage_id, state] : entry.mapped()->state_by_stage)
+    chunks.push_back(store_.extract_stage(stage_id));
+  cleanup_pool_.submit_job([chunks = std::move(chunks), run = std::move(entry.mapped())]() mutable {
+    chunks.clear();
+    run.reset();
+    release_free_memory();
+  });
+}
+
+void TaskHost::end_all_runs() {
+  const std::lock_guard lock(mutex_);
+  has_ended_all_runs_ = true;
+  cancel_executions([](const Execution&) { return true; });
+}
+
+void TaskHost::abandon_stuck_executions() {
+  const double now = get_monotonic_seconds();
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<Execution>& execution : running_executions_) {
+    if (execution->task == nullptr || now < execution->cancel_time.value_or(now) + kCancellationSecondsMax)
+      continue;
+    execution->memory_lease.reset();
+    if (!execution->replacement_slot)
+      execution->replacement_slot = std::make_unique<ComputePool::ExtraSlot>(pool_);
+  }
+}
+
+void TaskHost::describe_runs(Heartbeat& heartbeat) const {
+  const std::lock_guard lock(mutex_);
+  auto& progress_by_attempt = *heartbeat.mutable_progress_by_attempt();
+  for (const auto& [run_id, run] : runs_) progress_by_attempt[run_id] = 0;
+  for (const std::shared_ptr<Execution>& execution : running_executions_) {
+    if (execution->task == nullptr || execution->cancel_time ||
+        execution->epoch != heartbeat.highest_term().epoch())
+      continue;
+    progress_by_attempt[execution->run_id] += execution->task->get_counters().progress;
+    if (std::optional<ChunkWait> wait = execution->task->get_reader().find_wait()) {
+      wait->set_execution_id(execution->id);
+      *heartbeat.add_chunk_waits() = *std::move(wait);
+    }
+  }
+}
+
+void TaskHost::measure_tasks(NodeLoad& load) const {
+  const std::lock_guard lock(mutex_);
+  load.set_spilled_bytes(load.spilled_bytes() + ended_spilled_bytes_ + store_.get_spilled_bytes());
+  load.set_worker_count(load.worker_count() + running_executions_.size());
+}
+
+}  // namespace roundtrip

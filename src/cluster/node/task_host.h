@@ -1,0 +1,83 @@
+// Runs a node's tasks of the pipeline, and keeps their outcomes and chunks until their run ends. Neither
+// depends on the coordinator that asked for them. Thread-safe.
+#pragma once
+
+#include <future>
+#include <list>
+
+#include "base/compute_pool.h"
+#include "cluster/control.pb.h"
+#include "cluster/node/memory_budget.h"
+#include "pipeline/task_execution.h"
+
+namespace roundtrip {
+
+class TaskHost {
+ public:
+  TaskHost(Transport& transport, BlobStore& blobs, ComputePool& pool, MemoryBudget& memory,
+           std::filesystem::path spill_directory);
+
+  // Blocks, and sets the outcome or the error in the result. If an earlier epoch started the task, that
+  // execution answers.
+  CommandReply run_task(const RunTaskCommand& command, uint64_t epoch);
+  // The finished and the running tasks.
+  std::vector<TaskOutcome> list_tasks(const std::string& run_id) const;
+
+  // These do not block. A command that arrives later still runs; the next heartbeat then ends its run again.
+  void cancel_execution(uint64_t execution_id, uint64_t epoch);
+  void end_run(const std::string& run_id);
+  void end_all_runs();
+
+  // A cancelled task that does not end is blocked in the kernel, as on a hung mount. This gives its compute
+  // slot and its memory back to the node. Call it periodically.
+  void abandon_stuck_executions();
+
+  // Adds the runs and the waits for chunks.
+  void describe_runs(Heartbeat& heartbeat) const;
+  // Adds to the worker count and the spilled bytes.
+  void measure_tasks(NodeLoad& load) const;
+
+ private:
+  using TaskKey = std::pair<uint64_t, uint32_t>;  // stage ID and task index
+
+  struct Execution {
+    std::string run_id;
+    // Of the latest command that awaits it.
+    uint64_t epoch = 0;
+    uint64_t id = 0;
+    std::shared_future<CommandReply> reply;
+    std::stop_source stop_source;
+    std::optional<double> cancel_time;
+    // Only while it runs.
+    TaskExecution* task = nullptr;
+    MemoryBudget::Lease memory_lease;
+    std::unique_ptr<ComputePool::ExtraSlot> replacement_slot;
+  };
+  struct Run {
+    std::map<TaskKey, std::shared_ptr<Execution>> latest_executions;
+    std::map<TaskKey, TaskOutcome> outcomes;
+    std::map<uint64_t, SharedTaskState> state_by_stage;
+  };
+
+  TaskOutcome execute_task(const RunTaskCommand& command, Run& run, Execution& execution,
+                           CommandReply& reply);
+  void publish_outcome(Run& run, const Execution& execution, const TaskOutcome& outcome, TaskChunks chunks);
+  // Requires `mutex_`.
+  void cancel_executions(const std::function<bool(const Execution&)>& is_selected);
+
+  BlobStore& blobs_;
+  ComputePool& pool_;
+  MemoryBudget& memory_;
+  const std::filesystem::path spill_directory_;
+  ChunkStore store_;
+  ChunkService service_;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Run>> runs_;
+  std::list<std::shared_ptr<Execution>> running_executions_;
+  bool has_ended_all_runs_ = false;
+  uint64_t ended_spilled_bytes_ = 0;
+  BlockingPool cleanup_pool_{1};
+};
+
+}  // namespace roundtrip
