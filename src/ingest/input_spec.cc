@@ -108,8 +108,18 @@ void parse_manifest(std::string_view text, InputSpec& spec) {
 }
 
 void parse_excluded_accounts(std::string_view text, InputSpec& spec) {
-  for (const std::string_view line : split_lines(text, "--exclude-accounts"))
-    spec.add_excluded_accounts(line);
+  const auto lines = split_lines(text, "--exclude-accounts");
+  for (const char mark : std::string_view(",;\t\"")) {
+    const auto has_mark = [mark](std::string_view line) {
+      return line.find(mark) != line.npos && !try_remove_digit_groups(line);
+    };
+    if (lines.empty() || spec.ids() == kExactIds || !std::ranges::all_of(lines, has_mark)) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "every line of --exclude-accounts, such as {}, contains {:?}, as in a CSV file; list one "
+                "unquoted ID per line, or pass --ids exact if that character is part of the IDs",
+                quote_excerpt(lines.back()), mark);
+  }
+  for (const std::string_view line : lines) spec.add_excluded_accounts(line);
 }
 
 }  // namespace roundtrip

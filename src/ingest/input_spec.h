@@ -13,7 +13,8 @@ void validate_input_spec(const InputSpec& spec);
 // Adds to `spec` the entries of a manifest file: one line per distinct file, either NAME or SIZE NAME.
 void parse_manifest(std::string_view text, InputSpec& spec);
 
-// Adds to `spec` the accounts of an exclusion file: one ID per line.
+// Adds to `spec` the accounts of an exclusion file: one ID per line. Throws kInvalidInput for a file in CSV
+// form, unless `spec` has exact IDs.
 void parse_excluded_accounts(std::string_view text, InputSpec& spec);
 
 }  // namespace roundtrip

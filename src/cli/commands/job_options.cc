@@ -99,6 +99,7 @@ Json JobOptions::build_specification(const std::string& job) const {
     document["inputs"].push_back(is_node_local ? input : make_absolute_location(input));
   }
   JobSpec lists;
+  lists.mutable_input()->set_ids(fields_.value("ids", ""));
   if (!manifest_path_.empty()) parse_manifest(read_text_file(manifest_path_), *lists.mutable_input());
   if (!excluded_accounts_path_.empty()) {
     parse_excluded_accounts(read_text_file(excluded_accounts_path_), *lists.mutable_input());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "ingest/account_spelling.h"
+#include "ingest/input_spec.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {
@@ -129,6 +130,16 @@ TEST_F(AccountIdsTest, ExcludedAccountsFollowTheOption) {
   EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("\"ab\" and \"AB\" (in --exclude-accounts)"));
   spec.set_ids("normalized");
   EXPECT_EQ(ingest_edges(edges).summary.rows().filtered(), 1);
+}
+
+TEST_F(AccountIdsTest, ExclusionListInCsvFormIsRefused) {
+  for (const char* text : {"account,reason\n1,merchant\n", "\"1\"\n\"2\"\n", "1\tmerchant\n"})
+    EXPECT_THAT([&] { parse_excluded_accounts(text, spec); }, throws_bad_input("one unquoted ID per line"));
+  parse_excluded_accounts("a,b\nc\n", spec);
+  parse_excluded_accounts("1,009\n", spec);
+  spec.set_ids("exact");
+  parse_excluded_accounts("d,e\n", spec);
+  EXPECT_THAT(spec.excluded_accounts(), testing::ElementsAre("a,b", "c", "1,009", "d,e"));
 }
 
 TEST_F(AccountIdsTest, DifferentPartsGiveDifferentCompositeIds) {
