@@ -74,8 +74,7 @@ void SpillQueue::spill_batch(ByteSpan batch) {
   if (files_.empty() || files_.back()->size >= kFileBytesMax) {
     static std::atomic<uint64_t> file_count = 0;
     flush_write_buffer();
-    files_.push_back(
-        std::make_unique<SpillFile>(spill_directory_ / fmt::format("queue-{}", file_count++)));
+    files_.push_back(std::make_unique<SpillFile>(spill_directory_ / fmt::format("queue-{}", file_count++)));
     write_buffer_.reserve(write_buffer_bytes_);
   }
   const RecordHeader header{batch.size(), compute_checksum(batch, files_.back()->size)};
