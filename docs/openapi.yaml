@@ -65,10 +65,20 @@ paths:
       x-operator-only: true
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}, description: "The node's `id`."}
+        - $ref: "#/components/parameters/IfVersion"
       responses:
         "200":
           description: The request is recorded. The node may be turned off once its `state` is `decommissioned`.
           content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/version:
+    get:
+      operationId: getNodeVersion
+      summary: The value for `if_version`. It changes when the node restarts.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, description: "The node's `id`."}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
@@ -92,6 +102,8 @@ paths:
       operationId: submitJob
       summary: Submits a job. Idempotent; another specification under the same name is a `conflict`.
       x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/IfVersion"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/JobSpecification"}}}
@@ -113,12 +125,23 @@ paths:
       operationId: deleteJob
       summary: Deletes a job and its results. `latest` is refused.
       x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/IfVersion"
       responses:
         "200":
           description: The job is deleted.
           content:
             application/json:
               schema: {type: object, required: [deleted], properties: {deleted: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/version:
+    parameters:
+      - $ref: "#/components/parameters/Job"
+    get:
+      operationId: getJobVersion
+      summary: The value for `if_version`. A name without a job has one too.
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/cancel:
     parameters:
@@ -127,6 +150,8 @@ paths:
       operationId: cancelJob
       summary: Stops a job and keeps what it has committed.
       x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/IfVersion"
       responses:
         "200": {$ref: "#/components/responses/JobStatus"}
         default: {$ref: "#/components/responses/Error"}
@@ -137,6 +162,8 @@ paths:
       operationId: resumeJob
       summary: Continues a cancelled or failed job from what it has committed.
       x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/IfVersion"
       responses:
         "200": {$ref: "#/components/responses/JobStatus"}
         default: {$ref: "#/components/responses/Error"}
@@ -378,6 +405,13 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     Job: {name: job, in: path, required: true, schema: {type: string}}
+    IfVersion:
+      name: if_version
+      in: query
+      description: |
+        From `GET .../version`; send the same value in every retry. However late the request is executed, it
+        then affects no later job or node and undoes no later command.
+      schema: {type: string}
     ReachableOnly:
       name: reachable_only
       in: query
@@ -394,6 +428,11 @@ components:
       description: The rows of the whole body, without the header row and the end line. Absent with `account`.
       schema: {type: integer, format: int64}
   responses:
+    Version:
+      description: An opaque version.
+      content:
+        application/json:
+          schema: {type: object, required: [version], properties: {version: {type: string}}}
     Table:
       description: CSV with a header row.
       headers:

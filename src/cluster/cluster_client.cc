@@ -14,10 +14,12 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
 
-ClientRequest make_request(ClientAction action, const std::string& job_name = {}) {
+ClientRequest make_request(ClientAction action, const std::string& job_name = {},
+                           const std::string& expected_version = {}) {
   ClientRequest request;
   request.set_action(action);
   request.set_job_name(job_name);
+  request.set_expected_version(expected_version);
   return request;
 }
 
@@ -87,9 +89,19 @@ ClusterClient::ClusterClient(Transport& transport, CoordinatorLink& link, BlobSo
 
 ClusterClient::~ClusterClient() = default;
 
-JobStatus ClusterClient::submit_job(const JobSpec& spec) {
+std::string ClusterClient::get_job_version(const std::string& job) {
+  return state_->call_coordinator(make_request(ACTION_GET_JOB_VERSION, job)).version();
+}
+
+std::string ClusterClient::get_node_version(const std::string& address) {
+  ClientRequest request = make_request(ACTION_GET_NODE_VERSION);
+  request.set_node(address);
+  return state_->call_coordinator(std::move(request)).version();
+}
+
+JobStatus ClusterClient::submit_job(const JobSpec& spec, const std::string& version) {
   validate_job_spec(spec);
-  ClientRequest request = make_request(ACTION_SUBMIT, spec.name());
+  ClientRequest request = make_request(ACTION_SUBMIT, spec.name(), version);
   *request.mutable_spec() = spec;
   return state_->call_coordinator(std::move(request)).status();
 }
@@ -103,19 +115,16 @@ JobStatus ClusterClient::get_job_status(const std::string& job, std::chrono::mil
 
 JobList ClusterClient::list_jobs() { return state_->call_coordinator(make_request(ACTION_LIST_JOBS)).jobs(); }
 
-JobStatus ClusterClient::cancel_job(const std::string& job) {
-  return state_->call_coordinator(make_request(ACTION_CANCEL, job)).status();
+JobStatus ClusterClient::cancel_job(const std::string& job, const std::string& version) {
+  return state_->call_coordinator(make_request(ACTION_CANCEL, job, version)).status();
 }
 
-JobStatus ClusterClient::resume_job(const std::string& job) {
-  return state_->call_coordinator(make_request(ACTION_RESUME, job)).status();
+JobStatus ClusterClient::resume_job(const std::string& job, const std::string& version) {
+  return state_->call_coordinator(make_request(ACTION_RESUME, job, version)).status();
 }
 
-void ClusterClient::delete_job(const std::string& job) {
-  // By ID, so that a repeated call cannot delete a later job of the same name.
-  ClientRequest request = make_request(ACTION_DELETE, job);
-  request.set_job_id(get_job_status(job).job_id());
-  state_->call_coordinator(std::move(request));
+void ClusterClient::delete_job(const std::string& job, const std::string& version) {
+  state_->call_coordinator(make_request(ACTION_DELETE, job, version));
 }
 
 ResultSnapshot ClusterClient::get_results(const std::string& job) {
@@ -147,8 +156,8 @@ ClusterStatus ClusterClient::get_cluster_status() {
   return state_->call_coordinator(make_request(ACTION_GET_CLUSTER)).cluster();
 }
 
-NodeStatus ClusterClient::decommission_node(const std::string& address) {
-  ClientRequest request = make_request(ACTION_DECOMMISSION);
+NodeStatus ClusterClient::decommission_node(const std::string& address, const std::string& version) {
+  ClientRequest request = make_request(ACTION_DECOMMISSION, {}, version);
   request.set_node(address);
   return state_->call_coordinator(std::move(request)).node();
 }

@@ -27,19 +27,24 @@ class ClusterClient {
   ClusterClient(Transport& transport, CoordinatorLink& link, BlobSource& blobs);
   ~ClusterClient();
 
+  // Each mutating method takes the `version` that its caller got from these, and has no effect on a later job
+  // or process, or after a later command. An unused name has a version too.
+  std::string get_job_version(const std::string& job);
+  std::string get_node_version(const std::string& address);
+
   // Returns the existing job if it has the same name and specification. Throws kConflict if only the name is
   // the same, or kInvalidInput.
-  JobStatus submit_job(const JobSpec& spec);
+  JobStatus submit_job(const JobSpec& spec, const std::string& version);
   // With a positive `wait`, returns as soon as the job is complete, failed or cancelled, or else after `wait`
   // (at most kStatusWaitMax).
   JobStatus get_job_status(const std::string& job, std::chrono::milliseconds wait = {});
   JobList list_jobs();
   // Keeps what is committed. Does nothing to a job that is complete, failed or cancelled.
-  JobStatus cancel_job(const std::string& job);
+  JobStatus cancel_job(const std::string& job, const std::string& version);
   // Queues a cancelled or failed job again, from its last commit. Does nothing to any other.
-  JobStatus resume_job(const std::string& job);
+  JobStatus resume_job(const std::string& job, const std::string& version);
   // Stops the job if it runs, and removes its records and blobs.
-  void delete_job(const std::string& job);
+  void delete_job(const std::string& job, const std::string& version);
   ResultSnapshot get_results(const std::string& job);
 
   // Returns null until the SCC phase has committed. The result is cached under a lease that calls renew in
@@ -51,7 +56,7 @@ class ClusterClient {
   ClusterStatus get_cluster_status();
   // Starts moving the node's blobs to other nodes; its state tells when that is done. Throws kNotFound, or
   // kConflict if too few nodes would remain or the node supervises a metadata member.
-  NodeStatus decommission_node(const std::string& address);
+  NodeStatus decommission_node(const std::string& address, const std::string& version);
 
  private:
   struct State;

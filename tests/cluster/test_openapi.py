@@ -97,6 +97,7 @@ def test_every_operation_succeeds_as_described(program, tmp_path):
             "getHealth",
             "getCluster",
             "listJobs",
+            "getJobVersion",
             "cancelJob",
             "resumeJob",
         ):
@@ -125,6 +126,7 @@ def test_every_operation_succeeds_as_described(program, tmp_path):
         call("verifyJob", reachable_only="true")
         call("exportJob", {"directory": str(tmp_path / "export"), "format": "csv", "overwrite": True})
         call("deleteJob")
+        call("getNodeVersion", subject=cluster.list_workers()[0].id)
         call("decommissionNode", subject=cluster.list_workers()[0].id)
     assert called_ids == OPERATIONS.keys()
 

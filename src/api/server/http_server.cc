@@ -1,5 +1,6 @@
 #include "api/server/http_server.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio.hpp>
@@ -199,6 +200,11 @@ class Connection {
     }
   }
 
+  awaitable<bool> has_client_closed() {
+    pollfd descriptor = {.fd = tcp_.socket().native_handle(), .events = POLLRDHUP};
+    co_return !tcp_.socket().is_open() || poll(&descriptor, 1, 0) > 0;
+  }
+
   // If this process dies during a stream, the client gets a connection reset instead of an end of file.
   void set_reset_on_close(bool is_enabled) { tcp_.socket().set_option(tcp::socket::linger(is_enabled, 0)); }
 
@@ -244,6 +250,8 @@ class Connection {
           .authorization = message[http::field::authorization],
           .body = std::move(body),
           .client_address = client_address_,
+          .has_client_closed =
+              [this] { return asio::co_spawn(server_.io, has_client_closed(), asio::use_future).get(); },
       });
       if (!response.stream_body) return format_response(response);
       if (message.version() < 11)

@@ -29,6 +29,8 @@ struct ServerRequest {
   std::string authorization;
   std::string body;
   std::string client_address;
+  // Whether the client has closed its end of the connection by now. Valid while the handler runs.
+  std::function<bool()> has_client_closed;
 };
 
 // Blocks until the client has accepted the bytes. Throws kAborted if it has disconnected or timed out.

@@ -10,6 +10,7 @@
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
+#include "api/server/version_binding.h"
 #include "cluster/excluded_accounts.h"
 #include "cluster/job_spec.h"
 
@@ -18,6 +19,10 @@ namespace {
 
 void log_request(std::string_view event, const RouteCall& call) {
   spdlog::info("{} job={:?} client={}", event, call.subject, call.request.client_address);
+}
+
+std::string bind_job_version(const RouteCall& call) {
+  return bind_version(call, &ClusterClient::get_job_version);
 }
 
 ExportDirectory open_export_directory(const Json& body) {
@@ -59,10 +64,13 @@ ServerResponse list_jobs(const RouteCall& call) {
 ServerResponse submit_job(const RouteCall& call) {
   const JobSpec spec = parse_job_spec(call.subject, parse_json_body(call.request));
   log_request("submit_requested", call);
+  const std::string version = bind_job_version(call);
   try {
-    return make_json_response(describe_job(call.context.client.submit_job(spec)));
+    return make_json_response(describe_job(call.context.client.submit_job(spec, version)));
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kConflict) throw;
+    if (error.get_code() != ErrorCode::kConflict ||
+        call.context.client.get_job_version(call.subject) != version)
+      throw;
     throw Error(ErrorCode::kConflict, "{} (in {}); delete it or use another name", error.what(),
                 describe_differences(spec, call.context.client.get_job_status(call.subject).spec()));
   }
@@ -74,24 +82,30 @@ ServerResponse get_job(const RouteCall& call) {
       describe_job(call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait))));
 }
 
+ServerResponse get_job_version(const RouteCall& call) {
+  return make_json_response({{"version", call.context.client.get_job_version(call.subject)}});
+}
+
 ServerResponse delete_job(const RouteCall& call) {
   // A repeated request would delete one job after another.
   if (call.subject == kLatestJobName) {
     throw Error(ErrorCode::kInvalidInput, "a job is deleted by its name, not as '{}'", kLatestJobName);
   }
   log_request("delete_requested", call);
-  call.context.client.delete_job(call.subject);
+  call.context.client.delete_job(call.subject, bind_job_version(call));
   return make_json_response({{"deleted", call.subject}});
 }
 
 ServerResponse cancel_job(const RouteCall& call) {
   log_request("cancel_requested", call);
-  return make_json_response(describe_job(call.context.client.cancel_job(call.subject)));
+  return make_json_response(
+      describe_job(call.context.client.cancel_job(call.subject, bind_job_version(call))));
 }
 
 ServerResponse resume_job(const RouteCall& call) {
   log_request("resume_requested", call);
-  return make_json_response(describe_job(call.context.client.resume_job(call.subject)));
+  return make_json_response(
+      describe_job(call.context.client.resume_job(call.subject, bind_job_version(call))));
 }
 
 ServerResponse verify_job(const RouteCall& call) {

@@ -5,6 +5,7 @@
 
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
+#include "api/server/version_binding.h"
 
 namespace roundtrip::routes {
 namespace {
@@ -53,8 +54,13 @@ ServerResponse get_cluster(const RouteCall& call) {
   return make_json_response(describe_cluster(call.context.client.get_cluster_status()));
 }
 
+ServerResponse get_node_version(const RouteCall& call) {
+  return make_json_response({{"version", call.context.client.get_node_version(call.subject)}});
+}
+
 ServerResponse decommission_node(const RouteCall& call) {
-  const NodeStatus node = call.context.client.decommission_node(call.subject);
+  const NodeStatus node = call.context.client.decommission_node(
+      call.subject, bind_version(call, &ClusterClient::get_node_version));
   spdlog::info("decommission_requested node={} client={}", call.subject, call.request.client_address);
   return make_json_response(describe_node(node, {}));
 }

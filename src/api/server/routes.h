@@ -11,12 +11,14 @@ ServerResponse get_status_page(const RouteCall& call);
 ServerResponse get_health(const RouteCall& call);
 ServerResponse get_metrics(const RouteCall& call);
 ServerResponse get_cluster(const RouteCall& call);
+ServerResponse get_node_version(const RouteCall& call);
 ServerResponse decommission_node(const RouteCall& call);
 
 // job_routes.cc
 ServerResponse list_jobs(const RouteCall& call);
 ServerResponse submit_job(const RouteCall& call);
 ServerResponse get_job(const RouteCall& call);
+ServerResponse get_job_version(const RouteCall& call);
 ServerResponse delete_job(const RouteCall& call);
 ServerResponse cancel_job(const RouteCall& call);
 ServerResponse resume_job(const RouteCall& call);

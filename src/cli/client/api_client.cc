@@ -172,6 +172,13 @@ std::string ApiClient::fetch_body(const ApiCall& call) {
 
 Json ApiClient::fetch_json(const ApiCall& call) { return Json::parse(fetch_body(call)); }
 
+RequestTarget ApiClient::bind_to_version(RequestTarget target) {
+  const std::vector<std::string>& path = target.path_segments;
+  const Json reply = fetch_json({.target = {{path.at(0), path.at(1), path.at(2), "version"}}});
+  target.parameters.emplace_back("if_version", reply.at("version").get<std::string>());
+  return target;
+}
+
 void ApiClient::stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                              const std::function<void(std::string_view)>& on_lines) {
   call.is_bulk = true;

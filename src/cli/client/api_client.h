@@ -52,6 +52,9 @@ class ApiClient {
   // A stream may be silent for any time, so it is always a bulk call.
   void stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                     const std::function<void(std::string_view)>& on_lines);
+  // Adds the current version of the job or node in `target` as `if_version`. A node that receives such a
+  // request and executes it after the client has failed over then changes nothing.
+  RequestTarget bind_to_version(RequestTarget target);
   // Asks the current node.
   NodeHealth probe_health();
 
@@ -60,8 +63,6 @@ class ApiClient {
   void add_endpoint(const std::string& endpoint);
   // Whether any node has ever accepted a connection.
   bool has_connected() const { return has_connected_; }
-  // Whether the last call was sent to more than one node.
-  bool was_repeated() const { return sent_count_ > 1; }
 
  private:
   std::unique_ptr<HttpClient> create_http_client(std::chrono::milliseconds connect_timeout) const;

@@ -78,7 +78,8 @@ struct DecommissionCommand {
 
   ExitCode run(const Invocation& invocation) const {
     ApiClient client = connect_client(invocation.connection);
-    const ApiCall call = {.method = "POST", .target = {{"v1", "nodes", node_id, "decommission"}}};
+    const ApiCall call = {.method = "POST",
+                          .target = client.bind_to_version({{"v1", "nodes", node_id, "decommission"}})};
     Json node = client.fetch_json(call);
     for (; should_wait && node.at("state") != "decommissioned"; node = client.fetch_json(call)) {
       std::this_thread::sleep_for(kDecommissionPollInterval);

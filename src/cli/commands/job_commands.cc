@@ -50,7 +50,8 @@ struct TransitionCommand {
 
   ExitCode run(const Invocation& invocation) const {
     ApiClient client = connect_client(invocation.connection);
-    Json status = client.fetch_json({.method = "POST", .target = make_job_target(job, operation)});
+    Json status = client.fetch_json(
+        {.method = "POST", .target = client.bind_to_version(make_job_target(job, operation))});
     if (should_wait) status = wait_for_job(client, status.at("job"), 0);
     write_job_status(status, invocation.json);
     return should_wait ? report_job_outcome(status) : ExitCode::kSuccess;
@@ -74,12 +75,7 @@ struct DeleteCommand {
 
   ExitCode run(const Invocation& invocation) const {
     ApiClient client = connect_client(invocation.connection);
-    try {
-      client.fetch_json({.method = "DELETE", .target = make_job_target(job)});
-    } catch (const ApiError& error) {
-      // The node that failed before it answered may have deleted the job.
-      if (error.get_kind() != ApiErrorKind::kUnknownJob || !client.was_repeated()) throw;
-    }
+    client.fetch_json({.method = "DELETE", .target = client.bind_to_version(make_job_target(job))});
     print_message("Deleted job {}.", job);
     if (invocation.json) write_json({{"deleted", job}});
     return ExitCode::kSuccess;

@@ -12,6 +12,10 @@ namespace {
 
 constexpr size_t kWaitingRequestCountMax = 10000;
 
+std::string get_node_version(const Member& member) {
+  return fmt::format("{:016x}", member.get_info().incarnation());
+}
+
 }  // namespace
 
 void ClientRequestHandler::queue_request(ClientRequest request, ClientCallback on_reply) {
@@ -48,10 +52,15 @@ void ClientRequestHandler::answer_due_requests() {
   });
 }
 
+bool ClientRequestHandler::must_defer(const ClientRequest& request) const {
+  if (request.action() == ACTION_GET_CLUSTER) return false;
+  return importer_.is_import_pending() ||
+         (request.action() == ACTION_SUBMIT && context_.jobs.is_name_reserved(request.spec().name()));
+}
+
 void ClientRequestHandler::execute_request(WaitingRequest waiting) {
   try {
-    if (waiting.request.action() == ACTION_SUBMIT &&
-        context_.jobs.is_name_reserved(waiting.request.spec().name())) {
+    if (must_defer(waiting.request)) {
       return new_requests_.push_back(std::move(waiting));
     }
     apply_action(waiting.request);
@@ -77,28 +86,19 @@ void ClientRequestHandler::apply_action(ClientRequest& request) {
   switch (request.action()) {
     case ACTION_LIST_JOBS:
     case ACTION_GET_CLUSTER:
+    case ACTION_GET_JOB_VERSION:
+    case ACTION_GET_NODE_VERSION:
       return;
     case ACTION_DECOMMISSION:
-      return decommission_node(request.node());
+      return decommission_node(request.node(), request.expected_version());
     case ACTION_SUBMIT:
-      return request.set_job_id(submit_job(request.spec()).get_id());
+      return request.set_job_id(submit_job(request).get_id());
+    case ACTION_CANCEL:
+    case ACTION_RESUME:
     case ACTION_DELETE:
-      // A repeated request finds the job deleted.
-      if (Job* job = context_.jobs.find_job_by_id(request.job_id());
-          job != nullptr && !job->record.is_deleted()) {
-        runner_.stop_job(*job);
-        context_.jobs.delete_job(*job);
-      }
-      return;
+      return change_job(request);
     default:
-      break;
-  }
-  Job& job = get_job(request);
-  request.set_job_id(job.get_id());
-  if (request.action() == ACTION_RESUME) resume_job(job);
-  if (request.action() == ACTION_CANCEL && !is_terminal_state(job.record.state())) {
-    runner_.stop_job(job);
-    context_.jobs.change_state(job, JOB_CANCELLED);
+      return request.set_job_id(get_job(request).get_id());
   }
 }
 
@@ -116,6 +116,12 @@ ClientReply ClientRequestHandler::make_reply(const ClientRequest& request) {
       *reply.mutable_node() = make_node_status(*context_.membership.find_node(request.node()));
       break;
     case ACTION_DELETE:
+      break;
+    case ACTION_GET_JOB_VERSION:
+      reply.set_version(format_job_version(get_current_version(request)));
+      break;
+    case ACTION_GET_NODE_VERSION:
+      reply.set_version(get_node_version(context_.membership[get_node(request.node())]));
       break;
     case ACTION_RESOLVE_NAME:
       reply.mutable_status()->set_job_id(get_job(request).get_id());
@@ -156,14 +162,59 @@ Job& ClientRequestHandler::get_job(const ClientRequest& request) {
   throw Error(ErrorCode::kNotFound, "there is no job named '{}'", request.job_name());
 }
 
-Job& ClientRequestHandler::submit_job(const JobSpec& spec) {
+JobVersion ClientRequestHandler::get_current_version(const ClientRequest& request) {
+  if (!request.job_id().empty()) return get_job_version(context_.jobs.find_job_by_id(request.job_id()));
+  const std::string& name = request.has_spec() ? request.spec().name() : request.job_name();
+  return get_job_version(name == kLatestJobName ? &get_job(request) : context_.jobs.find_name_owner(name));
+}
+
+JobVersion ClientRequestHandler::get_expected_version(const ClientRequest& request) {
+  return request.expected_version().empty() ? get_current_version(request)
+                                            : parse_job_version(request.expected_version());
+}
+
+Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
+  const JobSpec& spec = request.spec();
   validate_job_spec(spec);
   Job* job = context_.jobs.find_job_by_name(spec.name());
-  if (job == nullptr) return context_.jobs.create_job(spec);
+  const JobVersion expected_version = get_expected_version(request);
+  if (job == nullptr) {
+    if (expected_version == get_current_version(request)) return context_.jobs.create_job(spec);
+    throw Error(ErrorCode::kConflict, "job '{}' was deleted after this request began; submit it again",
+                spec.name());
+  }
   if (!matches_submitted_spec(job->checkpoint, spec)) {
     throw Error(ErrorCode::kConflict, "job '{}' exists with a different specification", spec.name());
   }
   return *job;
+}
+
+// Cancels, resumes or deletes. A repeated request succeeds without a second effect.
+void ClientRequestHandler::change_job(ClientRequest& request) {
+  const JobVersion version = get_expected_version(request);
+  Job* job = context_.jobs.find_job_by_id(version.job_id);
+  const bool is_deleted = job != nullptr && job->record.is_deleted();
+  if (job == nullptr || (is_deleted && version == get_job_version(job) && request.job_id().empty())) {
+    throw Error(ErrorCode::kNotFound, "there is no job named '{}'", request.job_name());
+  }
+  const std::string& name = is_deleted ? job->record.deleted_name() : job->get_spec().name();
+  if (request.job_id().empty() && request.job_name() != name && request.job_name() != kLatestJobName) {
+    throw Error(ErrorCode::kConflict, "version {} belongs to job '{}', not to '{}'",
+                request.expected_version(), name, request.job_name());
+  }
+  request.set_job_id(job->get_id());
+  if (is_deleted) return;
+  if (request.action() == ACTION_RESUME) {
+    if (version == get_job_version(job)) resume_job(*job);
+    return;
+  }
+  if (job->record.resume_sequence() > version.state_sequence) {
+    throw Error(ErrorCode::kConflict, "job '{}' was resumed after this request began, so it is unchanged",
+                name);
+  }
+  runner_.stop_job(*job);
+  if (request.action() == ACTION_DELETE) return context_.jobs.delete_job(*job);
+  if (!is_terminal_state(job->record.state())) context_.jobs.change_state(*job, JOB_CANCELLED);
 }
 
 void ClientRequestHandler::resume_job(Job& job) {
@@ -175,12 +226,22 @@ void ClientRequestHandler::resume_job(Job& job) {
   context_.jobs.change_state(job, JOB_QUEUED);
 }
 
-void ClientRequestHandler::decommission_node(const std::string& address) {
-  Membership& membership = context_.membership;
-  const std::optional<NodeIndex> node = membership.find_node(address);
+NodeIndex ClientRequestHandler::get_node(const std::string& address) const {
+  const std::optional<NodeIndex> node = context_.membership.find_node(address);
   if (!node) throw Error(ErrorCode::kNotFound, "there is no node {}", address);
-  const Member& member = membership[*node];
+  return *node;
+}
+
+void ClientRequestHandler::decommission_node(const std::string& address,
+                                             const std::string& expected_version) {
+  Membership& membership = context_.membership;
+  const NodeIndex node = get_node(address);
+  const Member& member = membership[node];
   if (member.record.is_decommissioned()) return;
+  if (!expected_version.empty() && expected_version != get_node_version(member)) {
+    throw Error(ErrorCode::kConflict,
+                "node {} was restarted or replaced after this request began, so it is unchanged", address);
+  }
   if (member.get_info().is_metadata_member()) {
     throw Error(ErrorCode::kConflict, "node {} is a seed; replace its machine and keep its address instead",
                 address);
@@ -190,9 +251,9 @@ void ClientRequestHandler::decommission_node(const std::string& address) {
     throw Error(ErrorCode::kConflict, "{} usable nodes would remain, but each blob needs {} copies",
                 remaining_count, context_.copy_count);
   }
-  membership.decommission_node(*node);
+  membership.decommission_node(node);
   repairer_.start_draining();
-  membership.store_record(*node);
+  membership.store_record(node);
 }
 
 NodeStatus ClientRequestHandler::make_node_status(NodeIndex node) const {

@@ -4,7 +4,9 @@
 
 #include <functional>
 #include <vector>
+#include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/maintenance/repair.h"
+#include "cluster/coordinator/state/job_version.h"
 #include "cluster/coordinator/steps/job_runner.h"
 #include "cluster/coordinator/steps/resubmission_check.h"
 
@@ -14,8 +16,9 @@ using ClientCallback = std::function<void(std::optional<Error> error, ClientRepl
 
 class ClientRequestHandler {
  public:
-  ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer)
-      : context_(context), runner_(runner), repairer_(repairer) {}
+  ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,
+                       const ManifestImporter& importer)
+      : context_(context), runner_(runner), repairer_(repairer), importer_(importer) {}
 
   void queue_request(ClientRequest request, ClientCallback on_reply);
   // With a `halt_error`, refuses them with kUnavailable instead.
@@ -30,6 +33,7 @@ class ClientRequestHandler {
     std::unique_ptr<ResubmissionCheck> input_check;
   };
 
+  bool must_defer(const ClientRequest& request) const;
   void execute_request(WaitingRequest waiting);
   bool is_answer_due(const WaitingRequest& waiting);
   void apply_action(ClientRequest& request);
@@ -37,15 +41,20 @@ class ClientRequestHandler {
   void answer_request(const WaitingRequest& waiting, std::optional<Error> error);
 
   Job& get_job(const ClientRequest& request);
-  Job& submit_job(const JobSpec& spec);
+  JobVersion get_current_version(const ClientRequest& request);
+  JobVersion get_expected_version(const ClientRequest& request);
+  Job& submit_job(const ClientRequest& request);
+  void change_job(ClientRequest& request);
   void resume_job(Job& job);
-  void decommission_node(const std::string& address);
+  NodeIndex get_node(const std::string& address) const;
+  void decommission_node(const std::string& address, const std::string& expected_version);
   NodeStatus make_node_status(NodeIndex node) const;
   ClusterStatus make_cluster_status() const;
 
   CoordinatorContext& context_;
   JobRunner& runner_;
   Repairer& repairer_;
+  const ManifestImporter& importer_;
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;
 };

@@ -41,6 +41,8 @@ class CoordinatorContext {
     return progress_by_attempt.contains(attempt_id) || jobs.has_pipeline_run(attempt_id);
   }
   uint64_t allocate_execution_id() { return ++execution_count_; }
+  // Whether this coordinator opened the attempt, and so knows its outcome without the metadata.
+  bool is_own_attempt(const std::string& attempt_id) const;
 
   CoordinatorEnvironment& environment;
   const CoordinatorTerm term;
@@ -59,6 +61,7 @@ class CoordinatorContext {
   std::set<std::string> lost_blob_ids;
 
  private:
+  const uint64_t coordinator_id_ = environment.generate_random_id();
   uint64_t attempt_count_ = 0;
   uint64_t command_count_ = 0;
   uint64_t execution_count_ = 0;

@@ -129,6 +129,7 @@ void Coordinator::advance_state() {
   has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ ||
                        (membership.size() > 0 && !membership.has_awaited_node());
   if (!has_warm_up_ended_) return;
+  if (!halt_error_) importer_.import_manifests();
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {
     runner_.advance_jobs();

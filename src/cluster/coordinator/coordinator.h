@@ -39,10 +39,11 @@ class Coordinator {
   CoordinatorContext context_;
   JobRunner runner_{context_};
   Repairer repairer_{context_};
-  GarbageCollector collector_{context_};
+  ManifestImporter importer_{context_, runner_};
+  GarbageCollector collector_{context_, importer_};
   ManifestKeeper manifests_{context_};
-  NameReleaser names_{context_};
-  ClientRequestHandler requests_{context_, runner_, repairer_};
+  NameReleaser names_{context_, manifests_};
+  ClientRequestHandler requests_{context_, runner_, repairer_, importer_};
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

@@ -51,9 +51,7 @@ TEST(ApiClientTest, SkipsNodesThatAreNotReadyOrUnavailableAndKeepsToTheOneThatAn
   const FakeNode healthy(echo_authorization);
   ApiClient client({{starting.get_endpoint(), cut_off.get_endpoint(), healthy.get_endpoint()}, "token"});
   EXPECT_EQ(client.fetch_body({}), "Bearer token");
-  EXPECT_TRUE(client.was_repeated());
   client.fetch_body({});
-  EXPECT_FALSE(client.was_repeated());
   EXPECT_EQ(starting.request_count, 0);
   EXPECT_EQ(cut_off.request_count, 1);
 }

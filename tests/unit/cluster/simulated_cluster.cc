@@ -41,6 +41,21 @@ void SimulatedCluster::lose_metadata() {
   replace_coordinator();
 }
 
+SimulatedCluster::MetadataSnapshot SimulatedCluster::take_metadata_snapshot() {
+  MetadataSnapshot snapshot{term_, read_prefix(kJobKeyPrefix)};
+  for (KeyValue& entry : read_prefix(kNodeKeyPrefix)) snapshot.entries.push_back(std::move(entry));
+  return snapshot;
+}
+
+void SimulatedCluster::restore_metadata(const MetadataSnapshot& snapshot) {
+  store_ = std::make_unique<MemoryStore>();
+  for (const KeyValue& entry : snapshot.entries)
+    store_->commit_transaction(Transaction().put_value(entry.key, entry.value), {});
+  term_ = snapshot.term;
+  events_.clear();
+  replace_coordinator();
+}
+
 std::vector<KeyValue> SimulatedCluster::read_prefix(std::string_view prefix) {
   return store_->read_range({std::string(prefix), get_prefix_end(prefix), 0, SIZE_MAX}, {}).entries;
 }

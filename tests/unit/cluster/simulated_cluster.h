@@ -21,6 +21,13 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   // Starts the next epoch. Queued transactions and answers in flight are lost.
   void replace_coordinator(const std::string& failed_predecessor = {});
   void lose_metadata();
+  struct MetadataSnapshot {
+    CoordinatorTerm term;
+    std::vector<KeyValue> entries;
+  };
+  MetadataSnapshot take_metadata_snapshot();
+  // The epochs after the snapshot's recur.
+  void restore_metadata(const MetadataSnapshot& snapshot);
   // While the store is stalled, no transaction commits and no epoch is confirmed.
   void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }
 

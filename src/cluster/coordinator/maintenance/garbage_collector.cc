@@ -1,6 +1,9 @@
 #include "cluster/coordinator/maintenance/garbage_collector.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "cluster/coordinator/state/manifest.h"
 
 namespace roundtrip {
 namespace {
@@ -9,24 +12,82 @@ constexpr double kScanSeconds = 0.25;
 constexpr int kBlobsPerCommandMax = 10000;
 constexpr double kInventoryDelayIntervals = 3;
 
+auto list_uncommitted_ids(const BlobCatalog& catalog, const Job& job) {
+  const std::set<std::string>& ids = catalog.get_uncommitted_ids();
+  const std::string prefix = job.get_id() + "/";
+  return std::ranges::subrange(ids.lower_bound(prefix), ids.lower_bound(get_prefix_end(prefix)));
+}
+
 }  // namespace
 
 void GarbageCollector::collect_garbage() {
   if (scan_limiter_.is_due(kScanSeconds)) scan_limiter_.run_scan([this] { request_deletions(); });
 }
 
+bool GarbageCollector::are_all_nodes_up() const {
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (!member.is_up && !member.record.is_decommissioned()) return false;
+  }
+  return true;
+}
+
+// Whether another coordinator wrote a manifest that may name blobs that the metadata does not.
+bool GarbageCollector::has_foreign_manifest(const Job& job) const {
+  return std::ranges::any_of(list_uncommitted_ids(context_.catalog, job), [this](const std::string& id) {
+    const std::optional<BlobId> parts = is_manifest_id(id) ? try_parse_blob_id(id) : std::nullopt;
+    return parts && !context_.is_own_attempt(parts->attempt_id) && !importer_.is_redundant(id);
+  });
+}
+
+GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job) const {
+  JobEvidence evidence;
+  if (job.checkpoint.has_partition()) {
+    visit_checkpoint_blobs(job.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
+      evidence.consumed_ids.insert(blob.id());
+    });
+  }
+  const BlobRef& manifest = job.record.manifest();
+  evidence.has_current_manifest =
+      manifest.id().ends_with(get_manifest_name(job)) && context_.catalog.is_reachable(manifest);
+  evidence.has_only_result = job.record.state() == JOB_COMPLETE && evidence.has_current_manifest &&
+                             are_all_nodes_up() && !has_foreign_manifest(job);
+  if (evidence.has_only_result) {
+    visit_result_blobs(job, [&](const BlobRef& blob, BlobKind, uint32_t) {
+      evidence.has_only_result &= context_.catalog.is_reachable(blob);
+    });
+  }
+  return evidence;
+}
+
+bool GarbageCollector::is_garbage(const std::string& id, const BlobId& parts, const Job& job,
+                                  const JobEvidence& evidence) const {
+  if (context_.is_attempt_open(parts.attempt_id)) return false;
+  if (is_tombstone(parts)) {
+    return job.record.is_deleted() && list_uncommitted_ids(context_.catalog, job).empty() &&
+           are_all_nodes_up();
+  }
+  const bool is_own = context_.is_own_attempt(parts.attempt_id);
+  if (is_manifest_id(id)) {
+    return is_own || (importer_.is_redundant(id) && evidence.has_current_manifest &&
+                      parts.name < get_manifest_name(job));
+  }
+  return (is_own && !job.record.is_imported()) || evidence.consumed_ids.contains(id) ||
+         evidence.has_only_result;
+}
+
 void GarbageCollector::request_deletions() {
   const double now = context_.get_time_seconds();
   std::map<NodeIndex, NodeCommand> commands;
+  std::map<const Job*, JobEvidence> evidence_by_job;
   for (const std::string& id : context_.catalog.get_uncommitted_ids()) {
     const std::optional<BlobId> parts = try_parse_blob_id(id);
-    const Job* job = parts ? context_.jobs.find_job_by_id(parts->job_id) : nullptr;
+    const Job* job = parts ? context_.jobs.find_job_by_id(get_described_job_id(*parts)) : nullptr;
     if (job == nullptr) continue;
-    const bool is_job_deleted = job->record.is_deleted();
-    if (!is_job_deleted && (job->record.is_imported() || parts->epoch > context_.term.epoch() ||
-                            context_.is_attempt_open(parts->attempt_id))) {
-      continue;
-    }
+    const bool is_job_deleted = job->record.is_deleted() && !is_tombstone(*parts);
+    const auto [evidence, is_new] = evidence_by_job.try_emplace(job);
+    if (is_new) evidence->second = collect_evidence(*job);
+    if (!is_job_deleted && !is_garbage(id, *parts, *job, evidence->second)) continue;
     for (const NodeIndex node : context_.catalog.list_live_holders(id)) {
       if (now < quiet_end_times_[node]) continue;
       DeleteBlobsCommand& deletion = *commands[node].mutable_delete_blobs();

@@ -1,28 +1,44 @@
-// Deletes the copies of blobs that no commit names and none ever will. A blob is garbage only if
-//
-//   - the metadata has a record of its job, or of the job's deletion: lost metadata deletes nothing;
-//   - its attempt is of this epoch and closed, or of an earlier epoch. Every coordinator commits only its own
-//     attempts, so neither an earlier nor a later one can still commit the blob;
-//   - the commits that made it garbage are durable.
+// Deletes blobs on positive evidence only. That no commit names a blob is never enough, because the metadata
+// may have gone backward. "Deletion of blobs" in docs/cluster.md lists the evidence, and
+// tests/model/garbage_collection.pml checks it.
 #pragma once
 
 #include <map>
+#include <set>
+#include <string>
 
-#include "cluster/coordinator/context.h"
+#include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/scan_limiter.h"
 
 namespace roundtrip {
 
 class GarbageCollector {
  public:
-  explicit GarbageCollector(CoordinatorContext& context) : context_(context) {}
+  GarbageCollector(CoordinatorContext& context, const ManifestImporter& importer)
+      : context_(context), importer_(importer) {}
 
   void collect_garbage();
 
  private:
+  // What one scan knows about a job that is not deleted.
+  struct JobEvidence {
+    // The committed manifest describes the job's present state and is reachable.
+    bool has_current_manifest = false;
+    // The job is complete, every blob of its result is reachable, and no node has a manifest of another run.
+    bool has_only_result = false;
+    // The inputs of the committed partition phase.
+    std::set<std::string> consumed_ids;
+  };
+
+  bool are_all_nodes_up() const;
+  bool has_foreign_manifest(const Job& job) const;
+  JobEvidence collect_evidence(const Job& job) const;
+  bool is_garbage(const std::string& id, const BlobId& parts, const Job& job,
+                  const JobEvidence& evidence) const;
   void request_deletions();
 
   CoordinatorContext& context_;
+  const ManifestImporter& importer_;
   ScanLimiter scan_limiter_{context_.environment};
   // By node. Until then its inventory may still list what it was told to delete.
   std::map<NodeIndex, double> quiet_end_times_;

@@ -10,8 +10,8 @@ bool CatalogEntry::has_copy(NodeIndex node) const {
   return std::ranges::find(copies, node, &Copy::node) != copies.end();
 }
 
-std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter) {
-  return fmt::format("e{}-{}-{:x}", term.epoch(), counter, term.cluster_id());
+std::string format_attempt_id(uint64_t epoch, uint64_t counter, uint64_t coordinator_id) {
+  return fmt::format("e{}-{}-{:x}", epoch, counter, coordinator_id);
 }
 
 std::optional<BlobId> try_parse_blob_id(const std::string& id) {

@@ -39,8 +39,8 @@ struct CatalogEntry {
   bool has_copy(NodeIndex node) const;
 };
 
-// The parts of "JOB_ID/ATTEMPT_ID/NAME", where an attempt ID is "eEPOCH-COUNTER-CLUSTER_ID". Epochs start
-// again when the metadata is lost, but the cluster ID then changes.
+// The parts of "JOB_ID/ATTEMPT_ID/NAME", where an attempt ID is "eEPOCH-COUNTER-COORDINATOR_ID". An epoch
+// can recur after the metadata went backward, so each coordinator draws a random ID.
 struct BlobId {
   std::string job_id;
   std::string attempt_id;
@@ -48,7 +48,7 @@ struct BlobId {
   uint64_t epoch = 0;
 };
 std::optional<BlobId> try_parse_blob_id(const std::string& id);
-std::string format_attempt_id(const CoordinatorTerm& term, uint64_t counter);
+std::string format_attempt_id(uint64_t epoch, uint64_t counter, uint64_t coordinator_id);
 
 // The error if a writer has returned `blob` with fewer than `copy_count` synced copies.
 std::optional<Error> find_missing_copies(const BlobRef& blob, unsigned copy_count);
@@ -58,7 +58,7 @@ class BlobCatalog {
   explicit BlobCatalog(Membership& membership) : membership_(membership) {}
 
   void commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index = 0);
-  // Makes a committed blob garbage.
+  // Makes a committed blob uncommitted.
   void release_blob(const std::string& id);
   void release_job_blobs(const std::string& job_id);
   // Records a copy that `node` has just synced.

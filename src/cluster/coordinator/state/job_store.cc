@@ -42,6 +42,9 @@ void check_format_version(const JobRecord& record) {
   }
 }
 
+// Whether a later job has taken the name under which `job` was submitted.
+bool is_displaced(const Job& job) { return job.get_spec().name().ends_with(job.get_id()); }
+
 JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord& record) {
   std::string bytes;
   for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index) {
@@ -57,11 +60,14 @@ JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord
 
 }  // namespace
 
+bool has_known_format(const JobManifest& manifest) {
+  return manifest.magic() == kManifestMagic && has_known_format(manifest.record());
+}
+
 void JobStore::load_jobs(std::span<const KeyValue> entries) {
   for (const KeyValue& entry : entries) {
     if (!entry.key.ends_with("/record")) continue;
-    Job& job = add_job(parse_record<JobRecord>(entry.key, entry.value));
-    if (!job.record.reserved_name().empty()) deleted_job_by_name_.emplace(job.record.reserved_name(), &job);
+    Job& job = reset_job(parse_record<JobRecord>(entry.key, entry.value));
     if (job.record.is_deleted()) continue;
     if (job.record.has_pipeline_run()) run_ids_.insert(job.record.pipeline_run().id());
     apply_checkpoint(job, read_checkpoint(entries, job.record));
@@ -79,6 +85,11 @@ Job* JobStore::find_job_by_id(const std::string& job_id) {
   return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
+const Job* JobStore::find_name_owner(const std::string& name) const {
+  const auto entry = owner_by_name_.find(name);
+  return entry == owner_by_name_.end() ? nullptr : entry->second;
+}
+
 Job* JobStore::find_job_by_name(const std::string& name) {
   if (name != kLatestJobName) {
     const auto entry = job_by_name_.find(name);
@@ -86,7 +97,7 @@ Job* JobStore::find_job_by_name(const std::string& name) {
   }
   Job* latest = nullptr;
   for (const auto& [other_name, job] : job_by_name_) {
-    if (job->record.state() != JOB_COMPLETE) continue;
+    if (job->record.state() != JOB_COMPLETE || is_displaced(*job)) continue;
     if (latest == nullptr || job->record.submit_sequence() > latest->record.submit_sequence()) latest = job;
   }
   return latest;
@@ -112,11 +123,11 @@ Job& JobStore::create_job(const JobSpec& spec) {
   JobRecord record;
   record.set_format_version(kFormatVersion);
   record.set_job_id(fmt::format("{:016x}", environment_.generate_random_id()));
-  record.set_submit_sequence(++sequence_);
+  record.set_submit_sequence(advance_sequence());
   record.set_state_sequence(sequence_);
   record.set_submitted_unix_ms(environment_.get_unix_time_ms());
   for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
-  Job& job = add_job(record);
+  Job& job = reset_job(record);
   JobCheckpoint part;
   *part.mutable_spec() = spec;
   apply_checkpoint(job, part);
@@ -140,35 +151,31 @@ JobManifest JobStore::make_manifest(const Job& job) const {
   return manifest;
 }
 
-bool JobStore::try_import_job(const JobManifest& manifest) {
-  if (manifest.magic() != kManifestMagic || !has_known_format(manifest.record()) ||
-      jobs_.contains(manifest.record().job_id())) {
-    return false;
-  }
+void JobStore::import_job(const JobManifest& manifest) {
   JobRecord record = manifest.record();
+  const Job* known_job = find_job_by_id(record.job_id());
   record.clear_manifest();
   record.clear_pipeline_run();
   record.set_is_imported(true);
   record.set_first_chunk_index(0);
   record.set_chunk_count(0);
   // The nodes cannot tell whether an unfinished job was cancelled later, so the operator resumes it.
-  if (!is_terminal_state(record.state())) record.set_state(JOB_CANCELLED);
-  JobCheckpoint checkpoint = manifest.checkpoint();
-  if (job_by_name_.contains(checkpoint.spec().name())) {
-    checkpoint.mutable_spec()->mutable_name()->append("-" + record.job_id());
-  }
-  Job& job = add_job(record);
-  apply_checkpoint(job, checkpoint);
-  // An interrupted import leaves data without a record.
-  environment_.queue_transaction(Transaction().delete_prefix(get_data_prefix(job.get_id())), "import");
-  queue_chunks(job, checkpoint);
+  if (!is_terminal_state(record.state()))
+    record.set_state(known_job != nullptr ? known_job->record.state() : JOB_CANCELLED);
+  Job& job = reset_job(record);
+  // An interrupted import leaves data without a record, and is repeated.
+  Transaction removal;
+  removal.delete_key(get_record_key(job.get_id())).delete_prefix(get_data_prefix(job.get_id()));
+  environment_.queue_transaction(std::move(removal), "import");
+  apply_checkpoint(job, manifest.checkpoint());
+  queue_chunks(job, job.checkpoint);
   for (const TaskCommit& commit : manifest.commits()) {
     apply_task_commit(job, commit);
     queue_task_commit(job, commit);
   }
   queue_record(job, "import");
-  spdlog::warn("job_imported job={} job_id={}", job.get_spec().name(), job.get_id());
-  return true;
+  spdlog::warn("job_imported job={} job_id={} is_deleted={}", job.get_spec().name(), job.get_id(),
+               record.is_deleted());
 }
 
 void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase) {
@@ -250,7 +257,8 @@ void JobStore::change_state(Job& job, JobState state, const std::optional<Error>
   JobRecord& record = job.record;
   record.set_state(state);
   if (is_terminal_state(state)) clear_pipeline_run(job);
-  record.set_state_sequence(++sequence_);
+  record.set_state_sequence(advance_sequence());
+  if (state == JOB_QUEUED) record.set_resume_sequence(record.state_sequence());
   record.set_reason(error ? std::string(error->what()).substr(0, kReasonBytesMax) : "");
   record.set_error_code(error ? static_cast<uint32_t>(error->get_code()) : 0);
   record.set_finished_unix_ms(is_terminal_state(state) ? environment_.get_unix_time_ms() : 0);
@@ -270,16 +278,15 @@ void JobStore::delete_job(Job& job) {
   const std::string job_id = job.get_id();
   spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job_id,
                job.ledger.get_segment_bytes());
-  const std::string name = job.get_spec().name();
-  job_by_name_.erase(name);
-  deleted_job_by_name_.emplace(name, &job);
-  catalog_.release_job_blobs(job_id);
-  clear_pipeline_run(job);
-  job = Job();
-  job.record.set_format_version(kFormatVersion);
-  job.record.set_job_id(job_id);
-  job.record.set_is_deleted(true);
-  job.record.set_reserved_name(name);
+  JobRecord record;
+  record.set_format_version(kFormatVersion);
+  record.set_job_id(job_id);
+  record.set_is_deleted(true);
+  record.set_submit_sequence(job.record.submit_sequence());
+  record.set_state_sequence(advance_sequence());
+  record.set_reserved_name(job.get_spec().name());
+  record.set_deleted_name(job.get_spec().name());
+  reset_job(record);
   Transaction transaction;
   transaction.put_value(get_record_key(job_id), job.record.SerializeAsString())
       .delete_prefix(get_data_prefix(job_id));
@@ -298,18 +305,43 @@ std::vector<Job*> JobStore::list_reserving_jobs() const {
   return jobs;
 }
 
-Job& JobStore::add_job(const JobRecord& record) {
+// Creates the job of `record` in memory, or discards all other state of that job.
+Job& JobStore::reset_job(const JobRecord& record) {
   check_format_version(record);
-  const auto [entry, is_new] = jobs_.try_emplace(record.job_id());
-  check_invariant(is_new, "job IDs are unique");
-  entry->second.record = record;
+  Job& job = jobs_[record.job_id()];
+  job_by_name_.erase(job.get_spec().name());
+  catalog_.release_job_blobs(record.job_id());
+  clear_pipeline_run(job);
+  job = Job();
+  job.record = record;
   sequence_ = std::max(sequence_, record.state_sequence());
-  return entry->second;
+  if (!record.reserved_name().empty()) deleted_job_by_name_.emplace(record.reserved_name(), &job);
+  if (!record.deleted_name().empty()) claim_name(job, record.deleted_name());
+  return job;
+}
+
+uint64_t JobStore::advance_sequence() {
+  return sequence_ = std::max(sequence_ + 1, static_cast<uint64_t>(environment_.get_unix_time_ms()));
+}
+
+// The last submission owns a name, in whichever order the jobs are loaded or imported. An earlier job that is
+// not known to be deleted is renamed to NAME-JOB_ID.
+void JobStore::claim_name(Job& job, const std::string& name) {
+  Job*& owner = owner_by_name_[name];
+  Job* displaced = &job;
+  if (owner == nullptr || owner->record.submit_sequence() <= job.record.submit_sequence())
+    std::swap(owner, displaced);
+  job_by_name_.erase(name);
+  if (!owner->record.is_deleted()) job_by_name_[name] = owner;
+  if (displaced == nullptr || displaced == owner || displaced->record.is_deleted()) return;
+  const std::string new_name = name + "-" + displaced->get_id();
+  displaced->checkpoint.mutable_spec()->set_name(new_name);
+  job_by_name_[new_name] = owner_by_name_[new_name] = displaced;
 }
 
 void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
   job.checkpoint.MergeFrom(part);
-  if (part.has_spec()) job_by_name_[part.spec().name()] = &job;
+  if (part.has_spec()) claim_name(job, part.spec().name());
   if (part.has_exclusions()) catalog_.commit_blob(part.exclusions().blob(), BlobKind::kExclusions);
   if (part.has_partition()) {
     const auto& range_ends = part.partition().plan().range_ends();

@@ -19,6 +19,8 @@ namespace roundtrip {
 
 inline constexpr std::string_view kJobKeyPrefix = "jobs/";
 
+bool has_known_format(const JobManifest& manifest);
+
 class JobStore {
  public:
   JobStore(CoordinatorEnvironment& environment, BlobCatalog& catalog)
@@ -29,6 +31,8 @@ class JobStore {
 
   // Returns deleted jobs too. A pointer to a job stays valid.
   Job* find_job_by_id(const std::string& job_id);
+  // The job that was submitted last under `name`, even if it is deleted.
+  const Job* find_name_owner(const std::string& name) const;
   // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
   Job* find_job_by_name(const std::string& name);
   std::vector<Job*> list_jobs();
@@ -36,8 +40,8 @@ class JobStore {
   Job* find_next_job();
 
   Job& create_job(const JobSpec& spec);
-  // Recreates a job whose records were lost with the metadata. Returns false if the format is unknown.
-  bool try_import_job(const JobManifest& manifest);
+  // Creates or replaces the records of the manifest's job, which must not be running.
+  void import_job(const JobManifest& manifest);
   JobManifest make_manifest(const Job& job) const;
 
   // Appends `part` to the checkpoint and enters `phase`, atomically. Releases the blobs that this supersedes.
@@ -65,7 +69,9 @@ class JobStore {
   std::vector<Job*> list_reserving_jobs() const;
 
  private:
-  Job& add_job(const JobRecord& record);
+  Job& reset_job(const JobRecord& record);
+  uint64_t advance_sequence();
+  void claim_name(Job& job, const std::string& name);
   void apply_checkpoint(Job& job, const JobCheckpoint& part);
   void clear_pipeline_run(Job& job);
   void apply_task_commit(Job& job, const TaskCommit& commit);
@@ -77,6 +83,7 @@ class JobStore {
   BlobCatalog& catalog_;
   std::map<std::string, Job> jobs_;
   std::map<std::string, Job*> job_by_name_;
+  std::map<std::string, Job*> owner_by_name_;
   std::multimap<std::string, Job*> deleted_job_by_name_;
   std::set<std::string> run_ids_;
   uint64_t sequence_ = 0;

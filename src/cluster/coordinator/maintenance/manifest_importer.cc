@@ -1,0 +1,100 @@
+#include "cluster/coordinator/maintenance/manifest_importer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+#include <vector>
+
+#include "cluster/coordinator/state/manifest.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kScanSeconds = 0.25;
+constexpr double kRetrySeconds = 2;
+// Lets the nodes report, so that a job's tombstone or successor is seen along with its manifest.
+constexpr double kImportDelaySeconds = 5;
+// A slower read no longer delays the clients.
+constexpr double kReadSecondsMax = 3;
+constexpr double kNoRetryTime = std::numeric_limits<double>::infinity();
+
+}  // namespace
+
+void ManifestImporter::import_manifests() {
+  if (read_start_time_) return;
+  const double now = context_.get_time_seconds();
+  if (now >= scan_time_) {
+    scan_time_ = now + kScanSeconds;
+    find_unread_manifests();
+  }
+  const std::set<std::string>& blob_ids = newer_ids_.empty() ? older_ids_ : newer_ids_;
+  if (!blob_ids.empty() && now >= import_time_.value_or(now)) read_manifest(std::string(*blob_ids.rbegin()));
+}
+
+bool ManifestImporter::is_import_pending() const {
+  const double now = context_.get_time_seconds();
+  return !newer_ids_.empty() && now < read_start_time_.value_or(now) + kReadSecondsMax;
+}
+
+void ManifestImporter::find_unread_manifests() {
+  const double now = context_.get_time_seconds();
+  newer_ids_.clear();
+  older_ids_.clear();
+  bool has_unknown_job = false;
+  for (const std::string& id : context_.catalog.get_uncommitted_ids()) {
+    if (!is_manifest_id(id) || is_redundant(id) || context_.catalog.list_live_holders(id).empty()) continue;
+    const auto retry = retry_time_by_id_.find(id);
+    if (retry != retry_time_by_id_.end() && now < retry->second) continue;
+    const std::optional<BlobId> parts = try_parse_blob_id(id);
+    if (!parts || context_.is_own_attempt(parts->attempt_id)) continue;
+    const Job* job = context_.jobs.find_job_by_id(get_described_job_id(*parts));
+    if (job != nullptr && job->record.is_deleted()) continue;
+    has_unknown_job |= job == nullptr;
+    const bool is_newer = job == nullptr || is_tombstone(*parts) || parts->name > get_manifest_name(*job);
+    (is_newer ? newer_ids_ : older_ids_).insert(id);
+  }
+  import_time_ =
+      has_unknown_job ? std::optional(import_time_.value_or(now + kImportDelaySeconds)) : std::nullopt;
+}
+
+void ManifestImporter::read_manifest(const std::string& blob_id) {
+  const auto on_reply = [this, blob_id](const std::optional<Error>& error, const CommandReply& reply) {
+    read_start_time_.reset();
+    newer_ids_.erase(blob_id);
+    older_ids_.erase(blob_id);
+    JobManifest manifest;
+    if (error) {
+      retry_time_by_id_[blob_id] = context_.get_time_seconds() + kRetrySeconds;
+    } else if (manifest.ParseFromString(reply.contents()) && has_known_format(manifest)) {
+      apply_manifest(blob_id, manifest);
+    } else {
+      spdlog::error("manifest_unreadable blob={}", blob_id);
+      retry_time_by_id_[blob_id] = kNoRetryTime;
+    }
+  };
+  const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(blob_id);
+  if (holders.empty()) return on_reply(Error(ErrorCode::kUnavailable, "no holder of {} is up", blob_id), {});
+  NodeCommand command;
+  command.set_read_local_blob(blob_id);
+  read_start_time_ = context_.get_time_seconds();
+  context_.send_command(holders[context_.environment.generate_random_id() % holders.size()],
+                        std::move(command), kLongCommandTimeoutSeconds, on_reply);
+}
+
+void ManifestImporter::apply_manifest(const std::string& blob_id, const JobManifest& manifest) {
+  Job* job = context_.jobs.find_job_by_id(manifest.record().job_id());
+  const ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
+  if (order == ManifestOrder::kDivergent) {
+    spdlog::warn("manifest_diverges blob={}", blob_id);
+    retry_time_by_id_[blob_id] = kNoRetryTime;
+    return;
+  }
+  if (order == ManifestOrder::kNewer) {
+    if (job != nullptr) runner_.stop_job(*job);
+    context_.jobs.import_job(manifest);
+    context_.invalidate_job_caches();
+  }
+  redundant_ids_.insert(blob_id);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,43 @@
+// Compares the manifests that other coordinators wrote with the metadata, and restores what the metadata has
+// lost: a job, its later commits, or its deletion. See "Lost or old metadata" in docs/cluster.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/coordinator/steps/job_runner.h"
+
+namespace roundtrip {
+
+class ManifestImporter {
+ public:
+  ManifestImporter(CoordinatorContext& context, JobRunner& runner) : context_(context), runner_(runner) {}
+
+  void import_manifests();
+  // Whether an unread manifest may be newer than the metadata, so that an answer about a job may be outdated.
+  bool is_import_pending() const;
+  // Whether the manifest `blob_id` has been read, and the metadata has all of its contents.
+  bool is_redundant(const std::string& blob_id) const { return redundant_ids_.contains(blob_id); }
+
+ private:
+  void find_unread_manifests();
+  void read_manifest(const std::string& blob_id);
+  void apply_manifest(const std::string& blob_id, const JobManifest& manifest);
+
+  CoordinatorContext& context_;
+  JobRunner& runner_;
+  double scan_time_ = 0;
+  // Set while manifests of unknown jobs are visible.
+  std::optional<double> import_time_;
+  std::optional<double> read_start_time_;
+  // The unread manifests, by whether their IDs show them to be newer than the metadata.
+  std::set<std::string> newer_ids_;
+  std::set<std::string> older_ids_;
+  std::set<std::string> redundant_ids_;
+  // Infinite for a manifest that has an unknown format or contradicts the metadata.
+  std::map<std::string, double> retry_time_by_id_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,148 @@
+/*
+ * Garbage collection while the metadata can go backward. See "Deletion of blobs" in docs/cluster.md.
+ *
+ * One job has two tasks. An attempt writes the segment with its own number, and a set of segments is a bit
+ * mask. Coordinators change, the metadata returns to a snapshot, the holder of a manifest goes down and comes
+ * back, and a deletion command takes effect at any later time. commit.pml covers commits in flight.
+ *
+ * Planted bugs:
+ *   BUG_ABSENCE_IS_EVIDENCE    the rule of the first release: no commit names the blob, and its attempt is closed
+ *   BUG_EPOCH_PROVES_OWNERSHIP an attempt counts as the coordinator's own by its epoch, which can recur
+ *   BUG_IGNORES_DOWN_NODES     a complete job is cleaned while a node is down
+ *   BUG_IGNORES_OTHER_MANIFEST a complete job is cleaned although another run's manifest is visible
+ */
+#define TASK_COUNT 2
+#define ATTEMPT_COUNT 5
+#define COORDINATOR_COUNT 3
+#define BIT(attempt) (1 << (attempt))
+#define COMMITTED (commit[0] | commit[1])
+#define IS_COMPLETE (commit[0] != 0 && commit[1] != 0)
+
+/* The metadata and its snapshot. */
+byte commit[TASK_COUNT];
+byte epoch;
+byte snapshot_commit[TASK_COUNT];
+byte snapshot_epoch;
+bool has_snapshot;
+
+/* The nodes. A manifest is the set of segments of one complete run. */
+byte stored;
+byte manifest[COORDINATOR_COUNT];
+byte manifest_count;
+bool is_holder_down; /* of manifest[0] */
+byte pending_deletions;
+
+/* The coordinator's memory. */
+byte open_attempts;
+byte own_attempts;
+bool is_imported;
+
+/* History. */
+byte attempt_count;
+byte coordinator_count = 1;
+byte attempts_by_epoch[COORDINATOR_COUNT];
+byte last_result; /* the segments of the last run that a client could see as complete */
+
+#define IS_VISIBLE(index) (index < manifest_count && !(index == 0 && is_holder_down))
+#define IS_CURRENT(index) (IS_VISIBLE(index) && manifest[index] == COMMITTED)
+#define IS_OTHER(index) (IS_VISIBLE(index) && manifest[index] != COMMITTED)
+#define HAS_CURRENT_MANIFEST (IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2))
+
+#ifdef BUG_IGNORES_OTHER_MANIFEST
+#define HAS_OTHER_MANIFEST false
+#else
+#define HAS_OTHER_MANIFEST (IS_OTHER(0) || IS_OTHER(1) || IS_OTHER(2))
+#endif
+
+#ifdef BUG_IGNORES_DOWN_NODES
+#define ARE_ALL_NODES_UP true
+#else
+#define ARE_ALL_NODES_UP (!is_holder_down)
+#endif
+
+#if defined(BUG_ABSENCE_IS_EVIDENCE)
+#define KNOWN_ATTEMPTS stored
+#elif defined(BUG_EPOCH_PROVES_OWNERSHIP)
+#define KNOWN_ATTEMPTS attempts_by_epoch[epoch]
+#else
+#define KNOWN_ATTEMPTS own_attempts
+#endif
+
+#define IS_STORED(segments) ((stored & (segments)) == (segments))
+#define HAS_ONLY_RESULT \
+  (IS_COMPLETE && IS_STORED(COMMITTED) && HAS_CURRENT_MANIFEST && ARE_ALL_NODES_UP && !HAS_OTHER_MANIFEST)
+#define UNREFERENCED (stored & ~COMMITTED & ~open_attempts)
+
+inline start_coordinator() {
+  epoch++;
+  coordinator_count++;
+  open_attempts = 0;
+  own_attempts = 0
+}
+
+inline close_attempt(attempt) {
+  (open_attempts & BIT(attempt)) != 0 ->
+  open_attempts = open_attempts & ~BIT(attempt);
+  if
+  :: commit[0] == 0 -> commit[0] = BIT(attempt)
+  :: commit[1] == 0 -> commit[1] = BIT(attempt)
+  :: skip
+  fi
+}
+
+/* Which task has which segment does not matter once the job is complete. */
+inline import_manifest(index) {
+  IS_VISIBLE(index) && !IS_COMPLETE ->
+  commit[0] = manifest[index];
+  commit[1] = manifest[index];
+  open_attempts = 0;
+  is_imported = true
+}
+
+active proctype run_cluster() {
+end:
+  do
+  :: atomic {
+       if
+       :: !IS_COMPLETE && attempt_count < ATTEMPT_COUNT ->
+          stored = stored | BIT(attempt_count);
+          open_attempts = open_attempts | BIT(attempt_count);
+          own_attempts = own_attempts | BIT(attempt_count);
+          attempts_by_epoch[epoch] = attempts_by_epoch[epoch] | BIT(attempt_count);
+          attempt_count++
+       :: close_attempt(0)
+       :: close_attempt(1)
+       :: close_attempt(2)
+       :: close_attempt(3)
+       :: close_attempt(4)
+       :: IS_COMPLETE && !HAS_CURRENT_MANIFEST && manifest_count < COORDINATOR_COUNT ->
+          manifest[manifest_count] = COMMITTED;
+          manifest_count++
+       :: import_manifest(0)
+       :: import_manifest(1)
+       :: import_manifest(2)
+       :: pending_deletions == 0 && !is_imported -> pending_deletions = UNREFERENCED & KNOWN_ATTEMPTS
+       :: pending_deletions == 0 && HAS_ONLY_RESULT -> pending_deletions = UNREFERENCED
+       :: pending_deletions != 0 ->
+          stored = stored & ~pending_deletions;
+          pending_deletions = 0
+       :: manifest_count > 0 -> is_holder_down = !is_holder_down
+       :: coordinator_count < COORDINATOR_COUNT -> start_coordinator()
+       :: !has_snapshot ->
+          has_snapshot = true;
+          snapshot_commit[0] = commit[0];
+          snapshot_commit[1] = commit[1];
+          snapshot_epoch = epoch
+       :: has_snapshot && coordinator_count < COORDINATOR_COUNT ->
+          commit[0] = snapshot_commit[0];
+          commit[1] = snapshot_commit[1];
+          epoch = snapshot_epoch;
+          is_imported = false;
+          start_coordinator()
+       fi;
+       last_result = (IS_COMPLETE -> COMMITTED : last_result);
+       /* A result without a manifest stays until another is complete; one with a manifest stays always. */
+       assert(IS_STORED(COMMITTED | last_result | manifest[0] | manifest[1] | manifest[2]))
+     }
+  od
+}

@@ -1,0 +1,160 @@
+// The metadata is lost or goes backward, while the nodes keep their blobs.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include "cluster/job_spec.h"
+#include "unit/cluster/job_client.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::IsSupersetOf;
+
+class OldMetadataTest : public testing::TestWithParam<int> {
+ protected:
+  // The parameter selects the phase.
+  SimulatedCluster::MetadataSnapshot submit_and_take_snapshot() {
+    job.call_action(ACTION_SUBMIT);
+    EXPECT_TRUE(job.wait_for_phase(static_cast<JobPhase>(GetParam())));
+    return cluster.take_metadata_snapshot();
+  }
+
+  std::string run_job() {
+    JobClient client(cluster);
+    client.call_action(ACTION_SUBMIT);
+    client.expect_exact_completion();
+    cluster.run_for(5);
+    return client.fetch_status().job_id();
+  }
+
+  std::set<std::string> list_blob_ids(const std::string& name_prefix) {
+    std::set<std::string> ids;
+    for (const auto& [id, holders] : list_copies(cluster)) {
+      if (id.find("/" + name_prefix) != std::string::npos) ids.insert(id);
+    }
+    return ids;
+  }
+
+  std::set<std::string> list_manifest_holders() {
+    return list_copies(cluster).at(*list_blob_ids("manifest").begin());
+  }
+
+  JobStatus fetch_status(const std::string& name = "job") { return JobClient(cluster, name).fetch_status(); }
+
+  SimulatedCluster cluster{6, 1, static_cast<uint64_t>(GetParam())};
+  JobClient job{cluster};
+};
+
+INSTANTIATE_TEST_SUITE_P(PhasesAndSeeds, OldMetadataTest, testing::Range<int>(PHASE_INGEST, PHASE_DONE));
+
+TEST_P(OldMetadataTest, NewerManifestCompletesAnOpenJobBeforeTheFirstAnswer) {
+  const auto snapshot = submit_and_take_snapshot();
+  run_job();
+  const std::set<std::string> segment_ids = list_blob_ids("segment");
+  const std::set<std::string> manifest_ids = list_blob_ids("manifest");
+  cluster.ingest_error = Error(ErrorCode::kInvalidInput, "the input is archived");
+  cluster.restore_metadata(snapshot);
+  EXPECT_EQ(fetch_status().state(), JOB_COMPLETE);
+  cluster.run_for(30);
+  cluster.replace_coordinator();
+  job.expect_exact_completion();
+  EXPECT_EQ(list_blob_ids("segment"), segment_ids);
+  EXPECT_THAT(list_blob_ids("manifest"), IsSupersetOf(manifest_ids));
+}
+
+TEST_P(OldMetadataTest, NewerManifestRestoresTheProgressOfACancelledJob) {
+  const auto snapshot = submit_and_take_snapshot();
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.finished_range_count() > 15; }));
+  const uint32_t range_count = job.call_action(ACTION_CANCEL).status().finished_range_count();
+  cluster.run_for(5);
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(30);
+  EXPECT_EQ(fetch_status().state(), JOB_CANCELLED);
+  EXPECT_EQ(fetch_status().finished_range_count(), range_count);
+  job.call_action(ACTION_RESUME);
+  job.expect_exact_completion();
+}
+
+TEST_P(OldMetadataTest, SecondRunKeepsTheFirstResultWhoseManifestWasUnreachable) {
+  const auto snapshot = submit_and_take_snapshot();
+  run_job();
+  const auto complete_snapshot = cluster.take_metadata_snapshot();
+  const std::set<std::string> blob_ids = list_blob_ids("");
+  // Only a node that is down has the manifest, and every other blob stays reachable.
+  const std::set<std::string> holders = list_manifest_holders();
+  cluster.get_node(*holders.rbegin()).blobs.erase(*list_blob_ids("manifest").begin());
+  cluster.get_node(*holders.begin()).is_dead = true;
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(100);
+  cluster.restart_node(*holders.begin());
+  cluster.run_for(30);
+  EXPECT_THAT(list_blob_ids(""), IsSupersetOf(blob_ids));
+  job.expect_exact_completion();
+  cluster.restore_metadata(complete_snapshot);
+  cluster.run_for(30);
+  job.expect_exact_completion();
+}
+
+TEST_P(OldMetadataTest, KeepsCommittedSegmentsThatNoManifestNames) {
+  const auto snapshot = submit_and_take_snapshot();
+  run_job();
+  const std::set<std::string> segment_ids = list_blob_ids("segment");
+  const std::string manifest_id = *list_blob_ids("manifest").begin();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    node.blobs.erase(manifest_id);
+    node.worker_error_code = ErrorCode::kUnavailable;
+  }
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(60);
+  EXPECT_THAT(list_blob_ids("segment"), IsSupersetOf(segment_ids));
+}
+
+TEST_P(OldMetadataTest, NodeThatMissedADeletionDoesNotRestoreTheJob) {
+  run_job();
+  const std::string stale_node = *list_manifest_holders().begin();
+  cluster.get_node(stale_node).is_dead = true;
+  job.call_action(ACTION_DELETE);
+  cluster.run_for(30);
+  cluster.lose_metadata();
+  cluster.run_for(GetParam() * 4);
+  cluster.restart_node(stale_node);
+  EXPECT_FALSE(
+      cluster.run_until([&] { return job.call_action(ACTION_LIST_JOBS).jobs().jobs_size() > 0; }, 30));
+  EXPECT_THAT(list_copies(cluster), testing::IsEmpty());
+}
+
+TEST_P(OldMetadataTest, LastSubmissionKeepsTheNameWhenAnOldDiskReturns) {
+  const std::string old_id = run_job();
+  SimulatedNode& node = cluster.get_node(*list_manifest_holders().begin());
+  auto old_blobs = node.blobs;
+  job.call_action(ACTION_DELETE);
+  const std::string new_id = run_job();
+  node.blobs.merge(old_blobs);
+  cluster.lose_metadata();
+  // The old manifest is imported first.
+  for (auto& [address, other] : cluster.get_nodes()) other.is_silent = &other != &node;
+  cluster.run_for(10);
+  for (auto& [address, other] : cluster.get_nodes()) other.is_silent = false;
+  cluster.run_for(10);
+  EXPECT_EQ(fetch_status().job_id(), new_id);
+  cluster.replace_coordinator();
+  EXPECT_EQ(job.call_action(ACTION_SUBMIT).status().job_id(), new_id);
+  EXPECT_EQ(fetch_status(std::string(kLatestJobName)).job_id(), new_id);
+  EXPECT_EQ(fetch_status("job-" + old_id).job_id(), old_id);
+}
+
+TEST_P(OldMetadataTest, LastSubmissionTakesTheNameFromARestoredRecord) {
+  run_job();
+  const auto snapshot = cluster.take_metadata_snapshot();
+  job.call_action(ACTION_DELETE);
+  const std::string new_id = run_job();
+  cluster.restore_metadata(snapshot);
+  EXPECT_EQ(fetch_status().job_id(), new_id);
+  JobClient(cluster).expect_exact_completion();
+}
+
+}  // namespace
+}  // namespace roundtrip
