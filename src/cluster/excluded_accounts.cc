@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "ingest/exclusion_set.h"
 
 namespace roundtrip {
 namespace {
@@ -34,12 +35,6 @@ void detach_excluded_accounts(JobCheckpoint& checkpoint, const BlobRef& blob) {
   record.set_first_account(spec.excluded_accounts(0));
   // Unlike Clear, this frees the strings.
   google::protobuf::RepeatedPtrField<std::string>().Swap(spec.mutable_excluded_accounts());
-}
-
-void load_excluded_accounts(BlobSource& blobs, const BlobRef& blob, InputSpec& spec) {
-  if (!spec.MergeFromString(as_text(blobs.read_blob(blob)))) {
-    throw Error(ErrorCode::kCorrupt, "blob {} is not a list of accounts", blob.id());
-  }
 }
 
 void restore_excluded_accounts(BlobSource& blobs, ResultSnapshot& snapshot, bool reachable_only) {

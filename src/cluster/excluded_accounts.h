@@ -14,8 +14,6 @@ bool has_long_exclusion_list(const InputSpec& spec);
 std::string encode_excluded_accounts(const InputSpec& spec);
 // Replaces the list in `checkpoint` with a reference to `blob`, which holds it.
 void detach_excluded_accounts(JobCheckpoint& checkpoint, const BlobRef& blob);
-// Adds the list in `blob` to `spec`.
-void load_excluded_accounts(BlobSource& blobs, const BlobRef& blob, InputSpec& spec);
 // Completes the specification in `snapshot`. With `reachable_only`, an unreachable list is left out.
 void restore_excluded_accounts(BlobSource& blobs, ResultSnapshot& snapshot, bool reachable_only);
 

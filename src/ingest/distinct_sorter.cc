@@ -19,6 +19,21 @@ void append_to_run(SpillQueue& run, std::span<const uint64_t> keys) {
   }
 }
 
+// Removes adjacent duplicates, and returns whether the keys ascend.
+bool try_remove_sorted_duplicates(Array<uint64_t>& keys) {
+  if (keys.empty()) return true;
+  uint64_t* output = keys.begin() + 1;
+  uint64_t previous_key = keys[0];
+  bool is_sorted = true;
+  for (const uint64_t key : std::span(keys).subspan(1)) {
+    *output = key;
+    output += key != previous_key;
+    is_sorted &= std::exchange(previous_key, key) <= key;
+  }
+  keys.resize(output - keys.begin());
+  return is_sorted;
+}
+
 // The unread keys of a sorted run: `keys`, then those of `queue`.
 struct RunCursor {
   SpillQueue* queue;
@@ -39,7 +54,7 @@ struct RunCursor {
 void DistinctSorter::release_memory(size_t memory_bytes) {
   sort_unique_keys(keys_);
   if (keys_.size_bytes() > memory_bytes / 2) {
-    SpillQueue run(context_, /*memory_bytes=*/0);
+    SpillQueue run = create_run_();
     if (runs_.size() < kRunCountMax) {
       append_to_run(run, keys_);
       keys_.clear();
@@ -54,13 +69,13 @@ void DistinctSorter::release_memory(size_t memory_bytes) {
 // Each step takes from every run the keys up to the smallest of their batches' last keys, and sorts those:
 // the vectorized sort is several times faster than a heap.
 void DistinctSorter::drain_keys(const KeyVisitor& visit) {
-  sort_unique_keys(keys_);
+  if (!try_remove_sorted_duplicates(keys_)) sort_unique_keys(keys_);
   std::list<RunCursor> cursors;
   cursors.push_back({nullptr, keys_, {}});
   for (SpillQueue& run : runs_) cursors.push_back({&run, {}, {}});
   Array<uint64_t> merged;
   while (true) {
-    context_.throw_if_cancelled();
+    throw_if_cancelled_();
     ComputePool::run_pending_jobs();
     cursors.remove_if([](RunCursor& cursor) { return cursor.peek_keys().empty(); });
     if (cursors.empty()) break;

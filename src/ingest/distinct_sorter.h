@@ -14,7 +14,9 @@ class DistinctSorter {
  public:
   using KeyVisitor = std::function<void(std::span<const uint64_t> keys)>;
 
-  explicit DistinctSorter(WorkerContext& context) : context_(context) {}
+  explicit DistinctSorter(const auto& context)
+      : create_run_([&context] { return SpillQueue(context, /*memory_bytes=*/0); }),
+        throw_if_cancelled_([&context] { context.throw_if_cancelled(); }) {}
 
   // Returns space for `count` keys. `memory_bytes` is what the sorter may use from now on.
   uint64_t* append_keys(size_t count, size_t memory_bytes) {
@@ -30,7 +32,8 @@ class DistinctSorter {
  private:
   void release_memory(size_t memory_bytes);
 
-  WorkerContext& context_;
+  std::function<SpillQueue()> create_run_;
+  std::function<void()> throw_if_cancelled_;
   Array<uint64_t> keys_;
   std::list<SpillQueue> runs_;
 };

@@ -1,6 +1,7 @@
 #include "ingest/file_version_check.h"
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "ingest/input_file.h"
 
 namespace roundtrip {
@@ -21,6 +22,12 @@ void FileVersionCheck::check_file(InputFileSystem& file_system, const ListedFile
     throw Error(ErrorCode::kUnavailable, "{}: the file or its attributes changed while it was read",
                 file.path());
   }
+}
+
+uint64_t FileVersionCheck::hash_change_tokens() const {
+  uint64_t hash = 0;
+  for (const auto& [path, token] : change_tokens_) hash = mix_bits(hash + token);
+  return hash;
 }
 
 }  // namespace roundtrip

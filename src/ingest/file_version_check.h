@@ -18,6 +18,8 @@ class FileVersionCheck {
   // file has changed. Throws kUnavailable if this node alone may be at fault, or if the read must be
   // repeated.
   void check_file(InputFileSystem& file_system, const ListedFile& file);
+  // Of all files checked so far.
+  uint64_t hash_change_tokens() const;
 
  private:
   bool is_node_local_;

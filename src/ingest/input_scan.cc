@@ -21,7 +21,7 @@ bool is_count_abandoned(uint64_t rejected_count, const InputSpec& spec) {
 }  // namespace
 
 InputScan::InputScan(WorkerContext& context, const IngestRequest& request, bool is_text_split)
-    : context_(context), spec_(request.spec()), filter_(spec_) {
+    : context_(context), spec_(request.spec()), filter_(spec_, exclusions_) {
   for (InputSplit split : request.splits()) {
     if (!is_text_split && get_file_format(split.file().path()) != FileFormat::kParquet) {
       if (split.begin() > 0) continue;

@@ -66,6 +66,7 @@ class InputScan {
   const InputSpec& spec_;
   std::vector<InputSplit> splits_;      // in file order
   std::vector<bool> is_parquet_split_;  // for the splits opened so far
+  ExclusionSet exclusions_{spec_};
   RowFilter filter_;
   FileVersionCheck version_check_{spec_.node_local()};
   PartitionReaderFactory reader_factory_{spec_};

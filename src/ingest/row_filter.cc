@@ -20,16 +20,15 @@ std::string describe_bad_amount(std::string_view text) {
 
 }  // namespace
 
-RowFilter::RowFilter(const InputSpec& spec)
+RowFilter::RowFilter(const InputSpec& spec, const ExclusionSet& excluded_accounts)
     : account_parser_(spec),
       min_amount_(try_parse_number(spec.min_amount())),
       decimal_separator_(spec.decimal_separator()[0]),
       since_(try_parse_time(spec.since())),
-      until_(try_parse_time(spec.until())) {
-  for (const std::string& account : spec.excluded_accounts()) {
-    if (const auto text = trim_spaces(account); !text.empty())
-      excluded_accounts_.insert(account_parser_.parse_excluded_account(text));
-  }
+      until_(try_parse_time(spec.until())),
+      excluded_accounts_(excluded_accounts) {
+  for (const std::string_view marker : excluded_accounts.get_markers())
+    account_parser_.parse_excluded_account(marker);
 }
 
 const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {

@@ -1,12 +1,12 @@
 // Decides whether a row is kept, filtered or rejected, and turns the kept ones into edges.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 #include <string>
 
 #include "graph/account.h"
 #include "ingest/account_parser.h"
+#include "ingest/exclusion_set.h"
 #include "ingest/field_text.h"
 #include "ingest/row_reader.h"
 
@@ -32,17 +32,13 @@ struct FilteredBatch {
 
 class RowFilter {
  public:
-  // `spec` is valid and outlives the filter.
-  explicit RowFilter(const InputSpec& spec);
+  // `spec` is valid. Both arguments outlive the filter.
+  RowFilter(const InputSpec& spec, const ExclusionSet& excluded_accounts);
 
   // The result is valid until the next call.
   const FilteredBatch& filter_batch(const RowBatch& batch);
 
  private:
-  struct AccountHash {
-    size_t operator()(AccountView account) const { return account.compute_hash(); }
-  };
-
   void filter_rows(const RowBatch& batch, size_t begin, size_t end);
   // Counts the row as filtered or rejected if it returns false.
   bool apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge);
@@ -54,7 +50,7 @@ class RowFilter {
   bool is_decimal_point_certain_ = false;  // in the current batch
   std::optional<TimeValue> since_;
   std::optional<TimeValue> until_;
-  boost::unordered_flat_set<AccountView, AccountHash> excluded_accounts_;
+  const ExclusionSet& excluded_accounts_;
   FilteredBatch result_;
 };
 

@@ -9,6 +9,7 @@
 #include "cluster/excluded_accounts.h"
 #include "cluster/memory_plan.h"
 #include "cluster/node/process.h"
+#include "ingest/exclusion_set.h"
 #include "ingest/ingest.h"
 #include "partition/partition.h"
 #include "scc/scc.h"

@@ -76,9 +76,9 @@ TEST_F(AccountIdsTest, DecimalSeparatorDecidesWhetherAPointSeparatesThousands) {
   EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{"1.009", "1"}, {"1000", "1009"}}));
 }
 
-TEST_F(AccountIdsTest, NamesTheSameSpellingsOnAnyWorkerCount) {
-  for (const uint32_t worker_count : {1, 2, 7}) {
-    group.worker_count = worker_count;
+TEST_F(AccountIdsTest, NamesTheSameSpellingsOnAnyShardCount) {
+  for (const uint32_t count : {1, 2, 7}) {
+    shard_count = count;
     EXPECT_THAT(([&] { ingest_edges({{"K1", "k1"}, {"K1\u00a0", "k1\u00a0"}}); }),
                 throws_bad_input("\"K1\" and \"K1\\u00a0\""));
   }

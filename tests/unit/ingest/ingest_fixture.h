@@ -8,13 +8,13 @@
 
 #include "graph/shard.h"
 #include "ingest/freeze.h"
-#include "ingest/ingest.h"
+#include "ingest/ingest_stages.h"
 #include "ingest/listing.h"
-#include "ingest/plan.h"
+#include "ingest/stages/read_plan.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/pipeline_runner.h"
 #include "unit/support/temporary_directory.h"
 #include "unit/support/throws_error.h"
-#include "unit/support/worker_group.h"
 
 namespace roundtrip {
 
@@ -24,7 +24,9 @@ struct IngestOutcome {
   IngestSummary summary;
   EdgeSet edges;
   std::vector<std::vector<std::string>> accounts;  // by shard and local index
-  WorkerGroupTotals totals;
+  std::vector<std::string> programs;               // by stage
+  std::vector<uint64_t> edge_bytes;                // by stage: the size of the chunks of channel 0
+  uint64_t spilled_bytes = 0;
 };
 
 inline auto throws_bad_input(const std::string& text) { return throws_error(ErrorCode::kInvalidInput, text); }
@@ -44,35 +46,48 @@ class IngestFixture : public testing::Test {
     return *freeze_input(request.spec(), {{"node", list_input(request, directory.get_path())}}).input;
   }
 
-  // Cuts the one file at `path` into `split_count` equal splits, which go to the workers in turn.
-  std::vector<IngestRequest> split_evenly(const std::string& path, uint64_t split_count) {
-    const IngestRequest whole = plan_ingest(spec, freeze_path(path), std::vector<std::string>(1))[0];
-    std::vector<IngestRequest> requests(group.worker_count);
-    for (IngestRequest& request : requests) *request.mutable_spec() = spec;
-    const uint64_t size = whole.splits(0).file().size();
+  // Cuts the one file at `path` into `split_count` equal splits, which go to three tasks in turn.
+  std::vector<ReadArguments> split_evenly(const std::string& path, uint64_t split_count) {
+    FileRange range = plan_read_tasks(freeze_path(path), {})[0].ranges(0);
+    std::vector<ReadArguments> tasks(3);
+    const uint64_t size = range.file().size();
     for (uint64_t index = 0; index < split_count; ++index) {
-      InputSplit split = whole.splits(0);
-      split.set_begin(size * index / split_count);
-      split.set_end(size * (index + 1) / split_count);
-      if (split.begin() < split.end()) *requests[index % requests.size()].add_splits() = split;
+      range.set_begin(size * index / split_count);
+      range.set_end(size * (index + 1) / split_count);
+      if (range.begin() < range.end()) *tasks[index % tasks.size()].add_ranges() = range;
     }
-    return requests;
+    return tasks;
   }
 
+  // The files go to `shard_count` tasks in turn.
   IngestOutcome ingest_path(const std::string& path) {
-    return run_requests(plan_ingest(spec, freeze_path(path), std::vector<std::string>(group.worker_count)));
+    std::vector<ReadArguments> tasks(shard_count);
+    for (const ReadArguments& task : plan_read_tasks(freeze_path(path), {})) {
+      for (const FileRange& range : task.ranges()) {
+        if (range.begin() > 0) continue;
+        FileRange& whole_file = *tasks[range.file_index() % shard_count].add_ranges() = range;
+        whole_file.set_end(range.file().size());
+      }
+    }
+    return ingest_splits(tasks);
   }
   IngestOutcome ingest_text(std::string_view text) { return ingest_path(write_file("input.csv", text)); }
 
-  IngestOutcome run_requests(const std::vector<IngestRequest>& requests) {
+  IngestOutcome ingest_splits(const std::vector<ReadArguments>& read_tasks) {
+    const PipelineShape shape{.task_memory_bytes = memory_bytes, .task_memory_bytes_max = memory_bytes};
+    const StagePlanner planner = make_ingest_planner(spec, read_tasks, {shape, shard_count});
     MemoryBlobs blobs;
-    std::vector<IngestResult> results(requests.size());
+    PipelineRunner runner(list_ingest_programs(), blobs, shape);
+    runner.stop_source = stop_source;
     IngestOutcome outcome;
-    outcome.totals = run_worker_group(group, blobs, [&](WorkerContext& context) {
-      const uint32_t index = context.exchange.get_worker_index();
-      results[index] = run_ingest(context, requests[index]);
-    });
-    outcome.summary = merge_ingest_results(results);
+    outcome.summary = merge_ingest_stages(runner.run_stages([&](std::span<const StageResults> stages) {
+      if (stages.size() == 1 && on_input_read) on_input_read();
+      if (!stages.empty()) outcome.edge_bytes.push_back(runner.count_chunk_bytes(stages.size() - 1, 0));
+      std::optional<StagePlan> stage = planner(stages);
+      if (stage) outcome.programs.push_back(stage->program);
+      return stage;
+    }));
+    outcome.spilled_bytes = runner.counters.spilled_bytes;
     read_accounts(blobs, outcome);
     read_edges(blobs, outcome);
     return outcome;
@@ -80,7 +95,10 @@ class IngestFixture : public testing::Test {
 
   TemporaryDirectory directory;
   InputSpec spec;
-  WorkerGroupOptions group{.worker_count = 3};
+  uint32_t shard_count = 3;
+  uint64_t memory_bytes = 64 << 20;  // of a task
+  std::stop_source stop_source;
+  std::function<void()> on_input_read;
 
  private:
   static void read_accounts(BlobSource& blobs, IngestOutcome& outcome) {

@@ -1,5 +1,6 @@
 // The shuffles, the dictionary and the memory budget.
 #include <random>
+#include <ranges>
 
 #include "unit/ingest/ingest_fixture.h"
 
@@ -42,28 +43,50 @@ class IngestTest : public IngestFixture {
   }
 };
 
-TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyWorkerCount) {
+TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyShardCount) {
   const EdgeSet expected = write_random_rows(20'000, 3000);
-  group.buffer_bytes = 256 << 10;
-  for (const uint32_t worker_count : {1, 2, 7, 40}) {
-    group.worker_count = worker_count;
+  for (const uint32_t count : {1, 2, 7, 40}) {
+    shard_count = count;
     const IngestOutcome outcome = ingest_path("input.csv");
     EXPECT_EQ(outcome.edges, expected);
     EXPECT_EQ(outcome.summary.rows().read(), 20'000);
     EXPECT_EQ(outcome.summary.rows().kept(), 20'000);
-    EXPECT_EQ(outcome.totals.spilled_bytes, 0);
+    EXPECT_EQ(outcome.spilled_bytes, 0);
   }
 }
 
-TEST_F(IngestTest, BuildsTheSameGraphInSeveralPasses) {
+TEST_F(IngestTest, NumbersSourcesIndependentlyOfSplitsAndMemory) {
   // Many of these accounts have no out-edge.
-  const EdgeSet expected = write_random_rows(20'000, 15'000);
-  std::vector<IngestRequest> requests = split_evenly(directory.get_path() / "input.csv", 3);
-  const uint64_t one_pass_packet_count = run_requests(requests).totals.packet_count;
-  for (IngestRequest& request : requests) request.set_pass_count_max(3);
-  const IngestOutcome outcome = run_requests(requests);
-  EXPECT_EQ(outcome.edges, expected);
-  EXPECT_GT(outcome.totals.packet_count, one_pass_packet_count);
+  const EdgeSet expected = write_random_rows(150'000, 60'000);
+  const auto list_sources = [&](IngestOutcome outcome) {
+    EXPECT_EQ(outcome.edges, expected);
+    for (std::string& account : outcome.accounts | std::views::join) {
+      const auto edge = expected.lower_bound({account, ""});
+      if (edge == expected.end() || edge->first != account) account.clear();
+    }
+    return outcome.accounts;
+  };
+  const auto sources = list_sources(ingest_path("input.csv"));
+  memory_bytes = 12 << 20;
+  EXPECT_EQ(list_sources(ingest_splits(split_evenly(directory.get_path() / "input.csv", 7))), sources);
+}
+
+TEST_F(IngestTest, ShufflesIbansAtAboutHalfTheirSize) {
+  constexpr uint64_t kRowCount = 10'000;
+  std::string text = "src,dst\n";
+  for (uint64_t row = 0; row < kRowCount; ++row)
+    text += fmt::format("DE{:020},DE{:020}\n", mix_bits(row % 999), mix_bits(row));
+  const IngestOutcome outcome = ingest_text(text);
+  EXPECT_THAT(outcome.programs, ElementsAre("ingest.read", "ingest.verify", "ingest.number", "ingest.build"));
+  EXPECT_LT(outcome.edge_bytes[0], 27 * kRowCount);
+  EXPECT_LT(outcome.edge_bytes[2], 15 * kRowCount);
+}
+
+TEST_F(IngestTest, IngestsMoreCopiesOfOneRowThanFitTheMemory) {
+  std::string text = "src,dst\n";
+  for (int row = 0; row < 300'000; ++row) text += "100000,200000\n";
+  memory_bytes = 256 << 10;
+  EXPECT_EQ(ingest_text(text).edges, (EdgeSet{{"100000", "200000"}}));
 }
 
 TEST_F(IngestTest, KeepsIdsExactlyApartFromSurroundingSpaces) {
@@ -96,60 +119,54 @@ TEST_F(IngestTest, NumbersSourcesIndependentlyOfRowOrder) {
     forward += fmt::format("{},0\n", index);
     backward += fmt::format("{},0\n", kAccountCount - 1 - index);
   }
-  group.worker_count = 1;
+  shard_count = 1;
   EXPECT_EQ(ingest_text(forward).accounts, ingest_text(backward).accounts);
 }
 
 TEST_F(IngestTest, SpillsWhatExceedsTheMemoryBudget) {
   const EdgeSet expected = write_random_rows(120'000, 1500);
-  group = {.worker_count = 2, .memory_bytes = 300 << 10};
+  shard_count = 2;
+  memory_bytes = 600 << 10;
   const IngestOutcome outcome = ingest_path("input.csv");
   EXPECT_EQ(outcome.edges, expected);
-  EXPECT_GT(outcome.totals.spilled_bytes, 1 << 20);
+  EXPECT_GT(outcome.spilled_bytes, 1 << 20);
 }
 
 TEST_F(IngestTest, RefusesADictionaryThatCannotFit) {
   write_random_rows(30'000, 30'000);
-  group.memory_bytes = 256 << 10;
-  EXPECT_THAT([&] { ingest_path("input.csv"); }, throws_error(ErrorCode::kOutOfMemory, "needs at least"));
+  memory_bytes = 256 << 10;
+  EXPECT_THAT([&] { ingest_path("input.csv"); }, throws_error(ErrorCode::kOutOfMemory, "needs more than"));
 }
 
 TEST_F(IngestTest, StopsWhenCancelled) {
-  std::stop_source stop_source;
   stop_source.request_stop();
-  group = {.worker_count = 1, .stop_token = stop_source.get_token()};
   EXPECT_THAT([&] { ingest_text("1,2\n"); }, throws_error(ErrorCode::kAborted));
 }
 
 TEST_F(IngestTest, FailsIfAFileChangesAfterListing) {
   const std::string path = write_file("input.csv", "1,2\n");
-  const auto requests = split_evenly(path, 1);
+  const auto tasks = split_evenly(path, 1);
   const auto listed_time = std::filesystem::last_write_time(path);
   write_file("input.csv", "1,3\n");
   std::filesystem::last_write_time(path, listed_time + std::chrono::seconds(1));
-  EXPECT_THAT([&] { run_requests(requests); }, throws_bad_input(path + ": the file changed"));
+  EXPECT_THAT([&] { ingest_splits(tasks); }, throws_bad_input(path + ": the file changed"));
   std::filesystem::remove(path);
-  EXPECT_THAT([&] { run_requests(requests); },
+  EXPECT_THAT([&] { ingest_splits(tasks); },
               throws_error(ErrorCode::kUnavailable, path + ": the input file is missing"));
 }
 
 TEST_F(IngestTest, FailsIfAFileChangesAfterItWasRead) {
   const std::string path = write_file("input.csv", "1,2\n");
-  // A worker sends nothing about so small a file before it has read all of it.
-  group.worker_count = 2;
-  group.intercept_packet = [&](Packet packet, const PacketSender& deliver) {
-    if (packet.header.destination == 1) std::ofstream(path, std::ios::app) << "2,3\n";
-    deliver(std::move(packet));
-  };
-  EXPECT_THAT([&] { run_requests(split_evenly(path, 1)); }, throws_bad_input("the file changed"));
+  on_input_read = [&] { std::ofstream(path, std::ios::app) << "2,3\n"; };
+  EXPECT_THAT([&] { ingest_splits(split_evenly(path, 1)); }, throws_bad_input("the file changed"));
 }
 
 TEST_F(IngestTest, ReportsAMissingNodeLocalFileAsUnavailable) {
   spec.set_node_local(true);
   const std::string path = write_file("input.csv", "1,2\n");
-  const auto requests = split_evenly(path, 1);
+  const auto tasks = split_evenly(path, 1);
   std::filesystem::remove(path);
-  EXPECT_THAT([&] { run_requests(requests); }, throws_error(ErrorCode::kUnavailable, path));
+  EXPECT_THAT([&] { ingest_splits(tasks); }, throws_error(ErrorCode::kUnavailable, path));
 }
 
 TEST_F(IngestTest, AppliesFiltersAndReconcilesRows) {

@@ -123,15 +123,8 @@ TEST_F(InputSelectionTest, TimeColumnOfTheFilePrecedesAnUnnamedPartition) {
 
 TEST_F(InputSelectionTest, RewriteWithTheSameSizeAndTimeVoidsTheAttempt) {
   const std::string path = write_file("input.csv", "1,2\n");
-  // A worker sends nothing about so small a file before it has read all of it.
-  group.worker_count = 2;
-  std::once_flag rewrite_flag;
-  group.intercept_packet = [&](Packet packet, const PacketSender& deliver) {
-    if (packet.header.destination == 1)
-      std::call_once(rewrite_flag, [&] { rewrite_with_same_time("input.csv", "1,3\n"); });
-    deliver(std::move(packet));
-  };
-  EXPECT_THAT([&] { run_requests(split_evenly(path, 1)); },
+  on_input_read = [&] { rewrite_with_same_time("input.csv", "1,3\n"); };
+  EXPECT_THAT([&] { ingest_splits(split_evenly(path, 1)); },
               throws_error(ErrorCode::kUnavailable, "changed while it was read"));
 }
 

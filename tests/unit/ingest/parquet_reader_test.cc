@@ -115,10 +115,10 @@ TEST_F(ParquetReaderTest, ReadsEachRowGroupOnceAndNamesTheBadRow) {
   const std::string path = write_table();
   for (const size_t split_count : {1, 2, 3, 20}) {
     spec.set_max_rejected_rows(0);
-    EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+    EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
                 throws_bad_input(path + ": row 8: the target account is empty"));
     spec.set_max_rejected_rows(1);
-    const IngestSummary summary = run_requests(split_evenly(path, split_count)).summary;
+    const IngestSummary summary = ingest_splits(split_evenly(path, split_count)).summary;
     EXPECT_EQ(summary.rows().read(), 9);
     EXPECT_EQ(summary.edge_count(), 8);
   }
@@ -131,7 +131,7 @@ TEST_F(ParquetReaderTest, RecognizesTheFormatUnderAnyName) {
     add_column("dst", arrow::int64(), "[2, 1, null]");
     const std::string path = directory.get_path() / name;
     std::filesystem::rename(write_table(), path);
-    for (const IngestOutcome& outcome : {ingest_path(path), run_requests(split_evenly(path, 4))}) {
+    for (const IngestOutcome& outcome : {ingest_path(path), ingest_splits(split_evenly(path, 4))}) {
       EXPECT_EQ(outcome.edges, (EdgeSet{{"1", "2"}, {"2", "1"}}));
       EXPECT_THAT(outcome.summary.rejected_examples(),
                   testing::ElementsAre(testing::StartsWith(path + ": row 3")));

@@ -1,9 +1,10 @@
-#include "ingest/plan.h"
+#include "ingest/stages/read_plan.h"
 
 #include <google/protobuf/text_format.h>
 
 #include <map>
 
+#include "ingest/ingest_stages.h"
 #include "ingest/input_spec.h"
 #include "unit/support/throws_error.h"
 
@@ -28,17 +29,16 @@ void add_file(FrozenInput& input, const std::string& name, uint64_t size, const 
   }
 }
 
-// Checks that the splits cover each file exactly once, and returns the bytes of each worker.
-std::vector<uint64_t> plan_worker_bytes(const FrozenInput& input, const Nodes& worker_nodes) {
-  std::vector<uint64_t> worker_bytes;
+// Checks that the splits cover each file exactly once, and returns the bytes of each task.
+std::vector<uint64_t> plan_task_bytes(const FrozenInput& input, uint32_t slot_count) {
+  std::vector<uint64_t> task_bytes;
   std::vector<std::map<uint64_t, uint64_t>> ranges(input.files_size());
-  for (const IngestRequest& request : plan_ingest({}, input, worker_nodes)) {
-    const std::string& node = worker_nodes[worker_bytes.size()];
-    uint64_t& bytes = worker_bytes.emplace_back();
-    for (const InputSplit& split : request.splits()) {
-      EXPECT_TRUE(split.file().path().starts_with("/") || split.file().path().starts_with(node + "/"));
-      EXPECT_TRUE(ranges[split.file_index()].emplace(split.begin(), split.end()).second);
-      bytes += split.end() - split.begin();
+  for (const ReadArguments& task : plan_read_tasks(input, {.slot_count = slot_count})) {
+    uint64_t& bytes = task_bytes.emplace_back();
+    for (const FileRange& range : task.ranges()) {
+      EXPECT_EQ(list_holders(range.file()), list_holders(task.ranges(0).file()));
+      EXPECT_TRUE(ranges[range.file_index()].emplace(range.begin(), range.end()).second);
+      bytes += range.end() - range.begin();
     }
   }
   for (int index = 0; index < input.files_size(); ++index) {
@@ -47,55 +47,47 @@ std::vector<uint64_t> plan_worker_bytes(const FrozenInput& input, const Nodes& w
     EXPECT_FALSE(ranges[index].empty());
     EXPECT_EQ(covered_end, input.files(index).size());
   }
-  return worker_bytes;
+  return task_bytes;
 }
 
 TEST(PlanTest, BalancesFilesOfAnySize) {
   FrozenInput input;
-  add_file(input, "large.csv", 900 * kMebibyte);
+  add_file(input, "large.csv", 700 * kMebibyte);
   add_file(input, "empty.csv", 0);
   for (int index = 0; index < 10; ++index) add_file(input, "small.csv", 10 * kMebibyte);
-  EXPECT_THAT(plan_worker_bytes(input, Nodes(10, "a")), Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
+  EXPECT_THAT(plan_task_bytes(input, 2), Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
 }
 
 TEST(PlanTest, KeepsCompressedFilesWhole) {
   FrozenInput input;
-  add_file(input, "a.csv.gz", 100 * kMebibyte);
-  add_file(input, "b.csv", 20 * kMebibyte);
-  EXPECT_THAT(plan_worker_bytes(input, Nodes(2, "a")), testing::ElementsAre(100 * kMebibyte, 20 * kMebibyte));
+  add_file(input, "a.csv", 20 * kMebibyte);
+  add_file(input, "b.csv.gz", 100 * kMebibyte);
+  EXPECT_THAT(plan_task_bytes(input, 1), testing::ElementsAre(100 * kMebibyte, 20 * kMebibyte));
 }
 
 TEST(PlanTest, ReadsNodeLocalFilesWhereTheyAre) {
   FrozenInput input;
-  add_file(input, "1.csv", 200 * kMebibyte, {"a", "b"});
+  add_file(input, "1.csv", 300 * kMebibyte, {"b", "a"});
   add_file(input, "2.csv", 100 * kMebibyte, {"a"});
-  EXPECT_THAT(plan_worker_bytes(input, {"a", "b", "b"}),
-              Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
-  EXPECT_THAT(select_reader_nodes(input, Nodes{"c", "b", "a"}), testing::ElementsAre("a"));
-  const auto throws_unreachable =
-      throws_error(ErrorCode::kUnavailable, "a/2.csv is held only by unreachable nodes: a");
-  EXPECT_THAT([&] { select_reader_nodes(input, Nodes{"b"}); }, throws_unreachable);
-  EXPECT_THAT([&] { plan_ingest({}, input, Nodes{"b"}); }, throws_unreachable);
+  EXPECT_THAT(plan_task_bytes(input, 1), Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
+  const StagePlan stage = *make_ingest_planner({}, input, {.shard_count = 1})({});
+  EXPECT_EQ(std::ranges::count(stage.tasks, (Nodes{"a", "b"}), &TaskPlan::required_nodes), 3);
+  EXPECT_EQ(std::ranges::count(stage.tasks, Nodes{"a"}, &TaskPlan::required_nodes), 1);
 }
 
 TEST(PlanTest, PlansTheFullSize) {
   FrozenInput input;
-  Nodes nodes;
-  for (int index = 0; index < 1000; ++index) nodes.push_back(std::to_string(index));
   for (int index = 0; index < 32'000; ++index)
-    add_file(input, "part.csv", 29 * kMebibyte + index, {nodes[index % 1000]});
-  EXPECT_EQ(select_ingest_worker_count(input, 1000, 3300 * kMebibyte), 1000);
-  EXPECT_EQ(select_reader_nodes(input, nodes).size(), 1000);
-  EXPECT_THAT(plan_worker_bytes(input, nodes), Each(Lt(930 * kMebibyte)));
+    add_file(input, "part.csv", 29 * kMebibyte + index, {std::to_string(index % 400)});
+  EXPECT_THAT(plan_task_bytes(input, 800), AllOf(testing::SizeIs(1600), Each(Lt(600 * kMebibyte))));
 }
 
-TEST(PlanTest, UsesFewWorkersForSmallInputUnlessMemoryIsShort) {
+TEST(PlanTest, ReadsSmallInputInOneTask) {
   FrozenInput input;
   add_file(input, "a.csv", 20'000);
-  EXPECT_EQ(select_ingest_worker_count(input, 1000, 400 * kMebibyte), 1);
-  add_file(input, "b.csv", 7400 * kMebibyte);
-  EXPECT_THAT(select_ingest_worker_count(input, 1000, 400 * kMebibyte), AllOf(Gt(100), Lt(400)));
-  EXPECT_GT(select_ingest_worker_count(input, 1000, 10 * kMebibyte), 400);
+  add_file(input, "b.csv", 0);
+  add_file(input, "c.csv.gz", 100);
+  EXPECT_THAT(plan_task_bytes(input, 1000), testing::ElementsAre(20'100));
 }
 
 TEST(InputSpecTest, NamesTheInvalidOption) {

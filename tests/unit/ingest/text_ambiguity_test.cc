@@ -68,8 +68,8 @@ TEST_F(TextAmbiguityTest, ReadsColumnsOneAndTwoOnlyIfNoOthersCouldBeTheAccounts)
 }
 
 TEST_F(TextAmbiguityTest, RefusesADefaultThatAnotherFileContradicts) {
-  for (const uint32_t worker_count : {1, 3}) {
-    group.worker_count = worker_count;
+  for (const uint32_t count : {1, 3}) {
+    shard_count = count;
     const auto read_parts = [&](std::string_view first, std::string_view second, const std::string& options) {
       write_file("parts/a.csv", first);
       write_file("parts/b.csv", second);
@@ -202,7 +202,7 @@ TEST_F(TextAmbiguityTest, FindsTheTrailerOfASplitFileOfIntegers) {
   for (int row = 0; row < 30'000; ++row) text += fmt::format("D,{},{}\n", row, row + 1);
   const std::string path = write_file("input.csv", text + "T,30000,99\n");
   for (const size_t split_count : {1, 5}) {
-    EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+    EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
                 throws_bad_input("line 30002: the row"));
   }
 }
@@ -251,7 +251,7 @@ TEST_F(TextAmbiguityTest, CountsAllBadRows) {
   expect_refusal(text, "bad rows found: 20;");
   text = "src,dst\n";
   for (int row = 0; row < 200'000; ++row) text += "1,\n";
-  group.worker_count = 1;
+  shard_count = 1;
   EXPECT_THAT([&] { ingest_text(text); }, throws_bad_input("bad rows found: at least"));
 }
 

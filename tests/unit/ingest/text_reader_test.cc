@@ -38,32 +38,26 @@ TEST_F(TextReaderTest, ReadsEachRowOnceWhereverTheSplitsEnd) {
         "\xEF\xBB\xBFTitle" + line_end + "src,dst" + line_end + make_rows(0, 20, line_end) + "20,21";
     const std::string path = write_file("input.csv", text);
     for (const size_t split_count : {size_t{2}, size_t{9}, text.size()}) {
-      const IngestOutcome outcome = run_requests(split_evenly(path, split_count));
+      const IngestOutcome outcome = ingest_splits(split_evenly(path, split_count));
       EXPECT_EQ(outcome.edges, make_edges(21));
       EXPECT_EQ(outcome.summary.rows().read(), 21);
     }
   }
 }
 
-// The rows that each worker read show whether the file stayed split.
 TEST_F(TextReaderTest, SplitsAFileWithQuotedLineEnds) {
-  const auto requests =
+  const auto tasks =
       split_evenly(write_file("input.csv", "src,dst,memo\n" + make_rows(0, 300, ",\"a\nb,c\nd\"\n")), 48);
-  std::array<uint64_t, 3> row_counts;
-  MemoryBlobs blobs;
-  run_worker_group(group, blobs, [&](WorkerContext& context) {
-    const uint32_t index = context.exchange.get_worker_index();
-    row_counts[index] = run_ingest(context, requests[index]).rows().read();
-  });
-  EXPECT_THAT(row_counts, testing::Each(testing::Gt(80)));
-  EXPECT_EQ(run_requests(requests).edges, make_edges(300));
+  const IngestOutcome outcome = ingest_splits(tasks);
+  EXPECT_EQ(std::ranges::count(outcome.programs, "ingest.read"), 1);
+  EXPECT_EQ(outcome.edges, make_edges(300));
 }
 
 TEST_F(TextReaderTest, NeverReadsAQuotedFieldAsRows) {
   const std::string memo = ",\"\n" + make_rows(1000, 300, ",memo\n") + "\"\n";
   const std::string path = write_file("input.csv", "src,dst,memo\n" + make_rows(0, 3, memo));
   for (const size_t split_count : {2, 5, 16}) {
-    const IngestOutcome outcome = run_requests(split_evenly(path, split_count));
+    const IngestOutcome outcome = ingest_splits(split_evenly(path, split_count));
     EXPECT_EQ(outcome.edges, make_edges(3));
     EXPECT_EQ(outcome.summary.rows().read(), 3);
   }
@@ -128,7 +122,7 @@ TEST_F(TextReaderTest, NamesTheLineAndCauseOfTheFirstBadRow) {
     const std::string path =
         write_file("input.csv", prefix + row + "\n" + make_rows(0, 2000, ",\n") + "1,,\n");
     for (const size_t split_count : {1, 7}) {
-      EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+      EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
                   throws_bad_input(path + ": line 12005: " + cause));
     }
   }
@@ -138,7 +132,7 @@ TEST_F(TextReaderTest, RefusesAnUnclosedQuoteEvenIfRowsMayBeRejected) {
   spec.set_max_rejected_rows(1000);
   const std::string path = write_file("input.csv", make_rows(0, 50) + "7,\"8\n" + make_rows(0, 50));
   for (const size_t split_count : {1, 4}) {
-    EXPECT_THAT([&] { run_requests(split_evenly(path, split_count)); },
+    EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
                 throws_bad_input("line 51: the row \"7,\\\"8"));
   }
 }
@@ -147,9 +141,10 @@ TEST_F(TextReaderTest, LimitsRejectedRowsOverAllWorkers) {
   const std::string path = write_file(
       "input.csv", make_rows(0, 10) + "1,\n" + make_rows(10, 30) + "1\n" + make_rows(40, 30) + ",1\n");
   spec.set_max_rejected_rows(2);
-  EXPECT_THAT([&] { run_requests(split_evenly(path, 3)); }, throws_bad_input("--max-rejected-rows allows 2"));
+  EXPECT_THAT([&] { ingest_splits(split_evenly(path, 3)); },
+              throws_bad_input("--max-rejected-rows allows 2"));
   spec.set_max_rejected_rows(3);
-  const IngestOutcome outcome = run_requests(split_evenly(path, 3));
+  const IngestOutcome outcome = ingest_splits(split_evenly(path, 3));
   EXPECT_EQ(outcome.edges, make_edges(70));
   EXPECT_EQ(outcome.summary.rows().read(), 73);
   EXPECT_THAT(outcome.summary.rejected_examples(),

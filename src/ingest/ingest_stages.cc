@@ -1,0 +1,220 @@
+// An account belongs to the shard that its hash selects. Each transfer crosses the network twice:
+//
+//   read     sends (source, target) to the source's shard. If a split boundary was inside a quoted field, the
+//            stage is repeated without splitting text files.
+//   verify   checks that no file changed between the tasks that read it; only if there were several.
+//   number   numbers a shard's sources, and sends (target, source index) to the target's shard.
+//   build    numbers the targets, removes duplicate edges and writes the shard.
+//   route_spellings, compare_spellings
+//            only if the characters in the IDs allow two spellings of one.
+#include "ingest/ingest_stages.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "ingest/column_agreement.h"
+#include "ingest/input_warnings.h"
+#include "ingest/plan.h"
+#include "ingest/row_reader.h"
+#include "ingest/stages/bucket_store.h"
+#include "ingest/stages/read_outcome.h"
+#include "ingest/stages/read_plan.h"
+#include "ingest/stages/spelling_check.h"
+
+namespace roundtrip {
+namespace {
+
+// A shard of this size leaves its tasks, also those of later phases, room for some skew.
+constexpr uint64_t kShardMemoryBytesPerRow = 20;
+// The buffers of the file readers. A Parquet column in S3 has the largest.
+constexpr uint64_t kReadMemoryBytes = 16 << 20;
+constexpr double kShardImbalance = 1.25;
+
+template <IngestTaskResult (*run_task)(TaskContext&, const IngestParameters&)>
+std::string run_program(TaskContext& context) {
+  return run_task(context, parse_task_message<IngestParameters>(context.parameters)).SerializeAsString();
+}
+
+constexpr TaskProgram kRead{"ingest.read", run_program<read_input>};
+constexpr TaskProgram kVerify{"ingest.verify", run_program<verify_input>};
+constexpr TaskProgram kNumber{"ingest.number", run_program<number_sources>};
+constexpr TaskProgram kBuild{"ingest.build", run_program<build_shard>};
+constexpr TaskProgram kRouteSpellings{"ingest.route_spellings", run_program<route_spellings>};
+constexpr TaskProgram kCompareSpellings{"ingest.compare_spellings", run_program<compare_spellings>};
+constexpr TaskProgram kPrograms[] = {kRead, kVerify, kNumber, kBuild, kRouteSpellings, kCompareSpellings};
+
+constexpr auto kSameIndex = StageInput::Producers::kSameIndex;
+
+IngestTaskResult sum_stage_results(const StageResults& results) {
+  return sum_task_results(parse_stage_results<IngestTaskResult>(results));
+}
+
+// Change tokens are comparable on one node only.
+void check_same_versions(const StageResults& read_results, const StageResults& verify_results,
+                         std::span<const TaskPlan> read_tasks) {
+  for (size_t task = 0; task < read_tasks.size(); ++task) {
+    const FileVersions read = parse_task_message<IngestTaskResult>(read_results[task]).file_versions();
+    const FileVersions verified = parse_task_message<IngestTaskResult>(verify_results[task]).file_versions();
+    if (read.node() != verified.node() || read.change_token_hash() == verified.change_token_hash()) continue;
+    const auto arguments = parse_task_message<ReadArguments>(read_tasks[task].arguments);
+    throw Error(ErrorCode::kUnavailable, "{}{}: the file or its attributes changed while it was read",
+                arguments.ranges(0).file().copies(0).path(),
+                arguments.ranges_size() > 1 ? " or a following file" : "");
+  }
+}
+
+void check_no_spelling_conflict(const StageResults& results) {
+  // The shards are in the order of their hashes.
+  for (const IngestTaskResult& result : parse_stage_results<IngestTaskResult>(results)) {
+    if (result.has_spelling_conflict())
+      throw Error(ErrorCode::kInvalidInput, "{}", result.spelling_conflict().description());
+  }
+}
+
+class IngestPlanner {
+ public:
+  IngestPlanner(InputSpec spec, std::span<const ReadArguments> read_tasks, IngestOptions options)
+      : options_(std::move(options)) {
+    spec.clear_paths();
+    spec.clear_manifest();
+    *parameters_.mutable_spec() = std::move(spec);
+    parameters_.set_shard_count(options_.shard_count);
+    for (const ReadArguments& arguments : read_tasks) {
+      TaskPlan& task = read_tasks_.emplace_back();
+      task.arguments = arguments.SerializeAsString();
+      if (!arguments.ranges().empty()) task.required_nodes = list_holders(arguments.ranges(0).file());
+      task.memory_bytes = std::min(kReadMemoryBytes, options_.shape.task_memory_bytes);
+    }
+  }
+
+  // Retraces the sequence of stages up to the first that has not finished.
+  std::optional<StagePlan> operator()(std::span<const StageResults> stages) const {
+    IngestParameters parameters = parameters_;
+    if (stages.empty()) return plan_read(parameters);
+    uint32_t read_index = 0;
+    IngestTaskResult input = sum_stage_results(stages[read_index]);
+    check_column_agreement(input.column_choices());
+    if (has_misaligned_split(input)) {
+      parameters.set_is_text_unsplit(true);
+      if (stages.size() == ++read_index) return plan_read(parameters);
+      input = sum_stage_results(stages[read_index]);
+      check_invariant(!has_misaligned_split(input), "an unsplit file has no split boundary");
+      check_column_agreement(input.column_choices());
+    }
+    check_row_problems(input, parameters.spec());
+
+    uint32_t next_index = read_index + 1;
+    if (read_tasks_.size() > 1) {
+      if (stages.size() == next_index) return plan_verify(parameters, stages[read_index]);
+      check_same_versions(stages[read_index], stages[next_index++], read_tasks_);
+    }
+
+    *parameters.mutable_transfers() = input.transfers();
+    parameters.set_may_check_spellings(parameters.spec().ids().empty() &&
+                                       (input.transfers().has_text_ids() || input.spelling_features() != 0));
+    const uint32_t number_index = next_index++;
+    if (stages.size() == number_index)
+      return plan_shard_stage(kNumber, parameters, {{read_index, kEdgeChannel}}, 0.65);
+    const uint32_t build_index = next_index++;
+    if (stages.size() == build_index) {
+      return plan_shard_stage(kBuild, parameters,
+                              {{number_index, kEdgeChannel}, {number_index, kAccountChannel, kSameIndex}},
+                              0.98);
+    }
+
+    const uint32_t features =
+        input.spelling_features() | sum_stage_results(stages[build_index]).spelling_features();
+    if (!parameters.may_check_spellings() || !is_spelling_conflict_possible(features)) return std::nullopt;
+    const uint32_t route_index = next_index++;
+    if (stages.size() == route_index) {
+      StagePlan stage =
+          plan_shard_stage(kRouteSpellings, parameters, {{build_index, kAccountChannel, kSameIndex}}, 0.99);
+      add_exclusions(stage.tasks[0]);
+      return stage;
+    }
+    if (stages.size() == next_index)
+      return plan_shard_stage(kCompareSpellings, parameters, {{route_index, 0}}, 1);
+    check_no_spelling_conflict(stages[next_index]);
+    return std::nullopt;
+  }
+
+ private:
+  void add_exclusions(TaskPlan& task) const {
+    if (options_.excluded_accounts) task.input_blobs.push_back(*options_.excluded_accounts);
+  }
+
+  StagePlan plan_read(const IngestParameters& parameters) const {
+    if (parameters.is_text_unsplit())
+      spdlog::warn("ingest_restarted_unsplit cause=split_boundary_inside_quoted_field");
+    StagePlan stage{std::string(kRead.name), parameters.SerializeAsString(), {}, read_tasks_, 0.35};
+    for (TaskPlan& task : stage.tasks) add_exclusions(task);
+    return stage;
+  }
+
+  StagePlan plan_verify(const IngestParameters& parameters, const StageResults& read_results) const {
+    StagePlan stage{std::string(kVerify.name), parameters.SerializeAsString(), {}, read_tasks_, 0.36};
+    for (size_t task = 0; task < stage.tasks.size(); ++task) {
+      stage.tasks[task].preferred_nodes = {
+          parse_task_message<IngestTaskResult>(read_results[task]).file_versions().node()};
+    }
+    return stage;
+  }
+
+  StagePlan plan_shard_stage(const TaskProgram& program, const IngestParameters& parameters,
+                             std::vector<StageInput> inputs, double progress_end) const {
+    const uint64_t memory_bytes = BucketStore::estimate_task_memory_bytes(
+        parameters.transfers().size_bytes() * kShardImbalance / options_.shard_count);
+    const TaskPlan task{.memory_bytes = std::min(memory_bytes, options_.shape.task_memory_bytes)};
+    return {std::string(program.name), parameters.SerializeAsString(), std::move(inputs),
+            std::vector(options_.shard_count, task), progress_end};
+  }
+
+  IngestOptions options_;
+  IngestParameters parameters_;
+  std::vector<TaskPlan> read_tasks_;
+};
+
+}  // namespace
+
+StagePlanner make_ingest_planner(InputSpec spec, const FrozenInput& input, IngestOptions options) {
+  if (options.shard_count == 0) {
+    const uint64_t row_count = estimate_row_count(input);
+    options.shard_count = select_task_count(options.shape, row_count, row_count * kShardMemoryBytesPerRow);
+  }
+  const std::vector<ReadArguments> read_tasks = plan_read_tasks(input, options.shape);
+  return make_ingest_planner(std::move(spec), read_tasks, std::move(options));
+}
+
+StagePlanner make_ingest_planner(InputSpec spec, const std::vector<ReadArguments>& read_tasks,
+                                 IngestOptions options) {
+  return IngestPlanner(std::move(spec), read_tasks, std::move(options));
+}
+
+IngestSummary merge_ingest_stages(std::span<const StageResults> stages) {
+  const auto find_last_stage = [stages](auto has_field) -> const StageResults& {
+    return *std::ranges::find_if(stages | std::views::reverse, has_field, [](const StageResults& results) {
+      return parse_task_message<IngestTaskResult>(results.at(0));
+    });
+  };
+  IngestSummary summary;
+  const IngestTaskResult input = sum_stage_results(find_last_stage(&IngestTaskResult::has_transfers));
+  *summary.mutable_rows() = input.rows();
+  *summary.mutable_anomalies() = input.anomalies();
+  for (const RowProblem& problem : input.problems() | std::views::take(kBadRowExampleCountMax)) {
+    summary.add_rejected_examples(describe_problem(problem, input));
+  }
+  for (const auto& result :
+       parse_stage_results<IngestTaskResult>(find_last_stage(&IngestTaskResult::has_shard))) {
+    *summary.add_shards() = result.shard();
+    summary.set_account_count(summary.account_count() + result.shard().account_count());
+    summary.set_edge_count(summary.edge_count() + result.shard().edge_count());
+    add_anomalies(*summary.mutable_anomalies(), result.anomalies());
+  }
+  return summary;
+}
+
+std::span<const TaskProgram> list_ingest_programs() { return kPrograms; }
+
+}  // namespace roundtrip

@@ -1,0 +1,35 @@
+// The ingest phase: from input files to the shards of graph/shard.h.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "ingest/ingest.pb.h"
+#include "pipeline/task.h"
+
+namespace roundtrip {
+
+class ReadArguments;
+
+struct IngestOptions {
+  PipelineShape shape;
+  uint32_t shard_count = 0;                  // 0 selects it from the size of the input
+  std::optional<BlobRef> excluded_accounts;  // for load_excluded_accounts
+};
+
+// The vertex of an account with an out-edge depends only on the set of kept edges and the shard count.
+//
+// The planner throws kInvalidInput with "FILE: line N: cause" for bad input, and kUnavailable if a file
+// changed in a way that a new run may survive.
+StagePlanner make_ingest_planner(InputSpec spec, const FrozenInput& input, IngestOptions options);
+// With a given division of the input, and a `shard_count` that is not 0.
+StagePlanner make_ingest_planner(InputSpec spec, const std::vector<ReadArguments>& read_tasks,
+                                 IngestOptions options);
+
+// `stages` are all that the planner returned.
+IngestSummary merge_ingest_stages(std::span<const StageResults> stages);
+
+std::span<const TaskProgram> list_ingest_programs();
+
+}  // namespace roundtrip

@@ -1,0 +1,74 @@
+#include "ingest/stages/read_outcome.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "ingest/column_agreement.h"
+#include "ingest/input_warnings.h"
+
+namespace roundtrip {
+
+bool is_rejected_count_abandoned(uint64_t rejected_count, const InputSpec& spec) {
+  constexpr uint64_t kExcessCountMax = 100'000;
+  return rejected_count > kExcessCountMax && rejected_count - kExcessCountMax > spec.max_rejected_rows();
+}
+
+IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
+  IngestTaskResult total;
+  RowCounts& rows = *total.mutable_rows();
+  TransferTotals& transfers = *total.mutable_transfers();
+  transfers.set_token_width(1);
+  for (const IngestTaskResult& result : results) {
+    rows.set_read(rows.read() + result.rows().read());
+    rows.set_kept(rows.kept() + result.rows().kept());
+    rows.set_filtered(rows.filtered() + result.rows().filtered());
+    rows.set_rejected(rows.rejected() + result.rows().rejected());
+    transfers.set_count(transfers.count() + result.transfers().count());
+    transfers.set_size_bytes(transfers.size_bytes() + result.transfers().size_bytes());
+    transfers.set_token_width(std::max(transfers.token_width(), result.transfers().token_width()));
+    transfers.set_has_text_ids(transfers.has_text_ids() || result.transfers().has_text_ids());
+    total.mutable_split_reports()->MergeFrom(result.split_reports());
+    total.mutable_problems()->MergeFrom(result.problems());
+    for (const ColumnChoice& choice : result.column_choices().choices())
+      add_column_choice(*total.mutable_column_choices(), choice);
+    add_anomalies(*total.mutable_anomalies(), result.anomalies());
+    total.set_spelling_features(total.spelling_features() | result.spelling_features());
+  }
+  auto& problems = *total.mutable_problems();
+  std::stable_sort(problems.pointer_begin(), problems.pointer_end(),
+                   [](const RowProblem* left, const RowProblem* right) {
+                     return std::pair(left->split().file_index(), left->split().begin()) <
+                            std::pair(right->split().file_index(), right->split().begin());
+                   });
+  return total;
+}
+
+bool has_misaligned_split(const IngestTaskResult& total) {
+  return std::ranges::any_of(total.split_reports(), &SplitReport::is_misaligned);
+}
+
+void check_row_problems(const IngestTaskResult& total, const InputSpec& spec) {
+  const auto fatal_problem = std::ranges::find_if(total.problems(), &RowProblem::is_fatal);
+  const bool is_fatal = fatal_problem != total.problems().end();
+  const uint64_t rejected_count = total.rows().rejected();
+  if (rejected_count > spec.max_rejected_rows()) {
+    throw Error(ErrorCode::kInvalidInput, "{} (bad rows found: {}{}; --max-rejected-rows allows {})",
+                describe_problem(total.problems(0), total),
+                is_fatal || is_rejected_count_abandoned(rejected_count, spec) ? "at least " : "",
+                rejected_count, spec.max_rejected_rows());
+  }
+  if (is_fatal) throw Error(ErrorCode::kInvalidInput, "{}", describe_problem(*fatal_problem, total));
+}
+
+std::string describe_problem(const RowProblem& problem, const IngestTaskResult& total) {
+  const InputSplit& split = problem.split();
+  uint64_t line_number = problem.line_index() + 1;
+  for (const SplitReport& report : total.split_reports()) {
+    if (report.file_index() == split.file_index() && report.begin() < split.begin())
+      line_number += report.line_count();
+  }
+  return fmt::format("{}: {} {}: {}", split.file().path(), problem.is_parquet() ? "row" : "line", line_number,
+                     problem.cause());
+}
+
+}  // namespace roundtrip

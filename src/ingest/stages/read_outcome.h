@@ -1,0 +1,28 @@
+// Judges the input from the results of all `read` tasks. Pure.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ingest/stages/tasks.pb.h"
+
+namespace roundtrip {
+
+// Whether a task stops reading. It counts some bad rows beyond --max-rejected-rows, so that the error can
+// state their total.
+bool is_rejected_count_abandoned(uint64_t rejected_count, const InputSpec& spec);
+
+// The problems of the result are in file order. It has no file versions, shard or spelling conflict.
+IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results);
+
+// The following take the result of sum_task_results.
+
+// Whether a split boundary was inside a quoted field, which voids the rows and the problems.
+bool has_misaligned_split(const IngestTaskResult& total);
+// Throws kInvalidInput with the first bad row in file order, if the input is bad.
+void check_row_problems(const IngestTaskResult& total, const InputSpec& spec);
+// "FILE: line N: cause"
+std::string describe_problem(const RowProblem& problem, const IngestTaskResult& total);
+
+}  // namespace roundtrip

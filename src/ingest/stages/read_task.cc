@@ -1,0 +1,256 @@
+// A task cannot report a bad row by itself: it knows neither how many lines precede its split, nor whether
+// the split starts on a row, nor how many rows the others rejected. It returns what read_outcome.h needs.
+#include "base/compute_pool.h"
+#include "ingest/file_format.h"
+#include "ingest/file_version_check.h"
+#include "ingest/input_file.h"
+#include "ingest/input_warnings.h"
+#include "ingest/partition_reader.h"
+#include "ingest/row_filter.h"
+#include "ingest/stages/key_chunks.h"
+#include "ingest/stages/read_outcome.h"
+#include "ingest/stages/spelling_check.h"
+#include "ingest/stages/tasks.h"
+
+namespace roundtrip {
+namespace {
+
+// The task's splits of this node's copies.
+std::vector<InputSplit> list_splits(const TaskContext& context, const IngestParameters& parameters) {
+  std::vector<InputSplit> splits;
+  const auto arguments = parse_task_message<ReadArguments>(context.arguments);
+  for (const FileRange& range : arguments.ranges()) {
+    const auto& copies = range.file().copies();
+    const bool is_unsplit =
+        parameters.is_text_unsplit() && get_file_format(copies[0].path()) != FileFormat::kParquet;
+    if (is_unsplit && range.begin() > 0) continue;
+    const auto copy = std::ranges::find_if(copies, [&](const FileCopy& candidate) {
+      return candidate.node().empty() || candidate.node() == context.node_address;
+    });
+    check_invariant(copy != copies.end(), "a task runs on a node that holds its files");
+    InputSplit& split = splits.emplace_back();
+    split.set_file_index(range.file_index());
+    split.mutable_file()->set_path(copy->path());
+    split.mutable_file()->set_size(range.file().size());
+    split.mutable_file()->set_modified_ns(copy->modified_ns());
+    split.mutable_file()->set_change_token(copy->change_token());
+    split.set_begin(range.begin());
+    split.set_end(is_unsplit ? range.file().size() : range.end());
+  }
+  return splits;
+}
+
+FileVersions get_file_versions(const TaskContext& context, const FileVersionCheck& version_check) {
+  FileVersions versions;
+  versions.set_node(context.node_address);
+  versions.set_change_token_hash(version_check.hash_change_tokens());
+  return versions;
+}
+
+class TransferWriter {
+ public:
+  TransferWriter(TaskRuntime& runtime, uint32_t shard_count)
+      : shard_count_(shard_count), chunks_(runtime, kEdgeChannel, shard_count) {}
+
+  void write_transfers(std::span<const AccountEdge> edges) {
+    const size_t text_bytes = pack_accounts(edges);
+    const KeyCodec codec = chunks_.select_codec(keys_);
+    const uint32_t shard_count = shard_count_;
+    const AccountKey* keys = keys_.data();
+    for (const AccountEdge& edge : edges) {
+      const AccountKey source = *keys++;
+      const AccountKey target = *keys++;
+      const uint32_t shard = select_bucket(edge.source.compute_hash(), shard_count);
+      uint8_t* output =
+          chunks_.reserve(shard, codec.get_encoded_size(source) + codec.get_encoded_size(target));
+      chunks_.commit(shard, codec.write_key(codec.write_key(output, source), target));
+    }
+    totals_.set_count(totals_.count() + edges.size());
+    totals_.set_size_bytes(totals_.size_bytes() + keys_.size() * codec.get_token_width() + text_bytes);
+    totals_.set_token_width(codec.get_token_width());
+    if (text_bytes > 0) totals_.set_has_text_ids(true);
+  }
+
+  TransferTotals finish() {
+    chunks_.finish();
+    return totals_;
+  }
+
+ private:
+  // Returns the size of the packed text.
+  size_t pack_accounts(std::span<const AccountEdge> edges) {
+    const auto get_size_max = [](AccountView account) {
+      return account.is_integer() ? 0 : account.get_non_integer().size() + 1;
+    };
+    size_t size_max = 0;
+    for (const auto& [source, target] : edges) size_max += get_size_max(source) + get_size_max(target);
+    text_.resize(size_max);
+    keys_.resize(2 * edges.size());
+    uint8_t* text = text_.data();
+    AccountKey* keys = keys_.data();
+    for (const auto& [source, target] : edges) {
+      *keys++ = AccountKey::pack_account(source, text);
+      *keys++ = AccountKey::pack_account(target, text);
+    }
+    return text - text_.data();
+  }
+
+  uint32_t shard_count_;
+  KeyChunkWriter chunks_;
+  Array<AccountKey> keys_;  // of one batch: source, target, source, ...
+  Buffer text_;
+  TransferTotals totals_;
+};
+
+class SplitScanner {
+ public:
+  SplitScanner(TaskContext& context, const IngestParameters& parameters, const ExclusionSet& exclusions)
+      : context_(context),
+        spec_(parameters.spec()),
+        splits_(list_splits(context, parameters)),
+        filter_(spec_, exclusions),
+        writer_(context.runtime, parameters.shard_count()) {
+    for (const InputSplit& split : splits_) total_bytes_ += split.end() - split.begin();
+  }
+
+  IngestTaskResult run_task() {
+    for (const InputSplit& split : splits_) {
+      version_check_.check_file(file_system_, split.file());
+      bool is_continuing = false;
+      try {
+        is_continuing = try_read_split(split);
+      } catch (const Error& error) {
+        // A change to the file explains a read failure better than the failure itself does.
+        if (error.get_code() == ErrorCode::kInvalidInput)
+          version_check_.check_file(file_system_, split.file());
+        throw;
+      }
+      if (!is_continuing) break;
+    }
+    for (const InputSplit& split : splits_) version_check_.check_file(file_system_, split.file());
+    *result_.mutable_transfers() = writer_.finish();
+    *result_.mutable_file_versions() = get_file_versions(context_, version_check_);
+    return result_;
+  }
+
+ private:
+  // Returns false if the task must stop reading.
+  bool try_read_split(const InputSplit& split) {
+    const uint64_t split_bytes = split.end() - split.begin();
+    const auto reader = reader_factory_.open_reader(split.file().path(), [&](const InputSpec& spec) {
+      is_parquet_split_ = is_parquet_file(file_system_, split.file());
+      return is_parquet_split_ ? open_parquet_reader(file_system_, spec, split)
+                               : open_text_reader(file_system_, spec, split);
+    });
+    const uint64_t previous_read_count = result_.rows().read();
+    if (const auto choice = reader->get_column_choice())
+      add_column_choice(*result_.mutable_column_choices(), *choice);
+    while (const RowBatch* batch = reader->read_batch()) {
+      context_.throw_if_cancelled();
+      ComputePool::run_pending_jobs();
+      const FilteredBatch& filtered = filter_.filter_batch(*batch);
+      count_rows(*batch, filtered);
+      add_rejected_rows(split, *reader, *batch, filtered);
+      if (const auto& row = filtered.ambiguous_row) {
+        add_problem(split, {reader->find_line_index(row->index), row->cause}, /*is_fatal=*/true);
+        return false;
+      }
+      if (is_rejected_count_abandoned(result_.rows().rejected(), spec_)) return false;
+      writer_.write_transfers(filtered.edges);
+      context_.counters.progress =
+          (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_;
+    }
+    finished_bytes_ += split_bytes;
+    if (split_bytes == split.file().size() && result_.rows().read() == previous_read_count &&
+        !reader->is_file_skipped()) {
+      count_empty_file(split.file().path(), *result_.mutable_anomalies());
+    }
+
+    const auto failure = reader->get_failure();
+    if (split.end() < split.file().size()) {
+      SplitReport& report = *result_.add_split_reports();
+      report.set_file_index(split.file_index());
+      report.set_begin(split.begin());
+      report.set_line_count(reader->get_line_count());
+      report.set_is_misaligned(failure && failure->is_misaligned);
+    }
+    if (failure) add_problem(split, failure->row, /*is_fatal=*/true);
+    return !failure;
+  }
+
+  void count_rows(const RowBatch& batch, const FilteredBatch& filtered) {
+    RowCounts& rows = *result_.mutable_rows();
+    rows.set_kept(rows.kept() + filtered.edges.size());
+    rows.set_filtered(rows.filtered() + filtered.filtered_count);
+    rows.set_rejected(rows.rejected() + batch.malformed_rows.size() + filtered.rejected_rows.size());
+    rows.set_read(rows.kept() + rows.filtered() + rows.rejected());
+  }
+
+  void add_rejected_rows(const InputSplit& split, const RowReader& reader, const RowBatch& batch,
+                         const FilteredBatch& filtered) {
+    const size_t example_count_max = kBadRowExampleCountMax - result_.problems_size();
+    if (example_count_max == 0) return;
+    std::vector<BadRow> rows = batch.malformed_rows;
+    for (size_t index = 0; index < std::min(example_count_max, filtered.rejected_rows.size()); ++index) {
+      const RejectedRow& row = filtered.rejected_rows[index];
+      rows.push_back({reader.find_line_index(row.index), row.cause});
+    }
+    std::ranges::sort(rows, {}, &BadRow::line_index);
+    rows.resize(std::min(rows.size(), example_count_max));
+    for (const BadRow& row : rows) add_problem(split, row, /*is_fatal=*/false);
+  }
+
+  void add_problem(const InputSplit& split, const BadRow& row, bool is_fatal) {
+    RowProblem& problem = *result_.add_problems();
+    *problem.mutable_split() = split;
+    problem.set_line_index(row.line_index);
+    problem.set_cause(row.cause);
+    problem.set_is_parquet(is_parquet_split_);
+    problem.set_is_fatal(is_fatal);
+  }
+
+  TaskContext& context_;
+  const InputSpec& spec_;
+  std::vector<InputSplit> splits_;
+  RowFilter filter_;
+  TransferWriter writer_;
+  InputFileSystem file_system_;
+  FileVersionCheck version_check_{spec_.node_local()};
+  PartitionReaderFactory reader_factory_{spec_};
+  bool is_parquet_split_ = false;  // the current one
+  uint64_t total_bytes_ = 0;
+  uint64_t finished_bytes_ = 0;
+  IngestTaskResult result_;
+};
+
+}  // namespace
+
+std::shared_ptr<const ExclusionSet> get_exclusions(TaskContext& context, const IngestParameters& parameters) {
+  return std::static_pointer_cast<const ExclusionSet>(context.runtime.get_shared_state([&] {
+    InputSpec spec = parameters.spec();
+    for (const BlobRef& blob : context.input_blobs) load_excluded_accounts(context.blobs, blob, spec);
+    return std::make_shared<const ExclusionSet>(std::move(spec));
+  }));
+}
+
+IngestTaskResult read_input(TaskContext& context, const IngestParameters& parameters) {
+  const auto exclusions = get_exclusions(context, parameters);
+  IngestTaskResult result = SplitScanner(context, parameters, *exclusions).run_task();
+  if (context.task_index != 0) return result;
+  for (const AccountView account : *exclusions) {
+    result.set_spelling_features(result.spelling_features() | find_spelling_features(account));
+  }
+  return result;
+}
+
+IngestTaskResult verify_input(TaskContext& context, const IngestParameters& parameters) {
+  InputFileSystem file_system;
+  FileVersionCheck version_check(parameters.spec().node_local());
+  for (const InputSplit& split : list_splits(context, parameters))
+    version_check.check_file(file_system, split.file());
+  IngestTaskResult result;
+  *result.mutable_file_versions() = get_file_versions(context, version_check);
+  return result;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,162 @@
+#include "ingest/stages/spelling_check.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/sort.h"
+#include "ingest/account_spelling.h"
+#include "ingest/exclusion_set.h"
+#include "ingest/stages/key_chunks.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr uint32_t kUpperCaseFeature = 1;
+constexpr uint32_t kLowerCaseFeature = 2;
+constexpr uint32_t kOtherFeature = 4;
+
+struct Spelling {
+  bool is_excluded;
+  std::string id;
+
+  auto operator<=>(const Spelling&) const = default;
+};
+
+// Escapes all that is not ASCII, because the two spellings of a conflict may look the same.
+std::string quote_spelling(std::string_view id) {
+  std::string quoted = "\"";
+  for (ByteSpan bytes = as_bytes(id); !bytes.empty();) {
+    utf8proc_int32_t code_point = 0;
+    const utf8proc_ssize_t size = utf8proc_iterate(bytes.data(), std::ssize(bytes), &code_point);
+    bytes = bytes.subspan(std::max<utf8proc_ssize_t>(size, 1));
+    quoted += code_point >= ' ' && code_point <= '~' ? std::string(1, static_cast<char>(code_point))
+              : code_point <= UINT16_MAX             ? fmt::format("\\u{:04x}", code_point)
+                                                     : fmt::format("\\U{:08x}", code_point);
+  }
+  return quoted + '"';
+}
+
+std::string describe_conflict(const Spelling& first, const Spelling& second) {
+  return fmt::format(
+      "the account IDs {} and {}{} differ only in letter case, a zero fraction, digit grouping, "
+      "quoting, Unicode form or invisible characters; pass --ids exact|normalized|distinct: --ids "
+      "normalized reads them as one account, and --ids distinct as two. So does --ids exact, which "
+      "also reads NULL as an account and a row of totals as a transfer",
+      quote_spelling(first.id), quote_spelling(second.id),
+      second.is_excluded ? " (in --exclude-accounts)" : "");
+}
+
+uint64_t compute_normalized_hash(AccountView account, const InputSpec& spec) {
+  if (account.is_integer()) return account.compute_hash();
+  return AccountView::parse_text(normalize_id(account.get_non_integer(), spec)).compute_hash();
+}
+
+// A record is a key, the hash of its normalized form, and whether it is excluded.
+void read_spellings(TaskContext& context, auto visit) {
+  read_key_records(context.runtime, 0, context.task_index, [&](AccountKey key, RecordTail& tail) {
+    visit(key, load_unaligned<uint64_t>(tail.input), tail.input[sizeof(uint64_t)] != 0);
+    tail.input += sizeof(uint64_t) + 1;
+  });
+}
+
+// A hash that arrived twice is a conflict or a collision. The IDs tell which.
+std::optional<SpellingConflict> find_conflict(TaskContext& context, const InputSpec& spec,
+                                              uint64_t normalized_hash) {
+  // By normalized form, the least two spellings. Accounts of the graph precede excluded ones.
+  std::map<std::string, std::set<Spelling>> groups;
+  read_spellings(context, [&](AccountKey key, uint64_t hash, bool is_excluded) {
+    if (hash != normalized_hash) return;
+    AccountKey::TextBuffer text;
+    const std::string id = key.unpack_account(text).to_string();
+    std::set<Spelling>& group = groups[normalize_id(id, spec)];
+    group.insert({is_excluded, id});
+    if (group.size() > 2) group.erase(std::prev(group.end()));
+  });
+  for (const auto& [normalized_id, group] : groups) {
+    if (group.size() < 2 || group.begin()->is_excluded) continue;
+    SpellingConflict conflict;
+    conflict.set_normalized_hash(normalized_hash);
+    conflict.set_description(describe_conflict(*group.begin(), *group.rbegin()));
+    return conflict;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+uint32_t find_spelling_features(AccountView account) {
+  static constexpr auto kFeaturesByByte = [] {
+    std::array<uint8_t, 256> features{};
+    features.fill(kOtherFeature);
+    std::fill(&features['!'], &features['~' + 1], 0);
+    std::fill(&features['A'], &features['Z' + 1], kUpperCaseFeature);
+    std::fill(&features['a'], &features['z' + 1], kLowerCaseFeature);
+    for (const char character : std::string_view("'.,={")) features[character] = kOtherFeature;
+    return features;
+  }();
+  if (account.is_integer()) return 0;
+  uint32_t features = 0;
+  for (const uint8_t byte : account.get_non_integer()) features |= kFeaturesByByte[byte];
+  return features;
+}
+
+bool is_spelling_conflict_possible(uint32_t features) {
+  return features != 0 && features != kUpperCaseFeature && features != kLowerCaseFeature;
+}
+
+IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& parameters) {
+  KeyChunkWriter writer(context.runtime, 0, parameters.shard_count());
+  const auto write_spelling = [&](AccountView account, AccountKey key, bool is_excluded) {
+    const uint64_t hash = compute_normalized_hash(account, parameters.spec());
+    const uint32_t shard = select_bucket(hash, parameters.shard_count());
+    const KeyCodec codec = writer.select_codec({&key, 1});
+    uint8_t* output =
+        codec.write_key(writer.reserve(shard, codec.get_encoded_size(key) + sizeof(hash) + 1), key);
+    store_unaligned(output, hash);
+    output[sizeof(hash)] = is_excluded;
+    writer.commit(shard, output + sizeof(hash) + 1);
+  };
+  AccountKey::TextBuffer text;
+  read_key_records(context.runtime, 0, 0, [&](AccountKey key, RecordTail&) {
+    write_spelling(key.unpack_account(text), key, /*is_excluded=*/false);
+  });
+  if (context.task_index == 0) {
+    for (const auto exclusions = get_exclusions(context, parameters);
+         const AccountView account : *exclusions) {
+      if (!account.is_integer() && account.get_non_integer().size() > kAccountIdBytesMax) continue;
+      uint8_t* output = text.data();
+      write_spelling(account, AccountKey::pack_account(account, output), /*is_excluded=*/true);
+    }
+  }
+  writer.finish();
+  return {};
+}
+
+IngestTaskResult compare_spellings(TaskContext& context, const IngestParameters& parameters) {
+  Array<uint64_t> hashes;
+  Array<uint64_t> excluded_hashes;
+  read_spellings(context, [&](AccountKey, uint64_t hash, bool is_excluded) {
+    (is_excluded ? excluded_hashes : hashes).push_back(hash);
+    if (hashes.size_bytes() + 2 * excluded_hashes.size_bytes() <= context.memory_bytes) return;
+    throw Error(ErrorCode::kOutOfMemory,
+                "ingest needs more than {} bytes to compare the account IDs of one shard",
+                context.memory_bytes);
+  });
+  // The exclusion list may have several spellings of an ID.
+  sort_unique_keys(excluded_hashes);
+  hashes.append(excluded_hashes);
+  sort_keys(hashes);
+  IngestTaskResult result;
+  for (size_t index = 1; index < hashes.size() && !result.has_spelling_conflict(); ++index) {
+    if (hashes[index] != hashes[index - 1]) continue;
+    if (auto conflict = find_conflict(context, parameters.spec(), hashes[index]))
+      *result.mutable_spelling_conflict() = *std::move(conflict);
+  }
+  return result;
+}
+
+}  // namespace roundtrip
