@@ -275,12 +275,11 @@ void JobStore::change_state(Job& job, JobState state, const std::optional<Error>
 }
 
 void JobStore::delete_job(Job& job) {
-  const std::string job_id = job.get_id();
-  spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job_id,
+  spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job.get_id(),
                job.ledger.get_segment_bytes());
   JobRecord record;
   record.set_format_version(kFormatVersion);
-  record.set_job_id(job_id);
+  record.set_job_id(job.get_id());
   record.set_is_deleted(true);
   record.set_submit_sequence(job.record.submit_sequence());
   record.set_state_sequence(advance_sequence());
@@ -288,8 +287,8 @@ void JobStore::delete_job(Job& job) {
   record.set_deleted_name(job.get_spec().name());
   reset_job(record);
   Transaction transaction;
-  transaction.put_value(get_record_key(job_id), job.record.SerializeAsString())
-      .delete_prefix(get_data_prefix(job_id));
+  transaction.put_value(get_record_key(job.get_id()), job.record.SerializeAsString())
+      .delete_prefix(get_data_prefix(job.get_id()));
   environment_.queue_transaction(std::move(transaction), "delete");
 }
 
