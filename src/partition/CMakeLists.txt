@@ -1,1 +1,1 @@
-add_module(partition PUBLIC roundtrip::exchange roundtrip::graph roundtrip::scc)
+add_module(partition PUBLIC roundtrip::graph roundtrip::pipeline roundtrip::scc)

@@ -9,6 +9,7 @@
 
 #include "exchange/worker_context.h"
 #include "partition/partition.pb.h"
+#include "pipeline/stage.h"
 #include "scc/scc.pb.h"
 
 namespace roundtrip {
@@ -17,6 +18,8 @@ struct PartitionOptions {
   uint32_t partition_count = 1;
   // A multiple of partition_count, or 0 to choose it from the sizes of the graph and the memory.
   uint32_t piece_count = 0;
+  // False only to recompute the pieces of a graph without GraphLayout::groups_degrees.
+  bool groups_degrees = true;
   // Returns the nodes that should store a piece. Empty for the default placement.
   std::function<std::vector<std::string>(uint32_t piece_index, uint32_t piece_count)> place_piece;
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
@@ -24,6 +27,7 @@ struct PartitionOptions {
   uint32_t max_length = 6;
   // The smallest WorkerContext::memory_bytes in the group. It bounds the size of a piece.
   uint64_t worker_memory_bytes = 0;
+  PipelineShape shape;
 };
 
 // `shards` and `components` are in shard order, as is the result. Request i is for worker i.

@@ -116,6 +116,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
   }
   std::unique_ptr<BlobWriter> create_blob(std::string_view name,
                                           std::span<const std::string> nodes) override {
+    if (nodes.empty()) nodes = stage_.tasks[task_index_].preferred_nodes;
     return blobs_.create_blob(fmt::format("{}-x{}", name, execution_count_), nodes);
   }
 

@@ -1,0 +1,44 @@
+// What the stages of the partition phase pass on. A stage reads a channel of the last earlier stage that
+// wrote it.
+#pragma once
+
+#include <cstdint>
+
+namespace roundtrip {
+
+enum class PartitionChannel : uint8_t {
+  // From every task to every task.
+  kLinkRequests,
+  kLinkRejections,
+  kSampleRequests,
+  kSampleRejections,
+  kLinkValues,
+  kKeyRuns,
+  kRunPositions,
+  kVertices,
+  kOutEdges,
+  kInEdges,
+  // From a shard's task to the same shard's later tasks.
+  kRequestedTargets,
+  kLinkSources,
+  kLinkTargets,
+  kRequestedSampleTargets,
+  kSampleSources,
+  kSampleTargets,
+  kOutDegrees,
+  kInDegrees,
+  kLabels,
+  kVertexOrder,
+  kRunLengths,
+  kRanks,
+  // From every task to whichever tasks read them.
+  kCommunitySizes,
+  kCommunityTable,
+};
+
+inline bool is_shuffled(PartitionChannel channel) { return channel < PartitionChannel::kRequestedTargets; }
+inline bool is_shard_state(PartitionChannel channel) {
+  return !is_shuffled(channel) && channel < PartitionChannel::kCommunitySizes;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,232 @@
+#include "partition/piece_assembly.h"
+
+#include <numeric>
+
+#include "base/sort.h"
+#include "graph/graph_piece.h"
+#include "storage/content_checksum.h"
+
+namespace roundtrip {
+namespace {
+
+// Two offsets, two account keys, and the order of arrival and its inverse.
+constexpr uint64_t kBytesPerVertex = 32;
+// A target and the low byte of its row.
+constexpr uint64_t kBytesPerEdge = 5;
+constexpr uint32_t kBucketRowCount = 256;
+constexpr size_t kPrefetchDistanceBytes = 64;
+constexpr size_t kPrefetchRowCount = 8;
+
+class PieceAssembly {
+ public:
+  explicit PieceAssembly(const PartitionTask& task)
+      : task_(task),
+        layout_(task.get_parameters().layout()),
+        codec_(layout_.vertex_count()),
+        row_count_((layout_.vertex_count() + layout_.piece_count() - 1 - task.get_index()) /
+                   layout_.piece_count()) {}
+
+  PartitionResult store_piece() {
+    receive_vertices();
+    check_size();
+    PartitionResult result;
+    list_heavy_accounts(*result.mutable_plan());
+    const std::array<uint64_t, 2> neighbor_bytes = {
+        uint64_t{offsets_[kForward].back()} * codec_.get_width(),
+        uint64_t{offsets_[kBackward].back()} * codec_.get_width()};
+    edge_bytes_.resize(std::max(offsets_[kForward].back() * kBytesPerEdge, neighbor_bytes[kBackward]));
+    ContentChecksumWriter blob(
+        task_.get_context().blobs.create_blob(fmt::format("piece-{}", task_.get_index())));
+    GraphPiece piece;
+    receive_out_edges();
+    write_out_edges(piece.rows[kForward].neighbors);
+    receive_in_edges();
+    edge_bytes_.resize(neighbor_bytes[kBackward]);
+    piece.rows[kBackward].neighbors = std::move(edge_bytes_);
+
+    PieceRecord& record = *result.add_pieces();
+    record.set_index(task_.get_index());
+    record.set_memory_bytes(accounts_.get_memory_bytes() + 2 * offsets_[kForward].size_bytes() +
+                            neighbor_bytes[kForward] + neighbor_bytes[kBackward]);
+    piece.accounts = std::move(accounts_);
+    for (const Direction direction : kDirections)
+      piece.rows[direction].offsets = std::move(offsets_[direction]);
+    write_graph_piece(piece, blob);
+    record.set_content_checksum(blob.get_checksum());
+    *record.mutable_blob() = blob.finish();
+    return result;
+  }
+
+ private:
+  uint32_t get_degree(Direction direction, size_t row) const {
+    return offsets_[direction][row + 1] - offsets_[direction][row];
+  }
+  size_t get_bucket_end(size_t first_row) const { return std::min(first_row + kBucketRowCount, row_count_); }
+
+  void receive_vertices() {
+    task_.check_memory(estimate_assembly_bytes(row_count_, 0, 0));
+    for (Array<uint32_t>& offsets : offsets_) offsets.assign(row_count_ + 1, 0);
+    Array<uint32_t> arrival_indexes(row_count_);
+    arrived_rows_.reserve(row_count_);
+    AccountList arrived_accounts;
+    task_.read_blocks(PartitionChannel::kVertices, [&](uint32_t, ByteSpan block) {
+      for (ByteReader reader(block); !reader.is_at_end();) {
+        const uint64_t row = reader.read_varint();
+        check_invariant(row < row_count_, "a vertex belongs to the piece that receives it");
+        for (const Direction direction : kDirections) {
+          edge_counts_[direction] += offsets_[direction][row + 1] = reader.read_varint();
+        }
+        arrival_indexes[row] = arrived_rows_.size();
+        arrived_rows_.push_back(row);
+        arrived_accounts.push_back(AccountView::read_encoded(reader));
+      }
+      account_bytes_ = arrived_accounts.get_memory_bytes() - arrived_accounts.size() * sizeof(uint64_t);
+      task_.check_memory(estimate_assembly_bytes(row_count_, 0, account_bytes_));
+    });
+    check_invariant(arrived_rows_.size() == row_count_, "every row of a piece has one vertex");
+    for (const uint32_t index : arrival_indexes) accounts_.push_back(arrived_accounts[index]);
+    for (Array<uint32_t>& offsets : offsets_)
+      std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
+  }
+
+  void check_size() const {
+    const uint64_t edge_count = std::ranges::max(edge_counts_);
+    if (edge_count > UINT32_MAX) {
+      throw Error(ErrorCode::kOutOfMemory, "a piece has {} edges and the limit is {}; use more partitions",
+                  edge_count, UINT32_MAX);
+    }
+    uint64_t bucket_size_max = 0;
+    for (size_t row = 0; row < row_count_; row += kBucketRowCount) {
+      bucket_size_max = std::max<uint64_t>(bucket_size_max,
+                                           offsets_[kForward][get_bucket_end(row)] - offsets_[kForward][row]);
+    }
+    task_.check_memory(estimate_assembly_bytes(row_count_, edge_count, account_bytes_) +
+                       bucket_size_max * sizeof(Vertex));
+  }
+
+  void list_heavy_accounts(SearchPlan& plan) const {
+    for (size_t row = 0; row < row_count_; ++row) {
+      const uint64_t vertex = row * layout_.piece_count() + task_.get_index();
+      if (vertex / layout_.partition_count() >= kHeavyAccountCountMax) break;
+      HeavyAccount& heavy = *plan.add_heavy_accounts();
+      heavy.set_vertex(static_cast<Vertex>(vertex));
+      heavy.set_account(accounts_[row].to_string());
+      heavy.set_out_degree(get_degree(kForward, row));
+      heavy.set_in_degree(get_degree(kBackward, row));
+    }
+  }
+
+  // Storing an out-edge straight into its row would miss the cache twice. So it is appended to the bucket of
+  // its row, and write_out_edges distributes each bucket while that is in the cache.
+  void receive_out_edges() {
+    std::vector<uint8_t*> bucket_ends;
+    for (size_t row = 0; row < row_count_; row += kBucketRowCount) {
+      bucket_ends.push_back(edge_bytes_.data() + offsets_[kForward][row] * kBytesPerEdge);
+    }
+    uint64_t edge_count = 0;
+    ValueGroup rows;
+    ValueGroup targets;
+    task_.read_records(PartitionChannel::kOutEdges, [&](uint32_t, ByteReader& reader) {
+      rows.read_values(reader);
+      targets.read_ascending(reader);
+      edge_count += rows.size();
+      uint8_t** const ends = bucket_ends.data();
+      const Vertex* target = targets.begin();
+      for (const uint32_t row : rows) {
+        uint8_t* const entry = ends[row / kBucketRowCount];
+        ends[row / kBucketRowCount] = entry + kBytesPerEdge;
+        __builtin_prefetch(entry + kPrefetchDistanceBytes, 1);
+        entry[0] = static_cast<uint8_t>(row);
+        store_unaligned(entry + 1, *target++);
+      }
+    });
+    check_invariant(edge_count == edge_counts_[kForward], "a piece receives all its out-edges");
+  }
+
+  void write_out_edges(Buffer& output) const {
+    output.reserve(edge_counts_[kForward] * codec_.get_width());
+    const Array<uint32_t>& offsets = offsets_[kForward];
+    const VertexCodec codec = codec_;
+    Array<Vertex> targets;
+    std::array<Vertex*, kBucketRowCount> row_ends{};
+    for (size_t first_row = 0; first_row < row_count_; first_row += kBucketRowCount) {
+      task_.get_context().throw_if_cancelled();
+      const size_t end_row = get_bucket_end(first_row);
+      targets.resize(offsets[end_row] - offsets[first_row]);
+      const auto get_row_begin = [&](size_t row) {
+        return targets.data() + (offsets[row] - offsets[first_row]);
+      };
+      for (size_t row = first_row; row < end_row; ++row) row_ends[row - first_row] = get_row_begin(row);
+      const uint8_t* entry = edge_bytes_.data() + offsets[first_row] * kBytesPerEdge;
+      for (size_t i = targets.size(); i > 0; --i, entry += kBytesPerEdge) {
+        *row_ends[entry[0]]++ = ~load_unaligned<Vertex>(entry + 1);
+      }
+      for (size_t row = first_row; row < end_row; ++row)
+        sort_keys(std::span(get_row_begin(row), get_row_begin(row + 1)));
+      auto* const packed = reinterpret_cast<uint8_t*>(targets.data());
+      uint8_t* packed_end = packed;
+      for (const Vertex target : targets) packed_end = codec.store_vertex(packed_end, ~target);
+      output.append({packed, packed_end});
+    }
+  }
+
+  void receive_in_edges() {
+    const Array<uint32_t>& offsets = offsets_[kBackward];
+    const VertexCodec codec = codec_;
+    const auto get_row_begin = [&](size_t arrival_index) {
+      return edge_bytes_.data() +
+             size_t{offsets[arrived_rows_[std::min(arrival_index, row_count_ - 1)]]} * codec.get_width();
+    };
+    size_t arrival_index = 0;
+    size_t missing_count = 0;  // of the current row
+    uint8_t* row_end = nullptr;
+    Vertex last_source = 0;
+    ValueGroup distances;
+    task_.read_records(PartitionChannel::kInEdges, [&, codec](uint32_t, ByteReader& reader) {
+      distances.read_values(reader);
+      for (std::span<const uint32_t> rest = distances; !rest.empty();) {
+        if (missing_count == 0) {
+          __builtin_prefetch(get_row_begin(arrival_index + kPrefetchRowCount), 1);
+          __builtin_prefetch(get_row_begin(arrival_index + kPrefetchRowCount) + kPrefetchDistanceBytes, 1);
+          row_end = get_row_begin(arrival_index);
+          missing_count = get_degree(kBackward, arrived_rows_[arrival_index++]);
+          last_source = static_cast<Vertex>(layout_.vertex_count());
+        }
+        const size_t count = std::min(missing_count, rest.size());
+        uint8_t* output = row_end;
+        Vertex source = last_source;
+        const auto later_bytes = load_unaligned<uint32_t>(output + count * codec.get_width());
+        for (const uint32_t distance : rest.first(count))
+          output = codec.store_vertex(output, source -= distance);
+        store_unaligned(output, later_bytes);
+        row_end = output;
+        last_source = source;
+        missing_count -= count;
+        rest = rest.subspan(count);
+      }
+    });
+    check_invariant(arrival_index == row_count_ && missing_count == 0, "a piece receives all its in-edges");
+  }
+
+  const PartitionTask& task_;
+  const GraphLayout& layout_;
+  VertexCodec codec_;
+  size_t row_count_;
+  AccountList accounts_;
+  uint64_t account_bytes_ = 0;
+  std::array<Array<uint32_t>, 2> offsets_;  // by Direction
+  std::array<uint64_t, 2> edge_counts_{};   // by Direction
+  Array<uint32_t> arrived_rows_;
+  Buffer edge_bytes_;  // the buckets of out-edges, and later the rows of in-edges
+};
+
+}  // namespace
+
+uint64_t estimate_assembly_bytes(uint64_t vertex_count, uint64_t edge_count, uint64_t account_bytes) {
+  // The accounts exist twice only before the edges arrive.
+  return vertex_count * kBytesPerVertex + account_bytes + std::max(account_bytes, edge_count * kBytesPerEdge);
+}
+
+PartitionResult assemble_piece(const PartitionTask& task) { return PieceAssembly(task).store_piece(); }
+
+}  // namespace roundtrip

@@ -1,0 +1,164 @@
+#include "partition/row_sender.h"
+
+#include <numeric>
+
+#include "base/sort.h"
+#include "partition/links.h"
+
+namespace roundtrip {
+namespace {
+
+// The rows between two checks for cancellation.
+constexpr uint32_t kCancellationRowCount = 1 << 12;
+constexpr size_t kPrefetchRowCount = 6;
+constexpr size_t kVerticesPerCacheLine = 16;
+
+// The rows have the ranks of the sources.
+Adjacency receive_in_edges(const PartitionTask& task) {
+  Adjacency edges{.offsets = task.load_array(PartitionChannel::kInDegrees)};
+  edges.offsets.push_back(0);
+  std::inclusive_scan(edges.offsets.begin(), edges.offsets.end(), edges.offsets.begin());
+  edges.neighbors.resize(edges.offsets.back());
+  receive_link_values(task, kAllLinks, kForward, [&](const ValueGroup& targets, const ValueGroup& ranks) {
+    for (size_t i = 0; i < targets.size(); ++i) edges.neighbors[--edges.offsets[targets[i]]] = ranks[i];
+  });
+  return edges;
+}
+
+// Returns packed keys (rank, local index), ascending.
+Array<uint64_t> sort_by_rank(const Array<Vertex>& ranks) {
+  Array<uint64_t> keys;
+  keys.reserve(ranks.size());
+  for (uint32_t index = 0; index < ranks.size(); ++index) {
+    if (ranks[index] != kNoVertex) keys.push_back(pack_key(ranks[index], index));
+  }
+  sort_keys(keys);
+  return keys;
+}
+
+void send_vertices(const PartitionTask& task, const Array<uint64_t>& keys) {
+  GraphShard shard = task.get_shard();
+  *shard.mutable_accounts() = task.get_context().input_blobs.front();
+  const AccountList accounts = load_accounts(task.get_context().blobs, shard);
+  const Array<uint32_t> out_degrees = task.load_array(PartitionChannel::kOutDegrees);
+  const Array<uint32_t> in_degrees = task.load_array(PartitionChannel::kInDegrees);
+  const Divider pieces(task.get_parameters().layout().piece_count());
+  ChunkWriter writer = task.open_writer(PartitionChannel::kVertices, pieces.get_divisor());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (i + 2 * kPrefetchRowCount < keys.size()) {
+      accounts.prefetch_account(get_low_half(keys[i + 2 * kPrefetchRowCount]));
+      accounts.prefetch_text(get_low_half(keys[i + kPrefetchRowCount]));
+    }
+    const Vertex rank = get_high_half(keys[i]);
+    const uint32_t index = get_low_half(keys[i]);
+    const uint32_t piece = pieces.get_remainder(rank);
+    uint8_t* record = writer.reserve(piece, 3 * kVarintBytesMax + accounts[index].get_encoded_size_max());
+    for (const uint32_t value : {pieces.get_quotient(rank), out_degrees[index], in_degrees[index]}) {
+      record = write_varint(record, value);
+    }
+    writer.commit(piece, accounts[index].write_encoded(record));
+  }
+  writer.finish();
+}
+
+class EdgeSender {
+ public:
+  explicit EdgeSender(const PartitionTask& task)
+      : layout_(task.get_parameters().layout()),
+        pieces_(layout_.piece_count()),
+        out_edges_(task.open_writer(PartitionChannel::kOutEdges, layout_.piece_count())),
+        in_edges_(task.open_writer(PartitionChannel::kInEdges, layout_.piece_count())),
+        pending_edges_(layout_.piece_count()) {
+    for (uint32_t piece = 0; piece < pending_edges_.size(); ++piece)
+      pending_edges_[piece].partition = piece % layout_.partition_count();
+  }
+
+  // `target` rises from call to call. Returns the number of sources in other partitions.
+  uint32_t send_out_edges(Vertex target, std::span<const Vertex> sources) {
+    const Divider pieces = pieces_;
+    const uint32_t partition = pending_edges_[pieces.get_remainder(target)].partition;
+    uint32_t cut_edge_count = 0;
+    for (const Vertex source : sources) {
+      const uint32_t piece = pieces.get_remainder(source);
+      PendingEdges& edges = pending_edges_[piece];
+      cut_edge_count += edges.partition != partition;
+      edges.targets[edges.source_rows.size()] = target;
+      edges.source_rows.push_back(pieces.get_quotient(source));
+      if (edges.source_rows.is_full()) [[unlikely]]
+        flush_out_edges(piece);
+    }
+    return cut_edge_count;
+  }
+
+  void send_in_edges(Vertex target, std::span<Vertex> sources) {
+    sort_keys(sources);
+    const uint32_t piece = pieces_.get_remainder(target);
+    ValueGroup& distances = pending_edges_[piece].source_distances;
+    auto previous = static_cast<Vertex>(layout_.vertex_count());
+    for (size_t i = sources.size(); i-- > 0; previous = sources[i]) {
+      distances.push_back(previous - sources[i]);
+      if (distances.is_full()) [[unlikely]]
+        flush_group(distances, in_edges_, piece);
+    }
+  }
+
+  void finish() {
+    for (uint32_t piece = 0; piece < pending_edges_.size(); ++piece) {
+      PendingEdges& edges = pending_edges_[piece];
+      if (!edges.source_rows.empty()) flush_out_edges(piece);
+      if (!edges.source_distances.empty()) flush_group(edges.source_distances, in_edges_, piece);
+    }
+    out_edges_.finish();
+    in_edges_.finish();
+  }
+
+ private:
+  struct PendingEdges {
+    uint32_t partition = 0;
+    ValueGroup source_rows;
+    ValueGroup targets;
+    ValueGroup source_distances;
+  };
+
+  void flush_out_edges(uint32_t piece) {
+    PendingEdges& edges = pending_edges_[piece];
+    edges.targets.resize(edges.source_rows.size());
+    uint8_t* record = out_edges_.reserve(piece, 2 * edges.targets.get_encoded_bytes_max());
+    out_edges_.commit(piece, edges.targets.write_ascending(edges.source_rows.write_values(record)));
+    edges.source_rows.clear();
+  }
+
+  const GraphLayout& layout_;
+  Divider pieces_;
+  ChunkWriter out_edges_;
+  ChunkWriter in_edges_;
+  std::vector<PendingEdges> pending_edges_;  // by piece
+};
+
+}  // namespace
+
+EdgeCounts send_rows(const PartitionTask& task) {
+  const Array<uint64_t> keys = sort_by_rank(task.load_array(PartitionChannel::kRanks));
+  send_vertices(task, keys);
+  Adjacency edges = receive_in_edges(task);
+  const auto get_index = [&](size_t i) { return get_low_half(keys[std::min(i, keys.size() - 1)]); };
+  EdgeSender sender(task);
+  uint64_t cut_edge_count = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (i % kCancellationRowCount == 0) task.get_context().throw_if_cancelled();
+    __builtin_prefetch(&edges.offsets[get_index(i + 2 * kPrefetchRowCount)]);
+    const Vertex* later_row = edges.get_row(get_index(i + kPrefetchRowCount)).data();
+    __builtin_prefetch(later_row);
+    __builtin_prefetch(later_row + kVerticesPerCacheLine);
+    const std::span sources(&edges.neighbors[edges.offsets[get_index(i)]], edges.get_degree(get_index(i)));
+    cut_edge_count += sender.send_out_edges(get_high_half(keys[i]), sources);
+    sender.send_in_edges(get_high_half(keys[i]), sources);
+  }
+  sender.finish();
+  EdgeCounts counts;
+  counts.set_edge_count(edges.neighbors.size());
+  counts.set_cut_edge_count(cut_edge_count);
+  return counts;
+}
+
+}  // namespace roundtrip

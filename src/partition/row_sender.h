@@ -1,0 +1,18 @@
+// Sends a shard's part of the ranked graph to the tasks that build the pieces. It visits the vertices in rank
+// order, and a piece's chunks have these records:
+//
+//   kVertices  for one vertex: varints of its row, out-degree and in-degree, and its account
+//   kInEdges   a group of the stream of those vertices' sources. Each row descends, and a value is the
+//   distance from
+//              the row's previous source, or from the vertex count
+//   kOutEdges  a group of the rows of sources, and an ascending group of their targets
+#pragma once
+
+#include "partition/partition_task.h"
+
+namespace roundtrip {
+
+// The input blob is the shard's accounts, and the link values are the ranks of the sources.
+EdgeCounts send_rows(const PartitionTask& task);
+
+}  // namespace roundtrip

@@ -1,0 +1,46 @@
+// The unit in which the partition phase encodes integers: up to 128 values, as bit fields of the width that
+// the largest needs. A group is its size in one byte and, unless it is empty, the width in one byte and the
+// fields.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace roundtrip {
+
+class ValueGroup {
+ public:
+  static constexpr uint32_t kSizeMax = 128;
+
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  bool is_full() const { return size_ == kSizeMax; }
+  uint32_t* begin() { return values_.data(); }
+  uint32_t* end() { return values_.data() + size_; }
+  const uint32_t* begin() const { return values_.data(); }
+  const uint32_t* end() const { return values_.data() + size_; }
+  uint32_t& operator[](size_t index) { return values_[index]; }
+  uint32_t operator[](size_t index) const { return values_[index]; }
+  void push_back(uint32_t value) { values_[size_++] = value; }
+  void resize(size_t size) { size_ = size; }
+  void clear() { size_ = 0; }
+
+  size_t get_encoded_bytes_max() const { return 3 + size_ * sizeof(uint32_t); }
+  // These return the end of the encoding, and touch up to kArrayPaddingBytes after it.
+  uint8_t* write_values(uint8_t* output) const;
+  // For values that never decrease: stores the first, and a group of the differences. The group is not empty.
+  uint8_t* write_ascending(uint8_t* output) const;
+
+  // The reader's bytes are padded like an Array. These throw kCorrupt.
+  void read_values(ByteReader& reader);
+  void read_ascending(ByteReader& reader);
+  static void skip_ascending(ByteReader& reader);
+
+ private:
+  size_t size_ = 0;
+  std::array<uint32_t, kSizeMax> values_{};
+};
+
+}  // namespace roundtrip
