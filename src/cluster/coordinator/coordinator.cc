@@ -132,7 +132,8 @@ void Coordinator::advance_state() {
   if (!halt_error_) importer_.import_manifests();
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {
-    runner_.advance_jobs();
+    // A job that ran again meanwhile would contradict its manifest, and so replace a confirmed result.
+    if (!importer_.is_import_pending()) runner_.advance_jobs();
     repairer_.repair_blobs();
     collector_.collect_garbage();
     manifests_.update_manifests();

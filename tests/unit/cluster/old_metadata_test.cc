@@ -65,6 +65,40 @@ TEST_P(OldMetadataTest, NewerManifestCompletesAnOpenJobBeforeTheFirstAnswer) {
   EXPECT_THAT(list_blob_ids("manifest"), IsSupersetOf(manifest_ids));
 }
 
+TEST_P(OldMetadataTest, OpenJobDoesNotRunAgainWhileAnUnknownJobDelaysTheImport) {
+  const auto snapshot = submit_and_take_snapshot();
+  run_job();
+  JobClient later_job(cluster, "later");
+  later_job.call_action(ACTION_SUBMIT);
+  later_job.expect_exact_completion();
+  cluster.run_for(5);
+  const std::set<std::string> segment_ids = list_blob_ids("segment");
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(30);
+  job.expect_exact_completion();
+  EXPECT_EQ(list_blob_ids("segment"), segment_ids);
+}
+
+TEST_P(OldMetadataTest, OpenJobIsCancelledIfALaterSubmissionHasItsName) {
+  const auto snapshot = submit_and_take_snapshot();
+  const std::string old_id = fetch_status().job_id();
+  job.call_action(ACTION_DELETE);
+  const std::string new_id = run_job();
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(30);
+  EXPECT_EQ(fetch_status().job_id(), new_id);
+  EXPECT_EQ(fetch_status("job-" + old_id).state(), JOB_CANCELLED);
+}
+
+TEST_P(OldMetadataTest, RemovesAManifestThatAFailedCoordinatorDidNotCommit) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(cluster.run_until([&] { return !list_blob_ids("manifest").empty(); }, 300));
+  const std::string uncommitted_id = *list_blob_ids("manifest").begin();
+  cluster.replace_coordinator();
+  cluster.run_for(30);
+  EXPECT_THAT(list_blob_ids("manifest"), testing::ElementsAre(testing::Ne(uncommitted_id)));
+}
+
 TEST_P(OldMetadataTest, NewerManifestRestoresTheProgressOfACancelledJob) {
   const auto snapshot = submit_and_take_snapshot();
   ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.finished_range_count() > 15; }));

@@ -18,6 +18,15 @@ auto list_uncommitted_ids(const BlobCatalog& catalog, const Job& job) {
   return std::ranges::subrange(ids.lower_bound(prefix), ids.lower_bound(get_prefix_end(prefix)));
 }
 
+// A strict order, so that two coordinators cannot each delete the other's manifest. The manifest from which a
+// job was imported stays.
+bool precedes_current_manifest(const BlobId& manifest, const Job& job) {
+  const std::optional<BlobId> current = try_parse_blob_id(job.record.manifest().id());
+  if (!current) return false;
+  if (manifest.name != current->name) return manifest.name < current->name;
+  return !job.record.is_imported() && manifest.epoch < current->epoch;
+}
+
 }  // namespace
 
 void GarbageCollector::collect_garbage() {
@@ -70,7 +79,7 @@ bool GarbageCollector::is_garbage(const std::string& id, const BlobId& parts, co
   const bool is_own = context_.is_own_attempt(parts.attempt_id);
   if (is_manifest_id(id)) {
     return is_own || (importer_.is_redundant(id) && evidence.has_current_manifest &&
-                      parts.name < get_manifest_name(job));
+                      precedes_current_manifest(parts, job));
   }
   return (is_own && !job.record.is_imported()) || evidence.consumed_ids.contains(id) ||
          evidence.has_only_result;

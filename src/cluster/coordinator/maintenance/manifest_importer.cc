@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/state/manifest.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {
@@ -81,6 +82,18 @@ void ManifestImporter::read_manifest(const std::string& blob_id) {
                         std::move(command), kLongCommandTimeoutSeconds, on_reply);
 }
 
+// A name is reused only after a deletion, so its earlier job has no blobs, and would stall and block the
+// queue.
+void ManifestImporter::cancel_predecessor(const JobManifest& manifest) {
+  Job* job = context_.jobs.find_job_by_name(manifest.checkpoint().spec().name());
+  if (job == nullptr || is_terminal_state(job->record.state()) ||
+      job->record.submit_sequence() >= manifest.record().submit_sequence()) {
+    return;
+  }
+  runner_.stop_job(*job);
+  context_.jobs.change_state(*job, JOB_CANCELLED);
+}
+
 void ManifestImporter::apply_manifest(const std::string& blob_id, const JobManifest& manifest) {
   Job* job = context_.jobs.find_job_by_id(manifest.record().job_id());
   const ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
@@ -91,6 +104,7 @@ void ManifestImporter::apply_manifest(const std::string& blob_id, const JobManif
   }
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);
+    cancel_predecessor(manifest);
     context_.jobs.import_job(manifest);
     context_.invalidate_job_caches();
   }

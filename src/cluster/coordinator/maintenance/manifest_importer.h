@@ -24,6 +24,7 @@ class ManifestImporter {
  private:
   void find_unread_manifests();
   void read_manifest(const std::string& blob_id);
+  void cancel_predecessor(const JobManifest& manifest);
   void apply_manifest(const std::string& blob_id, const JobManifest& manifest);
 
   CoordinatorContext& context_;
