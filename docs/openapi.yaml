@@ -254,7 +254,7 @@ paths:
       parameters:
         - {name: account, in: query, required: true, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: cursor, in: query, schema: {type: string}, description: "`next_cursor` of the previous page."}
+        - {name: cursor, in: query, schema: {type: string}, description: "`next_cursor` of the previous page, of the same job."}
       responses:
         "200":
           description: The page.
@@ -447,6 +447,8 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
     AccountComponents:
       description: One element per requested account.
+      headers:
+        Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
       content:
         application/json:
           schema:

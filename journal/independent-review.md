@@ -1,6 +1,6 @@
 # Independent reviews of the promises
 
-Four reviews, each by a model that wrote none of the reviewed code.
+Five reviews, each by a model that wrote none of the reviewed code.
 
 ## First review
 
@@ -287,3 +287,43 @@ None breaks a promise, and none was changed.
 - Separate machines, power loss, network partitions, TLS and more than 20 workers. One history ran on a disk, the others on tmpfs.
 - `export`, `cancel`, `resume`, `members` and the reuse of job names.
 - The hedge budget of `83f164f` and the routes that forwarding selects were read, and checked only through results.
+
+## Fifth review
+
+A model that wrote none of the fixes after release 0.1.0 looked for delayed actors and for warnings that hide a wrong
+answer. It submitted 49 text variants of one graph of 60 accounts and about 30 directories, Parquet files and exclusion
+lists, and delayed requests with a proxy and with SIGSTOP. It then wrote the fixes, which had no
+second reader.
+
+### Findings
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| An IBAN with and without spaces, and `'7`, `="7"` or `{UUID}` beside the bare ID, were two accounts | 109 to 117 accounts, no warning | They are spellings of one ID |
+| `--ids normalized` read `1.009` as 1009 but `1.000` as 1 | By reading; the manual said so | `1.000` needs `--decimal-separator` |
+| Case-sensitive IDs needed `--ids exact`, which made `\N` an account and a total a transfer | 62 or 63 accounts, with a warning | `--ids distinct`. `exact` stays literal, because it is the upgrade step for IDs such as `NA` |
+| A row whose memo in column 1 started with `# ` or `% ` was dropped | 132 of 149 edges, no warning | A bad row |
+| Account numbers that are unique only within `from_bank` merged | 10 accounts, no warning | Refused if the first 4,096 lines have one number at two banks |
+| The header `0,1` of pandas was a transfer | 62 accounts, a documented caveat | Refused unless small integer IDs follow |
+| An exclusion list with quotes or a second column excluded nothing | A warning | Refused |
+| `component` combined the batches of two jobs | Component sizes 3 and 4 for one account | It compares `Roundtrip-Job-Id` and starts again |
+| `submit --wait` reported a later job of its name | Exit code 0 with the other job's counts | Exit code 4 |
+| A `members` cursor continued in another job | A page of the new job | The cursor holds the job's ID |
+| Each long poll took a thread | 1,000 polls took a node from 54 to 93 MiB; one run | 64 slots, and the others wait in the queue: 65 MiB |
+| The manual lacked table formats, partition directories and S3 certificates | | Added |
+
+Over TLS, Python's line loop raised in 12 of 12 streams cut by SIGKILL or SIGTERM, and `cycles` exited with 5. A delete,
+cancel, resume or submit that a paused node executed after its repetition, a contrary command and the coordinator's death
+changed nothing, with `if_version` or with a closed connection. No refusal lacked a remedy in its message, but not every
+remedy was run.
+
+### Left as it is
+
+- A UUID with and without hyphens, and `+49` and `49`, stay two accounts: merging them would rewrite hashes and signed numbers.
+- A subtotal with an unknown label in the middle of a file, or the row `#1001,1002`, is a transfer and gives a warning. It has
+  the form of a transfer from an account such as `CASH`.
+- The check for two banks does not cover Parquet. `day.csv.part` is read like any file.
+
+### Not verified
+
+The export's commit was read, but not run. S3 over HTTPS, resharding, etcd 3.5, the status page and the search were not examined.

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from tests.harness.cluster import LocalCluster
@@ -46,3 +47,25 @@ def test_stalled_uploads_block_no_request(jobs, cluster):
             connection.sendall(b"1\r\n{\r\n")
         for account_count in (1, 10_000):
             assert api.send_request("POST", path, {"accounts": ["a"] * account_count}).status == 200
+
+
+def test_long_polls_do_not_take_a_thread_each(program, tmp_path):
+    poll_count = 600
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1) as cluster:
+        # The job stalls, because a file is missing.
+        cluster.client.submit_job("job", write_edges(tmp_path / "input.csv", [("a", "b")]), expect_files=2)
+        [node] = cluster.list_nodes()
+        url = urlsplit(node.endpoint)
+        request = "GET /v1/jobs/job?wait_seconds=30 HTTP/1.1\r\nConnection: close\r\n"
+        request += f"Authorization: Bearer {cluster.read_token()}\r\n\r\n"
+        with contextlib.ExitStack() as stack, cluster.connect_api(node) as api:
+            address = (url.hostname, url.port)
+            connections = [stack.enter_context(socket.create_connection(address)) for _ in range(poll_count)]
+            for connection in connections:
+                connection.sendall(request.encode())
+            assert api.get_status("job", wait_seconds=1)["partial"]
+            thread_count = len(list(Path(f"/proc/{node.pid}/task").iterdir()))
+            cluster.client.run("cancel", "job")
+            for connection in connections:
+                assert b'"cancelled"' in stack.enter_context(connection.makefile("rb")).read()
+        assert thread_count < poll_count / 2

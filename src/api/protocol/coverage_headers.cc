@@ -16,6 +16,13 @@ constexpr size_t kHeaderValueBytesMax = size_t{32} << 10;
 
 }  // namespace
 
+std::string find_job_id(const HttpHeaders& headers) {
+  for (const auto& [name, value] : headers) {
+    if (strcasecmp(name.c_str(), kJobIdHeader) == 0) return value;
+  }
+  return {};
+}
+
 HttpHeaders format_coverage_headers(const ResultSelection& selection) {
   HttpHeaders headers = {{kPartialHeader, selection.is_partial ? "true" : "false"},
                          {kFinishedRangesHeader, ""}};

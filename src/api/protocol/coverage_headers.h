@@ -1,10 +1,15 @@
-// The response headers that say which ranges a stream of cycles covers.
+// The response headers that say which job an answer is from, and which ranges a stream of cycles covers.
 #pragma once
 
 #include "api/protocol/result_selection.h"
 #include "net/http_client.h"
 
 namespace roundtrip {
+
+inline constexpr const char* kJobIdHeader = "Roundtrip-Job-Id";
+
+// Empty if there is none.
+std::string find_job_id(const HttpHeaders& headers);
 
 HttpHeaders format_coverage_headers(const ResultSelection& selection);
 // Returns what describe_coverage does.

@@ -22,6 +22,7 @@ enum class Cost : uint8_t {
 
 constexpr size_t kSmallRequestBytesMax = 1024;
 constexpr unsigned kSmallRequestSlotCount = 64;
+constexpr unsigned kLongPollSlotCount = 64;
 // A large answer takes a few MiB to build. That and the buffers come from the process overhead, which grows
 // with --node-memory.
 constexpr uint64_t kNodeBytesPerLargeRequestSlot = uint64_t{256} << 20;
@@ -123,14 +124,12 @@ std::pair<const Route&, std::string_view> find_route(std::string_view method, co
 }
 
 // Each route has its own queues, so that slow requests of one kind delay no other kind.
-std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget& target, size_t request_bytes,
-                                        uint64_t node_memory_bytes) {
+std::optional<QueuePolicy> select_route_queue(const Route& route, size_t request_bytes,
+                                              uint64_t node_memory_bytes) {
   if (route.cost == Cost::kStream) {
     return QueuePolicy{.name = "streams", .slot_count = kStreamCountMax, .timeout = kStreamQueueTimeout};
   }
-  if (route.cost == Cost::kUnqueued || target.get_number("wait_seconds", kStatusWaitMax.count()) > 0) {
-    return std::nullopt;
-  }
+  if (route.cost == Cost::kUnqueued) return std::nullopt;
   const std::string name = fmt::format("requests for {} {}", route.method, route.path);
   if (route.cost == Cost::kByRequestSize && request_bytes <= kSmallRequestBytesMax) {
     return QueuePolicy{.name = "small " + name, .slot_count = kSmallRequestSlotCount};
@@ -138,6 +137,18 @@ std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget&
   const auto slot_count = static_cast<unsigned>(std::clamp<uint64_t>(
       node_memory_bytes / kNodeBytesPerLargeRequestSlot, kLargeRequestSlotCountMin, kSmallRequestSlotCount));
   return QueuePolicy{.name = name, .slot_count = slot_count, .has_large_response = true};
+}
+
+// A long poll without a slot waits in its queue, which takes no thread, and is then an ordinary request.
+std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget& target, size_t request_bytes,
+                                        uint64_t node_memory_bytes) {
+  std::optional<QueuePolicy> policy = select_route_queue(route, request_bytes, node_memory_bytes);
+  const std::chrono::duration<double> wait(target.get_number("wait_seconds", kStatusWaitMax.count()));
+  if (!policy || wait.count() == 0) return policy;
+  return QueuePolicy{.name = "long polls",
+                     .slot_count = kLongPollSlotCount,
+                     .timeout = ceil<std::chrono::milliseconds>(wait),
+                     .fallback = std::make_shared<QueuePolicy>(*std::move(policy))};
 }
 
 void authorize_request(const ServerRequest& request, Role role, const Credentials& credentials) {

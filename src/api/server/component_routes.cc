@@ -1,5 +1,6 @@
 // Queries of the component table.
 #include "api/protocol/api_error.h"
+#include "api/protocol/coverage_headers.h"
 #include "api/server/routes.h"
 
 namespace roundtrip::routes {
@@ -16,27 +17,46 @@ std::vector<std::optional<Component>> find_components(LookupCache& cache, const 
   return {component};
 }
 
-std::vector<std::optional<Component>> look_up_accounts(const RouteCall& call,
-                                                       const std::vector<std::string>& accounts) {
+struct LookupResult {
+  std::string job_id;
+  std::vector<std::optional<Component>> components;
+};
+
+LookupResult look_up_accounts(const RouteCall& call, const std::vector<std::string>& accounts) {
   if (accounts.size() > kBatchAccountCountMax) {
     throw ApiError(ApiErrorKind::kTooLarge, "the batch has {} accounts; the limit is {}", accounts.size(),
                    kBatchAccountCountMax);
   }
-  std::vector<std::optional<Component>> components;
+  LookupResult result;
   query_components(call, [&](const JobComponents& job) {
-    components = find_components(call.context.lookup_cache, job, accounts);
+    result = {job.job_id, find_components(call.context.lookup_cache, job, accounts)};
   });
-  return components;
+  return result;
 }
 
-ServerResponse make_lookup_response(const std::vector<std::string>& accounts,
-                                    const std::vector<std::optional<Component>>& components) {
-  return make_json_array_response(accounts.size(), [&](size_t index) -> Json {
-    const std::optional<Component>& component = components[index];
+ServerResponse make_lookup_response(const std::vector<std::string>& accounts, const LookupResult& result) {
+  ServerResponse response = make_json_array_response(accounts.size(), [&](size_t index) -> Json {
+    const std::optional<Component>& component = result.components[index];
     return {{"account", accounts[index]},
             {"component", component ? Json(component->label) : Json()},
             {"component_size", component ? Json(component->size) : Json()}};
   });
+  response.headers = {{kJobIdHeader, result.job_id}};
+  return response;
+}
+
+// A cursor is the job's ID and a position, which in another job's table would skip or repeat members.
+std::string make_cursor(const JobComponents& job, const std::string& position) {
+  return job.job_id + '_' + position;
+}
+
+std::string get_cursor_position(const JobComponents& job, const std::string& cursor) {
+  if (cursor.empty()) return {};
+  const std::string prefix = make_cursor(job, "");
+  if (cursor.starts_with(prefix)) return cursor.substr(prefix.size());
+  throw Error(ErrorCode::kInvalidInput,
+              "cursor {:?} is not from the job that has this name now (ID {}); start again at the first page",
+              cursor, job.job_id);
 }
 
 }  // namespace
@@ -44,11 +64,11 @@ ServerResponse make_lookup_response(const std::vector<std::string>& accounts,
 ServerResponse get_component(const RouteCall& call) {
   const std::vector<std::string> accounts = call.target.list_values("account");
   if (accounts.empty()) throw Error(ErrorCode::kInvalidInput, "parameter account is required");
-  const std::vector<std::optional<Component>> components = look_up_accounts(call, accounts);
+  const LookupResult result = look_up_accounts(call, accounts);
   for (size_t index = 0; index < accounts.size(); ++index) {
-    if (!components[index]) throw_unknown_account(call.subject, accounts[index]);
+    if (!result.components[index]) throw_unknown_account(call.subject, accounts[index]);
   }
-  return make_lookup_response(accounts, components);
+  return make_lookup_response(accounts, result);
 }
 
 ServerResponse get_component_batch(const RouteCall& call) {
@@ -66,11 +86,12 @@ ServerResponse list_members(const RouteCall& call) {
   query_components(call, [&](const JobComponents& job) {
     const std::optional<Component> component = job.table.find_component(account);
     if (!component) throw_unknown_account(call.subject, account);
-    page = job.table.list_members(*component, cursor, limit);
-    envelope = {{"component", component->label},
-                {"component_size", component->size},
-                {"members", Json::array()},
-                {"next_cursor", page.next_cursor.empty() ? Json() : Json(page.next_cursor)}};
+    page = job.table.list_members(*component, get_cursor_position(job, cursor), limit);
+    envelope = {
+        {"component", component->label},
+        {"component_size", component->size},
+        {"members", Json::array()},
+        {"next_cursor", page.next_cursor.empty() ? Json() : Json(make_cursor(job, page.next_cursor))}};
   });
   return make_json_array_response(
       page.accounts.size(), [&](size_t index) -> Json { return std::move(page.accounts[index]); }, envelope);

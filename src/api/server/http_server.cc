@@ -117,20 +117,23 @@ class Connection {
     keep_alive_ = !error && parser.keep_alive();
     if (error) co_return format_response(make_error_response(*error));
 
-    const std::optional<QueuePolicy> policy = select_queue(message);
-    if (!policy) co_return co_await run_handler(message);
-    HandlerQueue& queue = server_.queues.try_emplace(policy->name, policy->slot_count).first->second;
-    const Clock::time_point deadline = Clock::now() + policy->timeout;
-    if (co_await queue.acquire_slot(deadline)) {
-      const ScopeExit release_slot([&queue] { queue.release_slot(); });
-      bool has_capacity = true;
-      if (policy->has_large_response) has_capacity = co_await response_lease.wait_for_capacity(deadline);
-      // The server closes the sockets when it stops.
-      if (has_capacity && tcp_.socket().is_open()) co_return co_await run_handler(message);
+    arrival_time_ = Clock::now();
+    const std::optional<QueuePolicy> first_policy = select_queue(message);
+    if (!first_policy) co_return co_await run_handler(message);
+    for (const QueuePolicy* policy = &*first_policy; policy != nullptr; policy = policy->fallback.get()) {
+      HandlerQueue& queue = server_.queues.try_emplace(policy->name, policy->slot_count).first->second;
+      const Clock::time_point deadline = Clock::now() + policy->timeout;
+      if (co_await queue.acquire_slot(deadline)) {
+        const ScopeExit release_slot([&queue] { queue.release_slot(); });
+        bool has_capacity = true;
+        if (policy->has_large_response) has_capacity = co_await response_lease.wait_for_capacity(deadline);
+        // The server closes the sockets when it stops.
+        if (has_capacity && tcp_.socket().is_open()) co_return co_await run_handler(message);
+      }
     }
     co_return format_response(make_error_response(
         ApiError(ApiErrorKind::kUnavailable,
-                 "this node has too many concurrent {}; retry, or ask another node", policy->name)));
+                 "this node has too many concurrent {}; retry, or ask another node", first_policy->name)));
   }
 
   std::optional<QueuePolicy> select_queue(const RequestParser::value_type& message) const {
@@ -250,6 +253,7 @@ class Connection {
           .authorization = message[http::field::authorization],
           .body = std::move(body),
           .client_address = client_address_,
+          .queue_time = Clock::now() - arrival_time_,
           .has_client_closed =
               [this] { return asio::co_spawn(server_.io, has_client_closed(), asio::use_future).get(); },
       });
@@ -302,6 +306,7 @@ class Connection {
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   std::string client_address_;
+  Clock::time_point arrival_time_;
   bool is_head_request_ = false;
   bool has_unread_input_ = false;
   bool keep_alive_ = true;

@@ -29,6 +29,7 @@ struct ServerRequest {
   std::string authorization;
   std::string body;
   std::string client_address;
+  std::chrono::steady_clock::duration queue_time{};
   // Whether the client has closed its end of the connection by now. Valid while the handler runs.
   std::function<bool()> has_client_closed;
 };
@@ -57,6 +58,7 @@ struct QueuePolicy {
   unsigned slot_count = 1;
   bool has_large_response = false;  // if so, the handler starts only below `buffered_bytes_max`
   std::chrono::milliseconds timeout = kQueueTimeout;
+  std::shared_ptr<const QueuePolicy> fallback;  // if set, the queue that a request moves to after `timeout`
 };
 
 // Runs on the I/O thread. `request_bytes` is the size of the target and the body. If it returns nothing or

@@ -77,7 +77,9 @@ ServerResponse submit_job(const RouteCall& call) {
 }
 
 ServerResponse get_job(const RouteCall& call) {
-  const std::chrono::duration<double> wait(call.target.get_number("wait_seconds", kStatusWaitMax.count()));
+  using Seconds = std::chrono::duration<double>;
+  const Seconds requested_wait(call.target.get_number("wait_seconds", kStatusWaitMax.count()));
+  const Seconds wait = std::max<Seconds>(requested_wait - call.request.queue_time, Seconds(0));
   return make_json_response(
       describe_job(call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait))));
 }

@@ -66,7 +66,7 @@ struct TextStream {
 ServerResponse make_text_response(const RouteCall& call, TextStream stream) {
   ServerResponse response{.content_type = std::move(stream.content_type),
                           .body = std::move(stream.header_line),
-                          .headers = {{"Roundtrip-Job-Id", stream.job_id}}};
+                          .headers = {{kJobIdHeader, stream.job_id}}};
   if (stream.row_count)
     response.headers.emplace_back("Roundtrip-Row-Count", std::to_string(*stream.row_count));
   response.stream_body = [&context = call.context, write_rows = std::move(stream.write_rows),

@@ -148,6 +148,7 @@ void ApiClient::send_call(const ApiCall& call,
       is_node_confirmed_ = true;
       if (header.status != 200) throw parse_error_json(header.status, client.read_body(kResponseBytesMax));
       receive(header);
+      response_headers_ = header.headers;
       return;
     } catch (const ApiError& error) {
       if (error.get_kind() != ApiErrorKind::kUnavailable) throw;

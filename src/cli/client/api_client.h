@@ -61,6 +61,8 @@ class ApiClient {
   // With the current node first.
   ApiAccess get_access() const;
   void add_endpoint(const std::string& endpoint);
+  // Of the last call that succeeded.
+  const HttpHeaders& get_response_headers() const { return response_headers_; }
   // Whether any node has ever accepted a connection.
   bool has_connected() const { return has_connected_; }
 
@@ -76,6 +78,7 @@ class ApiClient {
   std::shared_ptr<ssl_ctx_st> tls_context_;
   size_t endpoint_index_ = 0;
   std::unique_ptr<HttpClient> http_client_;
+  HttpHeaders response_headers_;
   bool is_node_confirmed_ = false;
   bool has_connected_ = false;
   unsigned sent_count_ = 0;

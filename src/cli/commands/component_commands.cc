@@ -1,6 +1,8 @@
 // The commands that query the component table.
+#include <optional>
 #include <sstream>
 
+#include "api/protocol/coverage_headers.h"
 #include "api/protocol/limits.h"
 #include "cli/commands/command.h"
 #include "cli/files.h"
@@ -11,11 +13,44 @@ namespace {
 
 // Keeps a batch of the longest IDs within the size limit of a request.
 constexpr size_t kBatchAccountBytesMax = kRequestBodyBytesMax / 8;
+constexpr int kLookupAttemptCountMax = 3;
 
 void add_account(std::vector<std::string>& accounts, std::string_view text) {
   const size_t begin = text.find_first_not_of(' ');
   accounts.emplace_back(
       begin == std::string_view::npos ? "" : text.substr(begin, text.find_last_not_of(' ') + 1 - begin));
+}
+
+// Returns nothing if `job` resolves to another job between two batches.
+std::optional<Json> try_look_up_accounts(ApiClient& client, const std::string& job,
+                                         const std::vector<std::string>& accounts) {
+  std::string first_job_id;
+  Json rows = Json::array();
+  for (auto next = accounts.begin(); next != accounts.end();) {
+    Json batch = Json::array();
+    for (size_t bytes = 0;
+         next != accounts.end() && batch.size() < kBatchAccountCountMax && bytes < kBatchAccountBytesMax;
+         ++next) {
+      batch.push_back(*next);
+      bytes += next->size();
+    }
+    const Json answers = client.fetch_json({.method = "POST",
+                                            .target = make_job_target(job, "component"),
+                                            .body = format_json({{"accounts", batch}})});
+    const std::string job_id = find_job_id(client.get_response_headers());
+    if (rows.empty()) first_job_id = job_id;
+    if (job_id != first_job_id) return std::nullopt;
+    rows.insert(rows.end(), answers.begin(), answers.end());
+  }
+  return std::make_optional(std::move(rows));
+}
+
+Json look_up_accounts(ApiClient& client, const std::string& job, const std::vector<std::string>& accounts) {
+  for (int attempt = 0; attempt < kLookupAttemptCountMax; ++attempt) {
+    if (std::optional<Json> rows = try_look_up_accounts(client, job, accounts)) return *std::move(rows);
+  }
+  throw Error(ErrorCode::kUnavailable, "'{}' resolved to another job during each of {} attempts", job,
+              kLookupAttemptCountMax);
 }
 
 struct ComponentCommand {
@@ -60,20 +95,7 @@ struct ComponentCommand {
   ExitCode run(const Invocation& invocation) const {
     const std::vector<std::string> accounts = list_accounts();
     ApiClient client = connect_client(invocation.connection);
-    Json rows = Json::array();
-    for (auto next = accounts.begin(); next != accounts.end();) {
-      Json batch = Json::array();
-      for (size_t bytes = 0;
-           next != accounts.end() && batch.size() < kBatchAccountCountMax && bytes < kBatchAccountBytesMax;
-           ++next) {
-        batch.push_back(*next);
-        bytes += next->size();
-      }
-      const Json answers = client.fetch_json({.method = "POST",
-                                              .target = make_job_target(job, "component"),
-                                              .body = format_json({{"accounts", batch}})});
-      rows.insert(rows.end(), answers.begin(), answers.end());
-    }
+    const Json rows = look_up_accounts(client, job, accounts);
     write_json(rows);
     const auto is_unknown = [](const Json& row) { return row.at("component").is_null(); };
     const auto unknown = std::ranges::find_if(rows, is_unknown);

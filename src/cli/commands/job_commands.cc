@@ -52,7 +52,7 @@ struct TransitionCommand {
     ApiClient client = connect_client(invocation.connection);
     Json status = client.fetch_json(
         {.method = "POST", .target = client.bind_to_version(make_job_target(job, operation))});
-    if (should_wait) status = wait_for_job(client, status.at("job"), 0);
+    if (should_wait) status = wait_for_job(client, status.at("job"), 0, status.at("job_id"));
     write_job_status(status, invocation.json);
     return should_wait ? report_job_outcome(status) : ExitCode::kSuccess;
   }

@@ -116,7 +116,7 @@ void discover_endpoints(ApiClient& client) {
 
 }  // namespace
 
-Json wait_for_job(ApiClient& client, std::string job, double timeout_seconds) {
+Json wait_for_job(ApiClient& client, std::string job, double timeout_seconds, std::string job_id) {
   const Clock::time_point start_time = Clock::now();
   Clock::time_point answer_time = start_time;
   const auto get_remaining_time = [&] {
@@ -132,6 +132,11 @@ Json wait_for_job(ApiClient& client, std::string job, double timeout_seconds) {
       Json status = client.fetch_json(
           {.target = make_job_target(job, {}, {{"wait_seconds", fmt::format("{:.3f}", wait.count())}}),
            .timeout = kPollTimeout});
+      if (job_id.empty()) job_id = status.at("job_id");
+      if (status.at("job_id") != job_id) {
+        throw ApiError(ApiErrorKind::kUnknownJob,
+                       "job '{}' (ID {}) was deleted, and another job has its name", job, job_id);
+      }
       if (is_job_terminal(status) || get_remaining_time().count() <= 0) return status;
       job = status.at("job");
       answer_time = Clock::now();

@@ -45,7 +45,7 @@ struct SubmitCommand {
     if (status.at("state") == "failed" || status.at("state") == "cancelled") {
       print_message("Job {} exists already. `resume` continues it, and `delete` frees its name.", job);
     }
-    if (should_wait) status = wait_for_job(client, job, 0);
+    if (should_wait) status = wait_for_job(client, job, 0, status.at("job_id"));
     write_job_status(status, invocation.json);
     return should_wait || status.at("state") == "failed" ? report_job_outcome(status) : ExitCode::kSuccess;
   }

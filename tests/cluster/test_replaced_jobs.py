@@ -1,0 +1,83 @@
+"""A command or a client that reads with several requests never combines the answers of two jobs."""
+
+import contextlib
+import http.server
+import itertools
+import json
+import threading
+
+from tests.cluster.jobs import create_job_name
+from tests.harness.graphs import write_edges
+
+BATCH_ACCOUNT_COUNT = 10_000
+
+
+def submit_ring(jobs, job, accounts):
+    edges = list(itertools.pairwise([*accounts, accounts[0]]))
+    jobs.client.submit_job(job, write_edges(jobs.directory / f"{accounts}.csv", edges), wait=True)
+
+
+def replace_job(jobs, job):
+    jobs.client.run("delete", job)
+    submit_ring(jobs, job, "abcd")
+
+
+@contextlib.contextmanager
+def run_delaying_proxy(cluster, target_part, request_index, action):
+    """Yield an endpoint that calls `action` before it forwards one of the requests with `target_part`."""
+    indices = itertools.count()
+    node = cluster.list_nodes()[0]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if target_part in self.path and next(indices) == request_index:
+                action()
+            with cluster.connect_api(node) as api:
+                response = api.send_request(self.command, self.path, json.loads(body or "null"))
+            self.send_response_only(response.status)
+            for name, value in response.headers.items():
+                self.send_header(name, value)
+            with contextlib.suppress(ConnectionError):
+                self.end_headers()
+                self.wfile.write(response.body)
+
+    for method in ("GET", "PUT", "POST"):
+        setattr(Handler, f"do_{method}", Handler.forward_request)
+    # With one thread, a request that the client repeats after a timeout also waits for `action`.
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_component_answers_all_batches_from_one_job(jobs, cluster, tmp_path):
+    job, path = create_job_name(), tmp_path / "accounts.txt"
+    submit_ring(jobs, job, "abc")
+    path.write_text("a\n" * (BATCH_ACCOUNT_COUNT + 1))
+    with run_delaying_proxy(cluster, "/component", 1, lambda: replace_job(jobs, job)) as endpoint:
+        rows = jobs.client.run_json("component", job, "--accounts-file", path, "--endpoint", endpoint)
+    assert len(rows) == BATCH_ACCOUNT_COUNT + 1
+    assert {row["component_size"] for row in rows} == {4}
+
+
+def test_submit_does_not_report_a_later_job_of_its_name(jobs, cluster, tmp_path):
+    job, path = create_job_name(), write_edges(tmp_path / "input.csv", [("x", "y")])
+    with run_delaying_proxy(cluster, "wait_seconds", 0, lambda: replace_job(jobs, job)) as endpoint:
+        # With two endpoints, the command discovers no others.
+        options = ["--job", job, "--wait", "--endpoint", f"{endpoint},{endpoint}"]
+        result = jobs.client.run("submit", path, *options, expected_exit_code=4)
+    assert "another job" in result.stderr
+
+
+def test_member_cursor_is_valid_only_for_its_job(jobs):
+    job = create_job_name()
+    submit_ring(jobs, job, "abc")
+    cursor = jobs.client.run_json("members", job, "a", "--limit", 1)["next_cursor"]
+    replace_job(jobs, job)
+    result = jobs.client.run("members", job, "a", "--cursor", cursor, expected_exit_code=2)
+    assert "first page" in result.stderr
