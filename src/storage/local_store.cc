@@ -34,11 +34,13 @@ auto find_prefix_range(auto& entries, std::string_view prefix) {
 }
 
 // For clean-up whose failure must not hide the original error. A restart removes what remains.
-void try_remove_file(FileSystem& file_system, const std::filesystem::path& path) {
+bool try_remove_file(FileSystem& file_system, const std::filesystem::path& path) {
   try {
     file_system.remove_file(path);
+    return true;
   } catch (const Error& error) {
     spdlog::warn("blob_file_not_removed error={:?}", std::string_view(error.what()));
+    return false;
   }
 }
 
@@ -77,7 +79,7 @@ class LocalStore::Writer : public CopyWriter {
   }
   ~Writer() override {
     store_.stored_bytes_ -= checksummer_.get_size();
-    if (!is_published_) try_remove_file(store_.file_system_, path_);
+    if (!is_published_) store_.remove_temporary_file(path_);
   }
 
   void append(ByteSpan bytes) override {
@@ -411,6 +413,12 @@ void LocalStore::retry_unreadable_copies(const Pace& pace) {
   }
 }
 
+void LocalStore::remove_temporary_file(const std::filesystem::path& path) {
+  if (try_remove_file(file_system_, path)) return;
+  const std::lock_guard lock(mutex_);
+  unremoved_paths_.push_back(path);
+}
+
 void LocalStore::probe_disk() {
   constexpr std::string_view kContents = "roundtrip disk probe\n";
   const std::unique_ptr<File> file = file_system_.create_file(options_.directory / "probe");
@@ -419,6 +427,11 @@ void LocalStore::probe_disk() {
   file->drop_cache();
   Buffer bytes(kContents.size());
   file->read_at(0, bytes);
+
+  std::unique_lock lock(mutex_);
+  const std::vector<std::filesystem::path> paths = std::exchange(unremoved_paths_, {});
+  lock.unlock();
+  for (const std::filesystem::path& path : paths) remove_temporary_file(path);
 }
 
 }  // namespace roundtrip

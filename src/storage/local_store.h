@@ -83,6 +83,7 @@ class LocalStore {
   // Lists the unreadable copies again that pass verify_copy.
   void retry_unreadable_copies(const Pace& pace = {});
   // Writes and syncs a small file, and reads it from the device. Throws as FileSystem does.
+  // After a success, removes the temporary files whose removal has failed.
   void probe_disk();
 
  private:
@@ -100,6 +101,7 @@ class LocalStore {
   uint64_t get_available_bytes() const;
   std::optional<Copy> find_copy(const std::string& blob_id) const;
   void publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path);
+  void remove_temporary_file(const std::filesystem::path& path);
   // Runs `read` on the file of `copy`, and unlists the copy if the file is corrupt, missing or unreadable.
   void read_file(const std::string& blob_id, const Copy& copy, const std::function<void(File&)>& read);
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
@@ -120,6 +122,7 @@ class LocalStore {
       unreadable_ids_;  // their copies keep Copy::is_listed and their file name
   std::set<std::string, std::less<>> fenced_prefixes_;
   std::set<std::string, std::less<>> claimed_ids_;
+  std::vector<std::filesystem::path> unremoved_paths_;
   std::condition_variable claim_released_;
   LocalStoreStatus status_;
 };

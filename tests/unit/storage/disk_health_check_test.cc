@@ -84,6 +84,17 @@ TEST_F(DiskHealthCheckTest, DescriptorShortageUnlistsNoCopy) {
   EXPECT_TRUE(store.verify_copy(blob.id()));
 }
 
+TEST_F(DiskHealthCheckTest, ProbeRemovesTheTemporaryFileThatAFailedFileSystemKept) {
+  std::unique_ptr<CopyWriter> writer = store.create_copy(blob.id() + "-unfinished");
+  disk.stop_after_writes(0);
+  writer.reset();
+  disk.stop_after_writes(UINT64_MAX);
+  const auto has_temporary_file = testing::Contains(testing::EndsWith(".tmp"));
+  EXPECT_THAT(disk.list_directory({}), has_temporary_file);
+  store.probe_disk();
+  EXPECT_THAT(disk.list_directory({}), testing::Not(has_temporary_file));
+}
+
 TEST_F(DiskHealthCheckTest, CopySurvivesReadErrorsOfAFailedFileSystem) {
   const auto flip_bit = [](std::string& bytes) { bytes[0] ^= 1; };
   disk.stop_after_writes(0);
