@@ -71,7 +71,7 @@ PivotLabels traverse_from_pivot(SccWorker& worker, const std::array<Adjacency, 2
   for (const Direction direction : kDirections) {
     labels.pivots[direction].assign(worker.row_count, kNoPivot);
     if (pivot == kNoVertex) continue;
-    labels.receive_label(direction, pivot, label_bits > 0 ? worker.shard_index : 0);
+    labels.receive_label(direction, pivot, label_bits > 0 ? worker.worker_index : 0);
     traversal.activate_vertex(direction, pivot);
   }
   labels.has_converged = traversal.try_converge(labels, kSparseRoundLimit);
@@ -96,7 +96,7 @@ std::vector<PivotSet> find_pivot_links(SccWorker& worker, const PivotLabels& lab
     if (!part.empty()) own_links |= ByteReader(part).read_value<PivotSet>();
   }
   Buffer bytes;
-  if (worker.shard_index < pivot_count) append_value(bytes, own_links);
+  if (worker.worker_index < pivot_count) append_value(bytes, own_links);
   const std::vector<Buffer> gathered = worker.exchange.gather_all(bytes);
   for (uint32_t pivot = 0; pivot < pivot_count; ++pivot) {
     links[pivot] = ByteReader(gathered[pivot]).read_value<PivotSet>();
@@ -125,12 +125,12 @@ PivotSet select_connected_pivots(std::vector<PivotSet> links) {
 // All pivots that label a vertex in the result are in one component.
 PivotLabels label_from_connected_pivots(SccWorker& worker, const std::array<Adjacency, 2>& rows) {
   const uint32_t pivot_count = std::min(worker.exchange.get_worker_count(), kPivotCountMax);
-  const uint32_t pivot = worker.shard_index < pivot_count ? select_pivot(rows) : kNoVertex;
+  const uint32_t pivot = worker.worker_index < pivot_count ? select_pivot(rows) : kNoVertex;
   PivotLabels labels = traverse_from_pivot(worker, rows, pivot, std::bit_width(pivot_count - 1));
   const PivotSet connected = select_connected_pivots(find_pivot_links(worker, labels, pivot_count));
   if (connected.count() == pivot_count) return labels;
   labels = {};
-  const bool is_connected = pivot != kNoVertex && connected[worker.shard_index];
+  const bool is_connected = pivot != kNoVertex && connected[worker.worker_index];
   return traverse_from_pivot(worker, rows, is_connected ? pivot : kNoVertex, 0);
 }
 
@@ -138,7 +138,7 @@ Vertex find_next_proxy(SccWorker& worker) {
   Buffer proxy;
   append_value(proxy, worker.get_vertex(worker.get_proxy_index()));
   const std::vector<Buffer> proxies = worker.exchange.gather_all(proxy);
-  return ByteReader(proxies[(worker.shard_index + 1) % proxies.size()]).read_value<Vertex>();
+  return ByteReader(proxies[(worker.worker_index + 1) % proxies.size()]).read_value<Vertex>();
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ GatherLimits select_gather_limits(SccWorker& worker, std::optional<uint64_t> edg
 }
 
 void log_step(const SccWorker& worker, std::string_view step, const ResidualGraph& graph) {
-  if (worker.shard_index == 0) spdlog::debug("scc_step step={} residual_edges={}", step, graph.edge_count);
+  if (worker.worker_index == 0) spdlog::debug("scc_step step={} residual_edges={}", step, graph.edge_count);
 }
 
 void decompose_residual_graph(SccWorker& worker, ResidualGraph graph, const GatherLimits& gather_limits) {

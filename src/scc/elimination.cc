@@ -69,21 +69,21 @@ StepTotals measure_step(SccWorker& worker, const ResidualGraph& graph, std::span
     const Adjacency& rows = graph.rows[direction];
     const Adjacency& opposite_rows = graph.rows[get_opposite(direction)];
     uint64_t* edge_counts = &counts[direction * worker_count];
-    edge_counts[worker.shard_index] += rows.neighbors.size();
+    edge_counts[worker.worker_index] += rows.neighbors.size();
     for (const uint32_t index : indexes) {
       // The neighbor exchanges its edge to this vertex for the vertex's row.
       const uint64_t degree = rows.get_degree(index);
       for (const Vertex neighbor : opposite_rows.get_row(index)) {
         edge_counts[worker.numbering.get_shard(neighbor)] += degree - 1;
       }
-      edge_counts[worker.shard_index] -= degree;
+      edge_counts[worker.worker_index] -= degree;
       counts.back() += degree;
     }
   }
   counts[2 * worker_count] = indexes.size();
   worker.exchange.reduce_all(counts, Reduction::kSum);
   const bool fits_capacity =
-      std::max(counts[worker.shard_index], counts[worker_count + worker.shard_index]) <=
+      std::max(counts[worker.worker_index], counts[worker_count + worker.worker_index]) <=
       worker.memory.edge_capacity;
   return {counts[2 * worker_count], counts.back(),
           worker.exchange.reduce_all(fits_capacity, Reduction::kMin) > 0};

@@ -23,8 +23,8 @@ void visit_components(MemberKeys keys, Visitor visit) {
 }
 
 // A request is the representative's local index, the sender's member count, and its smallest member.
-std::vector<Buffer> make_requests(const SccWorker& worker, const AccountList& accounts, MemberKeys keys) {
-  std::vector<Buffer> requests(worker.numbering.get_shard_count());
+void append_requests(const SccWorker& worker, const AccountList& accounts, MemberKeys keys,
+                     std::vector<Buffer>& requests) {
   visit_components(keys, [&](Vertex representative, MemberKeys members) {
     AccountView smallest = accounts[get_index(members[0])];
     for (const uint64_t key : members.subspan(1)) smallest = std::min(smallest, accounts[get_index(key)]);
@@ -33,7 +33,6 @@ std::vector<Buffer> make_requests(const SccWorker& worker, const AccountList& ac
     append_varint(request, members.size());
     smallest.append_encoded(request);
   });
-  return requests;
 }
 
 template <class Visitor>
@@ -71,19 +70,8 @@ std::vector<Buffer> answer_requests(const SccWorker& worker, std::vector<Buffer>
   return replies;
 }
 
-}  // namespace
-
-ShardComponents label_components(SccWorker& worker, const AccountList& accounts, SccResult& result) {
-  Array<uint64_t> keys(accounts.size());
-  for (uint32_t index = 0; index < keys.size(); ++index) {
-    keys[index] = pack_key(worker.representatives[index], index);
-  }
-  sort_keys(keys);
-  std::vector<Buffer> messages = exchange_buffers(worker.exchange, make_requests(worker, accounts, keys));
-  messages = exchange_buffers(worker.exchange, answer_requests(worker, std::move(messages), result));
-
-  std::vector<ByteReader> replies(messages.begin(), messages.end());
-  ShardComponents components{.component_indexes = Array<uint32_t>(accounts.size(), kSingletonComponent)};
+ShardComponents read_replies(const SccWorker& worker, MemberKeys keys, std::span<ByteReader> replies) {
+  ShardComponents components{.component_indexes = Array<uint32_t>(keys.size(), kSingletonComponent)};
   visit_components(keys, [&](Vertex representative, MemberKeys members) {
     ByteReader& reply = replies[worker.numbering.get_shard(representative)];
     const uint64_t size = reply.read_varint();
@@ -94,6 +82,29 @@ ShardComponents label_components(SccWorker& worker, const AccountList& accounts,
     components.labels.push_back(AccountView::read_encoded(reply));
     components.sizes.push_back(size);
   });
+  return components;
+}
+
+}  // namespace
+
+std::vector<ShardComponents> label_components(SccWorker& worker, std::span<const LocalShard> shards,
+                                              std::span<const AccountList> accounts, SccResult& result) {
+  std::vector<Array<uint64_t>> keys_by_shard;
+  std::vector<Buffer> messages(worker.exchange.get_worker_count());
+  for (size_t i = 0; i < shards.size(); ++i) {
+    const std::span<const Vertex> representatives = shards[i].select_values(worker.representatives);
+    Array<uint64_t>& keys = keys_by_shard.emplace_back(representatives.size());
+    for (uint32_t index = 0; index < keys.size(); ++index)
+      keys[index] = pack_key(representatives[index], index);
+    sort_keys(keys);
+    append_requests(worker, accounts[i], keys, messages);
+  }
+  messages = exchange_buffers(worker.exchange, std::move(messages));
+  messages = exchange_buffers(worker.exchange, answer_requests(worker, std::move(messages), result));
+
+  std::vector<ByteReader> replies(messages.begin(), messages.end());
+  std::vector<ShardComponents> components;
+  for (const Array<uint64_t>& keys : keys_by_shard) components.push_back(read_replies(worker, keys, replies));
   return components;
 }
 

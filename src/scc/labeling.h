@@ -14,6 +14,8 @@ struct ShardComponents {
 
 // Finds each component's size and label, its smallest account, at the owner of its representative. Sets the
 // component count and the largest component of `result`, over the components that this worker represents.
-ShardComponents label_components(SccWorker& worker, const AccountList& accounts, SccResult& result);
+// `accounts` and the return value have one element per element of `shards`.
+std::vector<ShardComponents> label_components(SccWorker& worker, std::span<const LocalShard> shards,
+                                              std::span<const AccountList> accounts, SccResult& result);
 
 }  // namespace roundtrip

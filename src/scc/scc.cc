@@ -37,13 +37,14 @@ uint64_t compute_component_digest(const AccountList& accounts, const ShardCompon
   return digest;
 }
 
-Array<ComponentId> make_component_ids(Array<Vertex> representatives, const ShardComponents& components,
-                                      const EdgeSummary& edges, ComponentTotals& totals) {
-  Array<ComponentId> ids = std::move(representatives);
-  ids.resize(components.component_indexes.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (components.component_indexes[index] == kSingletonComponent && !edges.has_self_loop[index]) {
-      ids[index] = kAcyclicComponent;
+Array<ComponentId> make_component_ids(const SccWorker& worker, const LocalShard& local,
+                                      const ShardComponents& components, const EdgeSummary& edges,
+                                      ComponentTotals& totals) {
+  Array<ComponentId> ids(local.select_values(worker.representatives));
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const size_t index = local.first_index + i;
+    if (components.component_indexes[i] == kSingletonComponent && !edges.has_self_loop[index]) {
+      ids[i] = kAcyclicComponent;
     } else {
       totals.set_cyclic_vertex_count(totals.cyclic_vertex_count() + 1);
       totals.set_cyclic_edge_count(totals.cyclic_edge_count() + edges.in_degrees[index]);
@@ -52,11 +53,28 @@ Array<ComponentId> make_component_ids(Array<Vertex> representatives, const Shard
   return ids;
 }
 
+void write_shard_result(const SccWorker& worker, const LocalShard& local, const AccountList& accounts,
+                        const ShardComponents& components, const EdgeSummary& edges, SccResult& result) {
+  // Both blobs replicate while the digest is computed.
+  BlobAccess& blobs = worker.context.blobs;
+  ComponentTotals& totals = *result.mutable_totals();
+  const auto id_writer = blobs.create_blob(fmt::format("component-ids-{}", local.shard_index));
+  write_component_ids(make_component_ids(worker, local, components, edges, totals), *id_writer);
+  const auto table_writer = blobs.create_blob(fmt::format("components-{}", local.shard_index));
+  write_component_table(accounts, components.component_indexes, components.labels, components.sizes,
+                        *table_writer);
+  totals.set_account_count(accounts.size());
+  totals.set_component_digest(compute_component_digest(accounts, components));
+  *result.mutable_component_ids() = id_writer->finish();
+  *result.mutable_component_table() = table_writer->finish();
+}
+
 }  // namespace
 
-SccResult run_scc(WorkerContext& context, const SccRequest& request) {
-  SccWorker worker(context, request.shard());
-  Adjacency in_edges = load_in_edges(context.blobs, request.shard());
+SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request) {
+  const ShardLayout layout(context.exchange, request);
+  SccWorker worker(context, layout);
+  Adjacency in_edges = layout.load_in_edges(context.blobs);
   in_edges.offsets.push_back(in_edges.offsets.back());  // the proxy's row
   const EdgeSummary edges = summarize_edges(worker, in_edges);
   context.counters.progress = 0.1;
@@ -64,26 +82,26 @@ SccResult run_scc(WorkerContext& context, const SccRequest& request) {
       worker, std::move(in_edges),
       request.has_gather_edge_limit() ? std::optional(request.gather_edge_limit()) : std::nullopt);
 
-  SccResult result;
-  const AccountList accounts = load_accounts(context.blobs, request.shard());
-  const ShardComponents components = label_components(worker, accounts, result);
-  context.throw_if_cancelled();
+  const std::vector<LocalShard>& shards = layout.get_local_shards();
+  std::vector<AccountList> accounts;
+  for (const LocalShard& local : shards) accounts.push_back(load_accounts(context.blobs, local.shard));
+  SccWorkerResult result;
+  auto& results = *result.mutable_shards();
+  const std::vector<ShardComponents> components =
+      label_components(worker, shards, accounts, results[shards.at(0).shard_index]);
   context.counters.progress = 0.9;
-
-  // Both blobs replicate while the digest is computed.
-  ComponentTotals& totals = *result.mutable_totals();
-  const auto id_writer = context.blobs.create_blob(fmt::format("component-ids-{}", worker.shard_index));
-  write_component_ids(make_component_ids(std::move(worker.representatives), components, edges, totals),
-                      *id_writer);
-  const auto table_writer = context.blobs.create_blob(fmt::format("components-{}", worker.shard_index));
-  write_component_table(accounts, components.component_indexes, components.labels, components.sizes,
-                        *table_writer);
-  totals.set_account_count(accounts.size());
-  totals.set_component_digest(compute_component_digest(accounts, components));
-  *result.mutable_component_ids() = id_writer->finish();
-  *result.mutable_component_table() = table_writer->finish();
+  for (size_t i = 0; i < shards.size(); ++i) {
+    context.throw_if_cancelled();
+    write_shard_result(worker, shards[i], accounts[i], components[i], edges, results[shards[i].shard_index]);
+  }
   context.counters.progress = 1;
   return result;
+}
+
+void add_shard_sizes(const GraphShard& shard, GraphShard& totals) {
+  totals.set_account_count(totals.account_count() + shard.account_count());
+  totals.set_edge_count(totals.edge_count() + shard.edge_count());
+  totals.mutable_accounts()->set_size(totals.accounts().size() + shard.accounts().size());
 }
 
 ComponentTotals merge_scc_results(std::span<const SccResult> results) {

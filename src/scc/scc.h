@@ -8,13 +8,22 @@
 
 namespace roundtrip {
 
-// The group has one worker per shard, and worker i gets shard i. The contents of the component table and the
-// totals do not depend on the memory budget or on the attempt. Throws kOutOfMemory before any work if the
-// budget is below estimate_scc_memory_bytes.
-SccResult run_scc(WorkerContext& context, const SccRequest& request);
+// Every shard belongs to one worker of the group, and every worker has at least one. The contents of the
+// component table and the merged totals do not depend on that assignment, the memory budget or the attempt.
+// Throws kOutOfMemory before any work if the budget is below estimate_scc_memory_bytes.
+SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request);
 
-// The smallest WorkerContext::memory_bytes for the worker of `shard`. More memory makes it faster.
+// Adds the counts of `shard` and the size of its account blob to `totals`.
+void add_shard_sizes(const GraphShard& shard, GraphShard& totals);
+
+// The smallest WorkerContext::memory_bytes for a worker whose shards add up to `shard`. More memory makes it
+// faster.
 uint64_t estimate_scc_memory_bytes(const GraphShard& shard);
+
+// Whether the vertices fit 32 bits if the fullest worker has `account_count_max` accounts.
+inline bool can_number_vertices(uint64_t worker_count, uint64_t account_count_max) {
+  return (account_count_max + 1) * worker_count <= UINT32_MAX;
+}
 
 ComponentTotals merge_scc_results(std::span<const SccResult> results);
 

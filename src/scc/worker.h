@@ -7,6 +7,7 @@
 #include "graph/adjacency.h"
 #include "graph/direction.h"
 #include "scc/memory_plan.h"
+#include "scc/shard_layout.h"
 
 namespace roundtrip {
 
@@ -22,18 +23,18 @@ struct ResidualGraph {
 };
 
 struct SccWorker {
-  // Collective. Throws kOutOfMemory if `shard` does not fit the budget.
-  SccWorker(WorkerContext& worker_context, const GraphShard& shard);
+  // Throws kOutOfMemory if the local shards do not fit the budget.
+  SccWorker(WorkerContext& worker_context, const ShardLayout& layout);
 
-  Vertex get_vertex(uint32_t index) const { return numbering.make_vertex(index, shard_index); }
-  // The proxy is a vertex without an account, after the shard's accounts. See scc/core.h.
+  Vertex get_vertex(uint32_t index) const { return numbering.make_vertex(index, worker_index); }
+  // The proxy is a vertex without an account, after the worker's accounts. See scc/core.h.
   uint32_t get_proxy_index() const { return row_count - 1; }
 
   WorkerContext& context;
   Exchange& exchange;
   VertexNumbering numbering;
-  uint32_t shard_index;
-  uint32_t row_count;      // the shard's accounts and its proxy
+  uint32_t worker_index;
+  uint32_t row_count;      // the worker's accounts and its proxy
   uint32_t row_count_max;  // over all workers
   SccMemoryPlan memory;
   // By local index: a vertex of the same component, and the same one for all its vertices. It starts as the

@@ -164,11 +164,15 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
     *shard.mutable_accounts() = write_checkpoint("accounts");
     *shard.mutable_in_edges() = write_checkpoint("edges");
   } else if (request.has_scc()) {
-    find_source(node, request.scc().shard().in_edges());
-    *result.mutable_scc()->mutable_component_table() = write_checkpoint("table");
-    *result.mutable_scc()->mutable_component_ids() = write_checkpoint("ids");
-    if (request.worker_index() == 0) {
-      ComponentTotals& totals = *result.mutable_scc()->mutable_totals();
+    for (const auto& [index, shard] : request.scc().shards()) {
+      find_source(node, shard.in_edges());
+      SccResult& output = (*result.mutable_scc()->mutable_shards())[index];
+      *output.mutable_component_table() =
+          write_blob(node, get_blob_id(command, "table", index), get_placement(command));
+      *output.mutable_component_ids() =
+          write_blob(node, get_blob_id(command, "ids", index), get_placement(command));
+      if (index > 0) continue;
+      ComponentTotals& totals = *output.mutable_totals();
       totals.set_component_digest(component_digest);
       totals.set_account_count(kSimulatedVertexCount);
       totals.set_cyclic_vertex_count(kSimulatedVertexCount);

@@ -10,6 +10,7 @@
 #include "scc/scc.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
+#include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
 #include "unit/support/worker_group.h"
 
@@ -82,9 +83,7 @@ class PartitionTest : public testing::Test {
     const std::vector<GraphShard> shards = write_shards(graph, worker_count, *blobs);
     std::vector<SccResult> components(worker_count);
     run_worker_group(group, *blobs, [&](WorkerContext& context) {
-      SccRequest request;
-      *request.mutable_shard() = shards[context.exchange.get_worker_index()];
-      components[context.exchange.get_worker_index()] = run_scc(context, request);
+      store_scc_results(run_scc(context, make_scc_request(context.exchange, shards)), components);
     });
     estimated_bytes = estimate_ranked_graph_bytes(shards, merge_scc_results(components));
 

@@ -9,6 +9,7 @@
 #include "graph/digest.h"
 #include "results/component_table.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
 #include "unit/support/worker_group.h"
 
@@ -19,6 +20,7 @@ struct SccOptions {
   uint32_t worker_count = 4;
   std::optional<uint64_t> gather_edge_limit = 0;
   bool has_minimum_memory = false;
+  uint32_t extra_shard_count = 0;  // beyond one per worker
 };
 
 using ComponentsByAccount = std::map<std::string, Component>;
@@ -72,15 +74,17 @@ ComponentsByAccount read_components(BlobSource& blobs, std::span<const SccResult
 // Runs the phase, and compares the component table and the totals with the oracle.
 WorkerGroupTotals check_scc(const TestGraph& graph, const SccOptions& options) {
   MemoryBlobs blobs;
-  const std::vector<GraphShard> shards = write_shards(graph, options.worker_count, blobs);
-  std::vector<SccResult> results(options.worker_count);
+  const std::vector<GraphShard> shards =
+      write_shards(graph, options.worker_count + options.extra_shard_count, blobs);
+  std::vector<SccResult> results(shards.size());
   const WorkerGroupTotals totals =
       run_worker_group({.worker_count = options.worker_count}, blobs, [&](WorkerContext& context) {
-        SccRequest request;
-        *request.mutable_shard() = shards[context.exchange.get_worker_index()];
+        SccRequest request = make_scc_request(context.exchange, shards);
         if (options.gather_edge_limit) request.set_gather_edge_limit(*options.gather_edge_limit);
-        if (options.has_minimum_memory) context.memory_bytes = estimate_scc_memory_bytes(request.shard());
-        results[context.exchange.get_worker_index()] = run_scc(context, request);
+        GraphShard sizes;
+        for (const auto& [index, shard] : request.shards()) add_shard_sizes(shard, sizes);
+        if (options.has_minimum_memory) context.memory_bytes = estimate_scc_memory_bytes(sizes);
+        store_scc_results(run_scc(context, request), results);
       });
   const ComponentsByAccount expected = label_expected_components(graph);
   EXPECT_TRUE(read_components(blobs, results) == expected);
@@ -108,7 +112,8 @@ TEST(SccTest, MatchesOracleOnRandomGraphs) {
     const TestGraph graph =
         make_random_graph(vertex_count, random() % (vertex_count * 4), seed, seed % 3 == 0);
     check_scc(graph, {.worker_count = static_cast<uint32_t>(1 + random() % 8),
-                      .gather_edge_limit = gather_limits[random() % gather_limits.size()]});
+                      .gather_edge_limit = gather_limits[random() % gather_limits.size()],
+                      .extra_shard_count = static_cast<uint32_t>(random() % 12)});
   }
 }
 
@@ -205,9 +210,9 @@ TEST(SccTest, HandlesVerticesAbove31Bits) {
                            {{make_in_edge_key(kFirstIndex + 2, numbering.make_vertex(kFirstIndex + 1, 0))}});
                      }
                      SccRequest request;
-                     *request.mutable_shard() = writer.finish();
+                     (*request.mutable_shards())[shard] = writer.finish();
                      request.set_gather_edge_limit(0);
-                     results[shard] = run_scc(context, request);
+                     store_scc_results(run_scc(context, request), results);
                    });
   const ComponentTotals totals = merge_scc_results(results);
   EXPECT_EQ(totals.component_count(), kFirstIndex + 2);
@@ -225,8 +230,8 @@ TEST(SccTest, SpillsWithTheMinimumMemory) {
 TEST(SccTest, RefusesABudgetBelowTheEstimate) {
   MemoryBlobs blobs;
   SccRequest request;
-  *request.mutable_shard() = write_shards(make_clique(5), 1, blobs)[0];
-  const uint64_t needed_bytes = estimate_scc_memory_bytes(request.shard());
+  (*request.mutable_shards())[0] = write_shards(make_clique(5), 1, blobs)[0];
+  const uint64_t needed_bytes = estimate_scc_memory_bytes(request.shards().at(0));
   try {
     run_worker_group({.memory_bytes = needed_bytes - 1}, blobs,
                      [&](WorkerContext& context) { run_scc(context, request); });

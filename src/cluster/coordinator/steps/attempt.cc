@@ -1,5 +1,7 @@
 #include "cluster/coordinator/steps/attempt.h"
 
+#include "cluster/memory_plan.h"
+
 namespace roundtrip {
 namespace {
 
@@ -10,8 +12,13 @@ std::vector<const BlobRef*> list_result_blobs(const WorkerResult& result) {
   switch (result.program_case()) {
     case WorkerResult::kIngest:
       return {&result.ingest().shard().accounts(), &result.ingest().shard().in_edges()};
-    case WorkerResult::kScc:
-      return {&result.scc().component_table(), &result.scc().component_ids()};
+    case WorkerResult::kScc: {
+      std::vector<const BlobRef*> blobs;
+      for (const auto& [index, shard] : result.scc().shards()) {
+        blobs.insert(blobs.end(), {&shard.component_table(), &shard.component_ids()});
+      }
+      return blobs;
+    }
     case WorkerResult::kSearch:
       return {&result.search().segment()};
     default:
@@ -75,6 +82,18 @@ Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<vo
           if (on_reply) on_reply();
         }));
   }
+}
+
+void AttemptPlan::assign_workers(const Membership& membership, std::vector<NodeIndex> nodes) {
+  std::map<NodeIndex, uint64_t> worker_counts;
+  for (const NodeIndex node : nodes) ++worker_counts[node];
+  worker_share_bytes = UINT64_MAX;
+  for (const auto& [node, count] : worker_counts) {
+    const uint64_t work_memory_bytes = get_work_memory_bytes(membership[node].get_info().memory_bytes());
+    worker_share_bytes = std::min(worker_share_bytes, work_memory_bytes / count);
+  }
+  requests.resize(nodes.size());
+  worker_nodes = std::move(nodes);
 }
 
 Attempt::~Attempt() {

@@ -21,6 +21,9 @@ struct AttemptPlan {
   std::optional<BlobRef> excluded_accounts;
   // The candidates for the copies of the blobs that a node's workers write.
   std::function<std::vector<std::string>(NodeIndex)> place_copies;
+
+  // All workers get the share of the most crowded node, so that they make the same decisions.
+  void assign_workers(const Membership& membership, std::vector<NodeIndex> nodes);
 };
 
 struct AttemptFailure {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/steps/scc_plan.h"
 #include "cluster/memory_plan.h"
 #include "ingest/plan.h"
 #include "partition/partition.h"
@@ -13,19 +14,6 @@ namespace {
 template <class Element>
 std::vector<Element> copy_to_vector(const google::protobuf::RepeatedPtrField<Element>& elements) {
   return {elements.begin(), elements.end()};
-}
-
-// All workers get the share of the most crowded node, so that they make the same decisions.
-void assign_workers(const Membership& membership, std::vector<NodeIndex> worker_nodes, AttemptPlan& plan) {
-  std::map<NodeIndex, uint64_t> worker_counts;
-  for (const NodeIndex node : worker_nodes) ++worker_counts[node];
-  plan.worker_share_bytes = UINT64_MAX;
-  for (const auto& [node, count] : worker_counts) {
-    const uint64_t work_memory_bytes = get_work_memory_bytes(membership[node].get_info().memory_bytes());
-    plan.worker_share_bytes = std::min(plan.worker_share_bytes, work_memory_bytes / count);
-  }
-  plan.requests.resize(worker_nodes.size());
-  plan.worker_nodes = std::move(worker_nodes);
 }
 
 uint32_t select_shard_count(const Job& job, const ClusterShape& shape) {
@@ -49,7 +37,7 @@ void plan_ingest_workers(const Membership& membership, const Job& job, const Pla
     preferred_nodes.push_back({*membership.find_node(reader)});
   }
   preferred_nodes.resize(std::max<size_t>(preferred_nodes.size(), worker_count));
-  assign_workers(membership, placement.sort_workers(placement.place_workers(preferred_nodes)), plan);
+  plan.assign_workers(membership, placement.sort_workers(placement.place_workers(preferred_nodes)));
 
   std::vector<IngestRequest> requests =
       plan_ingest(job.get_spec().input(), input, membership.list_addresses(plan.worker_nodes));
@@ -82,19 +70,8 @@ std::vector<GraphShard> place_shard_workers(const CoordinatorContext& context, c
     context.catalog.refresh_replicas(*shard.mutable_accounts());
     context.catalog.refresh_replicas(*shard.mutable_in_edges());
   }
-  assign_workers(context.membership, placement.place_workers(preferred_nodes), plan);
+  plan.assign_workers(context.membership, placement.place_workers(preferred_nodes));
   return shards;
-}
-
-void plan_scc_workers(const CoordinatorContext& context, const Job& job, const Placement& placement,
-                      AttemptPlan& plan) {
-  std::vector<GraphShard> shards = place_shard_workers(context, job, placement, plan);
-  for (size_t worker = 0; worker < shards.size(); ++worker) {
-    SccRequest& request = *plan.requests[worker].mutable_scc();
-    *request.mutable_shard() = std::move(shards[worker]);
-    if (job.get_spec().has_scc_gather_limit())
-      request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
-  }
 }
 
 void plan_partition_workers(const CoordinatorContext& context, const Job& job, const Placement& placement,
@@ -147,8 +124,7 @@ AttemptPlan plan_phase_attempt(const CoordinatorContext& context, const Job& job
       plan_ingest_workers(context.membership, job, placement, plan);
       break;
     case PHASE_SCC:
-      plan_scc_workers(context, job, placement, plan);
-      break;
+      return plan_scc_attempt(context, job, placement);
     default:
       plan_partition_workers(context, job, placement, plan);
   }
@@ -162,8 +138,7 @@ JobCheckpoint merge_phase_results(JobPhase phase, std::span<WorkerResult> result
       *part.mutable_ingest() = merge_ingest_results(extract_results(results, &WorkerResult::mutable_ingest));
       break;
     case PHASE_SCC:
-      for (WorkerResult& result : results) *part.add_components() = std::move(*result.mutable_scc());
-      break;
+      return merge_scc_attempt(results);
     default:
       *part.mutable_partition() =
           merge_partition_results(extract_results(results, &WorkerResult::mutable_partition));

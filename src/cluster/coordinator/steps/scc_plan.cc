@@ -1,0 +1,126 @@
+#include "cluster/coordinator/steps/scc_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <vector>
+
+#include "base/divider.h"
+#include "cluster/memory_plan.h"
+#include "scc/scc.h"
+
+namespace roundtrip {
+namespace {
+
+// A worker's cost per peer equals that of this many edges.
+constexpr double kEdgesPerPeer = 2500;
+// Workers are added until each has this multiple of its minimum memory.
+constexpr uint64_t kMemoryMargin = 4;
+
+uint32_t select_worker_count(const IngestSummary& graph, const ClusterShape& shape) {
+  const auto shard_count = static_cast<uint32_t>(graph.shards_size());
+  const uint32_t node_slot_count = get_phase_slot_count(shape.thread_count, shape.work_memory_bytes);
+  const uint32_t slot_count = shape.node_count * node_slot_count;
+  // With so few shards, one more would double the load of a worker.
+  if (shard_count < 2 * slot_count) return shard_count;
+
+  GraphShard totals;
+  uint64_t account_count_max = 0;
+  for (const GraphShard& shard : graph.shards()) {
+    add_shard_sizes(shard, totals);
+    account_count_max = std::max(account_count_max, shard.account_count());
+  }
+  const uint64_t memory_bytes =
+      divide_worker_share(shape.work_memory_bytes / node_slot_count, slot_count).program_bytes;
+  const uint64_t count_for_memory =
+      kMemoryMargin * estimate_scc_memory_bytes(totals) / (memory_bytes + 1) + 1;
+  const auto count_for_speed =
+      static_cast<uint64_t>(std::sqrt(static_cast<double>(totals.edge_count()) / kEdgesPerPeer));
+  const uint64_t worker_count = std::min<uint64_t>(std::max(count_for_memory, count_for_speed), slot_count);
+  return can_number_vertices(worker_count, divide_rounding_up(shard_count, worker_count) * account_count_max)
+             ? static_cast<uint32_t>(worker_count)
+             : shard_count;
+}
+
+// The node that wrote the shard comes first, which repeats the even spread of ingest.
+std::vector<NodeIndex> list_shard_holders(const CoordinatorContext& context, const GraphShard& shard) {
+  std::vector<NodeIndex> holders = context.catalog.list_live_holders(shard.in_edges().id());
+  std::ranges::stable_partition(holders, [&](NodeIndex node) {
+    const auto& replicas = shard.in_edges().replicas();
+    return !replicas.empty() && context.membership[node].get_address() == replicas[0];
+  });
+  return holders;
+}
+
+// Returns the shard indexes of each worker. Their counts differ by at most one, and within that limit a shard
+// goes to a node that holds it.
+std::vector<std::vector<uint32_t>> assign_shards(std::span<const std::vector<NodeIndex>> holders_by_shard,
+                                                 std::span<const NodeIndex> worker_nodes) {
+  std::multimap<NodeIndex, size_t> workers_by_node;
+  for (size_t worker = 0; worker < worker_nodes.size(); ++worker) {
+    workers_by_node.emplace(worker_nodes[worker], worker);
+  }
+  std::vector<std::vector<uint32_t>> shards_by_worker(worker_nodes.size());
+  std::vector<bool> is_assigned(holders_by_shard.size());
+  const size_t count_min = holders_by_shard.size() / worker_nodes.size();
+  size_t extra_count = holders_by_shard.size() % worker_nodes.size();
+  const auto offer_shard = [&](uint32_t shard, size_t worker) {
+    std::vector<uint32_t>& shards = shards_by_worker[worker];
+    if (is_assigned[shard] || shards.size() >= count_min + (extra_count > 0)) return;
+    extra_count -= shards.size() == count_min;
+    shards.push_back(shard);
+    is_assigned[shard] = true;
+  };
+  const size_t choice_count = std::ranges::max(holders_by_shard, {}, &std::vector<NodeIndex>::size).size();
+  for (size_t choice = 0; choice < choice_count; ++choice) {
+    for (uint32_t shard = 0; shard < is_assigned.size(); ++shard) {
+      if (choice >= holders_by_shard[shard].size()) continue;
+      const auto [first, last] = workers_by_node.equal_range(holders_by_shard[shard][choice]);
+      for (auto entry = first; entry != last; ++entry) offer_shard(shard, entry->second);
+    }
+  }
+  size_t next_worker = 0;
+  for (uint32_t shard = 0; shard < is_assigned.size(); ++shard) {
+    while (!is_assigned[shard]) offer_shard(shard, next_worker++ % worker_nodes.size());
+  }
+  return shards_by_worker;
+}
+
+}  // namespace
+
+AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement) {
+  const IngestSummary& graph = job.checkpoint.ingest();
+  std::vector<std::vector<NodeIndex>> holders_by_shard;
+  for (const GraphShard& shard : graph.shards())
+    holders_by_shard.push_back(list_shard_holders(context, shard));
+  std::vector<std::vector<NodeIndex>> preferred_nodes(select_worker_count(graph, placement.get_shape()));
+  if (preferred_nodes.size() == holders_by_shard.size()) preferred_nodes = holders_by_shard;
+
+  AttemptPlan plan{.job_id = job.get_id()};
+  plan.place_copies = [&placement](NodeIndex node) { return placement.place_copies(node); };
+  plan.assign_workers(context.membership, placement.place_workers(preferred_nodes));
+  const auto shards_by_worker = assign_shards(holders_by_shard, plan.worker_nodes);
+  for (size_t worker = 0; worker < shards_by_worker.size(); ++worker) {
+    SccRequest& request = *plan.requests[worker].mutable_scc();
+    for (const uint32_t index : shards_by_worker[worker]) {
+      GraphShard& shard = (*request.mutable_shards())[index] = graph.shards(static_cast<int>(index));
+      context.catalog.refresh_replicas(*shard.mutable_accounts());
+      context.catalog.refresh_replicas(*shard.mutable_in_edges());
+    }
+    if (job.get_spec().has_scc_gather_limit())
+      request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
+  }
+  return plan;
+}
+
+JobCheckpoint merge_scc_attempt(std::span<const WorkerResult> results) {
+  std::map<uint32_t, SccResult> results_by_shard;
+  for (const WorkerResult& result : results) {
+    results_by_shard.insert(result.scc().shards().begin(), result.scc().shards().end());
+  }
+  JobCheckpoint part;
+  for (auto& [index, result] : results_by_shard) *part.add_components() = std::move(result);
+  return part;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,82 @@
+#include "scc/shard_layout.h"
+
+#include <algorithm>
+
+#include "scc/scc.h"
+
+namespace roundtrip {
+namespace {
+
+struct ShardAssignment {
+  uint32_t shard_index;
+  uint32_t worker_index;
+  uint64_t account_count;
+};
+
+std::vector<ShardAssignment> gather_assignments(Exchange& exchange, const SccRequest& request) {
+  Buffer bytes;
+  for (const auto& [shard_index, shard] : request.shards()) {
+    append_value(bytes, ShardAssignment{shard_index, exchange.get_worker_index(), shard.account_count()});
+  }
+  std::vector<ShardAssignment> assignments;
+  for (const Buffer& part : exchange.gather_all(bytes)) {
+    for (ByteReader reader(part); !reader.is_at_end();) {
+      assignments.push_back(reader.read_value<ShardAssignment>());
+    }
+  }
+  std::ranges::sort(assignments, {}, &ShardAssignment::shard_index);
+  return assignments;
+}
+
+}  // namespace
+
+ShardLayout::ShardLayout(Exchange& exchange, const SccRequest& request)
+    : worker_count_(exchange.get_worker_count()) {
+  std::vector<uint64_t> account_counts(worker_count_);
+  for (const auto [shard_index, worker_index, account_count] : gather_assignments(exchange, request)) {
+    check_invariant(shard_index == first_vertices_.size(), "every shard has exactly one worker");
+    const auto first_index = static_cast<uint32_t>(account_counts[worker_index]);
+    first_vertices_.push_back(first_index * worker_count_ + worker_index);
+    account_counts[worker_index] += account_count;
+    if (worker_index != exchange.get_worker_index()) continue;
+    local_shards_.push_back({shard_index, first_index, request.shards().at(shard_index)});
+    add_shard_sizes(local_shards_.back().shard, local_totals_);
+  }
+  const uint64_t account_count_max = std::ranges::max(account_counts);
+  if (!can_number_vertices(worker_count_, account_count_max)) {
+    throw Error(ErrorCode::kInvalidInput, "{} workers of up to {} accounts exceed the limit of {} vertices",
+                worker_count_, account_count_max, kNoVertex);
+  }
+  account_count_max_ = static_cast<uint32_t>(account_count_max);
+}
+
+Adjacency ShardLayout::load_in_edges(BlobSource& blobs) const {
+  if (local_totals_.edge_count() > UINT32_MAX) {
+    throw Error(ErrorCode::kOutOfMemory, "a worker has {} edges and the limit is {}; use more workers",
+                local_totals_.edge_count(), UINT32_MAX);
+  }
+  Adjacency rows;
+  rows.offsets.assign(local_totals_.account_count() + 1, 0);
+  rows.neighbors.reserve(local_totals_.edge_count());
+  for (const LocalShard& local : local_shards_) {
+    scan_in_edges(blobs, local.shard,
+                  [&](std::span<const uint32_t> targets, std::span<const Vertex> sources) {
+                    uint32_t* row_ends = &rows.offsets[local.first_index + 1];
+                    auto end = static_cast<uint32_t>(rows.neighbors.size());
+                    for (const uint32_t target : targets) row_ends[target] = ++end;
+                    const VertexNumbering stored(static_cast<uint32_t>(first_vertices_.size()));
+                    std::ranges::transform(sources, rows.neighbors.extend(sources.size()),
+                                           [&, worker_count = worker_count_](Vertex source) {
+                                             return first_vertices_[stored.get_shard(source)] +
+                                                    stored.get_local_index(source) * worker_count;
+                                           });
+                  });
+  }
+  // An empty row ends where its predecessor ends.
+  for (size_t i = 1; i < rows.offsets.size(); ++i) {
+    rows.offsets[i] = std::max(rows.offsets[i], rows.offsets[i - 1]);
+  }
+  return rows;
+}
+
+}  // namespace roundtrip
