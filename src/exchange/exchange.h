@@ -1,6 +1,6 @@
 // Collective communication among the workers of one attempt. A worker is one thread; all workers of a group
 // run the same program and make the same collective calls in the same order. Every call throws
-// Error(kAborted) once the attempt is cancelled or a connection to a member is lost.
+// Error(kAborted) once the attempt is cancelled or no route leads to a member.
 #pragma once
 
 #include <cstdint>

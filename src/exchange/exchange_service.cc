@@ -1,52 +1,47 @@
 #include "exchange/exchange_service.h"
 
 #include <map>
-#include <unordered_map>
-#include <unordered_set>
 
-#include "exchange/endpoint.h"
+#include "base/scope_exit.h"
+#include "exchange/packet_router.h"
 
 namespace roundtrip {
 namespace {
-
-constexpr Method kDeliverPacket{100, "exchange.packet", TrafficClass::kBulk};
-// An abort is a call of its own, because the failure of the worker's stream may be its cause.
-constexpr Method kDeliverAbort{101, "exchange.abort"};
 
 // A group begins with a barrier, so a worker that has not started is sent only a few dozen small packets.
 // Those for workers that never start are evicted oldest first.
 constexpr size_t kEarlyPacketCountMax = 16384;
 constexpr size_t kEarlyPacketBytesMax = 512;
 
-// Finds the mailbox of a packet's destination on this node. Thread-safe.
-class MailboxRegistry {
+// Finds the sequencer of a packet's destination on this node. Thread-safe.
+class SequencerRegistry {
  public:
-  void add_mailbox(const std::string& attempt_id, uint32_t worker_index,
-                   const std::shared_ptr<Mailbox>& mailbox) {
+  void add_sequencer(const std::string& attempt_id, uint32_t worker_index,
+                     const std::shared_ptr<PacketSequencer>& sequencer) {
     const Key key(attempt_id, worker_index);
     const std::scoped_lock lock(mutex_);
-    if (!mailboxes_.emplace(key, mailbox).second) {
+    if (!sequencers_.emplace(key, sequencer).second) {
       throw Error(ErrorCode::kConflict, "worker {} of attempt {} is already running", worker_index,
                   attempt_id);
     }
     for (auto& [destination, packet] : early_packets_) {
-      if (destination == key) mailbox->push_packet(std::move(packet));
+      if (destination == key) sequencer->accept_packet(std::move(packet));
     }
     std::erase_if(early_packets_, [&](const auto& entry) { return entry.first == key; });
   }
 
-  void remove_mailbox(const std::string& attempt_id, uint32_t worker_index) {
+  void remove_sequencer(const std::string& attempt_id, uint32_t worker_index) {
     const std::scoped_lock lock(mutex_);
-    mailboxes_.erase({attempt_id, worker_index});
+    sequencers_.erase({attempt_id, worker_index});
   }
 
   void deliver_packet(std::string_view attempt_id, Packet packet) {
     Key key(attempt_id, packet.header.destination);
     std::unique_lock lock(mutex_);
-    if (const auto entry = mailboxes_.find(key); entry != mailboxes_.end()) {
-      const std::shared_ptr<Mailbox> mailbox = entry->second;
+    if (const auto entry = sequencers_.find(key); entry != sequencers_.end()) {
+      const std::shared_ptr<PacketSequencer> sequencer = entry->second;
       lock.unlock();
-      mailbox->push_packet(std::move(packet));
+      sequencer->accept_packet(std::move(packet));
     } else if (packet.header.step_index == 0 && packet.body.size() <= kEarlyPacketBytesMax) {
       if (early_packets_.size() == kEarlyPacketCountMax) early_packets_.pop_front();
       early_packets_.emplace_back(std::move(key), std::move(packet));
@@ -58,60 +53,8 @@ class MailboxRegistry {
   using Key = std::pair<std::string, uint32_t>;
 
   std::mutex mutex_;
-  std::map<Key, std::shared_ptr<Mailbox>> mailboxes_;
+  std::map<Key, std::shared_ptr<PacketSequencer>> sequencers_;
   std::deque<std::pair<Key, Packet>> early_packets_;
-};
-
-// Sends one worker's packets: by moving them within the node, and over one stream per other node.
-class PacketRouter {
- public:
-  PacketRouter(Transport& transport, MailboxRegistry& registry, const GroupMembership& membership)
-      : transport_(transport), registry_(registry), membership_(membership) {
-    registry_.add_mailbox(membership.attempt_id, membership.worker_index, mailbox_);
-  }
-  PacketRouter(const PacketRouter&) = delete;
-  ~PacketRouter() { registry_.remove_mailbox(membership_.attempt_id, membership_.worker_index); }
-
-  Mailbox& get_mailbox() { return *mailbox_; }
-
-  void send_packet(Packet packet) {
-    const std::string& address = membership_.worker_addresses[packet.header.destination];
-    if (address == transport_.get_address())
-      return registry_.deliver_packet(membership_.attempt_id, std::move(packet));
-    OutgoingMessage message{encode_packet_header(packet.header, membership_.attempt_id),
-                            std::move(packet.body)};
-    if (packet.header.kind == PacketKind::kAbort) {
-      return transport_.start_call(address, kDeliverAbort, std::move(message), {}, [](CallResult) {});
-    }
-    std::unique_ptr<MessageStream>& stream = streams_[address];
-    if (stream == nullptr) {
-      stream = transport_.open_stream(address, kDeliverPacket, [mailbox = mailbox_](const Error& error) {
-        mailbox->abort(error.what());
-      });
-    }
-    stream->send_message(std::move(message));
-  }
-
-  // A receiver cannot tell a lost packet from a late one, so the sender stays until it knows.
-  void wait_for_delivery() {
-    const auto pending_count = std::make_shared<std::atomic<size_t>>(streams_.size());
-    for (const auto& [address, stream] : streams_) {
-      stream->confirm_delivery([pending_count, mailbox = mailbox_] {
-        if (--*pending_count == 0) mailbox->push_packet({{.kind = PacketKind::kCredit}});  // a wake-up
-      });
-    }
-    for (std::vector<Packet> discarded; *pending_count > 0; discarded.clear()) {
-      mailbox_->wait_for_packets(1, std::chrono::hours(1));
-      mailbox_->take_packets(discarded);
-    }
-  }
-
- private:
-  Transport& transport_;
-  MailboxRegistry& registry_;
-  const GroupMembership& membership_;
-  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
-  std::unordered_map<std::string_view, std::unique_ptr<MessageStream>> streams_;
 };
 
 }  // namespace
@@ -121,7 +64,7 @@ class ExchangeService::Impl {
   explicit Impl(Transport& node_transport) : transport(node_transport) {}
 
   Transport& transport;
-  MailboxRegistry registry;
+  SequencerRegistry registry;
 };
 
 ExchangeService::ExchangeService(Transport& transport) : impl_(std::make_shared<Impl>(transport)) {
@@ -133,6 +76,7 @@ ExchangeService::ExchangeService(Transport& transport) : impl_(std::make_shared<
   };
   transport.register_handler(kDeliverPacket, deliver_packet);
   transport.register_handler(kDeliverAbort, deliver_packet);
+  register_relay_handler(transport);
 }
 
 ExchangeService::~ExchangeService() = default;
@@ -145,15 +89,19 @@ void ExchangeService::run_worker(const GroupMembership& membership, std::stop_to
                 "invalid group membership: attempt_id={} worker_index={} worker_count={}",
                 membership.attempt_id, membership.worker_index, worker_count);
   }
-  PacketRouter router(impl_->transport, impl_->registry, membership);
-  const std::stop_callback abort_on_stop(std::move(stop_token),
-                                         [&] { router.get_mailbox().abort("the attempt was cancelled"); });
-  const size_t node_count = std::unordered_set<std::string_view>(membership.worker_addresses.begin(),
-                                                                 membership.worker_addresses.end())
-                                .size();
+  SequencerRegistry& registry = impl_->registry;
+  const auto sequencer = std::make_shared<PacketSequencer>(worker_count);
+  registry.add_sequencer(membership.attempt_id, membership.worker_index, sequencer);
+  const ScopeExit unregister(
+      [&] { registry.remove_sequencer(membership.attempt_id, membership.worker_index); });
+  PacketRouter router(impl_->transport, membership, *sequencer, [&](Packet packet) {
+    registry.deliver_packet(membership.attempt_id, std::move(packet));
+  });
+  const std::stop_callback abort_on_stop(
+      std::move(stop_token), [&] { sequencer->get_mailbox().abort("the attempt was cancelled"); });
   Endpoint endpoint({membership.worker_index, static_cast<uint32_t>(worker_count),
-                     static_cast<uint32_t>(node_count), membership.buffer_bytes},
-                    router.get_mailbox(), [&](Packet packet) { router.send_packet(std::move(packet)); });
+                     static_cast<uint32_t>(router.get_node_count()), membership.buffer_bytes},
+                    sequencer->get_mailbox(), [&](Packet packet) { router.send_packet(std::move(packet)); });
   Exchange exchange(endpoint);
   try {
     exchange.reduce_all(0, Reduction::kSum);  // the barrier that bounds early packets

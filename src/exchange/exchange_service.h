@@ -30,9 +30,9 @@ class ExchangeService {
 
   // Runs `program` on the calling thread as one worker of a group, then waits until the worker's messages are
   // delivered. The workers may start in any order. If `program` throws, the group is aborted and the
-  // exception is rethrown. Throws kAborted after a stop request, a lost connection or another worker's
-  // failure. A member that never starts, or that dies while nobody sends to it, goes unnoticed: the caller
-  // must request a stop.
+  // exception is rethrown. Throws kAborted after a stop request, a member that no relay reaches, or another
+  // worker's failure. A member that never starts, or that dies while nobody sends to it, goes unnoticed: the
+  // caller must request a stop.
   void run_worker(const GroupMembership& membership, std::stop_token stop_token,
                   const std::function<void(Exchange&)>& program);
 

@@ -35,8 +35,14 @@ struct PacketHeader {
   // concern.
   uint32_t is_forwarded = 0;
   uint32_t final_destination = 0;
+  // These concern the hop from `hop_sender`, which may only pass the packet on, to `destination`: the earlier
+  // packets on it, and those that have arrived in the opposite direction, both modulo 2^32.
+  uint32_t hop_sender = 0;
+  uint32_t hop_sequence = 0;
+  uint32_t hop_received_count = 0;
+  uint32_t padding = 0;
 };
-static_assert(sizeof(PacketHeader) == 56);
+static_assert(sizeof(PacketHeader) == 72);
 
 struct Packet {
   PacketHeader header;

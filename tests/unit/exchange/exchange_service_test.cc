@@ -15,10 +15,14 @@ using testing::Each;
 using Program = std::function<void(Exchange&)>;
 
 struct Node {
-  Node() { proxy.set_target_port(transport.get_listen_port()); }
+  explicit Node(const std::string& listen_host) : host(listen_host) {
+    proxy.set_target(host, transport.get_listen_port());
+  }
 
+  std::string host;  // also the source address of its connections
   TcpProxy proxy;
-  Transport transport{{.advertised_address = proxy.get_address(), .io_thread_count = 2}};
+  Transport transport{
+      {.listen_address = {host, 0}, .advertised_address = proxy.get_address(), .io_thread_count = 2}};
   ExchangeService service{transport};
 };
 
@@ -48,7 +52,12 @@ class ExchangeServiceTest : public testing::Test {
     return results;
   }
 
-  std::array<Node, 3> nodes;
+  void cut_link(size_t first, size_t second) {
+    nodes[first].proxy.stall_source(nodes[second].host);
+    nodes[second].proxy.stall_source(nodes[first].host);
+  }
+
+  std::array<Node, 3> nodes{Node("127.0.0.1"), Node("127.0.0.2"), Node("127.0.0.3")};
   std::stop_source stop_source;
 };
 
@@ -116,30 +125,48 @@ TEST_F(ExchangeServiceTest, FailureOfOneWorkerAbortsTheGroup) {
   EXPECT_THAT(run_group("retry", kWorkerCount, shuffle_records), Each(std::nullopt));
 }
 
-TEST_F(ExchangeServiceTest, ConnectionResetAbortsTheGroup) {
+TEST_F(ExchangeServiceTest, SurvivesAConnectionReset) {
   const auto results = run_group("attempt", 3, [&](Exchange& exchange) {
-    exchange.reduce_all(0, Reduction::kSum);
+    shuffle_records(exchange);
     if (exchange.get_worker_index() == 2) nodes[2].proxy.reset_connections();
-    while (true) exchange.reduce_all(0, Reduction::kSum);
+    shuffle_records(exchange);
   });
-  EXPECT_THAT(results, Each(ErrorCode::kAborted));
+  EXPECT_THAT(results, Each(std::nullopt));
 }
 
-TEST_F(ExchangeServiceTest, WorkerReportsTheLossOfItsLastPacket) {
+TEST_F(ExchangeServiceTest, RelaysOverALinkThatIsCutThroughout) {
+  cut_link(0, 1);
+  for (const uint32_t worker_count : {3, 20}) {
+    EXPECT_THAT(run_group(std::to_string(worker_count), worker_count, shuffle_records), Each(std::nullopt));
+  }
+}
+
+// The stalled packets arrive after their relayed copies.
+TEST_F(ExchangeServiceTest, DeliversEachRecordOnceWhileALinkIsCutAndHealed) {
+  const auto results = run_group("attempt", 6, [&](Exchange& exchange) {
+    for (int i = 0; i < 6; ++i) {
+      if (exchange.get_worker_index() == 0) nodes[1].proxy.stall_source(i % 2 == 0 ? nodes[0].host : "");
+      shuffle_records(exchange);
+    }
+  });
+  EXPECT_THAT(results, Each(std::nullopt));
+}
+
+TEST_F(ExchangeServiceTest, WorkerRepeatsItsLastPacketAfterALoss) {
   std::latch has_started(2), has_finished(1);
   const Program program = [&](Exchange& exchange) {
     has_started.arrive_and_wait();
     if (exchange.get_worker_index() == 0) nodes[1].proxy.set_stalled(true);
     exchange.reduce_all(0, Reduction::kSum);
-    has_finished.count_down();
+    if (exchange.get_worker_index() == 0) has_finished.count_down();
   };
   auto sender = start_worker("attempt", 0, 2, program);
   auto receiver = start_worker("attempt", 1, 2, program);
   has_finished.wait();
   nodes[1].proxy.reset_connections();
-  EXPECT_EQ(sender.get(), ErrorCode::kAborted);
-  stop_source.request_stop();
-  EXPECT_EQ(receiver.get(), ErrorCode::kAborted);
+  nodes[1].proxy.set_stalled(false);
+  EXPECT_EQ(sender.get(), std::nullopt);
+  EXPECT_EQ(receiver.get(), std::nullopt);
 }
 
 TEST_F(ExchangeServiceTest, UnreachableMemberAbortsTheGroup) {

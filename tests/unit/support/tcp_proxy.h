@@ -1,6 +1,7 @@
 // A loopback TCP proxy that can stall or reset the connections through it.
 #pragma once
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -16,14 +17,14 @@
 
 namespace roundtrip {
 
-inline sockaddr_in make_loopback_address(uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+inline sockaddr_in make_loopback_address(uint16_t port, in_addr_t host = INADDR_LOOPBACK) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(host)}};
 }
 
 // Returns a blocking socket, which is unconnected if nothing listens on `port`.
-inline int connect_to_loopback(uint16_t port) {
+inline int connect_to_loopback(uint16_t port, in_addr_t host = INADDR_LOOPBACK) {
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in address = make_loopback_address(port);
+  const sockaddr_in address = make_loopback_address(port, host);
   connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   return descriptor;
 }
@@ -49,8 +50,14 @@ class TcpProxy {
 
   Address get_address() const { return {"127.0.0.1", port_}; }
   void set_target_port(uint16_t port) { target_port_ = port; }
+  void set_target(const std::string& loopback_host, uint16_t port) {
+    target_host_ = ntohl(inet_addr(loopback_host.c_str()));
+    target_port_ = port;
+  }
   // A stalled proxy accepts connections and forwards nothing, like a paused peer.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  // Stalls only the connections from the IPv4 address `host`, like a cut link.
+  void stall_source(const std::string& host) { stalled_source_ = inet_addr(host.c_str()); }
   // Sleeps this long after every 16 KiB.
   void set_delay(std::chrono::milliseconds delay) { delay_ = delay; }
   // Discards the bytes in transit.
@@ -71,22 +78,25 @@ class TcpProxy {
   };
 
   void accept_connections() {
-    for (int client; (client = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
-      const int server = connect_to_loopback(target_port_);
+    sockaddr_in peer{};
+    socklen_t size = sizeof(peer);
+    for (int client;
+         (client = accept4(listener_, reinterpret_cast<sockaddr*>(&peer), &size, SOCK_CLOEXEC)) >= 0;) {
+      const int server = connect_to_loopback(target_port_, target_host_);
       const std::scoped_lock lock(mutex_);
       Relay& relay = relays_.emplace_back();
       relay.descriptors = {client, server};
-      const auto forward = [this](const std::stop_token& stop_token, int source, int target) {
-        forward_bytes(stop_token, source, target);
+      const auto forward = [this, peer](const std::stop_token& stop_token, int source, int target) {
+        forward_bytes(stop_token, peer.sin_addr.s_addr, source, target);
       };
       relay.threads = {std::jthread(forward, client, server), std::jthread(forward, server, client)};
     }
   }
 
-  void forward_bytes(const std::stop_token& stop_token, int source, int target) {
+  void forward_bytes(const std::stop_token& stop_token, in_addr_t client_host, int source, int target) {
     std::array<char, 16384> bytes;
     for (ssize_t size; (size = recv(source, bytes.data(), bytes.size(), 0)) > 0;) {
-      while (is_stalled_ && !stop_token.stop_requested())
+      while ((is_stalled_ || client_host == stalled_source_) && !stop_token.stop_requested())
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
       if (send(target, bytes.data(), size, MSG_NOSIGNAL) != size) break;
       std::this_thread::sleep_for(delay_.load());
@@ -96,8 +106,10 @@ class TcpProxy {
 
   int listener_;
   uint16_t port_;
+  std::atomic<in_addr_t> target_host_ = INADDR_LOOPBACK;
   std::atomic<uint16_t> target_port_ = 0;
   std::atomic<bool> is_stalled_ = false;
+  std::atomic<in_addr_t> stalled_source_ = INADDR_NONE;
   std::atomic<std::chrono::milliseconds> delay_{};
   std::mutex mutex_;
   std::list<Relay> relays_;
