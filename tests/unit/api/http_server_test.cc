@@ -105,7 +105,9 @@ TEST(HttpServerTest, StalledUploadsBlockNoOtherUpload) {
                   .status,
               200);
   }
-  EXPECT_EQ(stalled_clients.back().read_until_closed(), "");
+  // The oldest upload in the budget must yield. A later one may be admitted last, and then blocks nobody.
+  constexpr size_t kFirstBudgetedIndex = 10;
+  EXPECT_EQ(stalled_clients[kFirstBudgetedIndex].read_until_closed(), "");
 }
 
 TEST(HttpServerTest, ConcurrentUploadsBeyondTheBudgetAreServedOneAtATime) {
