@@ -22,9 +22,9 @@ uint64_t combine_eight_digits(uint64_t digits) {
 
 }  // namespace
 
-AccountView AccountView::parse_text(std::string_view text) {
+AccountView AccountView::parse_possible_integer(std::string_view text) {
   constexpr size_t kDigitCountMax = 19;
-  if (text.empty() || text.size() > kDigitCountMax || (text.size() > 1 && text[0] == '0')) {
+  if (text.size() > kDigitCountMax || (text.size() > 1 && text[0] == '0')) {
     return from_non_integer(text);
   }
   uint64_t value = 0;

@@ -21,7 +21,9 @@ class AccountView {
   using DigitBuffer = std::array<char, 20>;
 
   // `text` is not empty.
-  static AccountView parse_text(std::string_view text);
+  static AccountView parse_text(std::string_view text) {
+    return text.empty() || text[0] > '9' ? from_non_integer(text) : parse_possible_integer(text);
+  }
   static AccountView from_integer(uint64_t value) { return {nullptr, value}; }
   // `text` is known not to have an integer form.
   static AccountView from_non_integer(std::string_view text) { return {text.data(), text.size()}; }
@@ -65,6 +67,7 @@ class AccountView {
 
  private:
   AccountView(const char* text, uint64_t value) : text_(text), value_(value) {}
+  static AccountView parse_possible_integer(std::string_view text);
   std::strong_ordering compare_text(const AccountView& other) const;
 
   const char* text_;

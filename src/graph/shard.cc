@@ -55,12 +55,18 @@ ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index)
 void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
   while (!keys.empty()) {
     const size_t count = std::min(keys.size(), kFrameEdgeCount - sources_.size());
-    uint32_t* targets = targets_.extend(count);
+    const uint32_t first_edge = sources_.size();
     Vertex* sources = sources_.extend(count);
-    for (size_t i = 0; i < count; ++i) {
-      targets[i] = get_high_half(keys[i]);
-      sources[i] = get_low_half(keys[i]);
+    uint32_t previous_target = runs_.empty() ? kNoVertex : get_high_half(runs_.back());
+    uint64_t* run = runs_.extend(count);
+    for (uint32_t i = 0; i < count; ++i) {
+      const uint64_t key = keys[i];
+      sources[i] = get_low_half(key);
+      // A branch would be mispredicted at the end of every run.
+      *run = pack_key(get_high_half(key), first_edge + i);
+      run += std::exchange(previous_target, get_high_half(key)) != get_high_half(key);
     }
+    runs_.resize(run - runs_.data());
     keys = keys.subspan(count);
     if (sources_.size() == kFrameEdgeCount) flush_edges();
   }
@@ -76,17 +82,17 @@ void ShardWriter::flush_edges() {
   uint8_t* packed = frame_.extend(sources_.size() * codec.get_width());
   for (const Vertex source : sources_) packed = codec.store_vertex(packed, source);
 
-  for (size_t begin = 0, end = 0; begin < targets_.size(); begin = end) {
-    const uint32_t target = targets_[begin];
+  runs_.push_back(sources_.size());
+  for (size_t run = 0; run + 1 < runs_.size(); ++run) {
+    const uint32_t target = get_high_half(runs_[run]);
     check_invariant(target >= last_target_, "in-edges are appended in ascending order of target");
-    while (end < targets_.size() && targets_[end] == target) ++end;
-    append_varint(frame_, begin == 0 ? target : target - last_target_);
-    append_varint(frame_, end - begin);
+    append_varint(frame_, run == 0 ? target : target - last_target_);
+    append_varint(frame_, get_low_half(runs_[run + 1]) - get_low_half(runs_[run]));
     last_target_ = target;
   }
   edge_writer_.write_frame(frame_);
   shard_.set_edge_count(shard_.edge_count() + sources_.size());
-  targets_.clear();
+  runs_.clear();
   sources_.clear();
 }
 

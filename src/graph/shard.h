@@ -57,7 +57,7 @@ class ShardWriter {
   std::unique_ptr<BlobWriter> edge_blob_;
   AccountFrameWriter account_writer_;
   FrameWriter edge_writer_;
-  Array<uint32_t> targets_;
+  Array<uint64_t> runs_;  // each target of the frame, and the index of its first source
   Array<Vertex> sources_;
   Buffer frame_;
   uint32_t last_target_ = 0;

@@ -1,5 +1,5 @@
 pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)
 add_module(ingest
   PUBLIC roundtrip::graph roundtrip::pipeline
-  PRIVATE Arrow::arrow_shared Parquet::parquet_shared PkgConfig::utf8proc PkgConfig::xxhash
-  TEST Arrow::arrow_shared Parquet::parquet_shared)
+  PRIVATE hwy::hwy Arrow::arrow_shared Parquet::parquet_shared PkgConfig::utf8proc PkgConfig::xxhash
+  TEST hwy::hwy Arrow::arrow_shared Parquet::parquet_shared)

@@ -19,19 +19,29 @@ void append_to_run(SpillQueue& run, std::span<const uint64_t> keys) {
   }
 }
 
-// Removes adjacent duplicates, and returns whether the keys ascend.
-bool try_remove_sorted_duplicates(Array<uint64_t>& keys) {
+// An insertion sort that removes duplicates. It stops and returns false unless the keys are nearly sorted.
+bool try_sort_by_insertion(Array<uint64_t>& keys) {
   if (keys.empty()) return true;
-  uint64_t* output = keys.begin() + 1;
-  uint64_t previous_key = keys[0];
-  bool is_sorted = true;
+  uint64_t* end = keys.begin() + 1;
+  uint64_t max_key = keys[0];
+  size_t move_count = 0;
   for (const uint64_t key : std::span(keys).subspan(1)) {
-    *output = key;
-    output += key != previous_key;
-    is_sorted &= std::exchange(previous_key, key) <= key;
+    if (key >= max_key) [[likely]] {
+      *end = key;
+      end += std::exchange(max_key, key) != key;
+      continue;
+    }
+    uint64_t* position = end - 1;
+    while (position != keys.begin() && position[-1] >= key) --position;
+    move_count += end - position;
+    // The elements between `end` and this key are copies of earlier ones.
+    if (move_count > keys.size()) return false;
+    if (*position == key) continue;
+    std::shift_right(position, ++end, 1);
+    *position = key;
   }
-  keys.resize(output - keys.begin());
-  return is_sorted;
+  keys.resize(end - keys.begin());
+  return true;
 }
 
 // The unread keys of a sorted run: `keys`, then those of `queue`.
@@ -69,7 +79,7 @@ void DistinctSorter::release_memory(size_t memory_bytes) {
 // Each step takes from every run the keys up to the smallest of their batches' last keys, and sorts those:
 // the vectorized sort is several times faster than a heap.
 void DistinctSorter::drain_keys(const KeyVisitor& visit) {
-  if (!try_remove_sorted_duplicates(keys_)) sort_unique_keys(keys_);
+  if (!try_sort_by_insertion(keys_)) sort_unique_keys(keys_);
   std::list<RunCursor> cursors;
   cursors.push_back({nullptr, keys_, {}});
   for (SpillQueue& run : runs_) cursors.push_back({&run, {}, {}});
@@ -91,7 +101,7 @@ void DistinctSorter::drain_keys(const KeyVisitor& visit) {
     if (cursors.size() > 1) sort_unique_keys(merged);
     visit(merged);
   }
-  keys_ = {};
+  keys_.clear();
   runs_.clear();
 }
 

@@ -17,17 +17,18 @@ class PlainRows {
 
   size_t get_row_count() const { return row_count_; }
   std::string_view get_field(size_t row, size_t column) const {
-    const uint32_t* bounds = &field_starts_[row * column_count_ + column];
-    const uint32_t size = bounds[1] - bounds[0] - 1;
-    const char* field = text_ + bounds[0];
-    return {field, size - (has_carriage_returns_ && size > 0 && field[size - 1] == '\r')};
+    return get_field(text_, &field_starts_[row * column_count_ + column], has_carriage_returns_);
   }
+  void get_column(size_t column, Array<std::string_view>& fields) const;
   // Succeeds if every field of `column` is a decimal of 1 to 16 digits, with no sign and no leading zero.
   bool try_parse_integers(size_t column, Array<int64_t>& values) const;
 
  private:
-  // Returns the number of lines, or 0 if `text` has a byte that is not plain.
-  size_t find_field_starts(std::string_view text, char delimiter);
+  static std::string_view get_field(const char* text, const uint32_t* bounds, bool may_end_with_return) {
+    const uint32_t size = bounds[1] - bounds[0] - 1;
+    const char* field = text + bounds[0];
+    return {field, size - (may_end_with_return && size > 0 && field[size - 1] == '\r')};
+  }
 
   const char* text_ = nullptr;
   size_t column_count_ = 0;

@@ -47,8 +47,10 @@ RowClassifier::RowClassifier(const InputSpec& spec, const TextLayout& layout, bo
       is_exact_(spec.ids() == "exact"),
       header_has_digits_(std::ranges::any_of(layout.header, has_digit)),
       are_names_distinctive_(has_endpoint_names(spec, layout.header)),
+      prefixes_(get_label_prefixes()),
       is_below_header_(is_first_split && !layout.header.empty()),
       row_count_(is_first_split ? std::optional<uint64_t>(0) : std::nullopt) {
+  for (const std::string& name : layout.header) prefixes_.add_word(trim_spaces(name));
   select_transfers();
   // With --header alone, names such as "0,1" or "a,b" may also be the IDs of the rows.
   are_names_distinctive_ |= !layout.header.empty() &&
@@ -98,6 +100,14 @@ TextFields RowClassifier::get_row(uint32_t index) const {
   return row;
 }
 
+inline bool RowClassifier::may_have_label(const RowBatch& batch, uint32_t index) const {
+  if (has_record_codes_ || !batch.columns[kSourceColumn].integers.empty()) return has_record_codes_;
+  const std::string_view source = batch.columns[kSourceColumn].texts[index];
+  if (!source.empty() && is_digit(source.back())) return header_has_digits_;
+  return prefixes_.may_contain(source) ||
+         (layout_.column_count > 2 && prefixes_.may_contain(batch.columns[kTargetColumn].texts[index]));
+}
+
 std::vector<RowFinding> RowClassifier::classify_batch(const RowBatch& batch, bool is_end_of_file) {
   std::vector<RowFinding> findings;
   transfer_indices_.clear();
@@ -114,8 +124,9 @@ std::vector<RowFinding> RowClassifier::classify_batch(const RowBatch& batch, boo
       ++next_ignored;
       continue;
     }
-    RowKind kind = is_below_header_ || needs_classification(batch, index) ? classify_row(get_row(index))
-                                                                          : RowKind::kTransfer;
+    RowKind kind = is_below_header_ || (may_have_label(batch, index) && needs_classification(batch, index))
+                       ? classify_row(get_row(index))
+                       : RowKind::kTransfer;
     if (is_below_header_ && kind == RowKind::kTransfer && is_subheader(get_row(index)))
       kind = RowKind::kSubheader;
     if (kind == RowKind::kRepeatedHeader) find_trailers(findings);

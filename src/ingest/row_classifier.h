@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ingest/prefix_filter.h"
 #include "ingest/row_reader.h"
 #include "ingest/text_layout.h"
 
@@ -45,7 +46,8 @@ class RowClassifier {
   bool is_header_name(std::string_view text) const;
   TextFields get_row(uint32_t index) const;
 
-  // Fast enough for every row. If it is false, classify_row returns kTransfer.
+  // If either is false, classify_row returns kTransfer. The first is fast enough for every row.
+  bool may_have_label(const RowBatch& batch, uint32_t index) const;
   bool needs_classification(const RowBatch& batch, uint32_t index) const;
   RowKind match_header(const TextFields& row) const;
   bool is_subheader(const TextFields& row) const;
@@ -60,6 +62,7 @@ class RowClassifier {
   bool header_has_digits_;
   bool are_names_distinctive_;
   bool has_record_codes_ = false;
+  PrefixFilter prefixes_;              // of the labels and the header's names
   std::vector<TextFields> transfers_;  // those of the first rows that are least likely to be anything else
 
   bool is_below_header_;

@@ -38,6 +38,13 @@ const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {
   result_.rejected_rows.clear();
   result_.ambiguous_row.reset();
   is_decimal_point_certain_ = batch.is_decimal_point_certain || decimal_separator_ != '\0';
+  result_.integer_sources = batch.columns[kSourceColumn].integers;
+  result_.integer_targets = batch.columns[kTargetColumn].integers;
+  if (!result_.integer_sources.empty() && !result_.integer_targets.empty() && !has_filters() &&
+      batch.ignored_rows.empty() && batch.further_id_parts[kSourceColumn].empty()) {
+    return result_;
+  }
+  result_.integer_sources = result_.integer_targets = {};
   size_t begin = 0;
   for (const uint32_t ignored_index : batch.ignored_rows) {
     filter_rows(batch, begin, ignored_index);
@@ -48,7 +55,7 @@ const FilteredBatch& RowFilter::filter_batch(const RowBatch& batch) {
 }
 
 void RowFilter::filter_rows(const RowBatch& batch, size_t begin, size_t end) {
-  const bool has_filters = min_amount_ || since_ || until_ || !excluded_accounts_.empty();
+  const bool is_filtering = has_filters();
   AccountEdge* edge = result_.edges.extend(end - begin);
   for (size_t index = begin; index < end; ++index) {
     if (!account_parser_.try_parse_account(batch, kSourceColumn, index, edge->source)) [[unlikely]] {
@@ -57,7 +64,7 @@ void RowFilter::filter_rows(const RowBatch& batch, size_t begin, size_t end) {
     } else if (!account_parser_.try_parse_account(batch, kTargetColumn, index, edge->target)) [[unlikely]] {
       result_.rejected_rows.push_back(
           {index, account_parser_.describe_bad_account(batch, kTargetColumn, index)});
-    } else if (!has_filters || apply_filters(batch, index, *edge)) {
+    } else if (!is_filtering || apply_filters(batch, index, *edge)) {
       ++edge;
     }
   }

@@ -24,10 +24,15 @@ struct RejectedRow {
 
 struct FilteredBatch {
   Array<AccountEdge> edges;  // point into the RowBatch
+  // These replace `edges` if every row is kept and has integer IDs. They are columns of the RowBatch.
+  std::span<const int64_t> integer_sources;
+  std::span<const int64_t> integer_targets;
   uint64_t filtered_count = 0;
   std::vector<RejectedRow> rejected_rows;
   // The first row that is kept by one reading of its amount and filtered by another. It fails the job.
   std::optional<RejectedRow> ambiguous_row;
+
+  size_t count_kept_rows() const { return edges.size() + integer_sources.size(); }
 };
 
 class RowFilter {
@@ -39,6 +44,7 @@ class RowFilter {
   const FilteredBatch& filter_batch(const RowBatch& batch);
 
  private:
+  bool has_filters() const { return min_amount_ || since_ || until_ || !excluded_accounts_.empty(); }
   void filter_rows(const RowBatch& batch, size_t begin, size_t end);
   // Counts the row as filtered or rejected if it returns false.
   bool apply_filters(const RowBatch& batch, size_t index, const AccountEdge& edge);

@@ -1,9 +1,7 @@
 #include "ingest/row_labels.h"
 
 #include <algorithm>
-#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,9 +9,6 @@
 
 namespace roundtrip {
 namespace {
-
-constexpr size_t kPrefixBytes = 3;
-constexpr size_t kLetterBits = 5;
 
 boost::unordered_flat_map<std::string, LabelKind> make_kinds_by_word() {
   boost::unordered_flat_map<std::string, LabelKind> kinds;
@@ -31,31 +26,21 @@ boost::unordered_flat_map<std::string, LabelKind> make_kinds_by_word() {
   return kinds;
 }
 
-// Nothing unless `text` starts with kPrefixBytes ASCII letters.
-std::optional<size_t> encode_prefix(std::string_view text) {
-  if (text.size() < kPrefixBytes) return std::nullopt;
-  size_t code = 0;
-  for (const unsigned char character : text.substr(0, kPrefixBytes)) {
-    const unsigned letter_index = (character | 0x20U) - 'a';
-    if (letter_index > 'z' - 'a') return std::nullopt;
-    code = code << kLetterBits | letter_index;
-  }
-  return code;
-}
-
 }  // namespace
+
+const PrefixFilter& get_label_prefixes() {
+  static const PrefixFilter prefixes = [] {
+    PrefixFilter filter;
+    for (const auto& [word, kind] : make_kinds_by_word()) filter.add_word(word);
+    return filter;
+  }();
+  return prefixes;
+}
 
 LabelKind classify_label(std::string_view text) {
   static const auto kinds_by_word = make_kinds_by_word();
   // Spares most IDs the normalization and the lookup, which would double the time to read a file of names.
-  static const auto known_prefixes = [] {
-    std::bitset<size_t{1} << (kPrefixBytes * kLetterBits)> prefixes;
-    for (const auto& [word, kind] : kinds_by_word) {
-      if (const auto code = encode_prefix(word)) prefixes.set(*code);
-    }
-    return prefixes;
-  }();
-  if (const auto code = encode_prefix(text); code && !known_prefixes[*code]) return LabelKind::kNone;
+  if (!get_label_prefixes().may_contain(text)) return LabelKind::kNone;
   if (!text.empty() && text.find_first_not_of("-=_+:*~.") == std::string_view::npos) return LabelKind::kRule;
   // A size or a value may follow, as in "char(8)" and "Rows: 6".
   const auto* word_end =

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "ingest/prefix_filter.h"
+
 namespace roundtrip {
 
 enum class LabelKind : uint8_t {
@@ -16,6 +18,8 @@ enum class LabelKind : uint8_t {
 };
 
 LabelKind classify_label(std::string_view text);
+// Contains every text whose kind is not kNone.
+const PrefixFilter& get_label_prefixes();
 
 // In the first column of a file that has several types of record.
 bool is_detail_record_code(std::string_view text);

@@ -222,6 +222,8 @@ class TextReader : public RowReader {
   }
 
   void get_column(uint32_t column, Array<std::string_view>& texts) {
+    // A plain block has no quote.
+    if (is_block_plain_) return plain_rows_.get_column(column, texts);
     texts.resize(batch_.size);
     visit_column(column, [&, output = texts.data()](uint32_t index, std::string_view text, bool is_quoted) {
       output[index] = !is_quoted && has_padded_quote(text) ? remove_padded_quotes(index, column, text) : text;
@@ -311,6 +313,9 @@ class TextReader : public RowReader {
   }
 
   void find_ignored_rows() {
+    // A plain block has no comment.
+    const auto may_be_blank = [](std::string_view text) { return text.empty() || text[0] == ' '; };
+    if (is_block_plain_ && std::ranges::none_of(batch_.columns[kSourceColumn].texts, may_be_blank)) return;
     std::vector<uint32_t>& ignored = batch_.ignored_rows;
     std::vector<uint32_t> blank_rows;
     std::vector<uint32_t> comment_rows;

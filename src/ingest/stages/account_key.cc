@@ -3,85 +3,89 @@
 #include "ingest/stages/account_key.h"
 
 #include <algorithm>
-#include <bit>
 
-namespace roundtrip {
-namespace {
+// Highway compiles this file once for each instruction set and selects one at run time.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "ingest/stages/account_key.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-constexpr size_t kVectorBytes = sizeof(__m128i);
-constexpr size_t kLaneCount = kVectorBytes / 2;
+HWY_BEFORE_NAMESPACE();
+namespace roundtrip::HWY_NAMESPACE {
+
+namespace simd = hwy::HWY_NAMESPACE;
+
 constexpr uint8_t kPairBase = 0x80;
 constexpr uint8_t kVerbatimPrefix = 0xFF;
+constexpr uint16_t kHighByte = 0xFF00;
 
-// Shuffle `mask` removes the high byte of each 16-bit lane whose bit is set in `mask`.
-constexpr auto kCompactions = [] {
-  std::array<std::array<uint8_t, kVectorBytes>, 1 << kLaneCount> shuffles{};
-  for (size_t mask = 0; mask < shuffles.size(); ++mask) {
-    size_t size = 0;
-    for (size_t index = 0; index < kVectorBytes; ++index) {
-      if (index % 2 == 0 || (mask >> index / 2) % 2 == 0) shuffles[mask][size++] = index;
-    }
-  }
-  return shuffles;
-}();
+using ByteTag = simd::CappedTag<uint8_t, 2 * kKeyPaddingBytes>;
+using PairTag = simd::RepartitionToWide<ByteTag>;
 
-__m128i compact_lanes(__m128i lanes, uint8_t mask) {
-  return _mm_shuffle_epi8(lanes, load_unaligned<__m128i>(kCompactions[mask].data()));
+// Stores those of the first `size` bytes of `lanes` that are 0 in `removed`, and returns their end.
+HWY_INLINE uint8_t* store_compacted(simd::Vec<PairTag> lanes, simd::Vec<PairTag> removed, size_t size,
+                                    uint8_t* output) {
+  const ByteTag tag;
+  const auto is_kept = simd::AndNot(simd::MaskFromVec(simd::BitCast(tag, removed)), simd::FirstN(tag, size));
+  return output + simd::CompressStore(simd::BitCast(tag, lanes), is_kept, tag, output);
 }
 
-// Loads 1 to 16 bytes without touching any other, and clears the rest of the vector.
-__m128i load_partial_vector(const uint8_t* bytes, size_t size) {
-  uint64_t low = 0;
-  uint64_t high = 0;
-  if (size > 8) {
-    low = load_unaligned<uint64_t>(bytes);
-    high = load_unaligned<uint64_t>(bytes + size - 8) >> 8 * (16 - size);
-  } else if (size >= 4) {
-    low = load_unaligned<uint32_t>(bytes) | uint64_t{load_unaligned<uint32_t>(bytes + size - 4)}
-                                                << 8 * (size - 4);
-  } else {
-    low = bytes[0] | bytes[size / 2] << 8 * (size / 2) | bytes[size - 1] << 8 * (size - 1);
-  }
-  return _mm_set_epi64x(static_cast<int64_t>(high), static_cast<int64_t>(low));
-}
-
-}  // namespace
-
-uint8_t* AccountKey::pack_text(std::string_view text, uint8_t* output) {
+uint8_t* pack_digit_pairs(std::string_view text, uint8_t* output) {
+  const ByteTag byte_tag;
+  const PairTag tag;
   uint8_t* end = output;
-  for (size_t offset = 0; offset < text.size(); offset += kVectorBytes) {
-    const size_t size = std::min(kVectorBytes, text.size() - offset);
-    const __m128i characters = load_partial_vector(as_bytes(text).data() + offset, size);
-    if (_mm_movemask_epi8(characters) != 0) [[unlikely]] {
+  for (size_t offset = 0; offset < text.size(); offset += simd::Lanes(byte_tag)) {
+    const size_t size = std::min(simd::Lanes(byte_tag), text.size() - offset);
+    const auto characters = simd::LoadN(byte_tag, as_bytes(text).data() + offset, size);
+    if (!simd::AllFalse(byte_tag, simd::TestBit(characters, simd::Set(byte_tag, kPairBase)))) [[unlikely]] {
       *output = kVerbatimPrefix;
       return std::ranges::copy(as_bytes(text), output + 1).out;
     }
-    const __m128i digits = characters ^ _mm_set1_epi8('0');
-    const __m128i is_pair = _mm_cmpeq_epi16(_mm_min_epu8(digits, _mm_set1_epi8(9)), digits);
-    const __m128i pairs = _mm_maddubs_epi16(digits, _mm_set1_epi16(1 << 8 | 10)) | _mm_set1_epi16(kPairBase);
-    const uint8_t pair_mask = _mm_movemask_epi8(_mm_packs_epi16(is_pair, is_pair));
-    store_unaligned(end, compact_lanes(_mm_blendv_epi8(characters, pairs, is_pair), pair_mask));
-    end += size - std::popcount(pair_mask);
+    const auto digit_bytes = simd::Xor(characters, simd::Set(byte_tag, '0'));
+    const auto digits = simd::BitCast(tag, digit_bytes);
+    const auto is_pair = simd::Eq(simd::BitCast(tag, simd::Min(digit_bytes, simd::Set(byte_tag, 9))), digits);
+    const auto values = simd::ShiftRight<8>(simd::Mul(digits, simd::Set(tag, 10 << 8 | 1)));
+    const auto lanes = simd::IfThenElse(is_pair, simd::Or(values, simd::Set(tag, kPairBase)),
+                                        simd::BitCast(tag, characters));
+    end = store_compacted(lanes, simd::IfThenElseZero(is_pair, simd::Set(tag, kHighByte)), size, end);
   }
   return end;
 }
 
-std::string_view AccountKey::unpack_text(ByteSpan packed_text, TextBuffer& buffer) {
-  if (packed_text[0] == kVerbatimPrefix) return as_text(packed_text.subspan(1));
-  uint8_t* end = buffer.data();
-  for (size_t offset = 0; offset < packed_text.size(); offset += kLaneCount) {
-    const size_t size = std::min(kLaneCount, packed_text.size() - offset);
-    const __m128i bytes = _mm_loadu_si64(packed_text.data() + offset);
-    const unsigned pair_mask = _mm_movemask_epi8(bytes) & ((1U << size) - 1);
-    const __m128i lanes = _mm_cvtepi8_epi16(bytes);
-    const __m128i values = lanes & _mm_set1_epi16(kPairBase - 1);
-    const __m128i tens = _mm_mulhi_epu16(values, _mm_set1_epi16(UINT16_MAX / 10 + 1));
-    const __m128i ones = _mm_sub_epi16(values, _mm_mullo_epi16(tens, _mm_set1_epi16(10)));
-    const __m128i digits = tens | _mm_slli_epi16(ones, 8) | _mm_set1_epi8('0');
-    store_unaligned(end, compact_lanes(_mm_blendv_epi8(lanes, digits, lanes), ~pair_mask));
-    end += size + std::popcount(pair_mask);
+uint8_t* unpack_digit_pairs(ByteSpan packed_text, uint8_t* output) {
+  if (packed_text[0] == kVerbatimPrefix) return std::ranges::copy(packed_text.subspan(1), output).out;
+  const PairTag tag;
+  for (size_t offset = 0; offset < packed_text.size(); offset += simd::Lanes(tag)) {
+    const size_t size = std::min(simd::Lanes(tag), packed_text.size() - offset);
+    const auto bytes =
+        simd::PromoteTo(tag, simd::LoadU(simd::Rebind<uint8_t, PairTag>(), &packed_text[offset]));
+    const auto is_pair = simd::TestBit(bytes, simd::Set(tag, kPairBase));
+    const auto values = simd::Xor(bytes, simd::Set(tag, kPairBase));
+    const auto tens = simd::MulHigh(values, simd::Set(tag, UINT16_MAX / 10 + 1));
+    const auto ones = simd::Sub(values, simd::Mul(tens, simd::Set(tag, 10)));
+    const auto digits = simd::Or3(tens, simd::ShiftLeft<8>(ones), simd::Set(tag, '0' << 8 | '0'));
+    output = store_compacted(simd::IfThenElse(is_pair, digits, bytes),
+                             simd::IfThenZeroElse(is_pair, simd::Set(tag, kHighByte)), 2 * size, output);
   }
-  return as_text({buffer.data(), end});
+  return output;
+}
+
+}  // namespace roundtrip::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace roundtrip {
+
+HWY_EXPORT(pack_digit_pairs);
+HWY_EXPORT(unpack_digit_pairs);
+
+uint8_t* pack_text(std::string_view text, uint8_t* output) {
+  return HWY_DYNAMIC_DISPATCH(pack_digit_pairs)(text, output);
+}
+
+uint8_t* unpack_text(ByteSpan packed_text, uint8_t* output) {
+  return HWY_DYNAMIC_DISPATCH(unpack_digit_pairs)(packed_text, output);
 }
 
 }  // namespace roundtrip
+#endif

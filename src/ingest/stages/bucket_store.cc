@@ -19,15 +19,15 @@ constexpr size_t kPagesPerBucketMin = 4;
 constexpr size_t kSpilledPageBytesMax = 64 << 10;
 
 // The arrays of this many decoded records fit the second-level cache.
-constexpr size_t kRecordsPerBucket = 16 << 10;
+constexpr size_t kRecordsPerBucket = 8 << 10;
 constexpr size_t kBucketCountMax = 2048;
-constexpr size_t kDecodedRecordBytes = 32;
+constexpr size_t kDecodedRecordBytes = 24;
 
 }  // namespace
 
 uint64_t BucketStore::estimate_task_memory_bytes(uint64_t size_bytes) {
   constexpr auto kMemoryBytesMin =
-      static_cast<uint64_t>(kRecordsPerBucket * kDecodedRecordBytes / kSegmentMemoryShare);
+      static_cast<uint64_t>(2 * kRecordsPerBucket * kDecodedRecordBytes / kSegmentMemoryShare);
   return kMemoryBytesMin + static_cast<uint64_t>(size_bytes / kArenaMemoryShare);
 }
 
@@ -98,7 +98,9 @@ bool BucketStore::read_segment(size_t bucket, size_t& page_index, const PageVisi
     const bool is_spilled = page_index < spilled_pages.size();
     const ByteSpan page =
         is_spilled ? read_spilled_page(spilled_pages[page_index]) : pages[page_index - spilled_pages.size()];
-    used_bytes += visit(page) * kDecodedRecordBytes + (is_spilled ? page.size() : 0);
+    const bool has_next = !is_spilled && page_index + 1 < page_count;
+    const uint8_t* next_page = has_next ? pages[page_index + 1 - spilled_pages.size()].data() : page.data();
+    used_bytes += visit({page, next_page}) * kDecodedRecordBytes + (is_spilled ? page.size() : 0);
   }
   return page_index == page_count;
 }

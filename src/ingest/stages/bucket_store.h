@@ -7,16 +7,21 @@
 #include <memory>
 #include <vector>
 
-#include "ingest/stages/account_key.h"
+#include "base/hash.h"
 #include "pipeline/task.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {
 
+struct BucketPage {
+  ByteSpan bytes;            // whole records, followed by kArrayPaddingBytes readable bytes
+  const uint8_t* next_page;  // only for prefetching, which the hardware does not continue across pages
+};
+
 class BucketStore {
  public:
-  // `page` holds whole records, and is followed by kArrayPaddingBytes readable bytes. Returns their number.
-  using PageVisitor = std::function<size_t(ByteSpan page)>;
+  // Returns the number of records.
+  using PageVisitor = std::function<size_t(const BucketPage& page)>;
 
   // Of TaskContext::memory_bytes, the part that neither the store nor the arrays of one segment use.
   static constexpr double kUnusedMemoryShare = 0.16;
@@ -26,7 +31,7 @@ class BucketStore {
   BucketStore(TaskContext& context, uint64_t estimated_record_count);
 
   size_t get_bucket_count() const { return bucket_count_; }
-  size_t get_bucket(AccountKey key) const { return select_bucket(key.compute_order_hash(), bucket_count_); }
+  size_t get_bucket(auto key) const { return select_bucket(key.compute_order_hash(), bucket_count_); }
 
   // Returns space for a record of at most two keys and a few integers, followed by kArrayPaddingBytes
   // writable bytes.
@@ -79,13 +84,15 @@ class BucketStore {
 // Decodes the records of `page` onto the ends of two arrays, with `read_record(const uint8_t*& input, First&,
 // Second&)`. Returns their number.
 template <class First, class Second>
-size_t decode_page(ByteSpan page, Array<First>& firsts, Array<Second>& seconds, auto read_record) {
+size_t decode_page(const BucketPage& page, Array<First>& firsts, Array<Second>& seconds, auto read_record) {
   constexpr size_t kRecordBytesMin = 4;
+  const auto [bytes, next_page] = page;
   const size_t old_size = firsts.size();
-  First* first = firsts.extend(page.size() / kRecordBytesMin);
-  Second* second = seconds.extend(page.size() / kRecordBytesMin);
+  First* first = firsts.extend(bytes.size() / kRecordBytesMin);
+  Second* second = seconds.extend(bytes.size() / kRecordBytesMin);
   size_t count = 0;
-  for (const uint8_t* input = page.data(); input < page.data() + page.size(); ++count) {
+  for (const uint8_t* input = bytes.data(); input < bytes.data() + bytes.size(); ++count) {
+    __builtin_prefetch(next_page + (input - bytes.data()), 0, 2);
     read_record(input, first[count], second[count]);
   }
   firsts.resize(old_size + count);

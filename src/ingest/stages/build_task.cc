@@ -1,6 +1,9 @@
 // Sorts the in-edges of one shard by target, a bucket at a time, and removes duplicates. The accounts with an
 // out-edge are already numbered in the order of the buckets. The others, the sinks, follow them, so they and
 // their edges wait until the last bucket.
+#include <optional>
+#include <ranges>
+
 #include "graph/shard.h"
 #include "ingest/distinct_sorter.h"
 #include "ingest/input_warnings.h"
@@ -19,6 +22,7 @@ constexpr double kDictionaryMemoryShare = BucketStore::kUnusedMemoryShare / 2;
 constexpr double kSorterMemoryShare = BucketStore::kUnusedMemoryShare / 4;
 constexpr double kSinkQueueMemoryShare = BucketStore::kUnusedMemoryShare / 8;
 
+template <class Key>
 class ShardBuilder {
  public:
   ShardBuilder(TaskContext& context, const IngestParameters& parameters)
@@ -59,12 +63,12 @@ class ShardBuilder {
   // A source's ordinal is its shard times the limit of local indices, plus its local index. Edges arrive by
   // ascending ordinal, apart from those in the bucket of a hub, so a stable sort by target sorts them fully.
   void receive_records() {
-    const auto store_record = [&buckets = buckets_, codec = bucket_codec_](AccountKey key, uint32_t ordinal) {
+    const auto store_record = [&buckets = buckets_, codec = bucket_codec_](Key key, uint32_t ordinal) {
       uint8_t* output =
           buckets.append_record(buckets.get_bucket(key), codec.get_encoded_size(key) + sizeof(ordinal));
       store_unaligned(codec.write_key(output, key), ordinal);
     };
-    read_key_records(context_.runtime, kAccountChannel, 0, [&](AccountKey source, RecordTail&) {
+    read_key_records<Key>(context_.runtime, kAccountChannel, 0, [&](Key source, RecordTail&) {
       store_record(source, 0);
       ++source_counts_[buckets_.get_bucket(source)];
       ++first_sink_index_;
@@ -72,37 +76,36 @@ class ShardBuilder {
     Array<uint32_t> last_ordinals(numbering_.get_shard_count());
     for (uint32_t shard = 0; shard < last_ordinals.size(); ++shard)
       last_ordinals[shard] = shard * ordinal_divider_.get_divisor();
-    read_key_records(context_.runtime, kEdgeChannel, context_.task_index,
-                     [store_record, ordinals = last_ordinals.data()](AccountKey target, RecordTail& tail) {
-                       store_record(target, ordinals[tail.producer] += tail.read_varint());
-                     });
+    read_key_records<Key>(context_.runtime, kEdgeChannel, context_.task_index,
+                          [store_record, ordinals = last_ordinals.data()](Key target, RecordTail& tail) {
+                            store_record(target, ordinals[tail.producer] += tail.read_varint());
+                          });
   }
 
   // Fills `dictionary_`, in which the sources precede the sinks, and `sorter_`.
   void sort_bucket(size_t bucket) {
+    const auto read_record = [this, codec = bucket_codec_](const uint8_t*& input, uint32_t& index,
+                                                           uint32_t& ordinal) {
+      index = dictionary_.intern_key(codec.template read_key<Key>(input));
+      ordinal = load_unaligned<uint32_t>(std::exchange(input, input + sizeof(ordinal)));
+    };
     dictionary_.clear();
     size_t page_index = 0;
     for (bool is_last = false; !is_last;) {
-      targets_.clear();
+      indices_.clear();
       ordinals_.clear();
-      is_last = buckets_.read_segment(bucket, page_index, [this](ByteSpan page) {
-        return decode_page(
-            page, targets_, ordinals_,
-            [codec = bucket_codec_](const uint8_t*& input, AccountKey& target, uint32_t& ordinal) {
-              target = codec.read_key(input);
-              ordinal = load_unaligned<uint32_t>(std::exchange(input, input + sizeof(ordinal)));
-            });
-      });
       const size_t pending_source_count =
           source_counts_[bucket] - std::min<size_t>(source_counts_[bucket], dictionary_.size());
-      const size_t first_edge = std::min(pending_source_count, targets_.size());
-      dictionary_.intern_keys(targets_, indices_);
-      const auto indices = std::span(indices_).subspan(first_edge);
-      const auto ordinals = std::span(ordinals_).subspan(first_edge);
-      uint64_t* keys = sorter_.append_keys(indices.size(), context_.memory_bytes * kSorterMemoryShare);
-      sort_by_counting(indices, dictionary_.size(), [=](size_t row, size_t sorted_row) {
-        keys[sorted_row] = pack_key(indices[row], ordinals[row]);
+      is_last = buckets_.read_segment(bucket, page_index, [&](const BucketPage& page) {
+        return decode_page(page, indices_, ordinals_, read_record);
       });
+      const size_t first_edge = std::min(pending_source_count, indices_.size());
+      const auto indices = std::span(indices_).subspan(first_edge);
+      const uint32_t* ordinal = ordinals_.data() + first_edge;
+      uint64_t* keys = sorter_.append_keys(indices.size(), context_.memory_bytes * kSorterMemoryShare);
+      Array<uint32_t> offsets =
+          compute_group_offsets(indices, std::views::iota(size_t{0}, dictionary_.size()));
+      for (const uint32_t index : indices) keys[offsets[index]++] = pack_key(index, *ordinal++);
     }
   }
 
@@ -114,11 +117,11 @@ class ShardBuilder {
         numbering_.get_shard_count(), account_count, kNoVertex - 1);
   }
 
-  void write_account(AccountKey key, ShardWriter& writer) {
-    AccountKey::TextBuffer text;
+  void write_account(Key key, ShardWriter& writer) {
+    AccountTextBuffer text;
     const AccountView account = key.unpack_account(text);
     writer.append_account(account);
-    count_account_form(account, *result_.mutable_anomalies());
+    if (!key.is_integer()) count_account_form(account, *result_.mutable_anomalies());
     if (!account_writer_) return;
     account_writer_->append_key(0, key);
     result_.set_spelling_features(result_.spelling_features() | find_spelling_features(account));
@@ -128,7 +131,7 @@ class ShardBuilder {
     for (size_t index = 0; index < source_count; ++index) write_account(dictionary_.get_key(index), writer);
     Buffer sinks;
     for (size_t index = source_count; index < dictionary_.size(); ++index) {
-      const AccountKey key = dictionary_.get_key(index);
+      const Key key = dictionary_.get_key(index);
       bucket_codec_.write_key(sinks.extend(bucket_codec_.get_encoded_size(key)), key);
     }
     if (!sinks.empty()) sink_accounts_.push_batch(sinks);
@@ -158,7 +161,7 @@ class ShardBuilder {
     while (sink_accounts_.try_pop_batch(batch)) {
       context_.throw_if_cancelled();
       for (const uint8_t* input = batch.data(); input != batch.end();)
-        write_account(bucket_codec_.read_key(input), writer);
+        write_account(bucket_codec_.read_key<Key>(input), writer);
     }
     while (sink_edges_.try_pop_batch(batch)) {
       context_.throw_if_cancelled();
@@ -173,7 +176,7 @@ class ShardBuilder {
   KeyCodec bucket_codec_;
   BucketStore buckets_;            // (key, 0) for each source, then (target key, source ordinal)
   Array<uint32_t> source_counts_;  // by bucket
-  KeyDictionary dictionary_;
+  KeyDictionary<Key> dictionary_;
   DistinctSorter sorter_;     // (index of the target in `dictionary_`, source ordinal)
   SpillQueue sink_accounts_;  // in `bucket_codec_`
   SpillQueue sink_edges_;     // from make_in_edge_key
@@ -185,7 +188,6 @@ class ShardBuilder {
   uint64_t first_sink_index_ = 0;
 
   // Of the current segment.
-  Array<AccountKey> targets_;
   Array<uint32_t> ordinals_;
   Array<uint32_t> indices_;
   Array<uint64_t> in_edges_;
@@ -194,7 +196,8 @@ class ShardBuilder {
 }  // namespace
 
 IngestTaskResult build_shard(TaskContext& context, const IngestParameters& parameters) {
-  return ShardBuilder(context, parameters).run_task();
+  return parameters.transfers().has_text_ids() ? ShardBuilder<AccountKey>(context, parameters).run_task()
+                                               : ShardBuilder<IntegerKey>(context, parameters).run_task();
 }
 
 }  // namespace roundtrip

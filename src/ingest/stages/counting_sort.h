@@ -7,13 +7,14 @@
 
 namespace roundtrip {
 
-// A stable sort of the elements i by keys[i], which are below `key_count`. Calls `store(i, sorted index)`.
-inline void sort_by_counting(std::span<const uint32_t> keys, size_t key_count, auto store) {
-  Array<uint32_t> offsets(key_count, 0);
+// The first half of a counting sort. Returns, by key, where its elements start once `keys` are arranged in
+// `key_order`, which is a permutation of all possible keys.
+Array<uint32_t> compute_group_offsets(std::span<const uint32_t> keys, const auto& key_order) {
+  Array<uint32_t> offsets(key_order.size(), 0);
   for (const uint32_t key : keys) ++offsets[key];
   uint32_t total = 0;
-  for (uint32_t& offset : offsets) total += std::exchange(offset, total);
-  for (size_t index = 0; index < keys.size(); ++index) store(index, offsets[keys[index]]++);
+  for (const uint32_t key : key_order) total += std::exchange(offsets[key], total);
+  return offsets;
 }
 
 }  // namespace roundtrip

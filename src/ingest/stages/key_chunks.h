@@ -2,8 +2,6 @@
 // the token 0 and one byte set the width for the rest of the chunk.
 #pragma once
 
-#include <span>
-
 #include "ingest/stages/account_key.h"
 #include "pipeline/chunk_writer.h"
 
@@ -14,10 +12,8 @@ class KeyChunkWriter : public ChunkWriter {
   KeyChunkWriter(TaskRuntime& runtime, uint32_t channel, uint32_t destination_count)
       : ChunkWriter(runtime, channel, destination_count), destination_count_(destination_count) {}
 
-  // Returns the codec for all records until the next call. It can write `keys` and all earlier ones.
-  KeyCodec select_codec(std::span<const AccountKey> keys) {
-    uint64_t token_bits = 0;
-    for (const AccountKey key : keys) token_bits |= KeyCodec::get_token(key);
+  // Returns the codec for all records until the next call. `token_bits` is the bitwise OR of their tokens.
+  KeyCodec select_codec(uint64_t token_bits) {
     const size_t old_width = codec_.get_token_width();
     const size_t new_width = get_byte_width(token_bits);
     if (new_width <= old_width) return codec_;
@@ -30,8 +26,8 @@ class KeyChunkWriter : public ChunkWriter {
   }
 
   // Appends a record that is only a key.
-  void append_key(uint32_t destination, AccountKey key) {
-    const KeyCodec codec = select_codec({&key, 1});
+  void append_key(uint32_t destination, auto key) {
+    const KeyCodec codec = select_codec(key.get_token());
     commit(destination, codec.write_key(reserve(destination, codec.get_encoded_size(key)), key));
   }
 
@@ -56,9 +52,9 @@ struct RecordTail {
   }
 };
 
-// Calls `visit(AccountKey, RecordTail&)` for each record. It must advance the tail's `input` to the record's
+// Calls `visit(Key, RecordTail&)` for each record. It must advance the tail's `input` to the record's
 // end.
-template <class Visitor>
+template <class Key, class Visitor>
 void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t destination,
                       const Visitor& visit) {
   RecordTail last_tail{0, KeyCodec()};
@@ -73,7 +69,7 @@ void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t desti
         tail.codec = KeyCodec(*tail.input++);
         continue;
       }
-      visit_record(tail.codec.read_key(tail.input), tail);
+      visit_record(tail.codec.read_key<Key>(tail.input), tail);
     }
     check_invariant(tail.input == end, "a block ends with a record");
     last_tail = tail;

@@ -2,45 +2,112 @@
 // processor's cache, and it is sparse, so that nearly every lookup ends at its first slot.
 #pragma once
 
-#include <span>
+#include <algorithm>
+#include <tuple>
+#include <vector>
 
+#include "base/sort.h"
+#include "graph/packed_key.h"
 #include "ingest/stages/account_key.h"
 
 namespace roundtrip {
 
+template <class Key>
 class KeyDictionary {
  public:
-  explicit KeyDictionary(size_t memory_bytes);
+  explicit KeyDictionary(size_t memory_bytes)
+      : memory_bytes_(memory_bytes), slots_(kSlotCountMin, kEmptySlot) {}
 
-  size_t size() const { return signatures_.size(); }
-  // Valid until the dictionary changes.
-  AccountKey get_key(size_t index) const {
-    if (signatures_[index] < kTextFlag) return AccountKey::from_integer(signatures_[index]);
-    return get_text_key(index);
+  size_t size() const { return keys_.size(); }
+  // Valid until the dictionary is cleared.
+  Key get_key(size_t index) const { return keys_[index]; }
+
+  // Returns the index of `key`, which is added if it is new. Throws kOutOfMemory.
+  uint32_t intern_key(Key key) {
+    for (size_t slot_index = key.compute_order_hash();; ++slot_index) {
+      slot_index &= slots_.size() - 1;
+      const uint32_t index = slots_[slot_index];
+      if (index == kEmptySlot) [[unlikely]]
+        return add_key(key, slot_index);
+      if (key == keys_[index]) [[likely]]
+        return index;
+    }
   }
 
-  // Sets indices[i] to the index of keys[i], which is added if it is new. Throws kOutOfMemory.
-  void intern_keys(std::span<const AccountKey> keys, Array<uint32_t>& indices);
-  // The indices by ascending AccountKey::compute_order_hash. The order of the keys does not depend on the
-  // order in which they were added.
-  Array<uint32_t> list_sorted_indices() const;
-  void clear();
+  // The indices by ascending order hash. The order of the keys does not depend on the order in which they
+  // were added.
+  Array<uint32_t> list_sorted_indices() const {
+    Array<uint64_t> entries(size());
+    for (size_t index = 0; index < size(); ++index) {
+      entries[index] = pack_key(get_high_half(keys_[index].compute_order_hash()), index);
+    }
+    sort_keys(entries);
+    const auto get_full_order = [this](uint64_t entry) {
+      const Key key = keys_[get_low_half(entry)];
+      return std::tuple(key.compute_order_hash(), key.get_token(),
+                        key.is_integer() ? std::string_view() : as_text(key.get_packed_text()));
+    };
+    for (auto* first = entries.begin(); first != entries.end();) {
+      auto* last = std::find_if(first, entries.end(), [&](uint64_t entry) {
+        return get_high_half(entry) != get_high_half(*first);
+      });
+      if (last - first > 1) std::ranges::sort(first, last, {}, get_full_order);
+      first = last;
+    }
+    Array<uint32_t> indices(size());
+    std::ranges::transform(entries, indices.begin(), get_low_half);
+    return indices;
+  }
+
+  void clear() {
+    slots_.assign(slots_.size(), kEmptySlot);
+    keys_.clear();
+    text_blocks_.resize(std::min<size_t>(text_blocks_.size(), 1));
+    for (Buffer& block : text_blocks_) block.clear();
+  }
 
  private:
-  static constexpr uint64_t kTextFlag = uint64_t{1} << 63;
   static constexpr uint32_t kEmptySlot = UINT32_MAX;
+  static constexpr size_t kSlotCountMin = 1024;
+  static constexpr size_t kSlotsPerKeyMin = 6;
+  // The slots, the key, and the arrays by index that sorting needs.
+  static constexpr size_t kBytesPerKeyMax = 2 * kSlotsPerKeyMin * sizeof(uint32_t) + 24;
+  static constexpr size_t kTextBlockBytes = 8 << 10;
 
-  AccountKey get_text_key(size_t index) const {
-    return AccountKey::from_packed_text(&text_[text_offsets_[index]],
-                                        text_offsets_[index + 1] - text_offsets_[index]);
+  [[gnu::noinline]] uint32_t add_key(Key key, size_t slot_index) {
+    if (size() * kBytesPerKeyMax + text_blocks_.size() * kTextBlockBytes > memory_bytes_) {
+      throw Error(ErrorCode::kOutOfMemory,
+                  "ingest needs more than {} bytes for the {} or more accounts of one bucket", memory_bytes_,
+                  size());
+    }
+    slots_[slot_index] = size();
+    keys_.push_back(key.is_integer() ? key : copy_text_key(key));
+    if (size() * kSlotsPerKeyMin > slots_.size()) rebuild_slots(2 * slots_.size());
+    return size() - 1;
   }
-  uint32_t add_key(AccountKey key, uint64_t signature, size_t slot_index);
+
+  Key copy_text_key(Key key) {
+    if (text_blocks_.empty() || text_blocks_.back().size() + key.get_text_size() > kTextBlockBytes) {
+      text_blocks_.emplace_back().reserve(kTextBlockBytes);
+    }
+    uint8_t* text = text_blocks_.back().extend(key.get_text_size());
+    key.copy_packed_text(text);
+    return Key::from_packed_text(text, key.get_text_size());
+  }
+
+  void rebuild_slots(size_t slot_count) {
+    slots_.assign(slot_count, kEmptySlot);
+    for (size_t index = 0; index < size(); ++index) {
+      size_t slot_index = keys_[index].compute_order_hash();
+      while (slots_[slot_index & (slot_count - 1)] != kEmptySlot) ++slot_index;
+      slots_[slot_index & (slot_count - 1)] = index;
+    }
+  }
 
   size_t memory_bytes_;
-  Array<uint32_t> slots_;         // indices; linear probing from the low bits of the hash
-  Array<uint64_t> signatures_;    // by index: the integer, or kTextFlag | the hash
-  Array<uint64_t> text_offsets_;  // by index, and one more
-  Buffer text_;
+  Array<uint32_t> slots_;  // indices; linear probing from the low bits of the hash
+  Array<Key> keys_;        // by index
+  std::vector<Buffer> text_blocks_;
 };
 
 }  // namespace roundtrip

@@ -1,5 +1,7 @@
 // Numbers the sources of one shard by their order hash, a bucket at a time, and forwards their edges in that
 // order, so that a source index takes about one byte.
+#include <optional>
+
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/counting_sort.h"
 #include "ingest/stages/key_chunks.h"
@@ -9,6 +11,21 @@
 namespace roundtrip {
 namespace {
 
+// Reading text that was only just unpacked would stall, so the keys are unpacked in groups.
+template <class Key>
+void select_shards(std::span<const Key> keys, uint32_t shard_count, uint32_t* shards) {
+  constexpr size_t kGroupSize = std::is_same_v<Key, IntegerKey> ? 1 : 16;
+  std::array<AccountTextBuffer, kGroupSize> texts;
+  std::array<std::optional<AccountView>, kGroupSize> accounts;
+  for (size_t first = 0; first < keys.size(); first += kGroupSize) {
+    const size_t count = std::min(kGroupSize, keys.size() - first);
+    for (size_t i = 0; i < count; ++i) accounts[i] = keys[first + i].unpack_account(texts[i]);
+    for (size_t i = 0; i < count; ++i)
+      shards[first + i] = select_bucket(accounts[i]->compute_hash(), shard_count);
+  }
+}
+
+template <class Key>
 class SourceNumberer {
  public:
   SourceNumberer(TaskContext& context, const IngestParameters& parameters)
@@ -29,14 +46,13 @@ class SourceNumberer {
 
  private:
   void receive_transfers() {
-    const auto store_transfer = [&buckets = buckets_, codec = bucket_codec_](AccountKey source,
-                                                                             RecordTail& tail) {
-      const AccountKey target = tail.codec.read_key(tail.input);
+    const auto store_transfer = [&buckets = buckets_, codec = bucket_codec_](Key source, RecordTail& tail) {
+      const Key target = tail.codec.read_key<Key>(tail.input);
       uint8_t* output = buckets.append_record(
           buckets.get_bucket(source), codec.get_encoded_size(source) + codec.get_encoded_size(target));
       codec.write_key(codec.write_key(output, source), target);
     };
-    read_key_records(context_.runtime, kEdgeChannel, context_.task_index, store_transfer);
+    read_key_records<Key>(context_.runtime, kEdgeChannel, context_.task_index, store_transfer);
   }
 
   void process_bucket(size_t bucket) {
@@ -44,11 +60,12 @@ class SourceNumberer {
     size_t page_index = 0;
     size_t segment_count = 1;
     while (!load_segment(bucket, page_index)) ++segment_count;
-    number_accounts();
+    const Array<uint32_t> sorted_indices = dictionary_.list_sorted_indices();
+    for (const uint32_t index : sorted_indices) account_writer_.append_key(0, dictionary_.get_key(index));
     page_index = 0;
     for (size_t segment = 0; segment < segment_count; ++segment) {
       if (segment_count > 1) load_segment(bucket, page_index);
-      sort_segment();
+      sort_segment(sorted_indices);
       forward_segment();
     }
     first_source_index_ += dictionary_.size();
@@ -56,49 +73,41 @@ class SourceNumberer {
 
   // Returns whether it was the bucket's last.
   bool load_segment(size_t bucket, size_t& page_index) {
-    sources_.clear();
+    const auto read_transfer = [this, codec = bucket_codec_](const uint8_t*& input, uint32_t& index,
+                                                             Key& target) {
+      index = dictionary_.intern_key(codec.template read_key<Key>(input));
+      target = codec.template read_key<Key>(input);
+    };
+    indices_.clear();
     targets_.clear();
-    const bool is_last = buckets_.read_segment(bucket, page_index, [this](ByteSpan page) {
-      return decode_page(
-          page, sources_, targets_,
-          [codec = bucket_codec_](const uint8_t*& input, AccountKey& source, AccountKey& target) {
-            source = codec.read_key(input);
-            target = codec.read_key(input);
-          });
+    return buckets_.read_segment(bucket, page_index, [&](const BucketPage& page) {
+      return decode_page(page, indices_, targets_, read_transfer);
     });
-    dictionary_.intern_keys(sources_, indices_);
-    return is_last;
   }
 
-  void number_accounts() {
-    ranks_.resize(dictionary_.size());
-    uint32_t rank = 0;
-    for (const uint32_t index : dictionary_.list_sorted_indices()) {
-      ranks_[index] = rank++;
-      account_writer_.append_key(0, dictionary_.get_key(index));
-    }
-  }
-
-  void sort_segment() {
-    for (uint32_t& index : indices_) index = ranks_[index];
-    order_.resize(indices_.size());
-    sort_by_counting(indices_, ranks_.size(),
-                     [order = order_.data()](size_t row, size_t sorted_row) { order[sorted_row] = row; });
+  void sort_segment(const Array<uint32_t>& sorted_indices) {
+    Array<uint32_t> offsets = compute_group_offsets(indices_, sorted_indices);
+    source_steps_.assign(targets_.size() + 1, 0);
+    for (const uint32_t offset : offsets) ++source_steps_[offset];
+    sorted_targets_.resize(targets_.size());
+    const Key* target = targets_.data();
+    for (const uint32_t index : indices_) sorted_targets_[offsets[index]++] = *target++;
   }
 
   void forward_segment() {
-    const KeyCodec codec = edge_writer_.select_codec(targets_);
+    uint64_t token_bits = 0;
+    for (const Key target : targets_) token_bits |= target.get_token();
+    const KeyCodec codec = edge_writer_.select_codec(token_bits);
+    Array<uint32_t>& shards = indices_;
+    select_shards<Key>(sorted_targets_, last_source_indices_.size(), shards.data());
     // Without these copies, every store of a byte would reload the members.
-    const std::span last_source_indices(last_source_indices_);
-    const AccountKey* targets = targets_.data();
-    const uint32_t* ranks = indices_.data();
-    const uint32_t first_source_index = first_source_index_;
-    AccountKey::TextBuffer text;
-    for (const uint32_t row : order_) {
-      const AccountKey target = targets[row];
-      const uint32_t shard =
-          select_bucket(target.unpack_account(text).compute_hash(), last_source_indices.size());
-      const uint32_t source_index = first_source_index + ranks[row];
+    uint32_t* const last_source_indices = last_source_indices_.data();
+    const uint32_t* step = source_steps_.data();
+    const Key* next_target = sorted_targets_.data();
+    uint32_t source_index = first_source_index_ - 1;
+    for (const uint32_t shard : shards) {
+      const Key target = *next_target++;
+      source_index += *step++;
       const uint32_t difference = source_index - std::exchange(last_source_indices[shard], source_index);
       uint8_t* output = edge_writer_.reserve(shard, codec.get_encoded_size(target) + kVarintBytesMax);
       edge_writer_.commit(shard, write_varint(codec.write_key(output, target), difference));
@@ -108,26 +117,27 @@ class SourceNumberer {
   TaskContext& context_;
   KeyCodec bucket_codec_;
   BucketStore buckets_;  // (source key, target key), by source
-  KeyDictionary dictionary_;
+  KeyDictionary<Key> dictionary_;
   KeyChunkWriter edge_writer_;
   KeyChunkWriter account_writer_;
   Array<uint32_t> last_source_indices_;  // by target shard
-
-  // Of the current bucket.
-  uint32_t first_source_index_ = 0;
-  Array<uint32_t> ranks_;  // by index in `dictionary_`
+  uint32_t first_source_index_ = 0;      // of the current bucket
 
   // Of the current segment.
-  Array<AccountKey> sources_;
-  Array<AccountKey> targets_;
-  Array<uint32_t> indices_;  // of the sources in `dictionary_`; after sort_segment, their ranks
-  Array<uint32_t> order_;    // the rows by ascending rank
+  Array<uint32_t> indices_;  // of the sources in `dictionary_`
+  Array<Key> targets_;
+  Array<Key> sorted_targets_;     // by ascending source
+  Array<uint32_t> source_steps_;  // how many sources start at each of `sorted_targets_`
 };
 
 }  // namespace
 
 IngestTaskResult number_sources(TaskContext& context, const IngestParameters& parameters) {
-  SourceNumberer(context, parameters).run_task();
+  if (parameters.transfers().has_text_ids()) {
+    SourceNumberer<AccountKey>(context, parameters).run_task();
+  } else {
+    SourceNumberer<IntegerKey>(context, parameters).run_task();
+  }
   return {};
 }
 

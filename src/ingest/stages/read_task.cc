@@ -7,10 +7,10 @@
 #include "ingest/input_warnings.h"
 #include "ingest/partition_reader.h"
 #include "ingest/row_filter.h"
-#include "ingest/stages/key_chunks.h"
 #include "ingest/stages/read_outcome.h"
 #include "ingest/stages/spelling_check.h"
 #include "ingest/stages/tasks.h"
+#include "ingest/stages/transfer_writer.h"
 
 namespace roundtrip {
 namespace {
@@ -46,61 +46,6 @@ FileVersions get_file_versions(const TaskContext& context, const FileVersionChec
   versions.set_change_token_hash(version_check.hash_change_tokens());
   return versions;
 }
-
-class TransferWriter {
- public:
-  TransferWriter(TaskRuntime& runtime, uint32_t shard_count)
-      : shard_count_(shard_count), chunks_(runtime, kEdgeChannel, shard_count) {}
-
-  void write_transfers(std::span<const AccountEdge> edges) {
-    const size_t text_bytes = pack_accounts(edges);
-    const KeyCodec codec = chunks_.select_codec(keys_);
-    const uint32_t shard_count = shard_count_;
-    const AccountKey* keys = keys_.data();
-    for (const AccountEdge& edge : edges) {
-      const AccountKey source = *keys++;
-      const AccountKey target = *keys++;
-      const uint32_t shard = select_bucket(edge.source.compute_hash(), shard_count);
-      uint8_t* output =
-          chunks_.reserve(shard, codec.get_encoded_size(source) + codec.get_encoded_size(target));
-      chunks_.commit(shard, codec.write_key(codec.write_key(output, source), target));
-    }
-    totals_.set_count(totals_.count() + edges.size());
-    totals_.set_size_bytes(totals_.size_bytes() + keys_.size() * codec.get_token_width() + text_bytes);
-    totals_.set_token_width(codec.get_token_width());
-    if (text_bytes > 0) totals_.set_has_text_ids(true);
-  }
-
-  TransferTotals finish() {
-    chunks_.finish();
-    return totals_;
-  }
-
- private:
-  // Returns the size of the packed text.
-  size_t pack_accounts(std::span<const AccountEdge> edges) {
-    const auto get_size_max = [](AccountView account) {
-      return account.is_integer() ? 0 : account.get_non_integer().size() + 1;
-    };
-    size_t size_max = 0;
-    for (const auto& [source, target] : edges) size_max += get_size_max(source) + get_size_max(target);
-    text_.resize(size_max);
-    keys_.resize(2 * edges.size());
-    uint8_t* text = text_.data();
-    AccountKey* keys = keys_.data();
-    for (const auto& [source, target] : edges) {
-      *keys++ = AccountKey::pack_account(source, text);
-      *keys++ = AccountKey::pack_account(target, text);
-    }
-    return text - text_.data();
-  }
-
-  uint32_t shard_count_;
-  KeyChunkWriter chunks_;
-  Array<AccountKey> keys_;  // of one batch: source, target, source, ...
-  Buffer text_;
-  TransferTotals totals_;
-};
 
 class SplitScanner {
  public:
@@ -156,7 +101,7 @@ class SplitScanner {
         return false;
       }
       if (is_rejected_count_abandoned(result_.rows().rejected(), spec_)) return false;
-      writer_.write_transfers(filtered.edges);
+      writer_.write_transfers(filtered);
       context_.counters.progress =
           (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_;
     }
@@ -180,7 +125,7 @@ class SplitScanner {
 
   void count_rows(const RowBatch& batch, const FilteredBatch& filtered) {
     RowCounts& rows = *result_.mutable_rows();
-    rows.set_kept(rows.kept() + filtered.edges.size());
+    rows.set_kept(rows.kept() + filtered.count_kept_rows());
     rows.set_filtered(rows.filtered() + filtered.filtered_count);
     rows.set_rejected(rows.rejected() + batch.malformed_rows.size() + filtered.rejected_rows.size());
     rows.set_read(rows.kept() + rows.filtered() + rows.rejected());

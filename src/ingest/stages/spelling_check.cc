@@ -57,7 +57,7 @@ uint64_t compute_normalized_hash(AccountView account, const InputSpec& spec) {
 
 // A record is a key, the hash of its normalized form, and whether it is excluded.
 void read_spellings(TaskContext& context, auto visit) {
-  read_key_records(context.runtime, 0, context.task_index, [&](AccountKey key, RecordTail& tail) {
+  read_key_records<AccountKey>(context.runtime, 0, context.task_index, [&](AccountKey key, RecordTail& tail) {
     visit(key, load_unaligned<uint64_t>(tail.input), tail.input[sizeof(uint64_t)] != 0);
     tail.input += sizeof(uint64_t) + 1;
   });
@@ -70,7 +70,7 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const InputS
   std::map<std::string, std::set<Spelling>> groups;
   read_spellings(context, [&](AccountKey key, uint64_t hash, bool is_excluded) {
     if (hash != normalized_hash) return;
-    AccountKey::TextBuffer text;
+    AccountTextBuffer text;
     const std::string id = key.unpack_account(text).to_string();
     std::set<Spelling>& group = groups[normalize_id(id, spec)];
     group.insert({is_excluded, id});
@@ -113,15 +113,15 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
   const auto write_spelling = [&](AccountView account, AccountKey key, bool is_excluded) {
     const uint64_t hash = compute_normalized_hash(account, parameters.spec());
     const uint32_t shard = select_bucket(hash, parameters.shard_count());
-    const KeyCodec codec = writer.select_codec({&key, 1});
+    const KeyCodec codec = writer.select_codec(key.get_token());
     uint8_t* output =
         codec.write_key(writer.reserve(shard, codec.get_encoded_size(key) + sizeof(hash) + 1), key);
     store_unaligned(output, hash);
     output[sizeof(hash)] = is_excluded;
     writer.commit(shard, output + sizeof(hash) + 1);
   };
-  AccountKey::TextBuffer text;
-  read_key_records(context.runtime, 0, 0, [&](AccountKey key, RecordTail&) {
+  AccountTextBuffer text;
+  read_key_records<AccountKey>(context.runtime, 0, 0, [&](AccountKey key, RecordTail&) {
     write_spelling(key.unpack_account(text), key, /*is_excluded=*/false);
   });
   if (context.task_index == 0) {

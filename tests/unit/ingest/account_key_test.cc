@@ -3,33 +3,47 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 #include <vector>
+
+#include "unit/support/instruction_sets.h"
 
 namespace roundtrip {
 namespace {
 
-TEST(AccountKeyTest, RestoresTextOfEverySizeAndIgnoresThePadding) {
+void check_texts_of_every_size(uint64_t& hash_sum) {
   std::mt19937_64 random(1);
   for (const std::string_view alphabet : {"0123456789", "09/:A\x7F", "ab", "0123456789\xC3\xFF"}) {
     for (size_t size = 1; size <= kAccountIdBytesMax; ++size) {
       std::vector<char> text(size);
       for (char& character : text) character = alphabet[random() % alphabet.size()];
-      const auto pack_text = [&](AccountKey::TextBuffer& buffer) {
+      const auto pack_text = [&](AccountTextBuffer& buffer) {
         uint8_t* end = buffer.data();
         const AccountKey key =
             AccountKey::pack_account(AccountView::from_non_integer({text.data(), size}), end);
-        std::fill_n(end, AccountKey::kPaddingBytes, random());
+        std::fill_n(end, kKeyPaddingBytes, random());
         return key;
       };
-      std::array<AccountKey::TextBuffer, 3> buffers{};
+      std::array<AccountTextBuffer, 3> buffers{};
       const AccountKey key = pack_text(buffers[0]);
       ASSERT_EQ(key.unpack_account(buffers[1]).get_non_integer(), std::string_view(text.data(), size));
-      ASSERT_TRUE(key.has_same_text(pack_text(buffers[2])));
+      ASSERT_TRUE(key == pack_text(buffers[2]));
       ASSERT_EQ(key.compute_order_hash(), pack_text(buffers[2]).compute_order_hash());
+      hash_sum += key.compute_order_hash();
       text[random() % size] ^= 1;
-      ASSERT_FALSE(key.has_same_text(pack_text(buffers[2])));
+      ASSERT_FALSE(key == pack_text(buffers[2]));
     }
   }
+}
+
+TEST(AccountKeyTest, PacksTextReversiblyAndEquallyWithEachInstructionSet) {
+  std::set<uint64_t> hash_sums;
+  run_with_each_instruction_set([&] {
+    uint64_t hash_sum = 0;
+    check_texts_of_every_size(hash_sum);
+    hash_sums.insert(hash_sum);
+  });
+  EXPECT_EQ(hash_sums.size(), 1);
 }
 
 }  // namespace

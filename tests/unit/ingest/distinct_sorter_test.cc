@@ -11,15 +11,16 @@
 namespace roundtrip {
 namespace {
 
-// Sorts random keys below `key_limit`, checks the result, and returns the bytes spilled.
-uint64_t sort_random_keys(size_t key_count, uint64_t key_limit, size_t memory_bytes) {
+// Sorts random keys below `key_limit` plus `slope` times their index, checks the result, and returns the
+// bytes spilled.
+uint64_t sort_random_keys(size_t key_count, uint64_t key_limit, size_t memory_bytes, uint64_t slope = 0) {
   MemoryBlobs blobs;
   const auto program = [&](WorkerContext& context) {
     std::mt19937_64 random(1);
     std::set<uint64_t> expected;
     DistinctSorter sorter(context);
     for (size_t index = 0; index < key_count; ++index) {
-      expected.insert(*sorter.append_keys(1, memory_bytes) = random() % key_limit);
+      expected.insert(*sorter.append_keys(1, memory_bytes) = slope * index + random() % key_limit);
     }
     std::vector<uint64_t> sorted;
     sorter.drain_keys([&](auto keys) { sorted.insert(sorted.end(), keys.begin(), keys.end()); });
@@ -34,6 +35,11 @@ TEST(DistinctSorterTest, MergesRunsOfSeveralBatches) {
 
 TEST(DistinctSorterTest, MergesMoreRunsThanItKeepsOpen) {
   EXPECT_GT(sort_random_keys(30'000, 20'000, 1000), 0);
+}
+
+TEST(DistinctSorterTest, SortsKeysThatAreNearlySorted) {
+  for (const uint64_t key_limit : {1, 2, 3, 5, 8, 20})
+    sort_random_keys(10'000, key_limit, 1 << 20, /*slope=*/1);
 }
 
 TEST(DistinctSorterTest, DoesNotSpillDuplicates) { EXPECT_EQ(sort_random_keys(100'000, 500, 10'000), 0); }

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "ingest/text_rows.h"
+#include "unit/support/instruction_sets.h"
 
 namespace roundtrip {
 namespace {
@@ -33,31 +34,33 @@ TEST_F(PlainRowsTest, DeclinesTextThatNeedsTheFullParser) {
 }
 
 TEST_F(PlainRowsTest, AgreesWithTheFullParserOnRandomText) {
-  std::mt19937 random(1);
-  for (size_t column_count = 2; column_count < 40; ++column_count) {
-    std::string text;
-    for (size_t field = 1; field <= 50 * column_count; ++field) {
-      for (size_t size = random() % (1 + 100 / column_count); size > 0; --size)
-        text += "01 a'\\\t"[random() % 7];
-      text += field % column_count != 0 ? "," : random() % 2 == 0 ? "\n" : "\r\n";
+  run_with_each_instruction_set([&] {
+    std::mt19937 random(1);
+    for (size_t column_count = 2; column_count < 40; ++column_count) {
+      std::string text;
+      for (size_t field = 1; field <= 50 * column_count; ++field) {
+        for (size_t size = random() % (1 + 100 / column_count); size > 0; --size)
+          text += "01 a'\\\t"[random() % 7];
+        text += field % column_count != 0 ? "," : random() % 2 == 0 ? "\n" : "\r\n";
+      }
+      ASSERT_TRUE(try_split(text, column_count));
+      ASSERT_EQ(rows.get_row_count(), 50);
+      for (size_t row = 0, offset = 0; row < rows.get_row_count(); ++row) {
+        const TextRow expected =
+            try_parse_row(std::string_view(text).substr(offset), {.delimiter = ','}).value_or(TextRow());
+        offset += expected.size;
+        for (size_t column = 0; column < column_count; ++column)
+          ASSERT_EQ(rows.get_field(row, column), expected.fields.at(column));
+      }
     }
-    ASSERT_TRUE(try_split(text, column_count));
-    ASSERT_EQ(rows.get_row_count(), 50);
-    for (size_t row = 0, offset = 0; row < rows.get_row_count(); ++row) {
-      const TextRow expected =
-          try_parse_row(std::string_view(text).substr(offset), {.delimiter = ','}).value_or(TextRow());
-      offset += expected.size;
-      for (size_t column = 0; column < column_count; ++column)
-        ASSERT_EQ(rows.get_field(row, column), expected.fields.at(column));
-    }
-  }
+  });
 }
 
 TEST_F(PlainRowsTest, ParsesOnlyCanonicalIntegers) {
   Array<int64_t> values;
-  ASSERT_TRUE(try_split("a,0\r\nb,9999999999999999\nc,1234567890123\r\nd,70\n"));
+  ASSERT_TRUE(try_split("a,0\r\nb,9999999999999999\nc,1234567890123\r\nd,70\ne,8\n"));
   ASSERT_TRUE(rows.try_parse_integers(1, values));
-  EXPECT_THAT(values, testing::ElementsAre(0, 9999999999999999, 1234567890123, 70));
+  EXPECT_THAT(values, testing::ElementsAre(0, 9999999999999999, 1234567890123, 70, 8));
   for (const char* field : {"", "07", "-1", "1 ", "1:", "/", "1.0", "\xB1", "12345678901234567"}) {
     ASSERT_TRUE(try_split(fmt::format("a,1\nb,{}\nc,2\n", field)));
     EXPECT_FALSE(rows.try_parse_integers(1, values)) << field;

@@ -1,30 +1,20 @@
 // Compares counting and listing with a direct enumeration, on random blocks of every path encoding.
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <random>
 #include <set>
 
-#include "base/scope_exit.h"
 #include "graph/digest.h"
 #include "results/account_digests.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
+#include "unit/support/instruction_sets.h"
 
 namespace roundtrip {
 namespace {
 
 using Path = std::vector<Vertex>;
 using Cycle = std::vector<std::string>;
-
-void run_with_each_instruction_set(const std::function<void()>& test) {
-  const ScopeExit restore([] { hwy::SetSupportedTargetsForTest(0); });
-  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::SetSupportedTargetsForTest(target);
-    test();
-  }
-}
 
 TEST(AccountDigestsTest, EqualTheScalarDigestsForEveryDigitCount) {
   std::mt19937_64 random(1);
