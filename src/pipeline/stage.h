@@ -67,7 +67,8 @@ struct StagePlan {
 using StageResults = std::vector<std::string>;
 
 // Returns stage `finished_stages.size()`, or nothing if the phase is complete. It is a pure function, which a
-// later coordinator calls again, and it runs on the coordinator's thread. An Error fails the job.
+// later coordinator calls again, and it runs on the coordinator's thread. kUnavailable starts a new run, and
+// any other Error fails the job.
 using StagePlanner = std::function<std::optional<StagePlan>(std::span<const StageResults> finished_stages)>;
 
 // Parses parameters, arguments or a result. Throws kCorrupt.

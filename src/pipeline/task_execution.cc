@@ -88,7 +88,7 @@ void TaskExecution::add_batch(uint32_t channel, ChunkBatch batch) {
 std::unique_ptr<BlobWriter> TaskExecution::create_blob(std::string_view name,
                                                        std::span<const std::string> preferred_nodes) {
   return std::make_unique<RecordingBlobWriter>(
-      blobs_->create_blob(fmt::format("{}.{}", name, name_), preferred_nodes), outcome_);
+      blobs_->create_blob(fmt::format("{}.{}", name_, name), preferred_nodes), outcome_);
 }
 
 }  // namespace roundtrip

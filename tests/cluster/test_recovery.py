@@ -114,7 +114,7 @@ def test_destroyed_pieces_and_table_are_recomputed_when_the_input_is_restored(
     node = private_cluster.list_nodes()[0]
     with start_search(private_cluster, node, input_directory) as recorder:
         private_cluster.kill_all_nodes()
-        for pattern in ("*+piece-1.blob", "*+components-0.blob"):
+        for pattern in ("*.piece-1.blob", "*+components-0.blob"):
             paths = list(private_cluster.data_directory.glob(f"*/blobs/{pattern}"))
             assert len(paths) >= 2, pattern
             for path in paths:

@@ -109,7 +109,7 @@ def require_recomputation(testbed: Testbed, job: str) -> None:
 
 
 def list_job_files(testbed: Testbed, job: str, blob_name: str) -> list[Path]:
-    pattern = f"{testbed.recorder.statuses[job]['job_id']}*+{blob_name}.blob"
+    pattern = f"{testbed.recorder.statuses[job]['job_id']}*[+.]{blob_name}.blob"
     paths = [path for machine in testbed.machines for path in machine.disk.list_blob_files(pattern)]
     assert paths, f"no disk has {pattern}"
     return paths

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "cluster/coordinator/steps/phase_plans.h"
 #include "ingest/account_spelling.h"
 #include "ingest/input_warnings.h"
 

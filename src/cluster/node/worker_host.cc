@@ -6,34 +6,15 @@
 #include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/scope_exit.h"
-#include "cluster/excluded_accounts.h"
 #include "cluster/memory_plan.h"
 #include "cluster/node/process.h"
 #include "ingest/exclusion_set.h"
-#include "ingest/ingest.h"
-#include "partition/partition.h"
 #include "scc/scc.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr size_t kCancelledIdCountMax = 64;
-
-// Adds the excluded accounts to the requests, which then share one specification in `arena`.
-std::vector<const WorkerRequest*> complete_requests(const RunWorkersCommand& command, BlobSource& blobs,
-                                                    google::protobuf::Arena& arena) {
-  std::vector<const WorkerRequest*> requests(command.workers().pointer_begin(),
-                                             command.workers().pointer_end());
-  if (!command.has_excluded_accounts()) return requests;
-  auto* spec = google::protobuf::Arena::Create<InputSpec>(&arena, command.workers(0).ingest().spec());
-  load_excluded_accounts(blobs, command.excluded_accounts(), *spec);
-  for (const WorkerRequest*& request : requests) {
-    auto* copy = google::protobuf::Arena::Create<WorkerRequest>(&arena, *request);
-    copy->mutable_ingest()->unsafe_arena_set_allocated_spec(spec);
-    request = copy;
-  }
-  return requests;
-}
 
 }  // namespace
 
@@ -65,13 +46,11 @@ std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& comma
                           {command.placement().begin(), command.placement().end()});
   const std::stop_callback abort_blobs(stop_token, [&blobs] { blobs->abort(); });
 
-  google::protobuf::Arena arena;
-  const std::vector<const WorkerRequest*> requests = complete_requests(command, *blobs, arena);
   std::vector<WorkerResult> results(command.workers_size());
   std::vector<std::optional<Error>> errors(results.size());
   const auto run_local_worker = [&](int local_index) {
     errors[local_index] = catch_error([&] {
-      results[local_index] = run_worker(command, *requests[local_index], local_index, attempt, *blobs);
+      results[local_index] = run_worker(command, command.workers(local_index), local_index, attempt, *blobs);
     });
     if (errors[local_index]) attempt.stop_source.request_stop();
   };
@@ -123,14 +102,8 @@ WorkerResult WorkerHost::run_program(WorkerContext& context, const WorkerRequest
                                      const std::string& graph_id) {
   WorkerResult result;
   switch (request.program_case()) {
-    case WorkerRequest::kIngest:
-      *result.mutable_ingest() = run_ingest(context, request.ingest());
-      break;
     case WorkerRequest::kScc:
       *result.mutable_scc() = run_scc(context, request.scc());
-      break;
-    case WorkerRequest::kPartition:
-      *result.mutable_partition() = run_partition(context, request.partition());
       break;
     case WorkerRequest::kSearch:
       *result.mutable_search() =

@@ -32,7 +32,7 @@ class RecomputationTest : public testing::Test {
 
   // No node keeps the piece in memory either.
   void destroy_piece() {
-    destroy_blob("/piece-0");
+    destroy_blob("piece-0");
     for (auto& [address, node] : cluster.get_nodes()) cluster.restart_node(address);
   }
 
@@ -43,12 +43,12 @@ class RecomputationTest : public testing::Test {
   }
 
   // The programs of the first three phases that have been started, without consecutive repetitions.
-  std::vector<WorkerRequest::ProgramCase> list_phase_programs() const {
-    std::vector<WorkerRequest::ProgramCase> programs;
+  std::vector<JobPhase> list_phase_programs() const {
+    std::vector<JobPhase> programs;
     for (const auto& [address, command] : cluster.sent_commands) {
-      for (const WorkerRequest& request : command.run_workers().workers()) {
-        if (!request.has_search()) programs.push_back(request.program_case());
-      }
+      if (command.has_run_task()) programs.push_back(get_task_phase(command.run_task()));
+      if (command.has_run_workers() && command.run_workers().workers(0).has_scc())
+        programs.push_back(PHASE_SCC);
     }
     programs.erase(std::unique(programs.begin(), programs.end()), programs.end());
     return programs;
@@ -75,25 +75,21 @@ class RecomputationTest : public testing::Test {
   JobClient job{cluster};
 };
 
-constexpr auto kIngest = WorkerRequest::kIngest;
-constexpr auto kScc = WorkerRequest::kScc;
-constexpr auto kPartition = WorkerRequest::kPartition;
-
 TEST_F(RecomputationTest, IngestsAgainAfterTheDisksOfAShardAreWiped) {
   reach_phase(PHASE_SCC);
-  for (const std::string& address : destroy_blob("/edges-1")) cluster.restart_node(address, true);
+  for (const std::string& address : destroy_blob("edges-1")) cluster.restart_node(address, true);
   ASSERT_TRUE(wait_for_reason("running the ingest phase again"));
   EXPECT_EQ(job.fetch_status().phase(), PHASE_SCC);
   job.expect_exact_completion();
-  EXPECT_THAT(list_phase_programs(), ElementsAre(kIngest, kScc, kPartition));
+  EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
   expect_only_results_remain();
 }
 
 TEST_F(RecomputationTest, NewShardsGetNewComponentIds) {
   reach_phase(PHASE_PARTITION);
-  destroy_blob("/accounts-1");
+  destroy_blob("accounts-1");
   job.expect_exact_completion();
-  EXPECT_THAT(list_phase_programs(), ElementsAre(kIngest, kScc, kPartition));
+  EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
   expect_only_results_remain();
 }
 
@@ -101,7 +97,7 @@ TEST_F(RecomputationTest, StartsFromTheShardsIfTheyExist) {
   reach_phase(PHASE_PARTITION);
   destroy_blob("/ids-1");
   job.expect_exact_completion();
-  EXPECT_THAT(list_phase_programs(), ElementsAre(kScc, kPartition));
+  EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_SCC, PHASE_PARTITION));
   expect_only_results_remain();
 }
 
@@ -110,7 +106,7 @@ TEST_F(RecomputationTest, ReplacesOnlyTheDestroyedShardOfTheComponentTable) {
   const ResultSnapshot before = job.fetch_results();
   destroy_blob("/table-1");
   job.expect_exact_completion();
-  EXPECT_THAT(list_phase_programs(), ElementsAre(kIngest, kScc));
+  EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_INGEST, PHASE_SCC));
   const ResultSnapshot after = job.fetch_results();
   EXPECT_EQ(after.component_table(0).id(), before.component_table(0).id());
   EXPECT_NE(after.component_table(1).id(), before.component_table(1).id());
@@ -157,12 +153,12 @@ TEST_F(RecomputationTest, WaitsForUnreachableHoldersUntilTheyAreDecommissioned) 
   reach_phase(PHASE_SCC);
   std::set<std::string> holders;
   for (const auto& [id, nodes] : list_copies(cluster)) {
-    if (id.ends_with("/edges-1")) holders = nodes;
+    if (id.ends_with("edges-1")) holders = nodes;
   }
   for (const std::string& address : holders) cluster.get_node(address).is_dead = true;
   cluster.run_for(120);
   EXPECT_THAT(job.fetch_status().missing_nodes(), testing::UnorderedElementsAreArray(holders));
-  EXPECT_THAT(list_phase_programs(), testing::Not(testing::Contains(kIngest)));
+  EXPECT_THAT(list_phase_programs(), testing::Not(testing::Contains(PHASE_INGEST)));
   ClientRequest request;
   request.set_action(ACTION_DECOMMISSION);
   for (const std::string& address : holders) {
@@ -245,12 +241,12 @@ TEST_F(RecomputationTest, DoesNotWaitForANodeThatHasThePieceInMemoryButNoDiskSpa
   job.spec.set_partition_count(2);
   reach_phase(PHASE_SEARCH);
   const JobStatus status = job.fetch_status();
-  const std::set<std::string> holders = destroy_blob("/piece-0");
+  const std::set<std::string> holders = destroy_blob("piece-0");
   for (const std::string& address : status.partitions(0).serving_nodes()) {
     cluster.get_node(address).is_disk_full = !holders.contains(address);
   }
   job.expect_exact_completion();
-  EXPECT_THAT(list_phase_programs(), ElementsAre(kIngest, kScc, kPartition));
+  EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
 }
 
 TEST_F(RecomputationTest, SaysThatADestroyedSegmentIsNotRecomputed) {

@@ -13,8 +13,9 @@ const char* const kFirstNode = "node-000:1";
 const char* const kSecondNode = "node-001:1";
 
 size_t count_attempt_commands(const SimulatedCluster& cluster) {
-  return std::ranges::count_if(cluster.sent_commands,
-                               [](const auto& sent) { return sent.second.has_run_workers(); });
+  return std::ranges::count_if(cluster.sent_commands, [](const auto& sent) {
+    return sent.second.has_run_workers() || sent.second.has_run_task();
+  });
 }
 
 std::set<std::string> list_replica_nodes(const PartitionStatus& partition) {
@@ -184,19 +185,21 @@ TEST(RecoveryTest, CompletesAlthoughPingsTakeSeconds) {
   job.expect_exact_completion();
 }
 
-TEST(RecoveryTest, RestartsAPhaseOfALargeClusterOnlyAfterALongerSilence) {
+TEST(RecoveryTest, RestartsTheSccPhaseOfALargeClusterOnlyAfterALongerSilence) {
   SimulatedCluster cluster(200);
   for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 10;
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
-  ASSERT_TRUE(cluster.run_until([&] { return count_attempt_commands(cluster) > 0; }));
-  SimulatedNode& worker = cluster.get_node(cluster.sent_commands.back().first);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SCC));
+  SimulatedNode& worker = cluster.get_node(std::ranges::find_if(cluster.sent_commands, [](const auto& sent) {
+                                             return sent.second.has_run_workers();
+                                           })->first);
   const auto count_attempts_after_silence = [&](double seconds) {
     worker.is_silent = true;
     cluster.run_for(seconds);
     worker.is_silent = false;
     cluster.run_for(1);
-    return job.fetch_status().phase_costs(PHASE_INGEST).attempt_count();
+    return job.fetch_status().phase_costs(PHASE_SCC).attempt_count();
   };
   EXPECT_EQ(count_attempts_after_silence(5), 1);
   EXPECT_EQ(count_attempts_after_silence(8), 2);
@@ -217,10 +220,10 @@ TEST(RecoveryTest, RetriesAnAttemptThatLackedMemoryWhileANodeWasDown) {
   SimulatedCluster cluster(5);
   cluster.get_node(kSecondNode).is_silent = true;
   cluster.run_for(5);
-  cluster.get_node(kFirstNode).worker_error_code = ErrorCode::kOutOfMemory;
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
-  ASSERT_TRUE(cluster.run_until([&] { return count_attempt_commands(cluster) > 0; }));
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SCC));
+  cluster.get_node(kFirstNode).worker_error_code = ErrorCode::kOutOfMemory;
   cluster.get_node(kSecondNode).is_silent = false;
   cluster.run_for(kSimulatedPhaseSeconds + 0.5);
   EXPECT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kOutOfMemory));
@@ -420,8 +423,8 @@ TEST(RepairTest, TopsUpToThreeMachinesOnlyAfterTheJob) {
   const auto& commands = cluster.sent_commands;
   const auto first_copy =
       std::ranges::find_if(commands, [](const auto& sent) { return sent.second.has_copy_blob(); });
-  EXPECT_TRUE(std::none_of(first_copy, commands.end(),
-                           [](const auto& sent) { return sent.second.has_run_workers(); }));
+  EXPECT_TRUE(
+      std::none_of(first_copy, commands.end(), [](const auto& sent) { return sent.second.has_run_task(); }));
   cluster.run_for(20);
   for (const auto& [id, nodes] : list_copies(cluster)) {
     std::set<std::string> machines;

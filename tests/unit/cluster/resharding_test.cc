@@ -10,12 +10,13 @@ using testing::HasSubstr;
 
 constexpr int kNodeCount = 6;
 
-// The parameter is the program that fits only with one worker on every node.
-class ReshardingTest : public testing::TestWithParam<WorkerRequest::ProgramCase> {
+// The parameter is the phase that fits only if it is divided evenly among all nodes.
+class ReshardingTest : public testing::TestWithParam<JobPhase> {
  protected:
   ReshardingTest() {
-    cluster.fits_memory = [](const RunWorkersCommand& command, const WorkerRequest& request) {
-      return request.program_case() != GetParam() || command.worker_addresses_size() == kNodeCount;
+    cluster.input_bytes = 1000;
+    cluster.fits_memory = [](JobPhase phase, uint32_t part_count) {
+      return phase != GetParam() || part_count % kNodeCount == 0;
     };
   }
 
@@ -50,23 +51,19 @@ TEST_P(ReshardingTest, MoreThreadsDoNotFailTheJob) {
   job.call_action(ACTION_SUBMIT);
   job.expect_exact_completion();
   cluster.replace_coordinator();
-  EXPECT_EQ(job.fetch_results().component_table_size(), kNodeCount);
+  EXPECT_EQ(job.fetch_results().component_table_size() % kNodeCount, 0);
 }
 
 TEST_P(ReshardingTest, JobThatFitsNoShardCountFailsWithASufficientMemory) {
   set_thread_count(3);
-  cluster.fits_memory = [](const RunWorkersCommand&, const WorkerRequest& request) {
-    return request.program_case() != GetParam();
-  };
+  cluster.fits_memory = [](JobPhase phase, uint32_t) { return phase != GetParam(); };
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_for_state(JOB_FAILED));
   EXPECT_THAT(job.fetch_status().reason(),
               testing::ContainsRegex("--node-memory [0-9]+MiB is enough on 6 nodes"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Phases, ReshardingTest,
-                         testing::Values(WorkerRequest::kIngest, WorkerRequest::kScc,
-                                         WorkerRequest::kPartition));
+INSTANTIATE_TEST_SUITE_P(Phases, ReshardingTest, testing::Values(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
 
 }  // namespace
 }  // namespace roundtrip

@@ -99,6 +99,7 @@ void SimulatedCluster::run_heartbeats() {
     node.needs_full_inventory = reply.needs_full_inventory();
     if (node.needs_full_inventory) reply = send_heartbeat(make_heartbeat(node));
     node.needs_full_inventory = reply.needs_full_inventory();
+    for (const std::string& run_id : reply.ended_attempts()) node.outcomes_by_run.erase(run_id);
     if (reply.releases_partitions()) node.serving.Clear();
   }
 }
@@ -128,7 +129,7 @@ void SimulatedCluster::send_command(const std::string& address, const NodeComman
   if (command.has_delete_blobs()) check_deletion(command.delete_blobs());
   SimulatedNode& node = get_node(address);
   node.is_dead |= node.dies_before_loading && command.has_load_partitions();
-  double seconds = node.is_dead ? 0 : get_command_seconds(command);
+  double seconds = node.is_dead ? 0 : get_command_seconds(node, command);
   if (node.is_silent) seconds = std::min(timeout_seconds, kSilenceTimeoutSeconds);
   // A command of a replaced coordinator still runs; only its answer is lost.
   events_.emplace(now_ + seconds, [this, address, command, on_reply = std::move(on_reply)] {

@@ -9,8 +9,6 @@ namespace roundtrip {
 namespace {
 
 constexpr double kShortCommandSeconds = 0.002;
-constexpr uint64_t kInputBytes = 500'000'000;
-constexpr uint64_t kGraphBytes = 100'000'000;
 
 std::string get_blob_id(const RunWorkersCommand& command, std::string_view name, uint32_t index) {
   return fmt::format("{}/{}/{}-{}", command.job_id(), command.attempt_id(), name, index);
@@ -58,6 +56,8 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   *heartbeat.mutable_load() = node.load;
   heartbeat.mutable_load()->set_available_disk_bytes(node.is_disk_full ? 0 : available_disk_bytes);
   *heartbeat.mutable_serving() = node.serving;
+  for (const auto& [run_id, outcomes] : node.outcomes_by_run)
+    (*heartbeat.mutable_progress_by_attempt())[run_id] = 0;
   InventoryUpdate& update = *heartbeat.mutable_inventory();
   update.set_sequence(++node.inventory_sequence);
   update.set_is_full(node.needs_full_inventory);
@@ -72,7 +72,8 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   return heartbeat;
 }
 
-double SimulatedNodes::get_command_seconds(const NodeCommand& command) {
+double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const NodeCommand& command) {
+  if (command.has_run_task()) return get_task_seconds(command.run_task()) * node.slowdown;
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
   if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
   if (!command.has_run_workers()) return kShortCommandSeconds;
@@ -96,11 +97,17 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   if (command.has_list_input()) {
     ListedFile& file = *reply.mutable_listing()->add_files();
     file.set_path("/input.csv");
-    file.set_size(kInputBytes);
+    file.set_size(input_bytes);
   }
   for (const WorkerRequest& request : command.run_workers().workers()) {
     *reply.add_results() = run_worker(node, command.run_workers(), request);
   }
+  if (command.has_run_task()) run_task(node, command, reply);
+  if (command.has_list_tasks()) {
+    for (const auto& [key, outcome] : node.outcomes_by_run[command.list_tasks()])
+      *reply.add_task_outcomes() = outcome;
+  }
+  node.outcomes_by_run.erase(command.cancel_attempt());
   if (command.has_load_partitions()) {
     const LoadPartitionsCommand& load = command.load_partitions();
     partition_count_ = load.layout().partition_count();
@@ -142,28 +149,14 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
 
 WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCommand& command,
                                         const WorkerRequest& request) {
-  if (fits_memory && !fits_memory(command, request))
-    throw Error(ErrorCode::kOutOfMemory, "the shard is too large");
-  if (request.has_ingest() && ingest_error) {
-    // As in a real group, only the worker with the bad row knows the cause.
-    if (static_cast<int>(request.worker_index()) == command.worker_addresses_size() - 1)
-      throw Error(*ingest_error);
-    throw Error(ErrorCode::kAborted, "another worker failed");
-  }
+  if (request.has_scc()) check_memory(PHASE_SCC, command.worker_addresses_size());
   for (const std::string& peer : command.worker_addresses()) {
     if (node.worker_error_code) throw Error(*node.worker_error_code, "the disk is broken");
     if (!node.can_reach(get_node(peer)) || get_node(peer).worker_error_code)
       throw Error(ErrorCode::kAborted, "lost the connection to {}", peer);
   }
-  const auto write_checkpoint = [&](std::string_view name) {
-    return write_blob(node, get_blob_id(command, name, request.worker_index()), get_placement(command));
-  };
   WorkerResult result;
-  if (request.has_ingest()) {
-    GraphShard& shard = *result.mutable_ingest()->mutable_shard();
-    *shard.mutable_accounts() = write_checkpoint("accounts");
-    *shard.mutable_in_edges() = write_checkpoint("edges");
-  } else if (request.has_scc()) {
+  if (request.has_scc()) {
     for (const auto& [index, shard] : request.scc().shards()) {
       find_source(node, shard.in_edges());
       SccResult& output = (*result.mutable_scc()->mutable_shards())[index];
@@ -178,8 +171,6 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
       totals.set_cyclic_vertex_count(kSimulatedVertexCount);
       totals.set_cyclic_edge_count(kSimulatedEdgeCount);
     }
-  } else if (request.has_partition()) {
-    *result.mutable_partition() = build_pieces(node, command, request);
   } else {
     *result.mutable_search() = search_starts(node, command, request);
     result.set_cpu_seconds(count_searched_starts(request.search()) * kSimulatedSecondsPerStart);
@@ -187,39 +178,9 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
   return result;
 }
 
-PartitionResult SimulatedNodes::build_pieces(SimulatedNode& node, const RunWorkersCommand& command,
-                                             const WorkerRequest& worker_request) {
-  const PartitionRequest& request = worker_request.partition();
-  find_source(node, request.component_ids());
-  PartitionResult result;
-  for (uint32_t index = worker_request.worker_index(); index < request.piece_count();
-       index += command.worker_addresses_size()) {
-    const auto& preferred = request.preferred_nodes().at(index).addresses();
-    std::vector<std::string> candidates = get_placement(command);
-    candidates.insert(candidates.begin(), preferred.begin(), preferred.end());
-    PieceRecord& piece = *result.add_pieces();
-    piece.set_index(index);
-    piece.set_memory_bytes(kGraphBytes / request.piece_count());
-    *piece.mutable_blob() = write_blob(node, get_blob_id(command, "piece", index), candidates);
-    // As in the real phase, the ranks depend on the worker count.
-    piece.set_content_checksum(mix_bits(edge_digest + mix_bits(command.worker_addresses_size())) +
-                               request.piece_count());
-  }
-  if (worker_request.worker_index() > 0) return result;
-  GraphLayout& layout = *result.mutable_layout();
-  layout.set_vertex_count(kSimulatedVertexCount);
-  layout.set_edge_count(kSimulatedEdgeCount);
-  layout.set_partition_count(request.partition_count());
-  layout.set_piece_count(request.piece_count());
-  // Range 0 has a quarter of the work, so it must be split.
-  const uint32_t hub_end = kSimulatedVertexCount / 4;
-  const uint32_t range_count = std::clamp(request.range_count(), 2U, hub_end);
-  for (uint32_t range = 0; range < range_count; ++range) {
-    result.mutable_plan()->add_range_ends(hub_end +
-                                          (kSimulatedVertexCount - hub_end) * range / (range_count - 1));
-  }
-  result.mutable_plan()->add_estimated_cycle_count_by_length(planned_cycle_count);
-  return result;
+void SimulatedNodes::check_memory(JobPhase phase, uint32_t part_count) const {
+  if (fits_memory && !fits_memory(phase, part_count))
+    throw Error(ErrorCode::kOutOfMemory, "the shard is too large");
 }
 
 SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkersCommand& command,

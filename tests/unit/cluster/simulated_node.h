@@ -18,6 +18,11 @@ inline constexpr uint32_t kSimulatedVertexCount = 2000;
 inline constexpr uint64_t kSimulatedEdgeCount = 20'000'000;
 inline constexpr double kSimulatedSecondsPerStart = 0.02;
 inline constexpr double kSimulatedPhaseSeconds = 3;
+inline constexpr double kSimulatedTaskSeconds = 0.3;
+
+inline JobPhase get_task_phase(const RunTaskCommand& command) {
+  return command.program().starts_with("ingest.") ? PHASE_INGEST : PHASE_PARTITION;
+}
 
 struct SimulatedNode {
   // Faults.
@@ -34,6 +39,8 @@ struct SimulatedNode {
   // By blob ID: for a segment, the start vertices whose cycles it holds.
   std::map<std::string, std::vector<uint32_t>> blobs;
   std::map<std::string, std::string> manifest_contents;
+  // By run ID, and then by stage ID and task index.
+  std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
   ServingState serving;
   uint64_t inventory_sequence = 0;
   std::set<std::string> reported_ids;
@@ -55,17 +62,19 @@ class SimulatedNodes {
   void restart_node(const std::string& address, bool is_wiped = false);
 
   Heartbeat make_heartbeat(SimulatedNode& node) const;
-  double get_command_seconds(const NodeCommand& command);
+  double get_command_seconds(const SimulatedNode& node, const NodeCommand& command);
   // Applies the command's effects. Throws the error of its action.
   CommandReply execute_command(SimulatedNode& node, const NodeCommand& command);
 
   // Planted behavior.
   std::optional<Error> ingest_error;
-  // A worker for which it returns false fails with kOutOfMemory.
-  std::function<bool(const RunWorkersCommand&, const WorkerRequest&)> fits_memory;
+  // Work fails with kOutOfMemory if it returns false. The parts are the workers of the SCC phase, and
+  // otherwise shards.
+  std::function<bool(JobPhase phase, uint32_t part_count)> fits_memory;
   // Changing these changes the component digest and the pieces' checksums.
   uint64_t component_digest = 1;
   uint64_t edge_digest = 1;
+  uint64_t input_bytes = 500'000'000;
   size_t synced_copy_count = 2;
   double ping_delay_seconds = 0;
   double load_delay_seconds = 0;
@@ -74,10 +83,17 @@ class SimulatedNodes {
   uint64_t available_disk_bytes = uint64_t{1} << 40;
 
  private:
+  using BlobFactory = std::function<BlobRef(std::string_view name)>;
+
+  static double get_task_seconds(const RunTaskCommand& command);
+  void run_task(SimulatedNode& node, const NodeCommand& node_command, CommandReply& reply);
+  std::optional<std::string> find_failed_source(const SimulatedNode& reader, const RunTaskCommand& command);
+  std::string run_ingest_task(const RunTaskCommand& command, const BlobFactory& create_blob);
+  std::string run_partition_task(const RunTaskCommand& command, const BlobFactory& create_blob);
+
   WorkerResult run_worker(SimulatedNode& node, const RunWorkersCommand& command,
                           const WorkerRequest& request);
-  PartitionResult build_pieces(SimulatedNode& node, const RunWorkersCommand& command,
-                               const WorkerRequest& request);
+  void check_memory(JobPhase phase, uint32_t part_count) const;
   SearchResult search_starts(SimulatedNode& node, const RunWorkersCommand& command,
                              const WorkerRequest& request);
   BlobRef write_blob(SimulatedNode& writer, const std::string& id, const std::vector<std::string>& candidates,

@@ -26,7 +26,13 @@ bool TaskGraph::advance_stages() {
         lineage_hash_ = mix_bits(lineage_hash_) + task.outcome->chunk_checksum();
       }
     }
-    std::optional<StagePlan> plan = planner_(results_);
+    std::optional<StagePlan> plan;
+    try {
+      plan = planner_(results_);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      throw InconsistentRun(error.get_code(), "{}", error.what());
+    }
     is_fully_planned_ = !plan;
     if (plan) add_stage(*std::move(plan));
     runnable_tasks_.reset();
@@ -61,8 +67,8 @@ void TaskGraph::record_outcome(TaskRef task, NodeIndex node, TaskOutcome outcome
   Stage& stage = stages_[task.stage_index];
   Task& state = stage.tasks[task.task_index];
   if (state.outcome && state.outcome->chunk_checksum() != outcome.chunk_checksum()) {
-    throw ChunkMismatch(ErrorCode::kInternal, "two executions of {} wrote different chunks",
-                        describe_task(task));
+    throw InconsistentRun(ErrorCode::kInternal, "two executions of {} wrote different chunks",
+                          describe_task(task));
   }
   // The first outcome of a task cannot make another runnable, but may make a recomputation unnecessary.
   if (!state.outcome && runnable_tasks_ && !runnable_tasks_->empty() &&

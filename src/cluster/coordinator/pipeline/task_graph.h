@@ -19,8 +19,9 @@ struct TaskRef {
   auto operator<=>(const TaskRef&) const = default;
 };
 
-// Two executions of one task wrote different chunks, so the run's outputs may be inconsistent.
-class ChunkMismatch : public Error {
+// Two executions of one task wrote different chunks, or the planner has found that its tasks read different
+// input.
+class InconsistentRun : public Error {
  public:
   using Error::Error;
 };
@@ -60,7 +61,7 @@ class TaskGraph {
   // `running_task_count` is the finished fraction of the running tasks, summed.
   double get_progress(double running_task_count) const;
 
-  // These two throw ChunkMismatch.
+  // These two throw InconsistentRun.
   void record_outcome(TaskRef task, NodeIndex node, TaskOutcome outcome, double start_time);
   // Adopts what `node` has listed, now or when its stage is planned.
   void adopt_outcome(NodeIndex node, TaskOutcome outcome);

@@ -15,6 +15,8 @@ constexpr double kSlowSourceExclusionSeconds = 30;
 constexpr double kFaultyReaderExclusionSeconds = 10;
 // An execution names its node as slow if a later one finished in this fraction of its time.
 constexpr double kSlowDurationRatio = 0.4;
+// For this long after its stage begins, a task with preferred nodes waits for them.
+constexpr double kPreferenceSeconds = 1;
 constexpr double kNoProgressSecondsMax = 60;
 
 std::optional<Error> check_blobs(const TaskOutcome& outcome, unsigned copy_count) {
@@ -35,6 +37,7 @@ bool TaskScheduler::poll_completion() {
   const size_t stage_count = graph_.get_stages().size();
   const bool has_finished = graph_.advance_stages();
   for (const TaskGraph::Stage& stage : graph_.get_stages() | std::views::drop(stage_count)) {
+    stage_start_time_ = context_.get_time_seconds();
     spdlog::info("stage_started run={} stage={} task_count={} adopted_count={}", options_.run_id,
                  stage.plan.program, stage.tasks.size(), stage.finished_count);
   }
@@ -123,8 +126,10 @@ void TaskScheduler::start_runnable_tasks() {
   std::erase_if(tasks,
                 [this](TaskRef task) { return try_start_execution(task, TaskPlacer::Slot::kIdleAtHome); });
   // The last tasks would wait longest for their home.
+  const bool is_stage_new = context_.get_time_seconds() < stage_start_time_ + kPreferenceSeconds;
   bool has_idle_slot = placer_->has_idle_slot();
   for (auto task = tasks.rbegin(); has_idle_slot && task != tasks.rend(); ++task) {
+    if (is_stage_new && !graph_.get_plan(*task).preferred_nodes.empty()) continue;
     if (try_start_execution(*task, TaskPlacer::Slot::kIdleAnywhere)) has_idle_slot = placer_->has_idle_slot();
   }
   has_unplaceable_task_ = false;

@@ -24,7 +24,7 @@ class TaskScheduler {
   TaskScheduler(CoordinatorContext& context, Options options);
 
   // Reacts to the replies and to the changes of the membership. Returns whether every stage has finished,
-  // with all blobs reachable. Throws ChunkMismatch, or an error that fails the job.
+  // with all blobs reachable. Throws InconsistentRun, or an error that fails the job.
   bool poll_completion();
   // Starts what can run, and treats stragglers. Call it after poll_completion.
   void start_tasks();
@@ -82,6 +82,7 @@ class TaskScheduler {
 
   size_t pending_listing_count_ = 0;
   const double start_time_ = context_.get_time_seconds();
+  double stage_start_time_ = start_time_;
   double straggler_check_time_ = start_time_;
   double progress_ = 0;
   double progress_time_ = start_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scc/scc.h"
+
 namespace roundtrip {
 namespace {
 
@@ -18,6 +20,10 @@ void visit_graph_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit
 
 PhaseCost& Job::get_phase_cost() {
   return *record.mutable_phase_costs(std::min(record.phase(), PHASE_SEARCH));
+}
+
+ComponentTotals get_component_totals(const JobCheckpoint& checkpoint) {
+  return merge_scc_results(std::vector(checkpoint.components().begin(), checkpoint.components().end()));
 }
 
 void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit) {

@@ -33,9 +33,10 @@ struct Job {
   SearchForecast forecast;
   std::map<std::string, NodeUsage> usage_by_node;
   std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
-  // After a phase has run out of memory: ingest must run again with one worker per node, which gives each the
-  // most memory.
+  // After a phase has run out of memory: ingest must run again with get_resharding_count shards.
   bool needs_resharding = false;
+  // After any phase has run out of memory: the SCC phase has one worker per node, which gives each the most.
+  bool needs_large_workers = false;
   // Only in the copy of a job whose phases run again: they must repeat this one's shard count and layout.
   const JobCheckpoint* original_checkpoint = nullptr;
 
@@ -47,6 +48,8 @@ struct Job {
     return piece.index() % get_layout().partition_count();
   }
 };
+
+ComponentTotals get_component_totals(const JobCheckpoint& checkpoint);
 
 using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint32_t partition_index)>;
 

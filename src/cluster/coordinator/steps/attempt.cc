@@ -9,23 +9,12 @@ namespace {
 constexpr double kCauseTimeoutSeconds = 0.5;
 
 std::vector<const BlobRef*> list_result_blobs(const WorkerResult& result) {
-  switch (result.program_case()) {
-    case WorkerResult::kIngest:
-      return {&result.ingest().shard().accounts(), &result.ingest().shard().in_edges()};
-    case WorkerResult::kScc: {
-      std::vector<const BlobRef*> blobs;
-      for (const auto& [index, shard] : result.scc().shards()) {
-        blobs.insert(blobs.end(), {&shard.component_table(), &shard.component_ids()});
-      }
-      return blobs;
-    }
-    case WorkerResult::kSearch:
-      return {&result.search().segment()};
-    default:
-      std::vector<const BlobRef*> blobs;
-      for (const PieceRecord& piece : result.partition().pieces()) blobs.push_back(&piece.blob());
-      return blobs;
+  if (result.has_search()) return {&result.search().segment()};
+  std::vector<const BlobRef*> blobs;
+  for (const auto& [index, shard] : result.scc().shards()) {
+    blobs.insert(blobs.end(), {&shard.component_table(), &shard.component_ids()});
   }
+  return blobs;
 }
 
 std::optional<Error> check_results(const CommandReply& reply, size_t worker_count, unsigned copy_count) {
@@ -59,7 +48,6 @@ Attempt::Attempt(CoordinatorContext& context, AttemptPlan plan, std::function<vo
   common.set_attempt_id(id_);
   common.set_graph_id(plan.graph_id);
   common.set_worker_share_bytes(plan.worker_share_bytes);
-  if (plan.excluded_accounts) *common.mutable_excluded_accounts() = *plan.excluded_accounts;
   for (uint32_t worker = 0; worker < worker_nodes_.size(); ++worker) {
     const Member& member = context.membership[worker_nodes_[worker]];
     common.add_worker_addresses(member.get_address());

@@ -18,7 +18,6 @@ struct AttemptPlan {
   std::vector<NodeIndex> worker_nodes;
   std::vector<WorkerRequest> requests;
   uint64_t worker_share_bytes = 0;
-  std::optional<BlobRef> excluded_accounts;
   // The candidates for the copies of the blobs that a node's workers write.
   std::function<std::vector<std::string>(NodeIndex)> place_copies;
 

@@ -18,6 +18,8 @@ bool InputLocator::try_start_check(const AttemptFailure& failure) {
                                        : code != ErrorCode::kInvalidInput || !is_shared)) {
     return false;
   }
+  // The tasks of one stage often fail together.
+  if (failure_) return true;
   failure_ = failure;
   is_listing_required_ = true;
   listing_time_ = 0;
@@ -48,7 +50,6 @@ void InputLocator::finish_node_local_round(ListingRound& round) {
   InputComparison comparison =
       compare_node_local_input(job_.get_spec().input(), job_.checkpoint.input(), round.get_listings());
   if (round.request_hashes(comparison.hash_paths)) return;
-  located_input_ = std::move(comparison.located_input);
   if (const FrozenFile* file = comparison.missing_file) {
     job_.stall = make_node_stall(
         context_.membership, ErrorCode::kUnavailable,
@@ -58,6 +59,7 @@ void InputLocator::finish_node_local_round(ListingRound& round) {
             file->copies(0).path(), file->size(), file->copies(0).node(),
             file->content_hash().empty() ? " with its modification time" : ""));
   } else {
+    located_input_ = std::move(comparison.located_input);
     failure_.reset();
   }
   listing_time_ = context_.get_time_seconds() + kListingIntervalSeconds;

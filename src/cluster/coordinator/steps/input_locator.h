@@ -15,12 +15,12 @@ class InputLocator {
   // Returns whether the failed node's view of the input may explain `failure`. If so, the input is listed
   // again.
   bool try_start_check(const AttemptFailure& failure);
-  // Looks for other copies of node-local files, without delaying an attempt.
+  // Looks for other copies of node-local files, without delaying any task.
   void request_relocation() { is_listing_required_ = true; }
-  // Returns whether an attempt may start. Throws kInvalidInput if the input is at fault.
+  // Returns whether tasks may start. Throws kInvalidInput if the input is at fault.
   bool advance_check();
-  // The node-local files with their current copies, once they have been listed again.
-  const std::optional<FrozenInput>& get_located_input() const { return located_input_; }
+  // The node-local files with their current copies, if all have been found since the last call.
+  std::optional<FrozenInput> extract_located_input() { return std::exchange(located_input_, std::nullopt); }
 
  private:
   void finish_node_local_round(ListingRound& round);

@@ -9,7 +9,8 @@
 #include "cluster/coordinator/steps/completion_check.h"
 #include "cluster/coordinator/steps/exclusion_writer.h"
 #include "cluster/coordinator/steps/input_freezer.h"
-#include "cluster/coordinator/steps/phase_runner.h"
+#include "cluster/coordinator/steps/phase.h"
+#include "cluster/coordinator/steps/pipeline_plans.h"
 #include "cluster/coordinator/steps/search_scheduler.h"
 #include "cluster/excluded_accounts.h"
 #include "cluster/job_status.h"
@@ -72,6 +73,7 @@ void JobRunner::stop_job(Job& job) {
   job.is_running = false;
   job.stall.reset();
   job.needs_resharding = false;
+  job.needs_large_workers = false;
   resharded_membership_version_ = 0;
   job.forecast = {};
   job.serving_nodes.clear();
@@ -84,7 +86,7 @@ std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
     return std::make_unique<ExclusionWriter>(context_, job);
   }
   if (!job.checkpoint.has_input()) return std::make_unique<InputFreezer>(context_, job);
-  if (job.record.phase() < PHASE_SEARCH) return std::make_unique<PhaseRunner>(context_, job);
+  if (job.record.phase() < PHASE_SEARCH) return create_phase(context_, job);
   if (!job.ledger.get_open_tasks().empty()) return std::make_unique<SearchScheduler>(context_, job);
   return std::make_unique<CompletionCheck>(context_, job);
 }
@@ -107,20 +109,24 @@ bool JobRunner::advance_job(Job& job) {
 }
 
 // Whether a job fits must not depend on the thread count, or on the nodes that were up during its ingest. So
-// it fails for memory only after a try with one shard on each of the present nodes.
+// it fails for memory only after a try with many small shards.
 void JobRunner::handle_error(Job& job, const Error& error) {
   const ClusterShape shape = Placement(context_.membership, context_.copy_count).get_shape();
   if (error.get_code() != ErrorCode::kOutOfMemory || shape.node_count == 0) {
     return context_.jobs.change_state(job, JOB_FAILED, error);
   }
   const JobCheckpoint& checkpoint = job.checkpoint;
-  const uint32_t shard_count =
-      checkpoint.has_ingest() ? checkpoint.ingest().shards_size() : job.get_phase_cost().worker_count();
+  const bool has_large_shards =
+      checkpoint.has_ingest()
+          ? std::cmp_less(checkpoint.ingest().shards_size(), get_resharding_count(checkpoint.input(), shape))
+          : !job.needs_resharding;
+  if (!std::exchange(job.needs_large_workers, true) && job.record.phase() == PHASE_SCC) return step_.reset();
   const uint64_t version = context_.membership.get_version();
-  if (!checkpoint.has_partition() && shard_count != shape.node_count && may_search_fit(checkpoint, shape) &&
+  if (!checkpoint.has_partition() && has_large_shards && may_search_fit(checkpoint, shape) &&
       std::exchange(resharded_membership_version_, version) != version) {
     spdlog::warn("resharding_started job={} cause=\"{}\"", job.get_spec().name(), error.what());
     job.needs_resharding = true;
+    context_.jobs.discard_pipeline_run(job);
     return step_.reset();
   }
   context_.jobs.change_state(

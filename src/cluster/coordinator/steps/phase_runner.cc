@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/coordinator/steps/phase_plans.h"
+#include "cluster/coordinator/steps/scc_plan.h"
 #include "cluster/job_status.h"
 
 namespace roundtrip {
@@ -16,21 +16,11 @@ constexpr double kReplacementProgressMax = 0.7;
 // The node must also have been slow for this share of the time that a restart discards.
 constexpr double kDelayedShareMin = 0.5;
 
-bool reads_local_files(const Job& job) {
-  return job.record.phase() == PHASE_INGEST && job.get_spec().input().node_local();
-}
-
 }  // namespace
-
-bool PhaseRunner::advance_step() {
-  const std::optional<JobCheckpoint> part = advance_phase();
-  if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
-  return part.has_value();
-}
 
 std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
   if (attempt_ && attempt_->poll_completion()) {
-    if (!attempt_->get_failure()) return merge_phase_results(job_.record.phase(), attempt_->get_results());
+    if (!attempt_->get_failure()) return merge_scc_attempt(attempt_->get_results());
     handle_failure();
   }
   if (attempt_) {
@@ -39,13 +29,12 @@ std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
     replace_slow_node();
   }
-  if (!attempt_ && input_locator_.advance_check() && retries_.can_retry()) start_attempt();
+  if (!attempt_ && retries_.can_retry()) start_attempt();
   return std::nullopt;
 }
 
 void PhaseRunner::replace_slow_node() {
-  if (replaced_node_count_ == kReplacedNodeCountMax || job_.phase_progress > kReplacementProgressMax ||
-      reads_local_files(job_)) {
+  if (replaced_node_count_ == kReplacedNodeCountMax || job_.phase_progress > kReplacementProgressMax) {
     return;
   }
   const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
@@ -54,14 +43,6 @@ void PhaseRunner::replace_slow_node() {
   context_.membership.exclude_slow_node(*node);
   ++replaced_node_count_;
   attempt_.reset();
-}
-
-AttemptPlan PhaseRunner::plan_attempt(const Placement& placement) const {
-  const std::optional<FrozenInput>& located_input = input_locator_.get_located_input();
-  if (!located_input) return plan_phase_attempt(context_, job_, placement);
-  Job located_job = job_;
-  *located_job.checkpoint.mutable_input() = *located_input;
-  return plan_phase_attempt(context_, located_job, placement);
 }
 
 void PhaseRunner::start_attempt() {
@@ -75,13 +56,12 @@ void PhaseRunner::start_attempt() {
     if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
       throw Error(ErrorCode::kUnavailable, "{}", shortage);
     }
-    attempt_ = std::make_unique<Attempt>(context_, plan_attempt(placement));
+    attempt_ = std::make_unique<Attempt>(context_, plan_scc_attempt(context_, job_, placement));
   } catch (const Error& error) {
     const bool can_recover =
         error.get_code() == ErrorCode::kUnavailable ||
         (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
     if (!can_recover) throw;
-    if (reads_local_files(job_)) input_locator_.request_relocation();
     job_.stall = retries_.make_stall();
     if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
     return;
@@ -104,10 +84,7 @@ void PhaseRunner::handle_failure() {
   visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
     for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);
   });
-  // The check throws a kInvalidInput failure itself, unless the node turns out to be at fault.
-  if (!input_locator_.try_start_check(failure) || failure.error.get_code() != ErrorCode::kInvalidInput) {
-    retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
-  }
+  retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
   failed_attempt_seconds_ = attempt->get_elapsed_seconds();
   job_.stall = retries_.make_stall();
   job_.phase_progress = 0;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/coordinator/steps/phase_plans.h"
 #include "cluster/job_status.h"
 
 namespace roundtrip {
@@ -72,10 +71,12 @@ std::optional<PhaseInterval> find_phases_to_recompute(const CoordinatorContext& 
 Recomputation::Recomputation(CoordinatorContext& context, Job& job, JobPhase first_phase,
                              FailureCallback on_failure)
     : context_(context), job_(job), on_failure_(std::move(on_failure)) {
+  context.jobs.discard_pipeline_run(job);
   rerun_job_.record = job.record;
   rerun_job_.record.set_phase(first_phase);
   rerun_job_.original_checkpoint = &job.checkpoint;
   rerun_job_.needs_resharding = job.needs_resharding;
+  rerun_job_.needs_large_workers = job.needs_large_workers;
   *rerun_job_.checkpoint.mutable_spec() = job.get_spec();
   *rerun_job_.checkpoint.mutable_input() = job.checkpoint.input();
   if (job.checkpoint.has_exclusions())
@@ -107,7 +108,7 @@ bool Recomputation::advance_phases() {
       throw Error(ErrorCode::kConflict,
                   "an older version wrote the pieces, without the checksums that confirm equal ranks");
     }
-    if (!runner_) runner_ = std::make_unique<PhaseRunner>(context_, rerun_job_);
+    if (!runner_) runner_ = create_phase(context_, rerun_job_);
     const std::optional<JobCheckpoint> part = runner_->advance_phase();
     if (!part) {
       update_stall();
@@ -143,8 +144,8 @@ void Recomputation::update_stall() {
   job_.stall = stall.value_or(Stall());
   job_.stall->reason =
       fmt::format("running the {} phase again{}{}{}", get_phase_name(rerun_job_.record.phase()),
-                  job_.needs_resharding ? " with one shard per node, for lack of memory" : "",
-                  stall ? ": " : "", job_.stall->reason);
+                  job_.needs_resharding ? " with more shards, for lack of memory" : "", stall ? ": " : "",
+                  job_.stall->reason);
 }
 
 void Recomputation::commit_results() {

@@ -1,15 +1,15 @@
 // Replaces destroyed shards, component tables and pieces by running the phases that wrote them again, from
 // the latest phase whose inputs exist. The job keeps its phase, its ranges and its task commits.
 //
-// Nothing is stored until one commit swaps the blobs, so a later coordinator starts over. The worker count
+// Nothing is stored until one commit swaps the blobs, so a later coordinator starts over. The shard count
 // and the layout are the original ones, which gives the same ranks; the results are compared with the
-// originals. For Job::needs_resharding, which precedes the ranks, the worker count changes instead.
+// originals. For Job::needs_resharding, which precedes the ranks, the shard count changes instead.
 #pragma once
 
 #include <functional>
 #include <memory>
 
-#include "cluster/coordinator/steps/phase_runner.h"
+#include "cluster/coordinator/steps/phase.h"
 
 namespace roundtrip {
 
@@ -47,7 +47,7 @@ class Recomputation : public JobStep {
   FailureCallback on_failure_;
   // The job as it was before the phase that now runs again. It is not stored.
   Job rerun_job_;
-  std::unique_ptr<PhaseRunner> runner_;
+  std::unique_ptr<Phase> runner_;
   // The catalog counts these as committed, so they are repaired and not collected.
   std::vector<std::string> result_blob_ids_;
   std::optional<double> stall_start_time_;

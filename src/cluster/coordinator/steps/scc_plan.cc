@@ -93,7 +93,9 @@ AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, 
   std::vector<std::vector<NodeIndex>> holders_by_shard;
   for (const GraphShard& shard : graph.shards())
     holders_by_shard.push_back(list_shard_holders(context, shard));
-  std::vector<std::vector<NodeIndex>> preferred_nodes(select_worker_count(graph, placement.get_shape()));
+  std::vector<std::vector<NodeIndex>> preferred_nodes(
+      job.needs_large_workers ? std::min(holders_by_shard.size(), placement.get_nodes().size())
+                              : select_worker_count(graph, placement.get_shape()));
   if (preferred_nodes.size() == holders_by_shard.size()) preferred_nodes = holders_by_shard;
 
   AttemptPlan plan{.job_id = job.get_id()};

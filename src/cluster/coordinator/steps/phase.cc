@@ -1,0 +1,19 @@
+#include "cluster/coordinator/steps/phase.h"
+
+#include "cluster/coordinator/steps/phase_runner.h"
+#include "cluster/coordinator/steps/pipeline_phase.h"
+
+namespace roundtrip {
+
+bool Phase::advance_step() {
+  const std::optional<JobCheckpoint> part = advance_phase();
+  if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
+  return part.has_value();
+}
+
+std::unique_ptr<Phase> create_phase(CoordinatorContext& context, Job& job) {
+  if (job.record.phase() == PHASE_SCC) return std::make_unique<PhaseRunner>(context, job);
+  return std::make_unique<PipelinePhase>(context, job);
+}
+
+}  // namespace roundtrip

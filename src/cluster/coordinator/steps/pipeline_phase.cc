@@ -1,0 +1,153 @@
+#include "cluster/coordinator/steps/pipeline_phase.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/catch_error.h"
+#include "cluster/coordinator/steps/pipeline_plans.h"
+#include "cluster/job_status.h"
+#include "ingest/plan.h"
+
+namespace roundtrip {
+namespace {
+
+// Runs that may end in an InconsistentRun before the job fails.
+constexpr unsigned kInconsistentRunCountMax = 3;
+
+bool has_other_copies(const FrozenInput& located, const FrozenInput& planned) {
+  for (int index = 0; index < located.files_size(); ++index) {
+    for (const FileCopy& copy : located.files(index).copies()) {
+      const auto serialize = [](const FileCopy& other) { return other.SerializeAsString(); };
+      if (std::ranges::count(planned.files(index).copies(), serialize(copy), serialize) == 0) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<JobCheckpoint> PipelinePhase::advance_phase() {
+  try {
+    return advance_run();
+  } catch (const InconsistentRun& error) {
+    spdlog::error("run_discarded job={} run={} cause=\"{}\"", job_.get_spec().name(), run_.id(),
+                  error.what());
+    if (++inconsistent_run_count_ == kInconsistentRunCountMax) throw;
+    discard_run();
+  } catch (const Error& error) {
+    // The work may fit a plan for all nodes.
+    const bool has_all_nodes =
+        context_.membership.are_all_nodes_usable() &&
+        (!scheduler_ || run_.node_count() >= context_.membership.list_work_nodes().size());
+    if (error.get_code() != ErrorCode::kOutOfMemory || has_all_nodes) throw;
+    if (scheduler_) discard_run();
+    job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
+    if (!context_.membership.are_all_nodes_usable())
+      insufficient_membership_version_ = context_.membership.get_version();
+  }
+  return std::nullopt;
+}
+
+std::optional<JobCheckpoint> PipelinePhase::advance_run() {
+  // Planning a stage may need nodes too.
+  if (const std::optional<Stall> stall = find_storage_stall()) {
+    job_.stall =
+        scheduler_ && stall->missing_nodes.empty() ? scheduler_->make_stall().value_or(*stall) : *stall;
+    return std::nullopt;
+  }
+  if (insufficient_membership_version_ == context_.membership.get_version()) return std::nullopt;
+  if (!scheduler_) start_run();
+  const bool has_finished = scheduler_->poll_completion();
+  update_costs();
+  if (has_finished) {
+    scheduler_->end_run();
+    return merge_pipeline_results(job_.record.phase(), scheduler_->get_graph().get_results());
+  }
+  if (!input_locator_.advance_check()) return std::nullopt;
+  follow_relocated_input();
+  if (!scheduler_) return std::nullopt;
+
+  scheduler_->start_tasks();
+  job_.stall = scheduler_->make_stall();
+  if (!scheduler_->has_unplaceable_task() || !job_.get_spec().input().node_local()) return std::nullopt;
+  input_locator_.request_relocation();
+  const Membership& membership = context_.membership;
+  if (const std::optional<Error> error = catch_error(
+          [&] { select_reader_nodes(input_, membership.list_addresses(membership.list_usable_nodes())); })) {
+    job_.stall = make_node_stall(membership, error->get_code(), error->what());
+  }
+  return std::nullopt;
+}
+
+std::optional<Stall> PipelinePhase::find_storage_stall() {
+  const std::pair versions(context_.membership.get_version(), context_.catalog.get_version());
+  if (std::exchange(storage_versions_, versions) == versions && !storage_stall_) return std::nullopt;
+  MissingBlobs missing_blobs(context_.catalog);
+  visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
+  if (job_.record.phase() == PHASE_INGEST && job_.checkpoint.has_exclusions()) {
+    missing_blobs(job_.checkpoint.exclusions().blob(), BlobKind::kExclusions, 0);
+  }
+  storage_stall_ = missing_blobs.make_stall();
+  const std::string shortage = Placement(context_.membership, context_.copy_count).find_copy_shortage();
+  if (!storage_stall_ && !shortage.empty()) {
+    storage_stall_ = make_node_stall(context_.membership, ErrorCode::kUnavailable, shortage);
+  }
+  return storage_stall_;
+}
+
+void PipelinePhase::start_run() {
+  const ClusterShape cluster = Placement(context_.membership, context_.copy_count).get_shape();
+  // The copy of a job that is being recomputed has no stored record.
+  const bool is_stored = job_.original_checkpoint == nullptr;
+  PipelineRun run = job_.record.pipeline_run();
+  const bool is_inherited = is_stored && run.work_memory_bytes() == cluster.work_memory_bytes;
+  if (!is_inherited) {
+    run.set_node_count(cluster.node_count);
+    run.set_thread_count(cluster.thread_count);
+    run.set_work_memory_bytes(cluster.work_memory_bytes);
+  }
+  TaskScheduler::Options options =
+      plan_pipeline(context_, job_, input_, {run.node_count(), run.thread_count(), run.work_memory_bytes()});
+  if (is_inherited) {
+    context_.progress_by_attempt.try_emplace(run.id());
+  } else {
+    run.set_id(context_.open_attempt());
+    job_.get_phase_cost().set_attempt_count(job_.get_phase_cost().attempt_count() + 1);
+    if (is_stored) context_.jobs.commit_pipeline_run(job_, run);
+  }
+  run_ = std::move(run);
+  options.run_id = run_.id();
+  options.is_inherited = is_inherited;
+  options.try_check_input = std::bind_front(&InputLocator::try_start_check, &input_locator_);
+  scheduler_.emplace(context_, std::move(options));
+  spdlog::info("run_started job={} phase={} run={} is_inherited={}", job_.get_spec().name(),
+               get_phase_name(job_.record.phase()), run_.id(), is_inherited);
+}
+
+void PipelinePhase::discard_run() {
+  scheduler_->end_run();
+  scheduler_.reset();
+  context_.close_attempt(run_.id());
+  if (job_.original_checkpoint == nullptr) context_.jobs.discard_pipeline_run(job_);
+  job_.phase_progress = 0;
+}
+
+void PipelinePhase::follow_relocated_input() {
+  std::optional<FrozenInput> located = input_locator_.extract_located_input();
+  if (!located || !has_other_copies(*located, input_)) return;
+  input_ = *std::move(located);
+  discard_run();
+}
+
+void PipelinePhase::update_costs() {
+  job_.phase_progress = std::max(job_.phase_progress, scheduler_->get_progress());
+  size_t task_count = 0;
+  for (const TaskGraph::Stage& stage : scheduler_->get_graph().get_stages())
+    task_count = std::max(task_count, stage.tasks.size());
+  const size_t slot_count =
+      size_t{run_.node_count()} * get_phase_slot_count(run_.thread_count(), run_.work_memory_bytes());
+  job_.get_phase_cost().set_worker_count(std::min(task_count, slot_count));
+}
+
+}  // namespace roundtrip

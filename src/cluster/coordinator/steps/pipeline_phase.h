@@ -1,0 +1,38 @@
+// Runs ingest or partition as a run of the task pipeline, or continues the run of an earlier coordinator.
+#pragma once
+
+#include "cluster/coordinator/pipeline/task_scheduler.h"
+#include "cluster/coordinator/steps/input_locator.h"
+#include "cluster/coordinator/steps/phase.h"
+
+namespace roundtrip {
+
+class PipelinePhase : public Phase {
+ public:
+  using Phase::Phase;
+  // A stored run stays open, for the next coordinator.
+  ~PipelinePhase() override { context_.close_attempt(run_.id()); }
+
+  std::optional<JobCheckpoint> advance_phase() override;
+
+ private:
+  std::optional<JobCheckpoint> advance_run();
+  std::optional<Stall> find_storage_stall();
+  void start_run();
+  void discard_run();
+  void follow_relocated_input();
+  void update_costs();
+
+  InputLocator input_locator_{context_, job_};
+  FrozenInput input_ = job_.checkpoint.input();  // with the copies for which the run was planned
+  PipelineRun run_;
+  std::optional<TaskScheduler> scheduler_;
+  unsigned inconsistent_run_count_ = 0;
+  uint64_t insufficient_membership_version_ = 0;  // with which the phase ran out of memory
+
+  // Of the membership and the catalog.
+  std::pair<uint64_t, uint64_t> storage_versions_;
+  std::optional<Stall> storage_stall_;
+};
+
+}  // namespace roundtrip

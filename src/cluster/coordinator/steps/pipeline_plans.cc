@@ -1,0 +1,100 @@
+#include "cluster/coordinator/steps/pipeline_plans.h"
+
+#include "cluster/memory_plan.h"
+#include "ingest/ingest_stages.h"
+#include "ingest/plan.h"
+#include "partition/partition_stages.h"
+#include "scc/scc.h"
+
+namespace roundtrip {
+namespace {
+
+// For rows that are much shorter than estimated, each with two new accounts.
+constexpr uint64_t kReshardingBytesPerRow = 400;
+constexpr uint32_t kReshardingShardsPerSlot = 8;
+
+TaskShare get_task_share(const ClusterShape& cluster) {
+  return divide_task_memory(cluster.work_memory_bytes,
+                            get_phase_slot_count(cluster.thread_count, cluster.work_memory_bytes),
+                            cluster.node_count);
+}
+
+PipelineShape get_pipeline_shape(const ClusterShape& cluster) {
+  const TaskShare share = get_task_share(cluster);
+  return {cluster.node_count,
+          cluster.node_count * get_phase_slot_count(cluster.thread_count, cluster.work_memory_bytes),
+          share.program_bytes, cluster.work_memory_bytes - share.buffer_bytes};
+}
+
+StagePlanner plan_ingest_stages(const Job& job, const FrozenInput& input, const ClusterShape& cluster) {
+  IngestOptions options{.shape = get_pipeline_shape(cluster)};
+  if (job.needs_resharding) {
+    options.shard_count = get_resharding_count(input, cluster);
+  } else if (job.original_checkpoint != nullptr) {
+    options.shard_count = job.original_checkpoint->ingest().shards_size();
+  }
+  if (job.checkpoint.has_exclusions()) options.excluded_accounts = job.checkpoint.exclusions().blob();
+  return make_ingest_planner(job.get_spec().input(), input, std::move(options));
+}
+
+StagePlanner plan_partition_stages(const CoordinatorContext& context, const Job& job,
+                                   const ClusterShape& cluster) {
+  std::vector shards(job.checkpoint.ingest().shards().begin(), job.checkpoint.ingest().shards().end());
+  std::vector components(job.checkpoint.components().begin(), job.checkpoint.components().end());
+  const ComponentTotals totals = merge_scc_results(components);
+  const JobSpec& spec = job.get_spec();
+  const GraphLayout original =
+      job.original_checkpoint != nullptr ? job.original_checkpoint->partition().layout() : GraphLayout();
+  const SearchShape search = original.partition_count() > 0
+                                 ? SearchShape{original.partition_count()}
+                                 : plan_search(spec, estimate_ranked_graph_bytes(shards, totals),
+                                               totals.cyclic_edge_count(), cluster);
+  const uint32_t host_count =
+      select_search_node_count(estimate_search_cpu_seconds(totals.cyclic_edge_count(), spec.max_length()),
+                               search.partition_count, cluster);
+  PartitionOptions options;
+  options.partition_count = search.partition_count;
+  options.piece_count = original.piece_count();
+  options.place_piece = [placement = Placement(context.membership, context.copy_count), search, host_count](
+                            uint32_t piece, uint32_t piece_count) {
+    return placement.place_piece(piece, piece_count, search.partition_count, host_count);
+  };
+  options.range_count = spec.range_count() != 0 ? spec.range_count() : search.range_count;
+  options.max_length = spec.max_length();
+  options.groups_degrees = original.partition_count() == 0 || original.groups_degrees();
+  options.shape = get_pipeline_shape(cluster);
+  return make_partition_planner(std::move(shards), std::move(components), std::move(options));
+}
+
+}  // namespace
+
+TaskScheduler::Options plan_pipeline(const CoordinatorContext& context, const Job& job,
+                                     const FrozenInput& input, const ClusterShape& cluster) {
+  const TaskShare share = get_task_share(cluster);
+  TaskScheduler::Options options{.job_id = job.get_id(), .shape = get_pipeline_shape(cluster)};
+  options.buffers.set_total_bytes(share.buffer_bytes);
+  options.buffers.set_batch_bytes(share.batch_bytes);
+  options.buffers.set_reply_bytes(share.reply_bytes);
+  options.planner = job.record.phase() == PHASE_INGEST ? plan_ingest_stages(job, input, cluster)
+                                                       : plan_partition_stages(context, job, cluster);
+  return options;
+}
+
+uint32_t get_resharding_count(const FrozenInput& input, const ClusterShape& cluster) {
+  const PipelineShape shape = get_pipeline_shape(cluster);
+  return select_task_count(shape, /*record_count=*/0,
+                           std::max(estimate_row_count(input) * kReshardingBytesPerRow,
+                                    shape.task_memory_bytes * shape.slot_count * kReshardingShardsPerSlot));
+}
+
+JobCheckpoint merge_pipeline_results(JobPhase phase, std::span<const StageResults> stages) {
+  JobCheckpoint part;
+  if (phase == PHASE_INGEST) {
+    *part.mutable_ingest() = merge_ingest_stages(stages);
+  } else {
+    *part.mutable_partition() = merge_partition_stages(stages);
+  }
+  return part;
+}
+
+}  // namespace roundtrip
