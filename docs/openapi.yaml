@@ -369,12 +369,34 @@ paths:
                   cycle_count_by_length: {type: array, items: {type: integer, format: int64}}
                   cycle_digest: {$ref: "#/components/schemas/Digest"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/export-claims:
+    post:
+      operationId: createExportClaim
+      summary: Claims a directory for one `exportJob` request, which is refused once a later export has replaced the claim.
+      x-operator-only: true
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [directory]
+              properties:
+                directory: {type: string, description: As in `exportJob`.}
+                overwrite: {type: boolean, default: false, description: As in `exportJob`.}
+      responses:
+        "200":
+          description: The claim.
+          content:
+            application/json:
+              schema: {type: object, required: [claim], properties: {claim: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/export:
     parameters:
       - $ref: "#/components/parameters/Job"
     post:
       operationId: exportJob
-      summary: Writes the results to a directory, from every node that sees it. Replies when all is written.
+      summary: Writes the results to a directory, from every node that can write to it. Replies when all is written.
       x-operator-only: true
       requestBody:
         required: true
@@ -390,11 +412,13 @@ paths:
                 format: {type: string, enum: [parquet, csv], default: parquet}
                 reachable_only: {type: boolean, default: false}
                 overwrite: {type: boolean, default: false, description: Replaces an earlier export.}
+                components_only: {type: boolean, default: false, description: Writes no cycles. A `count_only` job requires it.}
                 claim:
                   type: string
                   description: |
-                    The name of an empty file `_IN_PROGRESS-...` that the caller has put in the directory. If the
-                    node does not see that file, it writes nothing and answers `not_found`.
+                    From `createExportClaim`, or the name of an empty file `_IN_PROGRESS-...` that the caller has put in
+                    the directory. A node that cannot write under the claim changes nothing, and answers `not_found`
+                    for a path and `conflict` for S3.
       responses:
         "200":
           description: The content of `manifest.json`.
@@ -698,6 +722,8 @@ components:
             manifest_version: {type: integer, format: int64}
             format: {type: string, enum: [parquet, csv]}
             finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
+            export_id: {type: string}
+            has_cycles: {type: boolean}
             has_components: {type: boolean}
             input_files:
               type: array

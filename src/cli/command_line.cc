@@ -7,7 +7,7 @@
 #include "cli/commands/command.h"
 #include "cli/output.h"
 #include "cli/termination.h"
-#include "results/export.h"
+#include "results/export_s3_client.h"
 
 namespace roundtrip {
 namespace {

@@ -1,41 +1,15 @@
 #include "ingest/s3_certificates.h"
 
 #include <arrow/filesystem/filesystem.h>
-#include <unistd.h>
 
-#include <array>
-#include <cstdlib>
-#include <string>
-
+#include "base/certificate_paths.h"
 #include "base/error.h"
 
 namespace roundtrip {
-namespace {
-
-// Debian, Red Hat (two generations), SUSE and Alpine.
-constexpr std::array kSystemBundlePaths{
-    "/etc/ssl/certs/ca-certificates.crt", "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
-    "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/ca-bundle.pem", "/etc/ssl/cert.pem"};
-
-std::string get_variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
-std::string find_bundle_path() {
-  for (const char* name : {"AWS_CA_BUNDLE", "SSL_CERT_FILE"}) {
-    if (std::string path = get_variable(name); !path.empty()) return path;
-  }
-  for (const char* path : kSystemBundlePaths) {
-    if (access(path, R_OK) == 0) return path;
-  }
-  return "";
-}
-
-}  // namespace
 
 void configure_s3_certificates() {
-  check_invariant(arrow::fs::Initialize({find_bundle_path(), get_variable("SSL_CERT_DIR")}).ok(),
+  const CertificatePaths paths = find_certificate_paths();
+  check_invariant(arrow::fs::Initialize({paths.bundle_path, paths.directory}).ok(),
                   "Arrow stores the certificate paths");
 }
 

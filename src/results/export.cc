@@ -1,13 +1,16 @@
 #include "results/export.h"
 
+#include <arrow/io/interfaces.h>
 #include <arrow/memory_pool.h>
 #include <parquet/api/writer.h>
 
+#include <exception>
+
 #include "base/compute_pool.h"
+#include "base/crash_point.h"
 #include "results/block_stream.h"
 #include "results/component_table.h"
 #include "results/cycle_parquet.h"
-#include "results/export_file.h"
 #include "results/text_output.h"
 
 namespace roundtrip {
@@ -15,9 +18,52 @@ namespace {
 
 constexpr int64_t kComponentRowGroupBytesMax = 2 << 20;
 
+// Keeps the file's first error, because Parquet's writer would drop its code.
+class ExportStream : public arrow::io::OutputStream {
+ public:
+  explicit ExportStream(ExportFile& file) : file_(file) {}
+
+  arrow::Status Write(const void* data, int64_t size) override {
+    try {
+      if (!error_) file_.append({static_cast<const char*>(data), static_cast<size_t>(size)});
+    } catch (const Error&) {
+      error_ = std::current_exception();
+    }
+    position_ += size;
+    return error_ ? arrow::Status::IOError("the export file is not writable") : arrow::Status::OK();
+  }
+  arrow::Result<int64_t> Tell() const override { return position_; }
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  bool closed() const override { return false; }
+
+  void rethrow_error() const {
+    if (error_) std::rethrow_exception(error_);
+  }
+
+ private:
+  ExportFile& file_;
+  int64_t position_ = 0;
+  std::exception_ptr error_;
+};
+
+using StreamPointer = std::shared_ptr<arrow::io::OutputStream>;
+
+// `write_rows(const StreamPointer&)` returns the number of rows.
+uint64_t write_parquet(ExportFile& file, auto write_rows) {
+  const auto stream = std::make_shared<ExportStream>(file);
+  try {
+    const uint64_t row_count = write_rows(stream);
+    stream->rethrow_error();
+    return row_count;
+  } catch (const parquet::ParquetException& error) {
+    stream->rethrow_error();
+    throw Error(ErrorCode::kInternal, "cannot write a Parquet file: {}", error.what());
+  }
+}
+
 uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                             ExportFile& file) {
-  CycleParquetWriter writer(file.get_stream(), max_length);
+                             const StreamPointer& stream) {
+  CycleParquetWriter writer(stream, max_length);
   for (const BlobRef& segment : segments) {
     visit_blocks(blobs, segment, [&](ByteSpan block) {
       writer.add_block(block);
@@ -27,7 +73,7 @@ uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segment
   return writer.finish();
 }
 
-std::unique_ptr<parquet::ParquetFileWriter> open_component_parquet(ExportFile& file) {
+std::unique_ptr<parquet::ParquetFileWriter> open_component_parquet(const StreamPointer& stream) {
   using parquet::schema::GroupNode;
   constexpr parquet::Repetition::type kRequired = parquet::Repetition::REQUIRED;
   parquet::schema::NodeVector fields;
@@ -40,7 +86,7 @@ std::unique_ptr<parquet::ParquetFileWriter> open_component_parquet(ExportFile& f
   properties.memory_pool(arrow::system_memory_pool())->disable_dictionary()->disable_statistics();
   properties.compression(parquet::Compression::ZSTD)->compression_level(1);
   return parquet::ParquetFileWriter::Open(
-      file.get_stream(), std::static_pointer_cast<GroupNode>(GroupNode::Make("schema", kRequired, fields)),
+      stream, std::static_pointer_cast<GroupNode>(GroupNode::Make("schema", kRequired, fields)),
       properties.build());
 }
 
@@ -52,8 +98,9 @@ void write_account_column(parquet::ColumnWriter* column, std::span<const Compone
   static_cast<parquet::ByteArrayWriter*>(column)->WriteBatch(rows.size(), nullptr, nullptr, values.data());
 }
 
-uint64_t write_component_parquet(BlobSource& blobs, std::span<const BlobRef> shards, ExportFile& file) {
-  const std::unique_ptr<parquet::ParquetFileWriter> writer = open_component_parquet(file);
+uint64_t write_component_parquet(BlobSource& blobs, std::span<const BlobRef> shards,
+                                 const StreamPointer& stream) {
+  const std::unique_ptr<parquet::ParquetFileWriter> writer = open_component_parquet(stream);
   parquet::RowGroupWriter* group = nullptr;
   uint64_t row_count = 0;
   const auto write_rows = [&](std::span<const ComponentRow> rows) {
@@ -94,31 +141,30 @@ uint64_t write_component_csv(BlobSource& blobs, std::span<const BlobRef> shards,
   return row_count;
 }
 
-// `write_rows(ExportFile&)` returns the number of rows.
-ExportedFile write_file(const std::string& location, auto write_rows) {
-  ExportFile file(location);
-  try {
-    const uint64_t row_count = write_rows(file);
-    return {row_count, file.finish()};
-  } catch (const parquet::ParquetException& error) {
-    file.check_stream();
-    throw Error(ErrorCode::kInternal, "cannot export to {}: {}", location, error.what());
-  }
+ExportedFile finish_file(ExportFile& file, uint64_t row_count) {
+  hit_crash_point("export.before_part_finish");
+  return {row_count, file.finish()};
 }
 
 }  // namespace
 
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                           ExportFormat format, const std::string& location) {
-  const auto write_rows = format == ExportFormat::kParquet ? write_cycle_parquet : write_cycle_csv;
-  return write_file(location,
-                    [&](ExportFile& file) { return write_rows(blobs, segments, max_length, file); });
+                           ExportFormat format, ExportFile& file) {
+  if (format == ExportFormat::kCsv)
+    return finish_file(file, write_cycle_csv(blobs, segments, max_length, file));
+  const auto write_rows = [&](const StreamPointer& stream) {
+    return write_cycle_parquet(blobs, segments, max_length, stream);
+  };
+  return finish_file(file, write_parquet(file, write_rows));
 }
 
 ExportedFile export_components(BlobSource& blobs, std::span<const BlobRef> shards, ExportFormat format,
-                               const std::string& location) {
-  const auto write_rows = format == ExportFormat::kParquet ? write_component_parquet : write_component_csv;
-  return write_file(location, [&](ExportFile& file) { return write_rows(blobs, shards, file); });
+                               ExportFile& file) {
+  if (format == ExportFormat::kCsv) return finish_file(file, write_component_csv(blobs, shards, file));
+  const auto write_rows = [&](const StreamPointer& stream) {
+    return write_component_parquet(blobs, shards, stream);
+  };
+  return finish_file(file, write_parquet(file, write_rows));
 }
 
 }  // namespace roundtrip

@@ -1,18 +1,23 @@
 """`roundtrip export`, read back with DuckDB and pyarrow."""
 
 import dataclasses
+import itertools
 import json
+import re
+from collections import Counter
 
+import duckdb
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
 
-from tests.cluster.files import read_export
+from tests.cluster.files import read_export, write_input
 from tests.cluster.jobs import JobRunner, create_job_name
-from tests.harness.client import Client
+from tests.harness.client import Client, parse_csv
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import AMBIGUOUS_IDS, write_edges
 from tests.harness.oracle import check_answer, check_fields, solve_by_brute_force
+from tests.harness.program import REPOSITORY_ROOT, format_options
 from tests.harness.s3_server import BUCKET, start_s3_server
 
 pytestmark = pytest.mark.sanitized
@@ -26,7 +31,7 @@ EDGES = [
 EXPECTED = solve_by_brute_force(EDGES, 6)
 
 
-def check_export(directory, file_format="parquet"):
+def check_export(directory, file_format="parquet", is_from_s3=False):
     check_answer(read_export(directory, file_format), EXPECTED)
     manifest = json.loads((directory / "manifest.json").read_text())
     check_fields(manifest, EXPECTED.compute_status_fields(6) | {"partial": False, "format": file_format})
@@ -35,7 +40,8 @@ def check_export(directory, file_format="parquet"):
         for path in directory.rglob("*")
         if path.is_file()
     }
-    assert sizes.pop("manifest.json") and sizes.pop("_SUCCESS") == 0
+    assert (directory / "_SUCCESS").read_text() == (manifest["export_id"] + "\n" if is_from_s3 else "")
+    del sizes["manifest.json"], sizes["_SUCCESS"]
     assert sizes == {file["path"]: file["size"] for file in manifest["files"]}
     return manifest
 
@@ -83,7 +89,19 @@ def test_export_to_s3(program, tmp_path, tmp_path_factory):
         pyarrow.fs.copy_files(
             f"{BUCKET}/results", str(tmp_path / "copy"), source_filesystem=server.file_system
         )
-    check_export(tmp_path / "copy")
+    check_export(tmp_path / "copy", is_from_s3=True)
+
+
+def test_s3_object_of_several_upload_parts(program, tmp_path, tmp_path_factory):
+    accounts = [f"{index:060}" for index in range(11)]
+    path = write_edges(tmp_path / "edges.csv", list(itertools.permutations(accounts, 2)))
+    with start_s3_server(tmp_path_factory.mktemp("s3")) as server:
+        program = dataclasses.replace(program, extra_environment=server.environment)
+        options = format_options(nodes=1, output=f"s3://{BUCKET}", format="csv", json=True)
+        status = program.run("run", path, *options).parse_json()
+        [entry] = server.file_system.get_file_info(pyarrow.fs.FileSelector(f"{BUCKET}/cycles"))
+        lines = server.file_system.open_input_stream(entry.path).read().splitlines()
+    assert entry.size > 20 << 20 and len(set(lines)) == len(lines) == status["cycle_count"] + 1
 
 
 def test_existing_files_are_never_overwritten_silently(jobs, job, tmp_path):
@@ -141,3 +159,42 @@ def test_filters_are_applied_and_recorded(jobs, tmp_path):
         "excluded_accounts": ["e"],
     }
     check_fields(manifest["specification"], expected_filters)
+
+
+def test_count_only_job_exports_components_only_on_request(program, jobs, job, tmp_path):
+    directory, path = tmp_path / "out", write_edges(tmp_path / "counted.csv", [("a", "b"), ("b", "a")])
+    counted_job = jobs.run_job(path, count_only=True)["job"]
+    jobs.client.run("export", job, directory)
+    for result in (
+        jobs.client.run("export", counted_job, directory, "--overwrite", expected_exit_code=2),
+        program.run("run", path, "--count-only", "--output", directory, "--overwrite", expected_exit_code=2),
+    ):
+        assert "--components-only" in result.stderr
+    assert check_export(directory)["has_cycles"]
+    result = jobs.client.run("export", counted_job, tmp_path / "components", "--components-only", "--json")
+    assert "Exported the components of 2 accounts" in result.stderr
+    check_fields(result.parse_json(), {"has_cycles": False, "has_components": True})
+    assert pyarrow.parquet.read_table(tmp_path / "components/components").num_rows == 2
+
+
+def test_api_refuses_to_export_the_cycles_of_a_count_only_job(cluster, jobs, tmp_path):
+    job = jobs.run_job(write_edges(tmp_path / "edges.csv", [("a", "a")]), count_only=True)["job"]
+    with cluster.connect_api(cluster.list_nodes()[0]) as api:
+        response = api.send_request("POST", f"/v1/jobs/{job}/export", {"directory": str(tmp_path / "out")})
+    assert response.status == 400 and not (tmp_path / "out").exists()
+
+
+def test_documented_duckdb_statement_reads_quoted_ids(jobs, tmp_path, monkeypatch):
+    # DuckDB infers the dialect from the first 20,480 rows, which have no quote.
+    pairs = [(str(index), str(index + 1)) for index in range(0, 400_000, 2)]
+    pairs += [("Zeta, Ltd", 'Z "b"'), ("'quoted'", "#comment"), ("back\\slash", "two\nlines")]
+    job = jobs.run_job(write_input(tmp_path / "edges.parquet", pairs + [pair[::-1] for pair in pairs]))["job"]
+    monkeypatch.chdir(tmp_path)
+    jobs.client.run("export", job, "result", "--format", "csv")
+    [statement] = re.findall(r"SELECT \* FROM read_csv\([^;]*", (REPOSITORY_ROOT / "docs/cli.md").read_text())
+    for table in ("cycles", "components"):
+        paths = (tmp_path / "result" / table).iterdir()
+        expected = Counter(tuple(row) for path in paths for row in parse_csv(path.read_text())[1:])
+        with duckdb.connect() as database:
+            rows = database.sql(statement.replace("cycles", table)).fetchall()
+        assert not Counter(tuple(field or "" for field in row) for row in rows).items() ^ expected.items()

@@ -124,7 +124,9 @@ def test_every_operation_succeeds_as_described(program, tmp_path):
             and call("readBlob", id=segment["id"], offset=2, size=3).body == whole[2:5]
         )
         call("verifyJob", reachable_only="true")
-        call("exportJob", {"directory": str(tmp_path / "export"), "format": "csv", "overwrite": True})
+        export_body = {"directory": str(tmp_path / "export"), "overwrite": True}
+        call("exportJob", export_body | {"format": "csv"})
+        call("exportJob", export_body | call("createExportClaim", export_body).parse_json())
         call("deleteJob")
         call("getNodeVersion", subject=cluster.list_workers()[0].id)
         call("decommissionNode", subject=cluster.list_workers()[0].id)

@@ -1,46 +1,46 @@
-// The destination of one export: a local path or an s3:// URI.
+// One export's claim on its destination, and the protocol that keeps exports apart.
 //
-// An export first claims the directory by writing a marker file with a random name. That keeps two exports
-// apart, and it tells which nodes see the same directory: a path that exists on two machines need not be
-// shared.
+// 1. Create a claim. This destroys nothing, so a late request for it is harmless.
+// 2. Take over: list the other claims, check the own one, revoke those listed, and remove the earlier files.
+//    Of two exports at least one lists the other, and a revoked one never revokes its successor.
+// 3. Workers stage the parts. The claim also tells which nodes see the same directory: a path that exists on
+//    two machines need not be shared.
+// 4. Publish, and release the claim.
+//
+// results/export_store.h makes steps 2 to 4 fail without effect once the claim is revoked.
 #pragma once
 
-#include <cstdint>
-#include <map>
+#include <memory>
 #include <string>
-#include <string_view>
+
+#include "results/export_store.h"
 
 namespace roundtrip {
-
-inline constexpr std::string_view kCyclesDirectoryName = "cycles";
-inline constexpr std::string_view kComponentsDirectoryName = "components";
 
 class ExportDirectory {
  public:
   // Throws kConflict unless `location` is absent or empty or, with `overwrite`, holds only an export's files.
   static void check_claimable(const std::string& location, bool overwrite);
-  // Throws as check_claimable does. With `overwrite`, removes the earlier export, `_SUCCESS` first.
-  static ExportDirectory claim_directory(std::string location, bool overwrite);
-  // Continues under a client's claim. Throws kNotFound if this process does not see the marker.
-  static ExportDirectory adopt_claim(std::string location, std::string marker_name);
+  // Throws as check_claimable does.
+  static ExportDirectory claim_directory(const std::string& location, bool overwrite);
+  // Continues under a client's claim. Throws kNotFound unless this process can stage files under it.
+  static ExportDirectory adopt_claim(const std::string& location, const std::string& claim);
 
-  const std::string& get_location() const { return location_; }
-  const std::string& get_marker_name() const { return marker_name_; }
+  ExportStore& get_store() const { return *store_; }
+  const std::string& get_location() const { return store_->get_location(); }
+  const std::string& get_claim() const { return claim_; }
 
-  // Throws kUnavailable unless this process sees every file of `sizes_by_name`. Then removes what failed
-  // attempts left, writes `manifest.json` and, if `is_complete`, writes `_SUCCESS`.
-  void publish_files(const std::map<std::string, uint64_t>& sizes_by_name, std::string_view manifest,
-                     bool is_complete) const;
-  // After a failure, removes this export's files so that it can be repeated. Does nothing once the marker is
-  // gone, and only logs its own failures.
-  void discard_files() const noexcept;
+  // Throws as check_claimable does. Afterwards no earlier export has a claim or a file in the directory.
+  void take_ownership(bool overwrite) const;
+  // Ends the export, whether or not it has been published, and discards the staged files. Only logs failures.
+  void release_claim() const noexcept;
 
  private:
-  ExportDirectory(std::string location, std::string marker_name);
-  std::string locate_file(std::string_view name) const;
+  ExportDirectory(std::unique_ptr<ExportStore> store, std::string claim)
+      : store_(std::move(store)), claim_(std::move(claim)) {}
 
-  std::string location_;
-  std::string marker_name_;
+  std::unique_ptr<ExportStore> store_;
+  std::string claim_;
 };
 
 }  // namespace roundtrip

@@ -3,6 +3,7 @@
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/result_selection.h"
 #include "api/protocol/status_json.h"
+#include "base/crash_point.h"
 #include "cluster/job_status.h"
 
 namespace roundtrip {
@@ -22,7 +23,7 @@ class TableWriter {
               ExportFormat format)
       : cluster_(std::move(cluster)), extension_(get_format_name(format)) {
     prototype_.set_directory(directory.get_location());
-    prototype_.set_marker_name(directory.get_marker_name());
+    prototype_.set_claim(directory.get_claim());
     prototype_.set_is_csv(format == ExportFormat::kCsv);
     prototype_.set_max_length(status.spec().max_length());
   }
@@ -38,8 +39,8 @@ class TableWriter {
     }
     std::map<std::string, PartResult> files;
     uint64_t row_count = 0;
-    run_parts(cluster_, parts, [&](const PartRequest& request, const PartResult& result) {
-      files[request.file_name()] = result;
+    run_parts(cluster_, parts, [&](const PartRequest&, const PartResult& result) {
+      files[result.file_name()] = result;
       row_count += result.row_count();
       return true;
     });
@@ -86,8 +87,6 @@ Json build_manifest(const ResultSnapshot& snapshot, const ResultSelection& selec
   return manifest;
 }
 
-}  // namespace
-
 ExportFormat parse_export_format(std::string_view name) {
   for (const ExportFormat format : {ExportFormat::kParquet, ExportFormat::kCsv}) {
     if (name == get_format_name(format)) return format;
@@ -95,34 +94,67 @@ ExportFormat parse_export_format(std::string_view name) {
   throw Error(ErrorCode::kInvalidInput, "format must be parquet or csv, not '{}'", name);
 }
 
-Json export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
-                    const ExportDirectory& directory, ExportFormat format, bool reachable_only) {
+Json write_export(const PartCluster& cluster, const ResultSnapshot& snapshot,
+                  const ExportDirectory& directory, const ExportSettings& settings) {
   const JobStatus& status = snapshot.status();
-  ResultSelection selection = select_results(snapshot, reachable_only);
-  std::vector<PartNode> nodes = probe_nodes(cluster, directory.get_location(), directory.get_marker_name());
-  if (nodes.empty()) throw Error(ErrorCode::kUnavailable, "no node sees {}", directory.get_location());
+  ResultSelection selection = select_results(snapshot, settings.reachable_only);
+  std::vector<PartNode> nodes = probe_nodes(cluster, directory.get_location(), directory.get_claim());
+  if (nodes.empty())
+    throw Error(ErrorCode::kUnavailable, "no node can write to {}", directory.get_location());
+  directory.take_ownership(settings.overwrite);
 
-  TableWriter writer({cluster.executor, std::move(nodes)}, status, directory, format);
-  if (!status.spec().count_only()) {
+  TableWriter writer({cluster.executor, std::move(nodes)}, status, directory, settings.format);
+  if (!settings.components_only) {
     writer.write_table(PART_EXPORT_CYCLES, kCyclesDirectoryName, selection.segments,
                        count_cycles(selection.totals));
   }
-  const bool has_components = try_read_components(snapshot, reachable_only, selection, [&] {
+  const bool has_components = try_read_components(snapshot, settings.reachable_only, selection, [&] {
     writer.write_table(PART_EXPORT_COMPONENTS, kComponentsDirectoryName, list_component_inputs(snapshot),
                        status.account_count());
   });
 
-  Json manifest = build_manifest(snapshot, selection, format);
+  Json manifest = build_manifest(snapshot, selection, settings.format);
+  manifest["export_id"] = compute_export_id(directory.get_claim());
+  manifest["has_cycles"] = !settings.components_only;
   manifest["has_components"] = has_components;
   manifest["files"] = Json::array();
-  std::map<std::string, uint64_t> sizes_by_name;
+  std::vector<StagedFile> parts;
   for (const auto& [name, file] : writer.get_files()) {
     manifest["files"].push_back(
         {{"path", name}, {"row_count", file.row_count()}, {"size", file.file_bytes()}});
-    sizes_by_name[name] = file.file_bytes();
+    parts.push_back({name, file.file_bytes(), file.staging_id()});
   }
-  directory.publish_files(sizes_by_name, format_json(manifest, 2), !selection.is_partial);
+  hit_crash_point("export.after_parts");
+  directory.get_store().publish_files(directory.get_claim(), parts, format_json(manifest, 2),
+                                      !selection.is_partial);
   return manifest;
+}
+
+}  // namespace
+
+ExportSettings parse_export_settings(const Json& body) {
+  return {.format = parse_export_format(body.value("format", "parquet")),
+          .overwrite = body.value("overwrite", false),
+          .reachable_only = body.value("reachable_only", false),
+          .components_only = body.value("components_only", false)};
+}
+
+void check_exportable(bool count_only, bool components_only) {
+  if (!count_only || components_only) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "a --count-only job stores no cycles to export; --components-only exports its components");
+}
+
+Json export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
+                    const ExportDirectory& directory, const ExportSettings& settings) {
+  check_exportable(snapshot.status().spec().count_only(), settings.components_only);
+  try {
+    return write_export(cluster, snapshot, directory, settings);
+  } catch (const Error&) {
+    // A revoked claim is the cause of whichever operation failed.
+    directory.get_store().check_claim(directory.get_claim());
+    throw;
+  }
 }
 
 }  // namespace roundtrip

@@ -7,12 +7,22 @@
 
 namespace roundtrip {
 
-// Throws kInvalidInput unless `name` is "parquet" or "csv".
-ExportFormat parse_export_format(std::string_view name);
+struct ExportSettings {
+  ExportFormat format = ExportFormat::kParquet;
+  bool overwrite = false;
+  bool reachable_only = false;
+  bool components_only = false;
+};
 
-// Writes `snapshot` to `directory` from those of the cluster's nodes that see it, and returns the manifest.
-// After a failure the caller discards the directory's files.
+// From the body of an export request. Throws kInvalidInput for an unknown format.
+ExportSettings parse_export_settings(const Json& body);
+
+// Throws kInvalidInput if the export would need cycles that the job does not store.
+void check_exportable(bool count_only, bool components_only);
+
+// Takes ownership of `directory`, writes `snapshot` to it from those of the cluster's nodes that can write
+// there, and returns the manifest. The caller releases the claim, also after a failure.
 Json export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
-                    const ExportDirectory& directory, ExportFormat format, bool reachable_only);
+                    const ExportDirectory& directory, const ExportSettings& settings);
 
 }  // namespace roundtrip

@@ -1,6 +1,7 @@
 #include "api/bulk/part_executor.h"
 
 #include "api/protocol/api_error.h"
+#include "base/crash_point.h"
 #include "net/rpc.h"
 #include "results/block_stream.h"
 #include "results/export.h"
@@ -39,19 +40,19 @@ void export_file(BlobSource& blobs, const PartRequest& request, PartResult& resu
   std::vector<BlobRef> inputs;
   for (const RangeSegment& input : request.inputs()) inputs.push_back(input.blob());
   const ExportFormat format = request.is_csv() ? ExportFormat::kCsv : ExportFormat::kParquet;
-  const std::string location = request.directory() + '/' + request.file_name();
-  const ExportedFile file = request.kind() == PART_EXPORT_CYCLES
-                                ? export_cycles(blobs, inputs, request.max_length(), format, location)
-                                : export_components(blobs, inputs, format, location);
-  result.set_row_count(file.row_count);
-  result.set_file_bytes(file.size_bytes);
+  const std::unique_ptr<ExportStore> store = open_export_store(request.directory());
+  hit_crash_point("export.before_part_open");
+  const std::unique_ptr<ExportFile> file = store->stage_part(request.claim(), request.file_name());
+  const ExportedFile exported = request.kind() == PART_EXPORT_CYCLES
+                                    ? export_cycles(blobs, inputs, request.max_length(), format, *file)
+                                    : export_components(blobs, inputs, format, *file);
+  result.set_row_count(exported.row_count);
+  result.set_file_name(exported.staged.name);
+  result.set_file_bytes(exported.staged.size);
+  result.set_staging_id(exported.staged.staging_id);
 }
 
 PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
-  if (!request.marker_name().empty() && !has_export_file(request.directory() + '/' + request.marker_name())) {
-    throw Error(ErrorCode::kUnavailable, "the node does not see {} in {}", request.marker_name(),
-                request.directory());
-  }
   PartResult result;
   switch (request.kind()) {
     case PART_VERIFY_SEGMENTS:
@@ -72,6 +73,7 @@ PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
       }
       return result;
     case PART_PROBE:
+      if (!request.claim().empty()) open_export_store(request.directory())->check_writable(request.claim());
       return result;
     default:
       throw Error(ErrorCode::kInvalidInput, "unknown part kind {}", static_cast<int>(request.kind()));

@@ -22,6 +22,12 @@ uint64_t compute_weight(const RangeSegment& input) {
   return std::max(count_cycles(input.totals()), input.blob().size());
 }
 
+// Whether another node may succeed. An export's destination may be read-only or full for one node alone.
+bool is_retryable(const PartRequest& request, ErrorCode code) {
+  return to_api_error_kind(code) == ApiErrorKind::kUnavailable ||
+         (!request.claim().empty() && (code == ErrorCode::kInvalidInput || code == ErrorCode::kDiskFull));
+}
+
 struct Completion {
   size_t part_index;
   size_t node_index;
@@ -156,7 +162,7 @@ void run_parts(const PartCluster& cluster, std::span<const Part> parts, const Pa
     }
     queue.has_failed = true;
     queue.part_indexes.push_front(completion.part_index);
-    if (to_api_error_kind(completion.error->get_code()) != ApiErrorKind::kUnavailable ||
+    if (!is_retryable(parts[completion.part_index].request, completion.error->get_code()) ||
         ++failure_counts[completion.part_index] == kPartAttemptCountMax ||
         std::ranges::all_of(queues, &NodeQueue::has_failed)) {
       calls.wait_for_all();
@@ -166,11 +172,11 @@ void run_parts(const PartCluster& cluster, std::span<const Part> parts, const Pa
 }
 
 std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory,
-                                  const std::string& marker_name) {
+                                  const std::string& claim) {
   PartRequest request;
   request.set_kind(PART_PROBE);
   request.set_directory(directory);
-  request.set_marker_name(marker_name);
+  request.set_claim(claim);
   PartCalls calls(cluster);
   for (size_t index = 0; index < cluster.nodes.size(); ++index) calls.start_call(0, index, request);
   std::vector<PartNode> nodes;

@@ -39,12 +39,12 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
 using PartResultVisitor = std::function<bool(const PartRequest& request, const PartResult& result)>;
 
 // Calls `visit` on the calling thread, once per part. An idle node takes over queued parts of the others. A
-// part that fails with kUnavailable is repeated on other nodes; any other error, or the last such one, is
-// thrown once the parts in progress have ended.
+// part that fails with kUnavailable, or cannot write its export file, is repeated on other nodes; any other
+// error, or the last such one, is thrown once the parts in progress have ended.
 void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit);
 
-// The nodes that answer now and, unless `marker_name` is empty, see that file in `directory`.
+// The nodes that answer now and, unless `claim` is empty, can stage a file under it in `directory`.
 std::vector<PartNode> probe_nodes(const PartCluster& cluster, const std::string& directory = {},
-                                  const std::string& marker_name = {});
+                                  const std::string& claim = {});
 
 }  // namespace roundtrip

@@ -4,14 +4,12 @@
 
 #include <set>
 
-#include "api/bulk/export_run.h"
 #include "api/bulk/verification_run.h"
 #include "api/protocol/api_error.h"
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
 #include "api/server/version_binding.h"
-#include "cluster/excluded_accounts.h"
 #include "cluster/job_spec.h"
 
 namespace roundtrip::routes {
@@ -23,17 +21,6 @@ void log_request(std::string_view event, const RouteCall& call) {
 
 std::string bind_job_version(const RouteCall& call) {
   return bind_version(call, &ClusterClient::get_job_version);
-}
-
-ExportDirectory open_export_directory(const Json& body) {
-  const auto location = body.at("directory").get<std::string>();
-  if (!body.contains("claim"))
-    return ExportDirectory::claim_directory(location, body.value("overwrite", false));
-  try {
-    return ExportDirectory::adopt_claim(location, body["claim"]);
-  } catch (const Error& error) {
-    throw to_api_error(error);
-  }
 }
 
 // Names the options of `spec` that differ from those of `existing`, a status's specification without its
@@ -114,24 +101,6 @@ ServerResponse verify_job(const RouteCall& call) {
   const bool reachable_only = call.target.get_flag("reachable_only");
   const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
   return make_json_response(verify_results(call.context.find_part_cluster(), snapshot, reachable_only));
-}
-
-ServerResponse export_job(const RouteCall& call) {
-  const Json body = parse_json_body(call.request);
-  const ExportFormat format = parse_export_format(body.value("format", "parquet"));
-  const bool reachable_only = body.value("reachable_only", false);
-  ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
-  restore_excluded_accounts(call.context.node.get_blobs(), snapshot, reachable_only);
-  const PartCluster cluster = call.context.find_part_cluster();
-  const ExportDirectory directory = open_export_directory(body);
-  spdlog::info("export_started job={:?} directory={:?} client={}", call.subject, directory.get_location(),
-               call.request.client_address);
-  try {
-    return make_json_response(export_results(cluster, snapshot, directory, format, reachable_only));
-  } catch (...) {
-    directory.discard_files();
-    throw;
-  }
 }
 
 }  // namespace roundtrip::routes

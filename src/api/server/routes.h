@@ -23,6 +23,9 @@ ServerResponse delete_job(const RouteCall& call);
 ServerResponse cancel_job(const RouteCall& call);
 ServerResponse resume_job(const RouteCall& call);
 ServerResponse verify_job(const RouteCall& call);
+
+// export_routes.cc
+ServerResponse create_export_claim(const RouteCall& call);
 ServerResponse export_job(const RouteCall& call);
 
 // component_routes.cc

@@ -10,10 +10,11 @@ struct ExportOptions {
   std::string format = "parquet";
   bool overwrite = false;
   bool reachable_only = false;
+  bool components_only = false;
 };
 
-// Lets the nodes write the files if they see the same directory as this process, and otherwise downloads the
-// results and writes them here. Returns the manifest.
+// Lets the nodes write the files if they can write to the same directory as this process, and otherwise
+// downloads the results and writes them here. Returns the manifest.
 Json export_job(ApiClient& client, const std::string& job, const ExportOptions& options);
 
 }  // namespace roundtrip

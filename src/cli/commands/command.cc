@@ -84,6 +84,8 @@ void add_export_options(CLI::App& app, ExportOptions& options) {
       ->check(CLI::IsMember({"parquet", "csv"}))
       ->option_text("parquet|csv");
   app.add_flag("--overwrite", options.overwrite, "Replace an earlier export in the directory");
+  app.add_flag("--components-only", options.components_only,
+               "Export no cycles; required for a --count-only job");
 }
 
 }  // namespace roundtrip

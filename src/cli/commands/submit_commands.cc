@@ -4,7 +4,7 @@
 #include <cstring>
 #include <thread>
 
-#include "api/bulk/export_directory.h"
+#include "api/bulk/export_run.h"
 #include "cli/commands/command.h"
 #include "cli/commands/job_options.h"
 #include "cli/commands/job_report.h"
@@ -128,6 +128,7 @@ struct RunCommand {
     const Json specification = job_options.build_specification(job);
     const bool should_export = !export_options.directory.empty();
     if (should_export) {
+      check_exportable(specification.value("count_only", false), export_options.components_only);
       ExportDirectory::check_claimable(make_absolute_location(export_options.directory),
                                        export_options.overwrite);
     }

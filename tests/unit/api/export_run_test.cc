@@ -9,6 +9,7 @@ namespace roundtrip {
 namespace {
 
 // The node "private" resolves every directory to one of its own, as a machine without the shared mount would.
+// The mount of the node "remounted" becomes read-only after the probe.
 class TwoMachineExecutor : public PartExecutor {
  public:
   explicit TwoMachineExecutor(std::string private_directory)
@@ -16,6 +17,10 @@ class TwoMachineExecutor : public PartExecutor {
 
   void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
                   PartCallback on_result) override {
+    if (node == "remounted" && request.kind() != PART_PROBE) {
+      on_result(Error(ErrorCode::kInvalidInput, "Read-only file system"), {});
+      return;
+    }
     last_request = request;
     if (node == "private") last_request.set_directory(private_directory_);
     local_.start_part(node, last_request, std::move(stop_token), std::move(on_result));
@@ -35,7 +40,7 @@ class ExportRunTest : public testing::Test {
     ResultSnapshot snapshot;
     snapshot.mutable_status()->mutable_spec()->set_max_length(2);
     snapshot.mutable_status()->set_state(JOB_COMPLETE);
-    return export_results({executor, std::move(nodes)}, snapshot, directory, ExportFormat::kCsv, false);
+    return export_results({executor, std::move(nodes)}, snapshot, directory, {.format = ExportFormat::kCsv});
   }
 
   TemporaryDirectory shared_root;
@@ -51,8 +56,14 @@ TEST_F(ExportRunTest, OnlyNodesThatSeeTheDirectoryWrite) {
   EXPECT_TRUE(is_empty(private_root.get_path()));
 }
 
+TEST_F(ExportRunTest, APartThatOneNodeCannotWriteIsRepeatedOnAnother) {
+  EXPECT_THROW(export_from({{"remounted"}}), Error);
+  EXPECT_EQ(export_from({{"remounted"}, {"shared"}})["files"].size(), 1);
+}
+
 TEST_F(ExportRunTest, APartThatArrivesAfterTheExportWritesNothing) {
   export_from({{"shared"}});
+  directory.release_claim();
   const std::vector<Part> late_parts = {{executor.last_request}};
   const std::filesystem::path path = shared_root.get_path() / executor.last_request.file_name();
   ASSERT_TRUE(remove(path));

@@ -11,6 +11,7 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "storage/file_system.h"
 #include "unit/results/result_fixtures.h"
 #include "unit/support/temporary_directory.h"
 #include "unit/support/throws_error.h"
@@ -19,8 +20,6 @@ namespace roundtrip {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::Pair;
 
 class ExportTest : public testing::Test {
  protected:
@@ -66,37 +65,49 @@ class ExportTest : public testing::Test {
     std::ifstream stream(path);
     return {std::istreambuf_iterator<char>(stream), {}};
   }
+  // Both set `path` to the staged file.
+  ExportedFile stage_cycles(std::span<const BlobRef> inputs, unsigned max_length, ExportFormat format) {
+    return record_path(export_cycles(blobs, inputs, max_length, format, *store->stage_part(claim, "part")));
+  }
+  ExportedFile stage_components(std::span<const BlobRef> shards, ExportFormat format) {
+    return record_path(export_components(blobs, shards, format, *store->stage_part(claim, "part")));
+  }
+  ExportedFile record_path(ExportedFile file) {
+    path = directory.get_path() / claim / file.staged.staging_id;
+    return file;
+  }
 
   const TemporaryDirectory directory;
-  const std::string path = directory.get_path() / "nested/part";
+  const std::unique_ptr<ExportStore> store = open_export_store(directory.get_path());
+  const std::string claim = store->create_claim();
+  std::string path;
   MemoryBlobs blobs;
   std::vector<BlobRef> segments;
 };
 
 TEST_F(ExportTest, WritesCycles) {
-  const ExportedFile file = export_cycles(blobs, segments, 2, ExportFormat::kParquet, path);
+  const ExportedFile file = stage_cycles(segments, 2, ExportFormat::kParquet);
   EXPECT_EQ(file.row_count, 2);
-  EXPECT_THAT(list_export_files(directory.get_path() / ""),
-              ElementsAre(Pair("nested/part", file.size_bytes)));
+  EXPECT_EQ(std::filesystem::file_size(path), file.staged.size);
   EXPECT_THAT(read_parquet(),
               ElementsAre("length:int32|account_1:string|account_2:string|", "1|007|null|", "2|7|a,\"b\"|"));
-  EXPECT_EQ(export_cycles(blobs, segments, 2, ExportFormat::kCsv, path).row_count, 2);
+  EXPECT_EQ(stage_cycles(segments, 2, ExportFormat::kCsv).row_count, 2);
   EXPECT_EQ(read_text(), "length,account_1,account_2\n1,007,\n2,7,\"a,\"\"b\"\"\"\n");
 }
 
 TEST_F(ExportTest, WritesComponents) {
   const std::vector<BlobRef> shards = write_components(blobs, {{"7", "007"}, {"NA"}}, 1);
-  EXPECT_EQ(export_components(blobs, shards, ExportFormat::kParquet, path).row_count, 3);
+  EXPECT_EQ(stage_components(shards, ExportFormat::kParquet).row_count, 3);
   EXPECT_THAT(read_parquet(), ElementsAre("account:string|component:string|component_size:int64|", "7|7|2|",
                                           "007|7|2|", "NA|NA|1|"));
-  EXPECT_EQ(export_components(blobs, shards, ExportFormat::kCsv, path).row_count, 3);
+  EXPECT_EQ(stage_components(shards, ExportFormat::kCsv).row_count, 3);
   EXPECT_EQ(read_text(), "account,component,component_size\n7,7,2\n007,7,2\nNA,NA,1\n");
 }
 
 TEST_F(ExportTest, EmptyResultIsAValidFile) {
-  export_cycles(blobs, {}, 1, ExportFormat::kParquet, path);
+  stage_cycles({}, 1, ExportFormat::kParquet);
   EXPECT_THAT(read_parquet(), ElementsAre("length:int32|account_1:string|"));
-  export_components(blobs, {}, ExportFormat::kCsv, path);
+  stage_components({}, ExportFormat::kCsv);
   EXPECT_EQ(read_text(), "account,component,component_size\n");
 }
 
@@ -111,10 +122,10 @@ TEST_F(ExportTest, ParquetHasTheRowsOfTheCsv) {
     segment.add_block({{"1"}, make_numbered_names(2, 2 * scale), make_numbered_names(1000, 2 * scale)});
     segment.add_block({{"x"}, make_numbered_names(1, scale, std::string(1000, 'y')), {"3", "4"}});
     const std::array blob{blobs.write_blob(std::to_string(scale), segment.get_bytes())};
-    export_cycles(blobs, blob, 4, ExportFormat::kCsv, path);
+    stage_cycles(blob, 4, ExportFormat::kCsv);
     const std::string expected = read_text();
 
-    export_cycles(blobs, blob, 4, ExportFormat::kParquet, path);
+    stage_cycles(blob, 4, ExportFormat::kParquet);
     EXPECT_EQ(parquet::ParquetFileReader::OpenFile(path)->metadata()->num_row_groups() > 1, scale == 300);
     expect_distinct_dictionary_entries();
     const auto table = read_table()->CombineChunksToBatch().ValueOrDie();
@@ -133,20 +144,19 @@ TEST_F(ExportTest, ParquetHasTheRowsOfTheCsv) {
 TEST_F(ExportTest, FailedExportLeavesNoFile) {
   segments.emplace_back().set_size(100);
   for (const ExportFormat format : {ExportFormat::kParquet, ExportFormat::kCsv}) {
-    EXPECT_THAT([&] { export_cycles(blobs, segments, 2, format, path); },
-                throws_error(ErrorCode::kUnavailable));
-    EXPECT_THAT(list_export_files(directory.get_path()), IsEmpty());
+    EXPECT_THAT([&] { stage_cycles(segments, 2, format); }, throws_error(ErrorCode::kUnavailable));
+    EXPECT_THAT(get_posix_file_system().list_directory(directory.get_path() / claim), ElementsAre("token"));
   }
 }
 
-TEST_F(ExportTest, ListsAndRemovesFilesAndRejectsBadLocations) {
-  EXPECT_THAT(list_export_files(path), IsEmpty());
-  export_text("", path);
-  EXPECT_THAT([&] { export_text("", path + "/below_a_file"); }, throws_error(ErrorCode::kInvalidInput, path));
-  EXPECT_THAT([&] { export_text("", "other://name"); }, throws_error(ErrorCode::kInvalidInput));
-  remove_export_file(path);
-  remove_export_file(path);
-  EXPECT_THAT(list_export_files(directory.get_path()), IsEmpty());
+TEST_F(ExportTest, AWriteErrorKeepsItsCode) {
+  struct FullDiskFile : ExportFile {
+    void append(std::string_view /*bytes*/) override { throw Error(ErrorCode::kDiskFull, "no space"); }
+    StagedFile finish() override { return {}; }
+  } file;
+  for (const ExportFormat format : {ExportFormat::kParquet, ExportFormat::kCsv}) {
+    EXPECT_THAT([&] { export_cycles(blobs, segments, 2, format, file); }, throws_error(ErrorCode::kDiskFull));
+  }
 }
 
 }  // namespace

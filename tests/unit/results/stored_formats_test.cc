@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <fstream>
 
 #include "graph/adjacency.h"
 #include "graph/component_ids.h"
 #include "graph/graph_piece.h"
 #include "results/component_table.h"
-#include "results/export.h"
 #include "results/verification.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/temporary_directory.h"
@@ -47,7 +47,7 @@ TEST_F(StoredFormatsTest, ReadsASegmentFile) {
       "043102020b01060802110321030208063103020400000111022102010703110321030107020002110324c040ed5821903934"
       "6635663332656465656233396237322f65312d342d393465376136303464363631396337372f7365676d656e742d30f10000"
       "00000000007be1ede8d741f16030000000010000001fb130a3507795875254424c4f420d0a";
-  export_text(boost::algorithm::unhex(hex), path);
+  std::ofstream(path, std::ios::binary) << boost::algorithm::unhex(hex);
   const CycleTotals totals = compute_segment_file_totals(path);
   EXPECT_THAT(totals.count_by_length(), ElementsAre(1, 10, 20, 30, 24));
   EXPECT_EQ(totals.digest(), 0x971c974ee8fa8ae8);

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "results/export.h"
+#include <fstream>
 #include "storage/blob_file.h"
 #include "unit/results/result_fixtures.h"
 #include "unit/support/temporary_directory.h"
@@ -49,12 +49,12 @@ TEST_F(VerificationTest, VerifiesRawAndStoredFilesOffline) {
   checksummer.append(segment.get_bytes());
   const std::string stored = raw + std::string(as_text(checksummer.encode_trailer(checksummer.finish())));
   for (const std::string& original : {raw, stored}) {
-    export_text(original, path);
+    std::ofstream(path, std::ios::binary) << original;
     check_totals(path, compute_segment_file_totals(path), segment.get_totals());
     for (size_t offset = 0; offset < original.size(); offset += 7) {
       std::string corrupt = original;
       corrupt[offset] ^= 4;
-      export_text(corrupt, path);
+      std::ofstream(path, std::ios::binary) << corrupt;
       EXPECT_THAT([&] { compute_segment_file_totals(path); }, throws_error(ErrorCode::kCorrupt, path));
     }
   }

@@ -1,0 +1,65 @@
+// The S3 requests of an export. Arrow's file system exposes neither upload IDs nor conditional deletes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace Aws::S3 {  // NOLINT(readability-identifier-naming)
+class S3Client;
+}
+
+namespace roundtrip {
+
+struct S3Object {
+  uint64_t size = 0;
+  std::string etag;
+};
+
+// A multipart upload.
+struct S3Upload {
+  std::string name;
+  std::string id;
+  std::vector<std::string> part_etags;
+};
+
+// Names are relative to the location s3://BUCKET/PREFIX. Methods throw kInvalidInput if a retry cannot help,
+// and otherwise kUnavailable.
+class ExportS3Client {
+ public:
+  explicit ExportS3Client(std::string location);
+  ~ExportS3Client();
+
+  std::map<std::string, S3Object> list_objects() const;
+  std::optional<std::string> read_object(std::string_view name) const;
+  // Does nothing if the object is absent or its ETag is not `etag`.
+  void delete_object(std::string_view name, const std::string& etag) const;
+
+  // Without their `part_etags`. MinIO lists only the uploads whose whole name is `name_prefix`.
+  std::vector<S3Upload> list_uploads(std::string_view name_prefix) const;
+  S3Upload create_upload(std::string_view name) const;
+  void upload_part(S3Upload& upload, std::string_view bytes) const;
+  // Returns false if the upload does not exist: it was aborted, or completed by a request whose reply was
+  // lost.
+  bool try_complete_upload(const S3Upload& upload) const;
+  // Does nothing if the upload does not exist.
+  void abort_upload(const S3Upload& upload) const;
+
+ private:
+  template <class Request>
+  Request make_request(std::string_view name) const;
+
+  std::string location_;
+  std::string bucket_;
+  std::string key_prefix_;  // empty, or ends with a slash
+  std::unique_ptr<Aws::S3::S3Client> client_;
+};
+
+// Call it before the process exits: the S3 client cannot shut down in a static destructor.
+void finalize_s3();
+
+}  // namespace roundtrip

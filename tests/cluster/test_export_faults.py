@@ -1,0 +1,221 @@
+"""Pauses and kills an export at each crash point, replaces it, and checks that it changes nothing later.
+
+The two exports run on separate clusters, so that the successor does not wait for a timeout.
+"""
+
+import contextlib
+import dataclasses
+import itertools
+import json
+import re
+import subprocess
+import uuid
+
+import psutil
+import pyarrow.fs
+import pytest
+
+from tests.harness.client import parse_csv
+from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import write_edges
+from tests.harness.processes import is_running
+from tests.harness.program import REPOSITORY_ROOT
+from tests.harness.s3_server import BUCKET, start_s3_server
+from tests.harness.waiting import wait_until
+
+# Hit by the command for a path, and by the node for S3.
+CLAIM_POINTS = ["before_claim", "after_claim"]
+# Hit by the process that writes the files.
+WRITER_POINTS = [
+    *("before_takeover", "before_revocation", "before_removal", "before_removal:2", "before_removal:3"),
+    *("before_part_open", "before_part_finish", "after_parts", "before_publication", "before_publication:2"),
+    *("before_manifest", "before_success", "before_release", "during_revocation"),
+]
+POINTS_AFTER_COMMIT = ("before_release", "during_revocation")
+NODE_POINTS = {
+    "path": ["before_adoption", *WRITER_POINTS],
+    "s3": [*CLAIM_POINTS, "before_adoption", *WRITER_POINTS, "before_commit_record"],
+}
+COMMAND_POINTS = [*CLAIM_POINTS, "before_token", *WRITER_POINTS]
+VARIABLES_BY_FAULT = {"pause": "ROUNDTRIP_PAUSE_POINT", "kill": "ROUNDTRIP_CRASH_POINT"}
+
+
+@dataclasses.dataclass(frozen=True)
+class Destination:
+    location: str
+    file_system: pyarrow.fs.FileSystem
+
+    def read_files(self):
+        root = self.location.removeprefix("s3://")
+        entries = self.file_system.get_file_info(pyarrow.fs.FileSelector(root, True, recursive=True))
+        return {
+            entry.path.removeprefix(f"{root}/"): self.file_system.open_input_stream(entry.path).read()
+            for entry in entries
+            if entry.is_file
+        }
+
+
+def check_whole_export(files, expected_jobs):
+    """The job with the name N has the one cycle (N)."""
+    manifest = json.loads(files["manifest.json"])
+    assert manifest["job"] in expected_jobs
+    assert files.keys() == {"_SUCCESS", "manifest.json", *(file["path"] for file in manifest["files"])}
+    assert len(manifest["files"]) == 2
+    for file in manifest["files"]:
+        _, row = parse_csv(files[file["path"]].decode())
+        assert row[1] == manifest["job"]
+
+
+def list_export_arguments(job, destination):
+    return "export", job, destination.location, "--format", "csv", "--overwrite"
+
+
+def arm_client(client, fault, point):
+    environment = {**client.program.extra_environment, VARIABLES_BY_FAULT[fault]: f"export.{point}"}
+    program = dataclasses.replace(client.program, extra_environment=environment)
+    return dataclasses.replace(client, program=program)
+
+
+def wait_for_fault(process, fault):
+    wait_until(
+        lambda: process.status() == psutil.STATUS_STOPPED if fault == "pause" else not is_running(process),
+        f"process {process.pid} hits its {fault} point",
+    )
+
+
+@contextlib.contextmanager
+def start_cluster_with_job(program, directory, job, nodes=1):
+    with LocalCluster(program, directory / "cluster", nodes=nodes, threads=1) as cluster:
+        cluster.client.submit_job(job, write_edges(directory / "edges.csv", [(job, job)]), wait=True)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def s3_server(tmp_path_factory):
+    with start_s3_server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def clusters(program, s3_server, tmp_path_factory):
+    """Two clusters of one node, by the name of their job."""
+    program = dataclasses.replace(program, extra_environment=s3_server.environment)
+    with contextlib.ExitStack() as stack:
+        yield {
+            job: stack.enter_context(start_cluster_with_job(program, tmp_path_factory.mktemp(job), job))
+            for job in ("stale", "fresh")
+        }
+
+
+@pytest.fixture
+def destination(store, s3_server, clusters, tmp_path):
+    """Holds an export with the successor's rows, so that no ETag of a part tells the two apart."""
+    if store == "s3":
+        destination = Destination(f"s3://{BUCKET}/{uuid.uuid4()}", s3_server.file_system)
+    else:
+        destination = Destination(str(tmp_path / "out"), pyarrow.fs.LocalFileSystem())
+    clusters["fresh"].client.run(*list_export_arguments("fresh", destination))
+    return destination
+
+
+def check_supersession(command, process, fault, point, successor_client, destination):
+    """`process` hits `point` in the export that `command` runs."""
+    try:
+        wait_for_fault(process, fault)
+        if "_SUCCESS" in (files := destination.read_files()):
+            visible_files = {name: data for name, data in files.items() if "_IN_PROGRESS-" not in name}
+            check_whole_export(visible_files, ["stale", "fresh"])
+        successor_client.run(*list_export_arguments("fresh", destination))
+        successor_files = destination.read_files()
+        check_whole_export(successor_files, ["fresh"])
+    finally:
+        if fault == "pause":
+            process.resume()
+    _, stderr = command.communicate(timeout=successor_client.program.timeout_seconds)
+    if fault == "pause" and point == "before_claim":
+        # It claims the destination after the other export has ended, and so is the later of the two.
+        assert command.returncode == 0, stderr
+        check_whole_export(destination.read_files(), ["stale"])
+        return
+    assert destination.read_files() == successor_files
+    assert (command.returncode == 0) == (fault == "pause" and point in POINTS_AFTER_COMMIT), stderr
+
+
+def restart_node(cluster, fault, point):
+    cluster.stop()
+    arm_client(cluster.client, fault, point).run("cluster", "start")
+    return psutil.Process(cluster.list_nodes()[0].pid)
+
+
+def test_every_crash_point_is_covered():
+    sources = "".join(path.read_text() for path in (REPOSITORY_ROOT / "src").rglob("*.cc"))
+    covered_points = {point.partition(":")[0] for point in COMMAND_POINTS + NODE_POINTS["s3"]}
+    assert set(re.findall(r'hit_crash_point\("export\.(\w+)"', sources)) == covered_points
+
+
+def list_node_cases():
+    """A case restarts a node, so those that test_superseded_command or a pause covers too are `extended`."""
+    for fault, (store, points) in itertools.product(VARIABLES_BY_FAULT, NODE_POINTS.items()):
+        for point in points:
+            is_default = point == "before_manifest" or (
+                fault == "pause"
+                and (store == "s3" or point in ("before_adoption", "before_part_open", "before_success"))
+            )
+            yield pytest.param(store, point, fault, marks=[] if is_default else [pytest.mark.extended])
+
+
+@pytest.mark.parametrize(("store", "point", "fault"), list(list_node_cases()))
+def test_superseded_node(clusters, destination, fault, point):
+    node_process = restart_node(clusters["stale"], fault, point)
+    with clusters["stale"].client.start(*list_export_arguments("stale", destination)) as command:
+        check_supersession(command, node_process, fault, point, clusters["fresh"].client, destination)
+
+
+@pytest.mark.parametrize("fault", VARIABLES_BY_FAULT)
+@pytest.mark.parametrize("point", COMMAND_POINTS)
+@pytest.mark.parametrize("store", ["path"])
+def test_superseded_command(clusters, destination, fault, point):
+    clusters["stale"].start()
+    # With the read-only token, the command writes the files itself.
+    token_path = clusters["stale"].data_directory / "credentials/read-only-token"
+    client = arm_client(clusters["stale"].client, fault, point)
+    with client.start(*list_export_arguments("stale", destination), "--token-file", token_path) as command:
+        process = psutil.Process(command.pid)
+        check_supersession(command, process, fault, point, clusters["fresh"].client, destination)
+
+
+@pytest.mark.parametrize("store", ["path"])
+def test_node_cannot_commit_after_the_command_has_timed_out(clusters, destination):
+    node_process = restart_node(clusters["stale"], "pause", "before_manifest,export.before_release")
+    clusters["stale"].client.run(*list_export_arguments("stale", destination), expected_exit_code=5)
+    files = destination.read_files()
+    node_process.resume()
+    wait_for_fault(node_process, "pause")
+    node_process.resume()
+    assert destination.read_files() == files and not files.keys() & {"_SUCCESS", "manifest.json"}
+
+
+def remount_for_node(cluster, node, mount_command):
+    """Restart `node` in a mount namespace of its own, after the shell command `mount_command`."""
+    node.kill()
+    start_command = cluster.client.get_command("cluster", "start")
+    subprocess.run(
+        ["unshare", "--mount", "sh", "-c", f'{mount_command} && exec "$@"', "sh", *start_command],
+        env=cluster.program.get_environment(),
+        check=True,
+    )
+
+
+@pytest.mark.parametrize("mount", ["--bind -o ro {0} {0}", "-t tmpfs none {0}"], ids=["read_only", "missing"])
+def test_node_without_a_writable_result_mount(program, tmp_path, mount):
+    (result_directory := tmp_path / "results").mkdir()
+    mount_command = "mount " + mount.format(result_directory)
+    if subprocess.run(["unshare", "--mount", "sh", "-c", mount_command], check=False).returncode != 0:
+        pytest.skip("this user cannot mount in a new namespace")
+    with start_cluster_with_job(program, tmp_path, "job", nodes=4) as cluster:
+        remount_for_node(cluster, cluster.list_workers()[0], mount_command)
+        for node in cluster.list_nodes():
+            destination = Destination(str(result_directory / str(node.pid)), pyarrow.fs.LocalFileSystem())
+            manifest = cluster.get_node_client(node).run_json(*list_export_arguments("job", destination))
+            expected_names = {"_SUCCESS", "manifest.json", *(file["path"] for file in manifest["files"])}
+            assert destination.read_files().keys() == expected_names
