@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tests.faults.sandbox import Outcome, prepare_sandbox, run_case
 from tests.faults.scenarios import SCENARIOS
-from tests.faults.schedule import CRASH_POINTS
+from tests.faults.schedule import CRASH_POINTS, IMPORT_CRASH_POINTS
 from tests.harness.program import get_default_program_path
 
 CAMPAIGN_SEEDS = "0-299"
@@ -36,10 +36,12 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, object]:
     summaries = [outcome.summary for outcome in outcomes if outcome.summary]
     faults = [fault for summary in summaries for fault in summary["faults"]]
     crash_points = Counter(name for summary in summaries for name in summary["crash_points"])
+    pause_points = Counter(name for summary in summaries for name in summary["pause_points"])
+    all_points = {*CRASH_POINTS, *IMPORT_CRASH_POINTS}
     return {
         **{
             key: sum((Counter(summary[key]) for summary in summaries), Counter[str]())
-            for key in ("replies", "errors")
+            for key in ("replies", "errors", "commands", "events")
         },
         **{
             key: sum(summary[key] for summary in summaries)
@@ -51,7 +53,9 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, object]:
         },
         "kind_and_phase_pair_count": len({(kind, phase) for kind, _, phase in faults}),
         "crash_count": crash_points.total(),
-        "crash_points_not_hit": sorted(CRASH_POINTS.keys() - crash_points.keys()),
+        "crash_points_not_hit": sorted(all_points - crash_points.keys()),
+        "pause_count": pause_points.total(),
+        "pause_points_not_hit": sorted(all_points - pause_points.keys()),
     }
 
 

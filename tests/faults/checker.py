@@ -1,4 +1,4 @@
-"""Tests a history against the promises P1 to P5 of docs/guarantees.md.
+"""Tests a history against the promises of docs/guarantees.md. command_checker.py has P6 to P8.
 
 A request may fail while nodes do, so errors are violations only where they deny something that an earlier
 reply confirmed, or inside an interval for which the history states a requirement.
@@ -9,10 +9,12 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
-from tests.faults.history import PHASES, Event
+from tests.faults.command_checker import check_commands
+from tests.faults.history import COMMAND_JOB, PHASES, Event
 from tests.faults.oracle import Oracle, summarize_rows
+from tests.faults.violation import Violation, check_agreement, describe_event
 from tests.harness.digest import compute_cycle_digest, format_digest
 
 COPY_COUNT_MIN = 2
@@ -20,33 +22,8 @@ COMPONENT_FIGURES = ("account_count", "component_count", "largest_component_size
 STATUS_TYPES = ("submit", "status")
 # The replies that list finished ranges.
 COVERAGE_TYPES = (*STATUS_TYPES, "cycles", "segments", "verify")
-PRINTED_COUNT_MAX = 5
 
 Intervals = list[list[int]]
-
-
-class Violation(NamedTuple):
-    # P1 to P5, or "recovery" for a failure to make progress or to stay alive.
-    promise: str
-    message: str
-    event: Event
-
-    def __str__(self) -> str:
-        return f"{self.promise}: {self.message} [{describe_event(self.event)}]"
-
-
-def describe_event(event: Event) -> str:
-    subject = " ".join(str(event[key]) for key in ("type", "job", "node") if event.get(key))
-    return f"{subject} at {event['invoked']:.3f}-{event['completed']:.3f} s"
-
-
-def format_violations(violations: Sequence[Violation]) -> str:
-    """The first few violations of each promise."""
-    lines = []
-    for promise, count in Counter(violation.promise for violation in violations).items():
-        selected = [str(violation) for violation in violations if violation.promise == promise]
-        lines += [f"{count} violations of {promise}", *selected[:PRINTED_COUNT_MAX]]
-    return "\n".join(lines)
 
 
 def select_replies(events: Iterable[Event], *event_types: str) -> list[Event]:
@@ -82,18 +59,6 @@ def contains_intervals(outer: Intervals, inner: Intervals) -> bool:
     return all(
         index > 0 and outer[index - 1][1] >= end for index, (_, end) in zip(indexes, inner, strict=True)
     )
-
-
-def check_agreement(
-    promise: str, name: str, observations: Iterable[tuple[Any, Any, Event]]
-) -> Iterator[Violation]:
-    """All (key, value, event) with the same key must have the same value."""
-    first_observations: dict[Any, tuple[Any, Event]] = {}
-    for key, value, event in observations:
-        first_value, first_event = first_observations.setdefault(key, (value, event))
-        if value != first_value:
-            message = f"{name} {key} is {value}, but was {first_value} in {describe_event(first_event)}"
-            yield Violation(promise, message, event)
 
 
 def check_figures(promise: str, event: Event, expected: dict[str, Any]) -> Iterator[Violation]:
@@ -391,9 +356,46 @@ def check_recovery(events: Sequence[Event]) -> Iterator[Violation]:
             yield Violation("recovery", event["message"], event)
 
 
+def exclude_overlapping(events: Sequence[Event], intervals: Sequence[Event]) -> list[Event]:
+    return [
+        event
+        for event in events
+        if all(
+            event["completed"] < interval["invoked"] or interval["completed"] < event["invoked"]
+            for interval in intervals
+        )
+    ]
+
+
+def check_metadata_restore(events: Sequence[Event], restore: Event) -> Iterator[Violation]:
+    """P9: older metadata deletes no copy of a listed segment, and every complete job regains its name."""
+    before = [event for event in events if event["completed"] < restore["invoked"]]
+    after = [event for event in events if event["invoked"] > restore["completed"]]
+    job_ids = {event["job"]: event["reply"]["job_id"] for event in select_replies(before, "status")}
+    for event in select_replies(after, "status"):
+        if event["job"] in job_ids:
+            yield from check_figures("P9", event, {"job_id": job_ids[event["job"]], "state": "complete"})
+    listed_ids = {
+        item["id"] for event in select_replies(before, "segments") for item in event["reply"]["segments"]
+    }
+    old_copies = next(event["copies"] for event in reversed(before) if event["type"] == "disks")
+    for scan in (
+        event for event in events if event["type"] == "disks" and event["invoked"] > restore["invoked"]
+    ):
+        for blob_id in listed_ids & old_copies.keys():
+            if nodes := old_copies[blob_id].keys() - scan["copies"].get(blob_id, {}).keys():
+                yield Violation("P9", f"segment {blob_id} was deleted from {sorted(nodes)}", scan)
+
+
 def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
-    """Every job of the history must have the input that `oracle` describes."""
-    violations = [*check_disks(events), *check_recovery(events)]
+    """Every job of the history, except COMMAND_JOB, must have the input that `oracle` describes."""
+    # While the seeds recover from a restore, a reply must be correct, but may be behind an earlier one.
+    restores = [event for event in events if event["type"] == "metadata_restore"]
+    violations = list(check_commands(exclude_overlapping(events, restores)))
+    for restore in restores:
+        violations += check_metadata_restore(events, restore)
+    events = [event for event in events if event.get("job") != COMMAND_JOB]
+    violations += [*check_disks(events), *check_recovery(events)]
     events_by_job = defaultdict(list)
     for event in events:
         if event["type"] == "partition_outage":
@@ -417,10 +419,11 @@ def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
                 )
             )
         violations += check_complete_results(job_events, oracle)
-        violations += check_segments(job_events)
-        violations += check_progress(job_events)
+        ordered_events = exclude_overlapping(job_events, restores)
+        violations += check_segments(ordered_events)
+        violations += check_progress(ordered_events)
         violations += check_partial_results(
             job_events, cycles_by_ranks.get(ranks[0]["reply"]["sha256"]) if ranks else None
         )
-        violations += check_components(job_events, oracle)
+        violations += check_components(ordered_events, oracle)
     return violations

@@ -13,6 +13,8 @@ from typing import Any
 Event = dict[str, Any]
 
 PHASES = ("ingest", "scc", "partition", "search", "done")
+# The name that commands.py submits, cancels, resumes, deletes and exports.
+COMMAND_JOB = "night"
 
 
 class HistoryWriter:

@@ -9,12 +9,15 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
 
+from tests.faults.commands import CommandClient, repeat_in_thread
 from tests.faults.disk import flip_bit
 from tests.faults.disk_faults import DiskFault, break_disks
-from tests.faults.history import PHASES
+from tests.faults.history import COMMAND_JOB, PHASES
 from tests.faults.machine import Machine
+from tests.faults.metadata_faults import DATABASE_FIELDS, find_member_directory, flip_database_field
 from tests.faults.network import RESET
-from tests.faults.schedule import COORDINATOR_CRASH_POINTS, Fault, Schedule, Step
+from tests.faults.schedule import COORDINATOR_CRASH_POINTS, POINT_KINDS, Fault, Schedule, Step
+from tests.faults.seed_restore import restore_seeds, save_seed_snapshots
 from tests.faults.testbed import SEED_COUNT, Testbed
 from tests.harness import processes
 
@@ -23,6 +26,7 @@ SLOW_SYNC_MICROSECONDS = 2_500_000
 # Nothing at all, which stops etcd too; or less than the reserve that the blob store leaves for etcd.
 FULL_DISK_FREE_BYTES = (0, 100 << 20)
 RESET_SECONDS = 0.3
+REWRITE_INTERVALS_SECONDS = (0.01, 0.3)
 
 
 class Injection:
@@ -38,7 +42,7 @@ class Injection:
             self._snapshot = testbed.directory / "disks" / "snapshot"
             with self._machines[0].pause_processes():
                 self._machines[0].disk.save_snapshot(self._snapshot)
-        elif fault.kind == "crash_point":
+        elif fault.kind in POINT_KINDS:
             self._arm_crash_point()
 
     def run_fault(self, job: str) -> None:
@@ -88,14 +92,17 @@ class Injection:
     def _arm_crash_point(self) -> None:
         """A crash point is set when a node starts. Any seed may become the coordinator, so all get it."""
         testbed, crash_point = self._testbed, self._fault.crash_point
-        is_for_seeds = crash_point.partition(":")[0] in COORDINATOR_CRASH_POINTS
+        is_for_seeds = any(
+            point.partition(":")[0] in COORDINATOR_CRASH_POINTS for point in crash_point.split(",")
+        )
+        pause_seconds = self._fault.duration_seconds if self._fault.kind == "pause_point" else 0
         self._machines = (
             testbed.machines[:SEED_COUNT] if is_for_seeds else self._generator.sample(testbed.machines, 3)
         )
         for machine in self._machines:
             with machine.lock:
                 machine.kill()
-                machine.start(crash_point)
+                machine.start(crash_point, pause_seconds)
         testbed.wait_until_all_up()
 
     def _start_machines(self) -> None:
@@ -105,6 +112,8 @@ class Injection:
     def inject_crash_point(self) -> Iterator[None]:
         """The point stays armed until it is hit or its node restarts."""
         yield
+
+    inject_pause_point = inject_crash_point
 
     def inject_kill(self) -> Iterator[None]:
         self._testbed.kill_machines(self._machines)
@@ -169,6 +178,34 @@ class Injection:
                         flip_bit(path, self._generator)
                 machine.start()
         yield
+
+    def inject_flipped_etcd_field(self) -> Iterator[None]:
+        """Afterwards another seed restarts, so that the damaged member is needed for a quorum."""
+        [machine] = self._machines
+        with machine.lock:
+            machine.kill()
+            directory = find_member_directory(machine.disk.directory)
+            content = next(directory.glob("data/**/db")).read_bytes()
+            # A key is missing until etcd has flushed it.
+            fields = [field for field, find_bits in DATABASE_FIELDS.items() if find_bits(content)]
+            flip_database_field(directory, field := self._generator.choice(fields))
+            self._testbed.history.record_event("flipped_field", node=machine.id, field=field)
+            machine.start()
+        yield
+        other_seed = self._generator.choice(self._testbed.list_other_machines([machine])[: SEED_COUNT - 1])
+        with other_seed.lock:
+            other_seed.kill()
+            other_seed.start()
+
+    def inject_restored_seeds(self) -> Iterator[None]:
+        """run_schedule restores the snapshots after the last step."""
+        save_seed_snapshots(self._testbed)
+        yield
+
+    def inject_changed_input(self) -> Iterator[None]:
+        interval_seconds = self._generator.choice(REWRITE_INTERVALS_SECONDS)
+        with repeat_in_thread(self._testbed.changing_input.rewrite_file, interval_seconds):
+            yield
 
     def inject_full_disk(self) -> Iterator[None]:
         for machine in self._machines:
@@ -238,5 +275,10 @@ def run_step(testbed: Testbed, step: Step) -> None:
 
 
 def run_schedule(testbed: Testbed, schedule: Schedule) -> None:
-    for step in schedule.steps:
-        run_step(testbed, step)
+    with CommandClient(testbed).run_actions():
+        for step in schedule.steps:
+            run_step(testbed, step)
+    testbed.unpolled_jobs.append(COMMAND_JOB)
+    for fault in (fault for step in schedule.steps for fault in step.faults):
+        if fault.kind == "restored_seeds":
+            restore_seeds(testbed, random.Random(fault.seed))

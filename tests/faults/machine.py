@@ -6,6 +6,7 @@ import signal
 import struct
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -20,6 +21,8 @@ from tests.harness.waiting import wait_until
 
 PEER_PORT = 7400
 STOP_TIMEOUT_SECONDS = 120
+PAUSE_POLL_SECONDS = 0.1
+PAUSE_POINT_PATTERN = r"pause_point name=(\S+)"
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,10 @@ class Machine:
         self._shim_path = directory / "disks" / f"shim-{index}"
         self._shim_path.touch()
         self._shim_settings = ShimSettings()
+        # Separate from `lock`, whose holder may be waiting for a process whose disk hangs.
+        self._shim_lock = threading.Lock()
+        # Whether the disk has failed or hung since the last start of the process.
+        self.had_disk_fault = False
         self.configure_shim()
         self._environment = program.get_environment() | {
             "FAULT_SHIM_FILE": str(self._shim_path),
@@ -70,18 +77,29 @@ class Machine:
         self._log_offset = 0
 
     def configure_shim(self, **changes: int) -> None:
-        with self.lock, self._shim_path.open("r+b") as file:
+        with self._shim_lock, self._shim_path.open("r+b") as file:
             self._shim_settings = replace(self._shim_settings, **changes)
+            self.had_disk_fault |= bool(self._shim_settings.disk_fault)
             file.write(struct.pack("5q", *vars(self._shim_settings).values()))
 
-    def start(self, crash_point: str = "") -> None:
-        """Start the node unless it has been started. `crash_point` is NAME:N; see base/crash_point.h."""
-        with self.lock, self.log_path.open("a") as log:
-            if not self._process:
-                self._log_offset = log.tell()
-                environment = self._environment | {"ROUNDTRIP_CRASH_POINT": crash_point}
-                self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
-                self._crash_point = crash_point
+    def start(self, crash_point: str = "", pause_seconds: float = 0) -> None:
+        """Start the node unless it has been started. `crash_point` is NAME:N,...; see base/crash_point.h.
+
+        With `pause_seconds`, the node pauses for that time at each point, and does not crash.
+        """
+        with self.lock, self._shim_lock, self.log_path.open("a") as log:
+            if self._process:
+                return
+            self._log_offset = log.tell()
+            self.had_disk_fault = bool(self._shim_settings.disk_fault)
+            variable = "ROUNDTRIP_PAUSE_POINT" if pause_seconds else "ROUNDTRIP_CRASH_POINT"
+            environment = self._environment | {variable: crash_point}
+            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+            self._crash_point = "" if pause_seconds else crash_point
+            if pause_seconds:
+                threading.Thread(
+                    target=self._end_pauses, args=(self._process, pause_seconds), daemon=True
+                ).start()
 
     def list_processes(self) -> list[psutil.Process]:
         """The node first, then its etcd member if one runs."""
@@ -137,6 +155,18 @@ class Machine:
 
     def read_process_log(self) -> str:
         return self.log_path.read_bytes()[self._log_offset :].decode(errors="replace")
+
+    def list_hit_pause_points(self) -> list[str]:
+        return re.findall(PAUSE_POINT_PATTERN, self.log_path.read_text(errors="replace"))
+
+    def _end_pauses(self, process: subprocess.Popen[bytes], pause_seconds: float) -> None:
+        ended_count = 0
+        while process.returncode is None:
+            time.sleep(PAUSE_POLL_SECONDS)
+            if len(re.findall(PAUSE_POINT_PATTERN, self.read_process_log())) > ended_count:
+                time.sleep(pause_seconds)
+                process.send_signal(signal.SIGCONT)
+                ended_count += 1
 
     def _reap_process(self) -> int:
         assert self._process

@@ -32,6 +32,10 @@ OMITTED_KEYS = (
 ROUTES = {
     "submit": ("PUT", "/v1/jobs/{job}"),
     "status": ("GET", "/v1/jobs/{job}"),
+    # The status of a name whose job may be cancelled, deleted or replaced.
+    "observation": ("GET", "/v1/jobs/{job}"),
+    "jobs": ("GET", "/v1/jobs"),
+    "delete": ("DELETE", "/v1/jobs/{job}"),
     "lookup": ("GET", "/v1/jobs/{job}/component"),
     "verify": ("POST", "/v1/jobs/{job}/verify"),
     "cluster": ("GET", "/v1/cluster"),
@@ -47,6 +51,10 @@ def get_progress(status: dict[str, Any]) -> float:
     """The index of the job's phase, plus the finished fraction of its ranges during the search."""
     fraction = min(status["finished_range_count"] / max(status["range_count"], 1), SEARCH_FRACTION_MAX)
     return PHASES.index(status["phase"]) + (fraction if status["phase"] == "search" else 0.0)
+
+
+def omit_large_keys(reply: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in reply.items() if key not in OMITTED_KEYS}
 
 
 class Recorder:
@@ -69,20 +77,15 @@ class Recorder:
         """Send one request to the endpoint `node`, without retries, and return its event."""
         method, path = ROUTES[event_type]
         target = path.format(job=job) + (f"?{urlencode(query, doseq=True)}" if query else "")
-        connection = self._acquire_connection(node)
         invoked = self.history.get_time()
         outcome: dict[str, Any]
         try:
-            connection.request(method, target, None if body is None else json.dumps(body), self._headers)
-            response = connection.getresponse()
-            content = response.read()
+            response, content = self.fetch_response(
+                node, method, target, None if body is None else json.dumps(body).encode()
+            )
         except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            clear_tls_errors()
-            self._close_idle_connections(node)
             outcome = {"error": describe_transport_error(error)}
         else:
-            self._release_connection(node, connection)
             is_success = response.status == http.HTTPStatus.OK
             outcome = (
                 {"reply": self._parse_reply(event_type, response, content)}
@@ -93,6 +96,23 @@ class Recorder:
         if "reply" in event:
             self._remember_reply(event_type, job, event["reply"])
         return event
+
+    def fetch_response(
+        self, node: str, method: str, target: str, body: bytes | None
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        """Return the response and its body, and record nothing."""
+        connection = self._acquire_connection(node)
+        try:
+            connection.request(method, target, body, self._headers)
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            clear_tls_errors()
+            self._close_idle_connections(node)
+            raise
+        self._release_connection(node, connection)
+        return response, content
 
     def _acquire_connection(self, node: str) -> http.client.HTTPConnection:
         with self._lock:
@@ -124,9 +144,7 @@ class Recorder:
             return {"size": len(content), "sha256": hashlib.sha256(content).hexdigest()}
         if event_type not in ("cycles", "components", "ranks"):
             reply = json.loads(content)
-            if isinstance(reply, dict):
-                return {key: value for key, value in reply.items() if key not in OMITTED_KEYS}
-            return reply
+            return omit_large_keys(reply) if isinstance(reply, dict) else reply
         rows = content.splitlines()[1:]
         reply = summarize_rows(rows)
         if event_type == "cycles":

@@ -7,12 +7,13 @@ import sys
 import time
 from pathlib import Path
 
-from tests.faults.checker import check_history, format_violations
+from tests.faults.checker import check_history
 from tests.faults.clients import Clients
 from tests.faults.history import HistoryWriter, read_history
 from tests.faults.oracle import MAX_LENGTH, Oracle, generate_edges, solve_graph, write_input
 from tests.faults.recorder import Recorder
 from tests.faults.summary import summarize_history
+from tests.faults.violation import format_violations
 from tests.faults.workload import Workload
 
 STRATEGIES = ("join", "dfs")

@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from tests.faults.checker import check_history, format_violations
+from tests.faults.checker import check_history
 from tests.faults.history import read_history
 from tests.faults.injection import run_schedule
 from tests.faults.oracle import generate_edges, solve_graph
@@ -24,6 +24,7 @@ from tests.faults.scenarios import SCENARIOS
 from tests.faults.schedule import generate_schedule
 from tests.faults.summary import summarize_history
 from tests.faults.testbed import Testbed
+from tests.faults.violation import format_violations
 from tests.harness.program import REPOSITORY_ROOT, Program
 
 CASE_TIMEOUT_SECONDS = 900
@@ -167,6 +168,7 @@ def run_case_in_sandbox(case: str, directory: Path, program_path: Path) -> Outco
         "crash_points": [
             event["crash_point"].partition(":")[0] for event in events if event["type"] == "crash"
         ],
+        "pause_points": [name for machine in testbed.machines for name in machine.list_hit_pause_points()],
         "seconds": round(events[-1]["completed"], 1),
     }
     return Outcome(

@@ -11,15 +11,21 @@ FAULT_KINDS = (
     *("kill", "power_loss", "pause", "restart", "cluster_kill"),
     *("wiped_disk", "rolled_back_disk", "flipped_bits", "full_disk", "slow_disk"),
     *("partition", "group_partition", "partial_partition", "one_way_partition", "metadata_partition"),
-    *("connection_reset", "clock_jump", "etcd_kill", "crash_point"),
+    *("connection_reset", "clock_jump", "etcd_kill", "crash_point", "pause_point"),
+    *("dead_disk", "hung_disk", "flipped_etcd_field", "restored_seeds", "changed_input"),
 )
 # A schedule has at most one of these, on one machine, so it never destroys the last copy of confirmed data.
-DESTRUCTIVE_KINDS = ("wiped_disk", "rolled_back_disk", "flipped_bits")
+DESTRUCTIVE_KINDS = ("wiped_disk", "rolled_back_disk", "flipped_bits", "flipped_etcd_field", "restored_seeds")
+POINT_KINDS = ("crash_point", "pause_point")
+# A pause leaves the process running, so one fault can set several points.
+PAUSE_POINT_COUNT = 3
 SINGLE_TARGETS = ("coordinator", "worker", "etcd_member", "partition_holder", "cell_leader")
 GROUP_TARGETS = ("partition_replicas", "etcd_majority")
 STEP_COUNT = 3
 # From shorter than the 2 s after which a silent node counts as down, to longer than repair waits for it.
 DURATION_SECONDS = (0.5, 3, 3, 4, 7)
+# The longest exceeds the 15 s after which the disk probe reports a hang.
+HANG_SECONDS = (3, 7, 19)
 
 # By name: the largest hit count at which the process crashes.
 COORDINATOR_CRASH_POINTS = {
@@ -33,6 +39,13 @@ COORDINATOR_CRASH_POINTS = {
             ("complete", 1),
             ("manifest_commit", 1),
             ("node_record", 1),
+            ("state_change", 2),
+            ("delete", 1),
+            ("name_release", 1),
+            ("cost_update", 2),
+            ("input_discard", 1),
+            ("checkpoint_replacement", 1),
+            ("chunk_deletion", 1),
         )
         for moment in ("before", "after")
     },
@@ -56,8 +69,18 @@ WORKER_CRASH_POINTS = {
         )
     },
     **{f"storage.{step}": 2 for step in ("before_delete", "before_copy_finish")},
+    **{
+        f"export.{step}": 1
+        for step in (
+            *("before_adoption", "before_takeover", "before_revocation", "during_revocation"),
+            *("before_removal", "before_part_open", "before_part_finish", "after_parts"),
+            *("before_publication", "before_manifest", "before_success", "before_release"),
+        )
+    },
 }
 CRASH_POINTS = COORDINATOR_CRASH_POINTS | WORKER_CRASH_POINTS
+# Only the recovery from `restored_seeds` reaches these, so that fault sets them.
+IMPORT_CRASH_POINTS = ("cluster.before_import", "cluster.after_import")
 
 
 @dataclass(frozen=True)
@@ -87,18 +110,27 @@ class Schedule:
     steps: tuple[Step, ...]
 
 
-def draw_fault(generator: random.Random, kind: str, delay_seconds_max: float, crash_point: str) -> Fault:
+def draw_crash_points(generator: random.Random, kind: str, point_index: int) -> str:
+    count = {"crash_point": 1, "pause_point": PAUSE_POINT_COUNT}.get(kind, 0)
+    indexes = (point_index + offset * len(CRASH_POINTS) // count for offset in range(count))
+    names = [list(CRASH_POINTS)[index % len(CRASH_POINTS)] for index in indexes]
+    return ",".join(f"{name}:{generator.randint(1, CRASH_POINTS[name])}" for name in names)
+
+
+def draw_fault(generator: random.Random, kind: str, delay_seconds_max: float, point_index: int) -> Fault:
     targets = SINGLE_TARGETS + (() if kind in DESTRUCTIVE_KINDS else GROUP_TARGETS)
     target = generator.choice(("coordinator", *targets))
     if kind in ("metadata_partition", "etcd_kill"):
         target = generator.choice(("coordinator", "etcd_member", "etcd_majority"))
+    elif kind == "flipped_etcd_field":
+        target = generator.choice(("coordinator", "etcd_member"))
     return Fault(
         kind,
         target,
         round(generator.uniform(0, delay_seconds_max), 3),
-        generator.choice(DURATION_SECONDS),
+        generator.choice(HANG_SECONDS if kind == "hung_disk" else DURATION_SECONDS),
         generator.randrange(1 << 32),
-        f"{crash_point}:{generator.randint(1, CRASH_POINTS[crash_point])}" if kind == "crash_point" else "",
+        draw_crash_points(generator, kind, point_index),
     )
 
 
@@ -113,9 +145,8 @@ def generate_schedule(seed: int) -> Schedule:
         sync_delay_microseconds=generator.choice((50_000, 100_000)),
         send_delay_microseconds=generator.choice((0, 200, 500)),
     )
-    crash_point = list(CRASH_POINTS)[seed // 3 % len(CRASH_POINTS)]
-    kinds = [kind for kind in FAULT_KINDS if kind != "crash_point"]
-    first_kinds = [FAULT_KINDS[seed % len(FAULT_KINDS)], "crash_point" if seed % 3 == 0 else None, None]
+    kinds = [kind for kind in FAULT_KINDS if kind not in POINT_KINDS]
+    first_kinds = [FAULT_KINDS[seed % len(FAULT_KINDS)], (*POINT_KINDS, None)[seed % 3], None]
     steps = []
     for index in range(STEP_COUNT):
         phase = PHASES[seed % 4] if index == 0 else generator.choice((*PHASES, "search", "search"))
@@ -124,7 +155,7 @@ def generate_schedule(seed: int) -> Schedule:
             kind = (first_kinds[index] if position == 0 else None) or generator.choice(kinds)
             if kind in DESTRUCTIVE_KINDS:
                 kinds = [other for other in kinds if other not in DESTRUCTIVE_KINDS]
-            faults.append(draw_fault(generator, kind, 0.1 if position == 0 else 3, crash_point))
+            faults.append(draw_fault(generator, kind, 0.1 if position == 0 else 3, seed // 3))
         fraction = round(generator.uniform(0, 0.7), 2) if phase == "search" else 0
         steps.append(Step(PHASES.index(phase) + fraction, tuple(faults)))
     return Schedule(setup, tuple(steps))

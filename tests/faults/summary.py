@@ -24,6 +24,14 @@ def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
         "errors": dict(
             Counter(f"{event['type']} {event['error']['code']}" for event in requests if "error" in event)
         ),
+        "commands": dict(
+            Counter(
+                f"{event['name']} exit {event['exit_code']}" for event in events if event["type"] == "command"
+            )
+        ),
+        "events": dict(
+            Counter(event["type"] for event in events if event["type"] in ("replay", "input", "export_scan"))
+        ),
         "partial_read_count": sum(
             event["reply"]["partial"] and event["reply"]["row_count"] > 0
             for event in select_replies(requests, "cycles")

@@ -61,6 +61,12 @@ def make_request(event_type, reply, **query):
     return {"type": event_type, "job": "job", "node": "a", "query": query, "reply": reply}
 
 
+def number_events(history):
+    for index, event in enumerate(history.values()):
+        event.update(invoked=index, completed=index + 0.5)
+    return history
+
+
 def make_history():
     """By name, in the order of time."""
     lookup = [{"account": "3", "component": "1", "component_size": 3}]
@@ -103,9 +109,16 @@ def make_history():
             "components", summarize_rows([b"1,1,3", b"2,1,3", b"3,1,3", b"4,4,2", b"5,4,2", b"6,6,1"])
         ),
         "last_status": make_request("status", make_status(2)),
+        "restored_status": make_request("status", make_status(1)),
+        "restored_disks": {"type": "disks"},
+        "imported_status": make_request("status", make_status(2)),
     }
-    for index, event in enumerate(history.values()):
-        event.update(invoked=index, completed=index + 0.5)
+    number_events(history)
+    history["restored_disks"]["copies"] = dict(history["last_disks"]["copies"])
+    history["restore"] = history["restored_disks"] | {
+        "type": "metadata_restore",
+        "invoked": history["restored_status"]["invoked"],
+    }
     interval = {"job": "job", "endpoints": ["a"], "invoked": 0.9, "completed": 6}
     history["outage"] = {
         "type": "partition_outage",
@@ -182,6 +195,11 @@ ALTERATIONS = {
     "P5 unknown account": fail_request("last_lookup", "unknown_account"),
     "P5 uncommitted again": fail_request("last_lookup", "not_finished"),
     "P5 error with a reachable replica": fail_request("lookup", "unavailable"),
+    "P3 backward without a restore": lambda history: history.pop("restore"),
+    "P4 wrong count during a restore": change_reply("restored_status", cycle_count=3),
+    "P9 deleted segment": lambda history: history["restored_disks"]["copies"].popitem(),
+    "P9 job open again": change_event("imported_status", reply=make_status(1)),
+    "P9 name of another job": change_reply("imported_status", job_id="deleted"),
     "recovery failed job": change_reply("status", state="failed"),
     "recovery corrupt data": fail_request("complete_read", "corrupt"),
     "recovery ranks never read": lambda history: history.pop("ranks"),

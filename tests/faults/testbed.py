@@ -10,8 +10,10 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from tests.faults.changing_input import ChangingInput
 from tests.faults.checker import COPY_COUNT_MIN
 from tests.faults.clients import Clients
+from tests.faults.command_checker import USAGE_EXIT_CODE
 from tests.faults.disk import flip_bit, get_blob_id
 from tests.faults.history import HistoryWriter
 from tests.faults.machine import PEER_PORT, Machine
@@ -49,14 +51,17 @@ class Testbed:
     __test__ = False  # not a test class, despite its name
 
     def __init__(self, setup: Setup, directory: Path, program: Program, shim_path: Path) -> None:
-        self.setup, self.directory = setup, directory
-        self._program = replace(program, extra_environment={"LD_PRELOAD": str(shim_path)})
+        self.setup, self.directory, self.program = setup, directory, program
+        self._node_program = replace(program, extra_environment={"LD_PRELOAD": str(shim_path)})
         self.history = HistoryWriter(directory / "history.jsonl")
         self.network = Network()
         self.machines: list[Machine] = []
         self.endpoints: list[str] = []
         edges = generate_edges(setup.seed)
         write_input(directory / "disks" / "input", edges, setup.memo_bytes)
+        self.changing_input = ChangingInput(directory / "disks" / "changing-input", self.history)
+        # Complete jobs that the clients do not query, because the oracle does not describe their input.
+        self.unpolled_jobs: list[str] = []
         program.run("credentials", "create", directory / "credentials")
         self.recorder = Recorder(self.history, directory / "credentials")
         accounts = list(dict.fromkeys(str(source) for source, _ in edges))
@@ -95,7 +100,7 @@ class Testbed:
             node_memory="512MiB",
             scrub_period=self.setup.scrub_period_seconds,
         )
-        machine = Machine(len(self.machines), self.network, self.directory, self._program, options)
+        machine = Machine(len(self.machines), self.network, self.directory, self._node_program, options)
         machine.configure_shim(
             sync_delay_microseconds=self.setup.sync_delay_microseconds,
             send_delay_microseconds=self.setup.send_delay_microseconds,
@@ -120,6 +125,9 @@ class Testbed:
         """According to the status replies so far."""
         statuses = list(self.recorder.statuses.values()) or [self.workload.request_until_answered("cluster")]
         return self.find_machines([max(statuses, key=lambda status: status["epoch"])["coordinator"]])[0]
+
+    def list_all_jobs(self) -> list[str]:
+        return self.clients.jobs + self.unpolled_jobs
 
     def submit_job(self) -> str:
         assert len(self.clients.jobs) < JOB_COUNT_MAX, f"more than {JOB_COUNT_MAX} jobs"
@@ -229,13 +237,13 @@ class Testbed:
         self.wait_until_all_up()
 
     def wait_until_repaired(self) -> None:
-        """With all jobs complete: every blob has its copies again, and nothing else remains on the disks."""
+        """With all jobs complete: each has a manifest, every blob has its copies, and nothing else remains."""
         self.wait_for_cluster(
             "no blob lacks a copy", lambda cluster: cluster["under_replicated_blob_count"] == 0
         )
         committed_ids = {
             segment["id"]
-            for job in self.clients.jobs
+            for job in self.list_all_jobs()
             for segment in self.workload.request_until_answered("segments", job)["segments"]
         }
         defects = ["not observed"]
@@ -251,6 +259,11 @@ class Testbed:
                 f"{blob_id} is not committed"
                 for blob_id in copies.keys() - committed_ids
                 if "/segment" in blob_id
+            )
+            defects.extend(
+                f"job {job_id} has no manifest"
+                for job_id in {blob_id.split("/")[0] for blob_id in committed_ids}
+                if not any(blob_id.startswith(job_id) and "/manifest" in blob_id for blob_id in copies)
             )
             defects.extend(
                 f"{path} is unfinished"
@@ -280,6 +293,9 @@ class Testbed:
         self.wait_until_all_up()
         for job in self.clients.jobs:
             self.workload.read_results(job)
+        for job in self.unpolled_jobs:
+            for event_type in ("status", "observation", "verify"):
+                self.workload.request_until_answered(event_type, job)
         self.observe_disks()
 
     def kill_machines(self, machines: Sequence[Machine]) -> None:
@@ -307,6 +323,13 @@ class Testbed:
         if crash_point and exit_code == -signal.SIGKILL:
             self.history.record_event("crash", node=machine.id, crash_point=crash_point)
             self._hit_crash_points.add(crash_point)
+        elif (
+            machine.had_disk_fault
+            and "node_started" not in machine.read_process_log()
+            # The systemd unit does not restart a node after a usage error.
+            and 0 < exit_code != USAGE_EXIT_CODE
+        ):
+            self.history.record_event("start_failure", node=machine.id, exit_code=exit_code)
         else:
             self.history.record_event("failure", node=machine.id, message=f"the node exited with {exit_code}")
         machine.start()
