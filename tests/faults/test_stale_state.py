@@ -5,9 +5,9 @@ import http.server
 import json
 import shutil
 import signal
-import threading
 import time
-from contextlib import closing, contextmanager
+from contextlib import closing
+from functools import partial
 from urllib.parse import urlsplit
 
 import pytest
@@ -15,6 +15,7 @@ import pytest
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
 from tests.harness.program import Program
+from tests.harness.recording_proxy import run_recording_proxy
 from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
 
 # Many scans of the garbage collector, and far more than a request takes.
@@ -39,33 +40,10 @@ def start_request(cluster, node, method, target, body=None):
     return closing(connection)
 
 
-@contextmanager
-def run_recording_proxy(cluster, node, requests):
-    """Yield the endpoint of a proxy of `node` that appends each mutating request to `requests`."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def forward_request(self):
-            request = (self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))))
-            if self.command != "GET":
-                requests.append(request)
-            with start_request(cluster, node, *request) as connection:
-                response = connection.getresponse()
-                body = response.read()
-            self.send_response_only(response.status)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-    for method in ("GET", "PUT", "POST", "DELETE"):
-        setattr(Handler, f"do_{method}", Handler.forward_request)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+def send_request(cluster, node, request):
+    with start_request(cluster, node, *request) as connection:
+        response = connection.getresponse()
+        return response.status, response.read()
 
 
 def list_job_states(cluster):
@@ -77,14 +55,13 @@ def test_no_earlier_command_undoes_a_later_one(cluster, tmp_path):
     submit = ["submit", write_input(tmp_path, 1), "--node-local", "--expect-files", 2, "--job"]
     commands = [submit, ["cancel"], ["resume"], ["cancel"], ["delete"], submit, ["cancel"]]
     node = cluster.list_workers()[0]
-    requests: list[tuple[str, str, bytes]] = []
-    with run_recording_proxy(cluster, node, requests) as endpoint:
+    requests = []
+    with run_recording_proxy(partial(send_request, cluster, node), requests) as endpoint:
         for command in commands:
             cluster.client.run(*command, "night", "--endpoint", endpoint)
             expected_states = list_job_states(cluster)
             for request in requests:
-                with start_request(cluster, node, *request) as connection:
-                    assert connection.getresponse().status in (200, 404, 409)
+                assert send_request(cluster, node, request)[0] in (200, 404, 409)
                 assert list_job_states(cluster) == expected_states, f"{request[:2]} after {command[0]}"
     assert len(requests) == len(commands)
 
