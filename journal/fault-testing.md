@@ -163,6 +163,36 @@ Blocking alone stops each worker at its first segment. A review showed that this
 (`independent-review.md`), so the scenario runs both forms. The other four planted bugs were each detected in 40 of 40 runs
 at once. A planted bug needs such a count before it is trusted: one detection on an idle machine shows little.
 
+## Commands, exports, restores and changed input
+
+Version 0.1.0 passed 300 schedules and still lost results: a paused node deleted a resubmitted job, `_SUCCESS` appeared
+beside no data, and restored seeds deleted committed segments. The schedules only submitted new names and read, on constant
+input, so none of this could occur in them. P6 to P9 and six fault kinds close that gap.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which jobs the commands change | The polled jobs; one more name | One more name. Otherwise P2 and P3 would need an exception for every cancellation and deletion |
+| Who sends them | HTTP clients; the command line | The command line, because it binds the version and claims the directory. The same schedule then also runs on 0.1.0 |
+| How to check them | A linearizability search over concurrent clients; one sequential client | Sequential. Concurrency comes from late requests, and a violation names one change. The search was not built |
+| How a request arrives late | Pause a node at the right moment; replay it from a proxy | Both, but a pause of up to 7 s rarely holds a request across a later command |
+| How often | First: an action every 0.3 s, with replay as one action among many | Four schedules on 0.1.0 replayed 12 requests, and none violated P6 or P7. Now half of the commands are followed by replays, and the proxy also drops connections |
+
+On 0.1.0, all of the seeds 0 to 15 then failed: 15 violated P6, 3 P7, 7 P8, and 1 P9. Two more schedules with restored seeds
+stopped at a violation of P6. Every violation of P8 was an outdated answer to a repeated `submit`; no run mixed two versions.
+That program has no pause points, so its exports were broken by dropped connections, replays and the other faults.
+
+The new schedules found three bugs in the fixes for those faults, all through `restored_seeds`:
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 23 | Writing a tombstone set the manifest writer's busy flag and never cleared it. After one `delete`, that coordinator wrote no manifest for any job | Fixed independently at the same time. Every case now requires a manifest for each complete job |
+| 9, 11, 14, 18 | A manifest of an unknown job delays all imports by 5 s. Meanwhile a job that the restored metadata showed as open ran again, and its confirmed result was rejected as divergent: other segments, and in seed 11 other ranks | No job advances while a newer manifest is unread. The unit tests had only one job, so nothing delayed their import |
+| 23 | A job that was deleted after the snapshot returned as open. The workers still fenced its blobs, so it stalled and blocked the queue | Importing a later job of the same name cancels it |
+
+The last fix is partial. A tombstone blob is removed once no node has a blob of its job, so nothing on the disks records a
+deletion whose name was not reused. Keeping tombstones for good would, but they would need repair, and `delete` would no longer
+free every file. That was not built; the operator deletes such a job again.
+
 ## Found by review, not by the campaign
 
 Reviews by models found four defects that the campaign had missed. The first three tests fail on the sources before the

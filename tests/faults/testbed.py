@@ -237,7 +237,7 @@ class Testbed:
         self.wait_until_all_up()
 
     def wait_until_repaired(self) -> None:
-        """With all jobs complete: each has a manifest, every blob has its copies, and nothing else remains."""
+        """With all jobs complete: each has a manifest, no blob lacks a copy, and nothing else remains."""
         self.wait_for_cluster(
             "no blob lacks a copy", lambda cluster: cluster["under_replicated_blob_count"] == 0
         )
