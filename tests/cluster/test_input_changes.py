@@ -50,6 +50,17 @@ def test_resubmission_names_the_file_that_differs(jobs, cluster, change, node_lo
     jobs.check_result(jobs.client.run_json(*command), edges)
 
 
+def test_resubmission_of_a_rewritten_file_fails_while_any_node_is_down(private_cluster, tmp_path):
+    path, client = write_edges(tmp_path / "input.csv", draw_sample_edges()), private_cluster.client
+    client.submit_job("night", path, wait=True)
+    reverse_rows_with_same_time(path)
+    for node in private_cluster.list_nodes():
+        node.kill()
+        result = client.run("submit", path, "--job", "night", expected_exit_code=None)
+        assert result.exit_code in (2, 5), result.stderr
+        private_cluster.start()
+
+
 @pytest.mark.parametrize("old_name", ["yesterday.csv", "today.csv"])
 def test_restored_machine_does_not_change_the_input(program, tmp_path, old_name):
     edges = draw_sample_edges()

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/steps/resubmission_check.h"
 
+#include <algorithm>
+
 #include "cluster/job_status.h"
 #include "ingest/input_comparison.h"
 
@@ -47,6 +49,14 @@ bool ResubmissionCheck::poll_completion() {
   } else {
     for (const auto& [node, listing] : listings) {
       if (difference.empty()) difference = find_shared_difference(input, node, listing);
+    }
+    // Synchronized copies on other machines have other change tokens, so there a mismatch is inconclusive.
+    const auto find_token_difference = [&](const auto& entry) {
+      return find_shared_difference(input, input.listing_node(), entry.second);
+    };
+    if (difference.empty() && std::ranges::count(listings, std::string(), find_token_difference) == 0) {
+      throw Error(ErrorCode::kUnavailable, "job '{}' exists, and only node {} can tell whether {}",
+                  job->get_spec().name(), input.listing_node(), find_token_difference(*listings.begin()));
     }
   }
   if (difference.empty()) return true;
