@@ -353,7 +353,14 @@ void LocalStore::delete_blob(const std::string& blob_id) {
     set_copy(blob_id, std::nullopt);
   }
   hit_crash_point("storage.before_delete");
-  file_system_.remove_file(get_path(blob_id, copy->is_listed));
+  try {
+    file_system_.remove_file(get_path(blob_id, copy->is_listed));
+  } catch (const Error&) {
+    // The garbage collector repeats the deletion only for a copy in the inventory.
+    const std::lock_guard lock(mutex_);
+    set_copy(blob_id, copy);
+    throw;
+  }
 }
 
 void LocalStore::fence_and_delete(const std::string& prefix) {

@@ -95,6 +95,12 @@ TEST_F(DiskHealthCheckTest, ProbeRemovesTheTemporaryFileThatAFailedFileSystemKep
   EXPECT_THAT(disk.list_directory({}), testing::Not(has_temporary_file));
 }
 
+TEST_F(DiskHealthCheckTest, CopyStaysListedIfItsDeletionFails) {
+  disk.stop_after_writes(0);
+  EXPECT_THROW(store.delete_blob(blob.id()), Error);
+  EXPECT_THAT(store.list_blobs(), ElementsAre(blob.id()));
+}
+
 TEST_F(DiskHealthCheckTest, CopySurvivesReadErrorsOfAFailedFileSystem) {
   const auto flip_bit = [](std::string& bytes) { bytes[0] ^= 1; };
   disk.stop_after_writes(0);
