@@ -193,6 +193,15 @@ The last fix is partial. A tombstone blob is removed once no node has a blob of 
 deletion whose name was not reused. Keeping tombstones for good would, but they would need repair, and `delete` would no longer
 free every file. That was not built; the operator deletes such a job again.
 
+With those fixes, 44 of 45 schedules passed. With one more, 114 of the seeds 0 to 118 did, at a load average of up to 160:
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 34 | A coordinator failed while it wrote a manifest. Its successor's had the same name, so the first was never collected | Equal names are ordered by epoch |
+| 94 | Only the node that had listed the input compared change tokens. While it was paused, a repeated `submit` returned the old answer for a rewritten file | Some node's tokens must match; otherwise `submit` exits with 5 |
+| 3, 60 | A write that failed with EIO could not remove its temporary file | The next successful disk probe removes it |
+| 85, 90 | A deletion that failed with EIO dropped the copy from the inventory, so nothing retried it | The copy stays listed |
+
 ## Found by review, not by the campaign
 
 Reviews by models found four defects that the campaign had missed. The first three tests fail on the sources before the
