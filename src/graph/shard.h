@@ -1,5 +1,5 @@
-// The ingested graph. Each of W workers has one shard: its accounts, and the in-edges of those accounts. The
-// account at local index i of shard s is the vertex i * W + s, which must be below kNoVertex. Both blobs of
+// The ingested graph. Each of S shards has its accounts, and the in-edges of those accounts. The
+// account at local index i of shard s is the vertex i * S + s, which must be below kNoVertex. Both blobs of
 // a shard are frame streams (graph/frame_stream.h).
 #pragma once
 

@@ -1,4 +1,4 @@
-// Ensures that one worker's attempt reads one version of each file, and that it is the listed one.
+// Ensures that a task reads one version of each file, and that it is the listed one.
 #pragma once
 
 #include <map>
@@ -14,7 +14,7 @@ class FileVersionCheck {
  public:
   explicit FileVersionCheck(bool is_node_local) : is_node_local_(is_node_local) {}
 
-  // Call it before the file is read, and again once all workers have read theirs. Throws kInvalidInput if the
+  // Call it before the file is read, and again afterwards. Throws kInvalidInput if the
   // file has changed. Throws kUnavailable if this node alone may be at fault, or if the read must be
   // repeated.
   void check_file(InputFileSystem& file_system, const ListedFile& file);

@@ -20,7 +20,6 @@
 #include "ingest/row_reader.h"
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/read_outcome.h"
-#include "ingest/stages/read_plan.h"
 #include "ingest/stages/spelling_check.h"
 
 namespace roundtrip {

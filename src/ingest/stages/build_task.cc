@@ -5,10 +5,10 @@
 #include <ranges>
 
 #include "graph/shard.h"
-#include "ingest/distinct_sorter.h"
 #include "ingest/input_warnings.h"
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/counting_sort.h"
+#include "ingest/stages/distinct_sorter.h"
 #include "ingest/stages/key_chunks.h"
 #include "ingest/stages/key_dictionary.h"
 #include "ingest/stages/spelling_check.h"

@@ -1,4 +1,4 @@
-#include "ingest/distinct_sorter.h"
+#include "ingest/stages/distinct_sorter.h"
 
 #include <gtest/gtest.h>
 
@@ -6,16 +6,32 @@
 #include <set>
 
 #include "unit/support/memory_blobs.h"
-#include "unit/support/worker_group.h"
+#include "unit/support/pipeline_runner.h"
 
 namespace roundtrip {
 namespace {
 
+// Returns the bytes spilled.
+uint64_t run_as_task(std::function<void(TaskContext&)> function) {
+  static std::function<void(TaskContext&)> current_function;
+  current_function = std::move(function);
+  const TaskProgram program{"test.sort", [](TaskContext& context) {
+                              current_function(context);
+                              return std::string();
+                            }};
+  MemoryBlobs blobs;
+  PipelineRunner runner({&program, 1}, blobs, {});
+  runner.run_stages([](std::span<const StageResults> stages) {
+    return stages.empty() ? std::optional(StagePlan{.program = "test.sort", .tasks = {TaskPlan()}})
+                          : std::nullopt;
+  });
+  return runner.counters.spilled_bytes;
+}
+
 // Sorts random keys below `key_limit` plus `slope` times their index, checks the result, and returns the
 // bytes spilled.
 uint64_t sort_random_keys(size_t key_count, uint64_t key_limit, size_t memory_bytes, uint64_t slope = 0) {
-  MemoryBlobs blobs;
-  const auto program = [&](WorkerContext& context) {
+  const auto program = [&](TaskContext& context) {
     std::mt19937_64 random(1);
     std::set<uint64_t> expected;
     DistinctSorter sorter(context);
@@ -26,7 +42,7 @@ uint64_t sort_random_keys(size_t key_count, uint64_t key_limit, size_t memory_by
     sorter.drain_keys([&](auto keys) { sorted.insert(sorted.end(), keys.begin(), keys.end()); });
     EXPECT_EQ(sorted, std::vector(expected.begin(), expected.end()));
   };
-  return run_worker_group({}, blobs, program).spilled_bytes;
+  return run_as_task(program);
 }
 
 TEST(DistinctSorterTest, MergesRunsOfSeveralBatches) {

@@ -10,7 +10,7 @@
 #include "ingest/freeze.h"
 #include "ingest/ingest_stages.h"
 #include "ingest/listing.h"
-#include "ingest/stages/read_plan.h"
+#include "ingest/plan.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
 #include "unit/support/temporary_directory.h"

@@ -1,4 +1,4 @@
-#include "ingest/stages/read_plan.h"
+#include "ingest/plan.h"
 
 #include <google/protobuf/text_format.h>
 
@@ -73,6 +73,9 @@ TEST(PlanTest, ReadsNodeLocalFilesWhereTheyAre) {
   const StagePlan stage = *make_ingest_planner({}, input, {.shard_count = 1})({});
   EXPECT_EQ(std::ranges::count(stage.tasks, (Nodes{"a", "b"}), &TaskPlan::required_nodes), 3);
   EXPECT_EQ(std::ranges::count(stage.tasks, Nodes{"a"}, &TaskPlan::required_nodes), 1);
+  check_files_reachable(input, Nodes{"a"});
+  EXPECT_THAT([&] { check_files_reachable(input, Nodes{"b"}); },
+              throws_error(ErrorCode::kUnavailable, "a/2.csv is held only by unreachable nodes: a"));
 }
 
 TEST(PlanTest, PlansTheFullSize) {

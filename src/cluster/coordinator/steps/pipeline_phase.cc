@@ -73,8 +73,9 @@ std::optional<JobCheckpoint> PipelinePhase::advance_run() {
   if (!scheduler_->has_unplaceable_task() || !job_.get_spec().input().node_local()) return std::nullopt;
   input_locator_.request_relocation();
   const Membership& membership = context_.membership;
-  if (const std::optional<Error> error = catch_error(
-          [&] { select_reader_nodes(input_, membership.list_addresses(membership.list_usable_nodes())); })) {
+  if (const std::optional<Error> error = catch_error([&] {
+        check_files_reachable(input_, membership.list_addresses(membership.list_usable_nodes()));
+      })) {
     job_.stall = make_node_stall(membership, error->get_code(), error->what());
   }
   return std::nullopt;

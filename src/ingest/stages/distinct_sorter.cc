@@ -1,4 +1,4 @@
-#include "ingest/distinct_sorter.h"
+#include "ingest/stages/distinct_sorter.h"
 
 #include <algorithm>
 
@@ -64,7 +64,7 @@ struct RunCursor {
 void DistinctSorter::release_memory(size_t memory_bytes) {
   sort_unique_keys(keys_);
   if (keys_.size_bytes() > memory_bytes / 2) {
-    SpillQueue run = create_run_();
+    SpillQueue run(context_, /*memory_bytes=*/0);
     if (runs_.size() < kRunCountMax) {
       append_to_run(run, keys_);
       keys_.clear();
@@ -85,7 +85,7 @@ void DistinctSorter::drain_keys(const KeyVisitor& visit) {
   for (SpillQueue& run : runs_) cursors.push_back({&run, {}, {}});
   Array<uint64_t> merged;
   while (true) {
-    throw_if_cancelled_();
+    context_.throw_if_cancelled();
     ComputePool::run_pending_jobs();
     cursors.remove_if([](RunCursor& cursor) { return cursor.peek_keys().empty(); });
     if (cursors.empty()) break;

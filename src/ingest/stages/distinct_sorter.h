@@ -5,6 +5,7 @@
 #include <span>
 
 #include "exchange/spill_queue.h"
+#include "pipeline/task.h"
 
 namespace roundtrip {
 
@@ -14,9 +15,7 @@ class DistinctSorter {
  public:
   using KeyVisitor = std::function<void(std::span<const uint64_t> keys)>;
 
-  explicit DistinctSorter(const auto& context)
-      : create_run_([&context] { return SpillQueue(context, /*memory_bytes=*/0); }),
-        throw_if_cancelled_([&context] { context.throw_if_cancelled(); }) {}
+  explicit DistinctSorter(TaskContext& context) : context_(context) {}
 
   // Returns space for `count` keys. `memory_bytes` is what the sorter may use from now on.
   uint64_t* append_keys(size_t count, size_t memory_bytes) {
@@ -32,8 +31,7 @@ class DistinctSorter {
  private:
   void release_memory(size_t memory_bytes);
 
-  std::function<SpillQueue()> create_run_;
-  std::function<void()> throw_if_cancelled_;
+  TaskContext& context_;
   Array<uint64_t> keys_;
   std::list<SpillQueue> runs_;
 };
