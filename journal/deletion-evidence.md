@@ -20,5 +20,5 @@ snapshot that returns after that, together with lost metadata, still restores th
 and two coordinators could each have deleted the other's, so only a strictly older manifest goes. The tombstone write also
 left the manifest writer's busy flag set, which stopped all later manifests; the simulated resubmission tests caught it.
 
-**Open.** A manifest is written just after the job is reported complete. If the metadata is lost in between, the segments
-stay, but the job must run again from its last manifest.
+**Since then.** The [restore review](restore-review.md) replaced the tombstone blob by a file on every node, and made a completion
+wait for its manifest.

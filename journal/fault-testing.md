@@ -192,6 +192,7 @@ The new schedules found three bugs in the fixes for those faults, all through `r
 The last fix is partial. A tombstone blob is removed once no node has a blob of its job, so nothing on the disks records a
 deletion whose name was not reused. Keeping tombstones for good would, but they would need repair, and `delete` would no longer
 free every file. That was not built; the operator deletes such a job again.
+The [restore review](restore-review.md) closed this with a list of deletions on every node.
 
 With those fixes, 44 of 45 schedules passed. With one more, 114 of the seeds 0 to 118 did, at a load average of up to 160:
 

@@ -17,7 +17,7 @@ Fault schedules on version 0.1.0 gave two wrong answers and a needless failure:
 | Freeze the status change time, and fail if it differs | Rejected: `chmod` changes it, and it differs between machines that hold synchronized copies under one path |
 | Each worker compares that time, or the ETag, before its read and after all workers' reads | Chosen. A difference repeats the attempt, so `chmod` only costs time. It needs no further S3 request |
 | Node-local: size, 32 KiB sample and modification time | Not enough alone: a file restored with plain `cp` would stall the job |
-| Node-local: also a content hash, for up to 256 MiB per node | Chosen. A later listing only finds copies of the frozen files |
+| Node-local: also a content hash, for up to 256 MiB per node | Chosen. A later listing only finds copies of the frozen files. The [restore review](restore-review.md) removed the bound |
 
 The locations of found copies stay in the coordinator's memory. Storing them by discarding and committing the list
 would leave a moment in which a crash loses the list.

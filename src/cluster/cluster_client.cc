@@ -1,6 +1,7 @@
 #include "cluster/cluster_client.h"
 
 #include "base/clock.h"
+#include "base/hash.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
@@ -59,9 +60,13 @@ struct ClusterClient::State {
     const ResultSnapshot snapshot = call_coordinator(make_request(ACTION_GET_COMPONENTS, job)).results();
     const std::vector<BlobRef> shards(snapshot.component_table().begin(), snapshot.component_table().end());
     if (shards.empty()) return nullptr;
+    uint64_t checksum = 0;
+    for (const BlobRef& shard : shards) checksum = mix_bits(checksum + shard.checksum());
     const auto components = std::make_shared<const JobComponents>(
-        snapshot.status().job_id(), ComponentTable(blobs, shards, ComponentTable::kDefaultCacheBytes,
-                                                   make_id_normalizer(snapshot.status().spec().input())));
+        snapshot.status().job_id(),
+        ComponentTable(blobs, shards, ComponentTable::kDefaultCacheBytes,
+                       make_id_normalizer(snapshot.status().spec().input())),
+        fmt::format("{}-{:x}", snapshot.status().job_id(), checksum));
     cache.store_components(job, components, cache_version, request_time);
     return components;
   }

@@ -11,10 +11,12 @@
 
 namespace roundtrip {
 
-// The component table of one job, which never changes.
+// The component table of one job.
 struct JobComponents {
   std::string job_id;
   ComponentTable table;
+  // Identifies the contents: after a restore of the metadata, a job may run again on other input.
+  std::string table_id;
 };
 
 class ComponentCache {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "base/catch_error.h"
 #include "base/error.h"
 
 namespace roundtrip {
@@ -118,7 +119,9 @@ void EtcdClient::return_connection(std::unique_ptr<HttpClient> connection) {
 }
 
 void EtcdClient::ensure_connected(std::chrono::milliseconds timeout) {
-  return_connection(take_connection(timeout));
+  // Without a free file descriptor, Asio throws an exception of its own type.
+  if (const auto error = catch_error([&] { return_connection(take_connection(timeout)); }))
+    throw Error(ErrorCode::kUnavailable, "{}", error->what());
 }
 
 template <class Parse>

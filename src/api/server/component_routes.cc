@@ -10,10 +10,10 @@ std::vector<std::optional<Component>> find_components(LookupCache& cache, const 
                                                       const std::vector<std::string>& accounts) {
   // A batch shares its round trips, and would evict the frequent accounts.
   if (accounts.size() != 1) return job.table.find_components(accounts);
-  std::optional<Component> component = cache.find_answer(job.job_id, accounts[0]);
+  std::optional<Component> component = cache.find_answer(job.table_id, accounts[0]);
   if (component) return {component};
   component = job.table.find_component(accounts[0]);
-  if (component) cache.store_answer(job.job_id, accounts[0], *component);
+  if (component) cache.store_answer(job.table_id, accounts[0], *component);
   return {component};
 }
 

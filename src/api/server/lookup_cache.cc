@@ -7,13 +7,15 @@ namespace {
 
 constexpr size_t kCachedIdBytesMax = 64;
 
-// A job ID contains no slash.
-std::string make_key(const std::string& job_id, const std::string& account) { return job_id + '/' + account; }
+// A table ID contains no slash.
+std::string make_key(const std::string& table_id, const std::string& account) {
+  return table_id + '/' + account;
+}
 
 }  // namespace
 
-std::optional<Component> LookupCache::find_answer(const std::string& job_id, const std::string& account) {
-  std::string key = make_key(job_id, account);
+std::optional<Component> LookupCache::find_answer(const std::string& table_id, const std::string& account) {
+  std::string key = make_key(table_id, account);
   const std::lock_guard lock(mutex_);
   if (const auto entry = young_.find(key); entry != young_.end()) return entry->second;
   auto entry = old_.extract(key);
@@ -22,11 +24,11 @@ std::optional<Component> LookupCache::find_answer(const std::string& job_id, con
   return std::move(entry.mapped());
 }
 
-void LookupCache::store_answer(const std::string& job_id, const std::string& account,
+void LookupCache::store_answer(const std::string& table_id, const std::string& account,
                                const Component& component) {
   if (std::max(account.size(), component.label.size()) > kCachedIdBytesMax) return;
   const std::lock_guard lock(mutex_);
-  insert_young(make_key(job_id, account), component);
+  insert_young(make_key(table_id, account), component);
 }
 
 void LookupCache::insert_young(std::string key, const Component& component) {

@@ -1,5 +1,6 @@
 // The most recent answers of component lookups. A few accounts draw most lookups, and an answer from here
-// saves the round trip to the node with the shard. A job's component table never changes, so nothing expires.
+// saves the round trip to the node with the shard. A `table_id` identifies the table's contents, so nothing
+// expires.
 #pragma once
 
 #include <mutex>
@@ -17,9 +18,9 @@ class LookupCache {
   // Holds up to twice `generation_size` answers, of about 200 bytes each.
   explicit LookupCache(size_t generation_size) : generation_size_(generation_size) {}
 
-  std::optional<Component> find_answer(const std::string& job_id, const std::string& account);
+  std::optional<Component> find_answer(const std::string& table_id, const std::string& account);
   // Ignores long IDs, to bound the memory.
-  void store_answer(const std::string& job_id, const std::string& account, const Component& component);
+  void store_answer(const std::string& table_id, const std::string& account, const Component& component);
 
  private:
   void insert_young(std::string key, const Component& component);

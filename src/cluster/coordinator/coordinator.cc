@@ -72,6 +72,7 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
   if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
+  for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);
   context_.record_load(node, heartbeat.load());
 
   for (const auto& [attempt_id, progress] : heartbeat.progress_by_attempt()) {
@@ -139,7 +140,7 @@ void Coordinator::advance_state() {
     manifests_.update_manifests();
     names_.release_names();
   }
-  requests_.answer_due_requests();
+  if (!manifests_.is_completion_pending()) requests_.answer_due_requests();
 }
 
 }  // namespace roundtrip

@@ -42,7 +42,7 @@ class Coordinator {
   ManifestImporter importer_{context_, runner_};
   GarbageCollector collector_{context_, importer_};
   ManifestKeeper manifests_{context_};
-  NameReleaser names_{context_, manifests_};
+  NameReleaser names_{context_};
   ClientRequestHandler requests_{context_, runner_, repairer_, importer_};
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;

@@ -170,6 +170,9 @@ void CommandHandler::delete_blobs(const DeleteBlobsCommand& command) {
   hit_crash_point("cluster.before_blob_deletion");
   for (const std::string& blob_id : command.blob_ids()) services_.local_store.delete_blob(blob_id);
   for (const std::string& job_id : command.job_ids()) services_.blobs.fence_and_delete(job_id);
+  // After the deletion, which frees space on a full disk.
+  if (!command.job_ids().empty())
+    services_.deletion_log.append_job_ids({command.job_ids().begin(), command.job_ids().end()});
 }
 
 }  // namespace roundtrip

@@ -84,6 +84,10 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   heartbeat.set_disk_fault(services_.disk_health.get_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
   *heartbeat.mutable_inventory() = make_inventory_update();
+  if (heartbeat.inventory().is_full()) {
+    for (const std::string& job_id : services_.deletion_log.list_job_ids())
+      heartbeat.add_deleted_job_ids(job_id);
+  }
   for (const std::string& job_id : services_.local_store.list_jobs_of_dropped_copies()) {
     heartbeat.add_jobs_of_dropped_copies(job_id);
   }

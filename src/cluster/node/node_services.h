@@ -3,6 +3,7 @@
 
 #include "base/clock.h"
 #include "cluster/node/coordinator_link.h"
+#include "cluster/node/deletion_log.h"
 #include "cluster/node/task_host.h"
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"
@@ -30,6 +31,7 @@ class NodeServices {
   DiskHealthCheck disk_health{local_store};
   const Credentials credentials;
   TermGuard term_guard;
+  DeletionLog deletion_log;
   CoordinatorLink link;
   Transport transport;
   const NodeInfo info;

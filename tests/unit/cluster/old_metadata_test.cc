@@ -42,6 +42,11 @@ class OldMetadataTest : public testing::TestWithParam<int> {
     return list_copies(cluster).at(*list_blob_ids("manifest").begin());
   }
 
+  // As if version 0.1.0 had deleted the jobs.
+  void clear_deletion_logs() {
+    for (auto& [address, node] : cluster.get_nodes()) node.deleted_job_ids.clear();
+  }
+
   JobStatus fetch_status(const std::string& name = "job") { return JobClient(cluster, name).fetch_status(); }
 
   SimulatedCluster cluster{6, 1, static_cast<uint64_t>(GetParam())};
@@ -84,6 +89,7 @@ TEST_P(OldMetadataTest, OpenJobIsCancelledIfALaterSubmissionHasItsName) {
   const std::string old_id = fetch_status().job_id();
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
+  clear_deletion_logs();
   cluster.restore_metadata(snapshot);
   cluster.run_for(30);
   EXPECT_EQ(fetch_status().job_id(), new_id);
@@ -166,6 +172,7 @@ TEST_P(OldMetadataTest, LastSubmissionKeepsTheNameWhenAnOldDiskReturns) {
   auto old_blobs = node.blobs;
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
+  clear_deletion_logs();
   node.blobs.merge(old_blobs);
   cluster.lose_metadata();
   // The old manifest is imported first.
@@ -185,9 +192,47 @@ TEST_P(OldMetadataTest, LastSubmissionTakesTheNameFromARestoredRecord) {
   const auto snapshot = cluster.take_metadata_snapshot();
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
+  clear_deletion_logs();
   cluster.restore_metadata(snapshot);
   EXPECT_EQ(fetch_status().job_id(), new_id);
   JobClient(cluster).expect_exact_completion();
+}
+
+TEST_P(OldMetadataTest, JobThatWasReportedCompleteSurvivesAnImmediateRestore) {
+  const auto snapshot = cluster.take_metadata_snapshot();
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_EQ(job.call_action(ACTION_GET_STATUS, 300).status().state(), JOB_COMPLETE);
+  cluster.restore_metadata(snapshot);
+  job.expect_exact_completion();
+}
+
+TEST_P(OldMetadataTest, FailedReadOfOneManifestCopyReleasesNoOutdatedAnswer) {
+  const auto snapshot = submit_and_take_snapshot();
+  run_job();
+  cluster.restore_metadata(snapshot);
+  cluster.sent_commands.clear();
+  const auto find_read = [this] {
+    return std::ranges::find_if(cluster.sent_commands,
+                                [](const auto& entry) { return entry.second.has_read_local_blob(); });
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return find_read() != cluster.sent_commands.end(); }));
+  cluster.get_node(find_read()->first).is_dead = true;
+  EXPECT_EQ(fetch_status().state(), JOB_COMPLETE);
+}
+
+TEST_P(OldMetadataTest, RepeatedSubmissionWaitsForTheNodesThatLostMetadataDoesNotList) {
+  const std::string job_id = run_job();
+  const std::set<std::string> holders = list_manifest_holders();
+  for (const std::string& holder : holders) cluster.get_node(holder).is_silent = true;
+  cluster.lose_metadata();
+  ClientRequest request;
+  request.set_action(ACTION_SUBMIT);
+  *request.mutable_spec() = job.spec;
+  cluster.send_request(request);
+  cluster.run_for(1);
+  for (const std::string& holder : holders) cluster.get_node(holder).is_silent = false;
+  cluster.run_for(10);
+  EXPECT_EQ(fetch_status().job_id(), job_id);
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ void SimulatedNodes::restart_node(const std::string& address, bool is_wiped) {
   if (!is_wiped) {
     restarted.blobs = std::move(node.blobs);
     restarted.manifest_contents = std::move(node.manifest_contents);
+    restarted.deleted_job_ids = std::move(node.deleted_job_ids);
   }
   node = std::move(restarted);
 }
@@ -61,7 +62,10 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   InventoryUpdate& update = *heartbeat.mutable_inventory();
   update.set_sequence(++node.inventory_sequence);
   update.set_is_full(node.needs_full_inventory);
-  if (node.needs_full_inventory) node.reported_ids.clear();
+  if (node.needs_full_inventory) {
+    node.reported_ids.clear();
+    heartbeat.mutable_deleted_job_ids()->Add(node.deleted_job_ids.begin(), node.deleted_job_ids.end());
+  }
   std::erase_if(node.reported_ids, [&](const std::string& id) {
     if (!node.blobs.contains(id)) update.add_removed(id);
     return !node.blobs.contains(id);
@@ -135,6 +139,8 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   for (const std::string& job_id : command.delete_blobs().job_ids()) {
     std::erase_if(node.blobs, [&](const auto& entry) { return entry.first.starts_with(job_id + "/"); });
   }
+  node.deleted_job_ids.insert(command.delete_blobs().job_ids().begin(),
+                              command.delete_blobs().job_ids().end());
   if (command.has_write_blob()) {
     const WriteBlobCommand& write = command.write_blob();
     *reply.mutable_blob() = write_blob(node, write.prefix() + "/" + write.name(),

@@ -41,6 +41,7 @@ struct SimulatedNode {
   std::map<std::string, std::string> manifest_contents;
   // By run ID, and then by stage ID and task index.
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
+  std::set<std::string> deleted_job_ids;
   ServingState serving;
   uint64_t inventory_sequence = 0;
   std::set<std::string> reported_ids;

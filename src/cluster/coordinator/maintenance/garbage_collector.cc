@@ -72,10 +72,6 @@ GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job)
 bool GarbageCollector::is_garbage(const std::string& id, const BlobId& parts, const Job& job,
                                   const JobEvidence& evidence) const {
   if (context_.is_attempt_open(parts.attempt_id)) return false;
-  if (is_tombstone(parts)) {
-    return job.record.is_deleted() && list_uncommitted_ids(context_.catalog, job).empty() &&
-           are_all_nodes_up();
-  }
   const bool is_own = context_.is_own_attempt(parts.attempt_id);
   if (is_manifest_id(id)) {
     return is_own || (importer_.is_redundant(id) && evidence.has_current_manifest &&
@@ -91,9 +87,9 @@ void GarbageCollector::request_deletions() {
   std::map<const Job*, JobEvidence> evidence_by_job;
   for (const std::string& id : context_.catalog.get_uncommitted_ids()) {
     const std::optional<BlobId> parts = try_parse_blob_id(id);
-    const Job* job = parts ? context_.jobs.find_job_by_id(get_described_job_id(*parts)) : nullptr;
+    const Job* job = parts ? context_.jobs.find_job_by_id(parts->job_id) : nullptr;
     if (job == nullptr) continue;
-    const bool is_job_deleted = job->record.is_deleted() && !is_tombstone(*parts);
+    const bool is_job_deleted = job->record.is_deleted();
     const auto [evidence, is_new] = evidence_by_job.try_emplace(job);
     if (is_new) evidence->second = collect_evidence(*job);
     if (!is_job_deleted && !is_garbage(id, *parts, *job, evidence->second)) continue;

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
+#include <utility>
 #include <vector>
 
 #include "cluster/coordinator/state/manifest.h"
@@ -13,10 +15,12 @@ namespace {
 
 constexpr double kScanSeconds = 0.25;
 constexpr double kRetrySeconds = 2;
-// Lets the nodes report, so that a job's tombstone or successor is seen along with its manifest.
+// Lets the nodes report, so that a job's deletion or successor is seen along with its manifest.
 constexpr double kImportDelaySeconds = 5;
 // A slower read no longer delays the clients.
 constexpr double kReadSecondsMax = 3;
+// The reads of one manifest that follow each other at once, from its holders in turn, while the clients wait.
+constexpr size_t kImmediateReadCountMax = 4;
 constexpr double kNoRetryTime = std::numeric_limits<double>::infinity();
 
 }  // namespace
@@ -24,6 +28,9 @@ constexpr double kNoRetryTime = std::numeric_limits<double>::infinity();
 void ManifestImporter::import_manifests() {
   if (read_start_time_) return;
   const double now = context_.get_time_seconds();
+  if (!report_deadline_) report_deadline_ = is_metadata_lost() ? now + kImportDelaySeconds : 0;
+  if (now < *report_deadline_) return;
+  if (std::exchange(*report_deadline_, 0) > 0) import_time_ = now;
   if (now >= scan_time_) {
     scan_time_ = now + kScanSeconds;
     find_unread_manifests();
@@ -32,7 +39,26 @@ void ManifestImporter::import_manifests() {
   if (!blob_ids.empty() && now >= import_time_.value_or(now)) read_manifest(std::string(*blob_ids.rbegin()));
 }
 
+void ManifestImporter::import_deletion(const std::string& job_id) {
+  Job* job = context_.jobs.find_job_by_id(job_id);
+  if (job == nullptr) return context_.jobs.add_tombstone(job_id);
+  if (job->record.is_deleted()) return;
+  runner_.stop_job(*job);
+  context_.jobs.delete_job(*job);
+}
+
+bool ManifestImporter::is_metadata_lost() const {
+  const auto is_of_unknown_job = [this](const std::string& blob_id) {
+    const std::optional<BlobId> parts = try_parse_blob_id(blob_id);
+    return parts && context_.jobs.find_job_by_id(parts->job_id) == nullptr;
+  };
+  return context_.jobs.list_jobs().empty() &&
+         (!context_.term.replaced_cluster_ids().empty() ||
+          std::ranges::any_of(context_.catalog.get_uncommitted_ids(), is_of_unknown_job));
+}
+
 bool ManifestImporter::is_import_pending() const {
+  if (report_deadline_.value_or(0) > 0) return true;
   const double now = context_.get_time_seconds();
   return !newer_ids_.empty() && now < read_start_time_.value_or(now) + kReadSecondsMax;
 }
@@ -48,10 +74,10 @@ void ManifestImporter::find_unread_manifests() {
     if (retry != retry_time_by_id_.end() && now < retry->second) continue;
     const std::optional<BlobId> parts = try_parse_blob_id(id);
     if (!parts || context_.is_own_attempt(parts->attempt_id)) continue;
-    const Job* job = context_.jobs.find_job_by_id(get_described_job_id(*parts));
+    const Job* job = context_.jobs.find_job_by_id(parts->job_id);
     if (job != nullptr && job->record.is_deleted()) continue;
     has_unknown_job |= job == nullptr;
-    const bool is_newer = job == nullptr || is_tombstone(*parts) || parts->name > get_manifest_name(*job);
+    const bool is_newer = job == nullptr || parts->name > get_manifest_name(*job);
     (is_newer ? newer_ids_ : older_ids_).insert(id);
   }
   import_time_ =
@@ -61,6 +87,7 @@ void ManifestImporter::find_unread_manifests() {
 void ManifestImporter::read_manifest(const std::string& blob_id) {
   const auto on_reply = [this, blob_id](const std::optional<Error>& error, const CommandReply& reply) {
     read_start_time_.reset();
+    if (error && ++read_failure_count_by_id_[blob_id] < kImmediateReadCountMax) return;
     newer_ids_.erase(blob_id);
     older_ids_.erase(blob_id);
     JobManifest manifest;
@@ -78,8 +105,8 @@ void ManifestImporter::read_manifest(const std::string& blob_id) {
   NodeCommand command;
   command.set_read_local_blob(blob_id);
   read_start_time_ = context_.get_time_seconds();
-  context_.send_command(holders[context_.environment.generate_random_id() % holders.size()],
-                        std::move(command), kLongCommandTimeoutSeconds, on_reply);
+  context_.send_command(holders[read_failure_count_by_id_[blob_id] % holders.size()], std::move(command),
+                        kLongCommandTimeoutSeconds, on_reply);
 }
 
 // A name is reused only after a deletion, so its earlier job has no blobs, and would stall and block the

@@ -16,12 +16,16 @@ class ManifestImporter {
   ManifestImporter(CoordinatorContext& context, JobRunner& runner) : context_(context), runner_(runner) {}
 
   void import_manifests();
-  // Whether an unread manifest may be newer than the metadata, so that an answer about a job may be outdated.
+  // For a job that a node was told to delete, by this coordinator or an earlier one.
+  void import_deletion(const std::string& job_id);
+  // Whether an unread or unreported manifest may be newer than the metadata, so that an answer about a job
+  // may be outdated.
   bool is_import_pending() const;
   // Whether the manifest `blob_id` has been read, and the metadata has all of its contents.
   bool is_redundant(const std::string& blob_id) const { return redundant_ids_.contains(blob_id); }
 
  private:
+  bool is_metadata_lost() const;
   void find_unread_manifests();
   void read_manifest(const std::string& blob_id);
   void cancel_predecessor(const JobManifest& manifest);
@@ -30,6 +34,8 @@ class ManifestImporter {
   CoordinatorContext& context_;
   JobRunner& runner_;
   double scan_time_ = 0;
+  // Lost metadata lists no nodes, so the warm-up does not wait for them. 0 once they have had time to report.
+  std::optional<double> report_deadline_;
   // Set while manifests of unknown jobs are visible.
   std::optional<double> import_time_;
   std::optional<double> read_start_time_;
@@ -37,6 +43,7 @@ class ManifestImporter {
   std::set<std::string> newer_ids_;
   std::set<std::string> older_ids_;
   std::set<std::string> redundant_ids_;
+  std::map<std::string, size_t> read_failure_count_by_id_;
   // Infinite for a manifest that has an unknown format or contradicts the metadata.
   std::map<std::string, double> retry_time_by_id_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/maintenance/name_releaser.h"
 
+#include <memory>
+
 #include "cluster/control_methods.h"
 
 namespace roundtrip {
@@ -7,7 +9,6 @@ namespace {
 
 // Allows for clocks that run at different rates.
 constexpr double kLeaseWaitSeconds = 1.25 * kJobNameLeaseSeconds;
-constexpr double kTombstoneRetrySeconds = 0.25;
 
 }  // namespace
 
@@ -17,28 +18,29 @@ void NameReleaser::release_names() {
     Reservation& reservation = entry->second;
     if (is_new) {
       // Before the deletion is durable, another coordinator could still grant a lease.
-      context_.environment.confirm_writes([this, &reservation] {
-        const double now = context_.get_time_seconds();
-        // Also without a tombstone, because a deletion must succeed on full disks.
-        reservation = {.tombstone_write_time = now, .release_time = now + kLeaseWaitSeconds};
+      context_.environment.confirm_writes([this, &reservation, job_id = job->get_id()] {
+        reservation.release_time = context_.get_time_seconds() + kLeaseWaitSeconds;
+        broadcast_deletion(job_id);
       });
     } else if (context_.get_time_seconds() >= reservation.release_time) {
       reservations_.erase(entry);
       context_.jobs.release_name(*job);
-    } else if (context_.get_time_seconds() >= reservation.tombstone_write_time) {
-      reservation.tombstone_write_time = Reservation::kUnscheduled;
-      write_tombstone(*job);
     }
   }
 }
 
-void NameReleaser::write_tombstone(const Job& job) {
-  manifests_.write_manifest(job, [this, job_id = job.get_id()](bool is_written) {
-    if (is_written) return revoke_leases(job_id);
-    if (const auto entry = reservations_.find(job_id); entry != reservations_.end()) {
-      entry->second.tombstone_write_time = context_.get_time_seconds() + kTombstoneRetrySeconds;
-    }
-  });
+void NameReleaser::broadcast_deletion(const std::string& job_id) {
+  NodeCommand command;
+  command.mutable_delete_blobs()->add_job_ids(job_id);
+  const auto pending_count = std::make_shared<size_t>(0);
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    if (!context_.membership[node].is_up) continue;
+    ++*pending_count;
+    context_.send_command(node, command, kLongCommandTimeoutSeconds,
+                          [this, job_id, pending_count](auto&&...) {
+                            if (--*pending_count == 0) revoke_leases(job_id);
+                          });
+  }
 }
 
 void NameReleaser::revoke_leases(const std::string& job_id) {

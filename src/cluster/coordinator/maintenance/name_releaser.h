@@ -1,21 +1,20 @@
 // Frees the names of deleted jobs. A node answers lookups from a cached table under a lease (see
 // kJobNameLeaseSeconds), so a name stays reserved until every node has dropped its cache, or until the leases
-// of those that do not answer have ended. Before that, the job's tombstone is written, so that a node that
-// misses the deletion cannot bring the job back after a loss of the metadata.
+// of those that do not answer have ended. Before that, the nodes delete the job's blobs and add it to their
+// DeletionLog.
 #pragma once
 
 #include <limits>
 #include <map>
 #include <string>
 
-#include "cluster/coordinator/maintenance/manifest_keeper.h"
+#include "cluster/coordinator/context.h"
 
 namespace roundtrip {
 
 class NameReleaser {
  public:
-  NameReleaser(CoordinatorContext& context, ManifestKeeper& manifests)
-      : context_(context), manifests_(manifests) {}
+  explicit NameReleaser(CoordinatorContext& context) : context_(context) {}
 
   void release_names();
 
@@ -23,15 +22,13 @@ class NameReleaser {
   struct Reservation {
     static constexpr double kUnscheduled = std::numeric_limits<double>::infinity();
 
-    double tombstone_write_time = kUnscheduled;
     double release_time = kUnscheduled;
   };
 
-  void write_tombstone(const Job& job);
+  void broadcast_deletion(const std::string& job_id);
   void revoke_leases(const std::string& job_id);
 
   CoordinatorContext& context_;
-  ManifestKeeper& manifests_;
   // By the ID of a deleted job.
   std::map<std::string, Reservation> reservations_;
 };

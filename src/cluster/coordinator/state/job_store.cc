@@ -42,6 +42,14 @@ void check_format_version(const JobRecord& record) {
   }
 }
 
+JobRecord make_tombstone(const std::string& job_id) {
+  JobRecord record;
+  record.set_format_version(kFormatVersion);
+  record.set_job_id(job_id);
+  record.set_is_deleted(true);
+  return record;
+}
+
 // Whether a later job has taken the name under which `job` was submitted.
 bool is_displaced(const Job& job) { return job.get_spec().name().ends_with(job.get_id()); }
 
@@ -174,8 +182,7 @@ void JobStore::import_job(const JobManifest& manifest) {
     queue_task_commit(job, commit);
   }
   queue_record(job, "import");
-  spdlog::warn("job_imported job={} job_id={} is_deleted={}", job.get_spec().name(), job.get_id(),
-               record.is_deleted());
+  spdlog::warn("job_imported job={} job_id={}", job.get_spec().name(), job.get_id());
 }
 
 void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase) {
@@ -277,10 +284,7 @@ void JobStore::change_state(Job& job, JobState state, const std::optional<Error>
 void JobStore::delete_job(Job& job) {
   spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job.get_id(),
                job.ledger.get_segment_bytes());
-  JobRecord record;
-  record.set_format_version(kFormatVersion);
-  record.set_job_id(job.get_id());
-  record.set_is_deleted(true);
+  JobRecord record = make_tombstone(job.get_id());
   record.set_submit_sequence(job.record.submit_sequence());
   record.set_state_sequence(advance_sequence());
   record.set_reserved_name(job.get_spec().name());
@@ -290,6 +294,10 @@ void JobStore::delete_job(Job& job) {
   transaction.put_value(get_record_key(job.get_id()), job.record.SerializeAsString())
       .delete_prefix(get_data_prefix(job.get_id()));
   environment_.queue_transaction(std::move(transaction), "delete");
+}
+
+void JobStore::add_tombstone(const std::string& job_id) {
+  queue_record(reset_job(make_tombstone(job_id)), "import");
 }
 
 void JobStore::release_name(Job& deleted_job) {

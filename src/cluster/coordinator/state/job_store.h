@@ -63,6 +63,8 @@ class JobStore {
   void change_state(Job& job, JobState state, const std::optional<Error>& error = std::nullopt);
   // The name stays reserved until release_name.
   void delete_job(Job& job);
+  // Records the deletion of a job that the metadata does not have.
+  void add_tombstone(const std::string& job_id);
   void release_name(Job& deleted_job);
   bool is_name_reserved(const std::string& name) const { return deleted_job_by_name_.contains(name); }
   // The deleted jobs whose names are reserved.

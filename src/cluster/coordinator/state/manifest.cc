@@ -1,13 +1,10 @@
 #include "cluster/coordinator/state/manifest.h"
 
 #include <map>
-#include <string_view>
 #include <utility>
 
 namespace roundtrip {
 namespace {
-
-constexpr std::string_view kTombstonePrefix = "deleted-";
 
 uint64_t count_common_commits(const JobManifest& manifest, const TaskLedger& ledger) {
   std::map<TaskId, const SearchResult*> result_by_task;
@@ -26,28 +23,18 @@ uint64_t count_common_commits(const JobManifest& manifest, const TaskLedger& led
 
 }  // namespace
 
-std::string get_manifest_prefix(const Job& job) {
-  return fmt::format("{}{}", job.record.is_deleted() ? kTombstonePrefix : "", job.get_id());
-}
-
 std::string get_manifest_name(const Job& job) {
   return fmt::format("manifest-{:016x}-{:016x}", job.ledger.get_commit_count(), job.record.state_sequence());
 }
 
 bool is_manifest_id(const std::string& blob_id) { return blob_id.find("/manifest-") != std::string::npos; }
 
-bool is_tombstone(const BlobId& blob_id) { return blob_id.job_id.starts_with(kTombstonePrefix); }
-
-std::string get_described_job_id(const BlobId& blob_id) {
-  return blob_id.job_id.substr(is_tombstone(blob_id) ? kTombstonePrefix.size() : 0);
-}
-
 ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job) {
   using enum ManifestOrder;
   const JobRecord& record = manifest.record();
   if (job.record.is_deleted()) return kContained;
   const bool is_job_complete = job.record.state() == JOB_COMPLETE;
-  if (record.is_deleted() || (record.state() == JOB_COMPLETE && !is_job_complete)) return kNewer;
+  if (record.state() == JOB_COMPLETE && !is_job_complete) return kNewer;
   const uint64_t common_count = count_common_commits(manifest, job.ledger);
   if (std::cmp_equal(common_count, manifest.commits_size()) && record.phase() <= job.record.phase()) {
     return kContained;

@@ -6,8 +6,8 @@ namespace roundtrip {
 namespace {
 
 constexpr double kRetrySeconds = 1;
-// A content hash identifies a restored node-local file, but costs a second read. This bounds that per node.
-constexpr uint64_t kHashedBytesMax = 256 << 20;
+// Only its content hash identifies a node-local file that was restored or rewritten, so every file gets one.
+constexpr uint64_t kHashedBytesMax = UINT64_MAX;
 
 }  // namespace
 

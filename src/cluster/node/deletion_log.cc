@@ -1,0 +1,57 @@
+#include "cluster/node/deletion_log.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/catch_error.h"
+#include "storage/file_system.h"
+
+namespace roundtrip {
+namespace {
+
+// One job ID per line follows. A damaged ID is harmless, because IDs are random.
+constexpr std::string_view kHeaderLine = "roundtrip deleted jobs, version 1";
+// Bounds the size of a node's first heartbeat to each coordinator.
+constexpr size_t kJobIdCountMax = 4096;
+
+}  // namespace
+
+DeletionLog::DeletionLog(std::filesystem::path path) : path_(std::move(path)) {
+  std::ifstream file(path_);
+  if (std::string line; std::getline(file, line) && line == kHeaderLine) {
+    job_ids_.assign(std::istream_iterator<std::string>(file), {});
+  }
+  std::erase_if(job_ids_, [](const std::string& job_id) {
+    return job_id.size() != 16 || job_id.find_first_not_of("0123456789abcdef") != std::string::npos;
+  });
+}
+
+void DeletionLog::append_job_ids(const std::vector<std::string>& job_ids) {
+  const std::lock_guard file_lock(file_mutex_);
+  std::unique_lock ids_lock(ids_mutex_);
+  for (const std::string& job_id : job_ids) {
+    if (std::ranges::count(job_ids_, job_id) == 0) job_ids_.push_back(job_id);
+    if (job_ids_.size() > kJobIdCountMax) job_ids_.erase(job_ids_.begin());
+  }
+  const std::string contents = fmt::format("{}\n{}\n", kHeaderLine, fmt::join(job_ids_, "\n"));
+  ids_lock.unlock();
+  if (const std::optional<Error> error =
+          catch_error([&] { replace_file(get_posix_file_system(), path_, as_bytes(contents)); })) {
+    spdlog::warn("deletion_not_saved error=\"{}\"", error->what());
+  }
+}
+
+std::vector<std::string> DeletionLog::list_job_ids() const {
+  const std::lock_guard lock(ids_mutex_);
+  return job_ids_;
+}
+
+}  // namespace roundtrip
