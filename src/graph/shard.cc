@@ -1,53 +1,28 @@
-// The account blob has the frames of graph/account_frames.h. An edge frame is
-//
-//   varint edge count, varint largest source, the sources in the VertexCodec of that bound,
-//   then per target: varint difference from the previous target in the frame (or from 0), varint edge count.
+// The account blob has the frames of graph/account_frames.h, and the edge blob those of graph/edge_frame.h.
 #include "graph/shard.h"
 
 #include <algorithm>
+
+#include "graph/edge_frame.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr std::string_view kAccountMagic = "RTSHACC1";
-constexpr std::string_view kEdgeMagic = "RTSHEDG1";
+constexpr std::string_view kEdgeMagic = "RTSHEDG2";
+constexpr std::string_view kVersion1EdgeMagic = "RTSHEDG1";
 
-void decode_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& targets,
-                       Array<Vertex>& sources) {
-  ByteReader reader(frame);
-  const uint64_t edge_count = reader.read_varint();
-  const uint64_t source_max = reader.read_varint();
-  if (edge_count > frame.size() || source_max >= kNoVertex) {
-    throw Error(ErrorCode::kCorrupt, "edge frame of {} bytes has {} edges and largest source {}",
-                frame.size(), edge_count, source_max);
-  }
-  const VertexCodec codec(source_max + 1);
-  const uint8_t* packed = reader.read_bytes(edge_count * codec.get_width()).data();
-  sources.resize(edge_count);
-  for (size_t i = 0; i < edge_count; ++i) sources[i] = codec.load_vertex(packed, i);
-
-  // Short runs are filled with fixed-length stores, which the array's padding allows.
-  constexpr size_t kFillCount = kArrayPaddingBytes / sizeof(uint32_t);
-  targets.resize(edge_count);
-  uint64_t target = 0;
-  for (size_t position = 0; position < edge_count;) {
-    target += reader.read_varint();
-    const uint64_t run_length = reader.read_varint();
-    if (target >= account_count || run_length > edge_count - position) {
-      throw Error(ErrorCode::kCorrupt, "edge frame has {} edges to target {} of {} accounts", run_length,
-                  target, account_count);
-    }
-    for (size_t offset = 0; offset < run_length; offset += kFillCount) {
-      std::fill_n(targets.data() + position + offset, kFillCount, static_cast<uint32_t>(target));
-    }
-    position += run_length;
-  }
+bool has_magic(BlobSource& blobs, const BlobRef& blob, std::string_view magic) {
+  Buffer bytes(std::min<uint64_t>(magic.size(), blob.size()));
+  blobs.read_range(blob, 0, bytes);
+  return as_text(bytes) == magic;
 }
 
 }  // namespace
 
-ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index)
-    : account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
+ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index, uint32_t shard_count)
+    : shard_count_(shard_count),
+      account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
       edge_blob_(blobs.create_blob(fmt::format("in-edges-{}", shard_index))),
       account_writer_(FrameWriter(*account_blob_, kAccountMagic)),
       edge_writer_(*edge_blob_, kEdgeMagic) {}
@@ -74,22 +49,12 @@ void ShardWriter::append_in_edges(std::span<const uint64_t> keys) {
 
 void ShardWriter::flush_edges() {
   if (sources_.empty()) return;
-  const Vertex source_max = std::ranges::max(sources_);
-  const VertexCodec codec(uint64_t{source_max} + 1);
-  frame_.clear();
-  append_varint(frame_, sources_.size());
-  append_varint(frame_, source_max);
-  uint8_t* packed = frame_.extend(sources_.size() * codec.get_width());
-  for (const Vertex source : sources_) packed = codec.store_vertex(packed, source);
-
-  runs_.push_back(sources_.size());
-  for (size_t run = 0; run + 1 < runs_.size(); ++run) {
-    const uint32_t target = get_high_half(runs_[run]);
-    check_invariant(target >= last_target_, "in-edges are appended in ascending order of target");
-    append_varint(frame_, run == 0 ? target : target - last_target_);
-    append_varint(frame_, get_low_half(runs_[run + 1]) - get_low_half(runs_[run]));
-    last_target_ = target;
+  for (const uint64_t run : runs_) {
+    check_invariant(std::exchange(last_target_, get_high_half(run)) <= get_high_half(run),
+                    "in-edges are appended in ascending order of target");
   }
+  runs_.push_back(sources_.size());
+  encode_edge_frame(runs_, sources_, shard_count_, frame_);
   edge_writer_.write_frame(frame_);
   shard_.set_edge_count(shard_.edge_count() + sources_.size());
   runs_.clear();
@@ -117,11 +82,13 @@ AccountList load_accounts(BlobSource& blobs, const GraphShard& shard) {
 }
 
 void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit) {
-  FrameReader reader(blobs, shard.in_edges(), kEdgeMagic);
+  const bool is_version_1 = has_magic(blobs, shard.in_edges(), kVersion1EdgeMagic);
+  const auto decode_frame = is_version_1 ? decode_version_1_edge_frame : decode_edge_frame;
+  FrameReader reader(blobs, shard.in_edges(), is_version_1 ? kVersion1EdgeMagic : kEdgeMagic);
   Array<uint32_t> targets;
   Array<Vertex> sources;
   for (uint64_t edge_count = 0; edge_count < shard.edge_count(); edge_count += sources.size()) {
-    decode_edge_frame(reader.read_frame(), shard.account_count(), targets, sources);
+    decode_frame(reader.read_frame(), shard.account_count(), targets, sources);
     if (sources.size() > shard.edge_count() - edge_count) {
       throw Error(ErrorCode::kCorrupt, "blob {} has more than {} edges", shard.in_edges().id(),
                   shard.edge_count());

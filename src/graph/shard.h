@@ -39,7 +39,9 @@ inline uint64_t make_in_edge_key(uint32_t target_index, Vertex source) {
 // Writes one shard and buffers under a megabyte. Accounts and edges may be appended in any interleaving.
 class ShardWriter {
  public:
-  ShardWriter(BlobAccess& blobs, uint32_t shard_index);
+  // `shard_count` affects only the size, which is least if a target's sources ascend by shard and then by
+  // local index.
+  ShardWriter(BlobAccess& blobs, uint32_t shard_index, uint32_t shard_count = 1);
 
   // Appends the account with the next local index.
   void append_account(AccountView account) { account_writer_.append_account(account); }
@@ -53,6 +55,7 @@ class ShardWriter {
 
   void flush_edges();
 
+  uint32_t shard_count_;
   std::unique_ptr<BlobWriter> account_blob_;
   std::unique_ptr<BlobWriter> edge_blob_;
   AccountFrameWriter account_writer_;

@@ -41,7 +41,7 @@ class ShardBuilder {
 
   IngestTaskResult run_task() {
     receive_records();
-    ShardWriter writer(context_.blobs, context_.task_index);
+    ShardWriter writer(context_.blobs, context_.task_index, numbering_.get_shard_count());
     for (size_t bucket = 0; bucket < buckets_.get_bucket_count(); ++bucket) {
       sort_bucket(bucket);
       const uint32_t source_count = source_counts_[bucket];

@@ -16,13 +16,13 @@ class ShardTest : public testing::Test {
  protected:
   void SetUp() override {
     std::mt19937_64 random(1);
-    ShardWriter writer(blobs, 0);
+    ShardWriter writer(blobs, 0, /*shard_count=*/7);
     for (uint32_t index = 0; index < 40000; ++index) {
       accounts.push_back(index < 20000 ? std::to_string(index * 7) : fmt::format("IBAN{}", index));
       writer.append_account(AccountView::parse_text(accounts.back()));
       rows.emplace_back(index == 100 ? 400000 : random() % 4);
       for (Vertex& source : rows.back()) {
-        source = random() % (index < 30000 ? 70000 : kNoVertex);
+        source = index > 39990 ? kNoVertex - 1 : random() % (index < 20000 ? 70000 : kNoVertex);
         writer.append_in_edges({{make_in_edge_key(index, source)}});
       }
     }
@@ -47,6 +47,26 @@ TEST_F(ShardTest, ReadsBackAccountsAndEdges) {
   for (uint32_t index = 0; index < rows.size(); ++index) {
     ASSERT_TRUE(std::ranges::equal(in_edges.get_row(index), rows[index])) << index;
   }
+}
+
+TEST_F(ShardTest, ReadsTheEdgesOfVersion1) {
+  using namespace std::string_view_literals;
+  *shard.mutable_in_edges() =
+      blobs.write_blob("old", as_bytes("RTSHEDG1\x09\0\0\0\x03\x09\x07\x09\x08\x01\x02\x02\x01"sv));
+  shard.set_edge_count(3);
+  const Adjacency in_edges = load_in_edges(blobs, shard);
+  EXPECT_TRUE(std::ranges::equal(in_edges.get_row(1), std::vector<Vertex>{7, 9}));
+  EXPECT_TRUE(std::ranges::equal(in_edges.get_row(3), std::vector<Vertex>{8}));
+}
+
+TEST_F(ShardTest, StoresOrderedSourcesAsDifferences) {
+  const VertexNumbering numbering(100);
+  ShardWriter writer(blobs, 1, numbering.get_shard_count());
+  writer.append_account(AccountView::from_integer(1));
+  for (uint32_t edge = 0; edge < 100'000; ++edge) {
+    writer.append_in_edges({{make_in_edge_key(0, numbering.make_vertex(edge % 1000 * 100, edge / 1000))}});
+  }
+  EXPECT_LT(writer.finish().in_edges().size(), 100'000);
 }
 
 TEST_F(ShardTest, RejectsATruncatedBlob) {
