@@ -17,8 +17,8 @@ namespace {
 constexpr std::chrono::seconds kPullTimeout{120};
 // A pull that is unanswered for this long is followed by a probe of its link, and if that fails, by another
 // route.
-constexpr double kProbeDelaySeconds = 0.5;
-constexpr std::chrono::seconds kProbeTimeout{1};
+constexpr double kProbeDelaySeconds = 0.25;
+constexpr std::chrono::milliseconds kProbeTimeout{500};
 // A source lags if at most one in this many of the other streams also waits.
 constexpr size_t kLaggingStreamDivisor = 8;
 

@@ -20,6 +20,9 @@ class DiskFault(enum.IntEnum):
     DEAD = 1  # every access fails with EIO
     READ_ONLY = 2  # every write fails with EROFS
     HUNG = 3  # every access blocks
+    # These apply to the input files instead of the data disk.
+    HUNG_INPUT = 4
+    MISSING_INPUT = 5
 
 
 @contextlib.contextmanager

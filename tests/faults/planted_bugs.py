@@ -88,6 +88,23 @@ PLANTED_BUGS = {
             )
         ],
     ),
+    "lost_chunks_skipped": PlantedBug(
+        "lose_unsynced_chunks-join",
+        "P1",
+        [
+            (
+                "cluster/coordinator/pipeline/task_graph.cc",
+                "task.chunk_node.reset();",
+                'if (stages_[stage_index].plan.program == "ingest.read") task.outcome->clear_channels();'
+                "task.chunk_node.reset();",
+            ),
+            (
+                "cluster/coordinator/pipeline/task_graph.cc",
+                "if (state.outcome && state.outcome->",
+                "if (false && state.outcome->",
+            ),
+        ],
+    ),
     "stale_progress_read": PlantedBug(
         "depose_committing_coordinator-join",
         "P3",

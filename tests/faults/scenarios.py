@@ -18,6 +18,12 @@ from tests.faults.disk_scenarios import (
 from tests.faults.history import PHASES, Event
 from tests.faults.injection import Injection, run_step
 from tests.faults.machine import Machine
+from tests.faults.pipeline_scenarios import (
+    break_input_mounts,
+    cut_links_between_workers,
+    lose_unsynced_chunks,
+    replace_coordinator_during_runs,
+)
 from tests.faults.scenario_steps import (
     HELD_SYNC_MICROSECONDS,
     run_complete_job,
@@ -377,6 +383,10 @@ SCENARIOS: dict[str, Scenario] = {
             (fail_disks_in_turn, ("join",), 6, 2, {}),
             (remount_holders_read_only, ("join",), 8, 2, {}),
             (hang_disks, ("join", "dfs"), 6, 2, {}),
+            (lose_unsynced_chunks, ("join",), 5, 2, {}),
+            (replace_coordinator_during_runs, ("join",), 5, 2, {}),
+            (cut_links_between_workers, ("join",), 6, 2, {}),
+            (break_input_mounts, ("join",), 6, 2, {}),
         ]
     )
     for strategy in strategies

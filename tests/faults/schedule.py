@@ -35,6 +35,7 @@ COORDINATOR_CRASH_POINTS = {
             ("task_commit", 12),
             ("phase_commit", 4),
             ("chunk_write", 4),
+            ("run_start", 2),
             ("submit", 1),
             ("complete", 1),
             ("manifest_commit", 1),
@@ -55,6 +56,8 @@ WORKER_CRASH_POINTS = {
     "cluster.after_segment_sync": 2,
     "cluster.after_checkpoint_sync": 3,
     "cluster.before_blob_deletion": 1,
+    "pipeline.after_chunks_written": 8,
+    "pipeline.before_pull_reply": 20,
     **{
         f"storage.{step}": 8
         for step in (

@@ -25,7 +25,7 @@
     next(__VA_ARGS__);                             \
   })
 
-enum DiskFault { kHealthyDisk, kDeadDisk, kReadOnlyDisk, kHungDisk };
+enum DiskFault { kHealthyDisk, kDeadDisk, kReadOnlyDisk, kHungDisk, kHungInput, kMissingInput };
 
 struct Settings {
   int64_t clock_offset_seconds;
@@ -89,6 +89,11 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 // Blocks while the disk of `path` hangs. Returns whether the access fails, and then sets errno.
 static int apply_disk_fault(const char* path, int is_write) {
   if (settings->disk_fault == kHealthyDisk) return 0;
+  if (strstr(path, "/disks/input/")) {
+    while (settings->disk_fault == kHungInput) sleep_microseconds(kPollMicroseconds);
+    errno = ENOENT;
+    return settings->disk_fault == kMissingInput;
+  }
   const char* directory = getenv("FAULT_DISK_DIRECTORY");
   if (strncmp(path, directory, strlen(directory)) != 0) return 0;
   while (settings->disk_fault == kHungDisk) sleep_microseconds(kPollMicroseconds);
@@ -113,6 +118,9 @@ int open(const char* path, int flags, ...) {
   va_end(arguments);
   return apply_disk_fault(path, (flags & O_ACCMODE) != O_RDONLY) ? -1 : CALL_NEXT(open, path, flags, mode);
 }
+
+// Arrow opens the input files with this name.
+int open64(const char* path, int flags, ...) __attribute__((alias("open")));
 
 ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
   return apply_disk_fault_to_descriptor(descriptor, 0) ? -1 : CALL_NEXT(pread, descriptor, bytes, size, offset);

@@ -70,6 +70,11 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
                                        heartbeat.jobs_of_dropped_copies().end());
   membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
+  if (!heartbeat.stuck_program().empty()) {
+    membership.record_warning(node,
+                              fmt::format("a cancelled task of {} hangs; check the node's disks and mounts",
+                                          heartbeat.stuck_program()));
+  }
   if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
   for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);

@@ -41,7 +41,7 @@ CommandReply TaskHost::run_task(const RunTaskCommand& command, uint64_t epoch) {
   }
   std::promise<CommandReply> promise;
   const std::shared_ptr<Execution> execution = latest = std::make_shared<Execution>(
-      command.run_id(), epoch, command.execution_id(), promise.get_future().share());
+      command.run_id(), command.program(), epoch, command.execution_id(), promise.get_future().share());
   const auto entry = running_executions_.insert(running_executions_.end(), execution);
   lock.unlock();
 
@@ -171,6 +171,7 @@ void TaskHost::describe_runs(Heartbeat& heartbeat) const {
   auto& progress_by_attempt = *heartbeat.mutable_progress_by_attempt();
   for (const auto& [run_id, run] : runs_) progress_by_attempt[run_id] = 0;
   for (const std::shared_ptr<Execution>& execution : running_executions_) {
+    if (execution->replacement_slot) heartbeat.set_stuck_program(execution->program);
     if (execution->task == nullptr || execution->cancel_time ||
         execution->epoch != heartbeat.highest_term().epoch())
       continue;

@@ -42,6 +42,7 @@ class TaskHost {
 
   struct Execution {
     std::string run_id;
+    std::string program;
     // Of the latest command that awaits it.
     uint64_t epoch = 0;
     uint64_t id = 0;

@@ -59,6 +59,7 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   *heartbeat.mutable_serving() = node.serving;
   for (const auto& [run_id, outcomes] : node.outcomes_by_run)
     (*heartbeat.mutable_progress_by_attempt())[run_id] = 0;
+  heartbeat.mutable_chunk_waits()->Assign(node.chunk_waits.begin(), node.chunk_waits.end());
   InventoryUpdate& update = *heartbeat.mutable_inventory();
   update.set_sequence(++node.inventory_sequence);
   update.set_is_full(node.needs_full_inventory);
@@ -77,7 +78,8 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
 }
 
 double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const NodeCommand& command) {
-  if (command.has_run_task()) return get_task_seconds(command.run_task()) * node.slowdown;
+  if (command.has_run_task())
+    return get_task_seconds(command.run_task()) * node.slowdown + node.task_delay_seconds;
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
   if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
   if (!command.has_run_workers()) return kShortCommandSeconds;

@@ -32,6 +32,8 @@ struct SimulatedNode {
   bool dies_before_loading = false;
   std::optional<ErrorCode> worker_error_code;  // every worker on it fails
   double slowdown = 1;
+  double task_delay_seconds = 0;
+  std::vector<ChunkWait> chunk_waits;
   std::set<std::string> cut_peers;
 
   NodeInfo info;

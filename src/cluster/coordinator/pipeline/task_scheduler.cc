@@ -15,6 +15,8 @@ constexpr double kSlowSourceExclusionSeconds = 30;
 constexpr double kFaultyReaderExclusionSeconds = 10;
 // An execution names its node as slow if a later one finished in this fraction of its time.
 constexpr double kSlowDurationRatio = 0.4;
+// A task on a healthy node may wait almost this long before it bypasses a slow or unreachable peer.
+constexpr double kSlowSecondsMin = 3;
 // For this long after its stage begins, a task with preferred nodes waits for them.
 constexpr double kPreferenceSeconds = 1;
 constexpr double kNoProgressSecondsMax = 60;
@@ -235,7 +237,8 @@ void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outco
   progress_time_ = now;
   for (const Execution& other : executions_.list_executions(execution.task)) {
     cancel_execution(other);
-    if (seconds > kSlowDurationRatio * (now - other.start_time)) continue;
+    if (now - other.start_time < kSlowSecondsMin || seconds > kSlowDurationRatio * (now - other.start_time))
+      continue;
     context_.membership.record_warning(
         other.node, fmt::format("it had not finished {} after {:.1f} s, and another node needed {:.1f} s",
                                 graph_.describe_task(other.task), now - other.start_time, seconds));

@@ -140,6 +140,7 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
     // A machine that replaces a decommissioned one may reuse its address.
     if (info.has_new_disk()) member.record.set_is_decommissioned(false);
     member.load.Clear();
+    member.warning.clear();
     member.is_excluded = false;
     member.exclusion_seconds = 0;
   }

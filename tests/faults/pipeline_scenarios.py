@@ -1,0 +1,88 @@
+"""Faults that must cost ingest and partition some tasks, but not their run."""
+
+import contextlib
+import re
+from typing import Any
+
+from tests.faults.disk_faults import DiskFault, break_disks
+from tests.faults.history import PHASES
+from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, set_sync_delay
+from tests.faults.testbed import SEED_COUNT, Testbed
+
+PIPELINE_PHASES = ("ingest", "partition")
+
+
+def read_logs(testbed: Testbed) -> str:
+    return "".join(machine.log_path.read_text() for machine in testbed.machines)
+
+
+def require_one_run_per_phase(testbed: Testbed, job: str) -> None:
+    testbed.workload.wait_for_progress(job)
+    costs = testbed.workload.request_until_answered("status", job)["phase_costs"]
+    assert [costs[phase]["attempt_count"] for phase in PIPELINE_PHASES] == [1, 1], costs
+
+
+def lose_unsynced_chunks(testbed: Testbed) -> None:
+    """A worker crashes with chunks that nobody has read, that it has not reported, or that were all read."""
+    worker = testbed.machines[-1]
+    for crash_point in (
+        "pipeline.before_pull_reply:1",
+        "pipeline.after_chunks_written:2",
+        "cluster.after_checkpoint_sync:1",
+        "pipeline.after_chunks_written:5",
+    ):
+        worker.kill()
+        worker.start(crash_point)
+        pid = worker.list_processes()[0].pid
+
+        def is_restarted(cluster: Any, pid: int = pid) -> bool:
+            return any(node["pid"] == pid and node["state"] == "up" for node in cluster["nodes"])
+
+        testbed.wait_for_cluster(f"{worker.id} has restarted", is_restarted)
+        while [process.pid for process in worker.list_processes()] == [pid]:
+            require_one_run_per_phase(testbed, testbed.submit_job())
+        testbed.wait_for_crash(crash_point)
+    assert "chunks_discarded" in read_logs(testbed), "no crash has cost a chunk"
+
+
+def replace_coordinator_during_runs(testbed: Testbed) -> None:
+    """The coordinator dies while the last stage of a phase syncs its blobs."""
+    job = ""
+    for phase in PIPELINE_PHASES:
+        set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+        job = job or testbed.submit_job()
+        testbed.workload.wait_for_progress(job, PHASES.index(phase) + 0.5)
+        coordinator = testbed.find_coordinator()
+        coordinator.kill()
+        coordinator.start()
+        pattern = re.compile(rf"stage={phase}\.\w+ task_count=\d+ adopted_count=[1-9]")
+
+        def has_adopted_tasks(pattern: re.Pattern[str] = pattern) -> bool:
+            return bool(pattern.search(read_logs(testbed)))
+
+        testbed.workload.wait_until(has_adopted_tasks, f"a coordinator adopts tasks of {phase}")
+    set_sync_delay(testbed, 0)
+    require_one_run_per_phase(testbed, job)
+
+
+def cut_links_between_workers(testbed: Testbed) -> None:
+    first, *others = testbed.machines[SEED_COUNT:]
+    with testbed.cut_links([first], other_side=others):
+        require_one_run_per_phase(testbed, testbed.submit_job())
+    assert "chunks_relayed" in read_logs(testbed), "no pull has used a relay"
+
+
+def break_input_mounts(testbed: Testbed) -> None:
+    """One worker's input hangs and another's is missing. The job completes, and the status names both."""
+    hung, missing = testbed.machines[-2:]
+    expected_causes = {hung.id: "hangs", missing.id: "input"}
+
+    def names_both(cluster: Any) -> bool:
+        warnings = {node["id"]: node["warning"] or "" for node in cluster["nodes"]}
+        return all(cause in warnings[node_id] for node_id, cause in expected_causes.items())
+
+    with contextlib.ExitStack() as faults:
+        faults.enter_context(break_disks([hung], DiskFault.HUNG_INPUT))
+        faults.enter_context(break_disks([missing], DiskFault.MISSING_INPUT))
+        require_one_run_per_phase(testbed, testbed.submit_job())
+        testbed.wait_for_cluster(f"the warnings are {expected_causes}", names_both)

@@ -1,0 +1,154 @@
+// What a fault costs the phases that run on the task pipeline.
+#include <gmock/gmock.h>
+
+#include "unit/cluster/job_client.h"
+
+namespace roundtrip {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kNodeCount = 8;
+const char* const kFaultyNode = "node-001:1";
+
+class TaskSchedulerTest : public testing::TestWithParam<JobPhase> {
+ protected:
+  // Returns when the first tasks of the phase's last stage have been started.
+  void reach_last_stage() {
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(cluster.run_until([this] {
+      const auto executions = list_executions();
+      return !executions.empty() && executions.back().second.program().ends_with(".build");
+    }));
+  }
+
+  // With their nodes.
+  std::vector<std::pair<std::string, RunTaskCommand>> list_executions() const {
+    std::vector<std::pair<std::string, RunTaskCommand>> executions;
+    for (const auto& [node, command] : cluster.sent_commands) {
+      if (command.has_run_task() && get_task_phase(command.run_task()) == GetParam())
+        executions.emplace_back(node, command.run_task());
+    }
+    return executions;
+  }
+
+  // The nodes of the executions that were followed by another of the same task, in a stage before the last.
+  std::set<std::string> list_nodes_of_repeated_tasks() const {
+    std::map<std::pair<std::string, uint32_t>, std::string> node_by_task;
+    std::set<std::string> nodes;
+    for (const auto& [node, command] : list_executions()) {
+      const auto [entry, is_first] =
+          node_by_task.try_emplace({command.program(), command.task_index()}, node);
+      if (!is_first && !command.program().ends_with(".build"))
+        nodes.insert(std::exchange(entry->second, node));
+    }
+    return nodes;
+  }
+
+  std::map<std::string, std::string> fetch_warnings() {
+    std::map<std::string, std::string> warnings;
+    const ClientReply reply = job.call_action(ACTION_GET_CLUSTER);
+    for (const NodeStatus& node : reply.cluster().nodes()) {
+      if (!node.warning().empty()) warnings[node.info().address()] = node.warning();
+    }
+    return warnings;
+  }
+
+  void expect_completion_after_runs(uint32_t run_count) {
+    job.expect_exact_completion();
+    EXPECT_EQ(job.fetch_status().phase_costs(GetParam()).attempt_count(), run_count);
+  }
+
+  SimulatedCluster cluster{kNodeCount};
+  JobClient job{cluster};
+};
+
+INSTANTIATE_TEST_SUITE_P(Phases, TaskSchedulerTest, testing::Values(PHASE_INGEST, PHASE_PARTITION));
+
+TEST_P(TaskSchedulerTest, RecomputesOnlyTheChunksOfADeadNode) {
+  reach_last_stage();
+  cluster.get_node(kFaultyNode).is_dead = true;
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::ElementsAre(kFaultyNode));
+}
+
+TEST_P(TaskSchedulerTest, RecomputesChunksThatALiveNodeHasLost) {
+  reach_last_stage();
+  cluster.get_node(kFaultyNode).outcomes_by_run.clear();
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::ElementsAre(kFaultyNode));
+}
+
+TEST_P(TaskSchedulerTest, NewCoordinatorAdoptsFinishedTasksAlthoughTheClusterHasGrown) {
+  reach_last_stage();
+  cluster.run_for(0.1);
+  cluster.add_node("machine-0");
+  cluster.replace_coordinator();
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::IsEmpty());
+}
+
+TEST_P(TaskSchedulerTest, RepeatsNoTaskBecauseOfACutLink) {
+  cluster.get_node(kFaultyNode).cut_peers = {"node-002:1", "node-005:1"};
+  reach_last_stage();
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::IsEmpty());
+}
+
+TEST_P(TaskSchedulerTest, FinishesAlthoughANodeRestartsSeveralTimesPerPhase) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(GetParam()));
+  for (int restart_count = 0; restart_count < 20 && job.fetch_status().phase() == GetParam();
+       ++restart_count) {
+    cluster.restart_node(kFaultyNode);
+    cluster.run_for(3 * kSimulatedTaskSeconds);
+  }
+  EXPECT_GT(job.fetch_status().phase(), GetParam());
+  expect_completion_after_runs(1);
+}
+
+TEST_P(TaskSchedulerTest, RunsTheTasksOfAHungNodeElsewhere) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(GetParam()));
+  cluster.get_node(kFaultyNode).task_delay_seconds = 10000;
+  expect_completion_after_runs(1);
+}
+
+TEST_P(TaskSchedulerTest, StartsANewRunIfRecomputedChunksDiffer) {
+  reach_last_stage();
+  ++cluster.edge_digest;
+  cluster.restart_node(kFaultyNode);
+  expect_completion_after_runs(2);
+}
+
+TEST_P(TaskSchedulerTest, ReplacesAndNamesASourceForWhichMostNodesWait) {
+  reach_last_stage();
+  for (const auto& [address, command] : list_executions()) {
+    ChunkWait& wait = cluster.get_node(address).chunk_waits.emplace_back();
+    wait.set_execution_id(command.execution_id());
+    wait.set_source_node(kFaultyNode);
+    wait.set_lag_seconds(10);
+  }
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::ElementsAre(kFaultyNode));
+  EXPECT_THAT(fetch_warnings(), testing::ElementsAre(testing::Pair(kFaultyNode, HasSubstr("slowly"))));
+}
+
+TEST_P(TaskSchedulerTest, BlamesTheNodeForInputThatOthersAccept) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(GetParam()));
+  cluster.get_node(kFaultyNode).worker_error_code = ErrorCode::kInvalidInput;
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.phase() > GetParam(); }));
+  EXPECT_THAT(fetch_warnings(), testing::ElementsAre(testing::Pair(kFaultyNode, "the disk is broken")));
+}
+
+TEST_P(TaskSchedulerTest, NodesKeepNoChunksOfACancelledJob) {
+  reach_last_stage();
+  job.call_action(ACTION_CANCEL);
+  cluster.run_for(2);
+  for (const auto& [address, node] : cluster.get_nodes())
+    EXPECT_THAT(node.outcomes_by_run, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace roundtrip
