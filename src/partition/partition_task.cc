@@ -11,7 +11,7 @@ void PartitionTask::check_memory(uint64_t needed_bytes) const {
               needed_bytes, context_.memory_bytes);
 }
 
-void PartitionTask::read_blocks(PartitionChannel channel, const BlockVisitor& visit) const {
+void PartitionTask::read_blocks(PartitionChannel channel, const ChunkVisitor& visit) const {
   const auto& channels = parameters_.input_channels();
   const auto input = std::ranges::find(channels, static_cast<uint32_t>(channel));
   check_invariant(input != channels.end(), "the channel is an input of the stage");

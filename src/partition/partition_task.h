@@ -24,7 +24,7 @@ class PartitionTask {
   ChunkWriter open_writer(PartitionChannel channel, uint32_t destination_count = 1) const {
     return {context_.runtime, static_cast<uint32_t>(channel), destination_count};
   }
-  void read_blocks(PartitionChannel channel, const BlockVisitor& visit) const;
+  void read_blocks(PartitionChannel channel, const ChunkVisitor& visit) const;
   // `read_record(producer, reader)` consumes one record.
   template <class ReadRecord>
   void read_records(PartitionChannel channel, ReadRecord read_record) const {

@@ -73,14 +73,14 @@ class ChunkReader::StreamMerger {
     std::ranges::sort(producers_);
   }
 
-  void visit_chunks(const BlockVisitor& visit) {
+  void visit_chunks(const ChunkVisitor& visit) {
     for (const auto& [producer, stream] : producers_) {
       stream == nullptr ? visit_local_chunk(producer, visit) : visit_remote_chunk(*stream, producer, visit);
     }
   }
 
  private:
-  void visit_local_chunk(uint32_t producer, const BlockVisitor& visit) {
+  void visit_local_chunk(uint32_t producer, const ChunkVisitor& visit) {
     std::optional<PullRequest> request = common_request_;
     request->add_producers(producer);
     bool is_visiting = false;
@@ -100,7 +100,7 @@ class ChunkReader::StreamMerger {
     }
   }
 
-  void visit_remote_chunk(Stream& stream, uint32_t producer, const BlockVisitor& visit) {
+  void visit_remote_chunk(Stream& stream, uint32_t producer, const ChunkVisitor& visit) {
     while (true) {
       for (; stream.block_index < stream.reply.block_sizes_size(); ++stream.block_index) {
         if (stream.reply.block_producers(stream.block_index) != producer) return;
@@ -171,7 +171,7 @@ class ChunkReader::StreamMerger {
 
   void start_probe(Stream& stream) {
     stream.probe_time = INFINITY;
-    start_call(stream, kLinkProbeMethod, {}, kProbeTimeout);
+    start_call(stream, kLinkProbeMethod, {stream.request->source_node()}, kProbeTimeout);
   }
 
   // On the stream's latest route.
@@ -200,6 +200,8 @@ class ChunkReader::StreamMerger {
       }
     } else if (!call.is_probe) {
       if (stream.tried_routes.size() > 1) service_.remember_relay(stream.source_node, call.route);
+      // The wait was for a cut link, not for the source.
+      if (call.route != stream.tried_routes.front()) stream.lag_seconds = 0;
       stream.next_reply = std::move(completion.result.reply);
       ++stream.request_count;
       --waiting_count_;
@@ -233,7 +235,7 @@ class ChunkReader::StreamMerger {
   CallSet call_set_;
 };
 
-void ChunkReader::read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit) {
+void ChunkReader::read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit) {
   check_invariant(std::cmp_less(input_index, command_.inputs_size()), "the stage has the input");
   StreamMerger(*this, command_.inputs(static_cast<int>(input_index)), destination)
       .visit_chunks([&](uint32_t producer, ByteSpan block) {

@@ -13,7 +13,7 @@ class ChunkReader {
 
   // See TaskRuntime::read_chunks. Throws kAborted after a stop request, and kUnavailable if no route to a
   // source supplies its chunks.
-  void read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit);
+  void read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit);
 
   // After a failure: the node whose chunks must be computed again. Empty if this node may be at fault.
   const std::string& get_failed_source() const { return failed_source_; }

@@ -38,27 +38,30 @@ ChunkService::ChunkService(Transport& transport, ChunkStore& store)
   transport.register_handler(kPullMethod, [this](const Message& request, const Responder& responder) {
     handle_pull(decode_header<PullRequest>(request), responder);
   });
-  transport.register_handler(kLinkProbeMethod,
-                             [](const Message&, const Responder& responder) { responder.send_reply(); });
+  transport.register_handler(kLinkProbeMethod, [this](const Message& request, const Responder& responder) {
+    request.header.empty() ? responder.send_reply()
+                           : relay_call(request.header, kLinkProbeMethod, {}, responder);
+  });
 }
 
 void ChunkService::handle_pull(PullRequest request, const Responder& responder) {
-  if (!request.source_node().empty()) return relay_pull(std::move(request), responder);
+  if (const std::string node = std::exchange(*request.mutable_source_node(), {}); !node.empty()) {
+    return relay_call(node, kPullMethod, encode_message(request), responder);
+  }
   hit_crash_point("pipeline.before_pull_reply");
   BlockSelection selection = store_.select_blocks(request);
   if (selection.is_in_memory()) return send_blocks(selection, responder);
   disk_pool_.submit_job([selection = std::move(selection), responder] { send_blocks(selection, responder); });
 }
 
-void ChunkService::relay_pull(PullRequest request, const Responder& responder) {
-  const std::string source_node = std::exchange(*request.mutable_source_node(), {});
-  transport_.start_call(
-      source_node, kPullMethod, encode_message(request), {kRelayTimeout}, [responder](CallResult result) {
-        if (result.error) {
-          return responder.send_error(Error(ErrorCode::kNotFound, "{}", result.error->what()));
-        }
-        responder.send_reply({std::move(result.reply.header), std::move(result.reply.body)});
-      });
+void ChunkService::relay_call(const std::string& node, const Method& method, OutgoingMessage request,
+                              const Responder& responder) {
+  transport_.start_call(node, method, std::move(request), {kRelayTimeout}, [responder](CallResult result) {
+    if (result.error) {
+      return responder.send_error(Error(ErrorCode::kNotFound, "{}", result.error->what()));
+    }
+    responder.send_reply({std::move(result.reply.header), std::move(result.reply.body)});
+  });
 }
 
 std::string ChunkService::find_relay(const std::string& source_node) const {

@@ -11,7 +11,8 @@ namespace roundtrip {
 // From a PullRequest to a PullReply. kNotFound means that the receiver was reached, but has no access to the
 // chunks.
 inline constexpr Method kPullMethod{500, "pipeline.pull", TrafficClass::kBulk};
-// Tells a cut link from a busy one, because it does not queue behind chunks.
+// Tells a cut link from a busy one, because it does not queue behind chunks. The header is empty, or names
+// the node to which the receiver relays the probe.
 inline constexpr Method kLinkProbeMethod{501, "pipeline.probe"};
 
 class ChunkService {
@@ -33,7 +34,8 @@ class ChunkService {
   };
 
   void handle_pull(PullRequest request, const Responder& responder);
-  void relay_pull(PullRequest request, const Responder& responder);
+  void relay_call(const std::string& node, const Method& method, OutgoingMessage request,
+                  const Responder& responder);
 
   Transport& transport_;
   ChunkStore& store_;

@@ -21,7 +21,7 @@ bool BlockSelection::is_in_memory() const {
   return std::ranges::all_of(ranges, [](const Range& range) { return range.memory_pin != nullptr; });
 }
 
-void BlockSelection::visit_blocks(const BlockVisitor& visit) const {
+void BlockSelection::visit_blocks(const ChunkVisitor& visit) const {
   for (const Range& range : ranges) {
     range.batch->visit_blocks(destination, range.first_block, range.end_block,
                               [&](ByteSpan block) { visit(range.producer, block); });

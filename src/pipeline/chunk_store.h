@@ -32,7 +32,7 @@ struct BlockSelection {
 
   bool is_in_memory() const;
   // Throws as StoredBatch::visit_blocks does.
-  void visit_blocks(const BlockVisitor& visit) const;
+  void visit_blocks(const ChunkVisitor& visit) const;
 };
 
 class ChunkStore {

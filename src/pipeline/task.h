@@ -21,7 +21,7 @@ namespace roundtrip {
 
 // `block` holds whole records. It is valid during the call, and followed by kArrayPaddingBytes readable
 // bytes.
-using BlockVisitor = std::function<void(uint32_t producer, ByteSpan block)>;
+using ChunkVisitor = std::function<void(uint32_t producer, ByteSpan block)>;
 
 class TaskRuntime {
  public:
@@ -31,7 +31,7 @@ class TaskRuntime {
   // the order of writing. It fetches ahead within a fixed window, and releases the compute slot while it
   // waits. `visit` may write chunks. Any destination may be read, also repeatedly, at one message per
   // producing node.
-  virtual void read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit) = 0;
+  virtual void read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit) = 0;
 
   // Returns the object that this stage's tasks on this node share; the first caller creates it.
   virtual std::shared_ptr<const void> get_shared_state(

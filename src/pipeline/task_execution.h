@@ -35,7 +35,7 @@ class TaskExecution : private TaskRuntime, private BlobAccess {
   const WorkerCounters& get_counters() const { return counters_; }
 
  private:
-  void read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit) override {
+  void read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit) override {
     reader_.read_chunks(input_index, destination, visit);
   }
   std::shared_ptr<const void> get_shared_state(

@@ -5,7 +5,6 @@ import re
 from typing import Any
 
 from tests.faults.disk_faults import DiskFault, break_disks
-from tests.faults.history import PHASES
 from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, set_sync_delay
 from tests.faults.testbed import SEED_COUNT, Testbed
 
@@ -16,10 +15,14 @@ def read_logs(testbed: Testbed) -> str:
     return "".join(machine.log_path.read_text() for machine in testbed.machines)
 
 
+def wait_for_log(testbed: Testbed, pattern: str) -> None:
+    testbed.workload.wait_until(lambda: re.search(pattern, read_logs(testbed)), f"a log matches {pattern}")
+
+
 def require_one_run_per_phase(testbed: Testbed, job: str) -> None:
     testbed.workload.wait_for_progress(job)
-    costs = testbed.workload.request_until_answered("status", job)["phase_costs"]
-    assert [costs[phase]["attempt_count"] for phase in PIPELINE_PHASES] == [1, 1], costs
+    phases = re.findall(rf"run_started job={job} phase=(\w+) .* is_inherited=false", read_logs(testbed))
+    assert tuple(sorted(phases)) == PIPELINE_PHASES, f"{job} has started runs of {phases}"
 
 
 def lose_unsynced_chunks(testbed: Testbed) -> None:
@@ -47,20 +50,16 @@ def lose_unsynced_chunks(testbed: Testbed) -> None:
 
 def replace_coordinator_during_runs(testbed: Testbed) -> None:
     """The coordinator dies while the last stage of a phase syncs its blobs."""
-    job = ""
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    job = testbed.submit_job()
     for phase in PIPELINE_PHASES:
-        set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
-        job = job or testbed.submit_job()
-        testbed.workload.wait_for_progress(job, PHASES.index(phase) + 0.5)
-        coordinator = testbed.find_coordinator()
+        wait_for_log(testbed, f"stage={phase}.build")
+        [coordinator] = testbed.find_machines(
+            [testbed.workload.request_until_answered("cluster")["coordinator"]]
+        )
         coordinator.kill()
         coordinator.start()
-        pattern = re.compile(rf"stage={phase}\.\w+ task_count=\d+ adopted_count=[1-9]")
-
-        def has_adopted_tasks(pattern: re.Pattern[str] = pattern) -> bool:
-            return bool(pattern.search(read_logs(testbed)))
-
-        testbed.workload.wait_until(has_adopted_tasks, f"a coordinator adopts tasks of {phase}")
+        wait_for_log(testbed, rf"stage={phase}\.\w+ task_count=\d+ adopted_count=[1-9]")
     set_sync_delay(testbed, 0)
     require_one_run_per_phase(testbed, job)
 

@@ -39,7 +39,7 @@ struct TestNode : TaskRuntime {
     return {this, [bytes](TestNode* node) { node->free_bytes += bytes; }};
   }
 
-  void read_chunks(uint32_t, uint32_t, const BlockVisitor&) override {}
+  void read_chunks(uint32_t, uint32_t, const ChunkVisitor&) override {}
   std::shared_ptr<const void> get_shared_state(const std::function<std::shared_ptr<const void>()>&) override {
     return nullptr;
   }

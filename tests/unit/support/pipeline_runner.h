@@ -88,7 +88,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
     }
   }
 
-  void read_chunks(uint32_t input_index, uint32_t destination, const BlockVisitor& visit) override {
+  void read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit) override {
     const StageInput& input = stage_.inputs.at(input_index);
     std::vector<Output>& outputs = outputs_.at(input.stage_index);
     for (uint32_t producer = 0; producer < outputs.size(); ++producer) {

@@ -12,11 +12,14 @@ constexpr size_t kRelayCount = 3;
 }  // namespace
 
 TaskPlacer::TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph,
-                       const ExecutionTable& executions)
+                       const ExecutionTable& executions, std::span<const NodeIndex> unreliable_nodes)
     : context_(context),
       graph_(graph),
       executions_(executions),
       placement_(context.membership, context.copy_count) {
+  for (const NodeIndex node : unreliable_nodes) {
+    if (2 * work_nodes_.size() >= placement_.get_nodes().size() + 2) std::erase(work_nodes_, node);
+  }
   for (NodeIndex node = 0; node < context.membership.size(); ++node) {
     const NodeInfo& info = context.membership[node].get_info();
     slot_counts_.push_back(
@@ -51,14 +54,14 @@ std::optional<NodeIndex> TaskPlacer::find_node(const Request& request, Slot slot
 }
 
 bool TaskPlacer::has_idle_slot() const {
-  return std::ranges::any_of(placement_.get_nodes(), [this](NodeIndex node) {
+  return std::ranges::any_of(work_nodes_, [this](NodeIndex node) {
     return executions_.get_load(node).execution_count < slot_counts_[node];
   });
 }
 
 std::span<const NodeIndex> TaskPlacer::list_eligible_nodes(TaskRef task) {
   const Affinity& affinity = get_affinity(task);
-  return affinity.required_nodes ? *affinity.required_nodes : placement_.get_nodes();
+  return affinity.required_nodes ? *affinity.required_nodes : work_nodes_;
 }
 
 const TaskPlacer::Affinity& TaskPlacer::get_affinity(TaskRef task) {
@@ -123,7 +126,7 @@ std::vector<std::string> TaskPlacer::place_blobs(TaskRef task, NodeIndex node) c
 }
 
 std::vector<std::string> TaskPlacer::select_relays(NodeIndex node) const {
-  const std::vector<NodeIndex>& ring = placement_.get_nodes();
+  const std::vector<NodeIndex>& ring = work_nodes_;
   const uint64_t first = context_.environment.generate_random_id() % std::max<size_t>(ring.size(), 1);
   std::vector<NodeIndex> relays;
   for (size_t offset = 0; offset < ring.size() && relays.size() < kRelayCount; ++offset) {

@@ -23,7 +23,9 @@ class TaskPlacer {
     std::vector<NodeIndex> avoided_nodes;
   };
 
-  TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph, const ExecutionTable& executions);
+  // `unreliable_nodes` get only the tasks that require them, as long as half of the nodes remain.
+  TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph, const ExecutionTable& executions,
+             std::span<const NodeIndex> unreliable_nodes);
 
   std::optional<NodeIndex> find_node(const Request& request, Slot slot);
   bool has_idle_slot() const;
@@ -47,6 +49,7 @@ class TaskPlacer {
   const TaskGraph& graph_;
   const ExecutionTable& executions_;
   const Placement placement_;
+  std::vector<NodeIndex> work_nodes_ = placement_.get_nodes();
   std::vector<uint32_t> slot_counts_;  // by node; 0 if it is down
   std::map<TaskRef, Affinity> affinities_;
 };

@@ -10,6 +10,8 @@ namespace {
 
 // A new coordinator waits this long for the nodes' listings before it starts tasks without some.
 constexpr double kListingSecondsMax = 2;
+// A node that keeps going down could lose chunks faster than they are recomputed.
+constexpr uint32_t kUnreliableOutageCount = 2;
 constexpr double kStragglerCheckSeconds = 0.1;
 constexpr double kSlowSourceExclusionSeconds = 30;
 constexpr double kFaultyReaderExclusionSeconds = 10;
@@ -50,17 +52,20 @@ void TaskScheduler::synchronize_nodes() {
   const Membership& membership = context_.membership;
   nodes_.resize(membership.size());
   if (std::exchange(membership_version_, membership.get_version()) == membership.get_version()) return;
-  placer_.emplace(context_, graph_, executions_);
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     NodeState& state = nodes_[node];
     const uint64_t session = membership[node].is_up ? membership[node].session : 0;
     if (state.session == session) continue;
-    if (state.session != 0) discard_chunks(node, "the node went down");
+    if (state.session != 0) {
+      discard_chunks(node, "the node went down");
+      if (++state.outage_count == kUnreliableOutageCount) unreliable_nodes_.push_back(node);
+    }
     state.session = session;
     state.up_time = context_.get_time_seconds();
     // A node that was only silent still has its chunks.
     if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
   }
+  placer_.emplace(context_, graph_, executions_, unreliable_nodes_);
   std::vector<uint64_t> lost_ids;
   for (const auto& [id, execution] : executions_.get_executions()) {
     if (execution.session != nodes_[execution.node].session) lost_ids.push_back(id);

@@ -43,6 +43,7 @@ class TaskScheduler {
     double up_time = 0;
     double discard_time = 0;  // of its chunks
     bool has_tasks = false;
+    uint32_t outage_count = 0;
   };
   struct TaskState {
     uint64_t memory_bytes = 0;  // after kOutOfMemory
@@ -77,6 +78,7 @@ class TaskScheduler {
   std::optional<TaskPlacer> placer_;
   uint64_t membership_version_ = 0;
   std::vector<NodeState> nodes_;
+  std::vector<NodeIndex> unreliable_nodes_;
   std::map<TaskRef, TaskState> task_states_;  // only of tasks that have failed
   std::vector<std::function<void()>> reply_handlers_;
 
