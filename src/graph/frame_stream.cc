@@ -6,6 +6,7 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kMagicBytes = 8;
+constexpr size_t kArrayFrameBytes = size_t{256} << 10;
 constexpr size_t kReadAheadBytes = size_t{1} << 20;
 
 }  // namespace
@@ -21,6 +22,31 @@ void FrameWriter::write_frame(ByteSpan payload) {
   store_unaligned(header, static_cast<uint32_t>(payload.size()));
   writer_.append(header);
   writer_.append(payload);
+}
+
+ArrayWriter::ArrayWriter(FrameWriter& frames, uint64_t element_count) : frames_(frames) {
+  append_varint(frame_, element_count);
+  finish();
+}
+
+void ArrayWriter::append_bytes(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ByteSpan part = bytes.first(std::min(bytes.size(), kArrayFrameBytes - frame_.size()));
+    bytes = bytes.subspan(part.size());
+    part.size() == kArrayFrameBytes ? frames_.write_frame(part) : frame_.append(part);
+    if (frame_.size() == kArrayFrameBytes) finish();
+  }
+}
+
+void ArrayWriter::finish() {
+  if (!frame_.empty()) frames_.write_frame(frame_);
+  frame_.clear();
+}
+
+void read_array_header(FrameReader& reader, size_t expected_size) {
+  const uint64_t size = ByteReader(reader.read_frame()).read_varint();
+  if (size != expected_size)
+    throw Error(ErrorCode::kCorrupt, "array has {} elements; {} expected", size, expected_size);
 }
 
 FrameReader::FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic)

@@ -42,26 +42,33 @@ class FrameReader {
   uint64_t next_offset_ = 0;  // of the first byte of the blob that is not yet buffered
 };
 
-// Writes `values` as its element count and then frames of elements.
+// Writes an array as its element count and then frames of elements, whose sizes do not depend on those of the
+// parts.
+class ArrayWriter {
+ public:
+  ArrayWriter(FrameWriter& frames, uint64_t element_count);
+  void append_bytes(ByteSpan bytes);
+  void finish();
+
+ private:
+  FrameWriter& frames_;
+  Buffer frame_;
+};
+
 template <class T>
-void write_array(FrameWriter& writer, const Array<T>& values) {
-  constexpr size_t kFrameBytes = size_t{256} << 10;
-  Buffer header;
-  append_varint(header, values.size());
-  writer.write_frame(header);
-  const ByteSpan bytes = as_bytes(values);
-  for (size_t offset = 0; offset < bytes.size(); offset += kFrameBytes) {
-    writer.write_frame(bytes.subspan(offset, std::min(kFrameBytes, bytes.size() - offset)));
-  }
+void write_array(FrameWriter& frames, const Array<T>& values) {
+  ArrayWriter writer(frames, values.size());
+  writer.append_bytes(as_bytes(values));
+  writer.finish();
 }
 
-// Throws kCorrupt unless the array has `expected_size` elements.
+// Reads an array's element count. Throws kCorrupt unless it is `expected_size`.
+void read_array_header(FrameReader& reader, size_t expected_size);
+
+// Throws kCorrupt unless the array has `size` elements.
 template <class T>
-Array<T> read_array(FrameReader& reader, size_t expected_size) {
-  const uint64_t size = ByteReader(reader.read_frame()).read_varint();
-  if (size != expected_size) {
-    throw Error(ErrorCode::kCorrupt, "array has {} elements; {} expected", size, expected_size);
-  }
+Array<T> read_array(FrameReader& reader, size_t size) {
+  read_array_header(reader, size);
   Array<T> values;
   values.reserve_for_random_access(size);
   values.resize(size);

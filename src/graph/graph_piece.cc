@@ -11,56 +11,62 @@ namespace {
 
 constexpr std::string_view kMagic = "RTPIECE1";
 
-struct PieceHeader {
-  uint64_t vertex_count = 0;
-  std::array<uint64_t, 2> neighbor_bytes{};
-};
+}  // namespace
 
-PieceHeader read_header(FrameReader& reader) {
-  const BlobRef& blob = reader.get_blob();
-  ByteReader frame(reader.read_frame());
-  PieceHeader header{.vertex_count = frame.read_varint()};
-  for (uint64_t& bytes : header.neighbor_bytes) bytes = frame.read_varint();
-  if (std::max({header.vertex_count, header.neighbor_bytes[0], header.neighbor_bytes[1]}) > blob.size()) {
+PieceWriter::PieceWriter(BlobWriter& blob, const AccountList& accounts,
+                         std::array<uint64_t, 2> neighbor_bytes)
+    : frames_(blob, kMagic), neighbor_bytes_(neighbor_bytes) {
+  Buffer header;
+  append_varint(header, accounts.size());
+  for (const uint64_t bytes : neighbor_bytes) append_varint(header, bytes);
+  frames_.write_frame(header);
+  AccountFrameWriter account_writer(frames_);
+  for (size_t i = 0; i < accounts.size(); ++i) account_writer.append_account(accounts[i]);
+  account_writer.finish();
+}
+
+ArrayWriter PieceWriter::start_rows(Direction direction, const Array<uint32_t>& offsets) {
+  write_array(frames_, offsets);
+  return {frames_, neighbor_bytes_[direction]};
+}
+
+PieceReader::PieceReader(BlobSource& blobs, const BlobRef& blob) : frames_(blobs, blob, kMagic) {
+  ByteReader header(frames_.read_frame());
+  vertex_count_ = header.read_varint();
+  for (uint64_t& bytes : neighbor_bytes_) bytes = header.read_varint();
+  if (std::max(vertex_count_, std::ranges::max(neighbor_bytes_)) > blob.size()) {
     throw Error(ErrorCode::kCorrupt, "the header of piece {} has sizes above the blob's {} bytes", blob.id(),
                 blob.size());
   }
-  return header;
 }
 
-}  // namespace
+AccountList PieceReader::read_accounts() { return read_account_frames(frames_, vertex_count_); }
 
-void write_graph_piece(const GraphPiece& piece, BlobWriter& writer) {
-  FrameWriter frames(writer, kMagic);
-  Buffer header;
-  append_varint(header, piece.accounts.size());
-  for (const PackedRows& rows : piece.rows) append_varint(header, rows.neighbors.size());
-  frames.write_frame(header);
-  AccountFrameWriter account_writer(frames);
-  for (size_t i = 0; i < piece.accounts.size(); ++i) account_writer.append_account(piece.accounts[i]);
-  account_writer.finish();
-  for (const PackedRows& rows : piece.rows) {
-    check_invariant(rows.offsets.size() == piece.accounts.size() + 1, "a piece has one row per account");
-    write_array(frames, rows.offsets);
-    write_array(frames, rows.neighbors);
+Array<uint32_t> PieceReader::read_offsets(Direction direction, VertexCodec codec) {
+  Array<uint32_t> offsets = read_array<uint32_t>(frames_, vertex_count_ + 1);
+  if (offsets[0] != 0 || !std::ranges::is_sorted(offsets) ||
+      uint64_t{offsets.back()} * codec.get_width() != neighbor_bytes_[direction]) {
+    throw Error(ErrorCode::kCorrupt, "the offsets of piece {} do not match its {} bytes of neighbors",
+                frames_.get_blob().id(), neighbor_bytes_[direction]);
   }
+  read_array_header(frames_, neighbor_bytes_[direction]);
+  return offsets;
 }
 
-GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob) {
-  FrameReader reader(blobs, blob, kMagic);
-  const PieceHeader header = read_header(reader);
-  GraphPiece piece;
-  piece.accounts = read_account_frames(reader, header.vertex_count);
+void write_graph_piece(const GraphPiece& piece, BlobWriter& blob) {
+  PieceWriter writer(blob, piece.accounts,
+                     {piece.rows[kForward].neighbors.size(), piece.rows[kBackward].neighbors.size()});
   for (const Direction direction : kDirections) {
-    piece.rows[direction].offsets = read_array<uint32_t>(reader, header.vertex_count + 1);
-    piece.rows[direction].neighbors = read_array<uint8_t>(reader, header.neighbor_bytes[direction]);
+    const PackedRows& rows = piece.rows[direction];
+    check_invariant(rows.offsets.size() == piece.accounts.size() + 1, "a piece has one row per account");
+    ArrayWriter neighbors = writer.start_rows(direction, rows.offsets);
+    neighbors.append_bytes(rows.neighbors);
+    neighbors.finish();
   }
-  return piece;
 }
 
 AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob) {
-  FrameReader reader(blobs, blob, kMagic);
-  return read_account_frames(reader, read_header(reader).vertex_count);
+  return PieceReader(blobs, blob).read_accounts();
 }
 
 }  // namespace roundtrip

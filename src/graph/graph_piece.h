@@ -1,4 +1,4 @@
-// The ranked graph, as the search reads it. Vertex v is entry v / piece_count of piece v % piece_count, and
+// The ranked graph, as it is stored. Vertex v is entry v / piece_count of piece v % piece_count, and
 // piece i belongs to partition i % partition_count; hence v is in partition v % partition_count. Ranks follow
 // degree, so this spreads hubs evenly. A piece is one blob, which one worker builds.
 #pragma once
@@ -9,6 +9,7 @@
 #include "base/divider.h"
 #include "graph/account.h"
 #include "graph/direction.h"
+#include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
 #include "graph/vertex.h"
 #include "storage/blob_access.h"
@@ -27,17 +28,35 @@ struct GraphPiece {
   AccountList accounts;
 };
 
-// A piece is stored as one blob.
-void write_graph_piece(const GraphPiece& piece, BlobWriter& writer);
-GraphPiece read_graph_piece(BlobSource& blobs, const BlobRef& blob);
+// Writes a piece as one blob: the accounts, then the rows of each direction.
+class PieceWriter {
+ public:
+  PieceWriter(BlobWriter& blob, const AccountList& accounts, std::array<uint64_t, 2> neighbor_bytes);
+  // The result takes the neighbors.
+  ArrayWriter start_rows(Direction direction, const Array<uint32_t>& offsets);
+
+ private:
+  FrameWriter frames_;
+  std::array<uint64_t, 2> neighbor_bytes_;  // by Direction
+};
+
+// Reads the parts of a piece in that order. Throws kCorrupt.
+class PieceReader {
+ public:
+  PieceReader(BlobSource& blobs, const BlobRef& blob);
+  AccountList read_accounts();
+  Array<uint32_t> read_offsets(Direction direction, VertexCodec codec);
+  // The next bytes of that direction's neighbors. They are padded, and valid until the next call.
+  ByteSpan read_neighbor_frame() { return frames_.read_frame(); }
+
+ private:
+  FrameReader frames_;
+  uint64_t vertex_count_ = 0;
+  std::array<uint64_t, 2> neighbor_bytes_{};  // by Direction
+};
+
+void write_graph_piece(const GraphPiece& piece, BlobWriter& blob);
 // Reads no edges.
 AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob);
-
-// The pieces of one partition. Immutable once loaded, and shared by a node's threads.
-struct GraphPartition {
-  GraphLayout layout;
-  uint32_t index = 0;
-  std::vector<GraphPiece> pieces;  // element j is piece index + j * partition_count
-};
 
 }  // namespace roundtrip

@@ -124,7 +124,8 @@ PartitionResult run_partition(WorkerContext& context, const PartitionRequest& re
   context.exchange.select_routes(request.estimated_edge_count());
   ComponentEdges edges(context, request, context.memory_bytes - needed_bytes);
   context.counters.progress = kProgressAfterFilter;
-  const Ranking ranking = rank_vertices(context.exchange, edges.get_in_edges(), edges.get_out_degrees());
+  const Ranking ranking = rank_vertices(context.exchange, edges.get_in_edges(), edges.get_out_degrees(),
+                                        request.groups_degrees());
   edges.rank_sources(ranking.ranks, ranking.vertex_count);
   context.counters.progress = kProgressAfterRanking;
 
@@ -134,6 +135,7 @@ PartitionResult run_partition(WorkerContext& context, const PartitionRequest& re
   layout.set_edge_count(context.exchange.reduce_all(edges.get_in_edges().neighbors.size(), Reduction::kSum));
   layout.set_partition_count(request.partition_count());
   layout.set_piece_count(request.piece_count());
+  layout.set_groups_degrees(request.groups_degrees());
   if (context.exchange.get_worker_index() == 0) {
     *result.mutable_plan() =
         plan_search(ranking.buckets, layout.edge_count(), request.range_count(), request.max_length());

@@ -68,6 +68,7 @@ std::vector<PartitionRequest> plan_partition_requests(std::span<const GraphShard
   common.set_piece_count(options.piece_count > 0 ? options.piece_count
                                                  : select_piece_count(build_bytes, shards.size(), options));
   common.set_estimated_edge_count(totals.cyclic_edge_count());
+  common.set_groups_degrees(options.groups_degrees);
   common.set_range_count(options.range_count);
   common.set_max_length(options.max_length);
   common.set_largest_component_id(

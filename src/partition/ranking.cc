@@ -9,13 +9,27 @@
 namespace roundtrip {
 namespace {
 
-// An order key is the distance in floats from 2^64 down to a product, so it falls as the product rises.
+// The high bits of an order key are the distance in floats from 2^64 down to a product, so it falls as the
+// product rises. A bucket is an eighth of an octave.
 constexpr uint32_t kProductBitsMax = std::bit_cast<uint32_t>(0x1p64f);
 constexpr uint32_t kOrderKeyMax = kProductBitsMax - std::bit_cast<uint32_t>(1.0f);
-constexpr unsigned kBucketShift = 16;
+constexpr unsigned kBucketShift = 20;
+constexpr unsigned kDegreeBitCount = kBucketShift / 2;
+// Above this product vertices are few, and their order decides much of the search's work.
+constexpr uint64_t kGroupedProductMax = 1 << 16;
 
-uint32_t make_order_key(uint64_t degree_product) {
-  return kProductBitsMax - std::bit_cast<uint32_t>(static_cast<float>(degree_product));
+// Rises with `degree`, which is in [1, 2^16), and is exact up to 128.
+uint32_t encode_degree(uint32_t degree) {
+  return (std::bit_cast<uint32_t>(static_cast<float>(degree)) - std::bit_cast<uint32_t>(1.0f)) >>
+         (27 - kDegreeBitCount);
+}
+
+uint32_t make_order_key(uint32_t out_degree, uint32_t in_degree, bool groups_degrees) {
+  const uint64_t product = uint64_t{out_degree} * in_degree;
+  const uint32_t key = kProductBitsMax - std::bit_cast<uint32_t>(static_cast<float>(product));
+  if (!groups_degrees || product >= kGroupedProductMax) return key;
+  return key >> kBucketShift << kBucketShift | encode_degree(out_degree) << kDegreeBitCount |
+         (~encode_degree(in_degree) & ((1U << kDegreeBitCount) - 1));
 }
 uint32_t get_bucket(uint32_t order_key) { return order_key >> kBucketShift; }
 double get_largest_product(uint32_t bucket) {
@@ -56,11 +70,13 @@ std::vector<Buffer> assign_first_ranks(const std::vector<Buffer>& requests,
 
 }  // namespace
 
-Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array<uint32_t>& out_degrees) {
+Ranking rank_vertices(Exchange& exchange, const Adjacency& in_edges, const Array<uint32_t>& out_degrees,
+                      bool groups_degrees) {
   Array<uint64_t> keys;  // (order key, local index)
   for (uint32_t index = 0; index < out_degrees.size(); ++index) {
-    const uint64_t degree_product = uint64_t{in_edges.get_degree(index)} * out_degrees[index];
-    if (degree_product > 0) keys.push_back(pack_key(make_order_key(degree_product), index));
+    if (out_degrees[index] > 0)
+      keys.push_back(
+          pack_key(make_order_key(out_degrees[index], in_edges.get_degree(index), groups_degrees), index));
   }
   sort_keys(keys);
 

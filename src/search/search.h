@@ -4,7 +4,7 @@
 #include <span>
 
 #include "exchange/worker_context.h"
-#include "graph/graph_piece.h"
+#include "graph/graph_partition.h"
 #include "search/search.pb.h"
 
 namespace roundtrip {
@@ -15,19 +15,23 @@ class PartitionClient {
   virtual ~PartitionClient() = default;
   // The partition if this node has it in memory, or null. The result is the same throughout an attempt.
   virtual const GraphPartition* find_local_partition(uint32_t partition_index) = 0;
-  // Sends each non-empty queries[p] to a replica of partition p, calls `while_waiting`, and returns when
-  // each has its answer in answers[p]. Fails over to other replicas; throws kUnavailable if a partition has
-  // none, or kAborted.
-  virtual void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+  // Sends each non-empty queries[p] to a replica of partition p, which is not local, calls `while_waiting`,
+  // and returns when each has its answer in answers[p]. Fails over to other replicas; throws kUnavailable if
+  // a partition has none, or kAborted.
+  virtual void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
                                 const std::function<void()>& while_waiting) = 0;
 };
 
-// Answers one query of a PartitionClient without blocking. Thread-safe. Throws kCorrupt.
+// Answers one query of a PartitionClient without blocking. `query` is padded, as the memory of an Array is.
+// Thread-safe. Throws kCorrupt.
 Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query);
 
 // A worker needs at least this much WorkerContext::memory_bytes, and gains little from more than the maximum.
 inline constexpr size_t kSearchMemoryBytesMin = size_t{16} << 20;
 inline constexpr size_t kSearchMemoryBytesMax = size_t{512} << 20;
+
+// The start vertices of `task`. A slice counts as its expected share of one.
+double estimate_start_count(const SearchTask& task);
 
 SearchResult run_search(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request);
 

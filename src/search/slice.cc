@@ -1,23 +1,17 @@
 #include "search/slice.h"
 
-#include <cmath>
+#include "search/search.h"
 
 namespace roundtrip {
 
 Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   const SliceRecord& record = task.slice();
-  if (record.forward_depth() >= search_depth ||
-      static_cast<unsigned>(record.classes_size()) >= search_depth) {
+  if (record.forward_depth() == 0 || record.forward_depth() >= search_depth ||
+      static_cast<unsigned>(record.classes_size()) != search_depth - 1) {
     throw Error(ErrorCode::kCorrupt, "slice with forward_depth {} and {} classes does not fit max_length {}",
                 record.forward_depth(), record.classes_size(), search_depth);
   }
-  Slice slice{task.first_start(),
-              search_depth,
-              record.forward_depth(),
-              record.first_meeting_vertex(),
-              record.backward_is_smaller() ? kBackward : kForward,
-              record.meeting_modulus(),
-              record.meeting_residue()};
+  Slice slice{task.first_start(), {record.forward_depth(), search_depth - record.forward_depth()}};
   for (int i = 0; i < record.classes_size(); ++i) {
     slice.classes[i] = {record.classes(i).first_key(), record.classes(i).last_key()};
   }
@@ -29,12 +23,8 @@ SearchTask Slice::to_task() const {
   task.set_first_start(start);
   task.set_end_start(start + 1);
   SliceRecord& record = *task.mutable_slice();
-  record.set_forward_depth(forward_depth);
-  record.set_first_meeting_vertex(first_meeting_vertex);
-  record.set_backward_is_smaller(smaller_side == kBackward);
-  record.set_meeting_modulus(meeting_modulus);
-  record.set_meeting_residue(meeting_residue);
-  for (unsigned position = 0; position + 1 < search_depth; ++position) {
+  record.set_forward_depth(depths[kForward]);
+  for (unsigned position = 0; position < get_position_count(); ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);
     vertex_class.set_last_key(classes[position].last_key);
@@ -42,50 +32,39 @@ SearchTask Slice::to_task() const {
   return task;
 }
 
-bool Slice::admits_length(Direction direction, unsigned length) const {
-  for (unsigned depth = length; depth < get_depth(direction); ++depth) {
-    if (!classes[get_position(direction, depth)].contains(0)) return false;
+std::vector<Slice> Slice::split_at_keys(unsigned position, std::span<const uint32_t> keys) const {
+  std::vector<Slice> parts = {*this};
+  for (const uint32_t key : keys) {
+    VertexClass& last_class = parts.back().classes[position];
+    if (key <= last_class.first_key || key > last_class.last_key) continue;
+    last_class.last_key = key - 1;
+    parts.emplace_back(*this).classes[position].first_key = key;
   }
+  return parts;
+}
+
+std::vector<Slice> Slice::split_evenly(unsigned position, size_t count) const {
+  std::vector<Slice> parts(std::min<uint64_t>(count, classes[position].get_key_count()), *this);
+  for (size_t i = 0; i < parts.size(); ++i)
+    parts[i].classes[position] = classes[position].get_part(i, parts.size());
+  return parts;
+}
+
+bool Slice::try_merge(const Slice& next) {
+  const auto [own, other] = std::ranges::mismatch(classes, next.classes);
+  if (own == classes.end() || uint64_t{own->last_key} + 1 != other->first_key ||
+      !std::equal(own + 1, classes.end(), other + 1)) {
+    return false;
+  }
+  own->last_key = other->last_key;
   return true;
 }
 
-bool Slice::admits_self_loop() const {
-  return first_meeting_vertex <= start && classes[get_meeting_position()].contains(start) &&
-         has_meeting_residue(start) && admits_length(kForward, 1) && admits_length(kBackward, 1);
-}
-
-std::vector<Slice> Slice::split_class(unsigned position, VertexClass occupied, double child_count) const {
-  const uint64_t key_count = uint64_t{occupied.last_key} - occupied.first_key + 1;
-  const auto count = static_cast<uint64_t>(std::ceil(std::clamp(child_count, 1.0, kSplitChildCountMax)));
-  std::vector<Slice> children(std::min(count, key_count), *this);
-  for (size_t i = 1; i < children.size(); ++i) {
-    const auto boundary = static_cast<uint32_t>(occupied.first_key + key_count * i / children.size());
-    children[i - 1].classes[position].last_key = boundary - 1;
-    children[i].classes[position].first_key = boundary;
-  }
-  return children;
-}
-
-std::vector<Slice> Slice::split_by_residue(uint32_t modulus) const {
-  std::vector<Slice> children(modulus, *this);
-  for (uint32_t residue = 0; residue < modulus; ++residue) {
-    children[residue].meeting_modulus = modulus;
-    children[residue].meeting_residue = residue;
-  }
-  return children;
-}
-
-std::vector<Slice> Slice::isolate_meeting_vertex(Vertex vertex) const {
-  const auto [first_key, last_key] = classes[get_meeting_position()];
-  const uint32_t key = get_class_key(vertex);
-  std::vector<Slice> children;
-  const auto add_child = [&](VertexClass meeting_class) {
-    children.emplace_back(*this).classes[get_meeting_position()] = meeting_class;
-  };
-  if (first_key < key) add_child({first_key, key - 1});
-  if (key < last_key) add_child({key + 1, last_key});
-  add_child({key, key});
-  return children;
+double estimate_start_count(const SearchTask& task) {
+  double count = task.end_start() - task.first_start();
+  for (const VertexClassRecord& record : task.slice().classes())
+    count *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
+  return count;
 }
 
 }  // namespace roundtrip

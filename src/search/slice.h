@@ -1,96 +1,58 @@
 // A slice is a subset of one start vertex's cycles, defined without reference to placement or timing.
 //
-// With forward depth f, a cycle of length L >= 2 splits after min(f, L - 1) edges into a head and a tail,
-// which share the meeting vertex. Its vertices other than the start then occupy some of the k - 1 positions
-// of a full-length cycle: the head's interior vertices 0, 1, ..., the meeting vertex f - 1, and the tail's
-// interior vertices k - 2, k - 3, ... An unoccupied position counts as vertex 0, and a self-loop's meeting
-// vertex is its start. A slice admits one class of vertices at each position, so splitting a class partitions
-// its cycles. The planner may also divide the meeting vertices by their residue.
+// Given the depths of the two sides, a cycle is one head and one tail that end in the same meeting vertex
+// (search/kernel.cc). It has a vertex at each of k - 1 positions: the meeting vertex, and for each side and
+// each depth below the side's, the vertex of the half path at that depth, or vertex 0 if the half path is
+// shorter. A self-loop counts as a head and a tail of one edge that meet at the start vertex. A slice admits
+// one class of vertices at each position, so dividing a class divides the slice's cycles.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "results/cycle_graph.h"
 #include "search/search.pb.h"
+#include "search/vertex_class.h"
 
 namespace roundtrip {
 
-// A bijection that keeps 0 at 0 and spreads consecutive ranks evenly, so that an interval of keys has its
-// share of the hubs. The multiplier is unrelated to those of the hash tables and filters, which see one class
-// at a time.
-inline uint32_t get_class_key(Vertex vertex) { return vertex * 0x6A09E667; }
-
-// The vertices whose keys are in [first_key, last_key].
-struct VertexClass {
-  static VertexClass from_vertex(Vertex vertex) { return {get_class_key(vertex), get_class_key(vertex)}; }
-
-  bool contains(Vertex vertex) const { return get_class_key(vertex) - first_key <= last_key - first_key; }
-  bool contains_all() const { return last_key - first_key == UINT32_MAX; }
-  double get_fraction() const { return (static_cast<double>(last_key - first_key) + 1) / 0x1p32; }
-  bool is_divisible() const { return first_key < last_key; }
-  // Grows the class until it contains `vertex`.
-  void add_vertex(Vertex vertex) {
-    first_key = std::min(first_key, get_class_key(vertex));
-    last_key = std::max(last_key, get_class_key(vertex));
-  }
-
-  uint32_t first_key = 0;
-  uint32_t last_key = UINT32_MAX;
-};
-
-// The class to call add_vertex on.
-inline constexpr VertexClass kNoVertices = {UINT32_MAX, 0};
-
-inline constexpr double kSplitChildCountMax = 512;
-
 struct Slice {
-  // Throws kCorrupt. `search_depth` is k, or 2 if k is 1.
+  static constexpr unsigned kMeetingPosition = 0;
+
+  // Throws kCorrupt.
   static Slice from_task(const SearchTask& task, unsigned search_depth);
   SearchTask to_task() const;
 
-  unsigned get_depth(Direction direction) const {
-    return direction == kForward ? forward_depth : search_depth - forward_depth;
+  unsigned get_position_count() const { return depths[kForward] + depths[kBackward] - 1; }
+  // The position of the vertices of one layer, for 1 <= depth <= depths[side].
+  unsigned get_position(Direction side, unsigned depth) const {
+    if (depth == depths[side]) return kMeetingPosition;
+    return side == kForward ? depth : depths[kForward] - 1 + depth;
   }
-  // The position of the vertex that is `depth` edges from the start on one side, for 1 <= depth <= get_depth.
-  unsigned get_position(Direction direction, unsigned depth) const {
-    return direction == kForward ? depth - 1 : search_depth - 1 - depth;
+  // Depth 0 has only the start vertex.
+  VertexClass get_class(Direction side, unsigned depth) const {
+    return depth == 0 ? VertexClass() : classes[get_position(side, depth)];
   }
-  unsigned get_meeting_position() const { return forward_depth - 1; }
-  // Of the cycles other than the self-loop.
-  Vertex get_min_meeting_vertex() const { return std::max(start + 1, first_meeting_vertex); }
-  // Whether the slice has half paths that end in the meeting vertex after `length` edges.
-  bool admits_length(Direction direction, unsigned length) const;
-  bool admits_self_loop() const;
-  bool has_meeting_residue(Vertex vertex) const {
-    return meeting_modulus == 0 || vertex % meeting_modulus == meeting_residue;
-  }
-  // The lowest value from `vertex` on that leaves `meeting_residue`.
-  uint64_t find_residue_vertex(uint64_t vertex) const {
-    return vertex + (meeting_residue + meeting_modulus - vertex % meeting_modulus) % meeting_modulus;
+  // The meeting vertices of the slice's half paths of `length` edges on `side`, if it has such half paths.
+  std::optional<VertexClass> find_meeting_class(Direction side, unsigned length) const {
+    for (unsigned depth = length + 1; depth < depths[side]; ++depth) {
+      if (!get_class(side, depth).contains(0)) return std::nullopt;
+    }
+    const VertexClass layer_class = get_class(side, length);
+    const VertexClass common{std::max(layer_class.first_key, classes[kMeetingPosition].first_key),
+                             std::min(layer_class.last_key, classes[kMeetingPosition].last_key)};
+    return common.first_key <= common.last_key ? std::optional(common) : std::nullopt;
   }
 
-  // Splits the class at `position` into about `child_count` classes that divide `occupied`, a part of it,
-  // evenly.
-  std::vector<Slice> split_class(unsigned position, VertexClass occupied, double child_count) const;
-  // Splits the meeting class into `vertex`, which it contains, and the keys below and above.
-  std::vector<Slice> isolate_meeting_vertex(Vertex vertex) const;
-  // For a slice that has no modulus yet.
-  std::vector<Slice> split_by_residue(uint32_t modulus) const;
-  std::vector<Slice> split_meeting_class(double child_count) const {
-    return split_class(get_meeting_position(), classes[get_meeting_position()], child_count);
-  }
+  // Starts a new slice at each of `keys`, which ascend, that is in the class at `position` and not its first.
+  std::vector<Slice> split_at_keys(unsigned position, std::span<const uint32_t> keys) const;
+  std::vector<Slice> split_evenly(unsigned position, size_t count) const;
+  // Adds the cycles of `next` and returns true, if the two differ only in adjacent classes at one position.
+  bool try_merge(const Slice& next);
 
   Vertex start = 0;
-  unsigned search_depth = 0;
-  unsigned forward_depth = 0;  // 0 until the start vertex is planned
-  Vertex first_meeting_vertex = 0;
-  // An estimate, which affects only how the slice is searched: the side with fewer last edges.
-  Direction smaller_side = kForward;
-  // If not 0, a multiple of the partition count. The slice then admits only the meeting vertices that leave
-  // `meeting_residue`, which lie in one partition, and finds them with a scan (search/query/meeting_scan.h).
-  uint32_t meeting_modulus = 0;
-  uint32_t meeting_residue = 0;
+  std::array<unsigned, 2> depths{};  // by Direction
   std::array<VertexClass, kCycleLengthMax - 1> classes{};
 };
 

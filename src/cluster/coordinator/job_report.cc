@@ -182,7 +182,7 @@ ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job
     finished.mutable_ranks()->set_end(range.end_rank);
     *finished.mutable_totals() = range.compute_totals();
     finished.set_is_reachable(true);
-    for (const TaskCommit& commit : range.commits) {
+    for (const TaskCommit& commit : range.get_result_commits()) {
       const SearchResult& result = commit.result();
       RangeSegment& segment = *finished.add_segments();
       *segment.mutable_totals() = result.totals();

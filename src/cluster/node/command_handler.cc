@@ -159,10 +159,10 @@ void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
 }
 
 void CommandHandler::copy_blob(const BlobRef& blob) {
-  const std::shared_ptr<const GraphPiece> piece = services_.partitions.find_piece(blob.id());
-  if (!piece || services_.local_store.has_copy(blob.id())) return services_.blobs.copy_blob(blob);
+  const auto write_piece = services_.partitions.find_piece_writer(blob.id());
+  if (!write_piece || services_.local_store.has_copy(blob.id())) return services_.blobs.copy_blob(blob);
   RestoredCopyWriter writer(services_.local_store, blob);
-  write_graph_piece(*piece, writer);
+  write_piece(writer);
   writer.finish();
 }
 

@@ -17,6 +17,10 @@ constexpr size_t kQueuedQueryCountMax = 8192;
 constexpr unsigned kLoadThreadCountMin = 4;
 constexpr unsigned kLoadThreadCountMax = 16;
 
+Error make_overridden_error() {
+  return {ErrorCode::kAborted, "a later command replaced the partitions to load"};
+}
+
 }  // namespace
 
 class PartitionServer::Client : public PartitionClient {
@@ -32,20 +36,15 @@ class PartitionServer::Client : public PartitionClient {
     return entry == partitions_.end() ? nullptr : &entry->second->partition;
   }
 
-  void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+  void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
                         const std::function<void()>& while_waiting) override {
+    if (std::ranges::all_of(queries, &Buffer::empty)) return while_waiting();
     QueryFanOut fan_out(server_.transport_, server_.router_, graph_id_, stop_token_);
     for (uint32_t index = 0; index < queries.size(); ++index) {
-      if (!queries[index].empty() && !partitions_.contains(index))
-        fan_out.add_query(index, queries[index], answers[index]);
+      if (!queries[index].empty()) fan_out.add_query(index, std::move(queries[index]), answers[index]);
     }
     fan_out.send_queries();
-    for (const auto& [index, loaded] : partitions_) {
-      if (index < queries.size() && !queries[index].empty()) {
-        answers[index] = answer_partition_query(loaded->partition, queries[index]);
-      }
-    }
-    if (while_waiting) while_waiting();
+    while_waiting();
     fan_out.wait_for_answers();
   }
 
@@ -81,11 +80,10 @@ void PartitionServer::load_partitions(const LoadPartitionsCommand& command, Comm
   for (const PieceRecord& piece : command.pieces()) {
     pieces_by_partition[piece.index() % layout.partition_count()].push_back(&piece);
   }
-  const Error overridden(ErrorCode::kAborted, "a later command replaced the partitions to load");
   std::stop_token stop_token;
   {
     const std::lock_guard lock(mutex_);
-    if (order < load_order_) throw overridden;
+    if (order < load_order_) throw make_overridden_error();
     load_order_ = order;
     switch_graph(command.routes().graph_id());
     stop_token = load_stop_source_.get_token();
@@ -96,7 +94,7 @@ void PartitionServer::load_partitions(const LoadPartitionsCommand& command, Comm
   for (const auto& [index, pieces] : pieces_by_partition) {
     std::shared_ptr<const LoadedPartition> partition = read_partition(layout, index, pieces, stop_token);
     const std::lock_guard lock(mutex_);
-    if (stop_token.stop_requested()) throw overridden;
+    if (stop_token.stop_requested()) throw make_overridden_error();
     partitions_[index] = std::move(partition);
     ++change_count_;
   }
@@ -108,25 +106,28 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
     const std::stop_token& stop_token) {
   uint64_t memory_bytes = 0;
   for (const PieceRecord* piece : pieces) memory_bytes += piece->memory_bytes();
-  const auto loaded = std::make_shared<LoadedPartition>(
-      memory_.acquire_bytes(memory_bytes, stop_token),
-      GraphPartition{layout, index, std::vector<GraphPiece>(pieces.size())});
-  for (const PieceRecord* piece : pieces) loaded->blob_ids.push_back(piece->blob().id());
+  const auto loaded = std::make_shared<LoadedPartition>(memory_.acquire_bytes(memory_bytes, stop_token));
+  std::vector<BlobRef> blobs;
+  for (const PieceRecord* piece : pieces) loaded->blob_ids.push_back(blobs.emplace_back(piece->blob()).id());
   // The replicas of a partition load at the same time, so each starts at another piece.
   const size_t first_position =
       select_bucket(compute_checksum(as_bytes(transport_.get_address())), pieces.size());
-  std::atomic<size_t> started_count = 0;
-  const auto read_pieces = [&] {
-    for (size_t offset = started_count++; offset < pieces.size() && !stop_token.stop_requested();
-         offset = started_count++) {
-      const size_t position = (first_position + offset) % pieces.size();
-      loaded->partition.pieces[position] = read_graph_piece(blobs_, pieces[position]->blob());
-    }
+  const PieceLoop for_each_piece = [&](const std::function<void(size_t)>& visit) {
+    std::atomic<size_t> started_count = 0;
+    const auto visit_pieces = [&] {
+      for (size_t offset = started_count++; offset < pieces.size(); offset = started_count++) {
+        if (stop_token.stop_requested()) throw make_overridden_error();
+        visit((first_position + offset) % pieces.size());
+      }
+    };
+    std::vector<std::future<void>> readers(
+        std::min<size_t>(std::clamp(thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()) -
+        1);
+    for (std::future<void>& reader : readers) reader = std::async(std::launch::async, visit_pieces);
+    visit_pieces();
+    for (std::future<void>& reader : readers) reader.get();
   };
-  std::vector<std::future<void>> readers(
-      std::min<size_t>(std::clamp(thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()));
-  for (std::future<void>& reader : readers) reader = std::async(std::launch::async, read_pieces);
-  for (std::future<void>& reader : readers) reader.get();
+  loaded->partition = load_graph_partition(layout, index, blobs_, blobs, for_each_piece);
   spdlog::info("partition_loaded partition={} memory_bytes={}", index, memory_bytes);
   return loaded;
 }
@@ -170,11 +171,13 @@ ServingState PartitionServer::get_state() const {
   return state;
 }
 
-std::shared_ptr<const GraphPiece> PartitionServer::find_piece(const std::string& blob_id) const {
+std::function<void(BlobWriter&)> PartitionServer::find_piece_writer(const std::string& blob_id) const {
   const std::lock_guard lock(mutex_);
   for (const auto& [index, loaded] : partitions_) {
     const size_t position = std::ranges::find(loaded->blob_ids, blob_id) - loaded->blob_ids.begin();
-    if (position < loaded->blob_ids.size()) return {loaded, &loaded->partition.pieces[position]};
+    if (position < loaded->blob_ids.size())
+      return
+          [loaded, position](BlobWriter& writer) { write_loaded_piece(loaded->partition, position, writer); };
   }
   return nullptr;
 }

@@ -31,8 +31,8 @@ class PartitionServer {
   // Does nothing if the state has changed since it had `change_count`.
   void release_unchanged_partitions(uint64_t change_count);
   ServingState get_state() const;
-  // The piece that was loaded from the blob, or null.
-  std::shared_ptr<const GraphPiece> find_piece(const std::string& blob_id) const;
+  // A function that writes the piece that was loaded from the blob, or null.
+  std::function<void(BlobWriter&)> find_piece_writer(const std::string& blob_id) const;
 
   // The client keeps the partitions that are in memory now. Throws kUnavailable if they are of another graph.
   std::unique_ptr<PartitionClient> create_client(const std::string& graph_id, std::stop_token stop_token);

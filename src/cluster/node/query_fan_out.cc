@@ -39,8 +39,8 @@ QueryFanOut::~QueryFanOut() {
   calls_.request_stop();
 }
 
-void QueryFanOut::add_query(uint32_t partition_index, ByteSpan query, Buffer& answer) {
-  queries_.push_back({partition_index, Buffer(query), &answer});
+void QueryFanOut::add_query(uint32_t partition_index, Buffer query, Buffer& answer) {
+  queries_.push_back({partition_index, std::move(query), &answer});
   ++inbox_->missing_answer_count;
   advance_query(queries_.size() - 1, 0, get_monotonic_seconds());
 }

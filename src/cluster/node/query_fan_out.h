@@ -20,7 +20,7 @@ class QueryFanOut {
   ~QueryFanOut();
 
   // `answer` must stay valid until wait_for_answers ends.
-  void add_query(uint32_t partition_index, ByteSpan query, Buffer& answer);
+  void add_query(uint32_t partition_index, Buffer query, Buffer& answer);
   // Sends the queries that were added, if wait_for_answers will not follow at once.
   void send_queries();
   // Releases the compute slot while it waits. Throws kUnavailable, kAborted, or kCorrupt if a replica says

@@ -1,21 +1,196 @@
 #include "search/query/partition_query.h"
 
-#include "search/query/key_server.h"
-#include "search/query/long_row.h"
-#include "search/query/meeting_scan.h"
-#include "search/search.h"
+#include "search/query/account_query.h"
+#include "search/query/query_format.h"
 
 namespace roundtrip {
+namespace {
 
-Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query) {
-  const auto kind = ByteReader(query).read_value<QueryKind>();
-  if (kind == QueryKind::kMeetings) return answer_meeting_scan(partition, query);
-  if (kind == QueryKind::kLongRow) return answer_long_row(partition, query);
-  ByteReader reader(query);
-  const auto header = reader.read_value<QueryHeader>();
-  if (kind == QueryKind::kRows) return answer_rows(partition, header, reader);
-  if (kind == QueryKind::kAccounts) return answer_accounts(partition, header, reader);
-  throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<uint32_t>(kind));
+constexpr size_t kKeyBlockSize = 64;
+// Reserved memory is resident only once it is used, whereas growing a buffer copies it.
+constexpr size_t kReservedBytesPerRow = 96;
+
+unsigned get_vertex_bit_count(const GraphLayout& layout) {
+  return get_field_bit_count(layout.vertex_count() - 1);
+}
+
+// Rounded up to whole bytes, as the two parts are.
+size_t get_row_set_bytes(uint64_t neighbor_count, size_t row_count, unsigned bit_count) {
+  return get_packed_bytes(neighbor_count, bit_count) + get_packed_bytes(neighbor_count + row_count, 1);
+}
+
+// The keys of one search ascend, so their differences are small.
+void append_key_blocks(const GraphLayout& layout, std::span<const uint32_t> keys, Buffer& query) {
+  const uint32_t mask = get_key_mask(layout);
+  std::array<uint32_t, kKeyBlockSize> differences;
+  append_varint(query, keys.size());
+  for (size_t first = 0; first < keys.size(); first += kKeyBlockSize) {
+    const size_t count = std::min(kKeyBlockSize, keys.size() - first);
+    uint32_t all_bits = differences[0] = (keys[first] - (first == 0 ? 0 : keys[first - 1])) & mask;
+    for (size_t i = first == 0 ? 1 : 0; i < count; ++i)
+      all_bits |= differences[i] = (keys[first + i] - keys[first + i - 1]) & mask;
+    query.push_back(get_field_bit_count(all_bits));
+    append_packed(std::span(differences).first(count), query.back(), query);
+  }
+}
+
+Array<uint32_t> read_key_blocks(const GraphPartition& partition, ByteReader& query) {
+  Array<uint32_t> keys;
+  const uint64_t count = query.read_varint();
+  keys.reserve(std::min(count, query.get_remaining_size()));
+  while (keys.size() < count) {
+    const unsigned bit_count = query.read_value<uint8_t>();
+    if (bit_count == 0 || bit_count > kUnpackedBitCount || bit_count % 2 != 0)
+      throw Error(ErrorCode::kCorrupt, "a key block has unsupported bit_count {}", bit_count);
+    const PackedSpan fields = read_fields(query, std::min(kKeyBlockSize, count - keys.size()), bit_count);
+    unpack_fields(fields, keys.extend(fields.count));
+  }
+  const uint32_t mask = get_key_mask(partition.layout);
+  for (uint32_t sum = 0; uint32_t& key : keys) key = (sum += key) & mask;
+  check_keys(partition, keys);
+  return keys;
+}
+
+Buffer encode_row_query(const GraphLayout& layout, const PartitionRows& rows, const RowOptions& options) {
+  Buffer query;
+  query.reserve(kArrayPaddingBytes + rows.count_keys() * sizeof(uint32_t) +
+                rows.requests[kForward].filters.size() + rows.requests[kBackward].filters.size());
+  append_value(query, QueryKind::kRows);
+  append_value(query, options);
+  for (const RowRequest& request : rows.requests) {
+    append_key_blocks(layout, request.keys, query);
+    append_varint(query, request.filters.size());
+    query.append(request.filters);
+  }
+  return query;
+}
+
+// `keys` and `filters` are by Direction.
+Buffer read_row_sets(const GraphPartition& partition, std::array<std::span<const uint32_t>, 2> keys,
+                     std::array<ByteSpan, 2> filters, const RowOptions& options, unsigned bit_count) {
+  Buffer memory;
+  memory.reserve(
+      std::min((keys[kForward].size() + keys[kBackward].size()) * kReservedBytesPerRow, kHugePageBytes));
+  for (const Direction direction : kDirections) {
+    const size_t offset = memory.size();
+    append_value(memory, uint64_t{0});
+    const uint64_t neighbor_count =
+        read_rows(partition, direction, keys[direction], filters[direction], options, bit_count, memory);
+    store_unaligned(&memory[offset], neighbor_count);
+  }
+  memory.shrink_to_fit();
+  return memory;
+}
+
+Buffer answer_row_query(const GraphPartition& partition, ByteReader query) {
+  const auto options = query.read_value<RowOptions>();
+  std::array<Array<uint32_t>, 2> keys;
+  std::array<ByteSpan, 2> filters;
+  for (const Direction direction : kDirections) {
+    keys[direction] = read_key_blocks(partition, query);
+    filters[direction] = query.read_bytes(query.read_varint());
+  }
+  return read_row_sets(partition, {keys[kForward], keys[kBackward]}, filters, options,
+                       get_vertex_bit_count(partition.layout));
+}
+
+// A RowEndCursor stays within bits that pass this check.
+void check_row_ends(ByteSpan bits, size_t row_count, size_t neighbor_count) {
+  size_t count = 0;
+  for (size_t i = 0; i < bits.size(); i += 8)
+    count +=
+        std::popcount(load_unaligned<uint64_t>(&bits[i]) << 8 * (8 - std::min<size_t>(bits.size() - i, 8)));
+  if (count != row_count || (count > 0 && bits.back() >> (row_count + neighbor_count - 1) % 8 != 1))
+    throw Error(ErrorCode::kCorrupt, "the row ends of an answer do not match its {} rows and {} neighbors",
+                row_count, neighbor_count);
+}
+
+void locate_row_sets(uint32_t neighbor_count_max, unsigned bit_count, PartitionRows& rows) {
+  ByteReader reader(rows.memory);
+  for (const Direction direction : kDirections) {
+    RowSet& answer = rows.answers[direction];
+    answer.neighbor_count = reader.read_value<uint64_t>();
+    if (answer.neighbor_count > neighbor_count_max) continue;
+    const size_t row_count = rows.requests[direction].keys.size();
+    answer.neighbors = read_fields(reader, answer.neighbor_count, bit_count);
+    const ByteSpan row_ends = reader.read_bytes(get_packed_bytes(answer.neighbor_count + row_count, 1));
+    check_row_ends(row_ends, row_count, answer.neighbor_count);
+    answer.row_ends = RowEndCursor(row_ends.data());
+  }
+}
+
+}  // namespace
+
+Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query_bytes) {
+  ByteReader query(query_bytes);
+  const auto kind = query.read_value<QueryKind>();
+  if (kind == QueryKind::kRows) return answer_row_query(partition, query);
+  if (kind != QueryKind::kAccounts)
+    throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<int>(kind));
+  return answer_account_query(partition, query);
+}
+
+GraphReader::GraphReader(PartitionClient& client, const GraphLayout& layout)
+    : client_(client), layout_(layout) {
+  for (uint32_t index = 0; index < layout.partition_count(); ++index)
+    local_partitions_.push_back(client.find_local_partition(index));
+}
+
+unsigned GraphReader::get_neighbor_bit_count(uint32_t partition) const {
+  return is_local(partition) ? kUnpackedBitCount : get_vertex_bit_count(layout_);
+}
+
+void GraphReader::query_rows(std::span<PartitionRows> partitions, RowOptions options,
+                             std::span<const uint32_t> limits) {
+  std::vector<Buffer> queries(partitions.size());
+  std::vector<Buffer> answers(partitions.size());
+  for (uint32_t index = 0; index < partitions.size(); ++index) {
+    options.neighbor_count_max = limits[index];
+    if (limits[index] > 0 && !is_local(index))
+      queries[index] = encode_row_query(layout_, partitions[index], options);
+  }
+  client_.query_partitions(queries, answers, [&] {
+    for (uint32_t index = 0; index < partitions.size(); ++index) {
+      options.neighbor_count_max = limits[index];
+      if (limits[index] == 0 || !is_local(index)) continue;
+      const auto& [forward, backward] = partitions[index].requests;
+      partitions[index].memory = read_row_sets(*local_partitions_[index], {forward.keys, backward.keys}, {},
+                                               options, kUnpackedBitCount);
+    }
+  });
+  for (uint32_t index = 0; index < partitions.size(); ++index) {
+    if (limits[index] == 0) continue;
+    if (!is_local(index)) partitions[index].memory = std::move(answers[index]);
+    locate_row_sets(limits[index], get_neighbor_bit_count(index), partitions[index]);
+  }
+}
+
+// Each partition may first send its keys' share of the memory. One that needs more, because it has a hub, is
+// asked again if the others have left enough.
+size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max) {
+  size_t key_count = 0;
+  bool has_both_directions = false;
+  for (const PartitionRows& rows : partitions) {
+    key_count += rows.count_keys();
+    has_both_directions |= !rows.requests[kForward].keys.empty() && !rows.requests[kBackward].keys.empty();
+  }
+  const size_t neighbor_count_max = bytes_max / sizeof(Vertex) / (has_both_directions ? 2 : 1);
+  std::vector<uint32_t> limits;
+  for (const PartitionRows& rows : partitions)
+    limits.push_back(rows.count_keys() == 0 ? 0 : 1 + neighbor_count_max * rows.count_keys() / key_count);
+  query_rows(partitions, options, limits);
+
+  size_t bytes = 0;
+  for (uint32_t index = 0; index < partitions.size(); ++index) {
+    if (limits[index] == 0) continue;
+    const auto& [forward, backward] = partitions[index].answers;
+    bytes += get_row_set_bytes(forward.neighbor_count + backward.neighbor_count,
+                               partitions[index].count_keys(), get_neighbor_bit_count(index));
+    const uint64_t required_limit = std::max(forward.neighbor_count, backward.neighbor_count);
+    limits[index] = required_limit > limits[index] ? static_cast<uint32_t>(required_limit) : 0;
+  }
+  if (bytes <= bytes_max && std::ranges::max(limits) > 0) query_rows(partitions, options, limits);
+  return bytes;
 }
 
 }  // namespace roundtrip

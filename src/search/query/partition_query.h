@@ -1,44 +1,54 @@
-// The wire format of the queries that answer_partition_query serves, except those of search/query/long_row.h
-// and search/query/meeting_scan.h. Keys are those of search/query/query_keys.h.
+// Reads rows from all partitions, with one query to each that is not in this node's memory.
 //
-//   query    = QueryHeader row_keys edge_keys index:varint* run*    an edge is an index into a key's row
-//   run      = gap:varint key_count:varint shape:varint words       a VertexFilter for consecutive row keys
-//   gap      = the keys since the previous run
-//   shape    = 2 * (bytes of words + probe count) + (1 if the filter holds fingerprints)
-//   answer (rows)     = RowAnswerHeader target* row* length*
-//   row      = neighbors in the graph's VertexCodec, or their fingerprints (search/query/row_codec.h)
-//   target   = the neighbor that an edge names, in the graph's VertexCodec
-//   length   = varint(2 * neighbors sent), or varint(2 * neighbors stored + 1) for an omitted row
-//   answer (accounts) = AccountList, of the row keys
+//   query     = QueryKind RowOptions (count:varint key_block* filter_bytes:varint filters)[2]      by
+//   Direction; see RowRequest key_block = bit_count:u8 field*       the differences of 64 consecutive keys,
+//   modulo a power of two above all keys answer    = (neighbor_count:u64 field* row_ends)[2] see read_rows
 #pragma once
 
-#include "search/slice.h"
+#include <vector>
+
+#include "search/query/row_ends.h"
+#include "search/query/row_reader.h"
+#include "search/search.h"
 
 namespace roundtrip {
 
-// Which part of each row is sent. The fields apply in this order.
-struct RowSelection {
-  Vertex min_vertex = 0;
-  // A row is omitted if, together with the rows already in the answer, it would exceed this size.
-  uint32_t neighbor_bytes_max = 0;
-  VertexClass vertex_class;  // like a filter, it does not apply to fingerprints
+// The rows of one RowRequest.
+struct RowSet {
+  uint64_t neighbor_count = 0;
+  PackedSpan neighbors;
+  RowEndCursor row_ends;
 };
 
-enum class QueryKind : uint32_t { kRows = 1, kAccounts = 2, kMeetings = 3, kLongRow = 4 };
+// The requests to one partition and its answers, by Direction.
+struct PartitionRows {
+  size_t count_keys() const { return requests[kForward].keys.size() + requests[kBackward].keys.size(); }
 
-struct QueryHeader {
-  QueryKind kind;
-  uint32_t row_count = 0;
-  uint32_t edge_count = 0;
-  uint32_t fingerprint_bit_count = 0;  // 0 if the query has no use for fingerprints
-  RowSelection selection;
+  std::array<RowRequest, 2> requests;
+  std::array<RowSet, 2> answers;
+  Buffer memory;  // of the answers
 };
-static_assert(sizeof(QueryHeader) == 32);
 
-struct RowAnswerHeader {
-  uint32_t target_bytes = 0;
-  uint32_t neighbor_bytes = 0;
+class GraphReader {
+ public:
+  GraphReader(PartitionClient& client, const GraphLayout& layout);
+
+  const GraphLayout& get_layout() const { return layout_; }
+  bool is_local(uint32_t partition) const { return local_partitions_[partition] != nullptr; }
+  size_t count_remote_partitions() const { return std::ranges::count(local_partitions_, nullptr); }
+
+  // Answers the requests of `partitions`, by partition index, and returns the bytes of all answers. If
+  // that exceeds `bytes_max`, the answers are unusable.
+  size_t fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max);
+
+ private:
+  unsigned get_neighbor_bit_count(uint32_t partition) const;
+  // Asks partition p for at most limits[p] neighbors per direction, unless that is 0.
+  void query_rows(std::span<PartitionRows> partitions, RowOptions options, std::span<const uint32_t> limits);
+
+  PartitionClient& client_;
+  const GraphLayout& layout_;
+  std::vector<const GraphPartition*> local_partitions_;
 };
-static_assert(sizeof(RowAnswerHeader) == 8);
 
 }  // namespace roundtrip

@@ -89,7 +89,7 @@ class QueryFanOutTest : public testing::Test {
   std::string run_query(const std::stop_token& stop_token = {}) {
     Buffer answer;
     QueryFanOut fan_out(client, router, "graph", stop_token);
-    fan_out.add_query(0, as_bytes("rows"), answer);
+    fan_out.add_query(0, Buffer(as_bytes("rows")), answer);
     fan_out.wait_for_answers();
     return std::string(as_text(answer));
   }

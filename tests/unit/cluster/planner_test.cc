@@ -111,13 +111,13 @@ TEST(PlannerTest, ReservesMemoryOutsideTheSharesOfAJoinButKeepsItsWorkers) {
   EXPECT_EQ(plan_slots(44).share_bytes, get_worker_share_bytes(kSearchMemoryBytesMin, 1));
 }
 
-TEST(PlannerTest, TimeSlicesGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
-  const double usual_seconds = select_time_slice_seconds(64, 8, 500, 20);
-  EXPECT_GT(select_time_slice_seconds(2000, 8, 5000, 20), usual_seconds);
-  EXPECT_GT(select_time_slice_seconds(64, 8, 500, 900), usual_seconds);
-  EXPECT_LT(select_time_slice_seconds(64, 8, 10, 20), usual_seconds);
-  EXPECT_GT(select_time_slice_seconds(64, 250, 500, 20), select_time_slice_seconds(64, 250, 10, 20));
-  EXPECT_GT(select_time_slice_seconds(64, 250, 10, 20), usual_seconds);
+TEST(PlannerTest, QuantumsGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
+  const double usual_seconds = select_quantum_seconds(64, 8, 500, 20);
+  EXPECT_GT(select_quantum_seconds(2000, 8, 5000, 20), usual_seconds);
+  EXPECT_GT(select_quantum_seconds(64, 8, 500, 900), usual_seconds);
+  EXPECT_LT(select_quantum_seconds(64, 8, 10, 20), usual_seconds);
+  EXPECT_GT(select_quantum_seconds(64, 250, 500, 20), select_quantum_seconds(64, 250, 10, 20));
+  EXPECT_GT(select_quantum_seconds(64, 250, 10, 20), usual_seconds);
 }
 
 }  // namespace

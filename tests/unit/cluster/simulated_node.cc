@@ -19,8 +19,7 @@ std::vector<std::string> get_placement(const RunWorkersCommand& command) {
 }
 
 uint32_t count_searched_starts(const SearchRequest& request) {
-  const auto start_count_max =
-      static_cast<uint32_t>(request.time_slice_seconds() / kSimulatedSecondsPerStart);
+  const auto start_count_max = static_cast<uint32_t>(request.quantum_seconds() / kSimulatedSecondsPerStart);
   return std::min(request.task().end_start() - request.task().first_start(), start_count_max);
 }
 

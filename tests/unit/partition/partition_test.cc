@@ -10,6 +10,7 @@
 #include "scc/scc.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
+#include "unit/support/read_graph_piece.h"
 #include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
 #include "unit/support/worker_group.h"
@@ -46,7 +47,8 @@ RankedGraph read_ranked_graph(BlobSource& blobs, const PartitionResult& result) 
   RankedGraph graph{.accounts = std::vector<std::string>(layout.vertex_count())};
   for (auto& rows : graph.rows) rows.resize(layout.vertex_count());
   for (uint32_t index = 0; index < layout.piece_count(); ++index) {
-    const GraphPiece piece = read_graph_piece(blobs, result.pieces(static_cast<int>(index)).blob());
+    const GraphPiece piece = read_graph_piece(blobs, VertexCodec(layout.vertex_count()),
+                                              result.pieces(static_cast<int>(index)).blob());
     for (size_t row = 0; row < piece.accounts.size(); ++row) {
       const size_t vertex = row * layout.piece_count() + index;
       graph.accounts.at(vertex) = piece.accounts[row].to_string();

@@ -11,6 +11,7 @@
 #include "results/component_table.h"
 #include "results/verification.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/read_graph_piece.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
@@ -87,14 +88,15 @@ TEST_F(StoredFormatsTest, ReadsAShardAndItsComponentIds) {
 
 TEST_F(StoredFormatsTest, ReadsAPiece) {
   const GraphPiece piece =
-      read_graph_piece(blobs, write_hex_blob("piece",
-                                             "52545049454345310300000005151523000000050054022d444538393337303"
-                                             "4303034343035333230313330303007612c62"
-                                             "073030370100000006180000000000000005000000090000000d00000011000"
-                                             "0001500000001000000151500000004030201"
-                                             "000403020004030100040201000302010001000000061800000000000000050"
-                                             "00000090000000d0000001100000015000000"
-                                             "010000001515000000040302010004030200040301000402010003020100"));
+      read_graph_piece(blobs, VertexCodec(5),
+                       write_hex_blob("piece",
+                                      "52545049454345310300000005151523000000050054022d444538393337303"
+                                      "4303034343035333230313330303007612c62"
+                                      "073030370100000006180000000000000005000000090000000d00000011000"
+                                      "0001500000001000000151500000004030201"
+                                      "000403020004030100040201000302010001000000061800000000000000050"
+                                      "00000090000000d0000001100000015000000"
+                                      "010000001515000000040302010004030200040301000402010003020100"));
   EXPECT_EQ(list_ids(piece.accounts), kAccountsByRank);
   for (const PackedRows& rows : piece.rows) {
     ASSERT_THAT(rows.offsets, ElementsAre(0, 5, 9, 13, 17, 21));

@@ -40,10 +40,12 @@ class LocalPartitions : public PartitionClient {
       rows[kForward][source].push_back(target);
       rows[kBackward][target].push_back(source);
     }
-    for (uint32_t index = 0; index < partition_count; ++index) partitions_.push_back({layout, index});
+    MemoryBlobs blobs;
+    std::vector<std::vector<BlobRef>> piece_blobs(partition_count);
+    std::optional<BlobRef> empty_piece;
     const VertexCodec codec(layout.vertex_count());
     for (uint32_t index = 0; index < layout.piece_count(); ++index) {
-      GraphPiece& piece = partitions_[index % partition_count].pieces.emplace_back();
+      GraphPiece piece;
       for (PackedRows& packed : piece.rows) packed.offsets.push_back(0);
       const Vertex first_vertex =
           (index + layout.piece_count() - first_rank % layout.piece_count()) % layout.piece_count();
@@ -63,25 +65,38 @@ class LocalPartitions : public PartitionClient {
           packed.offsets.push_back(packed.neighbors.size() / codec.get_width());
         }
       }
+      const auto write_piece = [&] {
+        const auto writer = blobs.create_blob(std::to_string(index));
+        write_graph_piece(piece, *writer);
+        return writer->finish();
+      };
+      if (piece.accounts.size() == 0 && !empty_piece) empty_piece = write_piece();
+      piece_blobs[index % partition_count].push_back(piece.accounts.size() == 0 ? *empty_piece
+                                                                                : write_piece());
+    }
+    for (uint32_t index = 0; index < partition_count; ++index) {
+      partitions_.push_back(
+          load_graph_partition(layout, index, blobs, piece_blobs[index], [&](const auto& visit) {
+            for (size_t piece = 0; piece < piece_blobs[index].size(); ++piece) visit(piece);
+          }));
     }
   }
 
   const GraphPartition* find_local_partition(uint32_t index) override {
     return index == 0 ? partitions_.data() : nullptr;
   }
-  void query_partitions(std::span<const Buffer> queries, std::span<Buffer> answers,
+  void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
                         const std::function<void()>& while_waiting) override {
     while_waiting();
     for (size_t index = 0; index < queries.size(); ++index) {
       if (queries[index].empty()) continue;
       answers[index] = answer_partition_query(partitions_[index], queries[index]);
-      if (ByteReader(queries[index]).read_value<QueryKind>() == QueryKind::kRows)
-        requested_edge_count += ByteReader(queries[index]).read_value<QueryHeader>().edge_count;
+      wire_bytes += queries[index].size() + answers[index].size();
     }
   }
 
   GraphLayout layout;
-  std::atomic<uint64_t> requested_edge_count = 0;
+  std::atomic<uint64_t> wire_bytes = 0;
 
  private:
   std::vector<GraphPartition> partitions_;
@@ -94,7 +109,7 @@ struct SearchOptions {
   bool send_paths = false;
   bool count_only = false;
   size_t memory_bytes = kSearchMemoryBytesMin;
-  double time_slice_seconds = 3600;
+  double quantum_seconds = 3600;
   Vertex first_rank = 0;
   std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
@@ -105,8 +120,8 @@ struct SearchOutcome {
   CycleTotals stored_totals;
   size_t slice_task_count = 0;
   uint64_t spilled_bytes = 0;
-  uint64_t packet_bytes = 0;          // between the workers of a cell
-  uint64_t requested_edge_count = 0;  // after their fingerprints matched
+  uint64_t packet_bytes = 0;  // between the workers of a cell
+  uint64_t wire_bytes = 0;    // of queries and answers
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
@@ -132,7 +147,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   base_request.set_max_length(options.max_length);
   base_request.set_send_paths(options.send_paths);
   base_request.set_count_only(options.count_only);
-  base_request.set_time_slice_seconds(options.time_slice_seconds);
+  base_request.set_quantum_seconds(options.quantum_seconds);
   std::vector<SearchTask> tasks = options.tasks;
   if (tasks.empty()) {
     tasks.emplace_back().set_first_start(options.first_rank);
@@ -164,7 +179,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
     }
   }
   std::ranges::sort(outcome.cycles);
-  outcome.requested_edge_count = partitions.requested_edge_count;
+  outcome.wire_bytes = partitions.wire_bytes;
   return outcome;
 }
 

@@ -4,10 +4,8 @@
 
 #include "graph/digest.h"
 #include "search/paths/cycle_assembler.h"
-#include "search/query/meeting_scan.h"
 #include "search/query/partition_query.h"
-#include "search/query/row_codec.h"
-#include "search/task_stack.h"
+#include "search/slice.h"
 #include "search_fixture.h"
 
 namespace roundtrip {
@@ -114,13 +112,14 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
     std::mt19937_64 random(seed);
     const unsigned max_length = 1 + seed % 8;
     const auto vertex_count = static_cast<Vertex>(8 + random() % (max_length < 5 ? 300 : 16));
-    const EdgeSet edges = make_random_graph(random, vertex_count, 3 * size_t{vertex_count});
+    const EdgeSet edges =
+        make_random_graph(random, vertex_count, (max_length < 5 ? 9 : 3) * size_t{vertex_count});
     slice_task_count += expect_exact_search(edges, vertex_count,
                                             {.max_length = max_length,
                                              .partition_count = 1 + seed % 3,
                                              .send_paths = GetParam(),
-                                             .memory_bytes = kTinyMemoryBytes,
-                                             .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600})
+                                             .memory_bytes = kTinyMemoryBytes / 4,
+                                             .quantum_seconds = seed % 4 == 0 ? 1e-9 : 3600})
                             .slice_task_count;
   }
   EXPECT_GT(slice_task_count, 100);
@@ -136,56 +135,21 @@ TEST(BatchSearchTest, IsExactAtEveryMemorySize) {
                         {.max_length = 2 + seed / 10,
                          .partition_count = 1 + static_cast<uint32_t>(random() % 40),
                          .memory_bytes = kTinyMemoryBytes << (2 + seed % 3),
-                         .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600});
+                         .quantum_seconds = seed % 4 == 0 ? 1e-9 : 3600});
   }
 }
 
-// Many vertices share their low bits, so most matches of fingerprints are false. With few partitions the last
-// round has a filter of fingerprints; with little memory the queue needs rounds of its own.
-TEST_P(SearchTest, IsExactWhenFingerprintsCollide) {
-  constexpr Vertex kClassCount = 40;
-  constexpr Vertex kClassSize = 9;
-  constexpr Vertex kStride = 1U << 14;
-  constexpr std::array kPartitionCounts = {2U, 5U, 24U};
-  for (unsigned seed = 0; seed < (GetParam() ? 4 : 18); ++seed) {
-    SCOPED_TRACE(seed);
-    std::mt19937_64 random(seed);
-    const unsigned max_length = 4 + seed / 3 % 3;
-    const auto draw_vertex = [&] {
-      const auto index = static_cast<Vertex>(random() % kClassCount);
-      return index + static_cast<Vertex>(random() % kClassSize) * kStride;
-    };
-    EdgeSet edges;
-    while (edges.size() < size_t{max_length == 4 ? 8U : 4U} * kClassCount * kClassSize) {
-      const Vertex source = draw_vertex();
-      edges.emplace(source, draw_vertex());
-    }
-    SearchOptions options{.max_length = max_length,
-                          .partition_count = kPartitionCounts[seed % 3],
-                          .send_paths = GetParam(),
-                          .memory_bytes = seed % 5 < 2 ? size_t{200} << 10 : kSearchMemoryBytesMin,
-                          .time_slice_seconds = seed % 7 == 6 ? 1e-9 : 3600,
-                          .first_rank = seed % 2 == 0 ? 0 : 1U << 24};
-    for (Vertex index = 0; index < kClassSize; ++index) {
-      options.tasks.emplace_back().set_first_start(options.first_rank + index * kStride);
-      options.tasks.back().set_end_start(options.first_rank + index * kStride + kClassCount);
-    }
-    EXPECT_GT(expect_exact_search(edges, kClassSize * kStride, options).requested_edge_count, 0);
-  }
-}
-
-// The only round after the roots is the last one.
-TEST(BatchSearchTest, FindsTrianglesByFingerprints) {
-  constexpr Vertex kVertexCount = 6000;
+// The pieces have padded sections. With few partitions the last fetch carries filters.
+TEST(BatchSearchTest, IsExactWithPaddedRowsAndFilters) {
+  constexpr Vertex kVertexCount = 9'000;
   std::mt19937_64 random(1);
   EdgeSet edges;
-  while (edges.size() < size_t{12} * kVertexCount) {
-    const auto source = static_cast<Vertex>(random() % kVertexCount);
-    edges.emplace(source, random() % kVertexCount);
+  for (Vertex source = 0; source < kVertexCount; ++source) {
+    for (size_t i = random() % 2; i < 7; ++i)
+      edges.emplace(source, i == 1 && source % 50 == 0 ? 0 : random() % kVertexCount);
   }
-  EXPECT_GT(
-      expect_exact_search(edges, kVertexCount, {.max_length = 3, .partition_count = 24}).requested_edge_count,
-      0);
+  for (const uint32_t partition_count : {1, 2, 24})
+    expect_exact_search(edges, kVertexCount, {.max_length = 4, .partition_count = partition_count});
 }
 
 TEST_P(SearchTest, HandlesRanksAbove31Bits) {
@@ -201,29 +165,24 @@ TEST_P(SearchTest, HandlesRanksAbove31Bits) {
   }
 }
 
-// Slices for every start of `edges`, whatever the planner would choose. `modulus` 0 selects top-down.
-std::vector<SearchTask> make_slices(const EdgeSet& edges, unsigned max_length, unsigned seed,
-                                    uint32_t modulus) {
-  const unsigned search_depth = std::max(max_length, 2U);
+// Slices for every start of `edges`, whatever the planner would choose.
+std::vector<SearchTask> make_slices(const EdgeSet& edges, unsigned max_length, unsigned seed) {
+  const unsigned position_count = std::max(max_length, 2U) - 1;
   std::set<Vertex> starts;
   for (const auto& [source, target] : edges) starts.insert(source);
   std::vector<SearchTask> tasks;
   for (const Vertex start : starts) {
-    const Slice whole{.start = start,
-                      .search_depth = search_depth,
-                      .forward_depth = 1 + (seed + start) % (search_depth - 1),
-                      .smaller_side = start % 3 == 0 ? kBackward : kForward};
-    for (const Slice& half : whole.split_class((seed / 2 + start) % (search_depth - 1), VertexClass(), 2)) {
-      for (const Slice& slice : modulus == 0 ? std::vector{half} : half.split_by_residue(modulus))
+    const unsigned forward_depth = 1 + (seed + start) % position_count;
+    const Slice whole{start, {forward_depth, position_count + 1 - forward_depth}};
+    for (const Slice& half : whole.split_evenly((seed / 2 + start) % position_count, 2)) {
+      for (const Slice& slice : half.split_evenly(seed / 3 % position_count, 1 + seed / 12))
         tasks.push_back(slice.to_task());
     }
   }
   return tasks;
 }
 
-// Small memory cuts answers and rounds, drops the retained edges, and splits inner layers and meeting
-// vertices.
-TEST_P(SearchTest, BothLastHopsAreExactAtEveryForwardDepth) {
+TEST_P(SearchTest, SlicesAreExactAtEveryForwardDepthAndPosition) {
   for (unsigned seed = 0; seed < 36; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
@@ -234,14 +193,13 @@ TEST_P(SearchTest, BothLastHopsAreExactAtEveryForwardDepth) {
                           .partition_count = 1 + seed / 6 % 2,
                           .send_paths = GetParam(),
                           .memory_bytes = seed % 5 == 0 ? kSearchMemoryBytesMin : kTinyMemoryBytes,
-                          .time_slice_seconds = seed % 4 == 0 ? 1e-9 : 3600};
-    options.tasks = make_slices(edges, options.max_length, seed, seed / 12 * options.partition_count);
+                          .quantum_seconds = seed % 4 == 0 ? 1e-9 : 3600};
+    options.tasks = make_slices(edges, options.max_length, seed);
     expect_exact_search(edges, vertex_count, options);
   }
 }
 
-// Every cycle passes through vertex 0. Its slices have many rounds and answers, and their time is always up,
-// so they defer their rest between rounds and in the collector.
+// Every cycle passes through vertex 0. Its slices have many parts, and their time is always up.
 TEST(SliceTest, DefersItsRemainderExactlyOnce) {
   constexpr Vertex kVertexCount = 400;
   std::mt19937_64 random(1);
@@ -251,45 +209,15 @@ TEST(SliceTest, DefersItsRemainderExactlyOnce) {
     for (unsigned j = 0; j < 4; ++j) edges.emplace(i, std::min<Vertex>(i + 1 + random() % 40, kVertexCount));
   }
   for (const size_t memory_kib : {20, 40, 80, 160, 320}) {
-    for (const uint32_t modulus : {0, 1}) {
-      SearchOptions options{
-          .partition_count = 1, .memory_bytes = memory_kib << 10, .time_slice_seconds = 1e-9};
-      options.tasks = {Slice{.search_depth = 6, .forward_depth = 3, .meeting_modulus = modulus}.to_task()};
-      expect_exact_search(edges, kVertexCount + 1, options);
-    }
+    SearchOptions options{.partition_count = 1, .memory_bytes = memory_kib << 10, .quantum_seconds = 1e-9};
+    options.tasks = {Slice{0, {3, 3}}.to_task()};
+    expect_exact_search(edges, kVertexCount + 1, options);
   }
 }
 
-// 0 -> a -> b -> c -> 0, where the edges into the vertices b fill several blocks, but not all of them fit.
-TEST(SliceTest, FetchesTheOutermostEdgesAgainIfTheyDoNotFit) {
-  constexpr Vertex kWidth = 30'000;
-  constexpr Vertex kFirstMeeting = 8 + kWidth;
-  constexpr Vertex kMeetingCount = 50;
-  EdgeSet edges;
-  for (Vertex i = 0; i < kWidth; ++i) {
-    edges.insert({{0, 1 + i % 7}, {1 + i % 7, 8 + i}, {kFirstMeeting + i % kMeetingCount, 0}});
-    if (i % 11 == 0) edges.emplace(8 + i, kFirstMeeting + i % kMeetingCount);
-  }
-  for (const uint32_t modulus : {0, 2}) {
-    const Slice whole{.search_depth = 4, .forward_depth = 3};
-    SearchOptions options{.max_length = 4, .partition_count = 2, .memory_bytes = size_t{100} << 10};
-    for (const Slice& slice : modulus == 0 ? std::vector{whole} : whole.split_by_residue(modulus))
-      options.tasks.push_back(slice.to_task());
-    expect_exact_search(edges, kFirstMeeting + kMeetingCount, options);
-  }
-}
-
-// The planner may have had more memory than the worker that runs a slice.
-TEST(SliceTest, SearchesResiduesTopDownIfTheBitmapsDoNotFit) {
-  std::mt19937_64 random(1);
-  const EdgeSet edges = make_random_graph(random, 30, 120);
-  const SearchOptions options{
-      .partition_count = 2, .memory_bytes = kTinyMemoryBytes, .tasks = make_slices(edges, 6, 0, 4)};
-  EXPECT_FALSE(expect_exact_search(edges, 8 * kTinyMemoryBytes, options).cycles.empty());
-}
-
-// Rows and layers that span several edge blocks, scan groups and answers: 0 -> a -> b -> 1 -> 0, and a -> 1.
-TEST(SliceTest, ScansLongRows) {
+// Long rows, a frontier of many passes, and a layer whose edges have one target: 0 -> a -> b -> 1 -> 0, and a
+// -> 1.
+TEST(SliceTest, DividesLongRowsAndTheEdgesIntoOneVertex) {
   constexpr Vertex kWidth = 20'000;
   EdgeSet edges = {{1, 0}};
   for (Vertex i = 0; i < kWidth; ++i) {
@@ -299,9 +227,8 @@ TEST(SliceTest, ScansLongRows) {
   for (const size_t memory_bytes : {size_t{100} << 10, kSearchMemoryBytesMin}) {
     for (const unsigned forward_depth : {2, 3}) {
       SearchOptions options{.max_length = 4, .partition_count = 2, .memory_bytes = memory_bytes};
-      for (const Slice& slice : Slice{.search_depth = 4, .forward_depth = forward_depth}.split_by_residue(2))
-        options.tasks.push_back(slice.to_task());
-      expect_exact_search(edges, 9 + kWidth, options);
+      options.tasks = {Slice{0, {forward_depth, 4 - forward_depth}}.to_task()};
+      EXPECT_LT(expect_exact_search(edges, 9 + kWidth, options).slice_task_count, 200);
     }
   }
 }
@@ -383,9 +310,7 @@ TEST(PathRouterTest, SendsOnlyThePrefixOfABundledPath) {
     const Vertex d = a % 10 == 0 ? a : c + kWidth;
     edges.insert({{0, a}, {a, b}, {b, 1}, {1, c}, {c, d}, {d, 0}});
   }
-  SearchOptions options{.partition_count = 8,
-                        .send_paths = true,
-                        .tasks = {Slice{.search_depth = 6, .forward_depth = 3}.to_task()}};
+  SearchOptions options{.partition_count = 8, .send_paths = true, .tasks = {Slice{0, {3, 3}}.to_task()}};
   options.tasks.emplace_back().set_first_start(1);
   options.tasks.back().set_end_start(2 + 4 * kWidth);
   const SearchOutcome outcome = expect_exact_search(edges, 2 + 4 * kWidth, options);
@@ -409,68 +334,6 @@ TEST(PathRouterTest, RejectsMalformedBundles) {
   EXPECT_THROW(add_record("\x01\x21\x05\x06"), Error);      // truncated
   EXPECT_THROW(add_record("\x01\x12\x05\x06"), Error);      // no suffix
   EXPECT_THROW(add_record("\x02\x21\x05\x06\x07"), Error);  // unknown group
-}
-
-// Every child repeats the blocking pass, and the hubs at which a slice begins inflate `remaining_ratio`.
-TEST(TaskStackTest, LimitsTheChildrenOfTravellingPathsByTheElapsedTime) {
-  const auto count_children = [](bool send_paths, double blocking_time, double elapsed_time) {
-    SearchRequest request;
-    request.set_send_paths(send_paths);
-    TaskStack tasks(request);
-    tasks.try_defer_remainder({.search_depth = 6, .forward_depth = 3}, 0, blocking_time, elapsed_time,
-                              /*remaining_ratio=*/1000);
-    return tasks.get_tasks().size();
-  };
-  EXPECT_EQ(count_children(false, 1, 2), 16);
-  EXPECT_EQ(count_children(true, 1, 2), 0);
-  EXPECT_EQ(count_children(true, 1, 20), 2);
-  EXPECT_EQ(count_children(true, 0, 2), 16);
-}
-
-TEST(PartitionQueryTest, RejectsMalformedQueries) {
-  LocalPartitions partitions(make_complete_graph(5), 5, 2);
-  const GraphPartition& partition = *partitions.find_local_partition(0);
-  const auto answer_key = [&](QueryKind kind, uint8_t key) {
-    Buffer query;
-    append_value(query, QueryHeader{.kind = kind, .row_count = 1});
-    query.push_back(key);
-    return answer_partition_query(partition, query);
-  };
-  EXPECT_FALSE(answer_key(QueryKind::kRows, 5).empty());
-  EXPECT_THROW(answer_key(QueryKind::kRows, 6), Error);
-  EXPECT_THROW(answer_key(QueryKind::kAccounts, 6), Error);
-  EXPECT_THROW(answer_key(QueryKind{}, 0), Error);
-  EXPECT_THROW(answer_partition_query(partition, as_bytes("short")), Error);
-}
-
-TEST(PartitionQueryTest, RejectsMalformedEdgesAndFingerprints) {
-  LocalPartitions partitions(make_complete_graph(5), 5, 2);
-  const auto answer_edge = [&](uint8_t index, uint32_t fingerprint_bit_count) {
-    Buffer query;
-    append_value(query, QueryHeader{QueryKind::kRows, 0, 1, fingerprint_bit_count});
-    query.push_back(0);
-    query.push_back(index);
-    return answer_partition_query(*partitions.find_local_partition(0), query);
-  };
-  EXPECT_EQ(answer_edge(1, 0).back(), 3);
-  EXPECT_THROW(answer_edge(5, 0), Error);
-  for (const uint32_t bit_count : {kFingerprintBitCountMin - 2, 17U, kFingerprintBitCountMax + 2})
-    EXPECT_THROW(answer_edge(1, bit_count), Error);
-}
-
-TEST(PartitionQueryTest, RejectsMalformedScans) {
-  LocalPartitions partitions(make_complete_graph(5), 5, 2);
-  const auto answer_scan = [&](const MeetingScanHeader& header, size_t bitmap_bytes) {
-    Buffer query(sizeof(header) + bitmap_bytes, 0xFF);
-    store_unaligned(query.data(), header);
-    return answer_partition_query(*partitions.find_local_partition(0), query);
-  };
-  EXPECT_FALSE(answer_scan({.stride = 2}, 2).empty());
-  EXPECT_THROW(answer_scan({.stride = 2}, 1), Error);
-  EXPECT_THROW(answer_scan({.stride = 0}, 2), Error);
-  EXPECT_THROW(answer_scan({.stride = 3}, 2), Error);
-  EXPECT_THROW(answer_scan({.first_vertex = 1, .stride = 2}, 2), Error);
-  EXPECT_THROW(answer_scan({.stride = 2, .sparser_side = 2}, 2), Error);
 }
 
 }  // namespace

@@ -46,9 +46,9 @@ constexpr double kSecondsPerPartition = 0.002;
 constexpr uint32_t kRangesPerWorker = 8;
 constexpr double kCpuSecondsPerRangeMin = 0.01;
 
-constexpr double kTimeSliceSeconds = 0.5;
-constexpr double kTimeSliceSecondsMin = 0.1;
-constexpr double kTimeSliceSecondsMax = 20;
+constexpr double kQuantumSeconds = 0.5;
+constexpr double kQuantumSecondsMin = 0.1;
+constexpr double kQuantumSecondsMax = 20;
 // The least that a task's queries take on a one-core machine, and how many times that a usual slice lasts.
 constexpr double kTaskSecondsPerPartition = 0.008;
 constexpr double kTaskOverheadDivisor = 4;
@@ -212,14 +212,14 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
           static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max))};
 }
 
-double select_time_slice_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
-                                 double remaining_seconds) {
+double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
+                              double remaining_seconds) {
   const auto workers = static_cast<double>(worker_count);
   const double query_seconds = kTaskSecondsPerPartition * partition_count;
   if (pending_task_count < worker_count)
-    return std::max({kTimeSliceSecondsMin, query_seconds, workers / kCommitsPerSecondMax});
-  return std::max({kTimeSliceSeconds, kTaskOverheadDivisor * query_seconds, workers / kCommitsPerSecond,
-                   std::min(remaining_seconds / kRemainingSlicesMin, kTimeSliceSecondsMax)});
+    return std::max({kQuantumSecondsMin, query_seconds, workers / kCommitsPerSecondMax});
+  return std::max({kQuantumSeconds, kTaskOverheadDivisor * query_seconds, workers / kCommitsPerSecond,
+                   std::min(remaining_seconds / kRemainingSlicesMin, kQuantumSecondsMax)});
 }
 
 }  // namespace roundtrip

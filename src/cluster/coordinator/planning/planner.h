@@ -1,4 +1,4 @@
-// The sizes of a job: workers, partitions, ranges and time slices. Pure functions; see docs/cluster.md.
+// The sizes of a job: workers, partitions, ranges and quanta. Pure functions; see docs/cluster.md.
 #pragma once
 
 #include <cstdint>
@@ -43,7 +43,7 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
                         const ClusterShape& cluster);
 
 // Long slices bound the commit rate and the number of segments; short ones split the last tasks.
-double select_time_slice_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
-                                 double remaining_seconds);
+double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
+                              double remaining_seconds);
 
 }  // namespace roundtrip

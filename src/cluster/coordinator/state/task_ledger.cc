@@ -15,7 +15,7 @@ constexpr size_t kHeavyStartCountMax = 16;
 
 CycleTotals TaskLedger::Range::compute_totals() const {
   CycleTotals totals;
-  for (const TaskCommit& commit : commits) add_totals(totals, commit.result().totals());
+  for (const TaskCommit& commit : get_result_commits()) add_totals(totals, commit.result().totals());
   return totals;
 }
 
@@ -54,6 +54,10 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
   next_task_id_ = std::max(next_task_id_, child_id);
 
   Range& range = ranges_[range_index];
+  if (result.restarts_range()) restart_range(range);
+  if (result.restarts_range() || range.restarted_tasks.contains(commit.task_id())) {
+    for (TaskId id = commit.first_child_id(); id < child_id; ++id) range.restarted_tasks.insert(id);
+  }
   range.commits.push_back(commit);
   range.open_task_count += result.children().size();
   if (--range.open_task_count == 0) {
@@ -61,9 +65,19 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
     add_totals(finished_totals_, range.compute_totals());
   }
   ++commit_count_;
+  if (range.is_superseded(commit.task_id())) return;
   cycle_count_ += count_cycles(result.totals());
   segment_bytes_ += result.segment().size();
   count_heavy_starts(result);
+}
+
+void TaskLedger::restart_range(Range& range) {
+  for (const TaskCommit& commit : range.get_result_commits()) {
+    cycle_count_ -= count_cycles(commit.result().totals());
+    segment_bytes_ -= commit.result().segment().size();
+  }
+  heavy_start_cycle_counts_.erase(heavy_start_cycle_counts_.lower_bound(range.first_rank),
+                                  heavy_start_cycle_counts_.lower_bound(range.end_rank));
 }
 
 void TaskLedger::count_heavy_starts(const SearchResult& result) {

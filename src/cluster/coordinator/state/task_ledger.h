@@ -4,6 +4,8 @@
 #pragma once
 
 #include <map>
+#include <ranges>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -24,7 +26,17 @@ class TaskLedger {
     uint32_t end_rank;
     uint64_t open_task_count = 1;
     std::vector<TaskCommit> commits;
+    // Empty unless the range has started again; then its new root task and that task's descendants.
+    std::set<TaskId> restarted_tasks;
 
+    bool is_superseded(TaskId task_id) const {
+      return !restarted_tasks.empty() && !restarted_tasks.contains(task_id);
+    }
+    // The commits that have the range's cycles.
+    auto get_result_commits() const {
+      return std::views::filter(
+          commits, [this](const TaskCommit& commit) { return !is_superseded(commit.task_id()); });
+    }
     bool is_finished() const { return open_task_count == 0; }
     CycleTotals compute_totals() const;
   };
@@ -50,6 +62,7 @@ class TaskLedger {
   }
 
  private:
+  void restart_range(Range& range);
   void count_heavy_starts(const SearchResult& result);
 
   std::vector<Range> ranges_;

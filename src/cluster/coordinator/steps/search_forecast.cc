@@ -6,7 +6,7 @@
 
 #include "cluster/coordinator/planning/planner.h"
 #include "cluster/job_status.h"
-#include "search/slice.h"
+#include "search/search.h"
 
 namespace roundtrip {
 namespace {
@@ -43,18 +43,7 @@ SearchForecaster::SearchForecaster(const Job& job) : job_(job), ranges_(job.ledg
 
 double SearchForecaster::estimate_range_fraction(uint32_t range_index, const SearchTask& task) const {
   const TaskLedger::Range& range = job_.ledger.get_ranges()[range_index];
-  double fraction =
-      static_cast<double>(task.end_start() - task.first_start()) / (range.end_rank - range.first_rank);
-  for (const VertexClassRecord& record : task.slice().classes()) {
-    fraction *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
-  }
-  fraction /= std::max(task.slice().meeting_modulus(), 1U);
-  // A slice goes through its meeting vertices by rank. Their cycles are taken to fall as 1 / rank.
-  if (const double first_meeting = task.slice().first_meeting_vertex(); first_meeting > task.first_start()) {
-    const double end_rank = job_.get_layout().vertex_count() + 1.0;
-    fraction *= std::log(end_rank / (first_meeting + 1)) / std::log(end_rank / (task.first_start() + 1.0));
-  }
-  return fraction;
+  return estimate_start_count(task) / (range.end_rank - range.first_rank);
 }
 
 bool SearchForecaster::needs_sample(uint32_t range_index) const {

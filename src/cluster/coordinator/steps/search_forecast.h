@@ -1,4 +1,4 @@
-// Estimates what a running search will produce and how long it will take. Only progress reports, time slices
+// Estimates what a running search will produce and how long it will take. Only progress reports, quanta
 // and the disk projection depend on it.
 //
 // A model of the degrees is off by orders of magnitude on graphs with local structure, and a few hubs may

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kQueuedTransactionCountMax = 8192;
 // The interval of the checks that visit every group or node.
 constexpr double kSweepSeconds = 0.1;
-// A task gets a second attempt on an idle node after this many time slices, or mean attempt times if those
+// A task gets a second attempt on an idle node after this many quanta, or mean attempt times if those
 // are longer, plus this many seconds. A batch of starts is indivisible, so most attempts may overrun their
 // slice.
 constexpr double kStragglerSliceCount = 2;
@@ -24,9 +24,30 @@ constexpr double kAttemptTimeWeight = 1.0 / 64;
 
 SearchScheduler::SearchScheduler(CoordinatorContext& context, Job& job)
     : context_(context), job_(job), assigner_(context, job), retries_(context), forecaster_(job) {
+  restart_obsolete_ranges();
   std::set<uint32_t> queued_ranges;
   for (const auto& [task_id, task] : job.ledger.get_open_tasks()) {
     queue_task(task_id, queued_ranges.insert(task.range_index).second);
+  }
+}
+
+// A range with a task that no worker of this version can run starts again, and its other tasks end without a
+// result.
+void SearchScheduler::restart_obsolete_ranges() {
+  for (const bool is_restarting : {true, false}) {
+    for (auto entry = job_.ledger.get_open_tasks().begin(); entry != job_.ledger.get_open_tasks().end();) {
+      const auto& [task_id, open] = *entry++;
+      const TaskLedger::Range& range = job_.ledger.get_ranges()[open.range_index];
+      if (is_restarting && open.task.has_obsolete_slice() && !range.is_superseded(task_id)) {
+        SearchResult result;
+        result.set_restarts_range(true);
+        result.add_children()->set_first_start(range.first_rank);
+        result.mutable_children(0)->set_end_start(range.end_rank);
+        context_.jobs.commit_task(job_, task_id, std::move(result));
+      } else if (!is_restarting && range.is_superseded(task_id)) {
+        context_.jobs.commit_task(job_, task_id, {});
+      }
+    }
   }
 }
 
@@ -201,8 +222,7 @@ void SearchScheduler::dispatch_stragglers() {
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first < end_id; ++entry) {
     const Group& group = entry->second;
     if (group.attempt->get_elapsed_seconds() <
-        kStragglerSliceCount * std::max(group.time_slice_seconds, mean_attempt_seconds_) +
-            kStragglerSeconds) {
+        kStragglerSliceCount * std::max(group.quantum_seconds, mean_attempt_seconds_) + kStragglerSeconds) {
       continue;
     }
     std::vector<TaskId> task_ids = group.task_ids;
@@ -221,9 +241,9 @@ void SearchScheduler::dispatch_stragglers() {
 void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids) {
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
-  const double time_slice_seconds =
-      select_time_slice_seconds(worker_count_, job_.get_layout().partition_count(), pending_tasks_.size(),
-                                job_.forecast.is_measured ? job_.forecast.seconds : 0);
+  const double quantum_seconds =
+      select_quantum_seconds(worker_count_, job_.get_layout().partition_count(), pending_tasks_.size(),
+                             job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (size_t worker = 0; worker < nodes.size(); ++worker) {
     NodeSlots& state = nodes_[nodes[worker]];
@@ -235,7 +255,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
     request.set_max_length(spec.max_length());
     request.set_send_paths(spec.strategy() == STRATEGY_DFS);
     request.set_count_only(spec.count_only());
-    request.set_time_slice_seconds(time_slice_seconds);
+    request.set_quantum_seconds(quantum_seconds);
     if (worker >= task_ids.size()) continue;
     *request.mutable_task() = job_.ledger.get_open_tasks().at(task_ids[worker]).task;
     groups_by_task_[task_ids[worker]].push_back(group_id);
@@ -250,7 +270,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   cost.set_attempt_count(cost.attempt_count() + 1);
   auto attempt = std::make_unique<Attempt>(context_, std::move(plan),
                                            [this, group_id] { answered_groups_.insert(group_id); });
-  groups_.emplace(group_id, Group{std::move(attempt), std::move(task_ids), time_slice_seconds});
+  groups_.emplace(group_id, Group{std::move(attempt), std::move(task_ids), quantum_seconds});
 }
 
 }  // namespace roundtrip

@@ -23,7 +23,7 @@ class SearchScheduler : public JobStep {
   struct Group {
     std::unique_ptr<Attempt> attempt;
     std::vector<TaskId> task_ids;  // element i is the task of worker i; later workers have none
-    double time_slice_seconds = 0;
+    double quantum_seconds = 0;
   };
   struct NodeSlots {
     SearchSlots slots;
@@ -32,6 +32,7 @@ class SearchScheduler : public JobStep {
   };
   using GroupId = uint64_t;
 
+  void restart_obsolete_ranges();
   void queue_task(TaskId task_id, bool may_be_sample);
   void refresh_slots();
   void replace_slow_node();

@@ -1,0 +1,79 @@
+#include "search/layers/frontier_keys.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/layers/frontier_keys.cc"
+#include <hwy/foreach_target.h>
+
+#include "search/query/vertex_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace roundtrip::HWY_NAMESPACE {
+namespace {
+
+size_t write_sort_keys(std::span<const Vertex> vertices, Vertex start,
+                       std::array<uint32_t, 2> partition_range, uint32_t partition_count, uint32_t small_size,
+                       uint32_t large_count, uint32_t* sort_keys) {
+  const VertexVector first_partition = broadcast_value(partition_range[0]);
+  const VertexVector range_size = broadcast_value(partition_range[1] - partition_range[0]);
+  size_t count = 0;
+  for (size_t i = 0; i < vertices.size(); i += kVertexLaneCount) {
+    const VertexVector lanes = load_lanes(&vertices[i]);
+    VertexVector partition;
+    VertexVector key = divide_lanes(lanes, partition_count, partition);
+    key = simd::Add(key, simd::MulAdd(partition, broadcast_value(small_size),
+                                      simd::Min(partition, broadcast_value(large_count))));
+    const auto selected = simd::And(simd::And(simd::Gt(lanes, broadcast_value(start)),
+                                              simd::Lt(simd::Sub(partition, first_partition), range_size)),
+                                    select_first_lanes(vertices.size() - i));
+    store_lanes(simd::Compress(key, selected), sort_keys + count);
+    count += simd::CountTrue(kVertexTag, selected);
+  }
+  return count;
+}
+
+size_t write_distinct_keys(std::span<const uint32_t> sort_keys, uint32_t first_sort_key, uint32_t* keys) {
+  keys[0] = sort_keys[0] - first_sort_key;
+  size_t count = 1;
+  for (size_t i = 1; i < sort_keys.size(); i += kVertexLaneCount) {
+    const VertexVector lanes = load_lanes(&sort_keys[i]);
+    const auto is_new =
+        simd::And(simd::Ne(lanes, load_lanes(&sort_keys[i - 1])), select_first_lanes(sort_keys.size() - i));
+    store_lanes(simd::Compress(simd::Sub(lanes, broadcast_value(first_sort_key)), is_new), keys + count);
+    count += simd::CountTrue(kVertexTag, is_new);
+  }
+  return count;
+}
+
+}  // namespace
+}  // namespace roundtrip::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace roundtrip {
+
+HWY_EXPORT(write_sort_keys);
+HWY_EXPORT(write_distinct_keys);
+
+void FrontierKeys::take_keys(std::span<const uint32_t>& sort_keys, uint32_t partition,
+                             Array<uint32_t>& keys) const {
+  const uint32_t end_sort_key = get_first_sort_key(partition + 1);
+  size_t last = 0;
+  for (size_t count = sort_keys.size(); count > 1; count -= count / 2)  // a binary search without a branch
+    last += count / 2 & -size_t{sort_keys[last + count / 2] < end_sort_key};
+  const size_t size = keys.size();
+  keys.resize(size + HWY_DYNAMIC_DISPATCH(write_distinct_keys)(
+                         sort_keys.first(last + 1), get_first_sort_key(partition), keys.extend(last + 1)));
+  sort_keys = sort_keys.subspan(last + 1);
+}
+
+void FrontierKeys::append_sort_keys(std::span<const Vertex> vertices, Vertex start,
+                                    std::array<uint32_t, 2> partition_range,
+                                    Array<uint32_t>& sort_keys) const {
+  const size_t size = sort_keys.size();
+  sort_keys.resize(size + HWY_DYNAMIC_DISPATCH(write_sort_keys)(vertices, start, partition_range,
+                                                                partition_count_, small_size_, large_count_,
+                                                                sort_keys.extend(vertices.size())));
+}
+
+}  // namespace roundtrip
+#endif

@@ -1,0 +1,87 @@
+// Builds the next layer of many searches at once: lists the distinct vertices of each frontier, reads their
+// rows with one query per partition, and adds them to the LayerStore. A large frontier takes several fetches.
+#pragma once
+
+#include "search/layers/frontier_keys.h"
+#include "search/layers/layer_store.h"
+#include "search/query/partition_query.h"
+#include "search/search_planner.h"
+
+namespace roundtrip {
+
+struct Expansion {
+  Vertex first_start;
+  Vertex end_start;
+  Direction side;
+  LayerId frontier;
+  VertexClass frontier_class;  // has all targets of `frontier`
+  // If not kNoLayer, the last layer of the other side: the new layer may then omit the edges whose targets
+  // are not on that side.
+  LayerId opposite;
+  bool is_outermost;  // of a slice, so that no later layer depends on it
+};
+
+class LayerFetcher {
+ public:
+  LayerFetcher(GraphReader& reader, LayerStore& store, const SearchPlanner& planner,
+               const WorkBudget& budget);
+
+  // Duplicates included.
+  size_t count_rows(const Expansion& expansion) const {
+    return expansion.frontier == kNoLayer ? expansion.end_start - expansion.first_start
+                                          : store_[expansion.frontier].edge_count;
+  }
+  // Adds one layer for each expansion, with consecutive IDs and only the targets that `options` select.
+  // Returns the bytes that they take. If that exceeds `bytes_max`, it is an estimate, and the layers are
+  // incomplete.
+  size_t fetch_layers(std::span<const Expansion> expansions, const RowOptions& options, size_t bytes_max);
+  // Counts the edges of a sample of the layer, without transferring them.
+  SearchPlanner::LayerSize estimate_size(const Expansion& expansion, const RowOptions& options);
+
+ private:
+  // Keys of one layer that are consecutive in a RowRequest.
+  struct KeyRun {
+    LayerId layer;
+    uint32_t partition;
+    uint32_t first_key;
+    uint32_t key_count;
+    Direction side;
+  };
+
+  // A frontier that exceeds one fetch is listed in passes: by ranges of partitions, so that each partition
+  // reads its rows in order, and then by class.
+  struct Passes {
+    uint32_t get_count() const { return range_count * class_count; }
+
+    uint32_t range_count = 1;
+    uint32_t class_count = 1;
+  };
+
+  Passes plan_passes(const Expansion& expansion) const;
+  void list_sort_keys(const Expansion& expansion, Passes passes, uint32_t pass);
+  void prepare_filter(const Expansion& expansion);
+  // These return false once the layers exceed their memory.
+  bool try_request_layer(const Expansion& expansion);
+  bool try_request_rows(LayerId layer, Direction side);
+  bool try_fetch_rows();
+
+  GraphReader& reader_;
+  LayerStore& store_;
+  const SearchPlanner& planner_;
+  const WorkBudget& budget_;
+  const FrontierKeys frontier_keys_;
+
+  RowOptions options_;
+  size_t store_bytes_max_ = 0;
+  double required_store_bytes_ = 0;
+
+  Array<uint32_t> sort_keys_;
+  FilterBuilder filter_;
+  std::vector<PartitionRows> partitions_;
+  Array<KeyRun> runs_;
+  size_t requested_row_count_ = 0;
+  size_t expected_key_count_ = 0;            // of one request
+  SearchPlanner::LayerSize counted_size_{};  // of all fetches, failed ones included
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,144 @@
+// The layers of the searches in progress. A layer is all edges out of the distinct targets of the layer
+// before it, or out of the start vertex. On the backward side, "source" and "target" follow the search, not
+// the transfer.
+//
+// Nearly all edges are only tested once and dropped, so their targets stay where the fetch put them, as
+// packed spans. The source of an edge is looked up, by its index in the layer, only if the edge is selected.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "graph/packed_key.h"
+#include "search/query/partition_query.h"
+#include "search/work_budget.h"
+
+namespace roundtrip {
+
+// Sorting orders edges by the class keys of their targets.
+using LayerEdge = uint64_t;
+inline LayerEdge make_layer_edge(Vertex source, Vertex target) {
+  return pack_key(get_class_key(target), source);
+}
+inline Vertex get_source(LayerEdge edge) { return get_low_half(edge); }
+inline Vertex get_target(LayerEdge edge) { return get_class_vertex(get_high_half(edge)); }
+
+using LayerId = uint32_t;
+// Stands for the start vertex, which precedes a side's first layer.
+inline constexpr LayerId kNoLayer = UINT32_MAX;
+
+struct Layer {
+  LayerId previous = kNoLayer;
+  uint32_t edge_count = 0;
+  uint32_t side_edge_count = 0;  // the earlier layers' edges included
+  uint32_t source_count = 0;     // the rows that were read, empty ones included
+  uint32_t first_run = 0;
+  uint32_t run_count = 0;
+};
+
+struct EdgeSelection {
+  Vertex
+      min_target;  // a fetch serves many searches, so a layer may have lower targets than its search admits
+  VertexClass source_class;
+  VertexSelection targets;
+};
+
+// A stack: layers are released in the reverse order of their creation.
+class LayerStore {
+ public:
+  struct Mark {
+    size_t layer_count, run_count, fetched_count, fetched_bytes;
+  };
+
+  LayerStore(uint32_t partition_count, const WorkBudget& budget)
+      : partition_count_(partition_count), budget_(budget) {}
+
+  const Layer& operator[](LayerId id) const { return layers_[id]; }
+  size_t get_memory_bytes() const;
+  size_t get_compacted_bytes() const;
+  Mark get_mark() const { return {layers_.size(), runs_.size(), fetched_rows_.size(), fetched_bytes_}; }
+  void release_layers(const Mark& mark);
+
+  LayerId add_layer(LayerId previous);
+  // Moves the next rows of `rows`, those of `keys`, to the layer. All rows of a layer must be added before
+  // any of a later layer, and their memory must then be passed to keep_rows.
+  void add_rows(LayerId id, uint32_t partition, std::span<const uint32_t> keys, RowSet& rows);
+  void keep_rows(PartitionRows rows);
+  // Replaces the rows of the latest layer, which were added since `mark`, with a list of the edges that pass
+  // `filter`. That takes less memory if few edges share a row.
+  void compact_layer(const Mark& mark, Vertex min_target, const VertexFilter& filter);
+
+  // Calls `visit(first_index, targets)` for consecutive chunks of the layer. It may overwrite `targets`,
+  // which are padded.
+  template <class Visitor>
+  void visit_targets(LayerId id, Visitor visit) {
+    uint32_t chunk_index = 0;
+    uint32_t size = 0;
+    for (const Run& run : std::span(runs_.data() + layers_[id].first_run, layers_[id].run_count)) {
+      for (PackedSpan rest = run.targets; rest.count > 0;) {
+        size = unpack_fields(rest.take_prefix(std::min(rest.count, kChunkSize - size)), &targets_[size]) -
+               targets_.data();
+        if (size < kChunkSize) break;
+        visit(kChunkSize * chunk_index++, std::span(targets_.data(), std::exchange(size, 0)));
+        budget_.poll_node();
+      }
+    }
+    if (size > 0) visit(kChunkSize * chunk_index, std::span(targets_.data(), size));
+    const std::span<const LayerEdge> edges =
+        layers_[id].run_count == 0 ? find_edge_list(id) : std::span<LayerEdge>();
+    for (uint32_t first_index = 0; first_index < edges.size(); first_index += kChunkSize) {
+      const size_t count = std::min<size_t>(edges.size() - first_index, kChunkSize);
+      std::ranges::transform(edges.subspan(first_index, count), targets_.data(), get_target);
+      visit(first_index, std::span(targets_.data(), count));
+      budget_.poll_node();
+    }
+  }
+  // Moves the `targets` of a chunk that `selection` admits to its front, and returns them.
+  std::span<Vertex> select_targets(const VertexSelection& selection, std::span<Vertex> targets);
+  // The edges into `vertex_class` of the layer, whose targets are all in it, and of all earlier layers of its
+  // side.
+  size_t estimate_side_size(LayerId id, VertexClass vertex_class) const {
+    const Layer& layer = layers_[id];
+    return layer.edge_count +
+           ((layer.side_edge_count - layer.edge_count) * vertex_class.get_key_count() >> 32);
+  }
+  // Inserts the targets in `vertex_class` of the layer and of all earlier layers of its side.
+  void insert_side_targets(LayerId id, VertexClass vertex_class, FilterBuilder& filter);
+  // Replaces `edges` with the selected edges. Stops adding them soon after `count_max`, but returns the
+  // number of all. A compacted layer gives its memory to `edges`, and cannot be read again; only
+  // `selection.targets` applies to it.
+  size_t select_edges(LayerId id, const EdgeSelection& selection, size_t count_max, Array<LayerEdge>& edges);
+
+ private:
+  static constexpr uint32_t kChunkSize = 1024;
+
+  // The rows of one layer in one answer.
+  struct Run {
+    PackedSpan targets;
+    RowEndCursor row_ends;
+    const uint32_t* keys;
+    uint32_t partition;
+  };
+
+  std::span<LayerEdge> find_edge_list(LayerId id) {
+    return edge_lists_.empty() || !edge_lists_.contains(id) ? std::span<LayerEdge>() : edge_lists_[id];
+  }
+  size_t append_row_edges(LayerId id, const EdgeSelection& selection, size_t count_max,
+                          Array<LayerEdge>& edges);
+  template <class Visitor>
+  void visit_selected_indexes(size_t count, Visitor visit) const;
+
+  const uint32_t partition_count_;
+  const WorkBudget& budget_;
+  Array<Layer> layers_;
+  Array<Run> runs_;
+  std::vector<PartitionRows> fetched_rows_;
+  size_t fetched_bytes_ = 0;
+  std::map<LayerId, Array<LayerEdge>> edge_lists_;  // of the compacted layers
+
+  // Of the chunk at hand.
+  Array<Vertex> targets_{kChunkSize};
+  std::array<uint64_t, kChunkSize / 64> selected_bits_{};
+};
+
+}  // namespace roundtrip

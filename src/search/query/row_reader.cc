@@ -1,0 +1,307 @@
+// A row costs one or two cache misses, and a loop over its neighbors a mispredicted branch. So the rows are
+// first cut into strips of kStripSize neighbors, which later loops handle without a branch, and the strips of
+// the next burst are prefetched, in a loop of their own, before those of the current burst are read.
+#include "search/query/row_reader.h"
+
+#include "base/compute_pool.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/query/row_reader.cc"
+#include <hwy/foreach_target.h>
+
+#include "search/query/vertex_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace roundtrip::HWY_NAMESPACE {
+namespace {
+
+constexpr uint32_t kStripSize = 16;
+// The strips that one step of the listing writes, whatever the row's size.
+constexpr uint32_t kStepStripCount = 4;
+constexpr uint32_t kStepSize = kStepStripCount * kStripSize;
+constexpr size_t kBurstStripCount = 128;
+constexpr size_t kBurstCapacity = kBurstStripCount + kStepStripCount;
+constexpr size_t kBurstNeighborCountMax = kBurstCapacity * kStripSize;
+// Keys are located in chunks, of which a ring holds the current one and those that the next burst may reach.
+constexpr size_t kLocatedChunkSize = 64;
+constexpr size_t kLocatedRowCount = 512;
+// Neighbors are packed in multiples of kStripSize, which end at a whole byte, once there are this many.
+constexpr size_t kPackedCountMin = 512;
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kPrefetchedFilterBytesMax = 16 << 10;
+
+// The address of its first neighbor, above one byte with the neighbors from there to the end of the step.
+using Strip = uint64_t;
+HWY_INLINE const uint8_t* get_address(Strip strip) { return reinterpret_cast<const uint8_t*>(strip >> 8); }
+
+// Strips of consecutive rows that have the same filter.
+struct Burst {
+  std::array<Strip, kBurstCapacity> strips;
+  std::array<uint8_t, kBurstCapacity> strip_ends;  // of the rows that end in this burst
+  size_t strip_count;
+  size_t row_count;
+  VertexFilter filter;
+};
+
+class StripLister {
+ public:
+  StripLister(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
+              ByteSpan filters)
+      : table_(partition.rows[direction]),
+        width_(VertexCodec(partition.layout.vertex_count()).get_width()),
+        keys_(keys),
+        filters_(filters) {}
+
+  bool is_at_end() const { return next_row_ == keys_.size(); }
+
+  HWY_NOINLINE void list_burst(Burst& burst) {
+    while (next_row_ == filter_end_) advance_filter();
+    while (located_end_ < std::min(keys_.size(), next_row_ + 2 * kBurstStripCount)) locate_chunk();
+    const simd::CappedTag<uint64_t, kStepStripCount> tag;
+    const uint64_t address_step = width_ << 8;
+    const uint64_t strip_step = kStripSize * (address_step - 1);
+    const auto lane_steps = simd::Mul(simd::Iota(tag, 0), simd::Set(tag, strip_step));
+    const Strip origin = reinterpret_cast<uintptr_t>(table_.get_neighbors()) << 8;
+    const RowTable::Index index = table_.get_index();
+    const uint32_t* const keys = keys_.data();
+    const size_t first_row = next_row_;
+    const size_t end_row = filter_end_;
+    size_t row = first_row;
+    size_t strip_count = 0;
+    uint32_t listed_count = listed_count_;
+    while (row < end_row && strip_count < kBurstStripCount) {
+      const auto [offset, size] = index.find_row(keys[row], block_indexes_[row % kLocatedRowCount]);
+      const uint32_t count = std::min(size - listed_count, kStepSize);
+      const Strip first = origin + (offset + listed_count) * address_step + count;
+      for (size_t i = 0; i < kStepStripCount; i += simd::Lanes(tag))
+        simd::StoreU(simd::Add(simd::Set(tag, first + i * strip_step), lane_steps), tag,
+                     &burst.strips[strip_count + i]);
+      strip_count += std::max((count + kStripSize - 1) / kStripSize, 1U);
+      if (size - listed_count > kStepSize) [[unlikely]] {
+        listed_count += kStepSize;
+        continue;
+      }
+      listed_count = 0;
+      burst.strip_ends[row++ - first_row] = static_cast<uint8_t>(strip_count);
+    }
+    burst.strip_count = strip_count;
+    burst.row_count = row - first_row;
+    burst.filter = filter_;
+    next_row_ = row;
+    listed_count_ = listed_count;
+    for (size_t i = 0; i < strip_count; ++i) {
+      __builtin_prefetch(get_address(burst.strips[i]));
+      __builtin_prefetch(get_address(burst.strips[i]) + kCacheLineBytes - 1);
+    }
+  }
+
+ private:
+  void locate_chunk() {
+    const size_t count = std::min(kLocatedChunkSize, keys_.size() - located_end_);
+    for (size_t i = located_end_; i < located_end_ + count;
+         i += kVertexLaneCount) {  // RowTable::get_block_index
+      const VertexVector keys = load_lanes(&keys_[i]);
+      const VertexVector shifts = simd::Sub(
+          broadcast_value(32), simd::LeadingZeroCount(simd::ShiftRight<RowTable::kBlockBitCount + 1>(keys)));
+      store_lanes(simd::Add(simd::ShiftLeft<RowTable::kBlockBitCount>(shifts), simd::Shr(keys, shifts)),
+                  &block_indexes_[i % kLocatedRowCount]);
+    }
+    const RowTable::Index index = table_.get_index();
+    for (size_t i = located_end_; i < located_end_ + count; ++i)
+      __builtin_prefetch(index.find_offset(keys_[i], block_indexes_[i % kLocatedRowCount]));
+    located_end_ += count;
+  }
+
+  // Unfiltered and filtered keys alternate.
+  void advance_filter() {
+    uint64_t key_count = keys_.size() - filter_end_;
+    filter_ = {};
+    if (!filters_.is_at_end()) {
+      key_count = std::min(key_count, filters_.read_varint());
+      if (std::exchange(is_filter_next_, !is_filter_next_)) {
+        const uint64_t shape = filters_.read_varint();
+        const ByteSpan words = filters_.read_bytes(shape / 4 * VertexFilter::kWordBytes);
+        filter_ = {words.data(), static_cast<uint32_t>(shape / 4), static_cast<uint8_t>(shape % 4)};
+        for (size_t i = 0; i < std::min(words.size() + kCacheLineBytes, kPrefetchedFilterBytesMax);
+             i += kCacheLineBytes)
+          __builtin_prefetch(words.data() + i);
+      }
+    }
+    filter_end_ += key_count;
+  }
+
+  const RowTable& table_;
+  uint64_t width_;
+  std::span<const uint32_t> keys_;
+  size_t next_row_ = 0;
+  uint32_t listed_count_ = 0;  // the neighbors of that row in earlier bursts
+
+  std::array<uint32_t, kLocatedRowCount> block_indexes_;
+  size_t located_end_ = 0;
+
+  ByteReader filters_;
+  VertexFilter filter_;
+  size_t filter_end_ = 0;
+  bool is_filter_next_ = false;
+};
+
+// Turns bursts into the neighbors and row ends of a RowSet.
+class BurstReader {
+ public:
+  BurstReader(uint32_t width, const RowOptions& options, unsigned bit_count, Buffer& neighbors,
+              Buffer& row_ends)
+      : width_(width), options_(options), bit_count_(bit_count), neighbors_(neighbors), row_ends_(row_ends) {
+    for (uint32_t lane = 0; lane < kVertexLaneCount; ++lane) {
+      word_indexes_[lane] = lane / 4 * width + lane % 4;
+      for (uint32_t byte = 0; byte < 4; ++byte)
+        byte_indexes_[4 * lane + byte] = byte < width ? lane % 4 * width + byte : 0x80;
+    }
+  }
+
+  uint64_t get_neighbor_count() const { return packed_count_ + pending_count_; }
+
+  void read_burst(const Burst& burst, bool is_last) {
+    const VertexSelection selection{options_.vertex_class, burst.filter};
+    Vertex* const vertices = &vertices_[pending_count_];
+    size_t count = unpack_strips(burst, vertices);
+    if (selection.selects_all()) {
+      append_row_ends(burst, count, [](size_t end) { return end; });
+    } else {
+      std::array<uint64_t, kBurstNeighborCountMax / 64 + 1> selected_bits{};
+      std::array<uint32_t, selected_bits.size()> ranks;
+      count = select_vertices(selection, vertices, count, selected_bits.data());
+      for (uint32_t i = 0, rank = 0; i < ranks.size(); rank += std::popcount(selected_bits[i++]))
+        ranks[i] = rank;
+      append_row_ends(burst, count, [&](size_t end) HWY_ATTR {
+        return ranks[end / 64] + std::popcount(selected_bits[end / 64] & ((uint64_t{1} << end % 64) - 1));
+      });
+    }
+    pending_count_ += count;
+    if (pending_count_ >= kPackedCountMin || is_last)
+      pack_neighbors(is_last ? pending_count_ : pending_count_ / kStripSize * kStripSize);
+  }
+
+ private:
+  // Writes the neighbors from min_vertex on. A word shuffle moves four of them into each 16-byte block of a
+  // vector, and a byte shuffle moves each into its lane.
+  HWY_INLINE size_t unpack_strips(const Burst& burst, Vertex* HWY_RESTRICT vertices) {
+    const simd::Repartition<uint8_t, VertexTag> byte_tag;
+    const auto word_indexes = simd::SetTableIndices(kVertexTag, word_indexes_.data());
+    const auto byte_indexes = simd::LoadU(byte_tag, byte_indexes_.data());
+    const VertexVector min_vertex = broadcast_value(options_.min_vertex);
+    const size_t width = width_;
+    const size_t strip_count = burst.strip_count;
+    size_t count = 0;
+    for (size_t index = 0; index < strip_count; ++index) {
+      const Strip strip = burst.strips[index];
+      uint64_t lower_bits = uint64_t{1} << kStripSize;
+      for (size_t i = 0; i < kStripSize; i += kVertexLaneCount) {
+        const VertexVector words =
+            simd::BitCast(kVertexTag, simd::LoadU(byte_tag, get_address(strip) + i * width));
+        const VertexVector lanes = simd::BitCast(
+            kVertexTag, simd::TableLookupBytesOr0(simd::TableLookupLanes(words, word_indexes), byte_indexes));
+        store_lanes(lanes, vertices + count + i);
+        lower_bits |= simd::BitsFromMask(kVertexTag, simd::Lt(lanes, min_vertex)) << i;
+      }
+      count += std::min<size_t>(std::countr_zero(lower_bits), strip & 0xFF);
+      neighbor_ends_[index + 1] = static_cast<uint16_t>(count);
+    }
+    return count;
+  }
+
+  // `count_selected(n)` is the number of selected neighbors among the burst's first n, and `count` that among
+  // all.
+  HWY_INLINE void append_row_ends(const Burst& burst, size_t count, auto count_selected) {
+    const size_t first_position =
+        get_neighbor_count() + std::exchange(row_count_, row_count_ + burst.row_count);
+    if (get_neighbor_count() > options_.neighbor_count_max) return;
+    // One byte per bit at first, so that no store depends on an earlier one.
+    const simd::ScalableTag<uint8_t> tag;
+    HWY_ALIGN std::array<uint8_t, kBurstNeighborCountMax + kBurstCapacity + 2 * kCacheLineBytes> flags;
+    const size_t flag_count = first_position % 8 + count + burst.row_count;
+    for (size_t i = 0; i < flag_count; i += simd::Lanes(tag)) {
+      simd::Store(simd::Zero(tag), tag, &flags[i]);
+      asm volatile("");  // keeps the compiler from calling memset
+    }
+    uint8_t* const first_flag = &flags[first_position % 8];
+    for (size_t row = 0, end = burst.row_count; row < end; ++row)
+      first_flag[row + count_selected(neighbor_ends_[burst.strip_ends[row]])] = 1;
+    row_ends_.resize(first_position / 8 + (flag_count + 7) / 8);
+    uint8_t* const bits = row_ends_.data() + first_position / 8;
+    const uint8_t earlier_bits = first_position % 8 == 0 ? 0 : bits[0];
+    for (size_t i = 0; i < flag_count; i += simd::Lanes(tag))
+      simd::StoreMaskBits(tag, simd::Ne(simd::Load(tag, &flags[i]), simd::Zero(tag)), bits + i / 8);
+    if (earlier_bits != 0) bits[0] |= earlier_bits;
+  }
+
+  void pack_neighbors(size_t count) {
+    packed_count_ += count;
+    pending_count_ -= count;
+    if (packed_count_ <= options_.neighbor_count_max)
+      append_packed(std::span(vertices_).first(count), bit_count_, neighbors_);
+    std::memmove(vertices_.data(), &vertices_[count], kStripSize * sizeof(Vertex));
+    ComputePool::run_pending_jobs();
+  }
+
+  const uint32_t width_;
+  const RowOptions options_;
+  const unsigned bit_count_;
+  Buffer& neighbors_;
+  Buffer& row_ends_;
+  std::array<uint32_t, kVertexLaneCount> word_indexes_;
+  std::array<uint8_t, 4 * kVertexLaneCount> byte_indexes_;
+
+  std::array<uint16_t, kBurstCapacity + 1>
+      neighbor_ends_{};  // element i counts those of the burst's first i strips
+  std::array<Vertex, kPackedCountMin + kBurstNeighborCountMax + kStripSize> vertices_;
+  size_t pending_count_ = 0;
+  uint64_t packed_count_ = 0;
+  size_t row_count_ = 0;
+};
+
+uint64_t read_by_lanes(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
+                       ByteSpan filters, const RowOptions& options, unsigned bit_count, Buffer& neighbors,
+                       Buffer& row_ends) {
+  StripLister lister(partition, direction, keys, filters);
+  BurstReader reader(VertexCodec(partition.layout.vertex_count()).get_width(), options, bit_count, neighbors,
+                     row_ends);
+  std::array<Burst, 2> bursts;
+  lister.list_burst(bursts[0]);
+  for (size_t current = 0;; current = 1 - current) {
+    const bool is_last = lister.is_at_end();
+    if (!is_last) lister.list_burst(bursts[1 - current]);
+    reader.read_burst(bursts[current], is_last);
+    if (is_last) return reader.get_neighbor_count();
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace roundtrip {
+
+HWY_EXPORT(read_by_lanes);
+
+void RowRequest::add_filter(size_t first_key, const VertexFilter& filter) {
+  append_varint(filters, first_key - std::exchange(filtered_key_end, keys.size()));
+  append_varint(filters, keys.size() - first_key);
+  append_varint(filters, 4 * uint64_t{filter.word_count} + filter.probe_count);
+  filters.append({filter.words, filter.word_count * VertexFilter::kWordBytes});
+}
+
+uint64_t read_rows(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
+                   ByteSpan filters, const RowOptions& options, unsigned bit_count, Buffer& output) {
+  if (keys.empty()) return 0;
+  const size_t initial_size = output.size();
+  Buffer row_ends;
+  row_ends.reserve(3 * keys.size());
+  const uint64_t neighbor_count = HWY_DYNAMIC_DISPATCH(read_by_lanes)(partition, direction, keys, filters,
+                                                                      options, bit_count, output, row_ends);
+  neighbor_count > options.neighbor_count_max ? output.resize(initial_size) : output.append(row_ends);
+  return neighbor_count;
+}
+
+}  // namespace roundtrip
+#endif

@@ -1,0 +1,253 @@
+#include "search/search_planner.h"
+
+#include <cmath>
+
+#include "search/search.h"
+
+namespace roundtrip {
+namespace {
+
+// The costs, in CPU seconds. See journal/search-kernel.md.
+constexpr double kSecondsPerRow = 15e-9;           // of a slice's outermost layer
+constexpr double kSecondsPerMeetingEdge = 130e-9;  // from its selection to the segment
+constexpr double kSecondsPerLayerByte = 8e-9;      // of a start vertex whose sides meet often
+
+// A fetch from local partitions should stay in the second-level cache. Each remote one gets a query per
+// fetch.
+constexpr size_t kLocalFetchBytes = size_t{384} << 10;
+constexpr size_t kFetchBytesPerRemotePartition = size_t{256} << 10;
+// While a fetch runs: the sort key, the key in the request and in the query, and the length.
+constexpr size_t kFetchBytesPerRow = 20;
+constexpr size_t kBytesPerPrunedEdge = 24;
+constexpr size_t kPrunedBytesMax = size_t{16} << 20;
+// The outermost layers of a slice are kept as lists of edges if their rows are shorter than this.
+constexpr double kSparseRowSize = 4;
+// Light start vertices share a search until it has this many edges, but few enough that their sides rarely
+// meet by chance.
+constexpr double kSearchEdgeCount = 16384;
+constexpr double kSearchEdgesPerRemotePartition = 2048;
+constexpr double kVerticesPerSearchEdge = 128;
+constexpr double kEdgesPerStartMin = 8;
+// What a filter costs each partition whatever its size, as bytes on the wire.
+constexpr double kFilterOverheadBytes = 24;
+
+// Plus one account: an entry counts five units, and its account is copied as often on its way into a block.
+constexpr size_t kBlockUnitBytes = 24;
+// Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
+// saves.
+constexpr double kBlockUnitsBase = 576 << 10;
+constexpr double kBlockUnitsPerPartition = 24 << 10;
+// A path in a bundle has only its prefix. A head travels alone, and each tail starts a bundle.
+constexpr double kBundledPathBytes = 8;
+constexpr double kBundledPathsPerHalfPath = 3;
+
+// With less, a slice of one vertex at every position might not fit.
+constexpr size_t kLayerBytesPerHopMin = 256;
+constexpr size_t kPrunedEdgeCountMin = 96;
+
+// The shares of the layers' memory that the inner layers may take, and that a planned slice should fill.
+constexpr double kInnerShareMax = 0.8;
+constexpr double kPlannedFill = 0.9;
+constexpr size_t kInnerSliceCountMax = 16;
+constexpr size_t kSliceCountMax = 512;
+
+struct FilterOption {
+  double bits_per_vertex;
+  unsigned probe_count;
+  double false_positive_rate;
+};
+constexpr std::array<FilterOption, 6> kFilterOptions = {
+    {{2, 1, 0.39}, {3, 2, 0.25}, {4, 2, 0.17}, {6, 3, 0.085}, {8, 3, 0.05}, {12, 3, 0.024}}};
+
+}  // namespace
+
+SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, size_t account_bytes,
+                             size_t remote_partition_count)
+    : search_depth_(std::max(request.max_length(), 2U)),
+      quantum_seconds_(request.quantum_seconds()),
+      vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
+      remote_partition_count_(static_cast<double>(remote_partition_count)),
+      remote_share_(remote_partition_count_ / request.layout().partition_count()),
+      fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
+      graph_work_max_(request.send_paths() ? 0x1p27 : 0x1p30),
+      edges_per_row_(static_cast<double>(request.layout().edge_count()) / vertex_count_) {
+  vertex_bytes_ =
+      std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
+  bytes_per_row_.fill(estimate_bytes({1, edges_per_row_ + 1}));
+
+  memory_bytes = std::min(memory_bytes, kSearchMemoryBytesMax);
+  // The installed waves and the assembled cycles of the strategy dfs take as much as its two queues.
+  path_queue_bytes_ = request.send_paths() ? memory_bytes / 12 : 0;
+  memory_bytes -= 4 * path_queue_bytes_;
+  const size_t block_bytes = memory_bytes / 6;
+  const size_t pruned_bytes = std::min(memory_bytes / 7, kPrunedBytesMax);
+  const size_t fetch_bytes = memory_bytes / 12;
+  layer_bytes_max_ =
+      std::max(memory_bytes - block_bytes - pruned_bytes - fetch_bytes, kLayerBytesPerHopMin * search_depth_);
+  range_bytes_max_ = static_cast<size_t>(std::min<double>(
+      static_cast<double>(layer_bytes_max_), std::max(quantum_seconds_, 0.25) / kSecondsPerLayerByte +
+                                                 3 * static_cast<double>(fetch_bytes_target_)));
+  fetch_row_count_max_ = fetch_bytes / kFetchBytesPerRow + 1;
+  pruned_edge_count_max_ = std::max(
+      (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);
+
+  const size_t block_size_max =
+      std::min(block_bytes / (kBlockUnitBytes + account_bytes), kBlockPathCountMax / 2);
+  block_limits_.size_max = static_cast<double>(block_size_max);
+  block_limits_.size_target = std::min(
+      block_limits_.size_max, kBlockUnitsBase + request.layout().partition_count() * kBlockUnitsPerPartition);
+  block_limits_.pair_count_target =
+      request.send_paths() ? static_cast<double>(path_queue_bytes_) / kBundledPathBytes : 0x1p27;
+  block_limits_.pairs_per_half_path = request.send_paths() ? kBundledPathsPerHalfPath : 0;
+}
+
+// The layers of a batch stay in memory while it is divided into smaller batches for the next hop.
+size_t SearchPlanner::select_batch_row_count(unsigned hop, size_t free_bytes) const {
+  const size_t bytes = std::min(fetch_bytes_target_, free_bytes / (hop + 2 >= search_depth_ ? 3 : 12));
+  return std::min(static_cast<size_t>(static_cast<double>(bytes) / bytes_per_row_[hop]),
+                  fetch_row_count_max_);
+}
+
+uint32_t SearchPlanner::select_start_count(double edges_per_start) const {
+  const double edge_count =
+      std::min(kSearchEdgeCount + kSearchEdgesPerRemotePartition * remote_partition_count_,
+               vertex_count_ / kVerticesPerSearchEdge);
+  return static_cast<uint32_t>(std::max(
+      std::min(edge_count, static_cast<double>(fetch_row_count_max_)) / (edges_per_start + kEdgesPerStartMin),
+      1.0));
+}
+
+void SearchPlanner::record_batch(unsigned hop, size_t row_count, size_t bytes) {
+  bytes_per_row_[hop] = static_cast<double>(bytes) / static_cast<double>(row_count);
+}
+
+void SearchPlanner::record_rows(double row_count, double edge_count) {
+  constexpr double kPriorRowCount = 16;
+  edges_per_row_ = (edge_count + kPriorRowCount * edges_per_row_) / (row_count + kPriorRowCount);
+}
+
+FilterShape SearchPlanner::select_filter(size_t row_count, size_t opposite_size,
+                                         double class_fraction) const {
+  const double row_bytes =
+      static_cast<double>(row_count) * edges_per_row_ * class_fraction * vertex_bytes_ * remote_share_;
+  if (row_bytes <= remote_partition_count_ * kFilterOverheadBytes) return {};
+  const double vertex_count = static_cast<double>(opposite_size);
+  const double removable_bytes =
+      row_bytes * std::max(1 - vertex_count / (vertex_count_ * class_fraction), 0.0);
+  FilterShape best;
+  double best_saving = 0;
+  for (const FilterOption& option : kFilterOptions) {
+    const double filter_bytes = vertex_count * option.bits_per_vertex / 8;
+    const double saving = removable_bytes * (1 - option.false_positive_rate) -
+                          remote_partition_count_ * (filter_bytes + kFilterOverheadBytes);
+    if (saving <= best_saving) continue;
+    best_saving = saving;
+    best = {static_cast<size_t>(filter_bytes) / VertexFilter::kWordBytes + 1, option.probe_count};
+  }
+  return best;
+}
+
+double SearchPlanner::estimate_bytes(LayerSize size) const {
+  return size.edge_count * vertex_bytes_ + size.row_count * sizeof(Vertex) +
+         (size.edge_count + size.row_count) / 8;
+}
+
+bool SearchPlanner::has_sparse_rows(double class_fraction) const {
+  return edges_per_row_ * class_fraction < kSparseRowSize;
+}
+
+// Adds the missing layers as the kernel would, if every row had the mean length.
+void SearchPlanner::extrapolate_sizes(Slice& slice, SideSizes& sizes,
+                                      std::array<LayerSize, 2> next_sizes) const {
+  const bool has_depths = slice.depths[kForward] > 0;
+  const auto get_priority = [&](Direction side) {
+    return std::pair(has_depths && sizes[side].size() == slice.depths[side],
+                     sizes[side].empty() ? -1 : sizes[side].back().edge_count);
+  };
+  while (sizes[kForward].size() + sizes[kBackward].size() < search_depth_) {
+    const Direction side = get_priority(kForward) <= get_priority(kBackward) ? kForward : kBackward;
+    const double row_count = sizes[side].emplace_back(next_sizes[side]).edge_count;
+    const double fraction = sizes[side].size() < slice.depths[side]
+                                ? slice.get_class(side, sizes[side].size() + 1).get_fraction()
+                                : 1;
+    next_sizes[side] = {row_count, row_count * edges_per_row_ * fraction};
+  }
+  for (const Direction side : kDirections) {
+    slice.depths[side] = sizes[side].size();
+    for (LayerSize& size : sizes[side]) {
+      if (size.row_count > vertex_count_)
+        size = {vertex_count_, size.edge_count * vertex_count_ / size.row_count};
+    }
+  }
+}
+
+// Enough slices for the memory, and more while each still takes half a quantum, and twice as long as the
+// reading of the rows, which each repeats.
+size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& sizes,
+                                           double free_bytes) const {
+  const LayerSize forward = sizes[kForward].back();
+  const LayerSize backward = sizes[kBackward].back();
+  const double class_size = vertex_count_ * slice.classes[Slice::kMeetingPosition].get_fraction();
+  const auto [smaller_count, larger_count] = std::minmax(forward.edge_count, backward.edge_count);
+  const double larger_meeting_count = -larger_count * std::expm1(-smaller_count / class_size);
+  const double meeting_edge_count =
+      larger_meeting_count - smaller_count * std::expm1(-larger_count / class_size);
+  const auto estimate_slice_bytes = [&](double count) {
+    if (has_sparse_rows(class_size / vertex_count_ / count))
+      return (smaller_count + larger_meeting_count) / count * sizeof(LayerEdge);
+    return estimate_bytes({forward.row_count, forward.edge_count / count}) +
+           estimate_bytes({backward.row_count, backward.edge_count / count}) +
+           meeting_edge_count / count * sizeof(LayerEdge);
+  };
+  const double slice_seconds =
+      std::max(quantum_seconds_ / 2, 2 * (forward.row_count + backward.row_count) * kSecondsPerRow);
+  double count = std::clamp<double>(std::floor(meeting_edge_count * kSecondsPerMeetingEdge / slice_seconds),
+                                    1, kSliceCountMax);
+  while (count < kSliceCountMax && estimate_slice_bytes(count) > kPlannedFill * free_bytes) ++count;
+  return static_cast<size_t>(count);
+}
+
+// Dividing the meeting vertices stores each half path once. Dividing an inner layer stores the other side's
+// half paths once per part, so that is done only if the inner layers do not fit.
+std::vector<Slice> SearchPlanner::plan_slices(Slice slice, SideSizes sizes,
+                                              std::array<LayerSize, 2> next_sizes) const {
+  const size_t count_min = slice.depths[kForward] > 0 ? 2 : 1;
+  extrapolate_sizes(slice, sizes, next_sizes);
+  double inner_bytes = 0;
+  double largest_bytes = -1;
+  unsigned position = Slice::kMeetingPosition;
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 1; depth < slice.depths[side]; ++depth) {
+      const double bytes = estimate_bytes(sizes[side][depth - 1]);
+      inner_bytes += bytes;
+      if (bytes <= largest_bytes || slice.get_class(side, depth).get_key_count() == 1) continue;
+      largest_bytes = bytes;
+      position = slice.get_position(side, depth);
+    }
+  }
+  const auto bytes_max = static_cast<double>(layer_bytes_max_);
+  size_t inner_count = slice.classes[Slice::kMeetingPosition].get_key_count() == 1 ? 2 : 1;
+  const auto get_inner_bytes = [&] {
+    return inner_bytes - largest_bytes * (1 - 1.0 / static_cast<double>(inner_count));
+  };
+  // If the other inner layers are too large as well, the parts are planned again.
+  while (inner_count < kInnerSliceCountMax && get_inner_bytes() > kInnerShareMax * bytes_max &&
+         (inner_count == 1 || largest_bytes / static_cast<double>(inner_count) > bytes_max / 4))
+    ++inner_count;
+  size_t meeting_count = 1;
+  if (get_inner_bytes() <= kInnerShareMax * bytes_max) {
+    for (const Direction side : kDirections) {
+      if (slice.depths[side] == 1 || position != slice.get_position(side, slice.depths[side] - 1)) continue;
+      sizes[side].back().row_count /= static_cast<double>(inner_count);
+      sizes[side].back().edge_count /= static_cast<double>(inner_count);
+    }
+    meeting_count = std::clamp(count_meeting_slices(slice, sizes, bytes_max - get_inner_bytes()),
+                               inner_count == 1 ? count_min : 1, kSliceCountMax / inner_count);
+  }
+  std::vector<Slice> slices;
+  for (const Slice& part : slice.split_evenly(position, inner_count))
+    std::ranges::copy(part.split_evenly(Slice::kMeetingPosition, meeting_count), std::back_inserter(slices));
+  return slices;
+}
+
+}  // namespace roundtrip

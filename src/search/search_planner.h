@@ -1,0 +1,96 @@
+// Every decision of a search worker that affects only speed and memory: the division of its memory, the size
+// of a batch and of a filter, and the number of slices of a start vertex whose layers do not fit.
+#pragma once
+
+#include "search/layers/layer_store.h"
+#include "search/slice.h"
+
+namespace roundtrip {
+
+// Sizes are in the units of BlockBuilder.
+struct BlockLimits {
+  double size_target;
+  double size_max;
+  double pair_count_target;    // pairs of a head and a tail
+  double pairs_per_half_path;  // what a head or a tail adds by itself
+};
+
+struct FilterShape {
+  size_t word_count = 0;  // 0 for no filter
+  unsigned probe_count = 0;
+};
+
+class SearchPlanner {
+ public:
+  // The rows that a layer reads, and the edges that it keeps.
+  struct LayerSize {
+    double row_count;
+    double edge_count;
+  };
+  using SideSizes = std::array<std::vector<LayerSize>, 2>;  // by Direction and by depth - 1
+
+  // `account_bytes` is the mean memory of an account in an AccountList.
+  SearchPlanner(const SearchRequest& request, size_t memory_bytes, size_t account_bytes,
+                size_t remote_partition_count);
+
+  // The sum of the two sides' depths.
+  unsigned get_search_depth() const { return search_depth_; }
+  // For all layers. A range gets no more than one quantum can use, so that a larger start vertex is shared
+  // out.
+  size_t get_layer_bytes_max(bool is_slice) const { return is_slice ? layer_bytes_max_ : range_bytes_max_; }
+  size_t get_fetch_row_count_max() const { return fetch_row_count_max_; }
+  // For the edges that pruning leaves, and for their WalkGraph.
+  size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
+  // For WalkGraph::get_work, because a graph is written without interruption.
+  double get_graph_work_max() const { return graph_work_max_; }
+  const BlockLimits& get_block_limits() const { return block_limits_; }
+  // For each of the two queues of the strategy dfs.
+  size_t get_path_queue_bytes() const { return path_queue_bytes_; }
+
+  // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
+  // layers.
+  uint32_t select_start_count(double edges_per_start) const;
+  // The rows that a batch should read to add layer number `hop`, counted from 0 over both sides.
+  size_t select_batch_row_count(unsigned hop, size_t free_bytes) const;
+  void record_batch(unsigned hop, size_t row_count, size_t bytes);
+  // For rows that were read whole, other than those of a start vertex.
+  void record_rows(double row_count, double edge_count);
+
+  // The filter of the other side's `opposite_size` targets that minimizes the bytes of reading `row_count`
+  // rows, of whose neighbors `class_fraction` are selected. Every remote partition gets all of it.
+  FilterShape select_filter(size_t row_count, size_t opposite_size, double class_fraction) const;
+
+  // Whether a layer that keeps `class_fraction` of each row should be compacted.
+  bool has_sparse_rows(double class_fraction) const;
+
+  // Divides `slice`, whose first layers have `sizes` and whose next ones would have `next_sizes`, into slices
+  // that are expected to fit. Chooses the depths if they are 0. Otherwise, the result has two slices or more.
+  std::vector<Slice> plan_slices(Slice slice, SideSizes sizes, std::array<LayerSize, 2> next_sizes) const;
+
+ private:
+  double estimate_bytes(LayerSize size) const;
+  void extrapolate_sizes(Slice& slice, SideSizes& sizes, std::array<LayerSize, 2> next_sizes) const;
+  size_t count_meeting_slices(const Slice& slice, const SideSizes& sizes, double free_bytes) const;
+
+  unsigned search_depth_;
+  double quantum_seconds_;
+  double vertex_count_;
+  double vertex_bytes_;
+  double remote_partition_count_;
+  double remote_share_;
+
+  size_t layer_bytes_max_;
+  size_t range_bytes_max_;
+  size_t fetch_bytes_target_;
+  size_t fetch_row_count_max_;
+  size_t pruned_edge_count_max_;
+  size_t path_queue_bytes_;
+  double graph_work_max_;
+  BlockLimits block_limits_;
+
+  // From the latest batches.
+  double edges_per_row_;
+  std::array<double, kCycleLengthMax> bytes_per_row_{};  // by hop
+};
+
+}  // namespace roundtrip
