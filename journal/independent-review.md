@@ -309,6 +309,7 @@ second reader.
 | `component` combined the batches of two jobs | Component sizes 3 and 4 for one account | It compares `Roundtrip-Job-Id` and starts again |
 | `submit --wait` reported a later job of its name | Exit code 0 with the other job's counts | Exit code 4 |
 | A `members` cursor continued in another job | A page of the new job | The cursor holds the job's ID |
+| A delayed `resume` undid a later `cancel` of the still cancelled job | The job was `queued` | Such a cancellation advances the version |
 | Each long poll took a thread | 1,000 polls took a node from 54 to 93 MiB; one run | 64 slots, and the others wait in the queue: 65 MiB |
 | The manual lacked table formats, partition directories and S3 certificates | | Added |
 

@@ -214,7 +214,10 @@ void ClientRequestHandler::change_job(ClientRequest& request) {
   }
   runner_.stop_job(*job);
   if (request.action() == ACTION_DELETE) return context_.jobs.delete_job(*job);
-  if (!is_terminal_state(job->record.state())) context_.jobs.change_state(*job, JOB_CANCELLED);
+  if (!is_terminal_state(job->record.state())) return context_.jobs.change_state(*job, JOB_CANCELLED);
+  // A resumption may still be in transit, and must not undo this cancellation.
+  const bool is_resumable = job->record.state() != JOB_COMPLETE;
+  if (is_resumable && version == get_job_version(job)) context_.jobs.advance_version(*job);
 }
 
 void ClientRequestHandler::resume_job(Job& job) {

@@ -72,6 +72,15 @@ TEST_F(DelayedRequestTest, ResumeDoesNotUndoALaterCancel) {
   EXPECT_EQ(job.fetch_status().state(), JOB_CANCELLED);
 }
 
+TEST_F(DelayedRequestTest, CancelOfACancelledJobInvalidatesADelayedResume) {
+  execute_action(ACTION_SUBMIT);
+  execute_action(ACTION_CANCEL);
+  const ClientRequest resumption = bind_request(ACTION_RESUME);
+  execute_action(ACTION_CANCEL);
+  deliver_request(resumption);
+  EXPECT_EQ(job.fetch_status().state(), JOB_CANCELLED);
+}
+
 TEST_F(DelayedRequestTest, SubmitDoesNotRecreateADeletedJob) {
   for (int round = 0; round < 2; ++round) {
     const ClientRequest submission = execute_action(ACTION_SUBMIT);

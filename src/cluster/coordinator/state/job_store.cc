@@ -281,6 +281,11 @@ void JobStore::change_state(Job& job, JobState state, const std::optional<Error>
                record.reason());
 }
 
+void JobStore::advance_version(Job& job) {
+  job.record.set_state_sequence(advance_sequence());
+  queue_record(job, "state_change");
+}
+
 void JobStore::delete_job(Job& job) {
   spdlog::warn("job_deleted job={} job_id={} segment_bytes={}", job.get_spec().name(), job.get_id(),
                job.ledger.get_segment_bytes());

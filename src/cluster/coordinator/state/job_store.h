@@ -61,6 +61,8 @@ class JobStore {
   void discard_input(Job& job);
   // `state` is JOB_QUEUED or a terminal state; `error` explains JOB_FAILED.
   void change_state(Job& job, JobState state, const std::optional<Error>& error = std::nullopt);
+  // Invalidates the resumptions that are bound to the present version of a cancelled or failed job.
+  void advance_version(Job& job);
   // The name stays reserved until release_name.
   void delete_job(Job& job);
   // Records the deletion of a job that the metadata does not have.
