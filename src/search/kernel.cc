@@ -49,9 +49,8 @@
 
 #include "base/sort.h"
 #include "search/layers/layer_fetcher.h"
-#include "search/start_separator.h"
+#include "search/path_joiner.h"
 #include "search/task_splitting.h"
-#include "search/walks/repeat_removal.h"
 
 namespace roundtrip {
 namespace {
@@ -67,13 +66,6 @@ struct Search {
   std::array<uint8_t, 2> depths{};
 };
 
-// A LayerEdge with the index of an entry in place of its source.
-using LinkedEdge = uint64_t;
-
-void sort_unless_sorted(std::span<uint64_t> keys) {
-  if (!std::ranges::is_sorted(keys)) sort_keys(keys);
-}
-
 class Kernel {
  public:
   Kernel(const SearchRequest& request, GraphReader& reader, SearchPlanner& planner, WorkBudget& budget,
@@ -81,13 +73,13 @@ class Kernel {
       : request_(request),
         planner_(planner),
         budget_(budget),
-        blocks_(blocks),
         is_slice_(request.task().has_slice()),
         slice_(is_slice_ ? Slice::from_task(request.task(), planner.get_search_depth()) : Slice()),
         end_start_(request.task().end_start()),
         edges_per_start_(request.task().edges_per_start()),
         store_(request.layout().partition_count(), budget),
-        fetcher_(reader, store_, planner, budget) {}
+        fetcher_(reader, store_, planner, budget),
+        joiner_(request, planner, budget, blocks) {}
 
   // Begins with a few start vertices, to learn how large their searches are.
   void search_starts() {
@@ -195,7 +187,7 @@ class Kernel {
     }
     if (bytes > bytes_max) {
       if (searches[0].get_start_count() == 1) {
-        defer_slices(split_search(searches[0], mark.layer_count));
+        budget_.defer_slices(split_search(searches[0], mark.layer_count));
       } else {
         store_.release_layers(mark);
         search_separately(searches[0].first_start, searches[0].end_start);
@@ -290,31 +282,6 @@ class Kernel {
     }
   }
 
-  // Narrows the meeting edges, which are sorted, to the meeting vertices of `part`.
-  void select_part(const Slice& part) {
-    for (const Direction side : kDirections) {
-      for (unsigned depth = 1; depth <= part.depths[side]; ++depth) {
-        const std::span<LayerEdge> edges = meeting_edges_[side][depth];
-        pruned_[side][depth].inner_edges.clear();
-        pruned_[side][depth].meeting_edges = {};
-        const auto meeting_class = part.find_meeting_class(side, depth);
-        if (!meeting_class) continue;
-        pruned_[side][depth].meeting_edges = {
-            std::ranges::lower_bound(edges, pack_key(meeting_class->first_key, 0)),
-            std::ranges::upper_bound(edges, pack_key(meeting_class->last_key, UINT32_MAX))};
-        if (const VertexClass source_class = part.get_class(side, depth - 1);
-            source_class != slice_.get_class(side, depth - 1)) {
-          Array<LayerEdge>& selected = part_edges_[side][depth];
-          selected.clear();
-          for (const LayerEdge edge : pruned_[side][depth].meeting_edges) {
-            if (source_class.contains(get_source(edge))) selected.push_back(edge);
-          }
-          pruned_[side][depth].meeting_edges = selected;
-        }
-      }
-    }
-  }
-
   // ---- 3. Prune ----
 
   // Selects the edges that lead to the meeting edges, and returns their number.
@@ -343,156 +310,20 @@ class Kernel {
     return count;
   }
 
-  // ---- 4. Join ----
-
-  // Appends each edge's target with the entry of its source, which is among the latest entries, from
-  // `first_entry` on. A source has none if the slice admits no walk to it.
-  void link_edges(std::span<const LayerEdge> edges, uint32_t first_entry, Array<LinkedEdge>& linked) const {
-    const std::span entries = graph_.get_entries();
-    if (first_entry == entries.size()) return;
-    const std::span by_source(linked.extend(edges.size()), edges.size());
-    std::ranges::transform(edges, by_source.begin(), [](LayerEdge edge) {
-      return pack_key(get_class_key(get_source(edge)), get_high_half(edge));
-    });
-    sort_unless_sorted(by_source);
-    LinkedEdge* end = by_source.data();
-    uint32_t entry = first_entry;
-    const uint32_t last_key = get_class_key(entries.back().vertex);
-    for (const uint64_t edge : by_source) {
-      if (get_high_half(edge) > last_key) break;
-      entry +=
-          get_class_key(entries[entry].vertex) < get_high_half(edge);  // the usual step, without a branch
-      while (get_class_key(entries[entry].vertex) < get_high_half(edge)) ++entry;
-      if (get_class_key(entries[entry].vertex) == get_high_half(edge))
-        *end++ = pack_key(get_low_half(edge), entry);
-    }
-    linked.resize(end - linked.data());
-  }
-
-  // Removes the leading `ends` up to `last`, and returns their entries.
-  WalkGraph::EntryList take_entries(std::span<const LinkedEdge>& ends, LinkedEdge last,
-                                    Array<uint32_t>& entries) const {
-    constexpr size_t kPrefetchDistance = 32;
-    entries.resize(ends.size());
-    size_t count = 0;
-    for (; count < ends.size() && ends[count] <= last; ++count) {
-      entries[count] = get_low_half(ends[count]);
-      __builtin_prefetch(
-          &graph_.get_entries()[get_low_half(ends[std::min(count + kPrefetchDistance, ends.size() - 1)])]);
-    }
-    ends = ends.subspan(count);
-    return {entries.data(), count};
-  }
-
-  // Adds one entry for each distinct target of each layer's inner edges, and lists the ends of the half
-  // paths.
-  void add_entries(const Slice& slice, const PrunedEdges& pruned, Direction side) {
-    Array<LinkedEdge>& linked = half_path_ends_[side];
-    linked.clear();
-    last_entries_[side][0] = side;
-    for (const LayerEdge edge : pruned[side][1].meeting_edges)
-      linked.push_back(pack_key(get_high_half(edge), side));
-    for (uint32_t depth = 1, first_entry = 0; depth < slice.depths[side]; ++depth) {
-      const size_t end_count = linked.size();
-      if (depth == 1) {
-        for (const LayerEdge edge : pruned[side][1].inner_edges)
-          linked.push_back(pack_key(get_high_half(edge), side));
-      } else {
-        link_edges(pruned[side][depth].inner_edges, first_entry, linked);
-      }
-      first_entry = static_cast<uint32_t>(graph_.get_entries().size());
-      sort_unless_sorted(std::span(linked).subspan(end_count));
-      for (std::span<const LinkedEdge> edges = std::span(linked).subspan(end_count); !edges.empty();) {
-        const LinkedEdge first = edges[0];
-        graph_.add_entry(get_target(first), take_entries(edges, first | UINT32_MAX, scratch_));
-      }
-      last_entries_[side][depth] = static_cast<uint32_t>(graph_.get_entries().size() - 1);
-      linked.resize(end_count);
-      link_edges(pruned[side][depth + 1].meeting_edges, first_entry, linked);
-      budget_.poll_node();
-    }
-    sort_unless_sorted(linked);
-  }
-
-  // The rule against duplicates, and the lengths that the job asks for.
-  bool is_paired(const Slice& slice, unsigned head_length, unsigned tail_length) const {
-    const unsigned length = head_length + tail_length;
-    return (head_length == slice.depths[kForward] || tail_length == 1) && length >= request_.min_length() &&
-           length <= request_.max_length();
-  }
-
-  // Calls `visit(length, entries)` for each length of the half paths to `meeting` that lead `ends`, and
-  // removes them.
-  void take_half_paths(std::span<const LinkedEdge>& ends, Vertex meeting, Direction side, auto visit) {
-    for (unsigned depth = 0; !ends.empty() && get_high_half(ends[0]) == meeting; ++depth) {
-      while (last_entries_[side][depth] < get_low_half(ends[0])) ++depth;
-      visit(depth + 1, take_entries(ends, pack_key(meeting, last_entries_[side][depth]),
-                                    side == kForward ? scratch_ : tail_entries_));
-    }
-  }
-
-  void join_sides(const Slice& slice, const PrunedEdges& pruned) {
-    has_self_loop_ = false;
-    graph_.reset(slice.start);
-    for (const Direction side : kDirections) add_entries(slice, pruned, side);
-    std::span<const LinkedEdge> heads = half_path_ends_[kForward];
-    std::span<const LinkedEdge> tails = half_path_ends_[kBackward];
-    while (!heads.empty() && !tails.empty()) {
-      const Vertex meeting = get_high_half(heads[0]);
-      if (const Vertex other = get_high_half(tails[0]); meeting != other) {
-        heads = heads.subspan(meeting < other);
-        tails = tails.subspan(other < meeting);
-        continue;
-      }
-      const std::span all_tails = tails;
-      take_half_paths(heads, meeting, kForward, [&](unsigned head_length, WalkGraph::EntryList head_entries) {
-        take_half_paths(tails = all_tails, meeting, kBackward,
-                        [&](unsigned tail_length, WalkGraph::EntryList tail_entries) {
-                          if (get_class_vertex(meeting) == slice.start) {
-                            has_self_loop_ = request_.min_length() <= 1;
-                          } else if (is_paired(slice, head_length, tail_length))
-                            graph_.add_pairing(get_class_vertex(meeting), head_entries, tail_entries);
-                        });
-      });
-    }
-  }
-
   // ---- Steps 2 to 4 within the limits ----
 
   // Returns the slice's size relative to the limits, and writes its cycles if that is at most 1.
   double write_cycles(const Search& search, const Slice& slice) {
     const auto edge_count_max = static_cast<double>(planner_.get_pruned_edge_count_max());
-    size_t edge_count = 0;
-    for (const Direction side : kDirections) {
-      for (unsigned depth = 1; depth <= slice.depths[side]; ++depth)
-        edge_count += pruned_[side][depth].meeting_edges.size();
-    }
-    // A meeting edge usually brings one or two inner edges.
-    if (const double load = 2.4 * static_cast<double>(edge_count) / edge_count_max; load > 1) return load;
+    size_t edge_count = count_meeting_edges(pruned_, slice);
+    if (const double load = kEdgesPerMeetingEdge * static_cast<double>(edge_count) / edge_count_max; load > 1)
+      return load;
     for (const Direction side : kDirections) edge_count += prune_side(search, slice, side);
     const double edge_load = static_cast<double>(edge_count) / edge_count_max;
     if (edge_load > 1) return edge_load;
-    if (search.get_start_count() == 1) return std::max(edge_load, write_graph(slice, pruned_));
-    Slice single = slice;
-    for (const Vertex start : separator_.assign_edges(pruned_, slice.depths)) {
-      single.start = start;
-      if (write_graph(single, separator_.select_start(start)) > 1) budget_.defer_task(single.to_task());
-    }
+    if (search.get_start_count() == 1) return std::max(edge_load, joiner_.write_graph(slice, pruned_));
+    joiner_.write_starts(slice, pruned_);
     return edge_load;
-  }
-
-  double write_graph(const Slice& slice, const PrunedEdges& pruned) {
-    join_sides(slice, pruned);
-    if (!try_remove_repeats(graph_, planner_.get_pruned_edge_count_max(), budget_)) return 2;
-    if (!graph_.get_pairings().empty()) {
-      const double load = std::max(
-          graph_.get_work() / planner_.get_graph_work_max(),
-          blocks_.estimate_added_size(graph_) / static_cast<double>(planner_.get_pruned_edge_count_max()));
-      if (load > 1) return load;
-      blocks_.add_graph(graph_, slice.depths);
-    }
-    if (has_self_loop_) blocks_.add_self_loop(slice.start);
-    return 0;
   }
 
   void finish_searches(std::span<const Search> searches) {
@@ -505,41 +336,13 @@ class Kernel {
       if (load > 1 && search.get_start_count() > 1) {
         search_separately(search.first_start, search.end_start);
       } else if (meeting_load > 1) {
-        defer_slices(split_by_edges(slice_, pruned_, load));
+        budget_.defer_slices(split_by_edges(slice_, pruned_, load));
       } else if (load > 1) {
-        write_cycles_in_parts(search, load);
+        joiner_.write_in_parts(slice_, load, meeting_edges_, pruned_,
+                               [&](const Slice& part) { return write_cycles(search, part); });
       }
       if (load > 1) meeting_edges_ = {};
       has_progress_ = true;
-    }
-  }
-
-  // The parts of a slice need no new layers. As tasks they would, so they are deferred only if that is worth
-  // it.
-  void write_cycles_in_parts(const Search& search, double load) {
-    const double expansion_time = budget_.get_elapsed_time();
-    const double task_time = std::max(1.0, 2 * expansion_time);
-    for (auto& side : meeting_edges_) {
-      for (Array<LayerEdge>& edges : side) sort_keys(edges);
-    }
-    std::vector<Slice> pending;
-    double done_count = 0;
-    for (Slice part = slice_;; load = write_cycles(search, part)) {
-      if (load > 1) {
-        const std::vector<Slice> parts = split_by_edges(part, pruned_, load);
-        pending.insert(pending.end(), parts.rbegin(), parts.rend());
-      } else {
-        const double elapsed_time = budget_.get_elapsed_time() - expansion_time;
-        const double task_count =
-            elapsed_time * static_cast<double>(pending.size()) / ++done_count / task_time;
-        if (pending.empty()) return;
-        if (elapsed_time > task_time / 2 && task_count > 2)
-          return defer_slices(merge_slices(pending, task_count));
-      }
-      part = pending.back();
-      pending.pop_back();
-      select_part(part);
-      budget_.poll_node();
     }
   }
 
@@ -548,10 +351,6 @@ class Kernel {
   size_t get_free_bytes(bool is_final = false) const {
     const size_t bytes_max = planner_.get_layer_bytes_max(is_slice_ || is_final);
     return bytes_max - std::min(store_.get_memory_bytes(), bytes_max);
-  }
-
-  void defer_slices(const std::vector<Slice>& slices) {
-    for (const Slice& slice : slices) budget_.defer_task(slice.to_task());
   }
 
   // Searches end in the order of their starts. If the budget is spent, defers those from `start` on.
@@ -570,7 +369,6 @@ class Kernel {
   const SearchRequest& request_;
   SearchPlanner& planner_;
   WorkBudget& budget_;
-  BlockBuilder& blocks_;
   const bool is_slice_;
   Slice slice_;  // the task's, or else all cycles of the search at hand
   Vertex end_start_;
@@ -584,15 +382,10 @@ class Kernel {
 
   // Of the slice at hand.
   FilterBuilder filter_;
-  std::array<std::array<Array<LayerEdge>, kCycleLengthMax>, 2> meeting_edges_, part_edges_;
+  MeetingEdges meeting_edges_;
   PrunedEdges pruned_;
-  StartSeparator separator_;
-  WalkGraph graph_;
-  bool has_self_loop_ = false;
-  std::array<std::array<uint32_t, kCycleLengthMax>, 2> last_entries_{};  // by Direction and depth
-  std::array<Array<LinkedEdge>, 2> half_path_ends_;
+  PathJoiner joiner_;
   Array<uint32_t> scratch_;
-  Array<uint32_t> tail_entries_;
 };
 
 }  // namespace

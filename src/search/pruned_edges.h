@@ -15,5 +15,18 @@ struct PrunedLayer {
 
 // By Direction and by depth, from 1.
 using PrunedEdges = std::array<std::array<PrunedLayer, kCycleLengthMax>, 2>;
+using MeetingEdges = std::array<std::array<Array<LayerEdge>, kCycleLengthMax>, 2>;
+
+// A meeting edge usually brings one or two inner edges.
+inline constexpr double kEdgesPerMeetingEdge = 2.4;
+
+inline size_t count_meeting_edges(const PrunedEdges& edges, const Slice& slice) {
+  size_t count = 0;
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 1; depth <= slice.depths[side]; ++depth)
+      count += edges[side][depth].meeting_edges.size();
+  }
+  return count;
+}
 
 }  // namespace roundtrip

@@ -15,6 +15,8 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   for (int i = 0; i < record.classes_size(); ++i) {
     slice.classes[i] = {record.classes(i).first_key(), record.classes(i).last_key()};
   }
+  slice.meeting_modulus = std::max(record.meeting_modulus(), 1U);
+  slice.meeting_residue = record.meeting_residue();
   return slice;
 }
 
@@ -24,6 +26,8 @@ SearchTask Slice::to_task() const {
   task.set_end_start(start + 1);
   SliceRecord& record = *task.mutable_slice();
   record.set_forward_depth(depths[kForward]);
+  record.set_meeting_modulus(meeting_modulus);
+  record.set_meeting_residue(meeting_residue);
   for (unsigned position = 0; position < get_position_count(); ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);
@@ -51,6 +55,10 @@ std::vector<Slice> Slice::split_evenly(unsigned position, size_t count) const {
 }
 
 bool Slice::try_merge(const Slice& next) {
+  const auto get_other_fields = [](const Slice& slice) {
+    return std::tie(slice.start, slice.depths, slice.meeting_modulus, slice.meeting_residue);
+  };
+  if (get_other_fields(*this) != get_other_fields(next)) return false;
   const auto [own, other] = std::ranges::mismatch(classes, next.classes);
   if (own == classes.end() || uint64_t{own->last_key} + 1 != other->first_key ||
       !std::equal(own + 1, classes.end(), other + 1)) {
@@ -64,7 +72,7 @@ double estimate_start_count(const SearchTask& task) {
   double count = task.end_start() - task.first_start();
   for (const VertexClassRecord& record : task.slice().classes())
     count *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
-  return count;
+  return count / std::max(task.slice().meeting_modulus(), 1U);
 }
 
 }  // namespace roundtrip

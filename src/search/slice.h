@@ -45,6 +45,10 @@ struct Slice {
     return common.first_key <= common.last_key ? std::optional(common) : std::nullopt;
   }
 
+  bool has_meeting_residue(Vertex meeting) const {
+    return meeting_modulus == 1 || meeting % meeting_modulus == meeting_residue;
+  }
+
   // Starts a new slice at each of `keys`, which ascend, that is in the class at `position` and not its first.
   std::vector<Slice> split_at_keys(unsigned position, std::span<const uint32_t> keys) const;
   std::vector<Slice> split_evenly(unsigned position, size_t count) const;
@@ -54,6 +58,9 @@ struct Slice {
   Vertex start = 0;
   std::array<unsigned, 2> depths{};  // by Direction
   std::array<VertexClass, kCycleLengthMax - 1> classes{};
+  // A worker of the strategy dfs defers only the cycles whose meeting vertices it owns.
+  uint32_t meeting_modulus = 1;
+  uint32_t meeting_residue = 0;
 };
 
 }  // namespace roundtrip

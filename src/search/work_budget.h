@@ -8,7 +8,7 @@
 #include "base/clock.h"
 #include "base/compute_pool.h"
 #include "exchange/worker_context.h"
-#include "search/search.pb.h"
+#include "search/slice.h"
 
 namespace roundtrip {
 
@@ -29,6 +29,9 @@ class WorkBudget {
   bool is_spent() const { return deferred_tasks_.size() >= kDeferredCountMax || get_elapsed_time() >= 1; }
 
   void defer_task(SearchTask task) { deferred_tasks_.push_back(std::move(task)); }
+  void defer_slices(std::span<const Slice> slices) {
+    for (const Slice& slice : slices) defer_task(slice.to_task());
+  }
   const std::vector<SearchTask>& get_deferred_tasks() const { return deferred_tasks_; }
 
  private:

@@ -36,7 +36,7 @@ Buffer answer_account_query(const GraphPartition& partition, ByteReader query) {
       read_fields(query, query.read_varint(), get_field_bit_count(get_key_mask(partition.layout)));
   Array<uint32_t> keys(fields.count);
   unpack_fields(fields, keys.data());
-  check_keys(partition, keys);
+  check_keys(partition.layout, partition.index, keys);
   read_accounts(partition, keys).append_encoded(answer);
   return answer;
 }

@@ -1,54 +1,18 @@
 #include "search/query/partition_query.h"
 
 #include "search/query/account_query.h"
+#include "search/query/key_blocks.h"
 #include "search/query/query_format.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr size_t kKeyBlockSize = 64;
 // Reserved memory is resident only once it is used, whereas growing a buffer copies it.
 constexpr size_t kReservedBytesPerRow = 96;
-
-unsigned get_vertex_bit_count(const GraphLayout& layout) {
-  return get_field_bit_count(layout.vertex_count() - 1);
-}
 
 // Rounded up to whole bytes, as the two parts are.
 size_t get_row_set_bytes(uint64_t neighbor_count, size_t row_count, unsigned bit_count) {
   return get_packed_bytes(neighbor_count, bit_count) + get_packed_bytes(neighbor_count + row_count, 1);
-}
-
-// The keys of one search ascend, so their differences are small.
-void append_key_blocks(const GraphLayout& layout, std::span<const uint32_t> keys, Buffer& query) {
-  const uint32_t mask = get_key_mask(layout);
-  std::array<uint32_t, kKeyBlockSize> differences;
-  append_varint(query, keys.size());
-  for (size_t first = 0; first < keys.size(); first += kKeyBlockSize) {
-    const size_t count = std::min(kKeyBlockSize, keys.size() - first);
-    uint32_t all_bits = differences[0] = (keys[first] - (first == 0 ? 0 : keys[first - 1])) & mask;
-    for (size_t i = first == 0 ? 1 : 0; i < count; ++i)
-      all_bits |= differences[i] = (keys[first + i] - keys[first + i - 1]) & mask;
-    query.push_back(get_field_bit_count(all_bits));
-    append_packed(std::span(differences).first(count), query.back(), query);
-  }
-}
-
-Array<uint32_t> read_key_blocks(const GraphPartition& partition, ByteReader& query) {
-  Array<uint32_t> keys;
-  const uint64_t count = query.read_varint();
-  keys.reserve(std::min(count, query.get_remaining_size()));
-  while (keys.size() < count) {
-    const unsigned bit_count = query.read_value<uint8_t>();
-    if (bit_count == 0 || bit_count > kUnpackedBitCount || bit_count % 2 != 0)
-      throw Error(ErrorCode::kCorrupt, "a key block has unsupported bit_count {}", bit_count);
-    const PackedSpan fields = read_fields(query, std::min(kKeyBlockSize, count - keys.size()), bit_count);
-    unpack_fields(fields, keys.extend(fields.count));
-  }
-  const uint32_t mask = get_key_mask(partition.layout);
-  for (uint32_t sum = 0; uint32_t& key : keys) key = (sum += key) & mask;
-  check_keys(partition, keys);
-  return keys;
 }
 
 Buffer encode_row_query(const GraphLayout& layout, const PartitionRows& rows, const RowOptions& options) {
@@ -87,7 +51,7 @@ Buffer answer_row_query(const GraphPartition& partition, ByteReader query) {
   std::array<Array<uint32_t>, 2> keys;
   std::array<ByteSpan, 2> filters;
   for (const Direction direction : kDirections) {
-    keys[direction] = read_key_blocks(partition, query);
+    read_key_blocks(partition.layout, partition.index, query, keys[direction]);
     filters[direction] = query.read_bytes(query.read_varint());
   }
   return read_row_sets(partition, {keys[kForward], keys[kBackward]}, filters, options,

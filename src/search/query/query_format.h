@@ -14,6 +14,10 @@ inline uint32_t get_key_mask(const GraphLayout& layout) {
       std::bit_ceil(divide_rounding_up(layout.vertex_count(), layout.partition_count())) - 1);
 }
 
+inline unsigned get_vertex_bit_count(const GraphLayout& layout) {
+  return get_field_bit_count(layout.vertex_count() - 1);
+}
+
 // Both throw kCorrupt.
 inline PackedSpan read_fields(ByteReader& reader, uint64_t count, unsigned bit_count) {
   count = std::min<uint64_t>(count, UINT32_MAX);
@@ -21,12 +25,11 @@ inline PackedSpan read_fields(ByteReader& reader, uint64_t count, unsigned bit_c
           static_cast<uint8_t>(bit_count)};
 }
 
-inline void check_keys(const GraphPartition& partition, std::span<const uint32_t> keys) {
+inline void check_keys(const GraphLayout& layout, uint32_t partition, std::span<const uint32_t> keys) {
   uint32_t max_key = 0;
   for (const uint32_t key : keys) max_key = std::max(max_key, key);
-  if (!keys.empty() && uint64_t{max_key} * partition.layout.partition_count() + partition.index >=
-                           partition.layout.vertex_count())
-    throw Error(ErrorCode::kCorrupt, "partition {} has no key {}", partition.index, max_key);
+  if (!keys.empty() && uint64_t{max_key} * layout.partition_count() + partition >= layout.vertex_count())
+    throw Error(ErrorCode::kCorrupt, "partition {} has no key {}", partition, max_key);
 }
 
 }  // namespace roundtrip
