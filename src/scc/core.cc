@@ -3,52 +3,17 @@
 #include <bitset>
 
 #include "exchange/all_to_all.h"
-#include "scc/transpose.h"
-#include "scc/traversal.h"
+#include "scc/edge_sample.h"
+#include "scc/fetch.h"
+#include "scc/pivot_traversal.h"
 
 namespace roundtrip {
 namespace {
 
-// Three random in-edges per vertex leave almost every vertex of a small-world component reachable.
-constexpr uint32_t kSampledInEdgeCount = 3;
-constexpr uint64_t kSparseRoundLimit = 40;
 // Worker i supplies pivot i. Several pivots cover a component of loosely linked communities in few rounds.
-constexpr uint32_t kPivotCountMax = 255;
-constexpr uint8_t kNoPivot = kPivotCountMax;
+constexpr uint32_t kPivotCountMax = kNoPivot;
 
 using PivotSet = std::bitset<kPivotCountMax>;
-
-// Labels each vertex with the first pivot to arrive, in each direction.
-struct PivotLabels {
-  std::array<Array<uint8_t>, 2> pivots;
-  // Vertices that were reached backward but did not pass the label on.
-  std::vector<bool> is_unexpanded;
-  bool has_converged = false;
-
-  uint32_t get_label(Direction direction, uint32_t index) const { return pivots[direction][index]; }
-  bool receive_label(Direction direction, uint32_t index, uint32_t label) {
-    if (pivots[direction][index] != kNoPivot) return false;
-    pivots[direction][index] = static_cast<uint8_t>(label);
-    return true;
-  }
-  bool is_reached(Direction direction, uint32_t index) const { return pivots[direction][index] != kNoPivot; }
-};
-
-Adjacency sample_out_edges(SccWorker& worker, const Adjacency& in_edges) {
-  RowBuilder builder(worker);
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    std::span<const Vertex> sources = in_edges.get_row(index);
-    std::array<Vertex, kSampledInEdgeCount> sample;
-    if (sources.size() > sample.size()) {
-      const size_t stride = sources.size() / sample.size();
-      const size_t first = select_bucket(mix_bits(worker.get_vertex(index)), stride);
-      for (size_t i = 0; i < sample.size(); ++i) sample[i] = sources[first + i * stride];
-      sources = sample;
-    }
-    builder.send_edges(sources, worker.get_vertex(index));
-  }
-  return builder.finish();
-}
 
 // A traversal dies out early unless its start has many edges in both directions.
 uint32_t select_pivot(const std::array<Adjacency, 2>& rows) {
@@ -61,25 +26,6 @@ uint32_t select_pivot(const std::array<Adjacency, 2>& rows) {
     pivot = index;
   }
   return pivot;
-}
-
-// `pivot` is a local index or kNoVertex. Its label is the worker's index, or 0 if `label_bits` is 0.
-PivotLabels traverse_from_pivot(SccWorker& worker, const std::array<Adjacency, 2>& rows, uint32_t pivot,
-                                unsigned label_bits) {
-  PivotLabels labels;
-  Traversal traversal(worker, rows, label_bits);
-  for (const Direction direction : kDirections) {
-    labels.pivots[direction].assign(worker.row_count, kNoPivot);
-    if (pivot == kNoVertex) continue;
-    labels.receive_label(direction, pivot, label_bits > 0 ? worker.worker_index : 0);
-    traversal.activate_vertex(direction, pivot);
-  }
-  labels.has_converged = traversal.try_converge(labels, kSparseRoundLimit);
-  labels.is_unexpanded.resize(worker.row_count);
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    labels.is_unexpanded[index] = traversal.is_active(kBackward, index);
-  }
-  return labels;
 }
 
 // Element i holds pivots that pivot i reaches: a vertex with labels i and j lies on a path from i to j.
@@ -134,61 +80,75 @@ PivotLabels label_from_connected_pivots(SccWorker& worker, const std::array<Adja
   return traverse_from_pivot(worker, rows, is_connected ? pivot : kNoVertex, 0);
 }
 
+// Contraction costs a remote read per edge that ends outside the core.
+bool is_worth_contracting(SccWorker& worker, const Array<CoreRelation>& relations,
+                          const Adjacency& in_edges) {
+  constexpr uint64_t kEdgesPerCoreEdgeMax = 32;
+  std::array<uint64_t, 2> counts = {0, in_edges.neighbors.size()};
+  auto& [core_edge_count, edge_count] = counts;
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    if (relations[index] == CoreRelation::kMember) core_edge_count += in_edges.get_degree(index);
+  }
+  worker.exchange.reduce_all(counts, Reduction::kSum);
+  return core_edge_count * kEdgesPerCoreEdgeMax >= edge_count;
+}
+
 Vertex find_next_proxy(SccWorker& worker) {
-  Buffer proxy;
-  append_value(proxy, worker.get_vertex(worker.get_proxy_index()));
-  const std::vector<Buffer> proxies = worker.exchange.gather_all(proxy);
-  return ByteReader(proxies[(worker.worker_index + 1) % proxies.size()]).read_value<Vertex>();
+  const std::vector<Vertex> proxies =
+      gather_values(worker.exchange, worker.get_vertex(worker.get_proxy_index()));
+  return proxies[(worker.worker_index + 1) % proxies.size()];
 }
 
 }  // namespace
 
-std::vector<bool> contract_core(SccWorker& worker, Adjacency in_edges, ResidualGraph& graph) {
+Array<CoreRelation> find_core(SccWorker& worker, Adjacency& in_edges) {
   std::array<Adjacency, 2> rows{sample_out_edges(worker, in_edges), std::move(in_edges)};
   const PivotLabels labels = label_from_connected_pivots(worker, rows);
-  rows[kForward] = {};
+  in_edges = std::move(rows[kBackward]);
 
+  const bool has_all_ancestors =
+      worker.exchange.reduce_all(labels.unexpanded_indexes.size(), Reduction::kSum) == 0;
+  Array<CoreRelation> relations(worker.row_count, CoreRelation::kUnknown);
+  for (uint32_t index = 0; index < worker.get_proxy_index(); ++index) {
+    if (labels.is_reached(kBackward, index)) {
+      const bool is_member = labels.is_reached(kForward, index);
+      relations[index] = is_member ? CoreRelation::kMember : CoreRelation::kAncestor;
+    } else if (has_all_ancestors) {
+      relations[index] = CoreRelation::kNonAncestor;
+    }
+  }
   // Every source of an edge into the core is reached backward, because the core has only expanded vertices.
-  std::vector<bool> is_in_core(worker.row_count);
-  const uint32_t proxy_index = worker.get_proxy_index();
-  for (uint32_t index = 0; index < proxy_index; ++index) {
-    is_in_core[index] = labels.is_reached(kForward, index) && labels.is_reached(kBackward, index) &&
-                        !labels.is_unexpanded[index];
-  }
-
-  const Vertex next_proxy = find_next_proxy(worker);
-  RowBuilder builder(worker,
-                     [&](uint32_t index, EdgeGroup) { return is_in_core[index] ? proxy_index : index; });
-  const Vertex proxy = worker.get_vertex(proxy_index);
-  for (uint32_t index = 0; index < proxy_index; ++index) {
-    if (is_in_core[index]) continue;
-    const Vertex vertex = worker.get_vertex(index);
-    builder.send_edges(rows[kBackward].get_row(index), vertex);
-    if (labels.is_reached(kBackward, index)) builder.send_edges({&vertex, 1}, proxy);
-  }
-  builder.send_edges({&proxy, 1}, next_proxy);
-  rows = {};
-  graph = make_residual_graph(worker, builder.finish());
-  return is_in_core;
+  for (const uint32_t index : labels.unexpanded_indexes) relations[index] = CoreRelation::kAncestor;
+  if (!is_worth_contracting(worker, relations, in_edges))
+    std::ranges::fill(relations, CoreRelation::kUnknown);
+  return relations;
 }
 
-void finish_core_component(SccWorker& worker, ResidualGraph& graph) {
-  const PivotLabels labels = traverse_from_pivot(worker, graph.rows, worker.get_proxy_index(), 0);
-  if (!labels.has_converged) return;
-  Array<EdgeGroup> groups(worker.row_count);
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    const bool is_descendant = labels.is_reached(kForward, index);
-    const bool is_ancestor = labels.is_reached(kBackward, index);
-    groups[index] =
-        is_descendant && is_ancestor ? kRemovedGroup : kDefaultGroup + is_descendant + 2 * is_ancestor;
+void contract_core(SccWorker& worker, const Array<CoreRelation>& relations, Adjacency& in_edges) {
+  if (worker.exchange.reduce_all(std::ranges::count(relations, CoreRelation::kMember), Reduction::kSum) == 0)
+    return;
+  in_edges.compact_rows([&](uint32_t index, std::span<Vertex> row) {
+    return relations[index] == CoreRelation::kMember ? 0 : row.size();
+  });
+  const Vertex proxy = worker.get_vertex(worker.get_proxy_index());
+  Array<Vertex>& sources = in_edges.neighbors;
+  fetch_values(
+      worker, worker, relations, sources.size(), [&](size_t i) { return sources[i]; },
+      [&](size_t i, CoreRelation relation) {
+        if (relation == CoreRelation::kMember) sources[i] = proxy;
+      });
+  in_edges.compact_rows([&](uint32_t index, std::span<Vertex> row) {
+    size_t size = std::remove(row.begin(), row.end(), proxy) - row.begin();
+    if (size < row.size() && relations[index] != CoreRelation::kNonAncestor) row[size++] = proxy;
+    return size;
+  });
+  // The proxy's row is the last.
+  for (uint32_t index = 0; index < worker.get_proxy_index(); ++index) {
+    if (relations[index] == CoreRelation::kAncestor && in_edges.get_degree(index) > 0)
+      sources.push_back(worker.get_vertex(index));
   }
-  if (!is_worth_rebuilding(worker, graph, groups)) return;
-  const auto representative = static_cast<Vertex>(
-      worker.exchange.reduce_all(worker.get_vertex(worker.get_proxy_index()), Reduction::kMin));
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    if (groups[index] == kRemovedGroup) worker.representatives[index] = representative;
-  }
-  rebuild_graph(worker, graph, groups);
+  sources.push_back(find_next_proxy(worker));
+  in_edges.offsets.back() = static_cast<uint32_t>(sources.size());
 }
 
 }  // namespace roundtrip

@@ -8,18 +8,22 @@
 // worker's proxy stands for the core, and the proxies form a ring.
 #pragma once
 
-#include <vector>
-
 #include "scc/worker.h"
 
 namespace roundtrip {
 
-// Returns, by local index, whether a vertex is in the core. Afterwards such a vertex has no edge in `graph`
-// and belongs to the component of the proxies. `in_edges` has a row for the proxy.
-std::vector<bool> contract_core(SccWorker& worker, Adjacency in_edges, ResidualGraph& graph);
+// Checkpoints store these values.
+enum class CoreRelation : uint8_t {
+  kUnknown = 0,      // has no edge into the core
+  kNonAncestor = 1,  // has no path to the core
+  kAncestor = 2,     // has a path to the core
+  kMember = 3,
+};
 
-// The sample can miss a whole community that few edges enter. This traversal from the proxies uses all edges
-// of `graph`, and finishes their component unless that is too deep or too small to be worth it.
-void finish_core_component(SccWorker& worker, ResidualGraph& graph);
+// Returns the relation of each local index. `in_edges` has a row for the proxy, and is only borrowed.
+Array<CoreRelation> find_core(SccWorker& worker, Adjacency& in_edges);
+
+// Replaces the members of the core by the proxies, which leaves them without edges.
+void contract_core(SccWorker& worker, const Array<CoreRelation>& relations, Adjacency& in_edges);
 
 }  // namespace roundtrip

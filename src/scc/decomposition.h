@@ -1,13 +1,11 @@
 #pragma once
 
-#include <optional>
-
-#include "scc/worker.h"
+#include "scc/checkpoint.h"
 
 namespace roundtrip {
 
-// Sets `worker.representatives` to the exact components. `in_edges` has a row for the proxy. See SccRequest
-// for `gather_edge_limit`.
-void find_representatives(SccWorker& worker, Adjacency in_edges, std::optional<uint64_t> gather_edge_limit);
+// Sets `worker.representatives` to the exact components. `in_edges` has a row for the proxy.
+void find_representatives(SccWorker& worker, const SccRequest& request, Checkpointer& checkpointer,
+                          Adjacency in_edges);
 
 }  // namespace roundtrip

@@ -11,11 +11,6 @@ namespace {
 
 constexpr uint32_t kRootWorker = 0;
 
-struct Assignment {
-  uint32_t index;
-  Vertex representative;
-};
-
 // Returns (target, source) keys on the root, and nothing elsewhere.
 Array<uint64_t> gather_edges(SccWorker& worker, Adjacency in_edges) {
   Array<uint64_t> edges;
@@ -57,17 +52,14 @@ void gather_components(SccWorker& worker, Adjacency in_edges) {
   Array<Vertex> vertices;
   const Adjacency graph = compact_graph(gather_edges(worker, std::move(in_edges)), vertices);
   worker.context.throw_if_cancelled();
-  const Array<uint32_t> roots = find_components_sequentially(graph);
-
-  Round round(worker.exchange, {handle_records<Assignment>([&](const Assignment& assignment) {
-                worker.representatives[assignment.index] = assignment.representative;
-              })});
-  for (size_t i = 0; i < vertices.size(); ++i) {
-    if (roots[i] == i) continue;
-    round.send(worker.numbering.get_shard(vertices[i]),
-               Assignment{worker.numbering.get_local_index(vertices[i]), vertices[roots[i]]});
+  const Adjacency members = find_local_components(graph).members;
+  RepresentativeWriter writer(worker);
+  for (uint32_t component = 0; component < members.get_row_count(); ++component) {
+    const std::span<const uint32_t> indexes = members.get_row(component);
+    for (const uint32_t index : indexes.subspan(1))
+      writer.set_representative(vertices[index], vertices[indexes[0]]);
   }
-  round.finish();
+  writer.finish();
 }
 
 }  // namespace roundtrip

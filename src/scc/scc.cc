@@ -74,13 +74,12 @@ void write_shard_result(const SccWorker& worker, const LocalShard& local, const 
 SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request) {
   const ShardLayout layout(context.exchange, request);
   SccWorker worker(context, layout);
+  Checkpointer checkpointer(worker, layout, request);
   Adjacency in_edges = layout.load_in_edges(context.blobs);
   in_edges.offsets.push_back(in_edges.offsets.back());  // the proxy's row
   const EdgeSummary edges = summarize_edges(worker, in_edges);
   context.counters.progress = 0.1;
-  find_representatives(
-      worker, std::move(in_edges),
-      request.has_gather_edge_limit() ? std::optional(request.gather_edge_limit()) : std::nullopt);
+  find_representatives(worker, request, checkpointer, std::move(in_edges));
 
   const std::vector<LocalShard>& shards = layout.get_local_shards();
   std::vector<AccountList> accounts;

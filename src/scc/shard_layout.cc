@@ -31,13 +31,14 @@ std::vector<ShardAssignment> gather_assignments(Exchange& exchange, const SccReq
 }  // namespace
 
 ShardLayout::ShardLayout(Exchange& exchange, const SccRequest& request)
-    : worker_count_(exchange.get_worker_count()) {
+    : worker_count_(exchange.get_worker_count()), extents_by_worker_(worker_count_) {
   std::vector<uint64_t> account_counts(worker_count_);
   for (const auto [shard_index, worker_index, account_count] : gather_assignments(exchange, request)) {
     check_invariant(shard_index == first_vertices_.size(), "every shard has exactly one worker");
     const auto first_index = static_cast<uint32_t>(account_counts[worker_index]);
     first_vertices_.push_back(first_index * worker_count_ + worker_index);
     account_counts[worker_index] += account_count;
+    extents_by_worker_[worker_index].push_back({shard_index, static_cast<uint32_t>(account_count)});
     if (worker_index != exchange.get_worker_index()) continue;
     local_shards_.push_back({shard_index, first_index, request.shards().at(shard_index)});
     add_shard_sizes(local_shards_.back().shard, local_totals_);
@@ -48,6 +49,16 @@ ShardLayout::ShardLayout(Exchange& exchange, const SccRequest& request)
                 worker_count_, account_count_max, kNoVertex);
   }
   account_count_max_ = static_cast<uint32_t>(account_count_max);
+  stored_numbering_ = VertexNumbering(static_cast<uint32_t>(first_vertices_.size()));
+}
+
+Vertex ShardLayout::find_stored_vertex(Vertex vertex) const {
+  uint32_t index = vertex / worker_count_;
+  for (const auto [shard_index, account_count] : extents_by_worker_[vertex % worker_count_]) {
+    if (index < account_count) return stored_numbering_.make_vertex(index, shard_index);
+    index -= account_count;
+  }
+  return kNoVertex;
 }
 
 Adjacency ShardLayout::load_in_edges(BlobSource& blobs) const {
@@ -64,12 +75,8 @@ Adjacency ShardLayout::load_in_edges(BlobSource& blobs) const {
                     uint32_t* row_ends = &rows.offsets[local.first_index + 1];
                     auto end = static_cast<uint32_t>(rows.neighbors.size());
                     for (const uint32_t target : targets) row_ends[target] = ++end;
-                    const VertexNumbering stored(static_cast<uint32_t>(first_vertices_.size()));
                     std::ranges::transform(sources, rows.neighbors.extend(sources.size()),
-                                           [&, worker_count = worker_count_](Vertex source) {
-                                             return first_vertices_[stored.get_shard(source)] +
-                                                    stored.get_local_index(source) * worker_count;
-                                           });
+                                           [this](Vertex source) { return translate_stored_vertex(source); });
                   });
   }
   // An empty row ends where its predecessor ends.

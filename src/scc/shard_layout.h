@@ -34,11 +34,25 @@ class ShardLayout {
   // Over all workers.
   uint32_t get_account_count_max() const { return account_count_max_; }
 
+  Vertex translate_stored_vertex(Vertex stored_vertex) const {
+    return first_vertices_[stored_numbering_.get_shard(stored_vertex)] +
+           stored_numbering_.get_local_index(stored_vertex) * worker_count_;
+  }
+  // The inverse. Returns kNoVertex for a vertex without an account.
+  Vertex find_stored_vertex(Vertex vertex) const;
+
   // Row i holds the sources of the edges into local index i. Throws kOutOfMemory for 2^32 edges or more.
   Adjacency load_in_edges(BlobSource& blobs) const;
 
  private:
+  struct ShardExtent {
+    uint32_t shard_index;
+    uint32_t account_count;
+  };
+
   uint32_t worker_count_;
+  VertexNumbering stored_numbering_{1};
+  std::vector<std::vector<ShardExtent>> extents_by_worker_;
   std::vector<LocalShard> local_shards_;
   GraphShard local_totals_;
   uint32_t account_count_max_ = 0;

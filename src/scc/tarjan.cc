@@ -7,48 +7,63 @@ constexpr uint32_t kUnvisited = 0;
 constexpr uint32_t kFinished = UINT32_MAX;
 
 struct Frame {
-  uint32_t vertex;
-  uint32_t preorder;
+  uint32_t index;
+  uint32_t open_count;  // the open vertices up to this one, which order them as their preorder does
   uint32_t next_edge;
 };
 
 }  // namespace
 
-Array<uint32_t> find_components_sequentially(const Adjacency& graph) {
-  Array<uint32_t> roots(graph.get_row_count());
-  Array<uint32_t> low_links(graph.get_row_count(), kUnvisited);
-  Array<uint32_t> open_vertices;
+LocalComponents find_local_components(const Adjacency& graph, Vertex first_vertex) {
+  const uint32_t row_count = graph.get_row_count();
+  Adjacency members{.offsets = Array<uint32_t>(1, 0)};
+  Array<uint32_t> low_links(row_count, kUnvisited);
+  Array<uint32_t> open_indexes;
   Array<Frame> frames;
-  uint32_t visited_count = 0;
-  const auto enter_vertex = [&](uint32_t vertex) {
-    low_links[vertex] = ++visited_count;
-    frames.push_back({vertex, visited_count, graph.offsets[vertex]});
-    open_vertices.push_back(vertex);
+  const auto enter_vertex = [&](uint32_t index) {
+    open_indexes.push_back(index);
+    low_links[index] = static_cast<uint32_t>(open_indexes.size());
+    frames.push_back({index, low_links[index], graph.offsets[index]});
   };
-  const auto close_component = [&](uint32_t root) {
-    while (low_links[root] != kFinished) {
-      roots[open_vertices.back()] = root;
-      low_links[open_vertices.back()] = kFinished;
-      open_vertices.pop_back();
+  // Returns an unvisited neighbor, whose edge is examined again when it is done, or kNoVertex.
+  const auto scan_edges = [&](Frame& frame) {
+    uint32_t low_link = low_links[frame.index];
+    uint32_t edge = frame.next_edge;
+    const uint32_t end = graph.offsets[frame.index + 1];
+    for (; edge < end; ++edge) {
+      const uint32_t next = graph.neighbors[edge] - first_vertex;
+      const uint32_t next_low_link = low_links[next < row_count ? next : frame.index];
+      if (next_low_link == kUnvisited) break;
+      low_link = std::min(low_link, next_low_link);
     }
+    low_links[frame.index] = low_link;
+    frame.next_edge = edge;
+    return edge < end ? graph.neighbors[edge] - first_vertex : kNoVertex;
   };
 
-  for (uint32_t start = 0; start < graph.get_row_count(); ++start) {
+  for (uint32_t start = 0; start < row_count; ++start) {
     if (low_links[start] == kUnvisited) enter_vertex(start);
     while (!frames.empty()) {
-      Frame& frame = frames.back();
-      if (frame.next_edge == graph.offsets[frame.vertex + 1]) {
-        if (low_links[frame.vertex] == frame.preorder) close_component(frame.vertex);
-        frames.pop_back();
-      } else if (const uint32_t next = graph.neighbors[frame.next_edge]; low_links[next] == kUnvisited) {
-        enter_vertex(next);  // the edge is examined again when `next` is done
-      } else {
-        low_links[frame.vertex] = std::min(low_links[frame.vertex], low_links[next]);
-        ++frame.next_edge;
+      if (const uint32_t next = scan_edges(frames.back()); next != kNoVertex) {
+        enter_vertex(next);
+        continue;
       }
+      const Frame frame = frames.back();
+      frames.pop_back();
+      if (low_links[frame.index] != frame.open_count) continue;
+      for (; open_indexes.size() >= frame.open_count; open_indexes.pop_back()) {
+        low_links[open_indexes.back()] = kFinished;
+        members.neighbors.push_back(open_indexes.back());
+      }
+      members.offsets.push_back(static_cast<uint32_t>(members.neighbors.size()));
     }
   }
-  return roots;
+  LocalComponents components{std::move(low_links), std::move(members)};
+  for (uint32_t component = 0; component < components.members.get_row_count(); ++component) {
+    for (const uint32_t index : components.members.get_row(component))
+      components.component_indexes[index] = component;
+  }
+  return components;
 }
 
 }  // namespace roundtrip

@@ -4,8 +4,14 @@
 
 namespace roundtrip {
 
-// Tarjan's algorithm with an explicit stack, on a graph whose neighbors are row indexes. Returns for each
-// vertex a vertex of its component, the same one for all of them.
-Array<uint32_t> find_components_sequentially(const Adjacency& graph);
+// If the rows hold in-edges, the components are numbered in topological order.
+struct LocalComponents {
+  Array<uint32_t> component_indexes;  // by row index
+  Adjacency members;                  // the row indexes of each component
+};
+
+// Tarjan's algorithm with an explicit stack. Row i belongs to the vertex `first_vertex` + i, and neighbors
+// without a row are ignored.
+LocalComponents find_local_components(const Adjacency& graph, Vertex first_vertex = 0);
 
 }  // namespace roundtrip

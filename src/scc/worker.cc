@@ -14,4 +14,9 @@ SccWorker::SccWorker(WorkerContext& worker_context, const ShardLayout& layout)
   for (uint32_t index = 0; index < row_count; ++index) representatives[index] = get_vertex(index);
 }
 
+RepresentativeWriter::RepresentativeWriter(SccWorker& worker)
+    : worker_(worker), round_(worker.exchange, {handle_records<uint64_t>([&worker](uint64_t key) {
+                                worker.representatives[get_high_half(key)] = get_low_half(key);
+                              })}) {}
+
 }  // namespace roundtrip

@@ -1,25 +1,16 @@
 // The state that the steps of the SCC phase share. Every step is collective.
 #pragma once
 
-#include <array>
-
 #include "exchange/worker_context.h"
 #include "graph/adjacency.h"
-#include "graph/direction.h"
 #include "scc/memory_plan.h"
 #include "scc/shard_layout.h"
 
 namespace roundtrip {
 
-// The vertices whose components are still unknown, and their edges: both directions hold the same edges,
-// without duplicates or self-loops. A vertex without edges is finished.
-struct ResidualGraph {
-  std::array<Adjacency, 2> rows;  // by Direction
-  uint64_t edge_count = 0;        // over all workers
-
-  uint64_t get_degree(uint32_t index) const {
-    return uint64_t{rows[kForward].get_degree(index)} + rows[kBackward].get_degree(index);
-  }
+struct VertexLocation {
+  uint32_t worker_index;
+  uint32_t index;
 };
 
 struct SccWorker {
@@ -27,6 +18,9 @@ struct SccWorker {
   SccWorker(WorkerContext& worker_context, const ShardLayout& layout);
 
   Vertex get_vertex(uint32_t index) const { return numbering.make_vertex(index, worker_index); }
+  VertexLocation locate_vertex(Vertex vertex) const {
+    return {numbering.get_shard(vertex), numbering.get_local_index(vertex)};
+  }
   // The proxy is a vertex without an account, after the worker's accounts. See scc/core.h.
   uint32_t get_proxy_index() const { return row_count - 1; }
 
@@ -37,9 +31,25 @@ struct SccWorker {
   uint32_t row_count;      // the worker's accounts and its proxy
   uint32_t row_count_max;  // over all workers
   SccMemoryPlan memory;
-  // By local index: a vertex of the same component, and the same one for all its vertices. It starts as the
-  // vertex itself.
+  // By local index: a vertex of the same component, which starts as the vertex itself. These pointers form a
+  // forest, and in the end all vertices of a component point to the same one.
   Array<Vertex> representatives;
+};
+
+// One round that sets the representatives of any workers' vertices.
+class RepresentativeWriter {
+ public:
+  explicit RepresentativeWriter(SccWorker& worker);
+
+  void set_representative(Vertex vertex, Vertex representative) {
+    const VertexLocation location = worker_.locate_vertex(vertex);
+    round_.send(location.worker_index, pack_key(location.index, representative));
+  }
+  void finish() { round_.finish(); }
+
+ private:
+  SccWorker& worker_;
+  Round round_;
 };
 
 }  // namespace roundtrip

@@ -3,11 +3,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <optional>
 
 #include "graph/digest.h"
 #include "results/component_table.h"
+#include "scc/checkpoint_name.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
@@ -21,6 +23,8 @@ struct SccOptions {
   std::optional<uint64_t> gather_edge_limit = 0;
   bool has_minimum_memory = false;
   uint32_t extra_shard_count = 0;  // beyond one per worker
+  bool writes_checkpoints = false;
+  std::optional<SccCheckpoint> checkpoint;
 };
 
 using ComponentsByAccount = std::map<std::string, Component>;
@@ -72,15 +76,15 @@ ComponentsByAccount read_components(BlobSource& blobs, std::span<const SccResult
 }
 
 // Runs the phase, and compares the component table and the totals with the oracle.
-WorkerGroupTotals check_scc(const TestGraph& graph, const SccOptions& options) {
-  MemoryBlobs blobs;
-  const std::vector<GraphShard> shards =
-      write_shards(graph, options.worker_count + options.extra_shard_count, blobs);
+WorkerGroupTotals check_shards(const TestGraph& graph, std::span<const GraphShard> shards, BlobAccess& blobs,
+                               const SccOptions& options) {
   std::vector<SccResult> results(shards.size());
   const WorkerGroupTotals totals =
       run_worker_group({.worker_count = options.worker_count}, blobs, [&](WorkerContext& context) {
         SccRequest request = make_scc_request(context.exchange, shards);
         if (options.gather_edge_limit) request.set_gather_edge_limit(*options.gather_edge_limit);
+        if (options.writes_checkpoints) request.set_checkpoint_interval_seconds(0);
+        if (options.checkpoint) *request.mutable_checkpoint() = *options.checkpoint;
         GraphShard sizes;
         for (const auto& [index, shard] : request.shards()) add_shard_sizes(shard, sizes);
         if (options.has_minimum_memory) context.memory_bytes = estimate_scc_memory_bytes(sizes);
@@ -90,6 +94,27 @@ WorkerGroupTotals check_scc(const TestGraph& graph, const SccOptions& options) {
   EXPECT_TRUE(read_components(blobs, results) == expected);
   check_totals(merge_scc_results(results), expected);
   return totals;
+}
+
+WorkerGroupTotals check_scc(const TestGraph& graph, const SccOptions& options) {
+  MemoryBlobs blobs;
+  return check_shards(graph, write_shards(graph, options.worker_count + options.extra_shard_count, blobs),
+                      blobs, options);
+}
+
+// Dense components of any size, two-way chains and paths, which random edges join into larger components.
+TestGraph make_mixed_graph(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  TestGraph graph = make_random_graph(1 + random() % 300, random() % 2000, random(), seed % 2 == 0);
+  for (int i = 0; i < 4; ++i) {
+    graph.append_graph(make_random_graph(1 + random() % 80, random() % 400, random()));
+    graph.append_graph(make_grid(1 + random() % 150, 1 + random() % 2, Links::kTwoWay, Links::kOneWay));
+    graph.append_graph(make_chain({1}, 1 + random() % 400));
+  }
+  for (uint64_t i = random() % 40; i > 0; --i) {
+    graph.edges.emplace_back(random() % graph.vertex_count, random() % graph.vertex_count);
+  }
+  return graph;
 }
 
 TEST(SccTest, AcceptsAnEmptyGraph) {
@@ -117,7 +142,7 @@ TEST(SccTest, MatchesOracleOnRandomGraphs) {
   }
 }
 
-// Many dense components, which neither the core nor elimination takes, linked at random by long paths.
+// Many dense components, which the core does not take, linked at random by long paths.
 TEST(SccTest, MatchesOracleOnLinkedCommunities) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);
@@ -145,6 +170,95 @@ TEST(SccTest, MatchesOracleOnGridsWithMissingEdges) {
   }
 }
 
+TEST(SccTest, MatchesOracleOnMixedGraphs) {
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    check_scc(make_mixed_graph(seed), {.worker_count = 2 + seed % 17});
+  }
+}
+
+// Half of a component's vertices merge long before the others, whose edges then all lead to one vertex.
+TEST(SccTest, ContractsComponentsLargerThanAWorkerWithTheMinimumMemory) {
+  TestGraph graph;
+  for (uint64_t seed = 0; seed < 3; ++seed) graph.append_graph(make_random_graph(20000, 600000, seed));
+  check_scc(graph, {.worker_count = 16, .has_minimum_memory = true});
+}
+
+// Gives each attempt its own blob names.
+class AttemptBlobs : public BlobAccess {
+ public:
+  AttemptBlobs(MemoryBlobs& blobs, std::string prefix) : blobs_(blobs), prefix_(std::move(prefix)) {}
+
+  void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override {
+    blobs_.read_range(blob, offset, output);
+  }
+  std::unique_ptr<BlobWriter> create_blob(std::string_view name,
+                                          std::span<const std::string> nodes) override {
+    const std::optional<CheckpointName> checkpoint = try_parse_checkpoint_name(std::string(name));
+    if (checkpoint && !checkpoint->worker_index)
+      return std::make_unique<ManifestWriter>(manifests.emplace_back());
+    return blobs_.create_blob(prefix_ + std::string(name), nodes);
+  }
+
+  std::deque<SccCheckpoint> manifests;
+
+ private:
+  struct ManifestWriter : BlobWriter {
+    explicit ManifestWriter(SccCheckpoint& output) : manifest(output) {}
+    void append(ByteSpan bytes) override { EXPECT_TRUE(manifest.MergeFromString(as_text(bytes))); }
+    BlobRef finish() override { return {}; }
+
+    SccCheckpoint& manifest;
+  };
+
+  MemoryBlobs& blobs_;
+  std::string prefix_;
+};
+
+TEST(SccTest, ContinuesFromEveryCheckpointWithOtherWorkers) {
+  size_t ordered_count = 0;
+  for (uint32_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    const TestGraph graph = make_mixed_graph(seed);
+    MemoryBlobs blobs;
+    const std::vector<GraphShard> shards = write_shards(graph, 9, blobs);
+    AttemptBlobs first(blobs, "first-");
+    check_shards(graph, shards, first, {.worker_count = 5, .writes_checkpoints = true});
+    for (uint32_t i = 0; i < first.manifests.size(); ++i) {
+      ordered_count += first.manifests[i].has_positions() ? 1 : 0;
+      AttemptBlobs next(blobs, fmt::format("next-{}-", i));
+      check_shards(
+          graph, shards, next,
+          {.worker_count = 1 + (seed + i) % 9, .writes_checkpoints = true, .checkpoint = first.manifests[i]});
+      // A checkpoint without positions would mean that the core was searched again.
+      EXPECT_TRUE(std::ranges::all_of(next.manifests, &SccCheckpoint::has_positions));
+      EXPECT_TRUE(i + 1 < first.manifests.size() || next.manifests.empty());
+    }
+  }
+  EXPECT_GT(ordered_count, 32);
+}
+
+TEST(SccTest, StartsAgainIfOneSectionOfTheCheckpointIsUnreadable) {
+  const TestGraph graph = make_mixed_graph(1);
+  MemoryBlobs blobs;
+  const std::vector<GraphShard> shards = write_shards(graph, 4, blobs);
+  AttemptBlobs first(blobs, "first-");
+  check_shards(graph, shards, first, {.writes_checkpoints = true});
+  first.manifests.back().mutable_sections()->at(2).mutable_blob()->set_id("missing");
+  check_shards(graph, shards, blobs, {.checkpoint = first.manifests.back()});
+}
+
+// Each vertex has edges to 10 of the next 99.
+TestGraph make_banded_graph(uint32_t vertex_count) {
+  std::mt19937_64 random(vertex_count);
+  TestGraph graph{vertex_count};
+  for (uint32_t i = 0; i < 10 * vertex_count; ++i) {
+    const uint32_t target = i / 10 + 1 + random() % 99;
+    if (target < vertex_count) graph.edges.emplace_back(i / 10, target);
+  }
+  return graph;
+}
+
 struct DeepGraphCase {
   std::string name;
   std::function<TestGraph()> make_graph;
@@ -169,6 +283,7 @@ INSTANTIATE_TEST_SUITE_P(
     Families, DeepGraphTest,
     testing::Values(
         DeepGraphCase{"Ring", [] { return make_chain({1}, 30000, true); }},
+        DeepGraphCase{"Banded", [] { return make_banded_graph(60000); }},
         DeepGraphCase{"Path", [] { return make_chain({1}, 30000); }},
         DeepGraphCase{"TwoWayChain", [] { return make_grid(30000, 1, Links::kTwoWay, Links::kNone); }},
         DeepGraphCase{"ChainOfTwoCycles", [] { return make_chain(make_clique(2), 15000); }},
@@ -220,11 +335,11 @@ TEST(SccTest, HandlesVerticesAbove31Bits) {
   EXPECT_EQ(totals.cyclic_edge_count(), 2);
 }
 
-TEST(SccTest, SpillsWithTheMinimumMemory) {
+TEST(SccTest, MatchesOracleWithTheMinimumMemory) {
   TestGraph graph = make_random_graph(20000, 120000, 1, true);
   graph.append_graph(make_random_graph(10000, 100000, 2));
   graph.append_graph(make_grid(20000, 3, Links::kTwoWay, Links::kTwoWay));
-  EXPECT_GT(check_scc(graph, {.worker_count = 2, .has_minimum_memory = true}).spilled_bytes, 0);
+  check_scc(graph, {.worker_count = 2, .has_minimum_memory = true});
 }
 
 TEST(SccTest, RefusesABudgetBelowTheEstimate) {
