@@ -60,7 +60,6 @@ SccLabels Checkpointer::restore_labels() {
   worker_.representatives = std::move(representatives);
   if (worker_.worker_index == 0)
     spdlog::info("scc_checkpoint_restored has_positions={}", !labels.positions.empty());
-  hit_crash_point("scc.after_restore");
   return labels;
 }
 

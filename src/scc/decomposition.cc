@@ -14,8 +14,6 @@ namespace {
 
 // A sequential pass over this many edges takes about as long as the rounds of a few distributed steps.
 constexpr uint64_t kGatherEdgeCount = uint64_t{1} << 19;
-// For the same reason, a range of the order has at least this weight per edge of the gather limit.
-constexpr uint64_t kRangeWeightPerGatheredEdge = 3;
 constexpr double kProgressAfterCore = 0.5;
 constexpr double kProgressAfterResidual = 0.8;
 
@@ -68,7 +66,7 @@ void find_representatives(SccWorker& worker, const SccRequest& request, Checkpoi
     gather_components(worker, std::move(in_edges));
   } else {
     refine_order(worker, checkpointer, labels, std::move(in_edges),
-                 kRangeWeightPerGatheredEdge * gather_edge_limit);
+                 gather_edge_limit);
   }
   const Vertex core_representative = worker.representatives[worker.get_proxy_index()];
   for (uint32_t index = 0; index < worker.row_count; ++index) {

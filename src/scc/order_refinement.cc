@@ -9,7 +9,10 @@
 namespace roundtrip {
 namespace {
 
-constexpr uint64_t kRoundLimit = 64;
+// See RoundCredit.
+constexpr uint64_t kSparseSearchRoundLimit = 64;
+constexpr uint64_t kSparseTrimRoundLimit = 8;
+constexpr uint64_t kRangeWeightMin = 64;
 // A row cannot be divided, so contraction builds none with more than this part of a range.
 constexpr uint64_t kRowsPerRangeMin = 8;
 // No vertex has distance 0, so such labels have no root.
@@ -18,9 +21,8 @@ constexpr uint32_t kUnknownDistance = 1;
 }  // namespace
 
 OrderRefinement::OrderRefinement(SccWorker& worker, Adjacency in_edges, uint64_t range_weight_min)
-    : worker_(worker), graph_(make_ordered_graph(worker, std::move(in_edges))) {
+    : worker_(worker), graph_(make_ordered_graph(worker, std::move(in_edges))), range_weight_min_(std::max(range_weight_min, kRangeWeightMin)) {
   measure_weight();
-  range_weight_ = std::max(weight_ / worker.exchange.get_worker_count() + 1, range_weight_min);
 }
 
 void OrderRefinement::measure_weight() {
@@ -31,8 +33,11 @@ void OrderRefinement::measure_weight() {
 
 uint32_t OrderRefinement::get_range_count() const {
   return static_cast<uint32_t>(
-      std::min<uint64_t>(weight_ / range_weight_ + 1, worker_.exchange.get_worker_count()));
+      std::min<uint64_t>(weight_ / range_weight_min_ + 1, worker_.exchange.get_worker_count()));
 }
+
+uint64_t OrderRefinement::get_degree_max() const {
+ return std::max(weight_ / get_range_count(), range_weight_min_) / kRowsPerRangeMin; }
 
 void OrderRefinement::run_iteration() {
   if (get_range_count() == 1)
@@ -48,7 +53,7 @@ void OrderRefinement::restore_order(Array<uint32_t> positions) {
     for (Vertex& root : roots) root = graph_.ranges.get_vertex(worker_.locate_vertex(root));
     contract_components(worker_, graph_, components, std::move(roots),
                         std::vector<bool>(components.members.get_row_count()),
-                        range_weight_ / kRowsPerRangeMin);
+                        get_degree_max());
   }
   measure_weight();
   Array<OrderLabel> labels;
@@ -64,12 +69,12 @@ void OrderRefinement::apply_labels(Array<OrderLabel> labels) {
   labels = sort_rows(worker_, graph_, std::move(labels), weight_, range_count);
   remove_cut_edges(worker_, graph_);
   Array<Vertex> roots =
-      search_from_roots(worker_, graph_, labels, kRoundLimit + range_count + iteration_count_++);
+      search_from_roots(worker_, graph_, labels, kSparseSearchRoundLimit + range_count + iteration_count_++);
   labels = {};
   const LocalComponents components = find_local_components(graph_.in_edges, graph_.ranges.get_vertex(0));
-  const std::vector<bool> is_finished = trim_sinks(worker_, graph_, components, kRoundLimit);
+  const std::vector<bool> is_finished = trim_sinks(worker_, graph_, components, kSparseTrimRoundLimit);
   contract_components(worker_, graph_, components, std::move(roots), is_finished,
-                      range_weight_ / kRowsPerRangeMin);
+                      get_degree_max());
   remove_cut_edges(worker_, graph_);
   measure_weight();
 }

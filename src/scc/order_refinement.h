@@ -32,12 +32,13 @@ class OrderRefinement {
  private:
   void measure_weight();
   uint32_t get_range_count() const;
+  uint64_t get_degree_max() const;
   void apply_labels(Array<OrderLabel> labels);
 
   SccWorker& worker_;
   OrderedGraph graph_;
   uint64_t weight_ = 0;
-  uint64_t range_weight_;
+  uint64_t range_weight_min_;
   uint64_t iteration_count_ = 0;
 };
 

@@ -3,14 +3,12 @@
 #include "base/divider.h"
 #include "base/sort.h"
 #include "scc/reached_filter.h"
+#include "scc/round_credit.h"
 
 namespace roundtrip {
 namespace {
 
-// The search may run this many rounds ahead of those that its labels pay for, so it crosses short links
-// between large communities but does not follow a long chain.
 constexpr uint64_t kSparseRoundLimit = 40;
-constexpr uint64_t kWorkerLabelsPerRound = 1024;
 // The filter is updated after its own size in backward labels, or 1.5 per vertex if that is more. It is used
 // if the edges suffice for this many updates, which keeps it below one byte per local edge.
 constexpr uint64_t kFilterUpdateCountMin = 5;
@@ -40,12 +38,10 @@ class PivotTraversal {
   }
 
   PivotLabels run_rounds() {
-    const uint64_t round_cost = kWorkerLabelsPerRound * worker_count_;
-    const uint64_t credit_max = kSparseRoundLimit * round_cost;
-    for (uint64_t credit = credit_max; credit >= round_cost;) {
+    for (RoundCredit credit(worker_count_, kSparseRoundLimit); credit.allows_round();) {
       const uint64_t sent_count = run_round();
       if (sent_count == 0) break;
-      credit = std::min(credit - round_cost + sent_count, credit_max);
+      credit.record_round(sent_count);
     }
     labels_.unexpanded_indexes = std::move(frontiers_[kBackward]);
     return std::move(labels_);

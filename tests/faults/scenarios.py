@@ -348,6 +348,23 @@ def interrupt_large_groups(testbed: Testbed) -> None:
     assert max(worker_counts) > DIRECT_WORKER_COUNT_MAX, worker_counts
 
 
+def cut_pairs_during_scc(testbed: Testbed) -> None:
+    """The SCC phase relays around two cut links, and ends in its first attempt."""
+    first, *others = testbed.machines[SEED_COUNT:]
+    job = testbed.submit_job(scc_gather_limit=0)
+    wait_for_status(testbed, job, first, "the SCC phase starts", lambda status: status["phase"] != "ingest")
+    # Each of the phase's checkpoints now holds it up, until the links are cut.
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    with testbed.cut_links([first], other_side=others):
+        set_sync_delay(testbed, 0)
+        wait_for_status(
+            testbed, job, first, "the SCC phase ends", lambda status: status["phase"] not in ("ingest", "scc")
+        )
+    logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
+    assert logs.count(f"attempt_started job={job} phase=scc") == 1
+    assert "exchange_relayed" in logs
+
+
 def inject_no_fault(testbed: Testbed) -> None:
     testbed.submit_job()
 
@@ -387,6 +404,7 @@ SCENARIOS: dict[str, Scenario] = {
             (replace_coordinator_during_runs, ("join",), 5, 2, {}),
             (cut_links_between_workers, ("join",), 6, 2, {}),
             (break_input_mounts, ("join",), 6, 2, {}),
+            (cut_pairs_during_scc, ("join",), 6, 2, {}),
         ]
     )
     for strategy in strategies

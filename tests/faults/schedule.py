@@ -58,6 +58,8 @@ WORKER_CRASH_POINTS = {
     "cluster.before_blob_deletion": 1,
     "pipeline.after_chunks_written": 8,
     "pipeline.before_pull_reply": 20,
+    "scc.before_manifest": 2,
+    "scc.after_manifest": 2,
     **{
         f"storage.{step}": 8
         for step in (

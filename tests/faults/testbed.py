@@ -129,7 +129,7 @@ class Testbed:
     def list_all_jobs(self) -> list[str]:
         return self.clients.jobs + self.unpolled_jobs
 
-    def submit_job(self) -> str:
+    def submit_job(self, **options: object) -> str:
         assert len(self.clients.jobs) < JOB_COUNT_MAX, f"more than {JOB_COUNT_MAX} jobs"
         job = f"job-{len(self.clients.jobs)}"
         specification = {
@@ -138,6 +138,7 @@ class Testbed:
             "strategy": self.setup.strategy,
             "partitions": self.setup.partition_count,
             "ranges": RANGE_COUNT,
+            **options,
         }
         # Half of the graphs go through the distributed rounds of the SCC phase to their end.
         self.workload.submit_job(

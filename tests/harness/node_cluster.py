@@ -80,6 +80,9 @@ class NodeCluster:
     def get_address(self, index: int) -> str:
         return f"127.0.0.1:{self.peer_ports[index]}"
 
+    def get_pid(self, index: int) -> int:
+        return self._processes[index].pid
+
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"node-{index}"
 

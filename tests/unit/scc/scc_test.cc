@@ -232,7 +232,8 @@ TEST(SccTest, ContinuesFromEveryCheckpointWithOtherWorkers) {
           {.worker_count = 1 + (seed + i) % 9, .writes_checkpoints = true, .checkpoint = first.manifests[i]});
       // A checkpoint without positions would mean that the core was searched again.
       EXPECT_TRUE(std::ranges::all_of(next.manifests, &SccCheckpoint::has_positions));
-      EXPECT_TRUE(i + 1 < first.manifests.size() || next.manifests.empty());
+      // After the last one, only the ring of the proxies is left.
+      EXPECT_TRUE(i + 1 < first.manifests.size() || next.manifests.size() <= 1);
     }
   }
   EXPECT_GT(ordered_count, 32);

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "cluster/coordinator/state/manifest.h"
+#include "cluster/coordinator/state/scc_manifests.h"
+#include "scc/checkpoint_name.h"
 
 namespace roundtrip {
 namespace {
@@ -56,6 +58,10 @@ GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job)
       evidence.consumed_ids.insert(blob.id());
     });
   }
+  if (job.record.phase() == PHASE_SCC) {
+    const std::vector<SccManifest> manifests = list_scc_manifests(context_.catalog, job);
+    evidence.first_scc_sequence = manifests.size() < 2 ? 0 : manifests[1].sequence;
+  }
   const BlobRef& manifest = job.record.manifest();
   evidence.has_current_manifest =
       manifest.id().ends_with(get_manifest_name(job)) && context_.catalog.is_reachable(manifest);
@@ -71,6 +77,10 @@ GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job)
 
 bool GarbageCollector::is_garbage(const std::string& id, const BlobId& parts, const Job& job,
                                   const JobEvidence& evidence) const {
+  // No commit ever names such a blob.
+  if (const std::optional<CheckpointName> name = try_parse_checkpoint_name(parts.name)) {
+    return name->sequence < evidence.first_scc_sequence;
+  }
   if (context_.is_attempt_open(parts.attempt_id)) return false;
   const bool is_own = context_.is_own_attempt(parts.attempt_id);
   if (is_manifest_id(id)) {

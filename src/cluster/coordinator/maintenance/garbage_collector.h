@@ -28,6 +28,8 @@ class GarbageCollector {
     bool has_only_result = false;
     // The inputs of the committed partition phase.
     std::set<std::string> consumed_ids;
+    // The checkpoints of the SCC phase from this sequence number on may still be restored.
+    uint64_t first_scc_sequence = UINT64_MAX;
   };
 
   bool are_all_nodes_up() const;

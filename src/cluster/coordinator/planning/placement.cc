@@ -43,12 +43,14 @@ std::pair<NodeIndex, NodeCommand> plan_blob_write(const Placement& placement, ui
   return {node, std::move(command)};
 }
 
-Placement::Placement(const Membership& membership, unsigned copy_count)
+Placement::Placement(const Membership& membership, unsigned copy_count,
+                     const std::set<NodeIndex>& avoided_nodes)
     : membership_(membership),
       copy_count_(copy_count),
       has_several_machines_(membership.has_several_machines()),
       nodes_(membership.list_work_nodes()),
       position_by_node_(membership.size()) {
+  std::erase_if(nodes_, [&](NodeIndex node) { return avoided_nodes.contains(node); });
   for (size_t position = 0; position < nodes_.size(); ++position)
     position_by_node_[nodes_[position]] = position;
 }

@@ -1,6 +1,7 @@
 // Chooses the nodes for workers and for the copies of blobs.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,7 +14,7 @@ namespace roundtrip {
 // A snapshot of the nodes that get work, in the ring order of Membership::list_work_nodes.
 class Placement {
  public:
-  Placement(const Membership& membership, unsigned copy_count);
+  Placement(const Membership& membership, unsigned copy_count, const std::set<NodeIndex>& avoided_nodes = {});
 
   const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
   ClusterShape get_shape() const;

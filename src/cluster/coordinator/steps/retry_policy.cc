@@ -58,7 +58,9 @@ void RetryPolicy::record_failure(const AttemptFailure& failure, const std::vecto
   // Attempts that were already running when the backoff began do not lengthen it.
   const double now = context_.get_time_seconds();
   if (now < retry_time_) return;
-  retry_time_ = now + std::min(kBackoffSecondsMin * (std::exp2(failure_count_++) - 1), kBackoffSecondsMax);
+  // The next attempt runs without a lost node, so waiting would only bring the next loss closer.
+  retry_time_ = now + std::min(kBackoffSecondsMin * (std::exp2(failure_count_++) - 1),
+                               failure.is_node_lost ? kBackoffSecondsMin : kBackoffSecondsMax);
 }
 
 void RetryPolicy::record_success(const std::vector<NodeIndex>& group) {

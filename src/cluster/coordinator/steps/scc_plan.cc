@@ -97,6 +97,10 @@ AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, 
       job.needs_large_workers ? std::min(holders_by_shard.size(), placement.get_nodes().size())
                               : select_worker_count(graph, placement.get_shape()));
   if (preferred_nodes.size() == holders_by_shard.size()) preferred_nodes = holders_by_shard;
+  for (std::vector<NodeIndex>& nodes : preferred_nodes) {
+    std::erase_if(nodes,
+                  [&](NodeIndex node) { return std::ranges::count(placement.get_nodes(), node) == 0; });
+  }
 
   AttemptPlan plan{.job_id = job.get_id()};
   plan.place_copies = [&placement](NodeIndex node) { return placement.place_copies(node); };

@@ -1,6 +1,8 @@
-#include "cluster/coordinator/steps/phase_runner.h"
+#include "cluster/coordinator/steps/scc_phase.h"
 
 #include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "cluster/coordinator/steps/scc_plan.h"
 #include "cluster/job_status.h"
@@ -15,17 +17,20 @@ constexpr unsigned kReplacedNodeCountMax = 2;
 constexpr double kReplacementProgressMax = 0.7;
 // The node must also have been slow for this share of the time that a restart discards.
 constexpr double kDelayedShareMin = 0.5;
+// From this many lost nodes on, attempts avoid those nodes, because a step may outlast the time between
+// losses.
+constexpr unsigned kLossesBeforeAvoidance = 2;
 
 }  // namespace
 
-std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
+std::optional<JobCheckpoint> SccPhase::advance_phase() {
   if (attempt_ && attempt_->poll_completion()) {
     if (!attempt_->get_failure()) return merge_scc_attempt(attempt_->get_results());
     handle_failure();
   }
   if (attempt_) {
     context_.membership.extend_timeout();
-    job_.phase_progress = attempt_->get_progress();
+    job_.phase_progress = std::max(job_.phase_progress, attempt_->get_progress());
     if (attempt_->get_elapsed_seconds() > failed_attempt_seconds_ + kRecoverySeconds) job_.stall.reset();
     replace_slow_node();
   }
@@ -33,7 +38,7 @@ std::optional<JobCheckpoint> PhaseRunner::advance_phase() {
   return std::nullopt;
 }
 
-void PhaseRunner::replace_slow_node() {
+void SccPhase::replace_slow_node() {
   if (replaced_node_count_ == kReplacedNodeCountMax || job_.phase_progress > kReplacementProgressMax) {
     return;
   }
@@ -45,28 +50,46 @@ void PhaseRunner::replace_slow_node() {
   attempt_.reset();
 }
 
-void PhaseRunner::start_attempt() {
+bool SccPhase::avoids_lost_nodes() const {
+  return loss_count_ >= kLossesBeforeAvoidance && !lost_nodes_.empty();
+}
+
+Placement SccPhase::select_placement() {
+  if (avoids_lost_nodes()) {
+    Placement placement(context_.membership, context_.copy_count, lost_nodes_);
+    if (placement.find_copy_shortage().empty()) return placement;
+    lost_nodes_.clear();
+  }
+  return {context_.membership, context_.copy_count};
+}
+
+void SccPhase::start_attempt() {
   MissingBlobs missing_blobs(context_.catalog);
   visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
   job_.stall = missing_blobs.make_stall();
   if (job_.stall) return;
+  if (!checkpoint_loader_) checkpoint_loader_.emplace(context_, job_);
+  job_.stall = retries_.make_stall();
+  if (!checkpoint_loader_->advance_search()) return;
 
-  const Placement placement(context_.membership, context_.copy_count);
+  const Placement placement = select_placement();
   try {
     if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
       throw Error(ErrorCode::kUnavailable, "{}", shortage);
     }
-    attempt_ = std::make_unique<Attempt>(context_, plan_scc_attempt(context_, job_, placement));
+    AttemptPlan plan = plan_scc_attempt(context_, job_, placement);
+    checkpoint_loader_->complete_requests(plan, job_.get_phase_cost().attempt_count() > 0);
+    attempt_ = std::make_unique<Attempt>(context_, std::move(plan));
   } catch (const Error& error) {
     const bool can_recover =
         error.get_code() == ErrorCode::kUnavailable ||
         (error.get_code() == ErrorCode::kOutOfMemory && !context_.membership.are_all_nodes_usable());
     if (!can_recover) throw;
-    job_.stall = retries_.make_stall();
     if (!job_.stall) job_.stall = make_node_stall(context_.membership, error.get_code(), error.what());
     return;
   }
-  job_.stall = retries_.make_stall();
+  if (!checkpoint_loader_->has_checkpoint()) job_.phase_progress = 0;
+  checkpoint_loader_.reset();
 
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
@@ -75,7 +98,7 @@ void PhaseRunner::start_attempt() {
                get_phase_name(job_.record.phase()), attempt_->get_id(), cost.worker_count());
 }
 
-void PhaseRunner::handle_failure() {
+void SccPhase::handle_failure() {
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   const AttemptFailure& failure = *attempt->get_failure();
   spdlog::warn("attempt_failed job={} attempt={} node={} error=\"{}\"", job_.get_spec().name(),
@@ -84,10 +107,18 @@ void PhaseRunner::handle_failure() {
   visit_checkpoint_blobs(job_.checkpoint, [&](const BlobRef& blob, BlobKind, uint32_t) {
     for (const NodeIndex node : context_.catalog.list_live_holders(blob.id())) blob_holders.insert(node);
   });
-  retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  if (failure.error.get_code() == ErrorCode::kOutOfMemory && avoids_lost_nodes()) {
+    lost_nodes_.clear();
+  } else {
+    retries_.record_failure(failure, attempt->get_worker_nodes(), blob_holders);
+  }
+  if (failure.is_node_lost) {
+    lost_nodes_.insert(failure.node);
+    ++loss_count_;
+    context_.membership.record_warning(failure.node, "it went down during the SCC phase");
+  }
   failed_attempt_seconds_ = attempt->get_elapsed_seconds();
   job_.stall = retries_.make_stall();
-  job_.phase_progress = 0;
 }
 
 }  // namespace roundtrip

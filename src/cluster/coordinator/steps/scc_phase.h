@@ -1,0 +1,39 @@
+// Runs the SCC phase: one attempt at a time on the usable nodes, until one succeeds. Each continues from
+// the newest checkpoint of the earlier ones, also of those of another coordinator.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "cluster/coordinator/planning/placement.h"
+#include "cluster/coordinator/steps/phase.h"
+#include "cluster/coordinator/steps/retry_policy.h"
+#include "cluster/coordinator/steps/scc_checkpoint_loader.h"
+
+namespace roundtrip {
+
+class SccPhase : public Phase {
+ public:
+  using Phase::Phase;
+
+  std::optional<JobCheckpoint> advance_phase() override;
+
+ private:
+  bool avoids_lost_nodes() const;
+  Placement select_placement();
+  void start_attempt();
+  void handle_failure();
+  void replace_slow_node();
+
+  RetryPolicy retries_{context_};
+  std::unique_ptr<Attempt> attempt_;
+  std::optional<SccCheckpointLoader> checkpoint_loader_;  // for the next attempt
+  std::set<NodeIndex> lost_nodes_;
+  unsigned loss_count_ = 0;
+
+  unsigned replaced_node_count_ = 0;
+  double failed_attempt_seconds_ = 0;
+};
+
+}  // namespace roundtrip
