@@ -62,11 +62,12 @@ void find_representatives(SccWorker& worker, const SccRequest& request, Checkpoi
   }
   worker.context.counters.progress = kProgressAfterCore;
   contract_core(worker, labels.core_relations, in_edges);
-  if (labels.positions.empty() && count_edges(worker, in_edges) <= gather_edge_limit) {
+  const uint64_t residual_edge_count = count_edges(worker, in_edges);
+  if (worker.worker_index == 0) spdlog::debug("scc_core residual_edges={}", residual_edge_count);
+  if (labels.positions.empty() && residual_edge_count <= gather_edge_limit) {
     gather_components(worker, std::move(in_edges));
   } else {
-    refine_order(worker, checkpointer, labels, std::move(in_edges),
-                 gather_edge_limit);
+    refine_order(worker, checkpointer, labels, std::move(in_edges), gather_edge_limit);
   }
   const Vertex core_representative = worker.representatives[worker.get_proxy_index()];
   for (uint32_t index = 0; index < worker.row_count; ++index) {

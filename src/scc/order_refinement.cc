@@ -21,7 +21,9 @@ constexpr uint32_t kUnknownDistance = 1;
 }  // namespace
 
 OrderRefinement::OrderRefinement(SccWorker& worker, Adjacency in_edges, uint64_t range_weight_min)
-    : worker_(worker), graph_(make_ordered_graph(worker, std::move(in_edges))), range_weight_min_(std::max(range_weight_min, kRangeWeightMin)) {
+    : worker_(worker),
+      graph_(make_ordered_graph(worker, std::move(in_edges))),
+      range_weight_min_(std::max(range_weight_min, kRangeWeightMin)) {
   measure_weight();
 }
 
@@ -37,7 +39,8 @@ uint32_t OrderRefinement::get_range_count() const {
 }
 
 uint64_t OrderRefinement::get_degree_max() const {
- return std::max(weight_ / get_range_count(), range_weight_min_) / kRowsPerRangeMin; }
+  return std::max(weight_ / get_range_count(), range_weight_min_) / kRowsPerRangeMin;
+}
 
 void OrderRefinement::run_iteration() {
   if (get_range_count() == 1)
@@ -52,8 +55,7 @@ void OrderRefinement::restore_order(Array<uint32_t> positions) {
     Array<Vertex> roots{std::span<const Vertex>(worker_.representatives)};
     for (Vertex& root : roots) root = graph_.ranges.get_vertex(worker_.locate_vertex(root));
     contract_components(worker_, graph_, components, std::move(roots),
-                        std::vector<bool>(components.members.get_row_count()),
-                        get_degree_max());
+                        std::vector<bool>(components.members.get_row_count()), get_degree_max());
   }
   measure_weight();
   Array<OrderLabel> labels;
@@ -73,8 +75,7 @@ void OrderRefinement::apply_labels(Array<OrderLabel> labels) {
   labels = {};
   const LocalComponents components = find_local_components(graph_.in_edges, graph_.ranges.get_vertex(0));
   const std::vector<bool> is_finished = trim_sinks(worker_, graph_, components, kSparseTrimRoundLimit);
-  contract_components(worker_, graph_, components, std::move(roots), is_finished,
-                      get_degree_max());
+  contract_components(worker_, graph_, components, std::move(roots), is_finished, get_degree_max());
   remove_cut_edges(worker_, graph_);
   measure_weight();
 }

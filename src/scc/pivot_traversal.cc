@@ -12,7 +12,6 @@ constexpr uint64_t kSparseRoundLimit = 40;
 // The filter is updated after its own size in backward labels, or 1.5 per vertex if that is more. It is used
 // if the edges suffice for this many updates, which keeps it below one byte per local edge.
 constexpr uint64_t kFilterUpdateCountMin = 5;
-constexpr size_t kBufferedNeighborCount = 1024;
 
 class PivotTraversal {
  public:
@@ -76,14 +75,15 @@ class PivotTraversal {
       if (position + 2 * kPrefetchDistance < frontier.size()) {
         __builtin_prefetch(&rows.offsets[frontier[position + 2 * kPrefetchDistance]]);
         __builtin_prefetch(rows.get_row(frontier[position + kPrefetchDistance]).data());
+        if (direction == kBackward) filter_.prefetch_vertices(rows.get_row(frontier[position + 2]));
       }
       const uint8_t label = labels_.pivots[direction][frontier[position]];
       for (std::span<const Vertex> row = rows.get_row(frontier[position]); !row.empty();) {
-        std::span<const Vertex> neighbors = row.first(std::min(row.size(), kBufferedNeighborCount));
+        const std::span<const Vertex> neighbors = row.first(std::min<size_t>(row.size(), 64));
         row = row.subspan(neighbors.size());
-        if (direction == kBackward) neighbors = filter_.select_unreached(neighbors, unreached_);
-        send_label(round, direction, neighbors, label);
-        sent_count += neighbors.size();
+        const uint64_t mask = direction == kBackward ? filter_.find_unreached(neighbors)
+                                                     : UINT64_MAX >> (64 - neighbors.size());
+        sent_count += send_label(round, direction, neighbors.data(), mask, label);
       }
     }
     frontiers_[direction].append(std::span(frontier).subspan(position));
@@ -91,16 +91,21 @@ class PivotTraversal {
   }
 
   // A record is the receiver's local index and then the label, packed into `record_bytes_` bytes.
-  void send_label(Round& round, Direction direction, std::span<const Vertex> neighbors, uint8_t label) const {
+  // Sends to the neighbors whose bit is set in `mask`, and returns their count.
+  uint32_t send_label(Round& round, Direction direction, const Vertex* neighbors, uint64_t mask,
+                      uint8_t label) const {
     const VertexNumbering numbering = worker_.numbering;
     const uint64_t shifted_label = uint64_t{label} << index_bits_;
     const size_t record_bytes = record_bytes_;
-    for (const Vertex neighbor : neighbors) {
+    uint32_t sent_count = 0;
+    for (; mask != 0; mask &= mask - 1, ++sent_count) {
+      const Vertex neighbor = neighbors[std::countr_zero(mask)];
       const uint32_t owner = numbering.get_shard(neighbor);
       uint8_t* record = round.reserve(owner, record_bytes, direction);
       round.commit(owner, record + record_bytes, direction);
       store_unaligned(record, shifted_label | numbering.get_local_index(neighbor));
     }
+    return sent_count;
   }
 
   // receive_label without a branch, which would be unpredictable.
@@ -134,7 +139,6 @@ class PivotTraversal {
   std::array<Array<uint32_t>, 2> frontiers_;
   ReachedFilter filter_;
   uint64_t labels_per_update_ = UINT64_MAX;
-  std::array<Vertex, kBufferedNeighborCount> unreached_{};
 };
 
 }  // namespace

@@ -14,6 +14,7 @@ void ReachedFilter::update_bitmap(const Array<uint8_t>& labels, uint8_t unreache
     part[first / 8] = static_cast<uint8_t>(bits);
   }
   const uint32_t worker_count = worker_.exchange.get_worker_count();
+  bitmap_.reserve_for_random_access(get_size_bytes());
   bitmap_.resize(get_size_bytes());
   std::vector<uint8_t*> cursors;
   for (uint32_t sender = 0; sender < worker_count; ++sender)

@@ -13,21 +13,26 @@ class ReachedFilter {
   uint64_t get_size_bytes() const { return part_bytes_ * worker_.exchange.get_worker_count(); }
   // Collective. A local index is reached unless its element of `labels` is `unreached_label`.
   void update_bitmap(const Array<uint8_t>& labels, uint8_t unreached_label);
-  // Returns those of `vertices` that were not reached at the last update, possibly in `buffer`.
-  std::span<const Vertex> select_unreached(std::span<const Vertex> vertices, std::span<Vertex> buffer) const {
-    if (bitmap_.empty()) return vertices;
-    const VertexNumbering numbering = worker_.numbering;
-    const uint8_t* bitmap = bitmap_.data();
-    Vertex* end = buffer.data();
-    for (const Vertex vertex : vertices) {
-      const uint32_t index = numbering.get_local_index(vertex);
-      *end = vertex;
-      end += ~bitmap[numbering.get_shard(vertex) * part_bytes_ + index / 8] >> index % 8 & 1;
+  // Bit i is set if vertices[i] was not reached at the last update. There are 1 to 64 vertices.
+  uint64_t find_unreached(std::span<const Vertex> vertices) const {
+    uint64_t reached_bits = 0;
+    for (size_t i = bitmap_.empty() ? 0 : vertices.size(); i-- > 0;) {
+      const uint64_t bit = get_bit_index(vertices[i]);
+      reached_bits = 2 * reached_bits + (bitmap_[bit / 8] >> bit % 8 & 1);
     }
-    return {buffer.data(), end};
+    return reached_bits ^ UINT64_MAX >> (64 - vertices.size());
+  }
+  [[gnu::always_inline]] void prefetch_vertices(std::span<const Vertex> vertices) const {
+    if (bitmap_.empty()) return;
+    for (const Vertex vertex : vertices) __builtin_prefetch(&bitmap_[get_bit_index(vertex) / 8]);
   }
 
  private:
+  uint64_t get_bit_index(Vertex vertex) const {
+    const VertexLocation location = worker_.locate_vertex(vertex);
+    return location.worker_index * part_bytes_ * 8 + location.index;
+  }
+
   SccWorker& worker_;
   uint64_t part_bytes_;
   Buffer bitmap_;  // one part per worker; empty until the first update

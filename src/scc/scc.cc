@@ -1,5 +1,8 @@
 #include "scc/scc.h"
 
+#include <future>
+
+#include "base/compute_pool.h"
 #include "graph/component_ids.h"
 #include "graph/digest.h"
 #include "results/component_table.h"
@@ -53,20 +56,38 @@ Array<ComponentId> make_component_ids(const SccWorker& worker, const LocalShard&
   return ids;
 }
 
+// Finishes the blobs of one shard in the background, while the worker computes the next.
+class PendingBlobs {
+ public:
+  void start_finishing(std::unique_ptr<BlobWriter> writer, BlobRef& blob) {
+    futures_.push_back(
+        std::async(std::launch::async, [writer = std::move(writer), &blob] { blob = writer->finish(); }));
+  }
+  void wait_for_blobs() {
+    const ComputePool::BlockingScope blocking_scope;
+    for (std::future<void>& future : std::exchange(futures_, {})) future.get();
+  }
+
+ private:
+  std::vector<std::future<void>> futures_;
+};
+
 void write_shard_result(const SccWorker& worker, const LocalShard& local, const AccountList& accounts,
-                        const ShardComponents& components, const EdgeSummary& edges, SccResult& result) {
+                        const ShardComponents& components, const EdgeSummary& edges,
+                        PendingBlobs& pending_blobs, SccResult& result) {
   // Both blobs replicate while the digest is computed.
   BlobAccess& blobs = worker.context.blobs;
   ComponentTotals& totals = *result.mutable_totals();
-  const auto id_writer = blobs.create_blob(fmt::format("component-ids-{}", local.shard_index));
+  auto id_writer = blobs.create_blob(fmt::format("component-ids-{}", local.shard_index));
   write_component_ids(make_component_ids(worker, local, components, edges, totals), *id_writer);
-  const auto table_writer = blobs.create_blob(fmt::format("components-{}", local.shard_index));
+  auto table_writer = blobs.create_blob(fmt::format("components-{}", local.shard_index));
   write_component_table(accounts, components.component_indexes, components.labels, components.sizes,
                         *table_writer);
   totals.set_account_count(accounts.size());
   totals.set_component_digest(compute_component_digest(accounts, components));
-  *result.mutable_component_ids() = id_writer->finish();
-  *result.mutable_component_table() = table_writer->finish();
+  pending_blobs.wait_for_blobs();
+  pending_blobs.start_finishing(std::move(id_writer), *result.mutable_component_ids());
+  pending_blobs.start_finishing(std::move(table_writer), *result.mutable_component_table());
 }
 
 }  // namespace
@@ -86,13 +107,17 @@ SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request) {
   for (const LocalShard& local : shards) accounts.push_back(load_accounts(context.blobs, local.shard));
   SccWorkerResult result;
   auto& results = *result.mutable_shards();
+  for (const LocalShard& local : shards) results.try_emplace(local.shard_index);
   const std::vector<ShardComponents> components =
       label_components(worker, shards, accounts, results[shards.at(0).shard_index]);
   context.counters.progress = 0.9;
+  PendingBlobs pending_blobs;
   for (size_t i = 0; i < shards.size(); ++i) {
     context.throw_if_cancelled();
-    write_shard_result(worker, shards[i], accounts[i], components[i], edges, results[shards[i].shard_index]);
+    write_shard_result(worker, shards[i], accounts[i], components[i], edges, pending_blobs,
+                       results.at(shards[i].shard_index));
   }
+  pending_blobs.wait_for_blobs();
   context.counters.progress = 1;
   return result;
 }

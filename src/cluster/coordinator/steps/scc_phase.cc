@@ -15,8 +15,10 @@ constexpr double kRecoverySeconds = 2;
 // An attempt is given up for a slow node at most this often, and only while most of its work is ahead.
 constexpr unsigned kReplacedNodeCountMax = 2;
 constexpr double kReplacementProgressMax = 0.7;
-// The node must also have been slow for this share of the time that a restart discards.
+// The node must also have been slow for this share of the time that a restart discards, which the
+// checkpoints limit to about the second value.
 constexpr double kDelayedShareMin = 0.5;
+constexpr double kDiscardedSecondsMax = 6;
 // From this many lost nodes on, attempts avoid those nodes, because a step may outlast the time between
 // losses.
 constexpr unsigned kLossesBeforeAvoidance = 2;
@@ -43,7 +45,8 @@ void SccPhase::replace_slow_node() {
     return;
   }
   const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
-      context_.get_time_seconds(), kDelayedShareMin * attempt_->get_elapsed_seconds());
+      context_.get_time_seconds(),
+      kDelayedShareMin * std::min(attempt_->get_elapsed_seconds(), kDiscardedSecondsMax));
   if (!node || std::ranges::count(attempt_->get_worker_nodes(), *node) == 0) return;
   context_.membership.exclude_slow_node(*node);
   ++replaced_node_count_;
