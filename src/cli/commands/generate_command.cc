@@ -26,6 +26,16 @@ struct GenerateCommand {
                    "From 0 to 1: the share of transfers that are returned");
     app.add_option("--hub-out-degree", graph.hub_out_degree, "Transfers from one further account");
     app.add_option("--hub-in-degree", graph.hub_in_degree, "Transfers to that account");
+    app.add_option("--communities", graph.community_count,
+                   "Groups of accounts that transfer mostly among themselves");
+    app.add_option("--mixing", graph.mixing,
+                   "From 0 to 1: the share of transfers that ignore the communities");
+    app.add_option("--community-skew", graph.community_skew,
+                   "Zipf exponent of the communities' sizes; 0 makes them equal");
+    app.add_option("--largest-community", graph.largest_community_share,
+                   "From 0 to 1: the first community's share of the accounts; 0 follows the skew");
+    app.add_option("--density-ratio", graph.density_ratio,
+                   "The factor by which the communities' mean degrees may differ");
     app.add_option("--id-format", id_format, "The form of the account IDs")
         ->check(CLI::IsMember({"integer", "iban"}));
     app.add_option("--format", file_format, "The format of the part files")

@@ -74,15 +74,50 @@ TEST(GraphModel, EveryVertexCanBeDrawn) {
   }
 }
 
+TEST(GraphModel, CommunitiesHaveTheRequestedSizesDensitiesAndMixing) {
+  // The communities end at the vertices 499, 799 and 1000, and their densities are 4^0.5, 4^0.118 and
+  // 4^0.736.
+  const GraphModel model({.vertex_count = 1000,
+                          .edge_count = 100'000,
+                          .community_count = 3,
+                          .mixing = 0.3,
+                          .community_skew = 1,
+                          .largest_community_share = 0.5,
+                          .density_ratio = 4});
+  constexpr double kEdgeShares[] = {0.524, 0.185, 0.291};
+  const auto get_community = [](uint64_t vertex) { return (vertex >= 499) + (vertex >= 799); };
+  double shares[3][3] = {};
+  for (uint64_t index = 0; index < model.get_edge_count(); ++index) {
+    const auto [source, target] = model.draw_edge(index);
+    shares[get_community(source)][get_community(target)] += 1e-5;
+  }
+  for (int source = 0; source < 3; ++source) {
+    for (int target = 0; target < 3; ++target) {
+      EXPECT_NEAR(shares[source][target],
+                  kEdgeShares[source] * (0.3 * kEdgeShares[target] + 0.7 * (source == target)), 0.005);
+    }
+  }
+}
+
 TEST(GraphModel, SeedSelectsTheGraph) {
   EXPECT_EQ(GraphModel({.seed = 1}).draw_edge(5), GraphModel({.seed = 1}).draw_edge(5));
   EXPECT_NE(GraphModel({.seed = 1}).draw_edge(5), GraphModel({.seed = 2}).draw_edge(5));
 }
 
 TEST(GraphModel, RefusesOptionsOutOfRange) {
-  const GraphModelOptions invalid_options[] = {
-      {.vertex_count = 0}, {.vertex_count = (1ULL << 32) + 1}, {.exponent = 2},      {.exponent = NAN},
-      {.correlation = 2},  {.hub_in_degree = UINT64_MAX},      {.reciprocity = -0.1}};
+  const GraphModelOptions invalid_options[] = {{.vertex_count = 0},
+                                               {.vertex_count = (1ULL << 32) + 1},
+                                               {.exponent = 2},
+                                               {.exponent = NAN},
+                                               {.correlation = 2},
+                                               {.hub_in_degree = UINT64_MAX},
+                                               {.reciprocity = -0.1},
+                                               {.community_count = 0},
+                                               {.vertex_count = 5, .community_count = 6},
+                                               {.mixing = 2},
+                                               {.community_skew = -1},
+                                               {.largest_community_share = NAN},
+                                               {.density_ratio = 0.5}};
   for (const GraphModelOptions& options : invalid_options) EXPECT_THROW(GraphModel{options}, Error);
 }
 
