@@ -1,1 +1,1 @@
-add_module(partition PUBLIC roundtrip::graph roundtrip::pipeline roundtrip::scc)
+add_module(partition PUBLIC roundtrip::graph roundtrip::pipeline roundtrip::scc PRIVATE hwy::hwy_contrib TEST hwy::hwy roundtrip::generator)

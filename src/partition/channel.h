@@ -28,17 +28,18 @@ enum class PartitionChannel : uint8_t {
   kOutDegrees,
   kInDegrees,
   kLabels,
+  kLeads,
   kVertexOrder,
   kRunLengths,
   kRanks,
-  // From every task to whichever tasks read them.
-  kCommunitySizes,
-  kCommunityTable,
+  // From every task to every node.
+  kLabelSizes,
+  kLabelPairs,
 };
 
 inline bool is_shuffled(PartitionChannel channel) { return channel < PartitionChannel::kRequestedTargets; }
 inline bool is_shard_state(PartitionChannel channel) {
-  return !is_shuffled(channel) && channel < PartitionChannel::kCommunitySizes;
+  return !is_shuffled(channel) && channel < PartitionChannel::kLabelSizes;
 }
 
 }  // namespace roundtrip

@@ -13,8 +13,7 @@ namespace {
 constexpr uint32_t kOtherComponentFlag = 1U << 31;
 
 // `direction` is the one in which these ends send. An empty group is omitted.
-void write_link_ends(const ValueGroup& indexes, Direction direction, uint32_t other_shard,
-                     ChunkWriter& writer) {
+void write_link_ends(ValueGroup& indexes, Direction direction, uint32_t other_shard, ChunkWriter& writer) {
   if (indexes.empty()) return;
   uint8_t* record =
       write_varint(writer.reserve(0, kVarintBytesMax + indexes.get_encoded_bytes_max()), other_shard);
@@ -90,12 +89,14 @@ LinkRequestWriter::LinkRequestWriter(const PartitionTask& task, const LinkChanne
       targets_(task.open_writer(channels.requested_targets)),
       pending_links_(task.get_shard_count()) {}
 
-void LinkRequestWriter::request_links(uint32_t target_index, std::span<const Vertex> sources) {
+void LinkRequestWriter::request_links(std::span<const uint32_t> targets, std::span<const Vertex> sources) {
   const VertexNumbering numbering = numbering_;
-  for (const Vertex source : sources) {
+  PendingLinks* const pending_links = pending_links_.data();
+  for (size_t i = 0; i < sources.size(); ++i) {
+    const Vertex source = sources[i];
     const uint32_t shard = numbering.get_shard(source);
-    PendingLinks& links = pending_links_[shard];
-    links.targets[links.sources.size()] = target_index;
+    PendingLinks& links = pending_links[shard];
+    links.targets[links.sources.size()] = targets[i];
     links.sources.push_back(numbering.get_local_index(source));
     if (links.sources.is_full()) [[unlikely]]
       flush_links(shard);
@@ -118,7 +119,6 @@ void LinkRequestWriter::flush_links(uint32_t shard) {
       requests_.reserve(shard, sources.get_encoded_bytes_max() + 2 * other_ids.get_encoded_bytes_max());
   requests_.commit(shard, other_ids.write_values(other_positions.write_values(sources.write_values(record))));
   write_link_ends(targets, kBackward, shard, targets_);
-  sources.clear();
 }
 
 void LinkRequestWriter::finish() {
@@ -193,9 +193,10 @@ void receive_link_values(const PartitionTask& task, const LinkChannels& channels
   ReceivedGroups received(task, PartitionChannel::kLinkValues);
   ValueGroup indexes;
   task.read_records(channels.senders[get_opposite(direction)], [&](uint32_t, ByteReader& reader) {
-    const ValueGroup& values = received.read_group(read_link_ends(reader, get_opposite(direction), indexes));
+    const uint32_t shard = read_link_ends(reader, get_opposite(direction), indexes);
+    const ValueGroup& values = received.read_group(shard);
     check_invariant(values.size() == indexes.size(), "every link has one value");
-    visit(indexes, values);
+    visit(shard, indexes, values);
   });
 }
 

@@ -9,8 +9,8 @@
 #include <functional>
 #include <vector>
 
-#include "graph/adjacency.h"
 #include "graph/direction.h"
+#include "graph/shard.h"
 #include "partition/partition_task.h"
 
 namespace roundtrip {
@@ -34,8 +34,8 @@ class LinkRequestWriter {
   // `ids` is by local index.
   LinkRequestWriter(const PartitionTask& task, const LinkChannels& channels, const Array<ComponentId>& ids);
 
-  // `target_index` never decreases, and its component is not kAcyclicComponent.
-  void request_links(uint32_t target_index, std::span<const Vertex> sources);
+  // As for an InEdgeVisitor. No target is in kAcyclicComponent.
+  void request_links(std::span<const uint32_t> targets, std::span<const Vertex> sources);
   void finish();
 
  private:
@@ -67,8 +67,9 @@ void remove_rejected_links(const PartitionTask& task, const LinkChannels& channe
 void send_link_values(const PartitionTask& task, const LinkChannels& channels, Direction direction,
                       const Array<uint32_t>& values);
 
-// values[i] has arrived at the vertex with local index indexes[i].
-using LinkValueVisitor = std::function<void(const ValueGroup& indexes, const ValueGroup& values)>;
+// values[i] has arrived from `shard` at the vertex with local index indexes[i].
+using LinkValueVisitor =
+    std::function<void(uint32_t shard, const ValueGroup& indexes, const ValueGroup& values)>;
 // Receives what send_link_values sent in `direction`, and holds it in memory meanwhile.
 void receive_link_values(const PartitionTask& task, const LinkChannels& channels, Direction direction,
                          const LinkValueVisitor& visit);

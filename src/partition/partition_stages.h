@@ -2,10 +2,27 @@
 // the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/partition.md.
 #pragma once
 
-#include "partition/partition.h"
+#include "partition/partition.pb.h"
 #include "pipeline/task.h"
+#include "scc/scc.pb.h"
 
 namespace roundtrip {
+
+struct PartitionOptions {
+  uint32_t partition_count = 1;
+  // A multiple of partition_count, or 0 to choose it from the sizes of the graph and the memory.
+  uint32_t piece_count = 0;
+  // False only to recompute the pieces of a graph without GraphLayout::groups_degrees.
+  bool groups_degrees = true;
+  // Returns the nodes that should store a piece. Empty for the default placement.
+  std::function<std::vector<std::string>(uint32_t piece_index, uint32_t piece_count)> place_piece;
+  // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
+  uint32_t range_count = 1;
+  uint32_t max_length = 6;
+  PipelineShape shape;
+  // A smaller graph is not placed by community. The ranks depend on it, so only tests change it.
+  uint64_t clustered_edge_count_min = 500'000;
+};
 
 // `shards` and `components` are in shard order. The ranks depend only on the edge set, the shard count, and
 // the options `partition_count` and `groups_degrees`.
@@ -15,5 +32,13 @@ StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<
 PartitionResult merge_partition_stages(std::span<const StageResults> stages);
 
 std::span<const TaskProgram> list_partition_programs();
+
+// The TaskContext::memory_bytes of the tasks of `shard`.
+uint64_t estimate_partition_memory_bytes(const GraphShard& shard);
+
+// An upper estimate of the memory of all pieces together, for choosing the partition count G. A partition
+// takes about 1/G of it, up to 5% more with communities, plus at most the rows of one hub;
+// PieceRecord::memory_bytes has the exact figure.
+uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals);
 
 }  // namespace roundtrip

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "base/hash.h"
 #include "graph/component_ids.h"
+#include "graph/packed_key.h"
 #include "partition/channel.h"
 #include "partition/stages.pb.h"
 #include "partition/value_group.h"
@@ -33,8 +35,18 @@ class PartitionTask {
     });
   }
 
+  // Calls `create_table` once per node and stage.
+  template <class Table>
+  std::shared_ptr<const Table> get_shared_table(Table (*create_table)(const PartitionTask&)) const {
+    return std::static_pointer_cast<const Table>(
+        context_.runtime.get_shared_state([&] { return std::make_shared<Table>(create_table(*this)); }));
+  }
+
   // For the tasks of a shard. The result has the counts, and no blob.
   GraphShard get_shard() const { return parse_task_message<GraphShard>(context_.arguments); }
+  uint64_t hash_vertex(uint32_t local_index) const {
+    return mix_bits(pack_key(get_index() + 1, local_index));
+  }
   // From the task's last input blob.
   Array<ComponentId> load_component_ids() const;
   void save_array(PartitionChannel channel, std::span<const uint32_t> values) const;
@@ -48,7 +60,6 @@ class PartitionTask {
 // Appends `group` as one record, and clears it.
 inline void flush_group(ValueGroup& group, ChunkWriter& writer, uint32_t destination) {
   writer.commit(destination, group.write_values(writer.reserve(destination, group.get_encoded_bytes_max())));
-  group.clear();
 }
 
 }  // namespace roundtrip

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "base/sort.h"
 #include "graph/graph_piece.h"
+#include "partition/row_sort.h"
 #include "storage/content_checksum.h"
 
 namespace roundtrip {
@@ -143,7 +143,7 @@ class PieceAssembly {
     check_invariant(edge_count == edge_counts_[kForward], "a piece receives all its out-edges");
   }
 
-  void write_out_edges(Buffer& output) const {
+  void write_out_edges(Buffer& output) {
     output.reserve(edge_counts_[kForward] * codec_.get_width());
     const Array<uint32_t>& offsets = offsets_[kForward];
     const VertexCodec codec = codec_;
@@ -159,13 +159,18 @@ class PieceAssembly {
       for (size_t row = first_row; row < end_row; ++row) row_ends[row - first_row] = get_row_begin(row);
       const uint8_t* entry = edge_bytes_.data() + offsets[first_row] * kBytesPerEdge;
       for (size_t i = targets.size(); i > 0; --i, entry += kBytesPerEdge) {
-        *row_ends[entry[0]]++ = ~load_unaligned<Vertex>(entry + 1);
+        *row_ends[entry[0]]++ = load_unaligned<Vertex>(entry + 1);
       }
-      for (size_t row = first_row; row < end_row; ++row)
-        sort_keys(std::span(get_row_begin(row), get_row_begin(row + 1)));
+      // The bucket's entries are no longer needed, and its targets are smaller.
+      auto* const sorted =
+          reinterpret_cast<Vertex*>(edge_bytes_.data()) + offsets[first_row] * kBytesPerEdge / sizeof(Vertex);
+      for (size_t row = first_row; row < end_row; ++row) {
+        sort_row({get_row_begin(row), get_row_begin(row + 1)}, sorted + (offsets[row] - offsets[first_row]));
+      }
       auto* const packed = reinterpret_cast<uint8_t*>(targets.data());
       uint8_t* packed_end = packed;
-      for (const Vertex target : targets) packed_end = codec.store_vertex(packed_end, ~target);
+      for (const Vertex target : std::span(sorted, targets.size()))
+        packed_end = codec.store_vertex(packed_end, target);
       output.append({packed, packed_end});
     }
   }

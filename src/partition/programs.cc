@@ -1,5 +1,7 @@
 // What the tasks of each stage do. partition_stages.cc has their order and their channels.
-#include "partition/links.h"
+#include "partition/label_merging.h"
+#include "partition/link_sample.h"
+#include "partition/partition_assignment.h"
 #include "partition/partition_stages.h"
 #include "partition/piece_assembly.h"
 #include "partition/row_sender.h"
@@ -10,37 +12,116 @@ namespace {
 
 using enum PartitionChannel;
 
-// The rows between two checks for cancellation.
-constexpr uint32_t kCancellationRowCount = 1 << 14;
+// The in-edges of one run of scan_in_edges whose targets lie on a cycle.
+struct CyclicRows {
+  void assign_edges(std::span<const uint32_t> all_targets, std::span<const Vertex> all_sources,
+                    const Array<ComponentId>& ids) {
+    targets.resize(all_targets.size());
+    sources.resize(all_targets.size());
+    row_sizes.resize(all_targets.size() + 1);
+    // No branch depends on a row's size. `row_sizes` first has the rows' offsets.
+    size_t edge_count = 0;
+    size_t row_count = 0;
+    uint32_t last_target = kNoVertex;
+    for (size_t i = 0; i < all_targets.size(); ++i) {
+      const uint32_t target = all_targets[i];
+      if (ids[target] == kAcyclicComponent) continue;
+      row_sizes[row_count] = edge_count;
+      row_count += std::exchange(last_target, target) != target;
+      targets[edge_count] = target;
+      sources[edge_count++] = all_sources[i];
+    }
+    row_sizes[row_count] = edge_count;
+    for (size_t row = 0; row < row_count; ++row) row_sizes[row] = row_sizes[row + 1] - row_sizes[row];
+    targets.resize(edge_count);
+    sources.resize(edge_count);
+    row_sizes.resize(row_count);
+  }
+
+  Array<uint32_t> targets;
+  Array<Vertex> sources;
+  Array<uint32_t> row_sizes;
+};
 
 void request_edges(const PartitionTask& task) {
   GraphShard shard = task.get_shard();
   // For all stages of the shard.
   task.check_memory(estimate_partition_memory_bytes(shard));
   *shard.mutable_in_edges() = task.get_context().input_blobs.front();
-  const Adjacency edges = load_in_edges(task.get_context().blobs, shard);
+  const bool seeks_communities = task.get_parameters().seeks_communities();
   const Array<ComponentId> ids = task.load_component_ids();
   Array<uint32_t> in_degrees(ids.size(), 0);
   LinkRequestWriter writer(task, kAllLinks, ids);
-  for (uint32_t index = 0; index < ids.size(); ++index) {
-    if (index % kCancellationRowCount == 0) task.get_context().throw_if_cancelled();
-    if (ids[index] == kAcyclicComponent) continue;
-    in_degrees[index] = edges.get_degree(index);
-    writer.request_links(index, edges.get_row(index));
-  }
+  LinkSampler sampler;
+  CyclicRows rows;
+  scan_in_edges(task.get_context().blobs, shard,
+                [&](std::span<const uint32_t> targets, std::span<const Vertex> sources) {
+                  task.get_context().throw_if_cancelled();
+                  rows.assign_edges(targets, sources, ids);
+                  for (size_t row = 0, begin = 0; row < rows.row_sizes.size();
+                       begin += rows.row_sizes[row++]) {
+                    in_degrees[rows.targets[begin]] += rows.row_sizes[row];
+                  }
+                  writer.request_links(rows.targets, rows.sources);
+                  if (seeks_communities) sampler.sample_rows(rows.targets, rows.sources, rows.row_sizes);
+                });
   writer.finish();
   task.save_array(kInDegrees, in_degrees);
+  if (seeks_communities) sampler.request_links(task, ids);
 }
 
 void accept_edges(const PartitionTask& task) {
-  task.save_array(kOutDegrees, accept_links(task, kAllLinks, task.load_component_ids()));
+  Array<ComponentId> ids = task.load_component_ids();
+  const Array<uint32_t> out_degrees = accept_links(task, kAllLinks, ids);
+  task.save_array(kOutDegrees, out_degrees);
+  if (task.get_parameters().seeks_communities()) accept_sample_links(task, out_degrees, std::move(ids));
+}
+
+ShardDegrees load_degrees(const PartitionTask& task) {
+  return {task.load_array(kOutDegrees), task.load_array(kInDegrees)};
 }
 
 void filter_edges(const PartitionTask& task) {
-  ShardDegrees degrees = {task.load_array(kOutDegrees), task.load_array(kInDegrees)};
+  ShardDegrees degrees = load_degrees(task);
   remove_rejected_links(task, kAllLinks, [&](uint32_t index) { --degrees[kBackward][index]; });
   task.save_array(kInDegrees, degrees[kBackward]);
+  // Unused if communities are found. Otherwise it saves a stage.
   send_key_runs(task, degrees);
+  if (!task.get_parameters().seeks_communities()) return;
+  remove_rejected_links(task, kSampleLinks, [](uint32_t) {});
+  send_link_values(task, kSampleLinks, kForward, make_initial_labels(task, degrees[kForward]));
+}
+
+LabelAgreement propagate_labels(const PartitionTask& task) {
+  const PropagationRound& round = task.get_parameters().round();
+  Array<Label> labels = task.load_array(kLabels);
+  if (labels.empty()) labels.assign(task.get_shard().account_count(), kNoLabel);
+  Array<uint64_t> pairs;
+  if (round.is_sampled()) {
+    pairs = update_sample_labels(task, labels);
+  } else {
+    update_all_labels(task, labels);
+  }
+  task.save_array(kLabels, labels);
+  if (round.is_last()) {
+    send_label_sizes(task, load_degrees(task), labels);
+  } else {
+    send_link_values(task, get_round_links(round), get_opposite(static_cast<Direction>(round.direction())),
+                     labels);
+  }
+  send_label_pairs(task, pairs);
+  return measure_agreement(pairs);
+}
+
+void merge_communities(const PartitionTask& task) {
+  Array<Label> labels = task.load_array(kLabels);
+  merge_labels(task, labels);
+  task.save_array(kLabels, labels);
+  send_link_values(task, get_round_links(task.get_parameters().round()), kForward, labels);
+}
+
+void place_vertices(const PartitionTask& task) {
+  send_key_runs(task, load_degrees(task), assign_partitions(task, task.load_array(kLabels)));
 }
 
 void translate_sources(const PartitionTask& task) {
@@ -74,10 +155,11 @@ std::string run_task(TaskContext& context) {
 }
 
 constexpr TaskProgram kPrograms[] = {
-    {"partition.request", run_task<request_edges>},       {"partition.accept", run_task<accept_edges>},
-    {"partition.filter", run_task<filter_edges>},         {"partition.rank", run_task<position_key_runs>},
-    {"partition.translate", run_task<translate_sources>}, {"partition.send", run_task<send_rows>},
-    {"partition.build", run_task<build_piece>},
+    {"partition.request", run_task<request_edges>},   {"partition.accept", run_task<accept_edges>},
+    {"partition.filter", run_task<filter_edges>},     {"partition.propagate", run_task<propagate_labels>},
+    {"partition.merge", run_task<merge_communities>}, {"partition.place", run_task<place_vertices>},
+    {"partition.rank", run_task<position_key_runs>},  {"partition.translate", run_task<translate_sources>},
+    {"partition.send", run_task<send_rows>},          {"partition.build", run_task<build_piece>},
 };
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include "partition/row_sender.h"
 
-#include <numeric>
-
 #include "base/sort.h"
+#include "graph/adjacency.h"
 #include "partition/links.h"
+#include "partition/row_sort.h"
 
 namespace roundtrip {
 namespace {
@@ -13,15 +13,29 @@ constexpr uint32_t kCancellationRowCount = 1 << 12;
 constexpr size_t kPrefetchRowCount = 6;
 constexpr size_t kVerticesPerCacheLine = 16;
 
-// The rows have the ranks of the sources.
-Adjacency receive_in_edges(const PartitionTask& task) {
-  Adjacency edges{.offsets = task.load_array(PartitionChannel::kInDegrees)};
-  edges.offsets.push_back(0);
-  std::inclusive_scan(edges.offsets.begin(), edges.offsets.end(), edges.offsets.begin());
-  edges.neighbors.resize(edges.offsets.back());
-  receive_link_values(task, kAllLinks, kForward, [&](const ValueGroup& targets, const ValueGroup& ranks) {
-    for (size_t i = 0; i < targets.size(); ++i) edges.neighbors[--edges.offsets[targets[i]]] = ranks[i];
-  });
+// Row i has the ranks of the sources of the vertex keys[i].
+Adjacency receive_in_edges(const PartitionTask& task, const Array<uint64_t>& keys) {
+  Array<uint32_t> row_ends = task.load_array(PartitionChannel::kInDegrees);  // by local index
+  Adjacency edges{.offsets = Array<uint32_t>(keys.size() + 1, 0)};
+  for (size_t i = 0; i < keys.size(); ++i) {
+    edges.offsets[i + 1] =
+        edges.offsets[i] + std::exchange(row_ends[get_low_half(keys[i])], edges.offsets[i]);
+  }
+  edges.neighbors.reserve_for_random_access(edges.offsets.back());
+  Vertex* const neighbors = edges.neighbors.extend(edges.offsets.back());
+  // The groups come roughly in the order of their targets.
+  size_t prefetched_count = 0;
+  receive_link_values(
+      task, kAllLinks, kForward,
+      [&, neighbors](uint32_t, const ValueGroup& targets, const ValueGroup& ranks) {
+        for (const size_t end = std::min(targets[targets.size() - 1] + kPrefetchRowCount, row_ends.size());
+             prefetched_count < end; ++prefetched_count) {
+          __builtin_prefetch(neighbors + row_ends[prefetched_count], 1);
+          __builtin_prefetch(neighbors + row_ends[prefetched_count] + kVerticesPerCacheLine, 1);
+        }
+        const Vertex* rank = ranks.begin();
+        for (const uint32_t target : targets) neighbors[row_ends[target]++] = *rank++;
+      });
   return edges;
 }
 
@@ -77,10 +91,11 @@ class EdgeSender {
   uint32_t send_out_edges(Vertex target, std::span<const Vertex> sources) {
     const Divider pieces = pieces_;
     const uint32_t partition = pending_edges_[pieces.get_remainder(target)].partition;
+    PendingEdges* const pending_edges = pending_edges_.data();
     uint32_t cut_edge_count = 0;
     for (const Vertex source : sources) {
       const uint32_t piece = pieces.get_remainder(source);
-      PendingEdges& edges = pending_edges_[piece];
+      PendingEdges& edges = pending_edges[piece];
       cut_edge_count += edges.partition != partition;
       edges.targets[edges.source_rows.size()] = target;
       edges.source_rows.push_back(pieces.get_quotient(source));
@@ -90,15 +105,19 @@ class EdgeSender {
     return cut_edge_count;
   }
 
-  void send_in_edges(Vertex target, std::span<Vertex> sources) {
-    sort_keys(sources);
+  void send_in_edges(Vertex target, std::span<const Vertex> sources) {
+    sorted_row_.resize(sources.size() + 1);
+    sorted_row_[0] = static_cast<Vertex>(layout_.vertex_count());
+    sort_row(sources, &sorted_row_[1]);
     const uint32_t piece = pieces_.get_remainder(target);
     ValueGroup& distances = pending_edges_[piece].source_distances;
-    auto previous = static_cast<Vertex>(layout_.vertex_count());
-    for (size_t i = sources.size(); i-- > 0; previous = sources[i]) {
-      distances.push_back(previous - sources[i]);
-      if (distances.is_full()) [[unlikely]]
-        flush_group(distances, in_edges_, piece);
+    for (const Vertex* previous = sorted_row_.begin(); previous != &sorted_row_.back();) {
+      const size_t count =
+          std::min<size_t>(&sorted_row_.back() - previous, ValueGroup::kSizeMax - distances.size());
+      std::transform(previous, previous + count, previous + 1, distances.end(), std::minus());
+      distances.resize(distances.size() + count);
+      previous += count;
+      if (distances.is_full()) flush_group(distances, in_edges_, piece);
     }
   }
 
@@ -125,7 +144,6 @@ class EdgeSender {
     edges.targets.resize(edges.source_rows.size());
     uint8_t* record = out_edges_.reserve(piece, 2 * edges.targets.get_encoded_bytes_max());
     out_edges_.commit(piece, edges.targets.write_ascending(edges.source_rows.write_values(record)));
-    edges.source_rows.clear();
   }
 
   const GraphLayout& layout_;
@@ -133,6 +151,7 @@ class EdgeSender {
   ChunkWriter out_edges_;
   ChunkWriter in_edges_;
   std::vector<PendingEdges> pending_edges_;  // by piece
+  Array<Vertex> sorted_row_;
 };
 
 }  // namespace
@@ -140,19 +159,13 @@ class EdgeSender {
 EdgeCounts send_rows(const PartitionTask& task) {
   const Array<uint64_t> keys = sort_by_rank(task.load_array(PartitionChannel::kRanks));
   send_vertices(task, keys);
-  Adjacency edges = receive_in_edges(task);
-  const auto get_index = [&](size_t i) { return get_low_half(keys[std::min(i, keys.size() - 1)]); };
+  const Adjacency edges = receive_in_edges(task, keys);
   EdgeSender sender(task);
   uint64_t cut_edge_count = 0;
   for (size_t i = 0; i < keys.size(); ++i) {
     if (i % kCancellationRowCount == 0) task.get_context().throw_if_cancelled();
-    __builtin_prefetch(&edges.offsets[get_index(i + 2 * kPrefetchRowCount)]);
-    const Vertex* later_row = edges.get_row(get_index(i + kPrefetchRowCount)).data();
-    __builtin_prefetch(later_row);
-    __builtin_prefetch(later_row + kVerticesPerCacheLine);
-    const std::span sources(&edges.neighbors[edges.offsets[get_index(i)]], edges.get_degree(get_index(i)));
-    cut_edge_count += sender.send_out_edges(get_high_half(keys[i]), sources);
-    sender.send_in_edges(get_high_half(keys[i]), sources);
+    cut_edge_count += sender.send_out_edges(get_high_half(keys[i]), edges.get_row(i));
+    sender.send_in_edges(get_high_half(keys[i]), edges.get_row(i));
   }
   sender.finish();
   EdgeCounts counts;

@@ -1,6 +1,8 @@
 #include "partition/search_plan.h"
 
+#include <algorithm>
 #include <cmath>
+#include <vector>
 
 namespace roundtrip {
 namespace {

@@ -10,9 +10,14 @@
 #include <span>
 
 #include "partition/partition.pb.h"
-#include "partition/ranking.h"
 
 namespace roundtrip {
+
+// Consecutive ranks with similar degree products.
+struct DegreeBucket {
+  uint64_t vertex_count = 0;
+  double degree_product = 0;
+};
 
 // Returns a plan without heavy accounts.
 SearchPlan plan_search(std::span<const DegreeBucket> buckets, uint64_t edge_count, uint32_t range_count,

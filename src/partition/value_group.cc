@@ -1,6 +1,8 @@
+// The fields are interleaved as in SIMD-BP128 (Lemire and Boytsov, 2015): lane j of consecutive vectors has
+// the values j, j + 4 and so on. A group that is not full is padded with zeros, and stores only the vectors
+// that it needs.
 #include "partition/value_group.h"
 
-#include <numeric>
 #include <utility>
 
 #include "base/divider.h"
@@ -8,51 +10,66 @@
 namespace roundtrip {
 namespace {
 
-// Eight fields end at a byte boundary, so with a constant width all their shifts are constants.
-constexpr size_t kStepSize = 8;
+using Vector = uint32_t __attribute__((vector_size(16)));
+constexpr size_t kLaneCount = 4;
+constexpr size_t kVectorCount = ValueGroup::kSizeMax / kLaneCount;
 constexpr unsigned kWidthMax = 32;
+using FieldBuffer = std::array<uint8_t, kWidthMax * sizeof(Vector)>;
 
-template <size_t kWidth>
-void pack_values(const uint32_t* values, size_t count, uint8_t* output) {
-  for (size_t first = 0; first < count; first += kStepSize, output += kWidth) {
-    uint64_t word = 0;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kStepSize; ++i) {
-      const uint64_t value = values[first + i];
-      const size_t shift = i * kWidth % 64;
-      word |= value << shift;
-      if (shift + kWidth < 64) continue;
-      store_unaligned(output + i * kWidth / 64 * 8, word);
-      word = value >> 1 >> (63 - shift);
-    }
-    store_unaligned(output + kWidth / 8 * 8, word);
+Vector load_vector(const void* vectors, size_t index) {
+  return load_unaligned<Vector>(static_cast<const uint8_t*>(vectors) + index * sizeof(Vector));
+}
+void store_vector(void* vectors, size_t index, Vector vector) {
+  store_unaligned(static_cast<uint8_t*>(vectors) + index * sizeof(Vector), vector);
+}
+
+template <unsigned kWidth>
+void pack_values(const uint32_t* values, uint8_t* fields) {
+  Vector words{};
+#pragma GCC unroll 32
+  for (unsigned i = 0; i < kVectorCount; ++i) {
+    const Vector vector = load_vector(values, i);
+    const unsigned shift = i * kWidth % 32;
+    words |= vector << shift;
+    if (shift + kWidth < 32) continue;
+    store_vector(fields, i * kWidth / 32, words);
+    words = vector >> 1 >> (31 - shift);
   }
 }
 
-template <size_t kWidth>
-void unpack_values(const uint8_t* input, size_t count, uint32_t* values) {
-  for (size_t first = 0; first < count; first += kStepSize, input += kWidth) {
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kStepSize; ++i) {
-      values[first + i] = load_unaligned<uint64_t>(input + i * kWidth / 8) >> (i * kWidth % 8) &
-                          ((uint64_t{1} << kWidth) - 1);
-    }
+template <unsigned kWidth>
+void unpack_values(const uint8_t* __restrict fields, uint32_t* __restrict values) {
+#pragma GCC unroll 32
+  for (unsigned i = 0; i < kVectorCount; ++i) {
+    const unsigned shift = i * kWidth % 32;
+    Vector vector = load_vector(fields, i * kWidth / 32) >> shift;
+    if (shift + kWidth > 32) vector |= load_vector(fields, i * kWidth / 32 + 1) << 1 << (31 - shift);
+    store_vector(values, i, vector & static_cast<uint32_t>((uint64_t{1} << kWidth) - 1));
   }
 }
 
 struct WidthCodec {
-  void (*pack_values)(const uint32_t*, size_t, uint8_t*);
-  void (*unpack_values)(const uint8_t*, size_t, uint32_t*);
+  void (*pack_values)(const uint32_t*, uint8_t*);
+  void (*unpack_values)(const uint8_t*, uint32_t*);
 };
 
 constexpr auto kCodecs = []<size_t... kWidths>(std::index_sequence<kWidths...>) {
   return std::array{WidthCodec{pack_values<kWidths>, unpack_values<kWidths>}...};
 }(std::make_index_sequence<kWidthMax + 1>());
 
+size_t get_field_bytes(size_t size, unsigned width) {
+  return divide_rounding_up(divide_rounding_up(size, kLaneCount) * width, 32) * sizeof(Vector);
+}
+
+// Whether the vectors of a full group end within the padding of this one.
+bool fits_padding(size_t field_bytes, unsigned width) {
+  return width * sizeof(Vector) <= field_bytes + kArrayPaddingBytes;
+}
+
 struct EncodedGroup {
   size_t size;
   unsigned width;
-  const uint8_t* fields;
+  ByteSpan fields;
 };
 
 EncodedGroup read_encoded_group(ByteReader& reader) {
@@ -61,48 +78,68 @@ EncodedGroup read_encoded_group(ByteReader& reader) {
   if (size > ValueGroup::kSizeMax || width > kWidthMax) {
     throw Error(ErrorCode::kCorrupt, "a group has {} values of {} bits", size, width);
   }
-  return {size, width, reader.read_bytes(divide_rounding_up(size * width, 8)).data()};
+  return {size, width, reader.read_bytes(get_field_bytes(size, width))};
 }
 
 }  // namespace
 
-uint8_t* ValueGroup::write_values(uint8_t* output) const {
+uint8_t* ValueGroup::write_values(uint8_t* output) {
   *output++ = static_cast<uint8_t>(size_);
   if (empty()) return output;
-  const unsigned width = std::bit_width(std::accumulate(begin(), end(), 0U, std::bit_or()));
+  std::fill(end(), values_.end(), 0);
+  Vector bits{};
+#pragma GCC unroll 32
+  for (size_t i = 0; i < kVectorCount; ++i) bits |= load_vector(begin(), i);
+  const unsigned width = std::bit_width(bits[0] | bits[1] | bits[2] | bits[3]);
   *output++ = static_cast<uint8_t>(width);
-  kCodecs[width].pack_values(begin(), size_, output);
-  // Removes the bits of the stale values after the last.
-  const size_t bit_count = size_ * width;
-  output[bit_count / 8] &= (1U << bit_count % 8) - 1;
-  return output + divide_rounding_up(bit_count, 8);
+  const size_t field_bytes = get_field_bytes(std::exchange(size_, 0), width);
+  if (fits_padding(field_bytes, width)) {
+    kCodecs[width].pack_values(begin(), output);
+  } else {
+    FieldBuffer fields;
+    kCodecs[width].pack_values(begin(), fields.data());
+    std::memcpy(output, fields.data(), field_bytes);
+  }
+  return output + field_bytes;
 }
 
-uint8_t* ValueGroup::write_ascending(uint8_t* output) const {
-  ValueGroup differences;
-  differences.resize(size_ - 1);
-  std::transform(begin() + 1, end(), begin(), differences.begin(), std::minus());
-  return differences.write_values(write_varint(output, values_[0]));
+uint8_t* ValueGroup::write_ascending(uint8_t* output) {
+  output = write_varint(output, values_[0]);
+  Vector previous = Vector{} + values_[0];
+  for (size_t i = 0, count = divide_rounding_up(size_, kLaneCount); i < count; ++i) {
+    const Vector vector = load_vector(begin(), i);
+    store_vector(begin(), i, vector - __builtin_shufflevector(previous, vector, 3, 4, 5, 6));
+    previous = vector;
+  }
+  return write_values(output);
 }
 
 void ValueGroup::read_values(ByteReader& reader) {
   const EncodedGroup group = read_encoded_group(reader);
   size_ = group.size;
-  kCodecs[group.width].unpack_values(group.fields, size_, begin());
+  if (empty()) return;
+  if (fits_padding(group.fields.size(), group.width))
+    return kCodecs[group.width].unpack_values(group.fields.data(), begin());
+  FieldBuffer fields{};
+  std::ranges::copy(group.fields, fields.begin());
+  kCodecs[group.width].unpack_values(fields.data(), begin());
+}
+
+void ValueGroup::read_ascending(ByteReader& reader) {
+  Vector sum = Vector{} + static_cast<uint32_t>(reader.read_varint());
+  read_values(reader);
+  for (size_t i = 0, count = divide_rounding_up(size_, kLaneCount); i < count; ++i) {
+    Vector vector = load_vector(begin(), i);
+    vector += __builtin_shufflevector(Vector{}, vector, 3, 4, 5, 6);
+    vector += __builtin_shufflevector(Vector{}, vector, 2, 3, 4, 5);
+    store_vector(begin(), i, vector + sum);
+    sum += __builtin_shufflevector(vector, vector, 3, 3, 3, 3);
+  }
 }
 
 void ValueGroup::skip_ascending(ByteReader& reader) {
   reader.read_varint();
   read_encoded_group(reader);
-}
-
-void ValueGroup::read_ascending(ByteReader& reader) {
-  const auto first_value = static_cast<uint32_t>(reader.read_varint());
-  read_values(reader);
-  if (is_full()) throw Error(ErrorCode::kCorrupt, "an ascending group has {} differences", size_);
-  push_back(0);
-  uint32_t sum = first_value;
-  for (uint32_t& value : *this) sum += std::exchange(value, sum);
 }
 
 }  // namespace roundtrip

@@ -27,11 +27,11 @@ class ValueGroup {
   void resize(size_t size) { size_ = size; }
   void clear() { size_ = 0; }
 
-  size_t get_encoded_bytes_max() const { return 3 + size_ * sizeof(uint32_t); }
-  // These return the end of the encoding, and touch up to kArrayPaddingBytes after it.
-  uint8_t* write_values(uint8_t* output) const;
+  size_t get_encoded_bytes_max() const { return size_ == 0 ? 1 : 7 + (size_ + 3) * sizeof(uint32_t); }
+  // These clear the group. They return the end of the encoding, and touch up to kArrayPaddingBytes after it.
+  uint8_t* write_values(uint8_t* output);
   // For values that never decrease: stores the first, and a group of the differences. The group is not empty.
-  uint8_t* write_ascending(uint8_t* output) const;
+  uint8_t* write_ascending(uint8_t* output);
 
   // The reader's bytes are padded like an Array. These throw kCorrupt.
   void read_values(ByteReader& reader);
@@ -40,7 +40,7 @@ class ValueGroup {
 
  private:
   size_t size_ = 0;
-  std::array<uint32_t, kSizeMax> values_{};
+  alignas(16) std::array<uint32_t, kSizeMax> values_;
 };
 
 }  // namespace roundtrip

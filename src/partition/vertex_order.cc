@@ -1,10 +1,10 @@
 #include "partition/vertex_order.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <numeric>
 
 #include "base/sort.h"
 #include "graph/packed_key.h"
+#include "partition/rank_mapping.h"
 
 namespace roundtrip {
 namespace {
@@ -55,11 +55,9 @@ void write_key_runs(std::span<const uint64_t> keys, uint32_t sequence, ChunkWrit
     order_keys.push_back(get_high_half(keys[begin]));
     lengths.push_back(end - begin);
     if (!lengths.is_full() && end < keys.size()) continue;
+    run_lengths.append(lengths);
     uint8_t* record = writer.reserve(sequence, 2 * lengths.get_encoded_bytes_max());
     writer.commit(sequence, lengths.write_values(order_keys.write_ascending(record)));
-    run_lengths.append(lengths);
-    order_keys.clear();
-    lengths.clear();
   }
 }
 
@@ -80,7 +78,8 @@ uint32_t select_sequence_count(uint32_t shard_count) {
   return std::clamp(shard_count / kShardsPerSequence, 1U, kSequenceCountMax);
 }
 
-void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees) {
+void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
+                   std::span<const uint32_t> partitions) {
   const uint32_t sequence_count = task.get_parameters().sequence_count();
   const bool groups_degrees = task.get_parameters().layout().groups_degrees();
   std::vector<Array<uint64_t>> keys(sequence_count);
@@ -88,7 +87,9 @@ void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees) {
     if (degrees[kForward][index] == 0) continue;
     const uint32_t order_key =
         make_order_key(degrees[kForward][index], degrees[kBackward][index], groups_degrees);
-    keys[select_sequence(order_key, sequence_count)].push_back(pack_key(order_key, index));
+    const uint32_t sequence =
+        partitions.empty() ? select_sequence(order_key, sequence_count) : partitions[index];
+    keys[sequence].push_back(pack_key(order_key, index));
   }
   Array<uint32_t> order;
   Array<uint32_t> run_lengths;
@@ -139,9 +140,7 @@ KeyHistogram position_key_runs(const PartitionTask& task) {
 }
 
 Array<Vertex> receive_ranks(const PartitionTask& task) {
-  const auto& sequence_lengths = task.get_parameters().sequence_lengths();
-  std::vector<Vertex> first_ranks(sequence_lengths.size());
-  std::exclusive_scan(sequence_lengths.begin(), sequence_lengths.end(), first_ranks.begin(), Vertex{0});
+  const RankMapping mapping(task.get_parameters());
   const Array<uint32_t> order = task.load_array(PartitionChannel::kVertexOrder);
   const Array<uint32_t> run_lengths = task.load_array(PartitionChannel::kRunLengths);
   Array<Vertex> ranks(task.get_shard().account_count(), kNoVertex);
@@ -152,7 +151,7 @@ Array<Vertex> receive_ranks(const PartitionTask& task) {
     positions.read_values(reader);
     for (uint32_t position : positions) {
       for (const uint32_t* end = index + *run_length++; index != end; ++index) {
-        ranks[*index] = first_ranks[sequence] + position++;
+        ranks[*index] = mapping.get_rank(sequence, position++);
       }
     }
   });
@@ -160,12 +159,10 @@ Array<Vertex> receive_ranks(const PartitionTask& task) {
   return ranks;
 }
 
-std::vector<DegreeBucket> list_degree_buckets(std::span<const KeyHistogram> histograms) {
+std::vector<DegreeBucket> list_degree_buckets(const KeyHistogram& histogram) {
   std::vector<DegreeBucket> buckets;
-  for (const KeyHistogram& histogram : histograms) {
-    for (int i = 0; i < histogram.buckets_size(); ++i) {
-      buckets.push_back({histogram.vertex_counts(i), get_largest_product(histogram.buckets(i))});
-    }
+  for (int i = 0; i < histogram.buckets_size(); ++i) {
+    buckets.push_back({histogram.vertex_counts(i), get_largest_product(histogram.buckets(i))});
   }
   return buckets;
 }

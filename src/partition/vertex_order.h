@@ -3,9 +3,9 @@
 // shard and then by local index. Without GraphLayout::groups_degrees the order is that of version 0.1.0: by
 // the product alone, rounded to 24 significant bits.
 //
-// The vertices are divided into sequences, each of which one task orders. Only counts travel, never vertices:
-// a shard reports how many vertices of each order key it has, and learns the position of the first. A
-// sequence is an interval of products, and the ranks are the concatenation of the sequences.
+// The vertices are divided into sequences, each of which one task orders: the partitions with
+// GraphLayout::follows_communities, and otherwise intervals of products. Only counts travel, never vertices:
+// a shard reports how many vertices of each order key it has, and learns the position of the first.
 #pragma once
 
 #include <vector>
@@ -21,13 +21,14 @@ using ShardDegrees = std::array<Array<uint32_t>, 2>;
 
 uint32_t select_sequence_count(uint32_t shard_count);
 
-// The three steps, in consecutive stages. The second is a sequence's task.
-void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees);
+// The three steps, in consecutive stages. The second is a sequence's task. `partitions` is by local index, or
+// empty without communities.
+void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
+                   std::span<const uint32_t> partitions = {});
 KeyHistogram position_key_runs(const PartitionTask& task);
 // By local index; kNoVertex for a vertex without edges.
 Array<Vertex> receive_ranks(const PartitionTask& task);
 
-// `histograms` is by sequence, and the result is in rank order.
-std::vector<DegreeBucket> list_degree_buckets(std::span<const KeyHistogram> histograms);
+std::vector<DegreeBucket> list_degree_buckets(const KeyHistogram& histogram);
 
 }  // namespace roundtrip

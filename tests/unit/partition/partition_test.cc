@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "generator/graph_model.h"
 #include "graph/graph_piece.h"
 #include "scc/scc.h"
 #include "unit/support/memory_blobs.h"
@@ -75,9 +76,19 @@ AccountEdges list_expected_edges(const TestGraph& graph) {
   return edges;
 }
 
+TestGraph generate_test_graph(const GraphModelOptions& options) {
+  const GraphModel model(options);
+  TestGraph graph{static_cast<uint32_t>(options.vertex_count + 1)};
+  for (uint64_t index = 0; index < model.get_edge_count(); ++index) {
+    const auto [source, target] = model.draw_edge(index);
+    graph.edges.emplace_back(source, target);
+  }
+  return graph;
+}
+
 class PartitionTest : public testing::Test {
  protected:
-  // Runs both phases. With `has_minimum_memory`, every worker has its own estimate as its budget.
+  // Runs both phases. With `has_minimum_memory`, a task has 1 MiB at first.
   void run_phases(const TestGraph& graph, uint32_t worker_count, PartitionOptions options,
                   bool has_minimum_memory = false) {
     blobs = std::make_unique<MemoryBlobs>();
@@ -91,7 +102,11 @@ class PartitionTest : public testing::Test {
 
     options.shape = {worker_count, worker_count, has_minimum_memory ? 1 << 20 : 64U << 20, 1 << 30};
     PipelineRunner runner(list_partition_programs(), *blobs, options.shape);
-    result = merge_partition_stages(runner.run_stages(make_partition_planner(shards, components, options)));
+    if (has_minimum_memory) runner.batch_bytes /= 4;
+    const std::vector<StageResults> stages =
+        runner.run_stages(make_partition_planner(shards, components, options));
+    stage_count = stages.size();
+    result = merge_partition_stages(stages);
     ranked = read_ranked_graph(*blobs, result);
   }
 
@@ -107,7 +122,16 @@ class PartitionTest : public testing::Test {
         ASSERT_TRUE(std::ranges::is_sorted(row, std::greater()));
       }
     }
-    for (Vertex vertex = 1; vertex < ranked.accounts.size(); ++vertex) {
+    const uint32_t partition_count = result.layout().partition_count();
+    double cut_edge_count = 0;
+    for (Vertex vertex = 0; vertex < ranked.accounts.size(); ++vertex) {
+      for (const Vertex target : ranked.rows[kForward][vertex])
+        cut_edge_count += vertex % partition_count != target % partition_count;
+    }
+    EXPECT_NEAR(result.layout().cut_edge_share() * static_cast<double>(expected.size()), cut_edge_count,
+                0.01);
+    for (Vertex vertex = 1; vertex < ranked.accounts.size() && !result.layout().follows_communities();
+         ++vertex) {
       ASSERT_GE(ranked.get_degree_product(vertex - 1) * 9 / 8, ranked.get_degree_product(vertex));
     }
     uint32_t previous_end = 0;
@@ -117,6 +141,7 @@ class PartitionTest : public testing::Test {
 
   std::unique_ptr<MemoryBlobs> blobs;
   uint64_t estimated_bytes = 0;
+  size_t stage_count = 0;
   PartitionResult result;
   RankedGraph ranked;
 };
@@ -136,7 +161,8 @@ TEST_F(PartitionTest, KeepsExactlyTheEdgesInsideComponents) {
     }
     run_phases(graph, 1 + random() % 8,
                {.partition_count = static_cast<uint32_t>(1 + random() % 12),
-                .range_count = static_cast<uint32_t>(1 + random() % 50)});
+                .range_count = static_cast<uint32_t>(1 + random() % 50),
+                .clustered_edge_count_min = seed % 3 == 0 ? 0 : UINT64_MAX});
     check_result(graph);
   }
 }
@@ -200,6 +226,60 @@ TEST_F(PartitionTest, ReportsTheHubAndGivesItARangeOfItsOwn) {
   uint64_t memory_bytes = 0;
   for (const PieceRecord& piece : result.pieces()) memory_bytes += piece.memory_bytes();
   EXPECT_THAT(estimated_bytes, testing::AllOf(testing::Ge(memory_bytes), testing::Le(memory_bytes * 3 / 2)));
+}
+
+TEST_F(PartitionTest, PlacesEachCommunityInOnePartitionWithItsHubsFirst) {
+  const TestGraph graph = generate_test_graph(
+      {.vertex_count = 20'000, .edge_count = 300'000, .community_count = 5, .mixing = 0.2});
+  run_phases(graph, 3, {.partition_count = 5, .range_count = 50, .clustered_edge_count_min = 0});
+  check_result(graph);
+  EXPECT_TRUE(result.layout().follows_communities());
+  // The planted partitions cut 0.17, and random ones 0.8.
+  EXPECT_LT(result.layout().cut_edge_share(), 0.2);
+  for (Vertex vertex = 5; vertex < ranked.accounts.size() * 9 / 10; ++vertex) {
+    ASSERT_GE(ranked.get_degree_product(vertex - 5) * 9 / 8, ranked.get_degree_product(vertex));
+  }
+  EXPECT_LT(result.plan().heavy_accounts(0).vertex(), 5);
+
+  // As a recomputation on another cluster requires.
+  const std::vector<std::string> accounts = ranked.accounts;
+  run_phases(graph, 3, {.partition_count = 5, .piece_count = 15, .clustered_edge_count_min = 0}, true);
+  EXPECT_TRUE(ranked.accounts == accounts);
+}
+
+TEST_F(PartitionTest, BalancesUnequalCommunitiesOfWhichOneIsHalfTheGraph) {
+  constexpr uint32_t kPartitionCount = 6;
+  const TestGraph graph = generate_test_graph({.vertex_count = 40'000,
+                                               .edge_count = 600'000,
+                                               .community_count = 12,
+                                               .mixing = 0.1,
+                                               .community_skew = 1,
+                                               .largest_community_share = 0.5,
+                                               .density_ratio = 4});
+  run_phases(graph, 4, {.partition_count = kPartitionCount});
+  check_result(graph);
+  EXPECT_LT(result.layout().cut_edge_share(), 0.68);
+  std::array<double, kPartitionCount> edge_shares{};
+  for (Vertex vertex = 0; vertex < ranked.accounts.size(); ++vertex) {
+    edge_shares[vertex % kPartitionCount] += static_cast<double>(ranked.rows[kForward][vertex].size()) /
+                                             static_cast<double>(result.layout().edge_count());
+  }
+  EXPECT_THAT(edge_shares, testing::Each(testing::Lt(1.08 / kPartitionCount)));
+}
+
+TEST_F(PartitionTest, StopsClusteringEarlyOrSkipsIt) {
+  constexpr size_t kPlainStageCount = 7;
+  const TestGraph graph = generate_test_graph({.vertex_count = 20'000, .edge_count = 300'000});
+  run_phases(graph, 2, {.partition_count = 4, .clustered_edge_count_min = 0});
+  EXPECT_FALSE(result.layout().follows_communities());
+  EXPECT_EQ(stage_count, kPlainStageCount + 3);
+  for (const PartitionOptions& options :
+       {PartitionOptions{.partition_count = 4}, PartitionOptions{.clustered_edge_count_min = 0},
+        PartitionOptions{.partition_count = 4, .groups_degrees = false, .clustered_edge_count_min = 0}}) {
+    run_phases(make_clique(30), 2, options);
+    EXPECT_EQ(stage_count, kPlainStageCount);
+    EXPECT_EQ(result.pieces_size(), options.partition_count);
+  }
 }
 
 TEST_F(PartitionTest, BuildsMorePiecesWithLessMemory) {

@@ -5,7 +5,7 @@
 
 #include "cluster/memory_plan.h"
 #include "ingest/plan.h"
-#include "partition/partition.h"
+#include "partition/partition_stages.h"
 #include "scc/scc.h"
 
 namespace roundtrip {

@@ -1,0 +1,258 @@
+#include "partition/stage_sequence.h"
+
+#include <map>
+#include <numeric>
+
+#include "partition/link_sample.h"
+#include "partition/rank_mapping.h"
+#include "partition/vertex_order.h"
+
+namespace roundtrip {
+namespace {
+
+using enum PartitionChannel;
+
+// The size limit before the labels are merged. A larger label would spread over several communities.
+constexpr float kInitialLabelShareMax = 1.0f / 32;
+// From this round on, the search for communities ends if the links that do not vote agree hardly more often
+// than by chance.
+constexpr uint32_t kFirstTestedRound = 2;
+constexpr double kAgreementOverChanceMin = 1.1;
+// Labels are merged once two random ones agree this often, which means that they are few.
+constexpr double kChanceShareMin = 0.002;
+constexpr uint32_t kSampleRoundCountMax = 8;
+// The modularity is the agreement beyond chance. Rounds on merged labels end when it stops growing.
+constexpr double kModularityGrowthMin = 1.05;
+// Below this, the rounds on all edges would cost more than the search saves.
+constexpr double kModularityMin = 0.1;
+// At this, further rounds on the sample gain nothing.
+constexpr double kSufficientModularity = 0.55;
+constexpr uint32_t kFullRoundCount = 3;
+
+// Returns the shares of LabelAgreement::agreeing_count and chance_count.
+std::pair<double, double> sum_agreements(const StageResults& results) {
+  double link_count = 1;
+  double agreeing_count = 0;
+  double chance_count = 0;
+  for (const LabelAgreement& agreement : parse_stage_results<LabelAgreement>(results)) {
+    link_count += static_cast<double>(agreement.link_count());
+    agreeing_count += static_cast<double>(agreement.agreeing_count());
+    chance_count += static_cast<double>(agreement.chance_count());
+  }
+  return {agreeing_count / link_count, chance_count / link_count};
+}
+
+struct Stage {
+  std::string_view program;
+  std::vector<PartitionChannel> inputs;
+  std::vector<PartitionChannel> outputs;
+  double progress_end = 0;
+};
+
+// Goes through the phase from its start, up to the first stage that has not finished.
+class StageSequence {
+ public:
+  StageSequence(const PartitionInput& input, std::span<const StageResults> finished_stages)
+      : input_(input), finished_stages_(finished_stages), parameters_(input.parameters) {}
+
+  std::optional<StagePlan> plan_next_stage() {
+    if (plan_filtering() || plan_clustering() || plan_ranking() || plan_pieces()) return std::move(plan_);
+    return std::nullopt;
+  }
+
+ private:
+  // Each of these returns whether one of its stages is the next.
+  bool plan_filtering() {
+    if (try_plan_shard_stage(
+            {"request",
+             {},
+             {kLinkRequests, kRequestedTargets, kInDegrees, kSampleRequests, kRequestedSampleTargets},
+             0.15})) {
+      add_input_blobs(input_.shards, &GraphShard::in_edges);
+      add_input_blobs(input_.components, &SccResult::component_ids);
+      return true;
+    }
+    if (try_plan_shard_stage({"accept",
+                              {kLinkRequests, kInDegrees, kSampleRequests},
+                              {kLinkRejections, kLinkSources, kOutDegrees, kSampleRejections, kSampleSources},
+                              0.22})) {
+      add_input_blobs(input_.components, &SccResult::component_ids);
+      return true;
+    }
+    return try_plan_shard_stage({"filter",
+                                 {kRequestedTargets, kLinkRejections, kOutDegrees, kInDegrees,
+                                  kRequestedSampleTargets, kSampleRejections, kSampleSources},
+                                 {kLinkTargets, kInDegrees, kKeyRuns, kVertexOrder, kRunLengths,
+                                  kSampleTargets, kLabels, kLeads, kLinkValues},
+                                 0.26});
+  }
+
+  bool plan_clustering() {
+    if (!parameters_.seeks_communities()) return false;
+    const float partition_share = 1 / static_cast<float>(parameters_.layout().partition_count());
+    parameters_.mutable_round()->set_is_sampled(true);
+    parameters_.mutable_round()->set_label_share_max(kInitialLabelShareMax);
+    double modularity = 0;
+    for (uint32_t round = 0; round < kSampleRoundCountMax; ++round) {
+      if (try_plan_round(round, 0.27)) return true;
+      const auto [agreeing_share, chance_share] = sum_agreements(get_last_results());
+      if (round < kFirstTestedRound) continue;
+      if (agreeing_share <= kAgreementOverChanceMin * chance_share) return false;
+      if (chance_share >= kChanceShareMin) break;
+    }
+    parameters_.mutable_round()->set_label_share_max(partition_share);
+    if (try_plan_merge(0.27)) return true;
+    for (uint32_t round = 0; round < kSampleRoundCountMax; ++round) {
+      if (try_plan_round(round, 0.28)) return true;
+      const auto [agreeing_share, chance_share] = sum_agreements(get_last_results());
+      const double expected_modularity = std::min(modularity * kModularityGrowthMin, kSufficientModularity);
+      modularity = agreeing_share - chance_share;
+      // The next stage sends the labels of the sources, which a backward round updates.
+      if (round % 2 == kBackward && (modularity < expected_modularity || modularity >= kSufficientModularity))
+        break;
+    }
+    return modularity >= kModularityMin && plan_placement();
+  }
+
+  bool plan_placement() {
+    parameters_.mutable_round()->set_is_sampled(false);
+    if (try_plan_merge(0.29)) return true;
+    for (uint32_t round = 0; round < kFullRoundCount; ++round) {
+      parameters_.mutable_round()->set_is_last(round + 1 == kFullRoundCount);
+      if (try_plan_round(round, 0.3 + 0.02 * round)) return true;
+    }
+    parameters_.mutable_layout()->set_follows_communities(true);
+    parameters_.set_sequence_count(parameters_.layout().partition_count());
+    return try_plan_shard_stage({"place",
+                                 {kLabels, kLabelSizes, kOutDegrees, kInDegrees},
+                                 {kKeyRuns, kVertexOrder, kRunLengths},
+                                 0.35});
+  }
+
+  bool try_plan_round(uint32_t round, double progress_end) {
+    parameters_.mutable_round()->set_direction(kDirections[round % 2]);
+    const auto [sources, targets] = get_round_links(parameters_.round()).senders;
+    return try_plan_shard_stage({"propagate",
+                                 {sources, targets, kLabels, kLeads, kLinkValues, kOutDegrees, kInDegrees},
+                                 {kLabels, kLeads, kLinkValues, kLabelSizes, kLabelPairs},
+                                 progress_end});
+  }
+
+  bool try_plan_merge(double progress_end) {
+    const PartitionChannel sources = get_round_links(parameters_.round()).senders[kForward];
+    return try_plan_shard_stage(
+        {"merge", {sources, kLabels, kLabelPairs}, {kLabels, kLinkValues}, progress_end});
+  }
+
+  bool plan_ranking() {
+    if (try_plan_stage({"rank", {kKeyRuns}, {kRunPositions}, 0.36})) {
+      plan_.tasks.resize(parameters_.sequence_count());
+      return true;
+    }
+    GraphLayout& layout = *parameters_.mutable_layout();
+    for (const KeyHistogram& histogram : parse_stage_results<KeyHistogram>(get_last_results())) {
+      buckets_.push_back(list_degree_buckets(histogram));
+      const uint32_t length = std::reduce(histogram.vertex_counts().begin(), histogram.vertex_counts().end());
+      parameters_.add_sequence_lengths(length);
+      layout.set_vertex_count(layout.vertex_count() + length);
+    }
+    return try_plan_shard_stage(
+        {"translate", {kLinkSources, kRunPositions, kVertexOrder, kRunLengths}, {kRanks, kLinkValues}, 0.44});
+  }
+
+  bool plan_pieces() {
+    if (try_plan_shard_stage({"send",
+                              {kLinkTargets, kLinkValues, kRanks, kOutDegrees, kInDegrees},
+                              {kVertices, kOutEdges, kInEdges},
+                              0.64})) {
+      add_input_blobs(input_.shards, &GraphShard::accounts);
+      return true;
+    }
+    GraphLayout& layout = *parameters_.mutable_layout();
+    uint64_t cut_edge_count = 0;
+    for (const EdgeCounts& counts : parse_stage_results<EdgeCounts>(get_last_results())) {
+      layout.set_edge_count(layout.edge_count() + counts.edge_count());
+      cut_edge_count += counts.cut_edge_count();
+    }
+    layout.set_cut_edge_share(static_cast<double>(cut_edge_count) /
+                              std::max(static_cast<double>(layout.edge_count()), 1.0));
+    if (!try_plan_stage({"build", {kVertices, kOutEdges, kInEdges}, {}, 1})) return false;
+    for (uint32_t piece = 0; piece < layout.piece_count(); ++piece) {
+      TaskPlan& task = plan_.tasks.emplace_back(TaskPlan{.memory_bytes = input_.piece_memory_bytes});
+      if (input_.options.place_piece)
+        task.preferred_nodes = input_.options.place_piece(piece, layout.piece_count());
+    }
+    plan_.tasks.front().arguments = make_search_plan_input().SerializeAsString();
+    return true;
+  }
+
+  SearchPlanInput make_search_plan_input() const {
+    SearchPlanInput input;
+    for (const DegreeBucket& bucket : RankMapping(parameters_).merge_buckets(buckets_)) {
+      input.add_vertex_counts(bucket.vertex_count);
+      input.add_degree_products(static_cast<float>(bucket.degree_product));
+    }
+    input.set_range_count(input_.options.range_count);
+    input.set_max_length(input_.options.max_length);
+    return input;
+  }
+
+  // Skips `stage` if it has finished. Otherwise starts its plan, without tasks, and returns true.
+  bool try_plan_stage(const Stage& stage) {
+    if (stage_count_ < finished_stages_.size()) {
+      for (const PartitionChannel channel : stage.outputs) last_writers_[channel] = stage_count_;
+      ++stage_count_;
+      return false;
+    }
+    for (const PartitionChannel channel : stage.inputs) {
+      parameters_.add_input_channels(static_cast<uint32_t>(channel));
+      plan_.inputs.push_back(
+          {last_writers_.at(channel), static_cast<uint32_t>(channel),
+           is_shard_state(channel) ? StageInput::Producers::kSameIndex : StageInput::Producers::kAll});
+    }
+    plan_.program = fmt::format("partition.{}", stage.program);
+    plan_.parameters = parameters_.SerializeAsString();
+    plan_.progress_end = stage.progress_end;
+    return true;
+  }
+
+  // The same, with one task per shard.
+  bool try_plan_shard_stage(const Stage& stage) {
+    if (!try_plan_stage(stage)) return false;
+    for (const GraphShard& shard : input_.shards) {
+      GraphShard sizes;
+      sizes.set_account_count(shard.account_count());
+      sizes.set_edge_count(shard.edge_count());
+      sizes.mutable_accounts()->set_size(shard.accounts().size());
+      plan_.tasks.push_back(
+          {.arguments = sizes.SerializeAsString(), .memory_bytes = estimate_partition_memory_bytes(shard)});
+    }
+    return true;
+  }
+
+  template <class Message>
+  void add_input_blobs(const std::vector<Message>& messages, const BlobRef& (Message::*get_blob)() const) {
+    for (size_t shard = 0; shard < messages.size(); ++shard) {
+      plan_.tasks[shard].input_blobs.push_back((messages[shard].*get_blob)());
+    }
+  }
+
+  const StageResults& get_last_results() const { return finished_stages_[stage_count_ - 1]; }
+
+  const PartitionInput& input_;
+  std::span<const StageResults> finished_stages_;
+  uint32_t stage_count_ = 0;  // skipped so far
+  std::map<PartitionChannel, uint32_t> last_writers_;
+  PartitionParameters parameters_;
+  std::vector<std::vector<DegreeBucket>> buckets_;  // by sequence
+  StagePlan plan_;
+};
+
+}  // namespace
+
+std::optional<StagePlan> plan_partition_stage(const PartitionInput& input,
+                                              std::span<const StageResults> finished_stages) {
+  return StageSequence(input, finished_stages).plan_next_stage();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,22 @@
+// The order of the stages, their channels, and when clustering stops. programs.cc has what their tasks do.
+#pragma once
+
+#include "partition/partition_stages.h"
+#include "partition/stages.pb.h"
+
+namespace roundtrip {
+
+// What stays the same from stage to stage.
+struct PartitionInput {
+  std::vector<GraphShard> shards;
+  std::vector<SccResult> components;
+  PartitionOptions options;
+  PartitionParameters parameters;
+  uint64_t piece_memory_bytes = 0;
+};
+
+// As for a StagePlanner.
+std::optional<StagePlan> plan_partition_stage(const PartitionInput& input,
+                                              std::span<const StageResults> finished_stages);
+
+}  // namespace roundtrip
