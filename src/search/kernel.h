@@ -1,12 +1,86 @@
+// The four steps of the search. search/kernel.cc describes them.
 #pragma once
 
-#include "search/query/partition_query.h"
-#include "search/walks/block_builder.h"
+#include "search/layers/layer_fetcher.h"
+#include "search/pruned_edges.h"
+#include "search/walks/walk_graph.h"
 
 namespace roundtrip {
 
-// Passes cycles of `request.task()` to `blocks`, and defers all its other cycles as tasks of `budget`.
-void search_task(const SearchRequest& request, GraphReader& reader, SearchPlanner& planner,
-                 WorkBudget& budget, BlockBuilder& blocks);
+// The state of a search while it expands. The arrays are by Direction.
+struct Search {
+  uint32_t get_start_count() const { return end_start - first_start; }
+
+  Vertex first_start;
+  Vertex end_start;
+  std::array<LayerId, 2> last_layers = {kNoLayer, kNoLayer};
+  std::array<float, 2> walk_counts{};  // estimates of the walks that end in the last layers
+  std::array<uint8_t, 2> depths{};
+};
+
+// Steps 1 to 3, over the layers of `store`.
+class Kernel {
+ public:
+  // `slice` restricts the layers of all searches. If its depths are 0, each search chooses its own.
+  Kernel(LayerStore& store, unsigned search_depth, const Slice& slice)
+      : store_(store), search_depth_(search_depth), task_slice_(slice) {}
+
+  Direction select_side(const Search& search) const;
+  // Together they describe the next layer of `side` to a LayerFetcher.
+  Expansion make_expansion(const Search& search, Direction side) const;
+  RowOptions make_row_options(const Search& search, Direction side) const;
+  // Returns false if the search can have no cycle.
+  bool add_layer(Search& search, Direction side, LayerId layer) const;
+
+  // `slice` has the depths and the first start vertex of `search`. Both return the number of edges that they
+  // keep. If that exceeds `count_max`, they have stored only some.
+  size_t intersect_sides(const Search& search, const Slice& slice, size_t count_max);
+  size_t prune_side(const Search& search, const Slice& slice, Direction side, size_t count_max);
+
+  // The results of steps 2 and 3.
+  MeetingEdges meeting_edges;
+  PrunedEdges pruned_edges;
+
+ private:
+  VertexClass get_class(Direction side, unsigned depth) const;
+  size_t select_meeting_edges(const Search& search, const Slice& slice, Direction side, size_t count_max);
+  void insert_vertices(std::span<const LayerEdge> edges, auto get_vertex);
+
+  LayerStore& store_;
+  const unsigned search_depth_;
+  const Slice task_slice_;
+  FilterBuilder filter_;
+  Array<Vertex> scratch_;
+};
+
+// A LayerEdge with the index of an entry in place of its source.
+using LinkedEdge = uint64_t;
+
+// Step 4.
+class SideJoiner {
+ public:
+  SideJoiner(const SearchRequest& request, const WorkBudget& budget, WalkGraph& graph)
+      : request_(request), budget_(budget), graph_(graph) {}
+
+  // Replaces the graph with the closed walks of `slice` over `pruned`, the edges of its one start vertex.
+  // Returns whether the slice also has that vertex's self-loop.
+  bool join_sides(const Slice& slice, const PrunedEdges& pruned);
+
+ private:
+  void link_edges(std::span<const LayerEdge> edges, uint32_t first_entry, Array<LinkedEdge>& linked) const;
+  WalkGraph::EntryList take_entries(std::span<const LinkedEdge>& ends, LinkedEdge last,
+                                    Array<uint32_t>& entries) const;
+  void add_entries(const Slice& slice, const PrunedEdges& pruned, Direction side);
+  bool is_paired(const Slice& slice, unsigned head_length, unsigned tail_length) const;
+  void take_half_paths(std::span<const LinkedEdge>& ends, uint32_t meeting_key, Direction side, auto visit);
+
+  const SearchRequest& request_;
+  const WorkBudget& budget_;
+  WalkGraph& graph_;
+  std::array<std::array<uint32_t, kCycleLengthMax>, 2> last_entries_{};  // by Direction and depth
+  std::array<Array<LinkedEdge>, 2> half_path_ends_;                      // by Direction
+  Array<uint32_t> scratch_;
+  Array<uint32_t> tail_entries_;
+};
 
 }  // namespace roundtrip

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "search/kernel.h"
+#include "search/fetch_search.h"
 #include "search/paths/path_router.h"
 #include "search/query/account_query.h"
 

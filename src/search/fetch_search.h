@@ -1,0 +1,12 @@
+#pragma once
+
+#include "search/query/partition_query.h"
+#include "search/walks/block_builder.h"
+
+namespace roundtrip {
+
+// Passes cycles of `request.task()` to `blocks`, and defers all its other cycles as tasks of `budget`.
+void search_task(const SearchRequest& request, GraphReader& reader, SearchPlanner& planner,
+                 WorkBudget& budget, BlockBuilder& blocks);
+
+}  // namespace roundtrip
