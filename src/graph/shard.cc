@@ -66,6 +66,7 @@ GraphShard ShardWriter::finish() {
   flush_edges();
   check_invariant(shard_.edge_count() == 0 || last_target_ < shard_.account_count(),
                   "every target has an account");
+  edge_blob_->start_sync();
   *shard_.mutable_accounts() = account_blob_->finish();
   *shard_.mutable_in_edges() = edge_blob_->finish();
   return shard_;

@@ -114,13 +114,15 @@ class IngestPlanner {
     parameters.set_may_check_spellings(parameters.spec().ids().empty() &&
                                        (input.transfers().has_text_ids() || input.spelling_features() != 0));
     const uint32_t number_index = next_index++;
-    if (stages.size() == number_index)
-      return plan_shard_stage(kNumber, parameters, {{read_index, kEdgeChannel}}, 0.65);
+    if (stages.size() == number_index) {
+      return add_hub_memory(plan_shard_stage(kNumber, parameters, {{read_index, kEdgeChannel}}, 0.6), input);
+    }
     const uint32_t build_index = next_index++;
     if (stages.size() == build_index) {
-      return plan_shard_stage(kBuild, parameters,
-                              {{number_index, kEdgeChannel}, {number_index, kAccountChannel, kSameIndex}},
-                              0.98);
+      const std::vector<StageInput> inputs{{number_index, kEdgeChannel},
+                                           {number_index, kAccountChannel, kSameIndex}};
+      return add_hub_memory(plan_shard_stage(kBuild, parameters, inputs, 0.98),
+                            sum_stage_results(stages[number_index]));
     }
 
     const uint32_t features =
@@ -147,13 +149,13 @@ class IngestPlanner {
   StagePlan plan_read(const IngestParameters& parameters) const {
     if (parameters.is_text_unsplit())
       spdlog::warn("ingest_restarted_unsplit cause=split_boundary_inside_quoted_field");
-    StagePlan stage{std::string(kRead.name), parameters.SerializeAsString(), {}, read_tasks_, 0.35};
+    StagePlan stage{std::string(kRead.name), parameters.SerializeAsString(), {}, read_tasks_, 0.25};
     for (TaskPlan& task : stage.tasks) add_exclusions(task);
     return stage;
   }
 
   StagePlan plan_verify(const IngestParameters& parameters, const StageResults& read_results) const {
-    StagePlan stage{std::string(kVerify.name), parameters.SerializeAsString(), {}, read_tasks_, 0.36};
+    StagePlan stage{std::string(kVerify.name), parameters.SerializeAsString(), {}, read_tasks_, 0.26};
     for (size_t task = 0; task < stage.tasks.size(); ++task) {
       stage.tasks[task].preferred_nodes = {
           parse_task_message<IngestTaskResult>(read_results[task]).file_versions().node()};
@@ -168,6 +170,15 @@ class IngestPlanner {
     const TaskPlan task{.memory_bytes = std::min(memory_bytes, options_.shape.task_memory_bytes)};
     return {std::string(program.name), parameters.SerializeAsString(), std::move(inputs),
             std::vector(options_.shard_count, task), progress_end};
+  }
+
+  // The task of a hub's shard then does not spill, and starts first.
+  StagePlan add_hub_memory(StagePlan stage, const IngestTaskResult& producers) const {
+    for (const LargeChunk& chunk : producers.large_chunks()) {
+      uint64_t& bytes = stage.tasks.at(chunk.shard()).memory_bytes;
+      bytes = std::min(bytes + chunk.excess_bytes() * 3 / 2, 2 * options_.shape.task_memory_bytes);
+    }
+    return stage;
   }
 
   IngestOptions options_;

@@ -18,7 +18,7 @@ struct IngestOptions {
   std::optional<BlobRef> excluded_accounts;  // for load_excluded_accounts
 };
 
-// The vertex of an account with an out-edge depends only on the set of kept edges and the shard count.
+// The bytes of the shards depend only on the set of kept edges and the shard count.
 //
 // The planner throws kInvalidInput with "FILE: line N: cause" for bad input, and kUnavailable if a file
 // changed in a way that a new run may survive.

@@ -21,6 +21,7 @@ ChunkWriter::ChunkWriter(TaskRuntime& runtime, uint32_t channel, uint32_t destin
           std::bit_floor(runtime.get_batch_bytes() / kPagesPerDestination / std::max(destination_count, 1U)),
           kPageBytesMin, kPageBytesMax)),
       cursors_(destination_count),
+      chunk_sizes_(destination_count),
       pages_(destination_count) {}
 
 void ChunkWriter::finish() {
@@ -52,7 +53,10 @@ void ChunkWriter::flush_batch() {
   size_t total_bytes = 0;
   for (uint32_t destination = 0; destination < pages_.size(); ++destination) {
     close_page(destination);
-    for (const ByteSpan page : pages_[destination]) total_bytes += page.size();
+    for (const ByteSpan page : pages_[destination]) {
+      total_bytes += page.size();
+      chunk_sizes_[destination] += page.size();
+    }
   }
   check_invariant(total_bytes <= UINT32_MAX, "a record is smaller than 4 GiB");
   ChunkBatch batch;

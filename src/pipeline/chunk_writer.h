@@ -43,6 +43,8 @@ class ChunkWriter {
 
   // Required after the last record.
   void finish();
+  // In bytes, by destination; complete after finish.
+  const std::vector<uint64_t>& get_chunk_sizes() const { return chunk_sizes_; }
 
  private:
   static constexpr size_t kPrefetchDistanceBytes = 128;
@@ -62,6 +64,7 @@ class ChunkWriter {
   size_t page_bytes_;
   Buffer buffer_;  // its size is the part that pages occupy
   std::vector<Cursor> cursors_;
+  std::vector<uint64_t> chunk_sizes_;
   std::vector<std::vector<ByteSpan>> pages_;  // by destination
 };
 

@@ -59,7 +59,7 @@ struct StagePlan {
   std::string program;     // a TaskProgram::name
   std::string parameters;  // TaskContext::parameters; sent with every task, and restricted like `arguments`
   std::vector<StageInput> inputs;
-  std::vector<TaskPlan> tasks;  // started in this order
+  std::vector<TaskPlan> tasks;  // started by descending `memory_bytes`, then in this order
   double progress_end = 1;      // the fraction of the phase that is done when this stage is
 };
 

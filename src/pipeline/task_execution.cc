@@ -13,6 +13,7 @@ class RecordingBlobWriter : public BlobWriter {
       : writer_(std::move(writer)), outcome_(outcome) {}
 
   void append(ByteSpan bytes) override { writer_->append(bytes); }
+  void start_sync() override { writer_->start_sync(); }
   BlobRef finish() override {
     BlobRef blob = writer_->finish();
     *outcome_.add_blobs() = blob;

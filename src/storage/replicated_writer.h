@@ -32,6 +32,7 @@ class ReplicatedWriter : public BlobWriter {
   ~ReplicatedWriter() override;
 
   void append(ByteSpan bytes) override;
+  void start_sync() override;
   BlobRef finish() override;
 
  private:

@@ -100,7 +100,7 @@ bool BucketStore::read_segment(size_t bucket, size_t& page_index, const PageVisi
         is_spilled ? read_spilled_page(spilled_pages[page_index]) : pages[page_index - spilled_pages.size()];
     const bool has_next = !is_spilled && page_index + 1 < page_count;
     const uint8_t* next_page = has_next ? pages[page_index + 1 - spilled_pages.size()].data() : page.data();
-    used_bytes += visit({page, next_page}) * kDecodedRecordBytes + (is_spilled ? page.size() : 0);
+    used_bytes += visit(page, next_page) * kDecodedRecordBytes + (is_spilled ? page.size() : 0);
   }
   return page_index == page_count;
 }

@@ -13,16 +13,8 @@
 
 namespace roundtrip {
 
-struct BucketPage {
-  ByteSpan bytes;            // whole records, followed by kArrayPaddingBytes readable bytes
-  const uint8_t* next_page;  // only for prefetching, which the hardware does not continue across pages
-};
-
 class BucketStore {
  public:
-  // Returns the number of records.
-  using PageVisitor = std::function<size_t(const BucketPage& page)>;
-
   // Of TaskContext::memory_bytes, the part that neither the store nor the arrays of one segment use.
   static constexpr double kUnusedMemoryShare = 0.16;
   // The TaskContext::memory_bytes with which records of `size_bytes` do not spill.
@@ -43,12 +35,34 @@ class BucketStore {
     return std::exchange(cursor.position, cursor.position + size);
   }
 
-  // Visits one segment of `bucket`: its pages from `page_index` on, in the order of writing, up to a limit
-  // that only the bucket of a hub reaches. They are valid until the next call. Advances `page_index`, and
-  // returns whether this is the last segment.
-  bool read_segment(size_t bucket, size_t& page_index, const PageVisitor& visit);
+  // Decodes every record of `bucket` with `read_record(const uint8_t*& input, First&, Second&)`, and calls
+  // `prepare_segments()`. Then calls `process_segment()` with consecutive records in the two arrays. Only the
+  // bucket of a hub has several such segments, and is decoded twice.
+  template <class First, class Second>
+  void process_bucket(size_t bucket, Array<First>& firsts, Array<Second>& seconds, auto read_record,
+                      auto prepare_segments, auto process_segment) {
+    size_t page_index = 0;
+    const auto load_segment = [&] {
+      firsts.clear();
+      seconds.clear();
+      return read_segment(bucket, page_index, [&](ByteSpan page, const uint8_t* next_page) {
+        return decode_page(page, next_page, firsts, seconds, read_record);
+      });
+    };
+    size_t segment_count = 1;
+    while (!load_segment()) ++segment_count;
+    prepare_segments();
+    page_index = 0;
+    for (size_t segment = 0; segment < segment_count; ++segment) {
+      if (segment_count > 1) load_segment();
+      process_segment();
+    }
+  }
 
  private:
+  // `page` holds whole records and is padded. Returns their number.
+  using PageVisitor = std::function<size_t(ByteSpan page, const uint8_t* next_page)>;
+
   static constexpr size_t kPrefetchDistanceBytes = 128;
 
   // The free part of a bucket's open page; null if there is none.
@@ -66,6 +80,27 @@ class BucketStore {
     std::vector<ByteSpan> pages;
   };
 
+  template <class First, class Second>
+  static size_t decode_page(ByteSpan page, const uint8_t* next_page, Array<First>& firsts,
+                            Array<Second>& seconds, auto read_record) {
+    constexpr size_t kRecordBytesMin = 4;
+    const size_t old_size = firsts.size();
+    First* first = firsts.extend(page.size() / kRecordBytesMin);
+    Second* second = seconds.extend(page.size() / kRecordBytesMin);
+    size_t count = 0;
+    for (const uint8_t* input = page.data(); input < page.data() + page.size(); ++count) {
+      // The hardware prefetcher stops at the end of a page.
+      __builtin_prefetch(next_page + (input - page.data()), 0, 2);
+      read_record(input, first[count], second[count]);
+    }
+    firsts.resize(old_size + count);
+    seconds.resize(old_size + count);
+    return count;
+  }
+
+  // Visits pages from `page_index` on, which are valid until the next call. Advances `page_index`, and
+  // returns whether the bucket has no more.
+  bool read_segment(size_t bucket, size_t& page_index, const PageVisitor& visit);
   void start_page(size_t bucket);
   void close_page(size_t bucket);
   void spill_pages();
@@ -80,24 +115,5 @@ class BucketStore {
   uint64_t spilled_bytes_ = 0;
   std::vector<Buffer> segment_pages_;  // those that were spilled
 };
-
-// Decodes the records of `page` onto the ends of two arrays, with `read_record(const uint8_t*& input, First&,
-// Second&)`. Returns their number.
-template <class First, class Second>
-size_t decode_page(const BucketPage& page, Array<First>& firsts, Array<Second>& seconds, auto read_record) {
-  constexpr size_t kRecordBytesMin = 4;
-  const auto [bytes, next_page] = page;
-  const size_t old_size = firsts.size();
-  First* first = firsts.extend(bytes.size() / kRecordBytesMin);
-  Second* second = seconds.extend(bytes.size() / kRecordBytesMin);
-  size_t count = 0;
-  for (const uint8_t* input = bytes.data(); input < bytes.data() + bytes.size(); ++count) {
-    __builtin_prefetch(next_page + (input - bytes.data()), 0, 2);
-    read_record(input, first[count], second[count]);
-  }
-  firsts.resize(old_size + count);
-  seconds.resize(old_size + count);
-  return count;
-}
 
 }  // namespace roundtrip

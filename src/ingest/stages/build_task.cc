@@ -2,7 +2,6 @@
 // out-edge are already numbered in the order of the buckets. The others, the sinks, follow them, so they and
 // their edges wait until the last bucket.
 #include <optional>
-#include <ranges>
 
 #include "graph/shard.h"
 #include "ingest/input_warnings.h"
@@ -69,7 +68,7 @@ class ShardBuilder {
       store_unaligned(codec.write_key(output, key), ordinal);
     };
     read_key_records<Key>(context_.runtime, kAccountChannel, 0, [&](Key source, RecordTail&) {
-      store_record(source, 0);
+      store_record(source, kNoVertex);
       ++source_counts_[buckets_.get_bucket(source)];
       ++first_sink_index_;
     });
@@ -89,24 +88,23 @@ class ShardBuilder {
       index = dictionary_.intern_key(codec.template read_key<Key>(input));
       ordinal = load_unaligned<uint32_t>(std::exchange(input, input + sizeof(ordinal)));
     };
+    const auto number_sinks = [&] {
+      sorted_indices_ = dictionary_.list_sorted_indices(source_counts_[bucket]);
+      ranks_.resize(sorted_indices_.size());
+      for (uint32_t rank = 0; rank < ranks_.size(); ++rank) ranks_[sorted_indices_[rank]] = rank;
+    };
     dictionary_.clear();
-    size_t page_index = 0;
-    for (bool is_last = false; !is_last;) {
-      indices_.clear();
-      ordinals_.clear();
-      const size_t pending_source_count =
-          source_counts_[bucket] - std::min<size_t>(source_counts_[bucket], dictionary_.size());
-      is_last = buckets_.read_segment(bucket, page_index, [&](const BucketPage& page) {
-        return decode_page(page, indices_, ordinals_, read_record);
-      });
-      const size_t first_edge = std::min(pending_source_count, indices_.size());
-      const auto indices = std::span(indices_).subspan(first_edge);
-      const uint32_t* ordinal = ordinals_.data() + first_edge;
-      uint64_t* keys = sorter_.append_keys(indices.size(), context_.memory_bytes * kSorterMemoryShare);
-      Array<uint32_t> offsets =
-          compute_group_offsets(indices, std::views::iota(size_t{0}, dictionary_.size()));
-      for (const uint32_t index : indices) keys[offsets[index]++] = pack_key(index, *ordinal++);
-    }
+    buckets_.process_bucket(bucket, indices_, ordinals_, read_record, number_sinks,
+                            [this] { sort_segment(); });
+  }
+
+  void sort_segment() {
+    const uint32_t* ordinal =
+        std::ranges::find_if(ordinals_, [](uint32_t value) { return value != kNoVertex; });
+    const auto indices = std::span(indices_).subspan(ordinal - ordinals_.data());
+    uint64_t* keys = sorter_.append_keys(indices.size(), context_.memory_bytes * kSorterMemoryShare);
+    Array<uint32_t> offsets = compute_group_offsets(indices, sorted_indices_);
+    for (const uint32_t index : indices) keys[offsets[index]++] = pack_key(ranks_[index], *ordinal++);
   }
 
   void check_account_count(uint64_t account_count) const {
@@ -131,7 +129,7 @@ class ShardBuilder {
     for (size_t index = 0; index < source_count; ++index) write_account(dictionary_.get_key(index), writer);
     Buffer sinks;
     for (size_t index = source_count; index < dictionary_.size(); ++index) {
-      const Key key = dictionary_.get_key(index);
+      const Key key = dictionary_.get_key(sorted_indices_[index]);
       bucket_codec_.write_key(sinks.extend(bucket_codec_.get_encoded_size(key)), key);
     }
     if (!sinks.empty()) sink_accounts_.push_batch(sinks);
@@ -174,10 +172,10 @@ class ShardBuilder {
   VertexNumbering numbering_;
   Divider ordinal_divider_;
   KeyCodec bucket_codec_;
-  BucketStore buckets_;            // (key, 0) for each source, then (target key, source ordinal)
+  BucketStore buckets_;            // (key, kNoVertex) for each source, then (target key, source ordinal)
   Array<uint32_t> source_counts_;  // by bucket
   KeyDictionary<Key> dictionary_;
-  DistinctSorter sorter_;     // (index of the target in `dictionary_`, source ordinal)
+  DistinctSorter sorter_;     // (rank of the target, source ordinal)
   SpillQueue sink_accounts_;  // in `bucket_codec_`
   SpillQueue sink_edges_;     // from make_in_edge_key
   std::optional<KeyChunkWriter> account_writer_;
@@ -186,6 +184,8 @@ class ShardBuilder {
   // The local indices at which the accounts of the current bucket start.
   uint32_t first_source_index_ = 0;
   uint64_t first_sink_index_ = 0;
+  Array<uint32_t> sorted_indices_;  // in `dictionary_`, by rank in the current bucket
+  Array<uint32_t> ranks_;           // the inverse
 
   // Of the current segment.
   Array<uint32_t> ordinals_;

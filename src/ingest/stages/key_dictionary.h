@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 #include <vector>
 
@@ -34,12 +35,12 @@ class KeyDictionary {
     }
   }
 
-  // The indices by ascending order hash. The order of the keys does not depend on the order in which they
-  // were added.
-  Array<uint32_t> list_sorted_indices() const {
-    Array<uint64_t> entries(size());
-    for (size_t index = 0; index < size(); ++index) {
-      entries[index] = pack_key(get_high_half(keys_[index].compute_order_hash()), index);
+  // The indices below `fixed_count`, then the others by ascending order hash. That order does not depend on
+  // the order in which the keys were added.
+  Array<uint32_t> list_sorted_indices(size_t fixed_count = 0) const {
+    Array<uint64_t> entries(size() - fixed_count);
+    for (size_t index = fixed_count; index < size(); ++index) {
+      entries[index - fixed_count] = pack_key(get_high_half(keys_[index].compute_order_hash()), index);
     }
     sort_keys(entries);
     const auto get_full_order = [this](uint64_t entry) {
@@ -55,7 +56,8 @@ class KeyDictionary {
       first = last;
     }
     Array<uint32_t> indices(size());
-    std::ranges::transform(entries, indices.begin(), get_low_half);
+    std::iota(indices.begin(), indices.begin() + fixed_count, 0);
+    std::ranges::transform(entries, indices.begin() + fixed_count, get_low_half);
     return indices;
   }
 

@@ -6,6 +6,7 @@
 #include "ingest/stages/counting_sort.h"
 #include "ingest/stages/key_chunks.h"
 #include "ingest/stages/key_dictionary.h"
+#include "ingest/stages/large_chunks.h"
 #include "ingest/stages/tasks.h"
 
 namespace roundtrip {
@@ -37,11 +38,14 @@ class SourceNumberer {
         account_writer_(context.runtime, kAccountChannel, 1),
         last_source_indices_(parameters.shard_count(), 0) {}
 
-  void run_task() {
+  IngestTaskResult run_task() {
     receive_transfers();
     for (size_t bucket = 0; bucket < buckets_.get_bucket_count(); ++bucket) process_bucket(bucket);
     edge_writer_.finish();
     account_writer_.finish();
+    IngestTaskResult result;
+    report_large_chunks(edge_writer_, result);
+    return result;
   }
 
  private:
@@ -56,33 +60,22 @@ class SourceNumberer {
   }
 
   void process_bucket(size_t bucket) {
-    dictionary_.clear();
-    size_t page_index = 0;
-    size_t segment_count = 1;
-    while (!load_segment(bucket, page_index)) ++segment_count;
-    const Array<uint32_t> sorted_indices = dictionary_.list_sorted_indices();
-    for (const uint32_t index : sorted_indices) account_writer_.append_key(0, dictionary_.get_key(index));
-    page_index = 0;
-    for (size_t segment = 0; segment < segment_count; ++segment) {
-      if (segment_count > 1) load_segment(bucket, page_index);
-      sort_segment(sorted_indices);
-      forward_segment();
-    }
-    first_source_index_ += dictionary_.size();
-  }
-
-  // Returns whether it was the bucket's last.
-  bool load_segment(size_t bucket, size_t& page_index) {
     const auto read_transfer = [this, codec = bucket_codec_](const uint8_t*& input, uint32_t& index,
                                                              Key& target) {
       index = dictionary_.intern_key(codec.template read_key<Key>(input));
       target = codec.template read_key<Key>(input);
     };
-    indices_.clear();
-    targets_.clear();
-    return buckets_.read_segment(bucket, page_index, [&](const BucketPage& page) {
-      return decode_page(page, indices_, targets_, read_transfer);
+    Array<uint32_t> sorted_indices;
+    const auto number_accounts = [&] {
+      sorted_indices = dictionary_.list_sorted_indices();
+      for (const uint32_t index : sorted_indices) account_writer_.append_key(0, dictionary_.get_key(index));
+    };
+    dictionary_.clear();
+    buckets_.process_bucket(bucket, indices_, targets_, read_transfer, number_accounts, [&] {
+      sort_segment(sorted_indices);
+      forward_segment();
     });
+    first_source_index_ += dictionary_.size();
   }
 
   void sort_segment(const Array<uint32_t>& sorted_indices) {
@@ -133,12 +126,8 @@ class SourceNumberer {
 }  // namespace
 
 IngestTaskResult number_sources(TaskContext& context, const IngestParameters& parameters) {
-  if (parameters.transfers().has_text_ids()) {
-    SourceNumberer<AccountKey>(context, parameters).run_task();
-  } else {
-    SourceNumberer<IntegerKey>(context, parameters).run_task();
-  }
-  return {};
+  return parameters.transfers().has_text_ids() ? SourceNumberer<AccountKey>(context, parameters).run_task()
+                                               : SourceNumberer<IntegerKey>(context, parameters).run_task();
 }
 
 }  // namespace roundtrip

@@ -28,6 +28,7 @@ IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
     transfers.set_token_width(std::max(transfers.token_width(), result.transfers().token_width()));
     transfers.set_has_text_ids(transfers.has_text_ids() || result.transfers().has_text_ids());
     total.mutable_split_reports()->MergeFrom(result.split_reports());
+    total.mutable_large_chunks()->MergeFrom(result.large_chunks());
     total.mutable_problems()->MergeFrom(result.problems());
     for (const ColumnChoice& choice : result.column_choices().choices())
       add_column_choice(*total.mutable_column_choices(), choice);

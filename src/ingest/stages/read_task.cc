@@ -73,7 +73,7 @@ class SplitScanner {
       if (!is_continuing) break;
     }
     for (const InputSplit& split : splits_) version_check_.check_file(file_system_, split.file());
-    *result_.mutable_transfers() = writer_.finish();
+    writer_.finish(result_);
     *result_.mutable_file_versions() = get_file_versions(context_, version_check_);
     return result_;
   }

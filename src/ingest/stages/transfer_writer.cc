@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "ingest/stages/large_chunks.h"
 #include "ingest/stages/tasks.h"
 
 namespace roundtrip {
@@ -63,9 +64,10 @@ void TransferWriter::write_edges(std::span<const AccountEdge> edges) {
   if (size_max > 0) totals_.set_has_text_ids(true);
 }
 
-TransferTotals TransferWriter::finish() {
+void TransferWriter::finish(IngestTaskResult& result) {
   chunks_.finish();
-  return totals_;
+  *result.mutable_transfers() = totals_;
+  report_large_chunks(chunks_, result);
 }
 
 }  // namespace roundtrip

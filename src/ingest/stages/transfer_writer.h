@@ -12,7 +12,8 @@ class TransferWriter {
   TransferWriter(TaskRuntime& runtime, uint32_t shard_count);
 
   void write_transfers(const FilteredBatch& batch);
-  TransferTotals finish();
+  // Sets `transfers` and `large_chunks`.
+  void finish(IngestTaskResult& result);
 
  private:
   void write_integer_transfers(std::span<const int64_t> sources, std::span<const int64_t> targets);

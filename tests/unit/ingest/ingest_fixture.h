@@ -24,8 +24,8 @@ struct IngestOutcome {
   IngestSummary summary;
   EdgeSet edges;
   std::vector<std::vector<std::string>> accounts;  // by shard and local index
-  std::vector<std::string> programs;               // by stage
-  std::vector<uint64_t> edge_bytes;                // by stage: the size of the chunks of channel 0
+  std::vector<StagePlan> stages;
+  std::vector<uint64_t> edge_bytes;  // by stage: the size of the chunks of channel 0
   uint64_t spilled_bytes = 0;
 };
 
@@ -84,7 +84,7 @@ class IngestFixture : public testing::Test {
       if (stages.size() == 1 && on_input_read) on_input_read();
       if (!stages.empty()) outcome.edge_bytes.push_back(runner.count_chunk_bytes(stages.size() - 1, 0));
       std::optional<StagePlan> stage = planner(stages);
-      if (stage) outcome.programs.push_back(stage->program);
+      if (stage) outcome.stages.push_back(*stage);
       return stage;
     }));
     outcome.spilled_bytes = runner.counters.spilled_bytes;

@@ -55,20 +55,27 @@ TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyShardCount) {
   }
 }
 
-TEST_F(IngestTest, NumbersSourcesIndependentlyOfSplitsAndMemory) {
+TEST_F(IngestTest, WritesTheSameShardsWithOtherSplitsAndMemory) {
   // Many of these accounts have no out-edge.
   const EdgeSet expected = write_random_rows(150'000, 60'000);
-  const auto list_sources = [&](IngestOutcome outcome) {
-    EXPECT_EQ(outcome.edges, expected);
-    for (std::string& account : outcome.accounts | std::views::join) {
-      const auto edge = expected.lower_bound({account, ""});
-      if (edge == expected.end() || edge->first != account) account.clear();
-    }
-    return outcome.accounts;
-  };
-  const auto sources = list_sources(ingest_path("input.csv"));
-  memory_bytes = 12 << 20;
-  EXPECT_EQ(list_sources(ingest_splits(split_evenly(directory.get_path() / "input.csv", 7))), sources);
+  const IngestOutcome first = ingest_path("input.csv");
+  EXPECT_EQ(first.edges, expected);
+  memory_bytes = 8 << 20;
+  const IngestOutcome second = ingest_splits(split_evenly(directory.get_path() / "input.csv", 7));
+  EXPECT_EQ(second.accounts, first.accounts);
+  for (int shard = 0; shard < first.summary.shards_size(); ++shard) {
+    EXPECT_EQ(second.summary.shards(shard).in_edges().checksum(),
+              first.summary.shards(shard).in_edges().checksum());
+  }
+}
+
+TEST_F(IngestTest, GivesMoreMemoryToTheShardOfAHub) {
+  shard_count = 8;
+  write_random_rows(20'000, 3000);
+  const std::vector<TaskPlan> tasks = ingest_path("input.csv").stages.at(2).tasks;
+  EXPECT_EQ(std::ranges::max_element(tasks, {}, &TaskPlan::memory_bytes) - tasks.begin(),
+            select_bucket(AccountView::parse_text(make_account(3)).compute_hash(), shard_count));
+  EXPECT_LT(std::ranges::count(tasks, tasks[0].memory_bytes, &TaskPlan::memory_bytes), shard_count);
 }
 
 TEST_F(IngestTest, ShufflesIbansAtAboutHalfTheirSize) {
@@ -77,7 +84,7 @@ TEST_F(IngestTest, ShufflesIbansAtAboutHalfTheirSize) {
   for (uint64_t row = 0; row < kRowCount; ++row)
     text += fmt::format("DE{:020},DE{:020}\n", mix_bits(row % 999), mix_bits(row));
   const IngestOutcome outcome = ingest_text(text);
-  EXPECT_THAT(outcome.programs, ElementsAre("ingest.read", "ingest.verify", "ingest.number", "ingest.build"));
+  EXPECT_EQ(outcome.stages.back().program, "ingest.build");
   EXPECT_LT(outcome.edge_bytes[0], 27 * kRowCount);
   EXPECT_LT(outcome.edge_bytes[2], 15 * kRowCount);
 }

@@ -49,7 +49,7 @@ TEST_F(TextReaderTest, SplitsAFileWithQuotedLineEnds) {
   const auto tasks =
       split_evenly(write_file("input.csv", "src,dst,memo\n" + make_rows(0, 300, ",\"a\nb,c\nd\"\n")), 48);
   const IngestOutcome outcome = ingest_splits(tasks);
-  EXPECT_EQ(std::ranges::count(outcome.programs, "ingest.read"), 1);
+  EXPECT_EQ(std::ranges::count(outcome.stages, "ingest.read", &StagePlan::program), 1);
   EXPECT_EQ(outcome.edges, make_edges(300));
 }
 

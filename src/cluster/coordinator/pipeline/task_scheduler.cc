@@ -130,6 +130,10 @@ void TaskScheduler::start_runnable_tasks() {
       tasks.push_back(task);
     }
   }
+  // A large task that started last would delay its stage.
+  std::ranges::stable_sort(tasks, {}, [this](TaskRef task) {
+    return std::pair(task.stage_index, ~graph_.get_plan(task).memory_bytes);
+  });
   std::erase_if(tasks,
                 [this](TaskRef task) { return try_start_execution(task, TaskPlacer::Slot::kIdleAtHome); });
   // The last tasks would wait longest for their home.
