@@ -7,8 +7,10 @@
 namespace roundtrip {
 namespace {
 
-constexpr double kArenaMemoryShare = 0.76;
-constexpr double kSegmentMemoryShare = 1 - kArenaMemoryShare - BucketStore::kUnusedMemoryShare;
+// The memory for processing one bucket. The preferred minimum suffices if all its accounts are distinct.
+constexpr double kWorkMemoryShare = 0.25;
+constexpr size_t kPreferredWorkMemoryBytesMin = 8 << 20;
+constexpr double kSegmentShareOfWorkMemory = 1.0 / 3;
 
 constexpr size_t kPageBytes = 8 << 10;
 // The padding also keeps the cursors out of each other's cache sets.
@@ -23,17 +25,26 @@ constexpr size_t kRecordsPerBucket = 8 << 10;
 constexpr size_t kBucketCountMax = 2048;
 constexpr size_t kDecodedRecordBytes = 24;
 
+size_t get_work_memory_bytes(const TaskContext& context) {
+  return std::clamp<size_t>(kPreferredWorkMemoryBytesMin, context.memory_bytes * kWorkMemoryShare,
+                            context.memory_bytes / 2);
+}
+
 }  // namespace
 
+size_t BucketStore::get_unused_memory_bytes(const TaskContext& context) {
+  return get_work_memory_bytes(context) * (1 - kSegmentShareOfWorkMemory);
+}
+
 uint64_t BucketStore::estimate_task_memory_bytes(uint64_t size_bytes) {
-  constexpr auto kMemoryBytesMin =
-      static_cast<uint64_t>(2 * kRecordsPerBucket * kDecodedRecordBytes / kSegmentMemoryShare);
-  return kMemoryBytesMin + static_cast<uint64_t>(size_bytes / kArenaMemoryShare);
+  return std::max<uint64_t>(
+      size_bytes / (1 - kWorkMemoryShare),
+      std::max(size_bytes, kPreferredWorkMemoryBytesMin) + kPreferredWorkMemoryBytesMin);
 }
 
 BucketStore::BucketStore(TaskContext& context, uint64_t estimated_record_count) : context_(context) {
-  const size_t page_count =
-      std::max<size_t>(context.memory_bytes * kArenaMemoryShare / kPaddedPageBytes, kPagesPerBucketMin);
+  const size_t page_count = std::max(
+      (context.memory_bytes - get_work_memory_bytes(context)) / kPaddedPageBytes, kPagesPerBucketMin);
   bucket_count_ = std::clamp<size_t>(estimated_record_count / kRecordsPerBucket, 1,
                                      std::min(kBucketCountMax, page_count / kPagesPerBucketMin));
   arena_.reserve(page_count * kPaddedPageBytes);
@@ -93,7 +104,7 @@ bool BucketStore::read_segment(size_t bucket, size_t& page_index, const PageVisi
   segment_pages_.clear();
   const auto& [spilled_pages, pages] = buckets_[bucket];
   const size_t page_count = spilled_pages.size() + pages.size();
-  const auto memory_bytes = static_cast<size_t>(context_.memory_bytes * kSegmentMemoryShare);
+  const auto memory_bytes = static_cast<size_t>(get_work_memory_bytes(context_) * kSegmentShareOfWorkMemory);
   for (size_t used_bytes = 0; page_index < page_count && used_bytes <= memory_bytes; ++page_index) {
     const bool is_spilled = page_index < spilled_pages.size();
     const ByteSpan page =

@@ -16,7 +16,7 @@ namespace roundtrip {
 class BucketStore {
  public:
   // Of TaskContext::memory_bytes, the part that neither the store nor the arrays of one segment use.
-  static constexpr double kUnusedMemoryShare = 0.16;
+  static size_t get_unused_memory_bytes(const TaskContext& context);
   // The TaskContext::memory_bytes with which records of `size_bytes` do not spill.
   static uint64_t estimate_task_memory_bytes(uint64_t size_bytes);
 

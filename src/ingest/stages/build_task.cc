@@ -16,25 +16,27 @@
 namespace roundtrip {
 namespace {
 
-// Shares of TaskContext::memory_bytes.
-constexpr double kDictionaryMemoryShare = BucketStore::kUnusedMemoryShare / 2;
-constexpr double kSorterMemoryShare = BucketStore::kUnusedMemoryShare / 4;
-constexpr double kSinkQueueMemoryShare = BucketStore::kUnusedMemoryShare / 8;
+// Shares of BucketStore::get_unused_memory_bytes.
+constexpr double kDictionaryMemoryShare = 0.55;
+constexpr double kSorterMemoryShare = 0.2;
+constexpr double kSinkAccountMemoryShare = 0.05;
+constexpr double kSinkEdgeMemoryShare = 0.2;
 
 template <class Key>
 class ShardBuilder {
  public:
   ShardBuilder(TaskContext& context, const IngestParameters& parameters)
       : context_(context),
+        memory_bytes_(BucketStore::get_unused_memory_bytes(context)),
         numbering_(parameters.shard_count()),
         ordinal_divider_((kNoVertex - 1) / parameters.shard_count()),
         bucket_codec_(parameters.transfers().token_width()),
         buckets_(context, parameters.transfers().count() / parameters.shard_count()),
         source_counts_(buckets_.get_bucket_count(), 0),
-        dictionary_(context.memory_bytes * kDictionaryMemoryShare),
+        dictionary_(memory_bytes_ * kDictionaryMemoryShare),
         sorter_(context),
-        sink_accounts_(context, context.memory_bytes * kSinkQueueMemoryShare),
-        sink_edges_(context, context.memory_bytes * kSinkQueueMemoryShare) {
+        sink_accounts_(context, memory_bytes_ * kSinkAccountMemoryShare),
+        sink_edges_(context, memory_bytes_ * kSinkEdgeMemoryShare) {
     if (parameters.may_check_spellings()) account_writer_.emplace(context.runtime, kAccountChannel, 1);
   }
 
@@ -102,7 +104,7 @@ class ShardBuilder {
     const uint32_t* ordinal =
         std::ranges::find_if(ordinals_, [](uint32_t value) { return value != kNoVertex; });
     const auto indices = std::span(indices_).subspan(ordinal - ordinals_.data());
-    uint64_t* keys = sorter_.append_keys(indices.size(), context_.memory_bytes * kSorterMemoryShare);
+    uint64_t* keys = sorter_.append_keys(indices.size(), memory_bytes_ * kSorterMemoryShare);
     Array<uint32_t> offsets = compute_group_offsets(indices, sorted_indices_);
     for (const uint32_t index : indices) keys[offsets[index]++] = pack_key(ranks_[index], *ordinal++);
   }
@@ -169,6 +171,7 @@ class ShardBuilder {
   }
 
   TaskContext& context_;
+  size_t memory_bytes_;  // without that of `buckets_`
   VertexNumbering numbering_;
   Divider ordinal_divider_;
   KeyCodec bucket_codec_;

@@ -33,7 +33,7 @@ class SourceNumberer {
       : context_(context),
         bucket_codec_(parameters.transfers().token_width()),
         buckets_(context, parameters.transfers().count() / parameters.shard_count()),
-        dictionary_(context.memory_bytes * BucketStore::kUnusedMemoryShare),
+        dictionary_(BucketStore::get_unused_memory_bytes(context)),
         edge_writer_(context.runtime, kEdgeChannel, parameters.shard_count()),
         account_writer_(context.runtime, kAccountChannel, 1),
         last_source_indices_(parameters.shard_count(), 0) {}

@@ -56,11 +56,11 @@ TEST_F(IngestTest, BuildsTheDistinctEdgesOnAnyShardCount) {
 }
 
 TEST_F(IngestTest, WritesTheSameShardsWithOtherSplitsAndMemory) {
-  // Many of these accounts have no out-edge.
-  const EdgeSet expected = write_random_rows(150'000, 60'000);
+  // Some accounts have no out-edge. With little memory, the bucket of the hub has several segments.
+  const EdgeSet expected = write_random_rows(150'000, 20'000);
   const IngestOutcome first = ingest_path("input.csv");
   EXPECT_EQ(first.edges, expected);
-  memory_bytes = 8 << 20;
+  memory_bytes = 2 << 20;
   const IngestOutcome second = ingest_splits(split_evenly(directory.get_path() / "input.csv", 7));
   EXPECT_EQ(second.accounts, first.accounts);
   for (int shard = 0; shard < first.summary.shards_size(); ++shard) {
@@ -75,7 +75,8 @@ TEST_F(IngestTest, GivesMoreMemoryToTheShardOfAHub) {
   const std::vector<TaskPlan> tasks = ingest_path("input.csv").stages.at(2).tasks;
   EXPECT_EQ(std::ranges::max_element(tasks, {}, &TaskPlan::memory_bytes) - tasks.begin(),
             select_bucket(AccountView::parse_text(make_account(3)).compute_hash(), shard_count));
-  EXPECT_LT(std::ranges::count(tasks, tasks[0].memory_bytes, &TaskPlan::memory_bytes), shard_count);
+  EXPECT_GT(std::ranges::max(tasks, {}, &TaskPlan::memory_bytes).memory_bytes,
+            std::ranges::min(tasks, {}, &TaskPlan::memory_bytes).memory_bytes);
 }
 
 TEST_F(IngestTest, ShufflesIbansAtAboutHalfTheirSize) {
@@ -117,14 +118,14 @@ TEST_F(IngestTest, AcceptsEmptyGraphs) {
   }
 }
 
-TEST_F(IngestTest, NumbersSourcesIndependentlyOfRowOrder) {
+TEST_F(IngestTest, NumbersAccountsIndependentlyOfRowOrder) {
   std::string forward = "src,dst\n";
   std::string backward = forward;
   // Enough accounts for some to share the 32 hash bits by which they are sorted first.
   constexpr uint64_t kAccountCount = 150'000;
   for (uint64_t index = 0; index < kAccountCount; ++index) {
-    forward += fmt::format("{},0\n", index);
-    backward += fmt::format("{},0\n", kAccountCount - 1 - index);
+    forward += fmt::format("{0},0\n0,S{0}\n", index);
+    backward += fmt::format("{0},0\n0,S{0}\n", kAccountCount - 1 - index);
   }
   shard_count = 1;
   EXPECT_EQ(ingest_text(forward).accounts, ingest_text(backward).accounts);

@@ -15,9 +15,6 @@ namespace {
 constexpr uint64_t kImbalanceDivisor = 8;
 // The fullest shard is taken to own this many accounts that are adjacent to every other.
 constexpr uint64_t kHubCount = 2;
-// An entry of ingest's dictionary and the copies of its ID, while the dictionary grows within its share.
-constexpr uint64_t kIngestBytesPerAccount = 120;
-constexpr uint64_t kIngestAccountCopyCount = 5;
 // If the estimates say that the failed job fits, they have missed a skew.
 constexpr uint64_t kUnexplainedFailureFactor = 2;
 
@@ -47,11 +44,8 @@ uint64_t find_phase_memory_bytes(const GraphShard& graph, uint32_t node_count) {
   shard.set_edge_count(
       std::min(get_share(graph.edge_count()) + kHubCount * graph.account_count(), graph.edge_count()));
   shard.mutable_accounts()->set_size(get_share(graph.accounts().size()));
-  const uint64_t ingest_bytes =
-      kIngestBytesPerAccount * shard.account_count() + kIngestAccountCopyCount * shard.accounts().size();
   return get_worker_share_bytes(
-      std::max({ingest_bytes, estimate_scc_memory_bytes(shard), estimate_partition_memory_bytes(shard)}),
-      node_count);
+      std::max(estimate_scc_memory_bytes(shard), estimate_partition_memory_bytes(shard)), node_count);
 }
 
 // Before the SCC phase, the whole graph may be cyclic.
