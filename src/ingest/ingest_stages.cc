@@ -142,6 +142,12 @@ class IngestPlanner {
   }
 
  private:
+  // The size of the IDs is unknown when the shard count is selected. A task that exceeds the usual memory
+  // moves only the excess of its node's chunks to disk, but one that lacks memory spills most of its records.
+  uint64_t limit_memory_bytes(uint64_t bytes) const {
+    return std::min(bytes, 2 * options_.shape.task_memory_bytes);
+  }
+
   void add_exclusions(TaskPlan& task) const {
     if (options_.excluded_accounts) task.input_blobs.push_back(*options_.excluded_accounts);
   }
@@ -167,7 +173,7 @@ class IngestPlanner {
                              std::vector<StageInput> inputs, double progress_end) const {
     const uint64_t memory_bytes = BucketStore::estimate_task_memory_bytes(
         parameters.transfers().size_bytes() * kShardImbalance / options_.shard_count);
-    const TaskPlan task{.memory_bytes = std::min(memory_bytes, options_.shape.task_memory_bytes)};
+    const TaskPlan task{.memory_bytes = limit_memory_bytes(memory_bytes)};
     return {std::string(program.name), parameters.SerializeAsString(), std::move(inputs),
             std::vector(options_.shard_count, task), progress_end};
   }
@@ -176,7 +182,7 @@ class IngestPlanner {
   StagePlan add_hub_memory(StagePlan stage, const IngestTaskResult& producers) const {
     for (const LargeChunk& chunk : producers.large_chunks()) {
       uint64_t& bytes = stage.tasks.at(chunk.shard()).memory_bytes;
-      bytes = std::min(bytes + chunk.excess_bytes() * 3 / 2, 2 * options_.shape.task_memory_bytes);
+      bytes = limit_memory_bytes(bytes + chunk.excess_bytes() * 3 / 2);
     }
     return stage;
   }
