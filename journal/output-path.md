@@ -91,4 +91,58 @@ The target is now twice the old one at G = 8. A block may still take only a sixt
 - A cache of IDs across the blocks of a task would save at most what a block of the task's size saves in the fetch, for
   memory that a larger block uses better, since that also shrinks the segment. Not built.
 - Records stored layer by layer would let the encoder and the decoder run without branches. The estimate is 8 ns per
-  account, but small starts would need wider indexes. Not built.
+  account, but small starts would need wider indexes. Built later; see below.
+
+## Second design: columns
+
+After the search was rewritten around one kernel, this path took over half of the CPU time of the heavy starts. Its loops
+ran per entry or per pairing, over lists of one or two elements. (The tables above say node and group for entry and
+pairing.) The goal was 2 to 3 times the speed.
+
+A `CycleGraph` is now one column per side and depth, with a flag on the last reference of each list, and block format 3
+stores those columns. The builder already numbers entries in the order of their first references, so the encoder needs no
+traversal and no renumbering: a new index is the running maximum plus one. Pairings without a cycle, which the recursive
+encoder skipped for free, take a separate pass, and only if they are more than one in 64.
+
+Times are thread CPU seconds inside `add_graph` and `flush_block`, in one process with G = 8 and 62 MiB per worker.
+The variants of a table ran once, at the same time, pinned to one core, at a load average of about 100. Sharing a core
+evicts the second-level cache, so an account cost about 1.5 times what it did in unpinned runs. All digests were equal.
+
+| Fifth start of `powerlaw-300m` | Seconds | Block accounts | ns per account | Segment | Account fetch |
+|---|--:|--:|--:|--:|--:|
+| Before | 2.18 | 10.9M | 200 | 73.3 MB | 73.9 MB |
+| Columns, numbering without probing, and blocks twice as large in the same memory | 1.69 | 9.5M | 177 | 67.4 | 64.5 |
+| Depths in the pairing, only predecessors through the stack, a loop for single paths, a vector encoder | 1.29 | 9.5M | 135 | 67.2 | 64.5 |
+| Prefetch at a fixed distance, a short loop for the digests' misses | 1.17 | 9.5M | 123 | 67.2 | 64.5 |
+
+That is 1.9 times, short of the goal. The changes within a row were not timed apart.
+
+| Other inputs, before / after | Writing | Segment, MB | Verifying | Listing |
+|---|---|---|---|---|
+| 10M edges with IBAN IDs, starts 0 to 39 | 0.42 / 0.25 | 33.8 / 29.8 | 0.110 / 0.079 | 0.174 / 0.116 |
+| The same, starts from 1,000 | 0.117 / 0.113 | 9.75 / 9.83 | 0.036 / 0.021 | 0.040 / 0.036 |
+| 3M edges, 10% reciprocal, starts 10 to 29 | 0.34 / 0.18 | 9.9 / 9.2 | 0.209 / 0.075 | 0.54 / 0.38 |
+| The same, starts from 3,000 | 0.055 / 0.063 | 0.72 / 0.76 | 0.010 / 0.007 | 0.015 / 0.010 |
+| `Wiki-Vote.txt`, G = 1, k = 5 | 0.114 / 0.078 | 3.21 / 3.16 | 0.110 / 0.075 | 0.65 / 0.63 |
+| The same, k = 6 | 0.59 / 0.48 | 9.19 / 9.09 | | |
+
+Light starts gain nothing in writing and lose a few bytes: their blocks have about 1,000 accounts, and each pairing
+stores its start index. Since this table, sides of depth 0 are no longer stored.
+
+### What failed
+
+- **A burst of prefetches did not work.** A loop that prefetched the entries of 1,024 references left 70% of the copy's
+  samples on the load of those entries. The same prefetches, 32 references ahead within the numbering loop, removed most
+  of them. The same change in `read_accounts` gained nothing in the profile, and was reverted.
+- **Copying 32 bytes of every list** removes a mispredicted branch, but for an only predecessor it read past the entry
+  into a cache line that was not prefetched: two thirds of the samples of the copy.
+- The first vector encoder was no faster than the scalar one. It stored two bytes of a mask and loaded eight, which
+  defeats store forwarding.
+- **Wrong guess:** that the host disables speculative store bypass, which would serialize branch-free compaction. A loop
+  took 1.48 ns per iteration with dependent store addresses and 1.65 without.
+
+### What remains
+
+Shares of this path's samples: expansion 26%, account fetch and account lists 26%, builder 16%, numbering 10%, encoding 7%,
+digests 6%, join 6%. Cache misses lead the first four: a block of 93,000 accounts takes 10 MB, and the second-level cache
+has 1 MB. Sorted account keys were again not built.

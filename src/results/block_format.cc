@@ -2,6 +2,10 @@
 
 namespace roundtrip {
 
+void throw_malformed_block(const char* violation) {
+  throw Error(ErrorCode::kCorrupt, "malformed segment block: {}", violation);
+}
+
 void write_block_header(std::span<uint8_t> block, uint8_t version) {
   const size_t payload_size = block.size() - sizeof(BlockHeader);
   check_invariant(payload_size <= kBlockPayloadBytesMax, "a block's payload fits the format");

@@ -3,7 +3,8 @@
 #pragma once
 
 #include "graph/account.h"
-#include "results/half_path_join.h"
+#include "results/cycle_totals.h"
+#include "results/path_extension.h"
 
 namespace roundtrip {
 
@@ -14,44 +15,41 @@ class CycleEnumerator {
   void load_graph(const CycleGraph& graph, const AccountList& accounts);
   const PathCodec& get_codec() const { return codec_; }
 
-  // The simple heads and tails, by Direction, of a group that is not a self-loop. Valid until the next call.
-  const std::array<HalfPaths, 2>& expand_group(const CycleGraph::Group& group);
-  JoinTotals count_cycles(const CycleGraph::Group& group);
+  // Calls `visit(index, heads, tails)` with the simple HalfPaths of each pairing of `set`.
+  void visit_pairings(const CycleGraph::PairingSet& set, auto visit) {
+    std::array<PathExtension, 2> extensions;
+    std::array<size_t, 2> first_indexes{};  // of the pairings in `half_paths_`
+    for (const Direction side : kDirections)
+      extensions[side] = make_extension(side, set.depths[side], set.entries[side], set.meetings);
+    for (size_t index = 0; index < set.meetings.size(); ++index) {
+      for (const Direction side : kDirections) {
+        if (extensions[side].accounts.data() != &set.meetings[index]) continue;
+        first_indexes[side] = index;
+        extend_paths(codec_, account_digests_, extensions[side], kHalfPathBatchSize, kBlockPathCountMax,
+                     half_paths_[side]);
+      }
+      visit(index, half_paths_[kForward].get_list(index - first_indexes[kForward]),
+            half_paths_[kBackward].get_list(index - first_indexes[kBackward]));
+    }
+  }
+
+  // Adds all cycles to `totals`, and returns the number of cycles of each pairing, in the order of the sets.
+  Array<uint64_t> count_cycles(CycleTotals& totals);
 
  private:
-  struct NodePaths {
-    uint64_t account_digest;
-    uint32_t first_path;
-    uint32_t path_count;
-  };
+  // The half paths of a batch of pairings stay in the first-level cache.
+  static constexpr size_t kHalfPathBatchSize = 768;
 
-  // One more edge at the end of some paths.
-  struct Extension {
-    uint32_t account;
-    Direction direction;
-    size_t word;     // of the new field
-    uint64_t field;  // 0 to store no account
-  };
-
-  unsigned sort_nodes_by_depth();
-  size_t expand_first_layers();
-  // kStride is the codec's stride, or 0 if that is known only at run time.
-  template <size_t kStride>
-  void expand_nodes();
-  template <size_t kStride>
-  void expand_side(std::span<const uint32_t> nodes, uint32_t meeting, Direction direction);
-  template <size_t kStride>
-  size_t extend_paths(std::span<const uint32_t> nodes, Extension extension, Array<uint64_t>& target,
-                      size_t target_count, size_t& candidate_count);
+  PathExtension make_extension(Direction side, unsigned depth, std::span<const Reference> references,
+                               std::span<const Vertex> accounts) const {
+    return {side, depth, &entry_paths_[side][depth], graph_->get_vertices(side, depth), references, accounts};
+  }
 
   const CycleGraph* graph_ = nullptr;
   PathCodec codec_;
   Array<uint64_t> account_digests_;
-  std::array<Array<uint32_t>, kCycleLengthMax> layers_;  // node indexes by depth
-  Array<NodePaths> node_paths_;
-  Array<uint64_t> path_words_;
-  std::array<HalfPaths, 2> half_paths_;
-  Array<uint64_t> patterns_;
+  std::array<std::array<PathLists, kEntryDepthMax + 1>, 2> entry_paths_;  // by Direction and depth
+  std::array<PathLists, 2> half_paths_;
 };
 
 }  // namespace roundtrip

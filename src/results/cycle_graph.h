@@ -1,16 +1,21 @@
 // A set of cycles in factored form: the contents of one segment block.
 //
-// A node stands for the simple paths between a start vertex and the node's vertex that pass through one of
-// its predecessor nodes; a root node stands for the start vertex alone. Forward nodes lead away from the
-// start and backward nodes lead to it. A group stands for every cycle
+// An entry stands for the simple paths between a start vertex and the entry's vertex that pass through one of
+// its predecessors. Forward entries lead away from the start vertex and backward entries lead to it. The
+// entries of depth 0 are the start vertices, on both sides. A pairing stands for every cycle
 //
-//     (path of a head node) -> meeting vertex -> (path of a tail node)
+//     (path of a head entry) -> meeting vertex -> (path of a tail entry)
 //
-// in which no vertex repeats. A group with no head and no tail is the self-loop of its start vertex.
+// in which no vertex repeats. All entries of a pairing have its start vertex, which is neither its meeting
+// vertex nor the vertex of a deeper entry.
+//
+// Most lists of entries have one or two elements, so a loop per list would mostly mispredict its end. The
+// graph is therefore stored in columns, and each step of the output path is one long loop over a column.
 #pragma once
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "graph/direction.h"
 #include "graph/vertex.h"
@@ -18,8 +23,9 @@
 namespace roundtrip {
 
 inline constexpr unsigned kCycleLengthMax = 16;
+inline constexpr unsigned kEntryDepthMax = kCycleLengthMax - 2;
 
-// Bounds a reader's memory: the paths of all nodes of a block, counted before non-simple ones are dropped.
+// Bounds a reader's memory: the paths of all entries of a block, counted before non-simple ones are dropped.
 inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
 
 // Throws kCorrupt if a cycle of `length` does not fit a row of `max_length` accounts.
@@ -28,75 +34,68 @@ inline void check_cycle_length(unsigned length, unsigned max_length) {
   throw Error(ErrorCode::kCorrupt, "a block has a cycle of length {}; max_length is {}", length, max_length);
 }
 
+// The index of an entry in its layer. A column of references is a sequence of non-empty lists, and the last
+// reference of each has kListEndFlag.
+using Reference = uint32_t;
+inline constexpr Reference kListEndFlag = Reference{1} << 31;
+constexpr uint32_t get_entry_index(Reference reference) { return reference & ~kListEndFlag; }
+constexpr bool is_list_end(Reference reference) { return reference >= kListEndFlag; }
+
+// Columns keep their memory from block to block, but not the sum of the peaks of different blocks.
+template <class T>
+void release_excess_capacity(Array<T>& column) {
+  if (column.capacity() > 2 * column.size() + 4096) column.shrink_to_fit();
+}
+
 struct CycleGraph {
-  struct Node {
-    Vertex vertex;               // the start vertex only in a root
-    uint32_t first_reference;    // the predecessors: nodes of the same start, direction and depth - 1
-    uint32_t predecessor_count;  // 0 for a root, and 1 at depth 1
-    uint8_t depth;               // 0 for a root
-    Direction direction;
+  using Depths = std::array<unsigned, 2>;  // by Direction
+
+  // The entries of one side and depth.
+  struct Layer {
+    Array<Vertex> vertices;
+    Array<Reference> predecessors;  // one list per entry, which has one element at depth 1
   };
 
-  // The heads are forward nodes of one depth, and the tails backward nodes of one depth.
-  struct Group {
-    Vertex start;
-    Vertex meeting;
-    uint32_t first_reference;  // the heads, then the tails
-    uint32_t head_count;
-    uint32_t tail_count;
+  // The pairings whose heads have one depth, and whose tails have one depth.
+  struct PairingSet {
+    unsigned get_cycle_length() const { return depths[kForward] + depths[kBackward] + 2; }
 
-    bool is_self_loop() const { return head_count == 0; }
+    Depths depths;
+    Array<uint32_t> start_indexes;
+    Array<Vertex> meetings;
+    std::array<Array<Reference>, 2> entries;  // by Direction: one list per pairing
   };
 
-  std::span<const uint32_t> get_predecessors(const Node& node) const {
-    return {references.data() + node.first_reference, node.predecessor_count};
+  std::span<const Vertex> get_vertices(Direction side, unsigned depth) const {
+    return depth == 0 ? starts : layers[side][depth].vertices;
   }
-  std::span<const uint32_t> get_heads(const Group& group) const {
-    return {references.data() + group.first_reference, group.head_count};
-  }
-  std::span<const uint32_t> get_tails(const Group& group) const {
-    return {references.data() + group.first_reference + group.head_count, group.tail_count};
-  }
-  unsigned get_cycle_length(const Group& group) const {
-    if (group.is_self_loop()) return 1;
-    return nodes[get_heads(group)[0]].depth + nodes[get_tails(group)[0]].depth + 2;
-  }
+  // The depth of the last layer that has an entry.
+  unsigned get_depth(Direction side) const;
+  // The start vertices, the vertices of the layers by side and depth, and the meeting vertices by set.
+  Array<Vertex> list_vertices() const;
+  // `vertices` is in the order of list_vertices.
+  void replace_vertices(std::span<const Vertex> vertices);
 
-  uint32_t add_node(Vertex vertex, unsigned depth, Direction direction,
-                    std::span<const uint32_t> predecessors) {
-    nodes.push_back({vertex, add_references(predecessors), static_cast<uint32_t>(predecessors.size()),
-                     static_cast<uint8_t>(depth), direction});
-    return static_cast<uint32_t>(nodes.size() - 1);
+  // Returns the index of `start`, which is new unless it is the last start vertex.
+  uint32_t add_start(Vertex start) {
+    if (starts.empty() || starts.back() != start) starts.push_back(start);
+    return static_cast<uint32_t>(starts.size() - 1);
   }
-  void add_group(Vertex start, Vertex meeting, std::span<const uint32_t> heads,
-                 std::span<const uint32_t> tails) {
-    groups.push_back({start, meeting, add_references(heads), static_cast<uint32_t>(heads.size()),
-                      static_cast<uint32_t>(tails.size())});
-    add_references(tails);
-  }
-  // Adds a group whose references the caller fills in, and returns the first.
-  uint32_t* reserve_group(Vertex start, Vertex meeting, size_t head_count, size_t tail_count) {
-    const auto first = static_cast<uint32_t>(references.size());
-    groups.push_back(
-        {start, meeting, first, static_cast<uint32_t>(head_count), static_cast<uint32_t>(tail_count)});
-    return references.extend(head_count + tail_count);
-  }
-  void clear() {
-    nodes.clear();
-    groups.clear();
-    references.clear();
-  }
+  void add_self_loop(Vertex start) { self_loops.push_back(add_start(start)); }
+  // Returns the entry's index in its layer.
+  uint32_t add_entry(Vertex vertex, Direction side, unsigned depth, std::span<const uint32_t> predecessors);
+  size_t find_or_add_pairing_set(Depths depths);
+  void add_pairing(uint32_t start_index, Vertex meeting, Depths depths, std::span<const uint32_t> heads,
+                   std::span<const uint32_t> tails);
+  // Removes each pairing whose element of `is_kept` is 0, in the order of the sets, and then the entries that
+  // are no longer used.
+  void keep_pairings(std::span<const uint32_t> is_kept);
+  void clear();
 
-  Array<Node> nodes;
-  Array<Group> groups;  // those that share a node are not separated by a group of another start vertex
-  Array<uint32_t> references;
-
- private:
-  uint32_t add_references(std::span<const uint32_t> node_indexes) {
-    const auto first = static_cast<uint32_t>(references.size());
-    for (const uint32_t node_index : node_indexes) references.push_back(node_index);
-    return first;
-  }
+  Array<Vertex> starts;
+  Array<uint32_t> self_loops;                                   // indexes into `starts`
+  std::array<std::array<Layer, kEntryDepthMax + 1>, 2> layers;  // by Direction and depth, from 1
+  std::vector<PairingSet> pairing_sets;                         // some may be empty
 };
 
 // Cycles of one length: `account_indexes` has `length` indexes into the block's accounts per cycle, in

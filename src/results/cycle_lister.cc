@@ -1,5 +1,6 @@
-// Most groups have a few cycles, so loops over a group are short and their ends are mispredicted. Each group
-// therefore only appends its cycles unrotated, and one long loop without branches rotates a full batch.
+// Most pairings have a few cycles, so loops over a pairing are short and their ends are mispredicted. Each
+// pairing therefore only appends its cycles unrotated, and one long loop without branches rotates a full
+// batch.
 #include "results/cycle_lister.h"
 
 #include <numeric>
@@ -43,36 +44,34 @@ class CycleLister {
   }
 
   // `required_account` is kNoVertex, or neither the start nor the meeting vertex.
-  void add_group(const CycleGraph::Group& group, const std::array<HalfPaths, 2>& half_paths,
-                 uint32_t required_account) {
-    const Direction inner_side =
-        half_paths[kForward].count > half_paths[kBackward].count ? kForward : kBackward;
-    const HalfPaths& inner = half_paths[inner_side];
-    const HalfPaths& outer = half_paths[get_opposite(inner_side)];
-    const size_t stride = codec_.get_stride();
-    const std::span<const uint64_t> inner_words(inner.words.data(), inner.count * stride);
-    if (required_account != kNoVertex) select_paths(inner_words, required_account);
+  void add_pairing(uint32_t start, uint32_t meeting, const HalfPaths& heads, const HalfPaths& tails,
+                   uint32_t required_account) {
+    const Direction inner_side = heads.count > tails.count ? kForward : kBackward;
+    const HalfPaths& inner = inner_side == kForward ? heads : tails;
+    const HalfPaths& outer = inner_side == kForward ? tails : heads;
+    const std::span<const uint64_t> inner_words(inner.words, inner.count * inner.word_count);
+    if (required_account != kNoVertex) select_paths(inner, required_account);
 
     // Rows start at the start vertex; the inner path runs forward from it, or backward from the row's end.
-    Pairing pairing{
+    OuterPath outer_path{
         .length = inner.depth + outer.depth + 2, .inner_depth = inner.depth, .outer_depth = outer.depth};
-    pairing.inner_origin = inner_side == kForward ? 0 : static_cast<int>(pairing.length);
-    pairing.inner_step = inner_side == kForward ? 1 : -1;
-    pairing.cycle[0] = group.start;
-    pairing.cycle[half_paths[kForward].depth + 1] = group.meeting;
+    outer_path.inner_origin = inner_side == kForward ? 0 : static_cast<int>(outer_path.length);
+    outer_path.inner_step = inner_side == kForward ? 1 : -1;
+    outer_path.cycle[0] = start;
+    outer_path.cycle[heads.depth + 1] = meeting;
     for (size_t index = 0; index < outer.count; ++index) {
-      const uint64_t* path = &outer.words[index * stride];
-      int position = static_cast<int>(pairing.length) - pairing.inner_origin;
+      const std::span path = outer.get_path(index);
+      int position = static_cast<int>(outer_path.length) - outer_path.inner_origin;
       for (unsigned depth = 1; depth <= outer.depth; ++depth) {
-        const uint32_t account = codec_.get_account(path, depth);
-        pairing.cycle[position -= pairing.inner_step] = account;
-        pairing.patterns[depth - 1] = codec_.make_pattern(account);
+        const uint32_t account = codec_.get_account(path.data(), depth);
+        outer_path.cycle[position -= outer_path.inner_step] = account;
+        outer_path.patterns[depth - 1] = codec_.make_pattern(account);
       }
       const bool needs_inner_account =
           required_account != kNoVertex && !codec_.has_account(path, required_account);
       const std::span<const uint64_t> words = needs_inner_account ? selected_words_ : inner_words;
-      stride == PathCodec::kStrideMin ? add_cycles<PathCodec::kStrideMin>(pairing, words)
-                                      : add_cycles<0>(pairing, words);
+      inner.word_count == 1 ? add_cycles(outer_path, words, 1)
+                            : add_cycles(outer_path, words, inner.word_count);
     }
   }
 
@@ -84,7 +83,7 @@ class CycleLister {
 
  private:
   // What the cycles of one outer path have in common.
-  struct Pairing {
+  struct OuterPath {
     unsigned length;
     unsigned inner_depth;
     unsigned outer_depth;
@@ -94,10 +93,10 @@ class CycleLister {
     std::array<uint64_t, kCycleLengthMax> patterns;  // of the outer path's accounts
   };
 
-  void select_paths(std::span<const uint64_t> words, uint32_t account) {
+  void select_paths(const HalfPaths& paths, uint32_t account) {
     selected_words_.clear();
-    for (; !words.empty(); words = words.subspan(codec_.get_stride())) {
-      if (codec_.has_account(words.data(), account)) selected_words_.append(words.first(codec_.get_stride()));
+    for (size_t index = 0; index < paths.count; ++index) {
+      if (codec_.has_account(paths.get_path(index), account)) selected_words_.append(paths.get_path(index));
     }
   }
 
@@ -106,26 +105,25 @@ class CycleLister {
     return batches_[length].data();
   }
 
-  // kStride is the codec's stride, or 0 if that is known only at run time.
-  template <size_t kStride>
-  void add_cycles(const Pairing& pairing, std::span<const uint64_t> inner_words) {
-    const size_t stride = kStride != 0 ? kStride : codec_.get_stride();
-    const unsigned length = pairing.length;
-    const unsigned inner_depth = pairing.inner_depth;
-    const int inner_step = pairing.inner_step;
+  // Inlining makes `stride`, the number of words per inner path, a constant in the usual case.
+  [[gnu::always_inline]] void add_cycles(const OuterPath& outer_path, std::span<const uint64_t> inner_words,
+                                         size_t stride) {
+    const unsigned length = outer_path.length;
+    const unsigned inner_depth = outer_path.inner_depth;
+    const int inner_step = outer_path.inner_step;
     uint32_t* const batch = reserve_batch(length);
     size_t count = batch_counts_[length];
     for (; !inner_words.empty(); inner_words = inner_words.subspan(stride)) {
       uint32_t* field = batch + count * length;
-      std::memcpy(field, &pairing.cycle, sizeof(Cycle));
-      field += pairing.inner_origin;
+      std::memcpy(field, &outer_path.cycle, sizeof(Cycle));
+      field += outer_path.inner_origin;
       for (unsigned depth = 1; depth <= inner_depth; ++depth) {
         *(field += inner_step) = codec_.get_account(inner_words.data(), depth);
       }
       uint64_t matches = 0;
-      for (unsigned i = 0; i < pairing.outer_depth; ++i) {
-        for (size_t word = 1; word < stride; ++word) {
-          matches |= codec_.match_pattern(inner_words[word], pairing.patterns[i]);
+      for (unsigned i = 0; i < outer_path.outer_depth; ++i) {
+        for (size_t word = 0; word < stride; ++word) {
+          matches |= codec_.match_pattern(inner_words[word], outer_path.patterns[i]);
         }
       }
       count += matches == 0;
@@ -201,14 +199,19 @@ class CycleLister {
 void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnumerator& enumerator,
                  uint32_t required_account, const CycleBatchVisitor& visit) {
   CycleLister lister(accounts, enumerator.get_codec(), visit);
-  for (const CycleGraph::Group& group : graph.groups) {
-    const bool selects_all =
-        required_account == kNoVertex || required_account == group.start || required_account == group.meeting;
-    if (!group.is_self_loop()) {
-      lister.add_group(group, enumerator.expand_group(group), selects_all ? kNoVertex : required_account);
-    } else if (selects_all) {
-      lister.add_self_loop(group.start);
-    }
+  const auto is_selected = [&](uint32_t account) {
+    return required_account == kNoVertex || required_account == account;
+  };
+  for (const uint32_t start_index : graph.self_loops) {
+    if (is_selected(graph.starts[start_index])) lister.add_self_loop(graph.starts[start_index]);
+  }
+  for (const CycleGraph::PairingSet& set : graph.pairing_sets) {
+    enumerator.visit_pairings(set, [&](size_t index, const HalfPaths& heads, const HalfPaths& tails) {
+      const uint32_t start = graph.starts[set.start_indexes[index]];
+      const uint32_t meeting = set.meetings[index];
+      lister.add_pairing(start, meeting, heads, tails,
+                         is_selected(start) || is_selected(meeting) ? kNoVertex : required_account);
+    });
   }
   lister.flush_batches();
 }

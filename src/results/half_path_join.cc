@@ -10,13 +10,16 @@
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
 
-using JoinTag = simd::CappedTag<uint64_t, kJoinLaneCountMax>;
+using JoinTag = simd::CappedTag<uint64_t, kPathLaneCountMax>;
 using JoinVector = simd::Vec<JoinTag>;
 
 // Loads one path per lane, so that `words[i]` has word i of each.
 HWY_INLINE void load_paths(const uint64_t* paths, size_t stride, JoinVector* words) {
   const JoinTag tag;
-  if (stride == PathCodec::kStrideMin) return simd::LoadInterleaved2(tag, paths, words[0], words[1]);
+  if (stride == 1) {
+    words[0] = simd::LoadU(tag, paths);
+    return;
+  }
   const simd::RebindToSigned<JoinTag> index_tag;
   const auto offsets =
       simd::Mul(simd::Iota(index_tag, 0), simd::Set(index_tag, static_cast<int64_t>(stride)));
@@ -33,8 +36,9 @@ HWY_INLINE JoinTotals join_with_stride(const PathCodec& codec, size_t stride, co
   JoinVector digests = simd::Zero(tag);
   uint64_t cycle_count = 0;
   for (size_t first = 0; first < longer.count; first += simd::Lanes(tag)) {
-    JoinVector words[PathCodec::kStrideMax];
+    JoinVector words[PathCodec::kWordCountMax];
     load_paths(&longer.words[first * stride], stride, words);
+    const JoinVector edge_sums = simd::LoadU(tag, longer.edge_sums + first);
     // An unused lane starts as a match.
     const JoinVector unused_lanes =
         simd::VecFromMask(tag, simd::Not(simd::FirstN(tag, longer.count - first)));
@@ -42,14 +46,13 @@ HWY_INLINE JoinTotals join_with_stride(const PathCodec& codec, size_t stride, co
     for (size_t path = 0; path < shorter.count; ++path) {
       JoinVector matches = unused_lanes;
       for (const uint64_t* end = pattern + shorter.depth; pattern != end; ++pattern) {
-        for (size_t word = 1; word < stride; ++word) {  // PathCodec::match_pattern on every lane
+        for (size_t word = 0; word < stride; ++word) {  // PathCodec::match_pattern on every lane
           const JoinVector difference = simd::Xor(words[word], simd::Set(tag, *pattern));
           matches = simd::Or(matches, simd::AndNot(difference, simd::Sub(difference, low_bits)));
         }
       }
       const auto disjoint_lanes = simd::Eq(simd::And(matches, high_bits), simd::Zero(tag));
-      const JoinVector terms =
-          mix_lanes(tag, simd::Add(words[0], simd::Set(tag, shorter.words[path * stride])));
+      const JoinVector terms = mix_lanes(tag, simd::Add(edge_sums, simd::Set(tag, shorter.edge_sums[path])));
       digests = simd::MaskedAddOr(digests, disjoint_lanes, digests, terms);
       cycle_count += simd::CountTrue(tag, disjoint_lanes);
     }
@@ -59,9 +62,8 @@ HWY_INLINE JoinTotals join_with_stride(const PathCodec& codec, size_t stride, co
 
 JoinTotals join_by_lanes(const PathCodec& codec, const HalfPaths& longer, const HalfPaths& shorter,
                          const uint64_t* patterns) {
-  return codec.get_stride() == PathCodec::kStrideMin
-             ? join_with_stride(codec, PathCodec::kStrideMin, longer, shorter, patterns)
-             : join_with_stride(codec, codec.get_stride(), longer, shorter, patterns);
+  return longer.word_count == 1 ? join_with_stride(codec, 1, longer, shorter, patterns)
+                                : join_with_stride(codec, longer.word_count, longer, shorter, patterns);
 }
 
 }  // namespace roundtrip::HWY_NAMESPACE
@@ -80,7 +82,7 @@ JoinTotals join_half_paths(const PathCodec& codec, const HalfPaths& heads, const
   uint64_t* pattern = patterns.data();
   for (size_t path = 0; path < shorter.count; ++path) {
     for (unsigned depth = 1; depth <= shorter.depth; ++depth) {
-      *pattern++ = codec.make_pattern(codec.get_account(&shorter.words[path * codec.get_stride()], depth));
+      *pattern++ = codec.make_pattern(codec.get_account(shorter.get_path(path).data(), depth));
     }
   }
   return HWY_DYNAMIC_DISPATCH(join_by_lanes)(codec, has_more_heads ? heads : tails, shorter, patterns.data());

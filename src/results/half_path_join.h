@@ -5,9 +5,6 @@
 
 namespace roundtrip {
 
-// The join loads whole vectors, so HalfPaths::words must have room for this many paths after the last one.
-inline constexpr size_t kJoinLaneCountMax = 8;
-
 struct JoinTotals {
   uint64_t cycle_count = 0;
   uint64_t digest = 0;

@@ -1,6 +1,6 @@
 #include "results/segment_reader.h"
 
-#include "results/block_decoder.h"
+#include "results/block_codec.h"
 #include "results/cycle_lister.h"
 
 namespace roundtrip {
@@ -20,7 +20,7 @@ BlockReader::BlockReader(ByteSpan block) : state_(std::make_unique<State>()) {
   ByteReader payload = open_block_payload(block);
   state_->accounts = AccountList::read_encoded(payload);
   const uint8_t version = load_unaligned<BlockHeader>(block.data()).version;
-  state_->graph = decode_block_records(version, payload, state_->accounts.size());
+  state_->graph = decode_block_graph(version, payload, state_->accounts.size());
   state_->enumerator.load_graph(state_->graph, state_->accounts);
 }
 
@@ -30,10 +30,7 @@ const AccountList& BlockReader::get_accounts() const { return state_->accounts; 
 
 CycleTotals BlockReader::compute_totals() {
   CycleTotals totals;
-  for (const CycleGraph::Group& group : state_->graph.groups) {
-    const auto [cycle_count, digest] = state_->enumerator.count_cycles(group);
-    add_cycles(totals, state_->graph.get_cycle_length(group), cycle_count, digest);
-  }
+  state_->enumerator.count_cycles(totals);
   return totals;
 }
 

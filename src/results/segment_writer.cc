@@ -1,34 +1,29 @@
 #include "results/segment_writer.h"
 
 #include "base/compute_pool.h"
+#include "results/block_codec.h"
+#include "results/vertex_numbering.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr size_t kHeaviestStartCount = 4;
-constexpr size_t kPrefetchDistance = 16;
+// Removing pairings takes several passes over a block, so it is skipped if at most one in this many has no
+// cycle. Those are mostly the smallest.
+constexpr size_t kPairingsPerEmptyPairingMin = 64;
+
+void remove_empty_pairings(CycleGraph& graph, AccountList& accounts, std::span<const uint64_t> cycle_counts) {
+  if (std::ranges::count(cycle_counts, 0U) * kPairingsPerEmptyPairingMin <= cycle_counts.size()) return;
+  Array<uint32_t> is_kept(cycle_counts.size());
+  std::ranges::transform(cycle_counts, is_kept.begin(), [](uint64_t count) { return count > 0; });
+  graph.keep_pairings(is_kept);
+  AccountList used_accounts;
+  for (const uint32_t index : number_vertices(graph)) used_accounts.push_back(accounts[index]);
+  accounts = std::move(used_accounts);
+  ComputePool::run_pending_jobs();
+}
 
 }  // namespace
-
-void SegmentWriter::replace_vertices_with_indexes(CycleGraph& graph) {
-  vertex_index_.reset(graph.nodes.size() + graph.groups.size());
-  vertices_.clear();
-  const auto replace_vertex = [this](Vertex& vertex) {
-    const uint32_t index = vertex_index_.find_or_insert(vertex, static_cast<uint32_t>(vertices_.size()));
-    if (index == vertices_.size()) vertices_.push_back(vertex);
-    vertex = index;
-  };
-  for (size_t i = 0; i < graph.nodes.size(); ++i) {
-    if (i + kPrefetchDistance < graph.nodes.size()) {
-      vertex_index_.prefetch_slot(graph.nodes[i + kPrefetchDistance].vertex);
-    }
-    replace_vertex(graph.nodes[i].vertex);
-  }
-  for (CycleGraph::Group& group : graph.groups) {
-    replace_vertex(group.start);
-    replace_vertex(group.meeting);
-  }
-}
 
 void SegmentWriter::record_start(Vertex start, uint64_t cycle_count) {
   if (cycle_count == 0) return;
@@ -38,30 +33,36 @@ void SegmentWriter::record_start(Vertex start, uint64_t cycle_count) {
       std::ranges::min_element(heaviest_starts_, {}, [](const auto& entry) { return entry.second; }));
 }
 
-uint64_t SegmentWriter::write_block(CycleGraph& graph) {
-  if (graph.groups.empty()) return 0;
-  replace_vertices_with_indexes(graph);
-  resolve_accounts_(vertices_, accounts_);
-  enumerator_.load_graph(graph, accounts_);
-  encoder_.start_block(graph, accounts_);
-
-  uint64_t block_cycle_count = 0;
-  uint64_t start_cycle_count = 0;
-  for (const CycleGraph::Group& group : graph.groups) {
-    const auto [cycle_count, digest] = enumerator_.count_cycles(group);
-    if (cycle_count > 0) {
-      add_cycles(totals_, graph.get_cycle_length(group), cycle_count, digest);
-      if (consume_block_) encoder_.add_group(group);
-      block_cycle_count += cycle_count;
-      start_cycle_count += cycle_count;
-    }
-    if (&group == &graph.groups.back() || (&group + 1)->start != group.start) {
-      record_start(vertices_[group.start], std::exchange(start_cycle_count, 0));
-    }
-    ComputePool::run_pending_jobs();
+// Returns the number of cycles of all `starts`.
+uint64_t SegmentWriter::record_starts(const CycleGraph& graph, std::span<const Vertex> starts,
+                                      std::span<const uint64_t> cycle_counts) {
+  Array<uint64_t> counts_by_start(starts.size(), 0);
+  for (const uint32_t start_index : graph.self_loops) ++counts_by_start[start_index];
+  for (size_t pairing = 0; const CycleGraph::PairingSet& set : graph.pairing_sets) {
+    for (const uint32_t start_index : set.start_indexes)
+      counts_by_start[start_index] += cycle_counts[pairing++];
   }
-  if (const ByteSpan block = encoder_.finish_block(); !block.empty()) consume_block_(block);
-  return block_cycle_count;
+  uint64_t cycle_count = 0;
+  for (size_t i = 0; i < starts.size(); ++i) {
+    record_start(starts[i], counts_by_start[i]);
+    cycle_count += counts_by_start[i];
+  }
+  return cycle_count;
+}
+
+uint64_t SegmentWriter::write_block(CycleGraph& graph) {
+  if (graph.starts.empty()) return 0;
+  const Array<Vertex> starts(graph.get_vertices(kForward, 0));
+  resolve_accounts_(number_vertices(graph), accounts_);
+  enumerator_.load_graph(graph, accounts_);
+  const Array<uint64_t> cycle_counts = enumerator_.count_cycles(totals_);
+  const uint64_t cycle_count = record_starts(graph, starts, cycle_counts);
+  if (cycle_count > 0 && consume_block_) {
+    remove_empty_pairings(graph, accounts_, cycle_counts);
+    encode_block(graph, accounts_, block_);
+    consume_block_(block_);
+  }
+  return cycle_count;
 }
 
 }  // namespace roundtrip

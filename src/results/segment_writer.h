@@ -4,8 +4,6 @@
 #include <functional>
 #include <map>
 
-#include "graph/vertex_index.h"
-#include "results/block_encoder.h"
 #include "results/cycle_enumerator.h"
 #include "results/cycle_totals.h"
 
@@ -21,8 +19,7 @@ class SegmentWriter {
   SegmentWriter(AccountResolver resolve_accounts, BlockConsumer consume_block)
       : resolve_accounts_(std::move(resolve_accounts)), consume_block_(std::move(consume_block)) {}
 
-  // Writes the groups that have a cycle as one block, and returns the number of cycles. Overwrites the
-  // vertices of `graph`.
+  // Writes the cycles of `graph`, if any, as one block, and returns their number. Modifies `graph`.
   uint64_t write_block(CycleGraph& graph);
 
   const CycleTotals& get_totals() const { return totals_; }
@@ -30,16 +27,15 @@ class SegmentWriter {
   const std::map<Vertex, uint64_t>& get_heaviest_starts() const { return heaviest_starts_; }
 
  private:
-  void replace_vertices_with_indexes(CycleGraph& graph);
+  uint64_t record_starts(const CycleGraph& graph, std::span<const Vertex> starts,
+                         std::span<const uint64_t> cycle_counts);
   void record_start(Vertex start, uint64_t cycle_count);
 
   AccountResolver resolve_accounts_;
   BlockConsumer consume_block_;
-  VertexIndex vertex_index_;
-  Array<Vertex> vertices_;
   AccountList accounts_;
   CycleEnumerator enumerator_;
-  BlockEncoder encoder_;
+  Buffer block_;
   CycleTotals totals_;
   std::map<Vertex, uint64_t> heaviest_starts_;
 };

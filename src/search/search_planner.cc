@@ -31,12 +31,16 @@ constexpr double kEdgesPerStartMin = 8;
 // What a filter costs each partition whatever its size, as bytes on the wire.
 constexpr double kFilterOverheadBytes = 24;
 
-// Plus one account: an entry counts five units, and its account is copied as often on its way into a block.
-constexpr size_t kBlockUnitBytes = 24;
+// An entry of a block has a vertex, a key in a query, a digest and an offset. Its account is in an answer, in
+// that answer's list, in the block's list and in the encoded block, and arrays have spare capacity.
+constexpr size_t kBlockEntryBytes = 32;
+constexpr size_t kBlockAccountCopyCount = 5;
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
-constexpr double kBlockUnitsBase = 576 << 10;
-constexpr double kBlockUnitsPerPartition = 24 << 10;
+constexpr double kBlockBytesBase = 14 << 20;
+constexpr double kBlockBytesPerPartition = 512 << 10;
+// A path takes 16 bytes or more.
+constexpr size_t kBlockBytesMax = kBlockPathCountMax / 2 * 16;
 // A path in a bundle has only its prefix. A head travels alone, and each tail starts a bundle.
 constexpr double kBundledPathBytes = 8;
 constexpr double kBundledPathsPerHalfPath = 3;
@@ -91,11 +95,10 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
   pruned_edge_count_max_ = std::max(
       (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);
 
-  const size_t block_size_max =
-      std::min(block_bytes / (kBlockUnitBytes + account_bytes), kBlockPathCountMax / 2);
-  block_limits_.size_max = static_cast<double>(block_size_max);
+  block_limits_.entry_bytes = static_cast<double>(kBlockEntryBytes + kBlockAccountCopyCount * account_bytes);
+  block_limits_.size_max = static_cast<double>(std::min(block_bytes, kBlockBytesMax));
   block_limits_.size_target = std::min(
-      block_limits_.size_max, kBlockUnitsBase + request.layout().partition_count() * kBlockUnitsPerPartition);
+      block_limits_.size_max, kBlockBytesBase + request.layout().partition_count() * kBlockBytesPerPartition);
   block_limits_.pair_count_target =
       request.send_paths() ? static_cast<double>(path_queue_bytes_) / kBundledPathBytes : 0x1p27;
   block_limits_.pairs_per_half_path = request.send_paths() ? kBundledPathsPerHalfPath : 0;

@@ -7,10 +7,11 @@
 
 namespace roundtrip {
 
-// Sizes are in the units of BlockBuilder.
+// Sizes are in bytes of memory.
 struct BlockLimits {
   double size_target;
   double size_max;
+  double entry_bytes;          // of an entry or a pairing with its account
   double pair_count_target;    // pairs of a head and a tail
   double pairs_per_half_path;  // what a head or a tail adds by itself
 };

@@ -79,12 +79,15 @@ PLANTED_BUGS = {
         [
             (
                 "results/segment_writer.cc",
-                "replace_vertices_with_indexes(graph);",
-                f"""if ({EVERY_TENTH_CALL}) {{
-                  for (size_t index = 0, count = graph.groups.size(); index < count; ++index)
-                    graph.groups.push_back(CycleGraph::Group(graph.groups[index]));
-                }}
-                replace_vertices_with_indexes(graph);""",
+                "if (graph.starts.empty()) return 0;",
+                f"""if (graph.starts.empty()) return 0;
+                if ({EVERY_TENTH_CALL}) {{
+                  for (auto& set : graph.pairing_sets) {{
+                    for (auto* column : {{&set.start_indexes, &set.meetings,
+                                          &set.entries[0], &set.entries[1]}})
+                      column->append(Array<uint32_t>(std::span<const uint32_t>(*column)));
+                  }}
+                }}""",
             )
         ],
     ),

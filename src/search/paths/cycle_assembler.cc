@@ -10,7 +10,7 @@ constexpr size_t kDuplicateMemberCountMax = size_t{1} << 18;
 
 }  // namespace
 
-void CycleAssembler::start_graph(const CycleGraph& wave) {
+void CycleAssembler::start_graph(const Wave& wave) {
   wave_ = &wave;
   graph_.clear();
   children_.clear();
@@ -19,7 +19,7 @@ void CycleAssembler::start_graph(const CycleGraph& wave) {
   distinct_member_count_ = 0;
   cycle_count_ = 0;
   added_head_lists_.clear();
-  for (const CycleGraph::Group& group : wave.groups) {
+  for (const Wave::Group& group : wave.groups) {
     if (graph_.nodes.empty() || graph_.nodes.back().vertex != group.start) {
       for (const Direction direction : kDirections) graph_.add_node(group.start, 0, direction, {});
     }
@@ -65,7 +65,7 @@ void CycleAssembler::add_cycles(const PathBundle& bundle) {
   }
 }
 
-CycleGraph& CycleAssembler::finish_graph() {
+Wave& CycleAssembler::finish_graph() {
   sort_unique_keys(members_);
   const uint64_t* member = members_.begin();
   std::array<Array<uint32_t>, 2> sides;
@@ -76,7 +76,7 @@ CycleGraph& CycleAssembler::finish_graph() {
         sides[direction].push_back(static_cast<uint32_t>(*member));
       }
     }
-    const CycleGraph::Group& group = wave_->groups[index];
+    const Wave::Group& group = wave_->groups[index];
     if (sides[kForward].empty() && !group.is_self_loop()) continue;
     graph_.add_group(group.start, group.meeting, sides[kForward], sides[kBackward]);
     cycle_count_ += group.is_self_loop() ? 1 : 0;

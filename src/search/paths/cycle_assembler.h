@@ -1,4 +1,4 @@
-// Factors individual cycles back into a CycleGraph: the distinct heads and tails of each group become paths
+// Factors individual cycles back into a Wave: the distinct heads and tails of each group become paths
 // of a trie. Stored one by one, the cycles that travelling paths return would not fit the disks.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "search/paths/path_bundle.h"
+#include "search/paths/wave.h"
 
 namespace roundtrip {
 
@@ -14,12 +15,12 @@ class CycleAssembler {
   explicit CycleAssembler(VertexCodec codec) : codec_(codec) {}
 
   // `wave` holds the groups that the cycles will belong to, and must outlive finish_graph.
-  void start_graph(const CycleGraph& wave);
+  void start_graph(const Wave& wave);
   // Adds the paths of `bundle`, which have closed. Throws kCorrupt if the wave does not have its group.
   void add_cycles(const PathBundle& bundle);
   // The result pairs every head of a group with every tail that it does not intersect. That is exactly the
   // set of added cycles if all of the group's cycles were added; the caller checks the count.
-  CycleGraph& finish_graph();
+  Wave& finish_graph();
   uint64_t get_cycle_count() const { return cycle_count_; }
 
  private:
@@ -27,8 +28,8 @@ class CycleAssembler {
   void add_heads(const PathBundle& bundle);
 
   VertexCodec codec_;
-  const CycleGraph* wave_ = nullptr;
-  CycleGraph graph_;
+  const Wave* wave_ = nullptr;
+  Wave graph_;
   Array<uint32_t> forward_roots_;  // by group; the backward root follows the forward root
   boost::unordered_flat_map<uint64_t, uint32_t> children_;
   Array<uint64_t> members_;  // (2 * group + Direction) << 32 | node, with duplicates

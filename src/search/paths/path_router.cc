@@ -26,26 +26,26 @@ bool contains_vertex(ByteSpan vertices, VertexCodec codec, Vertex vertex) {
   return is_found;
 }
 
-bool is_root(const CycleGraph& wave, size_t route_index) {
+bool is_root(const Wave& wave, size_t route_index) {
   return route_index < wave.nodes.size() && wave.nodes[route_index].depth == 0;
 }
 
-Vertex get_vertex(const CycleGraph& wave, size_t route_index) {
+Vertex get_vertex(const Wave& wave, size_t route_index) {
   return route_index < wave.nodes.size() ? wave.nodes[route_index].vertex
                                          : wave.groups[route_index - wave.nodes.size()].meeting;
 }
 
 // Calls `visit(source_index, target_index)` for each unblocked edge, in the direction of the cycles.
 template <class Visitor>
-void visit_edges(const CycleGraph& wave, Visitor visit) {
+void visit_edges(const Wave& wave, Visitor visit) {
   size_t route_index = 0;
-  for (const CycleGraph::Node& node : wave.nodes) {
+  for (const Wave::Node& node : wave.nodes) {
     for (const uint32_t predecessor : wave.get_predecessors(node)) {
       node.direction == kForward ? visit(predecessor, route_index) : visit(route_index, predecessor);
     }
     ++route_index;
   }
-  for (const CycleGraph::Group& group : wave.groups) {
+  for (const Wave::Group& group : wave.groups) {
     for (const uint32_t head : wave.get_heads(group)) visit(head, route_index);
     for (const uint32_t tail : wave.get_tails(group)) visit(route_index, tail);
     ++route_index;
@@ -68,7 +68,7 @@ PathRouter::PathRouter(WorkerContext& context, const GraphLayout& layout, size_t
   check_invariant(installed_.size() <= UINT16_MAX, "a path's origin fits its key");
 }
 
-void PathRouter::list_edges(const CycleGraph& wave) {
+void PathRouter::list_edges(const Wave& wave) {
   const size_t route_count = wave.nodes.size() + wave.groups.size();
   check_invariant(route_count <= kRouteNodeCountMax, "a route index fits a path's key");
   Array<uint32_t> route_counts(installed_.size(), 0);
@@ -87,7 +87,7 @@ void PathRouter::list_edges(const CycleGraph& wave) {
 }
 
 // A record is varint(2 * edge count + is_continuation), varint(group index + 1), and the edges.
-uint64_t PathRouter::install_wave(const CycleGraph& wave, bool is_searching) {
+uint64_t PathRouter::install_wave(const Wave& wave, bool is_searching) {
   for (InstalledWave& installed : installed_) installed = {};
   list_edges(wave);
   Round round(context_.exchange,
@@ -226,7 +226,8 @@ void PathRouter::receive_cycles(ByteSpan batch, unsigned length) {
     assembler_.add_cycles(PathBundle::read_record(reader, codec_, length));
 }
 
-bool PathRouter::run_wave(const CycleGraph& wave, bool is_searching) {
+bool PathRouter::run_wave(const CycleGraph& block, bool is_searching) {
+  const Wave wave = make_wave(block);
   const uint64_t worker_counts = install_wave(wave, is_searching);
   assembler_.start_graph(wave);
   uint64_t open_bundle_count = worker_counts / kWorkerWithWave;
@@ -243,7 +244,8 @@ bool PathRouter::run_wave(const CycleGraph& wave, bool is_searching) {
     }
     open_bundle_count = round.finish(std::exchange(sent_bundle_count_, 0));
   }
-  const uint64_t written_count = writer_.write_block(assembler_.finish_graph());
+  CycleGraph cycles = make_cycle_graph(assembler_.finish_graph());
+  const uint64_t written_count = writer_.write_block(cycles);
   if (written_count != assembler_.get_cycle_count()) {
     throw Error(ErrorCode::kCorrupt, "{} paths closed, but their half paths form {} cycles",
                 assembler_.get_cycle_count(), written_count);

@@ -22,8 +22,8 @@ class PathRouter {
  public:
   PathRouter(WorkerContext& context, const GraphLayout& layout, size_t queue_bytes, SegmentWriter& writer);
 
-  // Collective. Writes the cycles of `wave`. Returns whether any worker of the cell `is_searching`.
-  bool run_wave(const CycleGraph& wave, bool is_searching);
+  // Collective. Writes the cycles of `block`. Returns whether any worker of the cell `is_searching`.
+  bool run_wave(const CycleGraph& block, bool is_searching);
 
  private:
   // An unblocked edge. `route_index` numbers the target node among those that one origin installed at one
@@ -48,8 +48,8 @@ class PathRouter {
   uint32_t get_owner(Vertex vertex) const {
     return workers_.get_remainder(partitions_.get_remainder(vertex));
   }
-  void list_edges(const CycleGraph& wave);
-  uint64_t install_wave(const CycleGraph& wave, bool is_searching);
+  void list_edges(const Wave& wave);
+  uint64_t install_wave(const Wave& wave, bool is_searching);
   void receive_route_nodes(uint32_t origin, ByteSpan batch);
   std::span<const RouteEdge> get_edges(uint32_t origin, uint32_t route_index) const;
   bool try_exclude_vertex(PathBundle& bundle, Vertex vertex);

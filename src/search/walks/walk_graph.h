@@ -33,6 +33,7 @@ class WalkGraph {
     uint32_t first_reference;
     std::array<uint32_t, 2> entry_counts;  // by Direction
     std::array<float, 2> walk_counts;
+    std::array<uint8_t, 2> depths;
   };
 
   // Leaves the two entries of the start vertex, whose indexes are their Direction.
@@ -59,10 +60,12 @@ class WalkGraph {
   }
   // Neither list is empty.
   void add_pairing(Vertex meeting, EntryList heads, EntryList tails) {
-    const Pairing pairing{meeting,
-                          static_cast<uint32_t>(references_.size()),
-                          {static_cast<uint32_t>(heads.size()), static_cast<uint32_t>(tails.size())},
-                          {add_references(heads), add_references(tails)}};
+    const Pairing pairing{
+        meeting,
+        static_cast<uint32_t>(references_.size()),
+        {static_cast<uint32_t>(heads.size()), static_cast<uint32_t>(tails.size())},
+        {add_references(heads), add_references(tails)},
+        {static_cast<uint8_t>(entries_[heads[0]].depth), static_cast<uint8_t>(entries_[tails[0]].depth)}};
     pairings_.push_back(pairing);
     pair_count_ += double{pairing.walk_counts[kForward]} * pairing.walk_counts[kBackward];
     walk_count_ += pairing.walk_counts[kForward] + pairing.walk_counts[kBackward];

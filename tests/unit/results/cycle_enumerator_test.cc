@@ -54,7 +54,7 @@ class RandomBlock {
   explicit RandomBlock(const BlockShape& shape) : shape_(shape) {
     for (Vertex start = 0; start < kStartCount; ++start) add_start(start);
     for (Vertex vertex = 0; vertex < shape.self_loop_count; ++vertex) {
-      graph_.add_group(vertex, vertex, {}, {});
+      graph_.add_self_loop(vertex);
       add_expected_cycle({vertex});
     }
     SegmentWriter writer(
@@ -80,11 +80,11 @@ class RandomBlock {
  private:
   static constexpr Vertex kStartCount = 3;
   static constexpr unsigned kLayerSize = 7;
-  static constexpr unsigned kGroupsPerStart = 12;
+  static constexpr unsigned kPairingsPerStart = 12;
 
   Vertex draw_vertex() { return kStartCount + random_() % shape_.vertex_count; }
 
-  std::vector<uint32_t> draw_nodes(std::vector<uint32_t> layer, size_t count_max) {
+  std::vector<uint32_t> draw_entries(std::vector<uint32_t> layer, size_t count_max) {
     std::ranges::shuffle(layer, random_);
     layer.resize(1 + random_() % std::min(layer.size(), count_max));
     return layer;
@@ -93,41 +93,42 @@ class RandomBlock {
   void add_start(Vertex start) {
     std::array<std::vector<std::vector<uint32_t>>, 2> layers;
     for (const Direction direction : kDirections) {
-      layers[direction] = {{graph_.add_node(start, 0, direction, {})}};
+      layers[direction] = {{graph_.add_start(start)}};
       for (unsigned depth = 1; depth <= (direction == kForward ? shape_.head_depth : shape_.tail_depth);
            ++depth) {
         layers[direction].emplace_back();
         for (unsigned i = 0; i < kLayerSize; ++i) {
-          const std::vector predecessors = draw_nodes(layers[direction][depth - 1], depth < 5 ? 3 : 1);
-          layers[direction][depth].push_back(graph_.add_node(draw_vertex(), depth, direction, predecessors));
+          const std::vector predecessors = draw_entries(layers[direction][depth - 1], depth < 5 ? 3 : 1);
+          predecessors_[direction][depth].push_back(predecessors);
+          layers[direction][depth].push_back(graph_.add_entry(draw_vertex(), direction, depth, predecessors));
         }
       }
     }
-    for (unsigned group = 0; group < kGroupsPerStart; ++group) {
-      const auto draw_side = [&](const auto& side) {
-        return draw_nodes(group % 2 == 0 ? side.back() : side[random_() % side.size()], kLayerSize);
-      };
-      add_group(start, draw_vertex(), draw_side(layers[kForward]), draw_side(layers[kBackward]));
+    for (unsigned pairing = 0; pairing < kPairingsPerStart; ++pairing) {
+      CycleGraph::Depths depths = {shape_.head_depth, shape_.tail_depth};
+      for (unsigned& depth : depths) depth = pairing % 2 == 0 ? depth : random_() % (depth + 1);
+      add_pairing(start, draw_vertex(), depths, draw_entries(layers[kForward][depths[kForward]], kLayerSize),
+                  draw_entries(layers[kBackward][depths[kBackward]], kLayerSize));
     }
   }
 
-  std::vector<Path> list_walks(std::span<const uint32_t> nodes) const {
+  std::vector<Path> list_walks(Direction side, unsigned depth, std::span<const uint32_t> entries) const {
     std::vector<Path> walks;
-    for (const uint32_t index : nodes) {
-      const CycleGraph::Node& node = graph_.nodes[index];
-      for (Path walk : node.depth == 0 ? std::vector<Path>(1) : list_walks(graph_.get_predecessors(node))) {
-        walk.push_back(node.vertex);
+    for (const uint32_t index : entries) {
+      for (Path walk : depth == 0 ? std::vector<Path>(1)
+                                  : list_walks(side, depth - 1, predecessors_[side][depth][index])) {
+        walk.push_back(graph_.get_vertices(side, depth)[index]);
         walks.push_back(walk);
       }
     }
     return walks;
   }
 
-  void add_group(Vertex start, Vertex meeting, std::span<const uint32_t> heads,
-                 std::span<const uint32_t> tails) {
-    graph_.add_group(start, meeting, heads, tails);
-    for (const Path& head : list_walks(heads)) {
-      for (const Path& tail : list_walks(tails)) {
+  void add_pairing(Vertex start, Vertex meeting, CycleGraph::Depths depths, std::span<const uint32_t> heads,
+                   std::span<const uint32_t> tails) {
+    graph_.add_pairing(graph_.add_start(start), meeting, depths, heads, tails);
+    for (const Path& head : list_walks(kForward, depths[kForward], heads)) {
+      for (const Path& tail : list_walks(kBackward, depths[kBackward], tails)) {
         Path cycle = head;
         cycle.push_back(meeting);
         cycle.insert(cycle.end(), tail.rbegin(), tail.rend() - 1);
@@ -153,6 +154,8 @@ class RandomBlock {
   BlockShape shape_;
   std::mt19937 random_{1};
   CycleGraph graph_;
+  // By Direction, depth and entry.
+  std::array<std::array<std::vector<std::vector<uint32_t>>, kEntryDepthMax + 1>, 2> predecessors_;
 };
 
 // Without `required_id`, lists all cycles.

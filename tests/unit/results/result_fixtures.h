@@ -20,20 +20,20 @@ class SegmentBuilder {
   void add_block(const std::vector<AccountNames>& layers) {
     names_ = layers[0];
     CycleGraph graph;
-    if (layers.size() == 1) graph.add_group(0, 0, {}, {});
-    std::vector<uint32_t> heads{graph.add_node(0, 0, kForward, {})};
-    const std::array tails{graph.add_node(0, 0, kBackward, {})};
-    for (size_t depth = 1; depth < layers.size(); ++depth) {
-      std::vector<uint32_t> nodes;
+    if (layers.size() == 1) graph.add_self_loop(0);
+    const std::vector tails{graph.add_start(0)};
+    std::vector heads = tails;
+    for (unsigned depth = 1; depth < layers.size(); ++depth) {
+      std::vector<uint32_t> entries;
       for (const std::string& name : layers[depth]) {
         if (depth + 1 == layers.size()) {
-          graph.add_group(0, names_.size(), heads, tails);
+          graph.add_pairing(0, names_.size(), {depth - 1, 0}, heads, tails);
         } else {
-          nodes.push_back(graph.add_node(names_.size(), depth, kForward, heads));
+          entries.push_back(graph.add_entry(names_.size(), kForward, depth, heads));
         }
         names_.push_back(name);
       }
-      heads = nodes;
+      heads = entries;
     }
     writer_.write_block(graph);
   }

@@ -4,6 +4,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <set>
 
+#include "results/block_codec.h"
 #include "results/block_format.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
@@ -15,17 +16,17 @@ namespace {
 // Start 9, with a self-loop, and meeting vertex 5, with the heads 9-1, 9-2 and the tails 2-9, 3-9.
 Buffer write_sample_block() {
   CycleGraph graph;
+  const uint32_t root = graph.add_start(9);
   std::array<std::vector<uint32_t>, 2> sides;
   for (const Direction direction : {kForward, kBackward}) {
-    const uint32_t root = graph.add_node(9, 0, direction, {});
     for (const Vertex vertex : {1U + direction, 2U + direction}) {
-      sides[direction].push_back(graph.add_node(vertex, 1, direction, {&root, 1}));
+      sides[direction].push_back(graph.add_entry(vertex, direction, 1, {&root, 1}));
     }
   }
-  graph.add_group(9, 9, {}, {});
-  graph.add_group(9, 5, sides[kForward], sides[kBackward]);
-  graph.add_group(9, 6, std::span(sides[kForward]).last(1),
-                  std::span(sides[kBackward]).first(1));  // no cycle
+  graph.add_self_loop(9);
+  graph.add_pairing(root, 5, {1, 1}, sides[kForward], sides[kBackward]);
+  graph.add_pairing(root, 6, {1, 1}, std::span(sides[kForward]).last(1),
+                    std::span(sides[kBackward]).first(1));  // no cycle
   Buffer block;
   SegmentWriter writer(
       [](std::span<const Vertex> vertices, AccountList& accounts) {
@@ -64,16 +65,22 @@ TEST(SegmentTest, DecodesCyclesInCanonicalRotation) {
 
 Buffer parse_hex(const std::string& hex) { return Buffer(as_bytes(boost::algorithm::unhex(hex))); }
 
-// Stored segments must stay readable: these are the bytes of format version 2.
+// Stored segments must stay readable: these are the bytes of format version 3.
 TEST(SegmentTest, KeepsTheStoredFormat) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(write_sample_block(), "")),
-            "525443020d00000076ab2807e69045c20501010804000102025184e60d");
+            "525443031d000000e1be5e91011bb4260501010800010204060800010100020202000202020011010002020202");
+}
+
+TEST(SegmentTest, ReadsFormatVersion2) {
+  EXPECT_EQ(list_cycles(parse_hex("525443020d00000076ab2807e69045c20501010804000102025184e60d")),
+            (std::multiset<std::string>{"9", "1529", "1539", "2539"}));
 }
 
 TEST(SegmentTest, ReadsFormatVersion1) {
   const Buffer sample = parse_hex("525443011400000005994b6c661682830501010804000102000001220002050502070105");
   EXPECT_EQ(list_cycles(sample), (std::multiset<std::string>{"9", "1529", "1539", "2539"}));
-  // The layers {1}, {2, 3}, {4, 5} and {6, 7}: two groups that share their nodes, which share predecessors.
+  // The layers {1}, {2, 3}, {4, 5} and {6, 7}: two pairings that share their entries, which share
+  // predecessors.
   const Buffer layers =
       parse_hex("525443011a0000000e7518246f06f4060701010005030102040600003100020905050904023100020200");
   EXPECT_EQ(list_cycles(layers),
@@ -97,6 +104,25 @@ TEST(SegmentTest, DecodesMalformedRecordsWithinBounds) {
   Buffer extended{ByteSpan(sample)};
   extended.push_back(0);
   EXPECT_EQ(decode_with_checksum(std::move(extended)), ErrorCode::kCorrupt);
+}
+
+TEST(SegmentTest, RejectsPathsThatRepeatOrMixStartVertices) {
+  const auto decode_pairing = [](const std::vector<uint32_t>& head_starts, Vertex head, Vertex meeting) {
+    AccountList accounts;
+    for (uint64_t id = 0; id < 4; ++id) accounts.push_back(AccountView::from_integer(id));
+    CycleGraph graph;
+    for (const Vertex start : {0, 1}) graph.add_start(start);
+    graph.add_pairing(0, meeting, {1, 0}, std::array{graph.add_entry(head, kForward, 1, head_starts)},
+                      std::array{0U});
+    Buffer block;
+    encode_block(graph, accounts, block);
+    return catch_error_code([&] { list_cycles(block); });
+  };
+  EXPECT_EQ(decode_pairing({0}, 2, 3), std::nullopt);
+  EXPECT_EQ(decode_pairing({0}, 0, 3), ErrorCode::kCorrupt);
+  EXPECT_EQ(decode_pairing({0}, 2, 0), ErrorCode::kCorrupt);
+  EXPECT_EQ(decode_pairing({1}, 2, 3), ErrorCode::kCorrupt);
+  EXPECT_EQ(decode_pairing({1, 0}, 2, 3), ErrorCode::kCorrupt);
 }
 
 TEST(SegmentTest, RejectsEveryFlippedBitAndEveryTruncation) {

@@ -322,7 +322,7 @@ TEST(PathRouterTest, RejectsMalformedBundles) {
   const VertexCodec codec(256);
   const auto add_record = [&](std::string_view bytes) {
     const Buffer record(as_bytes(bytes));
-    CycleGraph wave;
+    Wave wave;
     wave.add_group(0, 0, {}, {});
     CycleAssembler assembler(codec);
     assembler.start_graph(wave);

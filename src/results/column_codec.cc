@@ -1,0 +1,137 @@
+#include "results/column_codec.h"
+
+#include "results/bit_stream.h"
+#include "results/block_format.h"
+#include "results/cycle_graph.h"
+
+// Highway compiles this file once for each instruction set and selects one at run time.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "results/column_codec.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace roundtrip::HWY_NAMESPACE {
+namespace {
+
+namespace simd = hwy::HWY_NAMESPACE;
+using IndexTag = simd::CappedTag<int32_t, 16>;
+using IndexVector = simd::Vec<IndexTag>;
+static_assert(kColumnChunkSize <= kBitFieldWidthMax && kColumnChunkSize % 16 == 0);
+
+// Each lane becomes the maximum of the lanes up to it. No value is negative.
+template <size_t kDistance = 1>
+HWY_INLINE IndexVector compute_prefix_maxima(IndexVector values) {
+  if constexpr (kDistance < simd::MaxLanes(IndexTag())) {
+    return compute_prefix_maxima<2 * kDistance>(
+        simd::Max(values, simd::SlideUpLanes(IndexTag(), values, kDistance)));
+  }
+  return values;
+}
+
+HWY_INLINE uint64_t get_mask_bits(simd::Mask<IndexTag> mask) {
+  std::array<uint8_t, 8> bytes{};  // the least that StoreMaskBits accepts
+  simd::StoreMaskBits(IndexTag(), mask, bytes.data());
+  return simd::MaxLanes(IndexTag()) > 8 ? load_unaligned<uint16_t>(bytes.data()) : bytes[0];
+}
+
+// Returns the end of the chunks.
+uint8_t* write_chunks(std::span<const uint32_t> values, bool has_lists, uint8_t* target) {
+  const IndexTag tag;
+  BitWriter bits(target);
+  IndexVector index_end = simd::Zero(tag);  // the successor of the greatest index so far
+  std::array<int32_t, kColumnChunkSize> distances;
+  for (size_t first = 0; first < values.size(); first += kColumnChunkSize) {
+    const auto size = static_cast<unsigned>(std::min(kColumnChunkSize, values.size() - first));
+    uint64_t list_ends = 0;
+    uint64_t explicit_flags = 0;
+    size_t explicit_count = 0;
+    IndexVector min_distances = simd::Zero(tag);
+    IndexVector max_distances = simd::Zero(tag);
+    for (size_t i = 0; i < size; i += simd::Lanes(tag)) {
+      const auto is_used = simd::FirstN(tag, size - i);
+      const IndexVector references = simd::IfThenElseZero(
+          is_used, simd::BitCast(tag, simd::LoadU(simd::RebindToUnsigned<IndexTag>(), &values[first + i])));
+      const IndexVector successors =
+          simd::Add(simd::And(references, simd::Set(tag, INT32_MAX)), simd::Set(tag, 1));
+      const IndexVector maxima = compute_prefix_maxima(successors);
+      const IndexVector lane_distances =
+          simd::Sub(simd::Max(index_end, simd::Slide1Up(tag, maxima)), successors);
+      index_end = simd::Max(index_end, simd::MaxOfLanes(tag, successors));
+      const auto is_explicit = simd::And(is_used, simd::Ne(lane_distances, simd::Set(tag, -1)));
+      min_distances = simd::Min(min_distances, simd::IfThenElseZero(is_explicit, lane_distances));
+      max_distances = simd::Max(max_distances, simd::IfThenElseZero(is_explicit, lane_distances));
+      explicit_count += simd::CompressStore(lane_distances, is_explicit, tag, &distances[explicit_count]);
+      explicit_flags |= get_mask_bits(is_explicit) << i;
+      list_ends |= get_mask_bits(simd::IsNegative(references)) << i;
+    }
+    if (has_lists) bits.write_bits(list_ends, size);
+    bits.write_bits(explicit_flags, size);
+    if (explicit_count == 0) continue;
+    const auto bias = static_cast<uint32_t>(-simd::ReduceMin(tag, min_distances));
+    const unsigned width = std::bit_width(simd::ReduceMax(tag, max_distances) + bias);
+    const unsigned bias_width = std::bit_width(bias);
+    bits.write_bits(width | unsigned{bias > 0} << kFieldWidthBits, kFieldWidthBits + 1);
+    if (bias > 0)
+      bits.write_bits(bias_width | uint64_t{bias} << kFieldWidthBits, kFieldWidthBits + bias_width);
+    for (const int32_t distance : std::span(distances).first(explicit_count))
+      bits.write_bits(distance + bias, width);
+  }
+  return bits.get_end();
+}
+
+}  // namespace
+}  // namespace roundtrip::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace roundtrip {
+
+HWY_EXPORT(write_chunks);
+
+void encode_column(const Array<uint32_t>& values, bool has_lists, Buffer& block) {
+  // Two flags and 31 bits per value, and under 8 bytes for the widths and the bias.
+  constexpr size_t kChunkBytesMax = kColumnChunkSize * 33 / 8 + 8;
+  append_varint(block, values.size());
+  uint8_t* const target = block.extend((values.size() / kColumnChunkSize + 1) * kChunkBytesMax);
+  block.resize(HWY_DYNAMIC_DISPATCH(write_chunks)(values, has_lists, target) - block.data());
+}
+
+Array<uint32_t> decode_column(ByteReader& reader, bool has_lists, size_t index_end) {
+  const uint64_t count = reader.read_varint();
+  BitReader bits(ByteReader(reader).read_bytes(reader.get_remaining_size()));
+  check_block_format(count <= bits.get_remaining_bit_count(), "a column is truncated");
+  Array<uint32_t> values(count);
+  int64_t max_index = -1;
+  int64_t min_index = 0;
+  std::array<int64_t, kColumnChunkSize> distances{};
+  for (size_t first = 0; first < count; first += kColumnChunkSize) {
+    const auto size = static_cast<unsigned>(std::min(kColumnChunkSize, count - first));
+    uint64_t list_ends = has_lists ? bits.read_bits(size) : 0;
+    uint64_t explicit_flags = bits.read_bits(size);
+    if (explicit_flags != 0) {
+      const auto width = static_cast<unsigned>(bits.read_bits(kFieldWidthBits));
+      const uint64_t bias =
+          bits.read_flag() ? bits.read_bits(static_cast<unsigned>(bits.read_bits(kFieldWidthBits))) : 0;
+      for (int64_t& distance : std::span(distances).first(std::popcount(explicit_flags)))
+        distance = static_cast<int64_t>(bits.read_bits(width) - bias);
+    }
+    const int64_t* distance = distances.data();
+    for (uint32_t& value : std::span(values).subspan(first, size)) {
+      const int64_t explicit_mask = -static_cast<int64_t>(explicit_flags & 1);
+      const int64_t index = max_index + 1 - ((*distance + 1) & explicit_mask);
+      distance -= explicit_mask;
+      max_index = std::max(max_index, index);
+      min_index = std::min(min_index, index);
+      value = static_cast<uint32_t>(index) | static_cast<uint32_t>(list_ends) * kListEndFlag;
+      explicit_flags >>= 1;
+      list_ends >>= 1;
+    }
+    check_block_format(min_index == 0 && std::cmp_less(max_index, index_end), "an index is out of range");
+  }
+  reader.read_bytes(reader.get_remaining_size() - bits.get_remaining_bit_count() / 8);
+  return values;
+}
+
+}  // namespace roundtrip
+#endif

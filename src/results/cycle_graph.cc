@@ -1,0 +1,141 @@
+#include "results/cycle_graph.h"
+
+#include <numeric>
+
+namespace roundtrip {
+namespace {
+
+void append_list(std::span<const uint32_t> entries, Array<Reference>& references) {
+  for (const uint32_t entry : entries) references.push_back(entry);
+  references.back() |= kListEndFlag;
+}
+
+void keep_values(Array<uint32_t>& values, std::span<const uint32_t> is_kept) {
+  size_t count = 0;
+  for (size_t i = 0; i < values.size(); count += is_kept[i++]) values[count] = values[i];
+  values.resize(count);
+}
+
+// Also sets `is_used` for the entries of the kept lists.
+void keep_lists(Array<Reference>& references, std::span<const uint32_t> is_kept,
+                std::span<uint32_t> is_used) {
+  size_t count = 0;
+  for (size_t list = 0; const Reference reference : references) {
+    references[count] = reference;
+    count += is_kept[list];
+    list += is_list_end(reference);
+  }
+  references.resize(count);
+  for (const Reference reference : references) is_used[get_entry_index(reference)] = 1;
+}
+
+void renumber_references(std::span<Reference> references, std::span<const uint32_t> new_indexes) {
+  for (Reference& reference : references)
+    reference = new_indexes[get_entry_index(reference)] | (reference & kListEndFlag);
+}
+
+void visit_vertex_columns(auto& graph, auto visit) {
+  visit(graph.starts);
+  for (auto& side : graph.layers) {
+    for (auto& layer : side) visit(layer.vertices);
+  }
+  for (auto& set : graph.pairing_sets) visit(set.meetings);
+}
+
+void clear_columns(auto&... columns) { ((release_excess_capacity(columns), columns.clear()), ...); }
+
+}  // namespace
+
+unsigned CycleGraph::get_depth(Direction side) const {
+  unsigned depth = 0;
+  while (depth < kEntryDepthMax && !layers[side][depth + 1].vertices.empty()) ++depth;
+  return depth;
+}
+
+Array<Vertex> CycleGraph::list_vertices() const {
+  size_t count = 0;
+  visit_vertex_columns(*this, [&](const Array<Vertex>& column) { count += column.size(); });
+  Array<Vertex> vertices;
+  vertices.reserve(count);
+  visit_vertex_columns(*this, [&](const Array<Vertex>& column) { vertices.append(column); });
+  return vertices;
+}
+
+void CycleGraph::replace_vertices(std::span<const Vertex> vertices) {
+  visit_vertex_columns(*this, [&](Array<Vertex>& column) {
+    std::ranges::copy(vertices.first(column.size()), column.begin());
+    vertices = vertices.subspan(column.size());
+  });
+}
+
+uint32_t CycleGraph::add_entry(Vertex vertex, Direction side, unsigned depth,
+                               std::span<const uint32_t> predecessors) {
+  Layer& layer = layers[side][depth];
+  layer.vertices.push_back(vertex);
+  append_list(predecessors, layer.predecessors);
+  return static_cast<uint32_t>(layer.vertices.size() - 1);
+}
+
+size_t CycleGraph::find_or_add_pairing_set(Depths depths) {
+  const size_t index = std::ranges::find(pairing_sets, depths, &PairingSet::depths) - pairing_sets.begin();
+  if (index == pairing_sets.size()) pairing_sets.emplace_back().depths = depths;
+  return index;
+}
+
+void CycleGraph::add_pairing(uint32_t start_index, Vertex meeting, Depths depths,
+                             std::span<const uint32_t> heads, std::span<const uint32_t> tails) {
+  PairingSet& set = pairing_sets[find_or_add_pairing_set(depths)];
+  set.start_indexes.push_back(start_index);
+  set.meetings.push_back(meeting);
+  append_list(heads, set.entries[kForward]);
+  append_list(tails, set.entries[kBackward]);
+}
+
+void CycleGraph::keep_pairings(std::span<const uint32_t> is_kept) {
+  // By entry: first whether it is used, and then its new index.
+  std::array<std::array<Array<uint32_t>, kEntryDepthMax + 1>, 2> marks;
+  const auto get_marks = [&](Direction side, unsigned depth) -> std::span<uint32_t> {
+    Array<uint32_t>& column = marks[depth == 0 ? kForward : side][depth];
+    if (column.empty()) column.assign(get_vertices(side, depth).size(), 0);
+    return column;
+  };
+  const std::span start_marks = get_marks(kForward, 0);
+  for (const uint32_t start_index : self_loops) start_marks[start_index] = 1;
+  for (PairingSet& set : pairing_sets) {
+    const std::span is_kept_in_set = std::exchange(is_kept, is_kept.subspan(set.meetings.size()));
+    keep_values(set.start_indexes, is_kept_in_set);
+    keep_values(set.meetings, is_kept_in_set);
+    for (const Direction side : kDirections)
+      keep_lists(set.entries[side], is_kept_in_set, get_marks(side, set.depths[side]));
+  }
+  for (const Direction side : kDirections) {
+    for (unsigned depth = get_depth(side); depth > 0; --depth) {
+      keep_lists(layers[side][depth].predecessors, get_marks(side, depth), get_marks(side, depth - 1));
+      keep_values(layers[side][depth].vertices, get_marks(side, depth));
+    }
+  }
+  keep_values(starts, start_marks);
+
+  for (const Direction side : kDirections) {
+    for (Array<uint32_t>& column : marks[side])
+      std::exclusive_scan(column.begin(), column.end(), column.begin(), 0U);
+    for (unsigned depth = get_depth(side); depth > 0; --depth)
+      renumber_references(layers[side][depth].predecessors, get_marks(side, depth - 1));
+    for (PairingSet& set : pairing_sets)
+      renumber_references(set.entries[side], get_marks(side, set.depths[side]));
+  }
+  for (PairingSet& set : pairing_sets) renumber_references(set.start_indexes, start_marks);
+  renumber_references(self_loops, start_marks);
+}
+
+void CycleGraph::clear() {
+  clear_columns(starts, self_loops);
+  for (auto& side : layers) {
+    for (Layer& layer : side) clear_columns(layer.vertices, layer.predecessors);
+  }
+  std::erase_if(pairing_sets, [](const PairingSet& set) { return set.meetings.empty(); });
+  for (PairingSet& set : pairing_sets)
+    clear_columns(set.start_indexes, set.meetings, set.entries[kForward], set.entries[kBackward]);
+}
+
+}  // namespace roundtrip
