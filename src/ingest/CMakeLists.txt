@@ -1,5 +1,3 @@
-pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)
-find_package(Snappy CONFIG REQUIRED GLOBAL)
 add_module(ingest
   PUBLIC roundtrip::graph roundtrip::pipeline
   PRIVATE hwy::hwy Snappy::snappy Arrow::arrow_shared Parquet::parquet_shared PkgConfig::utf8proc PkgConfig::xxhash
