@@ -17,8 +17,10 @@ def test_exact_job_with_a_worker_on_every_node(program, tmp_path, node_count):
 
         # Every node must run an ingest worker for its own file, including the seeds.
         for index, node in enumerate(nodes):
-            write_edges(node.data_directory / "edges.csv", [*edges[index::node_count], (f"a{index}", "b")])
-        edges += [(f"a{index}", "b") for index in range(node_count)]
+            write_edges(
+                node.data_directory / "edges.csv", [*edges[index::node_count], (f"source-{index}", "sink")]
+            )
+        edges += [(f"source-{index}", "sink") for index in range(node_count)]
         for strategy in STRATEGIES:
             status = jobs.run_job(
                 "edges.csv", node_local=True, expect_files=node_count, strategy=strategy, partitions=90

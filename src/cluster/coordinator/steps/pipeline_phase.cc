@@ -146,8 +146,11 @@ void PipelinePhase::update_costs() {
   size_t task_count = 0;
   for (const TaskGraph::Stage& stage : scheduler_->get_graph().get_stages())
     task_count = std::max(task_count, stage.tasks.size());
-  const size_t slot_count =
-      size_t{run_.node_count()} * get_phase_slot_count(run_.thread_count(), run_.work_memory_bytes());
+  // Nodes that are reserved for the metadata still read their own files.
+  const bool reads_local_files = job_.record.phase() == PHASE_INGEST && job_.get_spec().input().node_local();
+  const size_t node_count =
+      reads_local_files ? context_.membership.list_usable_nodes().size() : run_.node_count();
+  const size_t slot_count = node_count * get_phase_slot_count(run_.thread_count(), run_.work_memory_bytes());
   job_.get_phase_cost().set_worker_count(std::min(task_count, slot_count));
 }
 
