@@ -173,7 +173,7 @@ size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction si
 // ---- 4. Join ----
 
 // Appends each edge's target with the entry of its source, which is among the latest entries, from
-// `first_entry` on. A source has none if the slice admits no walk to it.
+// `first_entry` on. A source has none if the slice admits no walk to it. Skips an edge that leads back to its source's only predecessor.
 void SideJoiner::link_edges(std::span<const LayerEdge> edges, uint32_t first_entry,
                             Array<LinkedEdge>& linked) const {
   const std::span entries = graph_.get_entries();
@@ -190,8 +190,9 @@ void SideJoiner::link_edges(std::span<const LayerEdge> edges, uint32_t first_ent
     if (get_high_half(edge) > last_key) break;
     entry += get_class_key(entries[entry].vertex) < get_high_half(edge);  // the usual step, without a branch
     while (get_class_key(entries[entry].vertex) < get_high_half(edge)) ++entry;
-    if (get_class_key(entries[entry].vertex) == get_high_half(edge))
-      *end++ = pack_key(get_low_half(edge), entry);
+    *end = pack_key(get_low_half(edge), entry);
+    end += get_class_key(entries[entry].vertex) == get_high_half(edge) &&
+           !graph_.is_only_predecessor(get_target(*end), entries[entry]);
   }
   linked.resize(end - linked.data());
 }

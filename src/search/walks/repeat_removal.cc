@@ -189,8 +189,8 @@ bool try_remove_repeats(WalkGraph& graph, size_t size_max, const WorkBudget& bud
        !graph.get_pairings().empty() &&
        graph.get_work() > kWorkMin + kWorkPerEdgeMax * static_cast<double>(graph.get_size());
        is_first = false) {
-    const std::vector<Vertex> repeated = sample_repeated_vertices(graph);
-    if (repeated.empty()) break;
+    if (has_enough_simple_walks(graph)) break;
+    const std::vector<Vertex> repeated = is_first ? std::vector<Vertex>() : sample_repeated_vertices(graph);
     std::optional<WalkGraph> result =
         GraphRewriter(graph, is_first ? nullptr : &repeated, size_max, budget).rewrite_graph();
     if (!result) return false;

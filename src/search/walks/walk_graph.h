@@ -81,6 +81,10 @@ class WalkGraph {
     return {entry.predecessor_count == 1 ? &entry.reference : references_.data() + entry.reference,
             entry.predecessor_count};
   }
+  // Answers false near the start vertex, where the test costs more than it saves.
+  bool is_only_predecessor(Vertex vertex, const Entry& entry) const {
+    return entry.depth > 2 && entry.predecessor_count == 1 && entries_[entry.reference].vertex == vertex;
+  }
   EntryList get_entries(const Pairing& pairing, Direction side) const {
     return {&references_[pairing.first_reference + (side == kForward ? 0 : pairing.entry_counts[kForward])],
             pairing.entry_counts[side]};

@@ -69,15 +69,21 @@ class WalkSampler {
 
 }  // namespace
 
-std::vector<Vertex> sample_repeated_vertices(const WalkGraph& graph) {
+bool has_enough_simple_walks(const WalkGraph& graph) {
   WalkSampler sampler(graph);
   std::vector<Vertex> repeated;
   size_t simple_count = 0;
   for (size_t trial = 0; trial < kTrialCount; ++trial) {
     simple_count += sampler.draw_walk(repeated);
-    if (simple_count * kWalksPerCycleMax >= kTrialCount) return {};
+    if (simple_count * kWalksPerCycleMax >= kTrialCount) return true;
   }
-  for (size_t i = 0; i < graph.get_size() / kGraphSizePerSample; ++i) sampler.draw_walk(repeated);
+  return false;
+}
+
+std::vector<Vertex> sample_repeated_vertices(const WalkGraph& graph) {
+  WalkSampler sampler(graph);
+  std::vector<Vertex> repeated;
+  for (size_t i = 0; i < kTrialCount + graph.get_size() / kGraphSizePerSample; ++i) sampler.draw_walk(repeated);
 
   // Tracking a rarer vertex would divide entries whose walks the frequent ones are about to remove.
   std::map<Vertex, size_t> counts;

@@ -6,8 +6,9 @@
 
 namespace roundtrip {
 
-// Draws closed walks of `graph`, which has some, uniformly at random. Returns the vertices that they repeat
-// most often, in ascending order, or nothing if enough of them are simple.
+// Both draw closed walks of `graph`, which has some, uniformly at random.
+bool has_enough_simple_walks(const WalkGraph& graph);
+// The vertices that the walks repeat most often, in ascending order.
 std::vector<Vertex> sample_repeated_vertices(const WalkGraph& graph);
 
 }  // namespace roundtrip
