@@ -173,7 +173,8 @@ size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction si
 // ---- 4. Join ----
 
 // Appends each edge's target with the entry of its source, which is among the latest entries, from
-// `first_entry` on. A source has none if the slice admits no walk to it. Skips an edge that leads back to its source's only predecessor.
+// `first_entry` on. A source has none if the slice admits no walk to it. Skips an edge that leads back to its
+// source's only predecessor.
 void SideJoiner::link_edges(std::span<const LayerEdge> edges, uint32_t first_entry,
                             Array<LinkedEdge>& linked) const {
   const std::span entries = graph_.get_entries();

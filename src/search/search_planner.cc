@@ -69,12 +69,14 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
                              size_t remote_partition_count)
     : search_depth_(std::max(request.max_length(), 2U)),
       quantum_seconds_(request.quantum_seconds()),
+      thread_count_(request.thread_count()),
+      graph_edge_count_(std::max(static_cast<double>(request.layout().edge_count()), 1.0)),
       vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
       remote_partition_count_(static_cast<double>(remote_partition_count)),
       remote_share_(remote_partition_count_ / request.layout().partition_count()),
       fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
       graph_work_max_(request.send_paths() ? 0x1p27 : 0x1p30),
-      edges_per_row_(static_cast<double>(request.layout().edge_count()) / vertex_count_) {
+      edges_per_row_(graph_edge_count_ / vertex_count_) {
   vertex_bytes_ =
       std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
   bytes_per_row_.fill(estimate_bytes({1, edges_per_row_ + 1}));
@@ -185,7 +187,8 @@ void SearchPlanner::extrapolate_sizes(Slice& slice, SideSizes& sizes,
 }
 
 // Enough slices for the memory, and more while each still takes half a quantum, and twice as long as the
-// reading of the rows, which each repeats.
+// reading of the rows, which each repeats. A start vertex whose sides meet on much of the graph gets a like
+// share of the threads, which would otherwise wait for it.
 size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& sizes,
                                            double free_bytes) const {
   const LayerSize forward = sizes[kForward].back();
@@ -202,9 +205,13 @@ size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& 
            estimate_bytes({backward.row_count, backward.edge_count / count}) +
            meeting_edge_count / count * sizeof(LayerEdge);
   };
-  const double slice_seconds =
-      std::max(quantum_seconds_ / 2, 2 * (forward.row_count + backward.row_count) * kSecondsPerRow);
-  double count = std::clamp<double>(std::floor(meeting_edge_count * kSecondsPerMeetingEdge / slice_seconds),
+  const auto count_slices = [&](double time_per_row_time) {
+    const double row_seconds = (forward.row_count + backward.row_count) * kSecondsPerRow;
+    return meeting_edge_count * kSecondsPerMeetingEdge /
+           std::max(quantum_seconds_ / 2, time_per_row_time * row_seconds);
+  };
+  const double thread_share = thread_count_ * std::min(2 * meeting_edge_count / graph_edge_count_, 1.0);
+  double count = std::clamp<double>(std::floor(std::clamp(thread_share, count_slices(2), count_slices(0.5))),
                                     1, kSliceCountMax);
   while (count < kSliceCountMax && estimate_slice_bytes(count) > kPlannedFill * free_bytes) ++count;
   return static_cast<size_t>(count);

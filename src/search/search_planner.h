@@ -75,6 +75,8 @@ class SearchPlanner {
 
   unsigned search_depth_;
   double quantum_seconds_;
+  double thread_count_;
+  double graph_edge_count_;
   double vertex_count_;
   double vertex_bytes_;
   double remote_partition_count_;

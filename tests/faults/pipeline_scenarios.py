@@ -31,7 +31,7 @@ def lose_unsynced_chunks(testbed: Testbed) -> None:
     for crash_point in (
         "pipeline.before_pull_reply:1",
         "pipeline.after_chunks_written:2",
-        "cluster.after_checkpoint_sync:1",
+        "pipeline.after_blob_sync:1",
         "pipeline.after_chunks_written:5",
     ):
         worker.kill()

@@ -57,6 +57,7 @@ WORKER_CRASH_POINTS = {
     "cluster.after_checkpoint_sync": 3,
     "cluster.before_blob_deletion": 1,
     "pipeline.after_chunks_written": 8,
+    "pipeline.after_blob_sync": 2,
     "pipeline.before_pull_reply": 20,
     "scc.before_manifest": 2,
     "scc.after_manifest": 2,

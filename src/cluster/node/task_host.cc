@@ -87,8 +87,8 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
 
   TaskOutcome outcome = task.run_program(program);
   publish_outcome(run, execution, outcome, task.extract_chunks());
-  hit_crash_point(outcome.blobs().empty() ? "pipeline.after_chunks_written"
-                                          : "cluster.after_checkpoint_sync");
+  hit_crash_point(outcome.blobs().empty() ? "pipeline.after_chunks_written" : "pipeline.after_blob_sync");
+  hit_crash_point("cluster.after_checkpoint_sync");
   return outcome;
 }
 

@@ -83,7 +83,8 @@ bool has_enough_simple_walks(const WalkGraph& graph) {
 std::vector<Vertex> sample_repeated_vertices(const WalkGraph& graph) {
   WalkSampler sampler(graph);
   std::vector<Vertex> repeated;
-  for (size_t i = 0; i < kTrialCount + graph.get_size() / kGraphSizePerSample; ++i) sampler.draw_walk(repeated);
+  for (size_t i = 0; i < kTrialCount + graph.get_size() / kGraphSizePerSample; ++i)
+    sampler.draw_walk(repeated);
 
   // Tracking a rarer vertex would divide entries whose walks the frequent ones are about to remove.
   std::map<Vertex, size_t> counts;

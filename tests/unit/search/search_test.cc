@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <random>
 
@@ -140,7 +141,7 @@ TEST(BatchSearchTest, IsExactAtEveryMemorySize) {
 }
 
 // The pieces have padded sections. With few partitions the last fetch carries filters.
-TEST(BatchSearchTest, IsExactWithPaddedRowsAndFilters) {
+TEST(BatchSearchTest, IsExactWithPaddedRowsAndFiltersOnEveryInstructionSet) {
   constexpr Vertex kVertexCount = 9'000;
   std::mt19937_64 random(1);
   EdgeSet edges;
@@ -148,8 +149,13 @@ TEST(BatchSearchTest, IsExactWithPaddedRowsAndFilters) {
     for (size_t i = random() % 2; i < 7; ++i)
       edges.emplace(source, i == 1 && source % 50 == 0 ? 0 : random() % kVertexCount);
   }
-  for (const uint32_t partition_count : {1, 2, 24})
-    expect_exact_search(edges, kVertexCount, {.max_length = 4, .partition_count = partition_count});
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    for (const uint32_t partition_count : {1, 2, 24})
+      expect_exact_search(edges, kVertexCount, {.max_length = 4, .partition_count = partition_count});
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST_P(SearchTest, HandlesRanksAbove31Bits) {
@@ -251,6 +257,30 @@ TEST_P(SearchTest, FindsTheCyclesThatPathDependentBlockingLoses) {
       offset += ranks.size();
     } while (std::ranges::next_permutation(ranks).found);
     expect_exact_search(copies, offset, {.max_length = max_length, .send_paths = GetParam()});
+  }
+}
+
+// Hubs of arbitrary ranks whose neighbors pay them back, so that nearly all closed walks repeat a hub.
+TEST_P(SearchTest, IsExactAroundReciprocalHubs) {
+  for (unsigned seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    constexpr Vertex kVertexCount = 500;
+    std::vector<Vertex> hubs(2 + seed % 4);
+    for (Vertex& hub : hubs) hub = random() % (seed % 2 == 0 ? 8 : kVertexCount);
+    EdgeSet edges;
+    const auto add_pair = [&](Vertex first, Vertex second) {
+      edges.insert({{first, second}, {second, first}});
+    };
+    for (Vertex vertex = 0; vertex < kVertexCount + 12; ++vertex)
+      add_pair(vertex < kVertexCount ? vertex : random() % kVertexCount, hubs[random() % hubs.size()]);
+    for (size_t i = 1; i < hubs.size(); ++i) add_pair(hubs[i], hubs[random() % i]);
+    for (unsigned i = 0; i < 10; ++i) edges.emplace(random() % kVertexCount, random() % kVertexCount);
+    expect_exact_search(edges, kVertexCount,
+                        {.max_length = 6 + seed % 7,
+                         .partition_count = 1 + seed % 3,
+                         .send_paths = GetParam(),
+                         .memory_bytes = seed % 5 == 0 ? size_t{256} << 10 : kSearchMemoryBytesMin});
   }
 }
 

@@ -84,6 +84,8 @@ void SearchScheduler::refresh_slots() {
   placement_.emplace(context_.membership, context_.copy_count);
   copy_shortage_ = placement_->find_copy_shortage();
   nodes_.resize(context_.membership.size());
+  const ClusterShape shape = placement_->get_shape();
+  thread_count_ = assigner_.select_host_count(shape) * shape.thread_count;
   worker_count_ = 0;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     nodes_[node].slots = assigner_.get_search_slots(node);
@@ -95,9 +97,7 @@ void SearchScheduler::refresh_slots() {
 }
 
 void SearchScheduler::update_forecast() {
-  const ClusterShape shape = placement_->get_shape();
-  job_.forecast = forecaster_.compute_forecast(
-      uint64_t{assigner_.select_host_count(shape)} * shape.thread_count, worker_count_);
+  job_.forecast = forecaster_.compute_forecast(thread_count_, worker_count_);
   const double elapsed_seconds = job_.get_phase_cost().seconds();
   if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
   disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
@@ -256,6 +256,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
     request.set_send_paths(spec.strategy() == STRATEGY_DFS);
     request.set_count_only(spec.count_only());
     request.set_quantum_seconds(quantum_seconds);
+    request.set_thread_count(thread_count_);
     if (worker >= task_ids.size()) continue;
     *request.mutable_task() = job_.ledger.get_open_tasks().at(task_ids[worker]).task;
     groups_by_task_[task_ids[worker]].push_back(group_id);

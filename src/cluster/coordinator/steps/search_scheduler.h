@@ -60,6 +60,7 @@ class SearchScheduler : public JobStep {
   uint64_t assigner_version_ = 0;
   std::vector<NodeSlots> nodes_;
   uint64_t worker_count_ = 0;
+  uint32_t thread_count_ = 0;
   // The open tasks that do not run. The forecast's sample has the key 0, and the others their range index
   // plus 1: low ranks hold the heavy starts, and a range that has begun finishes before the next begins.
   std::set<std::pair<uint32_t, TaskId>> pending_tasks_;
