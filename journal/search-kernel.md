@@ -1,0 +1,62 @@
+# One search kernel
+
+## The problem
+
+In c945caa, `src/search` had 77 files and 6,328 lines: four ways to build a layer, four prefilters and five wire forms.
+Its profile was flat. A shared-memory prototype did the same search, without output, in a sixth of the CPU time of the
+reference program.
+
+## The design
+
+| Decision | Reason |
+|---|---|
+| A layer is the answers of the partitions, still bit-packed, with unary row ends | 98% of the edges are tested once and dropped. The source of an edge is found by counting bits, and only if the edge survives |
+| The same row reader for local and remote partitions; local fields have 32 bits | One source, and nothing to pack for local rows |
+| Rows are cut into strips of 16 neighbors, prefetched in bursts of 128 | No branch depends on a row's length |
+| Padded rows in logarithmic blocks of keys, built when a partition is loaded | Saves the cache miss of an offset. The stored pieces keep format 1, and any vertex order stays valid |
+| The ranking groups vertices of similar in-degree and out-degree | Only then are the rows of a block alike in both directions |
+| Consecutive light start vertices share steps 1 to 3 | 15M of the 16M start vertices have a few edges per layer, and cost only overhead |
+| A slice is a class per position, applied by the same steps | Replaces the separate pass for heavy start vertices |
+| Fingerprints and the scan of meeting vertices are removed | Each was a second path. The price is more bytes with many partitions, and slower heaviest starts |
+
+## What each change gained
+
+`powerlaw-300m`, 8 partitions of which one is local, 62 MB per worker, in one process without sockets. CPU seconds on an
+otherwise idle 4-core machine, single runs, scaled from a sample of the ranges.
+
+| Ranks | c945caa | Kernel |
+|---|--:|--:|
+| 0 to 3 | 38.2 | 66.8, before the sort-merge join below |
+| 3 to 64 | 21.2 | 19.3 |
+| 64 to 4,096 | 19.2 | 13.9 |
+| 4,096 to 65,536 | 34.8 | 24.5 |
+| 65,536 to 1M | 78.3 | 45.0 |
+| The rest | 65.7 | 31 |
+
+Both sent 42.5 GB of queries and answers. In the next table, the two figures of a row ran side by side; different rows
+had different load.
+
+| Change | Ranks | Without | With | Kept |
+|---|---|--:|--:|---|
+| Light start vertices share a search | above 1M | 86 | 58 | yes |
+| Sort-merge join of edges and entries, instead of a hash table | 1 | 25.8 | 20.0; c945caa 16.1 | yes |
+| Bursts of 128 strips, instead of 32 (64: 49) | 65,536 to 1M | 56 | 45 | yes |
+| Non-temporal prefetches | the same | 45 | 51 | no |
+| Prefetches interleaved with the reading | the same | 45 | 51 | no |
+| Masked loads that touch no line beyond the row | the same | 45 | 68 | no |
+| A Bloom filter with the last fetch | | 26.9 GB | 16.6 GB, and 8% more CPU time | yes |
+
+## What failed, and wrong guesses
+
+- **The first complete kernel gained nothing** on the cluster: 505 core-seconds, and 112 s instead of 38 for the three
+  heaviest start vertices. The prototype's estimate leaves out what dominates them: a worker has 62 MB, so their rows
+  are read once per slice, and every block resolves and stores its own accounts, at about 130 ns each.
+- **Sections of equal size with two levels of offsets.** 1.34M rows kept an offset, and locating rows was 35% of the
+  listing. With logarithmic blocks and grouped degrees, 129,000 do, which have 5% of the neighbors.
+- **That the prototype's time was the floor.** It takes 56 s on the same machine. With 32 threads, a random row of two
+  cache lines alone costs 11.7 ns. Above that, each remote row is sorted by partition, encoded as a key, packed, copied
+  through a socket and unpacked, which the prototype does not do.
+- **Slices sized by repeated work alone.** If one hub pays 4M accounts, its 12 slices left 20 of 32 threads idle. A
+  start vertex whose sides meet on much of the graph now gets a like share of the threads.
+
+[roofline.md](roofline.md) has the figures on a cluster, and what to try next.
