@@ -101,6 +101,7 @@ paths:
     put:
       operationId: submitJob
       summary: Submits a job. Idempotent; another specification under the same name is a `conflict`.
+      description: If a file of an existing job was added, changed or removed, the error is `invalid_input`.
       x-operator-only: true
       parameters:
         - $ref: "#/components/parameters/IfVersion"
