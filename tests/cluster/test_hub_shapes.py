@@ -56,7 +56,7 @@ def test_cancel_stops_the_pairing_of_one_meeting_vertex(program, tmp_path):
     with LocalCluster(program, tmp_path / "cluster", nodes=2, threads=1) as cluster:
         client, nodes = cluster.client, cluster.list_nodes()
         client.submit_job("hubs", path, count_only=True)
-        wait_until(lambda: client.get_status("hubs")["cycle_count"] > 10**7, "the pairing runs")
+        wait_until(lambda: client.get_status("hubs")["committed_cycle_count"] > 10**7, "the pairing runs")
         assert client.run_json("cancel", "hubs")["state"] == "cancelled"
         samples = [0.0]
 
