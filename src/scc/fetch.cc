@@ -1,7 +1,5 @@
 #include "scc/fetch.h"
 
-#include "graph/packed_key.h"
-
 namespace roundtrip {
 namespace {
 
@@ -21,14 +19,18 @@ FetchBatch::FetchBatch(SccWorker& worker, size_t value_bytes)
   request_bytes_max_ = pair_read_count * sizeof(uint32_t);
 }
 
-std::pair<uint32_t, uint32_t> FetchBatch::send_requests(bool has_more_reads, BatchHandler answer_requests) {
+FetchBatch::Totals FetchBatch::send_requests(Totals local, BatchHandler answer_requests) {
   Round round(worker_.exchange, {std::move(answer_requests)});
   for (uint32_t offset = 1; offset < requests_.size(); ++offset) {
     const uint32_t destination = (worker_.worker_index + offset) % requests_.size();
     send_bytes(round, destination, requests_[destination]);
   }
-  const uint64_t counts = round.finish(pack_key(reads_.empty() ? 0 : 1, has_more_reads ? 1 : 0));
-  return {get_high_half(counts), get_low_half(counts)};
+  // Three counts of workers share the round's sum.
+  constexpr uint64_t kBase = uint64_t{1} << 20;
+  const uint64_t counts =
+      round.finish((uint64_t{local.has_reads} * kBase + uint64_t{local.has_requests}) * kBase +
+                   uint64_t{local.has_more_reads});
+  return {counts / kBase / kBase > 0, counts / kBase % kBase > 0, counts % kBase > 0};
 }
 
 }  // namespace roundtrip

@@ -25,12 +25,19 @@ class FetchBatch {
     return request.size() < request_bytes_max_ && reads_.size() < read_count_max_;
   }
 
-  // Collective. Returns whether any worker `has_more_reads`.
+  // Over all workers.
+  struct Totals {
+    bool has_reads;  // local ones included
+    bool has_requests;
+    bool has_more_reads;
+  };
+
+  // Collective.
   template <class Value, class Visitor>
-  bool finish(const Array<Value>& values, bool has_more_reads, Visitor& visit) {
+  Totals finish(const Array<Value>& values, bool has_reads, bool has_more_reads, Visitor& visit) {
     std::vector<Buffer> replies(requests_.size());
-    const auto [request_count, unfinished_count] =
-        send_requests(has_more_reads, [&](uint32_t sender, ByteSpan batch) {
+    const Totals totals =
+        send_requests({has_reads, !reads_.empty(), has_more_reads}, [&](uint32_t sender, ByteSpan batch) {
           const size_t count = batch.size() / sizeof(uint32_t);
           uint8_t* reply = replies[sender].extend(count * sizeof(Value));
           const Value* source = values.data();
@@ -39,13 +46,13 @@ class FetchBatch {
                             source[load_unaligned<uint32_t>(&batch[i * sizeof(uint32_t)])]);
           }
         });
-    if (request_count == 0) return false;
+    if (!totals.has_requests) return totals;
     replies = exchange_buffers(worker_.exchange, std::move(replies));
     for (const Read& read : reads_) {
       visit(read.position,
             load_unaligned<Value>(&replies[read.worker_index][read.reply_index * sizeof(Value)]));
     }
-    return unfinished_count > 0;
+    return totals;
   }
 
  private:
@@ -59,8 +66,7 @@ class FetchBatch {
     uint32_t reply_index = 0;
   };
 
-  // Returns how many workers sent requests, and how many have more.
-  std::pair<uint32_t, uint32_t> send_requests(bool has_more_reads, BatchHandler answer_requests);
+  Totals send_requests(Totals local, BatchHandler answer_requests);
 
   SccWorker& worker_;
   size_t read_count_max_;
@@ -71,9 +77,10 @@ class FetchBatch {
 };
 
 // Collective. Calls `visit(i, value)` for each i below `count`, in any order, with the element of the owner's
-// `values` for the vertex `get_vertex(i)`. `owners` has a method locate_vertex.
+// `values` for the vertex `get_vertex(i)`. `owners` has a method locate_vertex. Returns false if `count` is
+// zero on all workers.
 template <class Owners, class Value, class GetVertex, class Visitor>
-void fetch_values(SccWorker& worker, const Owners& owners, const Array<Value>& values, size_t count,
+bool fetch_values(SccWorker& worker, const Owners& owners, const Array<Value>& values, size_t count,
                   GetVertex get_vertex, Visitor visit) {
   const uint32_t worker_index = worker.worker_index;
   for (size_t position = 0;;) {
@@ -87,7 +94,8 @@ void fetch_values(SccWorker& worker, const Owners& owners, const Array<Value>& v
         has_space = batch.add_read(position, vertex, location);
       }
     }
-    if (!batch.finish(values, position < count, visit)) return;
+    const FetchBatch::Totals totals = batch.finish(values, count > 0, position < count, visit);
+    if (!totals.has_more_reads) return totals.has_reads;
   }
 }
 
@@ -106,12 +114,11 @@ template <class Owners, class Value, class GetParent, class Jump>
 void jump_pointers(SccWorker& worker, const Owners& owners, const Array<Value>& values,
                    Array<uint32_t> indexes, GetParent get_parent, Jump jump) {
   constexpr uint32_t kFinished = UINT32_MAX;
-  while (worker.exchange.reduce_all(indexes.size(), Reduction::kSum) > 0) {
-    fetch_values(
-        worker, owners, values, indexes.size(), [&](size_t i) { return get_parent(indexes[i]); },
-        [&](size_t i, const Value& value) {
-          if (jump(indexes[i], value)) indexes[i] = kFinished;
-        });
+  const auto get_vertex = [&](size_t i) { return get_parent(indexes[i]); };
+  const auto visit = [&](size_t i, const Value& value) {
+    if (jump(indexes[i], value)) indexes[i] = kFinished;
+  };
+  while (fetch_values(worker, owners, values, indexes.size(), get_vertex, visit)) {
     indexes.resize(std::remove(indexes.begin(), indexes.end(), kFinished) - indexes.begin());
   }
 }

@@ -24,29 +24,41 @@ Link concatenate_links(const Link& first, const Link& second) {
               : second.label};
 }
 
-// Extends each link to the root of the forest. The first pass stops at an ancestor of higher pseudorandom
-// priority, which reduces each cycle of parents to a self-loop.
-Array<OrderLabel> follow_links(SccWorker& worker, const VertexRanges& ranges, Array<Link> links) {
-  for (const bool is_first_pass : {true, false}) {
-    const auto try_finish_link = [&](uint32_t index) {
-      const Vertex vertex = ranges.get_vertex(index);
-      Link& link = links[index];
-      if (link.parent == vertex && link.label.rank == 0) link.label = {vertex + 1, 0};
-      return link.parent == vertex || link.parent == kNoVertex ||
-             (is_first_pass && mix_bits(link.parent) > mix_bits(vertex));
-    };
-    Array<uint32_t> indexes;
-    for (uint32_t index = 0; index < links.size(); ++index) {
-      if (!try_finish_link(index)) indexes.push_back(index);
-    }
-    jump_pointers(
-        worker, ranges, links, std::move(indexes), [&](uint32_t index) { return links[index].parent; },
-        [&](uint32_t index, const Link& parent_link) {
-          const bool has_reached_root = links[index].parent == parent_link.parent;
-          links[index] = concatenate_links(parent_link, links[index]);
-          return try_finish_link(index) || has_reached_root;
-        });
+uint64_t get_priority(Vertex vertex) { return mix_bits(vertex); }
+
+// Extends the links of the vertices for which `is_finished(vertex, link)` is false, until it is true.
+template <class Predicate>
+void extend_links(SccWorker& worker, const VertexRanges& ranges, Array<Link>& links, Predicate is_finished) {
+  const auto is_final = [&](uint32_t index) {
+    return links[index].parent == kNoVertex || is_finished(ranges.get_vertex(index), links[index]);
+  };
+  Array<uint32_t> indexes;
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    if (!is_final(index)) indexes.push_back(index);
   }
+  jump_pointers(
+      worker, ranges, links, std::move(indexes), [&](uint32_t index) { return links[index].parent; },
+      [&](uint32_t index, const Link& parent_link) {
+        Link& link = links[index] = concatenate_links(parent_link, links[index]);
+        // A link around a whole cycle makes its vertex a root.
+        if (const Vertex vertex = ranges.get_vertex(index); link.parent == vertex) {
+          link = {kNoVertex, 0, link.label.rank == 0 ? OrderLabel{vertex + 1, 0} : link.label};
+        }
+        return is_final(index);
+      });
+}
+
+// Extends each link to the root of the forest. The first pass stops at an ancestor of higher priority, so
+// only the highest vertex of a cycle goes around it. The few high vertices then finish first, and the others
+// take about two jumps.
+Array<OrderLabel> follow_links(SccWorker& worker, const VertexRanges& ranges, Array<Link> links) {
+  constexpr uint64_t kHighPriorityMin = UINT64_MAX / 8 * 7;
+  extend_links(worker, ranges, links, [](Vertex vertex, const Link& link) {
+    return get_priority(link.parent) > get_priority(vertex);
+  });
+  extend_links(worker, ranges, links,
+               [](Vertex vertex, const Link&) { return get_priority(vertex) < kHighPriorityMin; });
+  extend_links(worker, ranges, links, [](Vertex, const Link&) { return false; });
   Array<OrderLabel> labels(links.size());
   std::ranges::transform(links, labels.begin(), &Link::label);
   return labels;

@@ -8,7 +8,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr uint64_t kSparseRoundLimit = 40;
+constexpr uint64_t kSparseRoundLimit = 24;
 // The filter is updated after its own size in backward labels, or 1.5 per vertex if that is more. It is used
 // if the edges suffice for this many updates, which keeps it below one byte per local edge.
 constexpr uint64_t kFilterUpdateCountMin = 5;

@@ -26,16 +26,16 @@ struct RunSize {
 
 // On the wire it precedes the row's sources.
 struct RowHeader {
-  OrderLabel label;
   Vertex identity;
   uint32_t degree;
 };
 
-// Returns the local indexes of the rows with edges, by ascending SortKey.
-Array<uint32_t> sort_local_rows(const OrderedGraph& graph, const Array<OrderLabel>& labels) {
+// Returns the indexes for which `is_selected` holds, ordered by label and then by index.
+template <class Predicate>
+Array<uint32_t> sort_indexes(const Array<OrderLabel>& labels, Predicate is_selected) {
   Array<uint64_t> keys;
   for (uint32_t index = 0; index < labels.size(); ++index) {
-    if (graph.in_edges.get_degree(index) > 0) keys.push_back(pack_key(labels[index].rank, index));
+    if (is_selected(index)) keys.push_back(pack_key(labels[index].rank, index));
   }
   sort_keys(keys);
   for (size_t begin = 0, end = 0; begin < keys.size(); begin = end) {
@@ -64,7 +64,7 @@ class RowSorter {
       : worker_(worker),
         graph_(graph),
         labels_(std::move(labels)),
-        order_(sort_local_rows(graph, labels_)),
+        order_(sort_indexes(labels_, [&](uint32_t index) { return graph.in_edges.get_degree(index) > 0; })),
         sent_runs_(worker.exchange.get_worker_count()) {}
 
   std::vector<SortKey> select_splitters(uint64_t weight, uint32_t range_count) const {
@@ -94,49 +94,39 @@ class RowSorter {
     }
   }
 
-  // A worker's new rows are the senders' runs, one after the other.
   void renumber_sources() {
-    std::vector<Vertex> first_vertices;
-    uint64_t weight = 0;
-    for (const RunSize& run : exchange_values(worker_.exchange, sent_runs_)) {
-      first_vertices.push_back(received_size_.row_count);
-      received_size_.row_count += run.row_count;
-      received_size_.edge_count += run.edge_count;
-      weight += run.edge_count + kEdgesPerRowWeight * run.row_count;
-    }
-    check_weight_capacity(worker_.memory, weight, worker_.context.memory_bytes);
-    VertexRanges ranges(worker_.exchange, received_size_.row_count);
-    first_vertices = exchange_values(worker_.exchange, first_vertices);
-
+    std::vector<Buffer> new_indexes = merge_labels(exchange_buffers(worker_.exchange, encode_labels()));
+    new_indexes = exchange_buffers(worker_.exchange, std::move(new_indexes));
+    VertexRanges ranges(worker_.exchange, static_cast<uint32_t>(labels_.size()));
     Array<Vertex> new_vertices(graph_.get_row_count(), kNoVertex);
     const uint32_t* index = order_.data();
-    for (uint32_t destination = 0; destination < sent_runs_.size(); ++destination) {
-      const Vertex first = ranges.get_first_vertex(destination) + first_vertices[destination];
-      for (uint32_t i = 0; i < sent_runs_[destination].row_count; ++i) new_vertices[*index++] = first + i;
+    for (uint32_t destination = 0; destination < new_indexes.size(); ++destination) {
+      const Buffer bytes = std::move(new_indexes[destination]);
+      for (ByteReader reader(bytes); !reader.is_at_end();) {
+        new_vertices[*index++] = ranges.get_first_vertex(destination) + reader.read_value<uint32_t>();
+      }
     }
     translate_vertices(worker_, graph_.ranges, new_vertices, graph_.in_edges.neighbors);
     graph_.ranges = std::move(ranges);
   }
 
   Array<OrderLabel> move_rows() {
-    std::vector<Buffer> runs = exchange_buffers(worker_.exchange, encode_runs());
+    const std::vector<Buffer> runs = exchange_buffers(worker_.exchange, encode_runs());
+    std::vector<ByteReader> readers(runs.begin(), runs.end());
     Adjacency& rows = graph_.in_edges;
     rows.offsets.assign(1, 0);
-    rows.neighbors.resize(received_size_.edge_count);
+    rows.neighbors.resize(received_edge_count_);
     uint32_t edge_count = 0;
-    for (Buffer& run : runs) {
-      for (ByteReader reader(run); !reader.is_at_end();) {
-        const auto header = reader.read_value<RowHeader>();
-        const ByteSpan sources = reader.read_bytes(header.degree * sizeof(Vertex));
-        for (size_t offset = 0; offset < sources.size(); offset += sizeof(Vertex)) {
-          const auto source = rows.neighbors[edge_count] = load_unaligned<Vertex>(&sources[offset]);
-          edge_count += source == kNoVertex ? 0 : 1;
-        }
-        rows.offsets.push_back(edge_count);
-        graph_.identities.push_back(header.identity);
-        labels_.push_back(header.label);
+    for (const uint32_t sender : senders_) {
+      const auto header = readers[sender].read_value<RowHeader>();
+      const ByteSpan sources = readers[sender].read_bytes(header.degree * sizeof(Vertex));
+      __builtin_prefetch(sources.data() + sources.size() + kArrayPaddingBytes);
+      for (size_t offset = 0; offset < sources.size(); offset += sizeof(Vertex)) {
+        const auto source = rows.neighbors[edge_count] = load_unaligned<Vertex>(&sources[offset]);
+        edge_count += source == kNoVertex ? 0 : 1;
       }
-      run = {};
+      rows.offsets.push_back(edge_count);
+      graph_.identities.push_back(header.identity);
     }
     rows.neighbors.resize(edge_count);
     return std::move(labels_);
@@ -145,11 +135,50 @@ class RowSorter {
  private:
   SortKey get_sort_key(uint32_t index) const { return {labels_[index], graph_.ranges.get_vertex(index)}; }
 
+  // A message is the run's edge count, and then its labels. Releases the labels.
+  std::vector<Buffer> encode_labels() {
+    const Array<OrderLabel> labels = std::move(labels_);
+    std::vector<Buffer> messages;
+    const uint32_t* index = order_.data();
+    for (const auto [row_count, edge_count] : sent_runs_) {
+      append_value(messages.emplace_back(), edge_count);
+      uint8_t* output = messages.back().extend(row_count * sizeof(OrderLabel));
+      for (size_t i = 0; i < row_count; ++i)
+        store_unaligned(output + i * sizeof(OrderLabel), labels[*index++]);
+    }
+    return messages;
+  }
+
+  // Sets the labels and the senders of the worker's new rows. Returns each sender's new local indexes.
+  std::vector<Buffer> merge_labels(std::vector<Buffer> messages) {
+    Array<OrderLabel> labels;
+    Array<uint32_t> senders;
+    for (uint32_t sender = 0; sender < messages.size(); ++sender) {
+      const Buffer bytes = std::exchange(messages[sender], {});
+      ByteReader reader(bytes);
+      received_edge_count_ += reader.read_value<uint32_t>();
+      while (!reader.is_at_end()) {
+        labels.push_back(reader.read_value<OrderLabel>());
+        senders.push_back(sender);
+      }
+    }
+    check_weight_capacity(worker_.memory, received_edge_count_ + kEdgesPerRowWeight * labels.size(),
+                          worker_.context.memory_bytes);
+    senders_ = sort_indexes(labels, [](uint32_t) { return true; });
+    labels_.resize(labels.size());
+    for (uint32_t index = 0; index < labels.size(); ++index) {
+      const uint32_t arrival_index = senders_[index];
+      labels_[index] = labels[arrival_index];
+      senders_[index] = senders[arrival_index];
+      append_value(messages[senders_[index]], index);
+    }
+    return messages;
+  }
+
   // Releases the rows.
   std::vector<Buffer> encode_runs() {
     const Adjacency rows = std::move(graph_.in_edges);
     const Array<Vertex> identities = std::move(graph_.identities);
-    const Array<OrderLabel> labels = std::move(labels_);
     std::vector<Buffer> runs;
     const uint32_t* index = order_.data();
     for (const auto [row_count, edge_count] : sent_runs_) {
@@ -159,12 +188,11 @@ class RowSorter {
         if (order_.end() - index > 2 * kPrefetchDistance) {
           const uint32_t later_index = index[2 * kPrefetchDistance];
           __builtin_prefetch(&rows.offsets[later_index]);
-          __builtin_prefetch(&labels[later_index]);
           __builtin_prefetch(&identities[later_index]);
           __builtin_prefetch(rows.get_row(index[kPrefetchDistance]).data());
         }
         const std::span<const Vertex> row = rows.get_row(*index);
-        append_value(run, RowHeader{labels[*index], identities[*index], rows.get_degree(*index)});
+        append_value(run, RowHeader{identities[*index], rows.get_degree(*index)});
         std::memcpy(run.extend(row.size_bytes()), row.data(), row.size_bytes());
       }
     }
@@ -176,7 +204,8 @@ class RowSorter {
   Array<OrderLabel> labels_;
   Array<uint32_t> order_;
   std::vector<RunSize> sent_runs_;  // by destination
-  RunSize received_size_;
+  uint64_t received_edge_count_ = 0;
+  Array<uint32_t> senders_;  // by new local index
 };
 
 }  // namespace
