@@ -21,6 +21,9 @@ The last needs 8 bytes per account, which the dictionary's budget already holds 
 format. The shuffle is skipped if one reduction shows that all IDs are printable ASCII in one letter case without a point
 or comma, which covers integers, IBANs and UUIDs. A hash collision costs one more scan and never a refusal.
 
+Since ingest runs as tasks, the packed ID travels with its hash. That spares a third stage, which would fetch the IDs
+behind a repeated hash; the receiver still keeps only the hashes in memory.
+
 ## Cost
 
 Ingest seconds for 6 million CSV rows among 500,000 accounts, on one node with one thread: the median and range of five

@@ -1,5 +1,7 @@
 # Ingest: two shuffles, and where the time goes
 
+This is the ingest of version 0.1.0. [ingest-tasks.md](ingest-tasks.md) keeps its two shuffles and replaces the rest.
+
 ## Problem
 
 Every transfer names two accounts that usually belong to two different workers, and the reader is a third. The
@@ -22,7 +24,7 @@ Only the first was built. The bytes of the others are arithmetic.
 
 Measured on 32 workers, where 1/32 of the traffic is local: 17.4 bytes a row.
 
-Integers use a token whose width only grows and is state of the stream (`account_stream.h`), so 40-bit IDs take 5
+Integers use a token whose width only grows and is state of the stream, so 40-bit IDs take 5
 bytes with no per-record tag. The second shuffle sends the source's local index, not its vertex, because the
 receiver knows the sender: 3 bytes up to 16.7M accounts a worker, and 2 bytes up to 65,536.
 
