@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kPullTimeout{120};
 // route.
 constexpr double kProbeDelaySeconds = 0.25;
 constexpr std::chrono::milliseconds kProbeTimeout{500};
+constexpr double kRetryDelaySeconds = 0.1;
 // A source lags if at most one in this many of the other streams also waits.
 constexpr size_t kLaggingStreamDivisor = 8;
 
@@ -31,7 +32,8 @@ struct Stream {
   std::vector<std::string> tried_routes;
   uint32_t pending_call_count = 0;
   uint64_t request_count = 0;
-  double probe_time = 0;
+  double probe_time = 0;               // or that of a retry, if no call is pending
+  std::optional<double> failure_time;  // when every route had failed for `request` for the first time
   bool is_source_at_fault = false;
   double lag_seconds = 0;
 
@@ -144,7 +146,8 @@ class ChunkReader::StreamMerger {
       const double previous_time = std::exchange(time, get_monotonic_seconds());
       if (stream.next_reply) return;
       if (is_lagging) stream.lag_seconds += time - previous_time;
-      if (time >= stream.probe_time) start_probe(stream);
+      if (time >= stream.probe_time)
+        stream.pending_call_count > 0 ? start_probe(stream) : try_first_route(stream);
       ChunkWait wait;
       wait.set_source_node(stream.source_node);
       wait.set_lag_seconds(stream.lag_seconds);
@@ -154,10 +157,15 @@ class ChunkReader::StreamMerger {
 
   void start_request(Stream& stream, PullRequest request) {
     stream.request = std::move(request);
+    stream.failure_time.reset();
+    ++waiting_count_;
+    try_first_route(stream);
+  }
+
+  void try_first_route(Stream& stream) {
     stream.tried_routes.clear();
     stream.pending_call_count = 0;
     stream.is_source_at_fault = false;
-    ++waiting_count_;
     send_request(stream, service_.find_relay(stream.source_node));
   }
 
@@ -195,7 +203,7 @@ class ChunkReader::StreamMerger {
       stream.is_source_at_fault |= was_answered;
       const bool is_final = was_answered && call.route.empty();
       if (!is_final && call.route == stream.tried_routes.back()) try_next_route(stream);
-      if (is_final || stream.pending_call_count == 0) {
+      if (is_final || (stream.pending_call_count == 0 && !try_schedule_retry(stream))) {
         throw_unavailable(stream.source_node, stream.is_source_at_fault, *error);
       }
     } else if (!call.is_probe) {
@@ -206,6 +214,14 @@ class ChunkReader::StreamMerger {
       ++stream.request_count;
       --waiting_count_;
     }
+  }
+
+  bool try_schedule_retry(Stream& stream) const {
+    const double now = get_monotonic_seconds();
+    stream.failure_time = stream.failure_time.value_or(now);
+    stream.probe_time = now + kRetryDelaySeconds;
+    ++stream.request_count;
+    return reader_.command_.expects_restarts() && now < *stream.failure_time + kSourceRestartSeconds;
   }
 
   void try_next_route(Stream& stream) {

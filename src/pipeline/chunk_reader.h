@@ -6,6 +6,9 @@
 
 namespace roundtrip {
 
+// With RunTaskCommand::expects_restarts, a reader tries an unreachable source for this long.
+inline constexpr double kSourceRestartSeconds = 2;
+
 class ChunkReader {
  public:
   ChunkReader(ChunkService& service, const RunTaskCommand& command, std::stop_token stop_token)

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "pipeline/chunk_batch.h"
+#include "pipeline/pipeline.pb.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {
@@ -14,6 +15,7 @@ class StoredBatch {
  public:
   // `memory_lease` is released with the memory.
   StoredBatch(ChunkBatch batch, std::shared_ptr<void> memory_lease);
+  StoredBatch(const SavedBatch& saved, std::shared_ptr<File> file);
 
   const BlockIndex& get_index() const { return index_; }
 
@@ -26,6 +28,8 @@ class StoredBatch {
   std::shared_ptr<const void> pin_memory() const;
   // Appends the bytes to `file`, whose size is `file_offset`, and returns their count. Call it once.
   uint64_t spill_bytes(std::shared_ptr<File> file, uint64_t file_offset);
+  // Appends a copy to `file`.
+  SavedBatch save_bytes(File& file) const;
 
  private:
   struct ResidentBytes {

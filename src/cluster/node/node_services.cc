@@ -75,7 +75,8 @@ NodeServices::NodeServices(const NodeOptions& options)
       compute_pool(std::make_unique<ComputePool>(options.thread_count)),
       partitions(transport, blobs, *compute_pool, memory, options.thread_count),
       workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill"),
-      tasks(transport, blobs, *compute_pool, memory, options.data_directory / "spill") {}
+      tasks(transport, blobs, *compute_pool, memory, options.data_directory / "spill",
+            options.data_directory / "task-outputs") {}
 
 NodeServices::~NodeServices() {
   transport.stop();

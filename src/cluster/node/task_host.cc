@@ -1,5 +1,7 @@
 #include "cluster/node/task_host.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/catch_error.h"
@@ -17,13 +19,20 @@ constexpr double kCancellationSecondsMax = 2;
 }  // namespace
 
 TaskHost::TaskHost(Transport& transport, BlobStore& blobs, ComputePool& pool, MemoryBudget& memory,
-                   std::filesystem::path spill_directory)
+                   std::filesystem::path spill_directory, std::filesystem::path output_directory)
     : blobs_(blobs),
       pool_(pool),
       memory_(memory),
       spill_directory_(std::move(spill_directory)),
+      output_directory_(std::move(output_directory)),
       store_(spill_directory_, [&memory](uint64_t bytes) { return memory.try_acquire_bytes(bytes); }),
-      service_(transport, store_) {}
+      service_(transport, store_) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(output_directory_, ignored)) {
+    Run& run = *(runs_[entry.path().filename()] = std::make_shared<Run>());
+    for (TaskOutput& output : load_task_outputs(entry.path())) publish_output(run, std::move(output));
+  }
+}
 
 CommandReply TaskHost::run_task(const RunTaskCommand& command, uint64_t epoch) {
   std::unique_lock lock(mutex_);
@@ -32,7 +41,7 @@ CommandReply TaskHost::run_task(const RunTaskCommand& command, uint64_t epoch) {
   const TaskKey key(command.stage_id(), command.task_index());
   std::shared_ptr<Execution>& latest = run->latest_executions[key];
   if (latest && latest->epoch < epoch && !latest->cancel_time &&
-      (run->outcomes.contains(key) || std::ranges::count(running_executions_, latest) > 0)) {
+      (run->outputs.contains(key) || std::ranges::count(running_executions_, latest) > 0)) {
     latest->epoch = epoch;
     latest->id = command.execution_id();
     const std::shared_future<CommandReply> reply = latest->reply;
@@ -66,6 +75,7 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
                                    CommandReply& reply) {
   const TaskProgram& program = get_task_program(command.program());
   const std::stop_token stop_token = execution.stop_source.get_token();
+  if (command.expects_restarts()) save_outputs(command.run_id(), run);
   MemoryBudget::Lease lease =
       memory_.acquire_bytes(command.memory_bytes() + command.buffers().total_bytes(), stop_token,
                             [this] { return store_.try_spill_oldest_batch(); });
@@ -86,19 +96,38 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
   });
 
   TaskOutcome outcome = task.run_program(program);
-  publish_outcome(run, execution, outcome, task.extract_chunks());
+  {
+    const std::lock_guard publish_lock(mutex_);
+    // The run may have ended, and then nothing would remove the chunks.
+    if (execution.cancel_time) throw Error(ErrorCode::kAborted, "the task was cancelled");
+    publish_output(run, {outcome, task.extract_chunks()});
+    run.unsaved_keys.emplace(command.stage_id(), command.task_index());
+  }
+  if (command.expects_restarts()) save_outputs(command.run_id(), run);
   hit_crash_point(outcome.blobs().empty() ? "pipeline.after_chunks_written" : "pipeline.after_blob_sync");
   hit_crash_point("cluster.after_checkpoint_sync");
   return outcome;
 }
 
-void TaskHost::publish_outcome(Run& run, const Execution& execution, const TaskOutcome& outcome,
-                               TaskChunks chunks) {
-  const std::lock_guard lock(mutex_);
-  // The run may have ended, and then nothing would remove the chunks.
-  if (execution.cancel_time) throw Error(ErrorCode::kAborted, "the task was cancelled");
-  store_.publish_chunks(outcome.stage_id(), outcome.task_index(), std::move(chunks));
-  run.outcomes[{outcome.stage_id(), outcome.task_index()}] = outcome;
+void TaskHost::publish_output(Run& run, TaskOutput output) {
+  const TaskKey key(output.outcome.stage_id(), output.outcome.task_index());
+  store_.publish_chunks(key.first, key.second, output.chunks);
+  run.state_by_stage.try_emplace(key.first);
+  run.outputs[key] = std::move(output);
+}
+
+void TaskHost::save_outputs(const std::string& run_id, Run& run) {
+  std::unique_lock lock(mutex_);
+  while (!run.unsaved_keys.empty()) {
+    const TaskOutput output = run.outputs.at(run.unsaved_keys.extract(run.unsaved_keys.begin()).value());
+    lock.unlock();
+    if (const auto error = catch_error([&] { save_task_output(output_directory_ / run_id, output); })) {
+      spdlog::warn("task_output_not_saved error=\"{}\"", error->what());
+    }
+    lock.lock();
+    // If the run has ended meanwhile, the next heartbeat must remove the file.
+    runs_.try_emplace(run_id, std::make_shared<Run>());
+  }
 }
 
 std::vector<TaskOutcome> TaskHost::list_tasks(const std::string& run_id) const {
@@ -106,10 +135,9 @@ std::vector<TaskOutcome> TaskHost::list_tasks(const std::string& run_id) const {
   const std::lock_guard lock(mutex_);
   const auto run = runs_.find(run_id);
   if (run == runs_.end()) return outcomes;
+  for (const auto& [key, output] : run->second->outputs) outcomes.push_back(output.outcome);
   for (const auto& [key, execution] : run->second->latest_executions) {
-    if (const auto finished = run->second->outcomes.find(key); finished != run->second->outcomes.end()) {
-      outcomes.push_back(finished->second);
-    } else if (execution->task != nullptr && !execution->cancel_time) {
+    if (execution->task != nullptr && !execution->cancel_time) {
       TaskOutcome& outcome = outcomes.emplace_back();
       outcome.set_stage_id(key.first);
       outcome.set_task_index(key.second);
@@ -141,10 +169,13 @@ void TaskHost::end_run(const std::string& run_id) {
   std::vector<std::map<uint32_t, TaskChunks>> chunks;
   for (const auto& [stage_id, state] : entry.mapped()->state_by_stage)
     chunks.push_back(store_.extract_stage(stage_id));
-  cleanup_pool_.submit_job([chunks = std::move(chunks), run = std::move(entry.mapped())]() mutable {
+  cleanup_pool_.submit_job([chunks = std::move(chunks), directory = output_directory_ / run_id,
+                            run = std::move(entry.mapped())]() mutable {
     chunks.clear();
     run.reset();
     release_free_memory();
+    std::error_code ignored;
+    if (std::filesystem::exists(directory, ignored)) std::filesystem::remove_all(directory, ignored);
   });
 }
 

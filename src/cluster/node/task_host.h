@@ -4,18 +4,21 @@
 
 #include <future>
 #include <list>
+#include <set>
 
 #include "base/compute_pool.h"
 #include "cluster/control.pb.h"
 #include "cluster/node/memory_budget.h"
+#include "pipeline/saved_outputs.h"
 #include "pipeline/task_execution.h"
 
 namespace roundtrip {
 
 class TaskHost {
  public:
+  // Loads the outputs that an earlier process has left in `output_directory`.
   TaskHost(Transport& transport, BlobStore& blobs, ComputePool& pool, MemoryBudget& memory,
-           std::filesystem::path spill_directory);
+           std::filesystem::path spill_directory, std::filesystem::path output_directory);
 
   // Blocks, and sets the outcome or the error in the result. If an earlier epoch started the task, that
   // execution answers.
@@ -56,20 +59,23 @@ class TaskHost {
   };
   struct Run {
     std::map<TaskKey, std::shared_ptr<Execution>> latest_executions;
-    std::map<TaskKey, TaskOutcome> outcomes;
+    std::map<TaskKey, TaskOutput> outputs;
+    std::set<TaskKey> unsaved_keys;
     std::map<uint64_t, SharedTaskState> state_by_stage;
   };
 
   TaskOutcome execute_task(const RunTaskCommand& command, Run& run, Execution& execution,
                            CommandReply& reply);
-  void publish_outcome(Run& run, const Execution& execution, const TaskOutcome& outcome, TaskChunks chunks);
-  // Requires `mutex_`.
+  void save_outputs(const std::string& run_id, Run& run);
+  // These require `mutex_`.
+  void publish_output(Run& run, TaskOutput output);
   void cancel_executions(const std::function<bool(const Execution&)>& is_selected);
 
   BlobStore& blobs_;
   ComputePool& pool_;
   MemoryBudget& memory_;
   const std::filesystem::path spill_directory_;
+  const std::filesystem::path output_directory_;
   ChunkStore store_;
   ChunkService service_;
 
@@ -78,7 +84,8 @@ class TaskHost {
   std::list<std::shared_ptr<Execution>> running_executions_;
   bool has_ended_all_runs_ = false;
   uint64_t ended_spilled_bytes_ = 0;
-  BlockingPool cleanup_pool_{1};
+  // Several threads, because a hung disk may block one.
+  BlockingPool cleanup_pool_{4};
 };
 
 }  // namespace roundtrip

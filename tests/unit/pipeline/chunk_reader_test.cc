@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "pipeline/chunk_writer.h"
+#include "pipeline/saved_outputs.h"
 #include "unit/support/error_code.h"
 #include "unit/support/tcp_proxy.h"
 #include "unit/support/temporary_directory.h"
@@ -30,6 +31,9 @@ struct TestNode : TaskRuntime {
       writer.append_values(index % kDestinationCount, std::span(&value, 1));
     }
     writer.finish();
+    TaskOutput output{.chunks = chunks};
+    output.outcome.set_task_index(producer);
+    save_task_output(directory.get_path() / "run", output);
     store.publish_chunks(kStageId, producer, std::exchange(chunks, {}));
   }
 
@@ -118,6 +122,29 @@ TEST_F(ChunkReaderTest, NamesASourceWhoseSpillFileIsCorrupt) {
     }
   }
   expect_failed_source(nodes[1]);
+}
+
+TEST_F(ChunkReaderTest, ReadsSavedOutputs) {
+  nodes[1].free_bytes = 3 * kBatchBytes;
+  produce_stage();
+  for (TestNode& node : nodes) {
+    node.store.extract_stage(kStageId);
+    for (const TaskOutput& output : load_task_outputs(node.directory.get_path() / "run")) {
+      node.store.publish_chunks(kStageId, output.outcome.task_index(), output.chunks);
+    }
+  }
+  expect_values(1);
+}
+
+TEST_F(ChunkReaderTest, LoadsNoTruncatedOutput) {
+  produce_stage();
+  const std::filesystem::path run_directory = nodes[0].directory.get_path() / "run";
+  const size_t output_count = load_task_outputs(run_directory).size();
+  const std::filesystem::directory_entry file = *std::filesystem::directory_iterator(run_directory);
+  for (const uintmax_t size : {file.file_size() - 1, file.file_size() / 2, uintmax_t{0}}) {
+    std::filesystem::resize_file(file, size);
+    EXPECT_EQ(load_task_outputs(run_directory).size(), output_count - 1);
+  }
 }
 
 TEST_F(ChunkReaderTest, NamesASourceThatHasLostItsChunks) {

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "pipeline/chunk_reader.h"
+
 namespace roundtrip {
 namespace {
 
 // A new coordinator waits this long for the nodes' listings before it starts tasks without some.
 constexpr double kListingSecondsMax = 2;
-// A node that keeps going down could lose chunks faster than they are recomputed.
+// Nodes that keep going down could lose chunks faster than they are recomputed.
 constexpr uint32_t kUnreliableOutageCount = 2;
 constexpr double kStragglerCheckSeconds = 0.1;
 constexpr double kSlowSourceExclusionSeconds = 30;
@@ -62,7 +64,8 @@ void TaskScheduler::synchronize_nodes() {
     }
     state.session = session;
     state.up_time = context_.get_time_seconds();
-    // A node that was only silent still has its chunks.
+    if (session != 0 && state.outage_count > 0) ++restart_count_;
+    // The node still has its chunks if it was only silent, or has saved them.
     if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
   }
   placer_.emplace(context_, graph_, executions_, unreliable_nodes_);
@@ -161,7 +164,10 @@ void TaskScheduler::treat_stragglers() {
     discard_chunks(*source, kCause, /*keeps_irreplaceable_chunks=*/true);
   }
   for (const StragglerDetector::Wait& wait : waits) {
-    if (wait.execution->start_time <= nodes_[wait.source].discard_time) cancel_execution(*wait.execution);
+    const double discard_time = nodes_[wait.source].discard_time;
+    const bool may_answer = membership[wait.source].is_usable() ||
+                            (expects_restarts() && now < discard_time + kSourceRestartSeconds);
+    if (wait.execution->start_time <= discard_time && !may_answer) cancel_execution(*wait.execution);
   }
   for (const TaskRef task : stragglers_.list_overdue_tasks(waits, now)) {
     if (std::ranges::binary_search(graph_.list_runnable_tasks(), task) &&
@@ -194,6 +200,7 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   for (BlobRef& blob : *run.mutable_input_blobs()) context_.catalog.refresh_replicas(blob);
   for (std::string& address : placer_->select_relays(node)) run.add_relay_nodes(std::move(address));
   for (std::string& address : placer_->place_blobs(task, node)) run.add_placement(std::move(address));
+  run.set_expects_restarts(expects_restarts());
   run.set_memory_bytes(get_memory_bytes(task));
   *run.mutable_buffers() = options_.buffers;
 
@@ -287,6 +294,8 @@ void TaskScheduler::handle_invalid_input(TaskRef task, const AttemptFailure& fai
   if (!is_confirmed && can_run_elsewhere(task, failure.node)) return;
   if (!options_.try_check_input(failure)) throw Error(failure.error);
 }
+
+bool TaskScheduler::expects_restarts() const { return restart_count_ >= kUnreliableOutageCount; }
 
 bool TaskScheduler::can_run_elsewhere(TaskRef task, NodeIndex node) {
   return std::ranges::any_of(placer_->list_eligible_nodes(task),

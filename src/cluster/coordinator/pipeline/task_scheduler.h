@@ -67,6 +67,7 @@ class TaskScheduler {
   void handle_success(const Execution& execution, TaskOutcome outcome);
   void handle_failure(const Execution& execution, const Error& error, const CommandReply& reply);
   void handle_invalid_input(TaskRef task, const AttemptFailure& failure);
+  bool expects_restarts() const;
   bool can_run_elsewhere(TaskRef task, NodeIndex node);
 
   CoordinatorContext& context_;
@@ -79,6 +80,7 @@ class TaskScheduler {
   uint64_t membership_version_ = 0;
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> unreliable_nodes_;
+  uint32_t restart_count_ = 0;
   std::map<TaskRef, TaskState> task_states_;  // only of tasks that have failed
   std::vector<std::function<void()>> reply_handlers_;
 
