@@ -269,7 +269,7 @@ TEST(RecoveryTest, CountsAMissingCopyAsSoonAsItIsReportedWhileAJobRuns) {
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_for_phase(PHASE_INGEST));
   cluster.run_for(1);
-  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 100;
+  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 20;
   ASSERT_TRUE(job.wait_for_phase(PHASE_SCC));
   cluster.run_for(2);
   expect_missing_copies_are_counted(cluster, job);

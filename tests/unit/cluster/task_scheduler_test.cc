@@ -129,7 +129,12 @@ TEST_P(TaskSchedulerTest, ReplacesAndNamesASourceForWhichMostNodesWait) {
     wait.set_source_node(kFaultyNode);
     wait.set_lag_seconds(10);
   }
+  // The job outlasts an ordinary exclusion.
+  cluster.load_delay_seconds = 100;
   expect_completion_after_runs(1);
+  EXPECT_TRUE(std::ranges::none_of(cluster.sent_commands, [](const auto& sent) {
+    return sent.first == kFaultyNode && sent.second.has_load_partitions();
+  }));
   EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::ElementsAre(kFaultyNode));
   EXPECT_THAT(fetch_warnings(), testing::ElementsAre(testing::Pair(kFaultyNode, HasSubstr("slowly"))));
 }

@@ -15,7 +15,6 @@ constexpr double kListingSecondsMax = 2;
 // Nodes that keep going down could lose chunks faster than they are recomputed.
 constexpr uint32_t kUnreliableOutageCount = 2;
 constexpr double kStragglerCheckSeconds = 0.1;
-constexpr double kSlowSourceExclusionSeconds = 30;
 constexpr double kFaultyReaderExclusionSeconds = 10;
 // An execution names its node as slow if a later one finished in this fraction of its time.
 constexpr double kSlowDurationRatio = 0.4;
@@ -159,9 +158,9 @@ void TaskScheduler::treat_stragglers() {
   if (const auto node = context_.slow_node_detector.find_slow_node(now)) membership.exclude_slow_node(*node);
   const std::vector<StragglerDetector::Wait> waits = stragglers_.list_waits();
   if (const std::optional<NodeIndex> source = stragglers_.find_slow_source(waits)) {
-    constexpr std::string_view kCause = "it sends its chunks much more slowly than the other nodes";
-    membership.exclude_node(*source, kSlowSourceExclusionSeconds, kCause);
-    discard_chunks(*source, kCause, /*keeps_irreplaceable_chunks=*/true);
+    membership.exclude_slow_sender(*source);
+    context_.running_job->slow_senders[*source] = membership[*source].session;
+    discard_chunks(*source, "the node sends slowly", /*keeps_irreplaceable_chunks=*/true);
   }
   for (const StragglerDetector::Wait& wait : waits) {
     const double discard_time = nodes_[wait.source].discard_time;

@@ -188,6 +188,10 @@ void Membership::exclude_slow_node(NodeIndex node) {
   exclude_node(node, kExclusionSecondsMax, "it is much slower than the other nodes");
 }
 
+void Membership::exclude_slow_sender(NodeIndex node) {
+  exclude_node(node, kExclusionSecondsMax, "it sends much more slowly than the other nodes");
+}
+
 void Membership::decommission_node(NodeIndex node) {
   members_[node].record.set_is_decommissioned(true);
   ++version_;

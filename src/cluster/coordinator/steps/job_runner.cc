@@ -76,6 +76,7 @@ void JobRunner::stop_job(Job& job) {
   job.needs_large_workers = false;
   resharded_membership_version_ = 0;
   job.forecast = {};
+  job.slow_senders.clear();
   job.serving_nodes.clear();
   is_recomputing_ = false;
   step_stall_.reset();
@@ -94,6 +95,10 @@ std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
 bool JobRunner::advance_job(Job& job) {
   charge_time(job);
   job.stall = step_stall_;
+  for (const auto& [node, session] : job.slow_senders) {
+    if (!job.stall && context_.membership[node].session == session)
+      context_.membership.exclude_slow_sender(node);
+  }
   try {
     advance_steps(job);
   } catch (const Error& error) {

@@ -1,0 +1,66 @@
+# Tasks instead of attempts for ingest and partition
+
+## Problem
+
+A thread, a worker, a shard and an exchange peer were one thing, and an attempt was all or nothing. On 400 machines,
+seven aborted ingests took 220 of 852 s. On 22 machines, one cut link of 231 kept an 8 s ingest from finishing, and so did
+one kill every 3 s. The streams could not be replayed: their codecs kept state, and replies matched by position.
+
+## Decisions
+
+[docs/pipeline.md](../docs/pipeline.md) describes the result. The alternatives in this table were rejected by reasoning,
+and not built.
+
+| Question | Chosen | Alternative, and why not |
+|---|---|---|
+| Unit of transfer | One pull per consumer task and producing node | One per pair of tasks is 10 million messages a stage with 3,200 tasks; this is 1.3 million |
+| Order of delivery | By producer, merged from one stream per node | In order of arrival, every task would have to sort to be deterministic, and codecs could keep no state |
+| An input is lost | The consumer fails and is queued again | A consumer that waits holds the memory that the recomputation needs |
+| The stored plan | The run's ID and three numbers about the cluster | The stages are a pure function of those, so no task is committed to etcd |
+| Adoption | Stage IDs hash the plans and the checksums of earlier chunks | With the stage's index alone, the model mixes two versions of a rewritten file after a failover (`BUG_ADOPTION_WITHOUT_LINEAGE`) |
+| Skew in memory | A task runs again with twice the memory | Multi-pass code in every task |
+| A second copy of chunks | None | It doubles the bytes, which are the budget on real links. The price: a lost machine's node-local files must be read again, until ingest commits |
+
+## What the tests changed
+
+| Observation | Cause | Change |
+|---|---|---|
+| In the simulator, partition did not finish during 20 restarts of one node, 0.9 s apart | The node got its share of each recomputation, whose chain of stages took longer than 0.9 s | A node gets no tasks after its second outage |
+| With a different worker killed every 3 s, ingest of 300M edges took 42 s instead of 17 | Tasks took about 3 s, and each kill failed every running one | After two restarts, outputs also go to files and readers wait for the source. With a kill every 0.8 s, ingest of 50M edges then took 8.9 s instead of 5.6 |
+| Five cut pairs raised ingest of 30M edges from 1.6 to 7.4 s, and partition from 1.1 to 7.1 s | Speculation cancelled a task after 1 s, but finding a relay took 1.5 s | The probe ends after 0.75 s |
+| A node with two cut links was excluded as a slow sender | The probe of a relayed route ended at the relay, which was cut off too; and the wait counted against the source | Probes go end to end, and a change of route resets the lag |
+| Warnings named five healthy nodes | Each had lost a speculation while it waited about 1 s for a faulty peer | Only a loss after 3 s, or a task that ignores its cancellation, names a node |
+| A node at 10 Mbit/s was found, and the job still had not left the SCC phase after 90 s | Its exclusion ended after 30 s | It lasts for the job, unless the job stalls |
+| On 200 local nodes, 30M edges took 35 to 38 CPU seconds at k = 2, against 25 to 26 before | 114 tasks on 114 nodes pull from one another in every shuffle; the exchange had forwarded along a grid | The task count allows for the cost of a pull, which gives about 45 |
+
+## Faults
+
+`hub-50m` at k = 3 with shared input, on 8 nodes of 1 thread and 1 GiB in network namespaces, with TLS. One run each, all
+with the same digests and with one run of each of the two phases. The machine had a load average of 350 to 450 on 32 cores, so the
+times show only that no fault is catastrophic. Under that load the CPU detector also named up to three nodes that had no injected fault.
+
+| Fault | Seconds | The faulty node's `warning` |
+|---|--:|---|
+| None, three runs | 20, 26, 41 | |
+| Sends at 10 Mbit/s | 23 | it sends much more slowly than the other nodes |
+| Hung input mount | 23 | a cancelled task of ingest.read hangs |
+| Missing input mount | 32 | the input file is missing |
+| Hung data disk | 35 | a cancelled task of ingest.number hangs; also `disk_fault` |
+| Limit of 8 descriptors | 37 | no response for 5000 ms. In another run: Too many open files |
+| One worker killed every 3 s | 26 | the peer closed the connection |
+| Five pairs cut | 26 | |
+| Coordinator killed in ingest and in partition | 46 | |
+| One node stopped for two thirds of the time | 42 | None |
+
+## Speed
+
+`powerlaw-300m` on 32 local nodes of 1 thread and 512 MiB, beside other load, with the first versions of both phases:
+
+| Data directories | Ingest | Partition | Of that, the two stages that write blobs |
+|---|--:|--:|--:|
+| One shared disk | 3.2 s | 3.7 s | 1.8 + 2.4 s |
+| tmpfs | 2.0 s | 2.0 s | 0.6 + 0.8 s |
+
+A stage of 128 tasks that do almost nothing takes 13 ms. A job of a few edges spends 10 to 20 ms in ingest, against 20 to
+50 ms before. Half of the CPU time on tmpfs is the kernel's, mostly page faults and the lock of the page lists; checksums of
+chunks and blobs are 2.4%.
