@@ -51,7 +51,10 @@ void read_array_header(FrameReader& reader, size_t expected_size) {
 
 FrameReader::FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic)
     : blobs_(blobs), blob_(std::move(blob)) {
-  if (as_text(read_bytes(kMagicBytes)) != magic) {
+  const std::string_view stored_magic = as_text(read_bytes(kMagicBytes));
+  version_ = stored_magic.back() - '0';
+  if (!stored_magic.starts_with(magic.substr(0, kMagicBytes - 1)) || version_ < 1 ||
+      stored_magic.back() > magic.back()) {
     throw Error(ErrorCode::kCorrupt, "blob {} does not start with the magic {}", blob_.id(), magic);
   }
 }

@@ -25,10 +25,11 @@ class FrameWriter {
 // Every method throws kCorrupt if the framing is invalid.
 class FrameReader {
  public:
-  // `blobs` must outlive the reader.
+  // `blobs` must outlive the reader. It also accepts the versions from 1 up to that of `magic`.
   FrameReader(BlobSource& blobs, BlobRef blob, std::string_view magic);
 
   const BlobRef& get_blob() const { return blob_; }
+  int get_version() const { return version_; }
   // The payload is valid until the next call, and followed by kArrayPaddingBytes readable bytes.
   ByteSpan read_frame();
 
@@ -37,6 +38,7 @@ class FrameReader {
 
   BlobSource& blobs_;
   BlobRef blob_;
+  int version_ = 0;
   Buffer buffer_;
   size_t position_ = 0;       // of the first unread byte of `buffer_`
   uint64_t next_offset_ = 0;  // of the first byte of the blob that is not yet buffered

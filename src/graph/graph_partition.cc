@@ -43,6 +43,7 @@ GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, B
   std::vector<Array<uint32_t>> offsets(pieces.size());
   for_each_piece([&](size_t piece) {
     partition.pieces[piece].accounts = readers[piece].emplace(blobs, pieces[piece]).read_accounts();
+    partition.pieces[piece].version = readers[piece]->get_version();
     offsets[piece] = readers[piece]->read_offsets(kForward, codec);
   });
   for (const Direction direction : kDirections) {
@@ -57,33 +58,35 @@ GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, B
 
 void write_loaded_piece(const GraphPartition& partition, size_t piece_index, BlobWriter& blob) {
   const GraphPartition::Piece& piece = partition.pieces[piece_index];
-  const size_t width = VertexCodec(partition.layout.vertex_count()).get_width();
+  const VertexCodec codec(partition.layout.vertex_count());
   const auto visit_rows = [&](Direction direction, auto visit) {
-    static constexpr std::array<uint8_t, sizeof(Vertex)> kZeroBytes{};
     std::span<const uint32_t> zero_rows = piece.rows_with_vertex_zero[direction];
     for (uint32_t row = 0; row < piece.accounts.size(); ++row) {
       const bool has_zero = !zero_rows.empty() && zero_rows[0] == row;
       zero_rows = zero_rows.subspan(has_zero);
-      visit(partition.rows[direction].get_row_above_zero(row * partition.pieces.size() + piece_index),
-            ByteSpan(kZeroBytes).first(has_zero * width));
+      const ByteSpan bytes =
+          partition.rows[direction].get_row_above_zero(row * partition.pieces.size() + piece_index);
+      visit(bytes.data(), bytes.size() / codec.get_width(), has_zero);
     }
   };
   std::array<Array<uint32_t>, 2> offsets;
   for (const Direction direction : kDirections) {
     offsets[direction].push_back(0);
-    visit_rows(direction, [&](ByteSpan row, ByteSpan zero) {
-      offsets[direction].push_back(offsets[direction].back() + (row.size() + zero.size()) / width);
+    visit_rows(direction, [&](const uint8_t*, size_t count, bool has_zero) {
+      offsets[direction].push_back(offsets[direction].back() + count + has_zero);
     });
   }
-  PieceWriter writer(blob, piece.accounts,
-                     {offsets[kForward].back() * width, offsets[kBackward].back() * width});
+  PieceWriter writer(blob, piece.version, partition.layout, piece.accounts,
+                     {offsets[kForward].back(), offsets[kBackward].back()});
+  Array<Vertex> neighbors;
   for (const Direction direction : kDirections) {
-    ArrayWriter neighbors = writer.start_rows(direction, offsets[direction]);
-    visit_rows(direction, [&](ByteSpan row, ByteSpan zero) {
-      neighbors.append_bytes(row);
-      neighbors.append_bytes(zero);
+    writer.start_rows(offsets[direction]);
+    visit_rows(direction, [&](const uint8_t* row, size_t count, bool has_zero) {
+      neighbors.assign(count + has_zero, 0);
+      for (size_t i = 0; i < count; ++i) neighbors[i] = codec.load_vertex(row, i);
+      writer.append_neighbors(neighbors);
     });
-    neighbors.finish();
+    writer.finish_rows();
   }
 }
 

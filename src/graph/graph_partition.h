@@ -14,6 +14,7 @@ struct GraphPartition {
     AccountList accounts;
     // By Direction. A RowTable cannot tell vertex 0 from padding.
     std::array<Array<uint32_t>, 2> rows_with_vertex_zero;
+    int version = 0;
   };
 
   GraphLayout layout;

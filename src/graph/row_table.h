@@ -3,10 +3,10 @@
 // partition.
 //
 // An array of offsets would cost a second cache miss per row. Consecutive ranks have similar degrees, the
-// more so the higher they are (partition/ranking.h). So the keys form blocks on a logarithmic scale, and the
-// rows of a block are padded to one size with vertex 0, which is above no start vertex. The table of blocks
-// stays in the cache. Only a block with irregular degrees has offsets, so any order of the vertices is valid,
-// and the padding never takes more memory than the offsets that it replaces.
+// more so the higher they are (partition/vertex_order.h). So the keys form blocks on a logarithmic scale, and
+// the rows of a block are padded to one size with vertex 0, which is above no start vertex. The table of
+// blocks stays in the cache. Only a block with irregular degrees has offsets, so any order of the vertices is
+// valid, and the padding never takes more memory than the offsets that it replaces.
 #pragma once
 
 #include <vector>

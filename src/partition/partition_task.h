@@ -3,9 +3,9 @@
 #include "base/hash.h"
 #include "graph/component_ids.h"
 #include "graph/packed_key.h"
+#include "graph/value_group.h"
 #include "partition/channel.h"
 #include "partition/stages.pb.h"
-#include "partition/value_group.h"
 #include "pipeline/chunk_writer.h"
 
 namespace roundtrip {

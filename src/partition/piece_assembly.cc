@@ -22,7 +22,6 @@ class PieceAssembly {
   explicit PieceAssembly(const PartitionTask& task)
       : task_(task),
         layout_(task.get_parameters().layout()),
-        codec_(layout_.vertex_count()),
         row_count_((layout_.vertex_count() + layout_.piece_count() - 1 - task.get_index()) /
                    layout_.piece_count()) {}
 
@@ -31,27 +30,27 @@ class PieceAssembly {
     check_size();
     PartitionResult result;
     list_heavy_accounts(*result.mutable_plan());
-    const std::array<uint64_t, 2> neighbor_bytes = {
-        uint64_t{offsets_[kForward].back()} * codec_.get_width(),
-        uint64_t{offsets_[kBackward].back()} * codec_.get_width()};
-    edge_bytes_.resize(std::max(offsets_[kForward].back() * kBytesPerEdge, neighbor_bytes[kBackward]));
+    neighbors_.resize(std::max(divide_rounding_up(edge_counts_[kForward] * kBytesPerEdge, sizeof(Vertex)),
+                               edge_counts_[kBackward]));
     ContentChecksumWriter blob(
         task_.get_context().blobs.create_blob(fmt::format("piece-{}", task_.get_index())));
-    GraphPiece piece;
+    PieceWriter writer(blob, layout_.groups_degrees() ? PieceWriter::kLatestVersion : 1, layout_, accounts_,
+                       edge_counts_);
+    writer.start_rows(offsets_[kForward]);
     receive_out_edges();
-    write_out_edges(piece.rows[kForward].neighbors);
+    write_out_edges(writer);
+    writer.finish_rows();
+    writer.start_rows(offsets_[kBackward]);
     receive_in_edges();
-    edge_bytes_.resize(neighbor_bytes[kBackward]);
-    piece.rows[kBackward].neighbors = std::move(edge_bytes_);
+    writer.append_neighbors({neighbors_.data(), edge_counts_[kBackward]});
+    writer.finish_rows();
+    neighbors_ = {};
 
     PieceRecord& record = *result.add_pieces();
     record.set_index(task_.get_index());
     record.set_memory_bytes(accounts_.get_memory_bytes() + 2 * offsets_[kForward].size_bytes() +
-                            neighbor_bytes[kForward] + neighbor_bytes[kBackward]);
-    piece.accounts = std::move(accounts_);
-    for (const Direction direction : kDirections)
-      piece.rows[direction].offsets = std::move(offsets_[direction]);
-    write_graph_piece(piece, blob);
+                            (edge_counts_[kForward] + edge_counts_[kBackward]) *
+                                VertexCodec(layout_.vertex_count()).get_width());
     record.set_content_checksum(blob.get_checksum());
     *record.mutable_blob() = blob.finish();
     return result;
@@ -62,6 +61,9 @@ class PieceAssembly {
     return offsets_[direction][row + 1] - offsets_[direction][row];
   }
   size_t get_bucket_end(size_t first_row) const { return std::min(first_row + kBucketRowCount, row_count_); }
+  uint8_t* get_bucket(size_t first_row) {
+    return reinterpret_cast<uint8_t*>(neighbors_.data()) + offsets_[kForward][first_row] * kBytesPerEdge;
+  }
 
   void receive_vertices() {
     task_.check_memory(estimate_assembly_bytes(row_count_, 0, 0));
@@ -121,7 +123,7 @@ class PieceAssembly {
   void receive_out_edges() {
     std::vector<uint8_t*> bucket_ends;
     for (size_t row = 0; row < row_count_; row += kBucketRowCount) {
-      bucket_ends.push_back(edge_bytes_.data() + offsets_[kForward][row] * kBytesPerEdge);
+      bucket_ends.push_back(get_bucket(row));
     }
     uint64_t edge_count = 0;
     ValueGroup rows;
@@ -143,10 +145,8 @@ class PieceAssembly {
     check_invariant(edge_count == edge_counts_[kForward], "a piece receives all its out-edges");
   }
 
-  void write_out_edges(Buffer& output) {
-    output.reserve(edge_counts_[kForward] * codec_.get_width());
+  void write_out_edges(PieceWriter& writer) {
     const Array<uint32_t>& offsets = offsets_[kForward];
-    const VertexCodec codec = codec_;
     Array<Vertex> targets;
     std::array<Vertex*, kBucketRowCount> row_ends{};
     for (size_t first_row = 0; first_row < row_count_; first_row += kBucketRowCount) {
@@ -157,72 +157,56 @@ class PieceAssembly {
         return targets.data() + (offsets[row] - offsets[first_row]);
       };
       for (size_t row = first_row; row < end_row; ++row) row_ends[row - first_row] = get_row_begin(row);
-      const uint8_t* entry = edge_bytes_.data() + offsets[first_row] * kBytesPerEdge;
+      const uint8_t* entry = get_bucket(first_row);
       for (size_t i = targets.size(); i > 0; --i, entry += kBytesPerEdge) {
         *row_ends[entry[0]]++ = load_unaligned<Vertex>(entry + 1);
       }
       // The bucket's entries are no longer needed, and its targets are smaller.
-      auto* const sorted =
-          reinterpret_cast<Vertex*>(edge_bytes_.data()) + offsets[first_row] * kBytesPerEdge / sizeof(Vertex);
+      Vertex* const sorted = neighbors_.data() + offsets[first_row] * kBytesPerEdge / sizeof(Vertex);
       for (size_t row = first_row; row < end_row; ++row) {
         sort_row({get_row_begin(row), get_row_begin(row + 1)}, sorted + (offsets[row] - offsets[first_row]));
       }
-      auto* const packed = reinterpret_cast<uint8_t*>(targets.data());
-      uint8_t* packed_end = packed;
-      for (const Vertex target : std::span(sorted, targets.size()))
-        packed_end = codec.store_vertex(packed_end, target);
-      output.append({packed, packed_end});
+      writer.append_neighbors({sorted, targets.size()});
     }
   }
 
   void receive_in_edges() {
-    const Array<uint32_t>& offsets = offsets_[kBackward];
-    const VertexCodec codec = codec_;
-    const auto get_row_begin = [&](size_t arrival_index) {
-      return edge_bytes_.data() +
-             size_t{offsets[arrived_rows_[std::min(arrival_index, row_count_ - 1)]]} * codec.get_width();
+    const auto get_offset = [&](size_t arrival_index) {
+      return &offsets_[kBackward][arrived_rows_[std::min(arrival_index, row_count_ - 1)]];
     };
     size_t arrival_index = 0;
-    size_t missing_count = 0;  // of the current row
-    uint8_t* row_end = nullptr;
-    Vertex last_source = 0;
-    ValueGroup distances;
-    task_.read_records(PartitionChannel::kInEdges, [&, codec](uint32_t, ByteReader& reader) {
-      distances.read_values(reader);
-      for (std::span<const uint32_t> rest = distances; !rest.empty();) {
-        if (missing_count == 0) {
-          __builtin_prefetch(get_row_begin(arrival_index + kPrefetchRowCount), 1);
-          __builtin_prefetch(get_row_begin(arrival_index + kPrefetchRowCount) + kPrefetchDistanceBytes, 1);
-          row_end = get_row_begin(arrival_index);
-          missing_count = get_degree(kBackward, arrived_rows_[arrival_index++]);
-          last_source = static_cast<Vertex>(layout_.vertex_count());
+    std::span<Vertex> unfilled;  // of the current row
+    std::vector<Vertex> last_sources(task_.get_shard_count());
+    ValueGroup sources;
+    task_.read_records(PartitionChannel::kInEdges, [&](uint32_t shard, ByteReader& reader) {
+      sources.read_rows(reader, layout_.vertex_count(), last_sources[shard]);
+      for (std::span<const Vertex> rest = sources; !rest.empty();) {
+        if (unfilled.empty()) {
+          __builtin_prefetch(get_offset(arrival_index + 2 * kPrefetchRowCount));
+          const Vertex* later_row = neighbors_.data() + *get_offset(arrival_index + kPrefetchRowCount);
+          __builtin_prefetch(later_row, 1);
+          __builtin_prefetch(later_row + kPrefetchDistanceBytes / sizeof(Vertex), 1);
+          const uint32_t* offset = get_offset(arrival_index++);
+          unfilled = {neighbors_.data() + offset[0], neighbors_.data() + offset[1]};
         }
-        const size_t count = std::min(missing_count, rest.size());
-        uint8_t* output = row_end;
-        Vertex source = last_source;
-        const auto later_bytes = load_unaligned<uint32_t>(output + count * codec.get_width());
-        for (const uint32_t distance : rest.first(count))
-          output = codec.store_vertex(output, source -= distance);
-        store_unaligned(output, later_bytes);
-        row_end = output;
-        last_source = source;
-        missing_count -= count;
+        const size_t count = std::min(unfilled.size(), rest.size());
+        std::copy_n(rest.begin(), count, unfilled.begin());
+        unfilled = unfilled.subspan(count);
         rest = rest.subspan(count);
       }
     });
-    check_invariant(arrival_index == row_count_ && missing_count == 0, "a piece receives all its in-edges");
+    check_invariant(arrival_index == row_count_ && unfilled.empty(), "a piece receives all its in-edges");
   }
 
   const PartitionTask& task_;
   const GraphLayout& layout_;
-  VertexCodec codec_;
   size_t row_count_;
   AccountList accounts_;
   uint64_t account_bytes_ = 0;
   std::array<Array<uint32_t>, 2> offsets_;  // by Direction
   std::array<uint64_t, 2> edge_counts_{};   // by Direction
   Array<uint32_t> arrived_rows_;
-  Buffer edge_bytes_;  // the buckets of out-edges, and later the rows of in-edges
+  Array<Vertex> neighbors_;  // the buckets of out-edges, and later the rows of in-edges
 };
 
 }  // namespace

@@ -106,18 +106,13 @@ class EdgeSender {
   }
 
   void send_in_edges(Vertex target, std::span<const Vertex> sources) {
-    sorted_row_.resize(sources.size() + 1);
-    sorted_row_[0] = static_cast<Vertex>(layout_.vertex_count());
-    sort_row(sources, &sorted_row_[1]);
+    sorted_row_.resize(sources.size());
+    sort_row(sources, sorted_row_.data());
     const uint32_t piece = pieces_.get_remainder(target);
-    ValueGroup& distances = pending_edges_[piece].source_distances;
-    for (const Vertex* previous = sorted_row_.begin(); previous != &sorted_row_.back();) {
-      const size_t count =
-          std::min<size_t>(&sorted_row_.back() - previous, ValueGroup::kSizeMax - distances.size());
-      std::transform(previous, previous + count, previous + 1, distances.end(), std::minus());
-      distances.resize(distances.size() + count);
-      previous += count;
-      if (distances.is_full()) flush_group(distances, in_edges_, piece);
+    ValueGroup& group = pending_edges_[piece].sources;
+    for (std::span<const Vertex> rest = sorted_row_; !rest.empty();) {
+      rest = group.append_prefix(rest);
+      if (group.is_full()) flush_in_edges(piece);
     }
   }
 
@@ -125,7 +120,7 @@ class EdgeSender {
     for (uint32_t piece = 0; piece < pending_edges_.size(); ++piece) {
       PendingEdges& edges = pending_edges_[piece];
       if (!edges.source_rows.empty()) flush_out_edges(piece);
-      if (!edges.source_distances.empty()) flush_group(edges.source_distances, in_edges_, piece);
+      if (!edges.sources.empty()) flush_in_edges(piece);
     }
     out_edges_.finish();
     in_edges_.finish();
@@ -136,7 +131,8 @@ class EdgeSender {
     uint32_t partition = 0;
     ValueGroup source_rows;
     ValueGroup targets;
-    ValueGroup source_distances;
+    ValueGroup sources;
+    Vertex last_source = 0;
   };
 
   void flush_out_edges(uint32_t piece) {
@@ -144,6 +140,12 @@ class EdgeSender {
     edges.targets.resize(edges.source_rows.size());
     uint8_t* record = out_edges_.reserve(piece, 2 * edges.targets.get_encoded_bytes_max());
     out_edges_.commit(piece, edges.targets.write_ascending(edges.source_rows.write_values(record)));
+  }
+
+  void flush_in_edges(uint32_t piece) {
+    PendingEdges& edges = pending_edges_[piece];
+    uint8_t* record = in_edges_.reserve(piece, edges.sources.get_encoded_bytes_max());
+    in_edges_.commit(piece, edges.sources.write_rows(record, layout_.vertex_count(), edges.last_source));
   }
 
   const GraphLayout& layout_;

@@ -2,9 +2,7 @@
 // order, and a piece's chunks have these records:
 //
 //   kVertices  for one vertex: varints of its row, out-degree and in-degree, and its account
-//   kInEdges   a group of the stream of those vertices' sources. Each row descends, and a value is the
-//   distance from
-//              the row's previous source, or from the vertex count
+//   kInEdges   a group of the stream of those vertices' rows of sources
 //   kOutEdges  a group of the rows of sources, and an ascending group of their targets
 #pragma once
 

@@ -16,8 +16,8 @@ using enum PartitionChannel;
 constexpr float kInitialLabelShareMax = 1.0f / 32;
 // From this round on, the search for communities ends if the links that do not vote agree hardly more often
 // than by chance.
-constexpr uint32_t kFirstTestedRound = 2;
-constexpr double kAgreementOverChanceMin = 1.1;
+constexpr uint32_t kFirstTestedRound = 1;
+constexpr double kAgreementOverChanceMin = 1.08;
 // Labels are merged once two random ones agree this often, which means that they are few.
 constexpr double kChanceShareMin = 0.002;
 constexpr uint32_t kSampleRoundCountMax = 8;
@@ -98,7 +98,7 @@ class StageSequence {
       const auto [agreeing_share, chance_share] = sum_agreements(get_last_results());
       if (round < kFirstTestedRound) continue;
       if (agreeing_share <= kAgreementOverChanceMin * chance_share) return false;
-      if (chance_share >= kChanceShareMin) break;
+      if (round > kFirstTestedRound && chance_share >= kChanceShareMin) break;
     }
     parameters_.mutable_round()->set_label_share_max(partition_share);
     if (try_plan_merge(0.27)) return true;

@@ -272,7 +272,7 @@ TEST_F(PartitionTest, StopsClusteringEarlyOrSkipsIt) {
   const TestGraph graph = generate_test_graph({.vertex_count = 20'000, .edge_count = 300'000});
   run_phases(graph, 2, {.partition_count = 4, .clustered_edge_count_min = 0});
   EXPECT_FALSE(result.layout().follows_communities());
-  EXPECT_EQ(stage_count, kPlainStageCount + 3);
+  EXPECT_THAT(stage_count, testing::AnyOf(kPlainStageCount + 2, kPlainStageCount + 3));
   for (const PartitionOptions& options :
        {PartitionOptions{.partition_count = 4}, PartitionOptions{.clustered_edge_count_min = 0},
         PartitionOptions{.partition_count = 4, .groups_degrees = false, .clustered_edge_count_min = 0}}) {

@@ -1,8 +1,9 @@
 // The fields are interleaved as in SIMD-BP128 (Lemire and Boytsov, 2015): lane j of consecutive vectors has
 // the values j, j + 4 and so on. A group that is not full is padded with zeros, and stores only the vectors
 // that it needs.
-#include "partition/value_group.h"
+#include "graph/value_group.h"
 
+#include <functional>
 #include <utility>
 
 #include "base/divider.h"
@@ -21,6 +22,28 @@ Vector load_vector(const void* vectors, size_t index) {
 }
 void store_vector(void* vectors, size_t index, Vector vector) {
   store_unaligned(static_cast<uint8_t*>(vectors) + index * sizeof(Vector), vector);
+}
+
+Vector subtract_modulo(Vector minuend, Vector subtrahend, uint32_t modulus) {
+  return minuend - subtrahend + (std::bit_cast<Vector>(minuend < subtrahend) & modulus);
+}
+
+// Replaces each value by `subtract(value, the value before it)`.
+template <class Subtract>
+void store_differences(ValueGroup& group, uint32_t previous_value, Subtract subtract) {
+  Vector previous = Vector{} + previous_value;
+  for (size_t i = 0, count = divide_rounding_up(group.size(), kLaneCount); i < count; ++i) {
+    const Vector vector = load_vector(group.begin(), i);
+    store_vector(group.begin(), i, subtract(vector, __builtin_shufflevector(previous, vector, 3, 4, 5, 6)));
+    previous = vector;
+  }
+}
+
+// Returns the inclusive prefix sums of the lanes.
+template <class Add>
+Vector scan_lanes(Vector vector, Add add) {
+  vector = add(vector, __builtin_shufflevector(Vector{}, vector, 3, 4, 5, 6));
+  return add(vector, __builtin_shufflevector(Vector{}, vector, 2, 3, 4, 5));
 }
 
 template <unsigned kWidth>
@@ -105,12 +128,14 @@ uint8_t* ValueGroup::write_values(uint8_t* output) {
 
 uint8_t* ValueGroup::write_ascending(uint8_t* output) {
   output = write_varint(output, values_[0]);
-  Vector previous = Vector{} + values_[0];
-  for (size_t i = 0, count = divide_rounding_up(size_, kLaneCount); i < count; ++i) {
-    const Vector vector = load_vector(begin(), i);
-    store_vector(begin(), i, vector - __builtin_shufflevector(previous, vector, 3, 4, 5, 6));
-    previous = vector;
-  }
+  store_differences(*this, values_[0], std::minus());
+  return write_values(output);
+}
+
+uint8_t* ValueGroup::write_rows(uint8_t* output, uint32_t modulus, uint32_t& last_value) {
+  store_differences(
+      *this, std::exchange(last_value, values_[size_ - 1]),
+      [modulus](Vector value, Vector previous) { return subtract_modulo(previous, value, modulus); });
   return write_values(output);
 }
 
@@ -129,12 +154,24 @@ void ValueGroup::read_ascending(ByteReader& reader) {
   Vector sum = Vector{} + static_cast<uint32_t>(reader.read_varint());
   read_values(reader);
   for (size_t i = 0, count = divide_rounding_up(size_, kLaneCount); i < count; ++i) {
-    Vector vector = load_vector(begin(), i);
-    vector += __builtin_shufflevector(Vector{}, vector, 3, 4, 5, 6);
-    vector += __builtin_shufflevector(Vector{}, vector, 2, 3, 4, 5);
+    const Vector vector = scan_lanes(load_vector(begin(), i), std::plus());
     store_vector(begin(), i, vector + sum);
     sum += __builtin_shufflevector(vector, vector, 3, 3, 3, 3);
   }
+}
+
+void ValueGroup::read_rows(ByteReader& reader, uint32_t modulus, uint32_t& last_value) {
+  read_values(reader);
+  const auto add_modulo = [modulus](Vector first, Vector second) {
+    return subtract_modulo(first, modulus - second, modulus);
+  };
+  Vector previous = Vector{} + last_value;
+  for (size_t i = 0, count = divide_rounding_up(size_, kLaneCount); i < count; ++i) {
+    const Vector vector = subtract_modulo(previous, scan_lanes(load_vector(begin(), i), add_modulo), modulus);
+    store_vector(begin(), i, vector);
+    previous = __builtin_shufflevector(vector, vector, 3, 3, 3, 3);
+  }
+  if (!empty()) last_value = values_[size_ - 1];
 }
 
 void ValueGroup::skip_ascending(ByteReader& reader) {

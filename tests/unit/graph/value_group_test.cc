@@ -1,4 +1,4 @@
-#include "partition/value_group.h"
+#include "graph/value_group.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
