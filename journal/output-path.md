@@ -105,7 +105,7 @@ traversal and no renumbering: a new index is the running maximum plus one. Pairi
 encoder skipped for free, take a separate pass, and only if they are more than one in 64.
 
 Times are thread CPU seconds inside `add_graph` and `flush_block`, in one process with G = 8 and 62 MiB per worker.
-The variants of a table ran once, at the same time, pinned to one core, at a load average of about 100. Sharing a core
+The variants of a table ran at the same time, once unless stated, pinned to one core, at a load average of about 100. Sharing a core
 evicts the second-level cache, so an account cost about 1.5 times what it did in unpinned runs. All digests were equal.
 
 | Fifth start of `powerlaw-300m` | Seconds | Block accounts | ns per account | Segment | Account fetch |
@@ -115,7 +115,16 @@ evicts the second-level cache, so an account cost about 1.5 times what it did in
 | Depths in the pairing, only predecessors through the stack, a loop for single paths, a vector encoder | 1.29 | 9.5M | 135 | 67.2 | 64.5 |
 | Prefetch at a fixed distance, a short loop for the digests' misses | 1.17 | 9.5M | 123 | 67.2 | 64.5 |
 
-That is 1.9 times, short of the goal. The changes within a row were not timed apart.
+The changes within a row were not timed apart. A last change replaced the short loop with prefetches at a fixed distance.
+Three runs of the same start, in seconds:
+
+| | Writing | Verifying | Listing, without text |
+|---|---|---|---|
+| Before | 1.89, 1.95, 1.99 | 0.87, 0.82, 0.94 | 1.20, 1.65, 1.33 |
+| The last row above | 0.95, 0.94, 1.01 | 0.49, 0.60, 0.48 | 1.10, 1.11, 1.17 |
+| Now | 0.91, 0.84, 0.96 | 0.43, 0.46, 0.44 | 1.04, 1.10, 1.08 |
+
+Writing is 2.1 to 2.3 times as fast. The next table is of the last row above.
 
 | Other inputs, before / after | Writing | Segment, MB | Verifying | Listing |
 |---|---|---|---|---|
@@ -127,13 +136,14 @@ That is 1.9 times, short of the goal. The changes within a row were not timed ap
 | The same, k = 6 | 0.59 / 0.48 | 9.19 / 9.09 | | |
 
 Light starts gain nothing in writing and lose a few bytes: their blocks have about 1,000 accounts, and each pairing
-stores its start index. Since this table, sides of depth 0 are no longer stored.
+stores its start index. Since this table, sides of depth 0 are no longer stored, which brought the 0.76 MB back to 0.72.
 
 ### What failed
 
 - **A burst of prefetches did not work.** A loop that prefetched the entries of 1,024 references left 70% of the copy's
   samples on the load of those entries. The same prefetches, 32 references ahead within the numbering loop, removed most
-  of them. The same change in `read_accounts` gained nothing in the profile, and was reverted.
+  of them. The same change in `read_accounts` gained nothing in the profile; prefetching in its
+  first loop, and in the merge of the answers, gained no more than the noise. Both were reverted.
 - **Copying 32 bytes of every list** removes a mispredicted branch, but for an only predecessor it read past the entry
   into a cache line that was not prefetched: two thirds of the samples of the copy.
 - The first vector encoder was no faster than the scalar one. It stored two bytes of a mask and loaded eight, which
@@ -143,6 +153,7 @@ stores its start index. Since this table, sides of depth 0 are no longer stored.
 
 ### What remains
 
-Shares of this path's samples: expansion 26%, account fetch and account lists 26%, builder 16%, numbering 10%, encoding 7%,
+Shares of this path's samples, before the last change:
+expansion 26%, account fetch and account lists 26%, builder 16%, numbering 10%, encoding 7%,
 digests 6%, join 6%. Cache misses lead the first four: a block of 93,000 accounts takes 10 MB, and the second-level cache
 has 1 MB. Sorted account keys were again not built.

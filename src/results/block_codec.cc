@@ -38,7 +38,9 @@ CycleGraph decode_columns(ByteReader reader, size_t account_count) {
   graph.starts = take_vertices(reader.read_varint());
   graph.self_loops = decode_column(reader, false, graph.starts.size());
   for (const Direction side : kDirections) {
-    for (unsigned depth = 1; const uint64_t count = reader.read_varint(); ++depth) {
+    for (unsigned depth = 1;; ++depth) {
+      const uint64_t count = reader.read_varint();
+      if (count == 0) break;
       check_block_format(depth <= kEntryDepthMax, "a side has too many layers");
       graph.layers[side][depth] = {take_vertices(count), decode_lists(reader, graph, side, depth - 1, count)};
     }

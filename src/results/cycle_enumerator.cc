@@ -25,7 +25,7 @@ void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& acc
       const CycleGraph::Layer& layer = graph.layers[side][depth];
       PathLists& paths = entry_paths_[side][depth];
       if (layer.vertices.empty()) {
-        paths = {};
+        if (!paths.offsets.empty()) paths = {};
         continue;
       }
       PathExtension extension = make_extension(side, depth - 1, layer.predecessors, layer.vertices);

@@ -41,6 +41,16 @@ void resize_lists(PathLists& lists, size_t list_count, size_t path_count) {
   lists.words.resize((path_count + kPathLaneCountMax) * lists.word_count);
 }
 
+// Prefetches the account, its digest and the element of `column` for the source entries after `reference`.
+HWY_INLINE void prefetch_sources(const PathExtension& extension, const uint64_t* account_digests,
+                                 const auto* column, const Reference* reference) {
+  constexpr ptrdiff_t kDistance = 24;
+  if (std::to_address(extension.references.end()) - reference <= 2 * kDistance) return;
+  __builtin_prefetch(&extension.source_accounts[get_entry_index(reference[2 * kDistance])]);
+  __builtin_prefetch(&column[get_entry_index(reference[2 * kDistance])]);
+  __builtin_prefetch(&account_digests[extension.source_accounts[get_entry_index(reference[kDistance])]]);
+}
+
 // extend_paths from depth 0 or 1, where entry i has only path i.
 size_t extend_single_paths(const PathCodec& codec, std::span<const uint64_t> account_digests,
                            PathExtension& rest, size_t path_count_target, size_t path_count_max,
@@ -72,8 +82,9 @@ size_t extend_single_paths(const PathCodec& codec, std::span<const uint64_t> acc
   size_t path_count = 0;
   for (size_t first = 0; first < tested_count; first += kChunkSize) {
     size_t size = 0;
-    for (const Reference reference :
+    for (const Reference& reference :
          rest.references.subspan(first, std::min(kChunkSize, tested_count - first))) {
+      prefetch_sources(rest, account_digests.data(), source_sums, &reference);
       const Vertex source_account = chunk.source_accounts[size] = source_accounts[get_entry_index(reference)];
       const Vertex account = chunk.accounts[size] = accounts[list_count];
       chunk.source_sums[size] = source_sums[get_entry_index(reference)];
@@ -170,22 +181,19 @@ size_t extend_path_lists(const PathCodec& codec, std::span<const uint64_t> accou
   size_t path_count = 0;
   for (bool is_full = false; !is_full && !rest.references.empty();) {
     const std::span references = rest.references.first(std::min(rest.references.size(), kChunkSize));
-    // Cache misses overlap best in a short loop.
-    for (size_t i = 0; i < references.size(); ++i) {
-      chunk.digests[i] = account_digests[extension.source_accounts[get_entry_index(references[i])]];
-      chunk.first_paths[i] = source_offsets[get_entry_index(references[i])];
-    }
     size_t size = 0;
-    for (const Reference reference : references) {
+    for (const Reference& reference : references) {
+      prefetch_sources(extension, account_digests.data(), source_offsets, &reference);
       const size_t source = get_entry_index(reference);
       const Vertex account = extension.accounts[list_count];
-      const uint32_t first_path = chunk.first_paths[size];
+      const uint32_t first_path = chunk.first_paths[size] = source_offsets[source];
       tested_count += chunk.path_counts[size] = source_offsets[source + 1] - first_path;
       __builtin_prefetch(&sources.edge_sums[first_path]);
       __builtin_prefetch(&sources.words[first_path]);
       chunk.list_indexes[size] = list_count;
       chunk.patterns[size] = codec.make_pattern(account);
-      chunk.digests[size] = source_factor * chunk.digests[size] + factor * account_digests[account];
+      chunk.digests[size] = source_factor * account_digests[extension.source_accounts[source]] +
+                            factor * account_digests[account];
       ++size;
       list_count += is_list_end(reference);
       if (tested_count >= path_count_target) [[unlikely]] {
