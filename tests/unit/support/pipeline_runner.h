@@ -70,7 +70,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
                           stop_source.get_token(),
                           counters};
       output_.clear();
-      ++execution_count_;
+      ++execution_count;
       try {
         return program->run_task(context);
       } catch (const Error& error) {
@@ -117,7 +117,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
   std::unique_ptr<BlobWriter> create_blob(std::string_view name,
                                           std::span<const std::string> nodes) override {
     if (nodes.empty()) nodes = stage_.tasks[task_index_].preferred_nodes;
-    return blobs_.create_blob(fmt::format("{}-x{}", name, execution_count_), nodes);
+    return blobs_.create_blob(fmt::format("{}-x{}", name, execution_count), nodes);
   }
 
   std::span<const TaskProgram> programs_;
@@ -129,7 +129,7 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
   uint32_t task_index_ = 0;
   Output output_;
   // Over all runners, which may share `blobs_`.
-  static inline uint64_t execution_count_ = 0;
+  static inline uint64_t execution_count = 0;
 };
 
 }  // namespace roundtrip
