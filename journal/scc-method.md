@@ -1,5 +1,7 @@
 # SCC: contract a core first, then eliminate and color
 
+The core is still found this way. Trimming, elimination and coloring were [replaced](scc-order-refinement.md).
+
 ## Problem
 
 Trimming removes under 0.1% of the edges of `powerlaw-300m`, so the phase is pure overhead there and has to be
