@@ -67,9 +67,9 @@ ten times the size takes 41.1 and 30.2. On 32 nodes, alternating with the previo
 | Graph | Version | Seconds in the phase, before | After | GB before | After |
 |---|---|---|---|--:|--:|
 | `powerlaw-300m` | Before ranges were sorted | 2.2, 1.8, 2.3 | 2.5, 2.1, 1.9 | 1.57 | 0.97 |
-| | Final | 2.1 | 1.6 | 1.57 | 0.97 |
+| | Final | 2.1, 1.5, 1.3 | 1.6, 1.5, 1.4 | 1.57 | 0.97 |
 | `chains-20m` | Before ranges were sorted | 5.0, 5.1, 4.2 | 8.3, 8.6, 7.5 | 2.72 | 2.61 |
-| | Final | 4.7 | 6.1 | 2.72 | 2.40 |
+| | Final | 4.7, 3.7, 3.5 | 6.1, 4.9, 5.0 | 2.72 | 2.40 |
 
 The load average was about 200 to 360, so these times mostly count rounds. No idle machine was measured.
 
