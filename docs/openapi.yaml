@@ -565,9 +565,10 @@ components:
         min_length: {type: integer, format: int64, default: 1}
         max_length: {type: integer, format: int64, default: 6}
         partitions: {type: integer, format: int64, description: Chosen by the planner if absent.}
-        strategy: {type: string, enum: [dfs, join], default: join}
+        strategy: {type: string, enum: [auto, dfs, join], default: auto}
         count_only: {type: boolean}
         ranges: {type: integer, format: int64, description: For tests. Chosen by the planner if absent.}
+        search_memory_limit: {type: integer, format: int64, description: For tests.}
         scc_gather_limit: {type: integer, format: int64, description: For tests.}
         source_column: {$ref: "#/components/schemas/EndpointColumns"}
         target_column: {$ref: "#/components/schemas/EndpointColumns"}
@@ -674,6 +675,8 @@ components:
             excluded_account_count: {type: integer, format: int64, description: "The length of the specification's `excluded_accounts`."}
             rejected_examples: {type: array, items: {type: string}}
             partition_count: {type: integer, format: int64}
+            strategy: {type: string, enum: [auto, dfs, join], description: "`auto` until the planner has chosen."}
+            strategy_reason: {type: string, description: Why the planner chose it; otherwise empty.}
             phase_seconds:
               type: object
               description: Includes stalls and outages. The interval of a coordinator failover is measured by the two machines' wall clocks.

@@ -52,6 +52,9 @@ bool matches_submitted_spec(const JobCheckpoint& checkpoint, JobSpec spec) {
     if (compute_list_checksum(spec.input()) != checkpoint.exclusions().checksum()) return false;
     spec.mutable_input()->clear_excluded_accounts();
   }
+  // Version 0.1.0 stored join for a job that named no strategy.
+  if (spec.strategy() == STRATEGY_AUTO && checkpoint.spec().strategy() == STRATEGY_JOIN)
+    spec.set_strategy(STRATEGY_JOIN);
   // Without map fields, equal messages have equal encodings.
   return checkpoint.spec().SerializeAsString() == spec.SerializeAsString();
 }

@@ -47,7 +47,7 @@ void validate_job_spec(const JobSpec& spec) {
                 kRangeCountMax);
   }
   if (!SearchStrategy_IsValid(spec.strategy())) {
-    throw Error(ErrorCode::kInvalidInput, "--strategy must be dfs or join");
+    throw Error(ErrorCode::kInvalidInput, "--strategy must be auto, dfs or join");
   }
   validate_input_spec(spec.input());
 }

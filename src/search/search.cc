@@ -1,10 +1,9 @@
-// One worker's attempt at a task: connects the kernel to the partitions, and its blocks to the segment.
+// One worker's attempt at a task: connects a strategy to the partitions, and its blocks to the segment.
 #include "search/search.h"
 
-#include <optional>
-
+#include "results/segment_writer.h"
 #include "search/fetch_search.h"
-#include "search/paths/path_router.h"
+#include "search/messages/message_search.h"
 #include "search/query/account_query.h"
 
 namespace roundtrip {
@@ -22,23 +21,35 @@ size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& la
   return kAssumedBytes;
 }
 
-void check_request(const SearchRequest& request) {
-  const SearchTask& task = request.task();
+void check_task(const SearchRequest& request, const SearchTask& task) {
   if (request.max_length() < 1 || request.max_length() > kCycleLengthMax || task.has_obsolete_slice() ||
-      (request.has_task() &&
-       (task.first_start() >= task.end_start() || task.end_start() > request.layout().vertex_count()))) {
+      task.first_start() >= task.end_start() || task.end_start() > request.layout().vertex_count()) {
     throw Error(ErrorCode::kInternal, "search of starts [{}, {}) with max_length {} is invalid",
                 task.first_start(), task.end_start(), request.max_length());
   }
 }
 
+const GraphPartition& get_own_partition(const Exchange& exchange, PartitionClient& partitions,
+                                        const GraphLayout& layout) {
+  check_invariant(exchange.get_worker_count() == layout.partition_count(),
+                  "a cell has one worker per partition");
+  const GraphPartition* partition = partitions.find_local_partition(exchange.get_worker_index());
+  if (partition == nullptr)
+    throw Error(ErrorCode::kUnavailable, "partition {} is not in memory", exchange.get_worker_index());
+  return *partition;
+}
+
 }  // namespace
 
 SearchResult run_search(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request) {
-  check_request(request);
+  check_task(request, request.task());
+  for (const SearchTask& task : request.joint_tasks()) check_task(request, task);
   WorkBudget budget(context, request.quantum_seconds());
   GraphReader reader(partitions, request.layout());
-  SearchPlanner planner(request, context.memory_bytes, estimate_account_bytes(partitions, request.layout()),
+  const size_t memory_bytes = request.memory_limit() == 0
+                                  ? context.memory_bytes
+                                  : std::min(context.memory_bytes, request.memory_limit());
+  SearchPlanner planner(request, memory_bytes, estimate_account_bytes(partitions, request.layout()),
                         reader.count_remote_partitions());
 
   std::unique_ptr<BlobWriter> segment;
@@ -52,18 +63,17 @@ SearchResult run_search(WorkerContext& context, PartitionClient& partitions, con
         fetch_accounts(partitions, request.layout(), vertices, accounts);
       },
       request.count_only() ? BlockConsumer() : store_block);
-  std::optional<PathRouter> router;
-  if (request.send_paths()) router.emplace(context, request.layout(), planner.get_path_queue_bytes(), writer);
-  if (request.has_task()) {
-    BlockBuilder blocks(planner.get_block_limits(), [&](CycleGraph& block) {
-      budget.poll_node();
-      router ? void(router->run_wave(block, true)) : void(writer.write_block(block));
-    });
+  BlockBuilder blocks(planner.get_block_limits(), [&](CycleGraph& block) {
+    budget.poll_node();
+    writer.write_block(block);
+  });
+  if (request.send_paths()) {
+    search_by_messages(context, request, get_own_partition(context.exchange, partitions, request.layout()),
+                       planner, budget, blocks);
+  } else {
     search_task(request, reader, planner, budget, blocks);
-    blocks.flush_block();
   }
-  while (router && router->run_wave({}, false)) {
-  }
+  blocks.flush_block();
 
   SearchResult result;
   result.mutable_children()->Assign(budget.get_deferred_tasks().begin(), budget.get_deferred_tasks().end());

@@ -33,6 +33,11 @@ inline constexpr size_t kSearchMemoryBytesMax = size_t{512} << 20;
 // The start vertices of `task`. A slice counts as its expected share of one.
 double estimate_start_count(const SearchTask& task);
 
+// The share of the edges whose ends are in different partitions.
+inline double get_cut_edge_share(const GraphLayout& layout) {
+  return layout.has_cut_edge_share() ? layout.cut_edge_share() : 1 - 1.0 / layout.partition_count();
+}
+
 SearchResult run_search(WorkerContext& context, PartitionClient& partitions, const SearchRequest& request);
 
 }  // namespace roundtrip

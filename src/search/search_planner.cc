@@ -41,9 +41,6 @@ constexpr double kBlockBytesBase = 14 << 20;
 constexpr double kBlockBytesPerPartition = 512 << 10;
 // A path takes 16 bytes or more.
 constexpr size_t kBlockBytesMax = kBlockPathCountMax / 2 * 16;
-// A path in a bundle has only its prefix. A head travels alone, and each tail starts a bundle.
-constexpr double kBundledPathBytes = 8;
-constexpr double kBundledPathsPerHalfPath = 3;
 
 // With less, a slice of one vertex at every position might not fit.
 constexpr size_t kLayerBytesPerHopMin = 256;
@@ -75,16 +72,13 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       remote_partition_count_(static_cast<double>(remote_partition_count)),
       remote_share_(remote_partition_count_ / request.layout().partition_count()),
       fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
-      graph_work_max_(request.send_paths() ? 0x1p27 : 0x1p30),
+      graph_work_max_(0x1p30),
       edges_per_row_(graph_edge_count_ / vertex_count_) {
   vertex_bytes_ =
       std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
   bytes_per_row_.fill(estimate_bytes({1, edges_per_row_ + 1}));
 
   memory_bytes = std::min(memory_bytes, kSearchMemoryBytesMax);
-  // The installed waves and the assembled cycles of the strategy dfs take as much as its two queues.
-  path_queue_bytes_ = request.send_paths() ? memory_bytes / 12 : 0;
-  memory_bytes -= 4 * path_queue_bytes_;
   const size_t block_bytes = memory_bytes / 6;
   const size_t pruned_bytes = std::min(memory_bytes / 7, kPrunedBytesMax);
   const size_t fetch_bytes = memory_bytes / 12;
@@ -101,9 +95,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
   block_limits_.size_max = static_cast<double>(std::min(block_bytes, kBlockBytesMax));
   block_limits_.size_target = std::min(
       block_limits_.size_max, kBlockBytesBase + request.layout().partition_count() * kBlockBytesPerPartition);
-  block_limits_.pair_count_target =
-      request.send_paths() ? static_cast<double>(path_queue_bytes_) / kBundledPathBytes : 0x1p27;
-  block_limits_.pairs_per_half_path = request.send_paths() ? kBundledPathsPerHalfPath : 0;
+  block_limits_.pair_count_target = 0x1p27;
 }
 
 // The layers of a batch stay in memory while it is divided into smaller batches for the next hop.

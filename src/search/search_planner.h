@@ -11,9 +11,8 @@ namespace roundtrip {
 struct BlockLimits {
   double size_target;
   double size_max;
-  double entry_bytes;          // of an entry or a pairing with its account
-  double pair_count_target;    // pairs of a head and a tail
-  double pairs_per_half_path;  // what a head or a tail adds by itself
+  double entry_bytes;        // of an entry or a pairing with its account
+  double pair_count_target;  // pairs of a head and a tail
 };
 
 struct FilterShape {
@@ -45,8 +44,6 @@ class SearchPlanner {
   // For WalkGraph::get_work, because a graph is written without interruption.
   double get_graph_work_max() const { return graph_work_max_; }
   const BlockLimits& get_block_limits() const { return block_limits_; }
-  // For each of the two queues of the strategy dfs.
-  size_t get_path_queue_bytes() const { return path_queue_bytes_; }
 
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
   // layers.
@@ -87,7 +84,6 @@ class SearchPlanner {
   size_t fetch_bytes_target_;
   size_t fetch_row_count_max_;
   size_t pruned_edge_count_max_;
-  size_t path_queue_bytes_;
   double graph_work_max_;
   BlockLimits block_limits_;
 

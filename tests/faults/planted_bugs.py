@@ -66,11 +66,10 @@ PLANTED_BUGS = {
         "P1",
         [
             (
-                "search/paths/path_router.cc",
-                "queues_[(length + 1) % 2].push_batch(batch);",
-                f"if ({EVERY_TENTH_CALL}) return; queues_[(length + 1) % 2].push_batch(batch);",
-            ),
-            ("search/paths/path_router.cc", "written_count != assembler_.get_cycle_count()", "false"),
+                "search/messages/message_search.cc",
+                "inbox_.move_batch(message);",
+                f"if ({EVERY_TENTH_CALL}) return; inbox_.move_batch(message);",
+            )
         ],
     ),
     "duplicated_batch": PlantedBug(

@@ -1,6 +1,7 @@
 """Fixed sequences of faults, for the promises that hold only under stated conditions."""
 
 import contextlib
+import json
 import random
 import re
 import time
@@ -32,7 +33,7 @@ from tests.faults.scenario_steps import (
     wait_for_status,
 )
 from tests.faults.schedule import Fault, Step
-from tests.faults.testbed import SEED_COUNT, Setup, Testbed
+from tests.faults.testbed import SEED_COUNT, SMALL_SEARCH_MEMORY_BYTES, Setup, Testbed
 
 SEARCH = PHASES.index("search")
 # How long a condition is kept, so that the concurrent clients test it too.
@@ -48,6 +49,8 @@ LASTING_KINDS = (
 # Larger groups relay their packets through a grid; see docs/network.md.
 DIRECT_WORKER_COUNT_MAX = 16
 LARGE_GROUP_OPTIONS = {"thread_count": 4, "memo_bytes": 1000}
+# The heaviest start then has more slices than there are cells.
+HEAVY_START_OPTIONS = {"search_memory_limit": SMALL_SEARCH_MEMORY_BYTES // 3, "send_delay_microseconds": 0}
 RELAY_FAULT_KINDS = ("kill", "pause", "partial_partition", "connection_reset")
 
 
@@ -365,6 +368,29 @@ def cut_pairs_during_scc(testbed: Testbed) -> None:
     assert "exchange_relayed" in logs
 
 
+def interrupt_heavy_starts(testbed: Testbed) -> None:
+    """Nodes fail after workers have spilled messages, while the heaviest start is committed in part."""
+
+    def is_partly_committed() -> bool:
+        target = f"/v1/jobs/{testbed.clients.jobs[-1]}"
+        status = json.loads(testbed.recorder.fetch_response(testbed.endpoints[0], "GET", target, None)[1])
+        if not status.get("estimate"):
+            return False
+        assert all(first > 0 for first, _ in status["finished_ranges"]), f"rank 0 is finished: {status}"
+        heaviest = status["estimate"]["heaviest_accounts"][0]
+        return bool(heaviest["committed_cycle_count"] and status["phase_costs"]["search"]["spilled_bytes"])
+
+    generator = random.Random(testbed.setup.seed)
+    for kind, target in (("kill", "cell_leader"), ("power_loss", "coordinator")):
+        job = testbed.reach_progress(PHASES.index("partition"))
+        set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+        testbed.workload.wait_until(is_partly_committed, "rank 0 is committed in part, after a spill")
+        set_sync_delay(testbed, testbed.setup.sync_delay_microseconds)
+        Injection(testbed, Fault(kind, target, 0, 1, generator.randrange(1 << 32))).run_fault(job)
+        testbed.wait_until_healthy(job)
+        testbed.workload.wait_for_progress(job)
+
+
 def inject_no_fault(testbed: Testbed) -> None:
     testbed.submit_job()
 
@@ -405,6 +431,7 @@ SCENARIOS: dict[str, Scenario] = {
             (cut_links_between_workers, ("join",), 6, 2, {}),
             (break_input_mounts, ("join",), 6, 2, {}),
             (cut_pairs_during_scc, ("join",), 6, 2, {}),
+            (interrupt_heavy_starts, ("dfs",), 6, 3, HEAVY_START_OPTIONS),
         ]
     )
     for strategy in strategies

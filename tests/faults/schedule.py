@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass
 
 from tests.faults.history import PHASES
-from tests.faults.testbed import Setup
+from tests.faults.testbed import SMALL_SEARCH_MEMORY_BYTES, Setup
 
 # injection.py has a function inject_KIND for each.
 FAULT_KINDS = (
@@ -150,6 +150,7 @@ def generate_schedule(seed: int) -> Schedule:
         partition_count=generator.randint(2, 4),
         sync_delay_microseconds=generator.choice((50_000, 100_000)),
         send_delay_microseconds=generator.choice((0, 200, 500)),
+        search_memory_limit=SMALL_SEARCH_MEMORY_BYTES if seed % 16 == 3 else 0,
     )
     kinds = [kind for kind in FAULT_KINDS if kind not in POINT_KINDS]
     first_kinds = [FAULT_KINDS[seed % len(FAULT_KINDS)], (*POINT_KINDS, None)[seed % 3], None]

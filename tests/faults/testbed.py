@@ -29,6 +29,8 @@ SCRUB_PERIOD_SECONDS = 10
 JOB_COUNT_MAX = 50
 # The planner would give each worker one range of so small a graph, and all would finish at the same moment.
 RANGE_COUNT = 43
+# With so little memory for a search worker, dfs spills its messages and the hubs are searched in slices.
+SMALL_SEARCH_MEMORY_BYTES = 96 << 10
 # The ports of etcd follow those of the node.
 ETCD_PORTS = f"{PEER_PORT + 2}-{PEER_PORT + 9}"
 
@@ -45,6 +47,7 @@ class Setup:
     scrub_period_seconds: int = SCRUB_PERIOD_SECONDS
     thread_count: int = 1
     memo_bytes: int = MEMO_BYTES
+    search_memory_limit: int = 0
 
 
 class Testbed:
@@ -139,6 +142,7 @@ class Testbed:
             "partitions": self.setup.partition_count,
             "ranges": RANGE_COUNT,
             **options,
+            "search_memory_limit": self.setup.search_memory_limit,
         }
         # Half of the graphs go through the distributed rounds of the SCC phase to their end.
         self.workload.submit_job(

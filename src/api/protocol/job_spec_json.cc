@@ -28,17 +28,20 @@ JobSpec parse_job_spec(const std::string& name, const Json& document) {
   }
   // What remains after the job's own keys are taken out are the fields of InputSpec.
   Json input = document;
-  const Json strategy = take_value(input, "strategy", "join");
-  if (strategy != "join" && strategy != "dfs") {
-    throw Error(ErrorCode::kInvalidInput, "strategy must be dfs or join, not {}", strategy.dump());
+  const Json strategy = take_value(input, "strategy", "auto");
+  const auto* const strategy_name =
+      std::ranges::find_if(kStrategyNames, [&](const char* text) { return strategy == text; });
+  if (strategy_name == kStrategyNames.end()) {
+    throw Error(ErrorCode::kInvalidInput, "strategy must be auto, dfs or join, not {}", strategy.dump());
   }
   Json fields = {{"name", name},
                  {"min_length", take_value(input, "min_length", 1)},
                  {"max_length", take_value(input, "max_length", kDefaultMaxLength)},
                  {"partition_count", take_value(input, "partitions", 0)},
                  {"range_count", take_value(input, "ranges", 0)},
-                 {"strategy", strategy == "dfs" ? STRATEGY_DFS : STRATEGY_JOIN},
+                 {"strategy", strategy_name - kStrategyNames.begin()},
                  {"count_only", take_value(input, "count_only", false)},
+                 {"search_memory_limit", take_value(input, "search_memory_limit", 0)},
                  {"scc_gather_limit", take_value(input, "scc_gather_limit", nullptr)}};
   for (const char* key : kEndpointColumnKeys) {
     Json columns = take_value(input, key, "");
@@ -72,11 +75,12 @@ Json describe_job_spec(const JobSpec& spec) {
   Json document = {{"inputs", take_value(input, "paths", Json::array())},
                    {"min_length", spec.min_length()},
                    {"max_length", spec.max_length()},
-                   {"strategy", spec.strategy() == STRATEGY_DFS ? "dfs" : "join"},
+                   {"strategy", kStrategyNames.at(spec.strategy())},
                    {"count_only", spec.count_only()}};
   if (spec.partition_count() != 0) document["partitions"] = spec.partition_count();
   if (spec.range_count() != 0) document["ranges"] = spec.range_count();
   if (spec.has_scc_gather_limit()) document["scc_gather_limit"] = spec.scc_gather_limit();
+  if (spec.search_memory_limit() != 0) document["search_memory_limit"] = spec.search_memory_limit();
   document.update(input);
   return document;
 }

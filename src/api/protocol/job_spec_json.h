@@ -1,10 +1,15 @@
 // The JobSpecification of docs/openapi.yaml. Its keys are the options of `submit`, with underscores.
 #pragma once
 
+#include <array>
+
 #include "api/protocol/json.h"
 #include "cluster/status.pb.h"
 
 namespace roundtrip {
+
+// By SearchStrategy.
+inline constexpr std::array kStrategyNames = {"join", "dfs", "auto"};
 
 inline constexpr uint32_t kDefaultMaxLength = 6;
 

@@ -55,7 +55,11 @@ Json describe_costs(const JobStatus& status) {
     network_bytes += cost.network_bytes();
     spilled_bytes += cost.spilled_bytes();
   }
+  const SearchStrategy strategy =
+      status.has_strategy_choice() ? status.strategy_choice().strategy() : status.spec().strategy();
   return {{"partition_count", status.layout().partition_count()},
+          {"strategy", kStrategyNames.at(strategy)},
+          {"strategy_reason", status.strategy_choice().reason()},
           {"phase_seconds", std::move(seconds)},
           {"network_bytes", network_bytes},
           {"spilled_bytes", spilled_bytes},

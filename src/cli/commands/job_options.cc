@@ -35,10 +35,11 @@ void add_search_options(CLI::App& app, Json& fields) {
   add_field<uint32_t>(app, fields, "--partitions", "G",
                       "Partitions of the graph; by default the planner chooses")
       ->check(CLI::PositiveNumber);
-  add_field<std::string>(app, fields, "--strategy", "dfs|join",
-                         "How half paths become cycles; join by default");
+  add_field<std::string>(app, fields, "--strategy", "auto|dfs|join",
+                         "dfs sends paths and join fetches rows; by default the planner chooses");
   add_flag_field(app, fields, "--count-only", "count_only",
                  "Count and digest the cycles without storing them");
+  add_field<uint64_t>(app, fields, "--search-memory-limit", "BYTES", "For tests")->group("");
   add_field<uint64_t>(app, fields, "--scc-gather-limit", "N", "For tests")->group("");
 }
 

@@ -51,6 +51,7 @@ void CoordinatorContext::record_load(NodeIndex node, const NodeLoad& load) {
     PhaseCost& cost = running_job->get_phase_cost();
     cost.set_network_bytes(cost.network_bytes() + load.sent_bytes() - previous.sent_bytes());
     cost.set_spilled_bytes(cost.spilled_bytes() + load.spilled_bytes() - previous.spilled_bytes());
+    cost.set_cpu_seconds(cost.cpu_seconds() + load.cpu_seconds() - previous.cpu_seconds());
     NodeUsage& usage = running_job->usage_by_node[member.get_address()];
     usage.set_node(member.get_address());
     usage.set_peak_resident_bytes(std::max(usage.peak_resident_bytes(), load.peak_resident_bytes()));

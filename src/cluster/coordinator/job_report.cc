@@ -60,6 +60,8 @@ void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
 void describe_search(const Job& job, JobStatus& status) {
   const TaskLedger& ledger = job.ledger;
   *status.mutable_layout() = job.get_layout();
+  if (job.checkpoint.has_strategy_choice())
+    *status.mutable_strategy_choice() = job.checkpoint.strategy_choice();
   status.set_range_count(ledger.get_ranges().size());
   status.set_finished_range_count(ledger.get_finished_range_count());
   *status.mutable_totals() = ledger.get_finished_totals();

@@ -191,8 +191,7 @@ void BlockBuilder::add_self_loop(Vertex start) {
   block_size_ += limits_.entry_bytes + kPairingBytes;
   pending_reference_count_ += heads.entries.size() + tails.entries.size();
   pending_size_max_ += size_max;
-  pair_count_ += heads.walk_count * tails.walk_count +
-                 limits_.pairs_per_half_path * (heads.walk_count + tails.walk_count);
+  pair_count_ += heads.walk_count * tails.walk_count;
   flush_full_block();
 }
 

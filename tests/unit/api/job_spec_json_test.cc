@@ -9,7 +9,7 @@ namespace {
 
 TEST(JobSpecJsonTest, AppliesTheDefaults) {
   EXPECT_EQ(describe_job_spec(parse_job_spec("job", {{"inputs", {"/a"}}})).dump(),
-            R"({"inputs":["/a"],"min_length":1,"max_length":6,"strategy":"join","count_only":false})");
+            R"({"inputs":["/a"],"min_length":1,"max_length":6,"strategy":"auto","count_only":false})");
 }
 
 TEST(JobSpecJsonTest, DescribesWhatItParsed) {

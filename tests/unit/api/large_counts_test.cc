@@ -16,7 +16,7 @@ TEST(LargeCountsTest, TotalsAbove32BitsReachTheStatus) {
   result.mutable_totals()->add_count_by_length(2 * kCountPerTask);
   result.mutable_segment()->set_size(2 * kCountPerTask);
   for (TaskId task_id = 0; task_id < range_ends.size(); ++task_id) {
-    ledger.apply_commit(ledger.make_commit(task_id, result));
+    ledger.apply_commit(ledger.make_commit({task_id}, {result}));
   }
   EXPECT_EQ(ledger.get_cycle_count(), 9 * kCountPerTask);
   EXPECT_EQ(ledger.get_segment_bytes(), 6 * kCountPerTask);

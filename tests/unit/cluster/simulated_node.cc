@@ -204,16 +204,21 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
     }
   }
   SearchResult result;
-  if (!request.has_task()) return result;
-  std::vector<uint32_t> starts(count_searched_starts(request));
-  std::iota(starts.begin(), starts.end(), request.task().first_start());
-  *result.mutable_segment() = write_blob(node, get_blob_id(command, "segment", worker_request.worker_index()),
-                                         get_placement(command), starts);
+  // The workers of a cell take the start vertices in turn, and the last worker returns the rest.
+  const uint32_t first = request.task().first_start() + count_searched_starts(request);
+  const uint32_t worker_count = command.worker_addresses_size();
+  std::vector<uint32_t> starts;
+  for (uint32_t start = request.task().first_start() + worker_request.worker_index(); start < first;
+       start += worker_count)
+    starts.push_back(start);
+  if (!starts.empty())
+    *result.mutable_segment() = write_blob(
+        node, get_blob_id(command, "segment", worker_request.worker_index()), get_placement(command), starts);
   CycleTotals& totals = *result.mutable_totals();
   totals.add_count_by_length(starts.size());
   for (const uint32_t start : starts) totals.set_digest(totals.digest() + mix_bits(start));
 
-  const uint32_t first = starts.back() + 1;
+  if (worker_request.worker_index() + 1 < worker_count) return result;
   const uint32_t rest_count = request.task().end_start() - first;
   const uint32_t child_count = std::min(rest_count, 4U);
   for (uint32_t index = 0; index < child_count; ++index) {

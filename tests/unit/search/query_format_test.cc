@@ -33,15 +33,16 @@ TEST(BitPackingTest, RestoresEverySuffixAtEveryWidthOnEveryInstructionSet) {
 }
 
 // Passes each query and its answer through a function that may damage it.
-class DamagingPartitions : public LocalPartitions {
+class DamagingPartitions : public LocalPartitions, public LocalPartitions::Client {
  public:
   DamagingPartitions()
-      : LocalPartitions({{1, 2}, {1, 3}, {3, 1}}, /*vertex_count=*/4, /*partition_count=*/2) {}
+      : LocalPartitions({{1, 2}, {1, 3}, {3, 1}}, /*vertex_count=*/4, /*partition_count=*/2),
+        LocalPartitions::Client(*this, /*local_index=*/0) {}
 
   void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
                         const std::function<void()>& while_waiting) override {
     damage_query(queries[1]);
-    LocalPartitions::query_partitions(queries, answers, while_waiting);
+    LocalPartitions::Client::query_partitions(queries, answers, while_waiting);
     damage_answer(answers[1]);
   }
   uint64_t count_neighbors(uint32_t key) {

@@ -8,6 +8,7 @@
 
 #include "results/segment_reader.h"
 #include "search/query/partition_query.h"
+#include "search/query/query_format.h"
 #include "search/search.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
@@ -23,9 +24,8 @@ inline std::string get_test_account(Vertex vertex) {
   return vertex % 3 == 0 ? "0" + number : number;
 }
 
-class LocalPartitions : public PartitionClient {
+class LocalPartitions {
  public:
-  // Only partition 0 counts as local, so that both routes are used.
   // Vertex v of `edges` gets the rank first_rank + v. A piece that has only lower ranks stays empty.
   LocalPartitions(const EdgeSet& edges, Vertex vertex_count, uint32_t partition_count,
                   Vertex first_rank = 0) {
@@ -82,21 +82,33 @@ class LocalPartitions : public PartitionClient {
     }
   }
 
-  const GraphPartition* find_local_partition(uint32_t index) override {
-    return index == 0 ? partitions_.data() : nullptr;
-  }
-  void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
-                        const std::function<void()>& while_waiting) override {
-    while_waiting();
-    for (size_t index = 0; index < queries.size(); ++index) {
-      if (queries[index].empty()) continue;
-      answers[index] = answer_partition_query(partitions_[index], queries[index]);
-      wire_bytes += queries[index].size() + answers[index].size();
+  // Only one partition counts as local, so that both routes are used.
+  class Client : public PartitionClient {
+   public:
+    Client(LocalPartitions& graph, uint32_t local_index) : graph_(graph), local_index_(local_index) {}
+
+    const GraphPartition* find_local_partition(uint32_t index) override {
+      return index == local_index_ ? &graph_.partitions_[index] : nullptr;
     }
-  }
+    void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
+                          const std::function<void()>& while_waiting) override {
+      while_waiting();
+      for (size_t index = 0; index < queries.size(); ++index) {
+        if (queries[index].empty()) continue;
+        answers[index] = answer_partition_query(graph_.partitions_[index], queries[index]);
+        if (queries[index][0] == static_cast<uint8_t>(QueryKind::kRows)) ++graph_.row_query_count;
+        graph_.wire_bytes += queries[index].size() + answers[index].size();
+      }
+    }
+
+   private:
+    LocalPartitions& graph_;
+    uint32_t local_index_;
+  };
 
   GraphLayout layout;
   std::atomic<uint64_t> wire_bytes = 0;
+  std::atomic<uint64_t> row_query_count = 0;
 
  private:
   std::vector<GraphPartition> partitions_;
@@ -120,8 +132,10 @@ struct SearchOutcome {
   CycleTotals stored_totals;
   size_t slice_task_count = 0;
   uint64_t spilled_bytes = 0;
-  uint64_t packet_bytes = 0;  // between the workers of a cell
-  uint64_t wire_bytes = 0;    // of queries and answers
+  uint64_t received_bytes_max = 0;  // by one worker of a cell, in one attempt
+  uint64_t wire_bytes = 0;          // of queries and answers
+  uint64_t row_query_count = 0;
+  size_t residue_task_count = 0;
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
@@ -157,29 +171,43 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   SearchOutcome outcome;
   const uint32_t worker_count = options.send_paths ? options.partition_count : 1;
   while (!tasks.empty()) {
-    std::vector<SearchRequest> requests(worker_count, base_request);
-    for (uint32_t i = 0; i < worker_count && !tasks.empty(); ++i, tasks.pop_back()) {
-      *requests[i].mutable_task() = tasks.back();
-    }
+    SearchRequest request = base_request;
+    *request.mutable_task() = tasks.back();
+    tasks.pop_back();
+    for (uint32_t i = 1; i < worker_count && !tasks.empty() && tasks.back().has_slice();
+         ++i, tasks.pop_back())
+      *request.add_joint_tasks() = tasks.back();
     MemoryBlobs blobs;
     std::vector<SearchResult> results(worker_count);
     const auto run_worker = [&](WorkerContext& context) {
       const uint32_t index = context.exchange.get_worker_index();
-      results[index] = run_search(context, partitions, requests[index]);
+      LocalPartitions::Client client(partitions, index);
+      results[index] = run_search(context, client, request);
     };
-    const WorkerGroupTotals totals = run_worker_group(
-        {.worker_count = worker_count, .memory_bytes = options.memory_bytes}, blobs, run_worker);
-    outcome.spilled_bytes += totals.spilled_bytes;
-    outcome.packet_bytes += totals.packet_bytes;
+    std::vector<std::atomic<uint64_t>> received_bytes(worker_count);
+    const auto count_packet = [&](Packet packet, const PacketSender& deliver) {
+      received_bytes[packet.header.destination] += packet.body.size();
+      deliver(std::move(packet));
+    };
+    outcome.spilled_bytes += run_worker_group({.worker_count = worker_count,
+                                               .memory_bytes = options.memory_bytes,
+                                               .intercept_packet = count_packet},
+                                              blobs, run_worker)
+                                 .spilled_bytes;
+    for (const uint64_t bytes : received_bytes)
+      outcome.received_bytes_max = std::max(outcome.received_bytes_max, bytes);
     for (const SearchResult& result : results) {
       tasks.insert(tasks.end(), result.children().begin(), result.children().end());
       outcome.slice_task_count += std::ranges::count_if(result.children(), &SearchTask::has_slice);
+      for (const SearchTask& child : result.children())
+        outcome.residue_task_count += child.slice().meeting_modulus() > 1;
       add_totals(outcome.reported_totals, result.totals());
       if (result.has_segment()) read_segment(blobs.read_blob(result.segment()), outcome);
     }
   }
   std::ranges::sort(outcome.cycles);
   outcome.wire_bytes = partitions.wire_bytes;
+  outcome.row_query_count = partitions.row_query_count;
   return outcome;
 }
 

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "graph/digest.h"
-#include "search/paths/cycle_assembler.h"
 #include "search/query/partition_query.h"
 #include "search/slice.h"
 #include "search_fixture.h"
@@ -123,7 +122,8 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
                                              .quantum_seconds = seed % 4 == 0 ? 1e-9 : 3600})
                             .slice_task_count;
   }
-  EXPECT_GT(slice_task_count, 100);
+  // A cell runs its slices itself for as long as it has time.
+  EXPECT_GT(slice_task_count, GetParam() ? 25 : 100);
 }
 
 // Between the extremes, rounds are divided into chunks, chunks overflow, and time runs out between them.
@@ -319,51 +319,99 @@ TEST_P(SearchTest, CountsWithoutStoring) {
             compute_totals(list_cycles_by_brute_force(edges, 7, options)).DebugString());
 }
 
-// All paths pass through the vertices 1, 2 and 3, so no wave can hold fewer than all of them.
-TEST(PathRouterTest, SpillsPathsThatExceedTheBudget) {
-  constexpr Vertex kWidth = 250;
-  EdgeSet edges = {{1, 2}, {2, 3}};
-  for (Vertex i = 4; i < 4 + kWidth; ++i) edges.insert({{0, i}, {i, 1}, {3, i + kWidth}, {i + kWidth, 0}});
-  const SearchOptions options{
-      .partition_count = 1, .send_paths = true, .memory_bytes = size_t{5} << 20, .first_rank = 1U << 24};
-  EXPECT_GT(expect_exact_search(edges, 4 + 2 * kWidth, options).spilled_bytes, 0);
-}
-
-// 0 -> a -> b -> 1 -> c -> d -> 0, with more heads than one bundle holds. Some vertices a are also vertices
-// d.
-TEST(PathRouterTest, SendsOnlyThePrefixOfABundledPath) {
-  constexpr Vertex kWidth = PathBundle::kPathCountMax + 44;
+// 0 -> a -> b and c -> d -> 0, where some vertices b are also vertices c. Each side has 330,000 edges.
+TEST(MessageSearchTest, SearchesLayersOfTenTimesTheMemoryWithoutGatheringThem) {
+  constexpr Vertex kWidth = 660;
+  constexpr Vertex kRowSize = 500;
+  constexpr Vertex kLeafCount = kWidth * kRowSize;
+  constexpr size_t kMemoryBytes = 256 << 10;
+  static_assert(2 * kLeafCount * sizeof(Vertex) >= 10 * kMemoryBytes);
   EdgeSet edges;
-  for (Vertex a = 2; a < 2 + kWidth; ++a) {
-    const Vertex b = a + kWidth;
-    const Vertex c = b + kWidth;
-    const Vertex d = a % 10 == 0 ? a : c + kWidth;
-    edges.insert({{0, a}, {a, b}, {b, 1}, {1, c}, {c, d}, {d, 0}});
+  for (Vertex leaf = 0; leaf < kLeafCount; ++leaf) {
+    const Vertex a = 1 + leaf / kRowSize;
+    const Vertex b = 1 + 2 * kWidth + leaf;
+    const Vertex c = leaf % 11 == 0 ? b : b + kLeafCount;
+    const Vertex d = 1 + kWidth + leaf % kWidth;
+    edges.insert({{0, a}, {a, b}, {c, d}, {d, 0}});
   }
-  SearchOptions options{.partition_count = 8, .send_paths = true, .tasks = {Slice{0, {3, 3}}.to_task()}};
-  options.tasks.emplace_back().set_first_start(1);
-  options.tasks.back().set_end_start(2 + 4 * kWidth);
-  const SearchOutcome outcome = expect_exact_search(edges, 2 + 4 * kWidth, options);
-  // Three hops after the meeting vertex, with two prefix vertices of two bytes.
-  EXPECT_LT(outcome.packet_bytes, outcome.cycles.size() * 3 * 2 * 2);
+  // With no time, an attempt ends after its first slices, so it shows what a worker holds at once.
+  SearchOptions options{.max_length = 4,
+                        .partition_count = 8,
+                        .send_paths = true,
+                        .memory_bytes = kMemoryBytes,
+                        .quantum_seconds = 1e-9};
+  options.tasks.emplace_back().set_end_start(1);
+  const SearchOutcome outcome = expect_exact_search(edges, 1 + 2 * kWidth + 2 * kLeafCount, options);
+  EXPECT_EQ(outcome.row_query_count, 0);
+  EXPECT_LT(outcome.received_bytes_max, kMemoryBytes);
+  EXPECT_GT(outcome.slice_task_count, 1);
 }
 
-TEST(PathRouterTest, RejectsMalformedBundles) {
-  const VertexCodec codec(256);
-  const auto add_record = [&](std::string_view bytes) {
-    const Buffer record(as_bytes(bytes));
-    Wave wave;
-    wave.add_group(0, 0, {}, {});
-    CycleAssembler assembler(codec);
-    assembler.start_graph(wave);
-    ByteReader reader(record);
-    assembler.add_cycles(PathBundle::read_record(reader, codec, 2));
-    return assembler.get_cycle_count();
-  };
-  EXPECT_EQ(add_record("\x01\x21\x05\x06\x07"), 2);
-  EXPECT_THROW(add_record("\x01\x21\x05\x06"), Error);      // truncated
-  EXPECT_THROW(add_record("\x01\x12\x05\x06"), Error);      // no suffix
-  EXPECT_THROW(add_record("\x02\x21\x05\x06\x07"), Error);  // unknown group
+// 0 -> a -> b -> 0, where every worker owns one vertex a, and worker 0 all vertices b.
+TEST(MessageSearchTest, SpillsAFrontierThatConvergesOnOneOwner) {
+  constexpr Vertex kPartitionCount = 8;
+  constexpr Vertex kLeafCount = 24'000;
+  EdgeSet edges;
+  for (Vertex leaf = 0; leaf < kLeafCount; ++leaf) {
+    const Vertex a = 1 + leaf % kPartitionCount;
+    const Vertex b = (2 + leaf) * kPartitionCount;
+    edges.insert({{0, a}, {a, b}});
+    if (leaf % 101 == 0) edges.emplace(b, 0);
+  }
+  const SearchOptions options{.max_length = 3,
+                              .partition_count = kPartitionCount,
+                              .send_paths = true,
+                              .memory_bytes = 256 << 10,
+                              .tasks = {Slice{0, {2, 1}}.to_task()}};
+  EXPECT_GT(expect_exact_search(edges, (2 + kLeafCount) * kPartitionCount, options).spilled_bytes, 0);
+}
+
+// 0 -> a -> b -> m -> c -> d -> 0 over complete layers, where one worker owns all vertices m.
+TEST(MessageSearchTest, SharesOutTheJoinOfOneOwner) {
+  constexpr Vertex kPartitionCount = 3;
+  constexpr Vertex kWidth = 130;
+  constexpr Vertex kMeetingCount = 8;
+  EdgeSet edges;
+  for (Vertex i = 1; i <= kWidth; ++i) {
+    edges.insert({{0, i}, {3 * kWidth + i, 0}});
+    for (Vertex j = 1; j <= kWidth; ++j) edges.insert({{i, kWidth + j}, {2 * kWidth + i, 3 * kWidth + j}});
+    for (Vertex m = 5 * kWidth; m < 5 * kWidth + kMeetingCount * kPartitionCount; m += kPartitionCount)
+      edges.insert({{kWidth + i, m}, {m, 2 * kWidth + i}});
+  }
+  // Another worker's meeting vertex, whose cycles the deferred slices must not repeat.
+  edges.insert({{kWidth + 1, 5 * kWidth + 1}, {5 * kWidth + 1, 2 * kWidth + 1}});
+  const SearchOutcome outcome = search_graph(edges, 6 * kWidth,
+                                             {.partition_count = kPartitionCount,
+                                              .send_paths = true,
+                                              .count_only = true,
+                                              .memory_bytes = 2 << 20,
+                                              .quantum_seconds = 1e-9,
+                                              .tasks = {Slice{0, {3, 3}}.to_task()}});
+  EXPECT_EQ(outcome.reported_totals.count_by_length(5),
+            (uint64_t{kMeetingCount} * kWidth * kWidth + 1) * kWidth * kWidth);
+  EXPECT_GT(outcome.residue_task_count, 0);
+}
+
+TEST_P(SearchTest, MeetingResiduesPartitionTheCycles) {
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    EdgeSet edges = make_random_graph(random, 12, 40);
+    edges.insert({{0, 0}, {1, 1}});
+    SearchOptions options{
+        .max_length = 2 + seed % 5, .partition_count = 2 + seed % 2, .send_paths = GetParam()};
+    for (const SearchTask& task : make_slices(edges, options.max_length, seed)) {
+      Slice slice = Slice::from_task(task, options.max_length);
+      slice.meeting_modulus = 2;
+      // One part has only the meeting vertex 11.
+      const std::array keys = {get_class_key(11), get_class_key(11) + 1};
+      for (; slice.meeting_residue < slice.meeting_modulus; ++slice.meeting_residue) {
+        for (const Slice& part : slice.split_at_keys(Slice::kMeetingPosition, keys))
+          options.tasks.push_back(part.to_task());
+      }
+    }
+    expect_exact_search(edges, 12, options);
+  }
 }
 
 }  // namespace

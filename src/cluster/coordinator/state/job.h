@@ -45,6 +45,10 @@ struct Job {
   const std::string& get_id() const { return record.job_id(); }
   const JobSpec& get_spec() const { return checkpoint.spec(); }
   const GraphLayout& get_layout() const { return checkpoint.partition().layout(); }
+  // STRATEGY_AUTO only before the search.
+  SearchStrategy get_strategy() const {
+    return checkpoint.has_strategy_choice() ? checkpoint.strategy_choice().strategy() : get_spec().strategy();
+  }
   PhaseCost& get_phase_cost();
   uint32_t get_partition_index(const PieceRecord& piece) const {
     return piece.index() % get_layout().partition_count();

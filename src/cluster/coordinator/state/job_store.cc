@@ -16,6 +16,8 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
 // A program that ignored JobCheckpoint::exclusions would give a wrong answer.
 constexpr uint32_t kExclusionsFormatVersion = 3;
+// So would one that ignored TaskCommit::joint_commits.
+constexpr uint32_t kJointCommitFormatVersion = 4;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
@@ -32,13 +34,13 @@ std::string get_chunk_key(const std::string& job_id, uint32_t index) {
 std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
 
 bool has_known_format(const JobRecord& record) {
-  return record.format_version() >= kFormatVersion && record.format_version() <= kExclusionsFormatVersion;
+  return record.format_version() >= kFormatVersion && record.format_version() <= kJointCommitFormatVersion;
 }
 
 void check_format_version(const JobRecord& record) {
   if (!has_known_format(record)) {
     throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
-                record.job_id(), record.format_version(), kFormatVersion, kExclusionsFormatVersion);
+                record.job_id(), record.format_version(), kFormatVersion, kJointCommitFormatVersion);
   }
 }
 
@@ -207,8 +209,9 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 
   JobRecord& record = job.record;
   const uint32_t old_first_index = record.first_chunk_index();
-  record.set_format_version(job.checkpoint.has_exclusions() ? kExclusionsFormatVersion
-                                                            : kReplacedCheckpointFormatVersion);
+  record.set_format_version(std::max(record.format_version(), job.checkpoint.has_exclusions()
+                                                                  ? kExclusionsFormatVersion
+                                                                  : kReplacedCheckpointFormatVersion));
   record.set_first_chunk_index(record.chunk_count());
   queue_chunks(job, job.checkpoint);
   if (!job.checkpoint.has_input()) record.set_spec_chunk_count(record.chunk_count());
@@ -220,8 +223,12 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
   spdlog::info("job_checkpoint_replaced job={} blob_count={}", job.get_spec().name(), old_ids.size());
 }
 
-TaskId JobStore::commit_task(Job& job, TaskId task_id, SearchResult result) {
-  const TaskCommit commit = job.ledger.make_commit(task_id, std::move(result));
+TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results) {
+  const TaskCommit commit = job.ledger.make_commit(std::move(task_ids), std::move(results));
+  if (!commit.joint_commits().empty() && job.record.format_version() < kJointCommitFormatVersion) {
+    job.record.set_format_version(kJointCommitFormatVersion);
+    queue_record(job, "state_change");
+  }
   queue_task_commit(job, commit);
   apply_task_commit(job, commit);
   return commit.first_child_id();
@@ -370,6 +377,9 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
 void JobStore::apply_task_commit(Job& job, const TaskCommit& commit) {
   job.ledger.apply_commit(commit);
   if (commit.result().has_segment()) catalog_.commit_blob(commit.result().segment(), BlobKind::kSegment);
+  for (const TaskCommit& joint : commit.joint_commits()) {
+    if (joint.result().has_segment()) catalog_.commit_blob(joint.result().segment(), BlobKind::kSegment);
+  }
 }
 
 void JobStore::queue_chunks(Job& job, const JobCheckpoint& part) {

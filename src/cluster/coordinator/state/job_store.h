@@ -49,7 +49,7 @@ class JobStore {
   // `checkpoint` differs from the job's only in its blobs. Releases those that it no longer names.
   void replace_checkpoint(Job& job, JobCheckpoint checkpoint);
   // `task_id` is open. Returns the ID of the first child.
-  TaskId commit_task(Job& job, TaskId task_id, SearchResult result);
+  TaskId commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results);
   void commit_manifest(Job& job, const BlobRef& manifest);
   // Stores the running job's costs, for a later coordinator.
   void commit_costs(Job& job) { queue_record(job, "cost_update"); }

@@ -10,7 +10,6 @@ constexpr double kWindowIntervals = 2.5;
 // One window may show a single stall, so more than one must be slow.
 constexpr double kSlowWindowCountMin = 1.9;
 constexpr double kSlowBusyShareMin = 0.6;
-constexpr double kSlowSpeedRatioMax = 0.25;
 
 struct Sample {
   NodeIndex node;
@@ -20,7 +19,8 @@ struct Sample {
 
 }  // namespace
 
-std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double seconds_min) {
+std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double seconds_min,
+                                                          double speed_ratio_max) {
   const double window_seconds = kWindowIntervals * membership_.get_heartbeat_interval_seconds();
   if (now < window_start_time_ + window_seconds) return std::nullopt;
   window_start_time_ = now;
@@ -39,7 +39,10 @@ std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double sec
   if (samples.size() < kNodeCountMin) return std::nullopt;
 
   std::ranges::sort(samples, {}, &Sample::speed);
-  const double slow_speed_max = kSlowSpeedRatioMax * samples[samples.size() / 2].speed;
+  const double median_speed = samples[samples.size() / 2].speed;
+  const double slow_speed_max = speed_ratio_max * median_speed;
+  for (const Sample& sample : samples)
+    hosts_[sample.node].speed_ratio = sample.speed < median_speed ? sample.speed / median_speed : 1;
   for (const Sample& sample : samples) {
     double& slow_seconds = hosts_[sample.node].slow_seconds;
     const bool is_slow = sample.busy_share >= kSlowBusyShareMin && sample.speed <= slow_speed_max;

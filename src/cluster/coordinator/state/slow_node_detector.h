@@ -12,15 +12,21 @@ namespace roundtrip {
 
 class SlowNodeDetector {
  public:
+  static constexpr double kSlowSpeedRatioMax = 0.25;
+
   explicit SlowNodeDetector(const Membership& membership) : membership_(membership) {}
 
   // Call it periodically. Returns a usable node that has been slow for about a second, and for `seconds_min`.
-  std::optional<NodeIndex> find_slow_node(double now, double seconds_min = 0);
+  std::optional<NodeIndex> find_slow_node(double now, double seconds_min = 0,
+                                          double speed_ratio_max = kSlowSpeedRatioMax);
+  // Relative to the median node, in the latest interval in which the node was busy; at most 1.
+  double get_speed_ratio(NodeIndex node) const { return node < hosts_.size() ? hosts_[node].speed_ratio : 1; }
 
  private:
   struct Host {
     NodeLoad load;  // at the start of the window
     double slow_seconds = 0;
+    double speed_ratio = 1;
   };
 
   const Membership& membership_;

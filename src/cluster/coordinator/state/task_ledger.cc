@@ -30,15 +30,38 @@ TaskLedger::TaskLedger(std::span<const uint32_t> range_ends) {
   }
 }
 
-TaskCommit TaskLedger::make_commit(TaskId task_id, SearchResult result) const {
+// The outer commit has the highest task ID, so that a replay reaches it after the parents of all its tasks.
+TaskCommit TaskLedger::make_commit(std::vector<TaskId> task_ids, std::vector<SearchResult> results) const {
+  google::protobuf::RepeatedPtrField<SearchTask> children;
+  for (SearchResult& result : results) {
+    children.MergeFrom(result.children());
+    result.clear_children();
+  }
+  std::erase_if(results, [](const SearchResult& result) {
+    return !result.has_segment() && count_cycles(result.totals()) == 0 && !result.restarts_range();
+  });
+  std::ranges::sort(task_ids, std::greater());
+  for (; task_ids.size() < results.size(); children.Add())
+    task_ids.push_back(next_task_id_ + children.size());
+  results.resize(task_ids.size());
+
   TaskCommit commit;
-  commit.set_task_id(task_id);
+  for (size_t index = 0; index < results.size(); ++index) {
+    TaskCommit& part = index == 0 ? commit : *commit.add_joint_commits();
+    part.set_task_id(task_ids[index]);
+    *part.mutable_result() = std::move(results[index]);
+  }
   commit.set_first_child_id(next_task_id_);
-  *commit.mutable_result() = std::move(result);
+  *commit.mutable_result()->mutable_children() = std::move(children);
   return commit;
 }
 
 void TaskLedger::apply_commit(const TaskCommit& commit) {
+  close_task(commit);
+  for (const TaskCommit& joint : commit.joint_commits()) close_task(joint);
+}
+
+void TaskLedger::close_task(const TaskCommit& commit) {
   const auto closed = open_tasks_.extract(commit.task_id());
   if (closed.empty()) throw Error(ErrorCode::kCorrupt, "task {} is committed but not open", commit.task_id());
   const uint32_t range_index = closed.mapped().range_index;
@@ -58,7 +81,7 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
   if (result.restarts_range() || range.restarted_tasks.contains(commit.task_id())) {
     for (TaskId id = commit.first_child_id(); id < child_id; ++id) range.restarted_tasks.insert(id);
   }
-  range.commits.push_back(commit);
+  range.commits.emplace_back(commit).clear_joint_commits();
   range.open_task_count += result.children().size();
   if (--range.open_task_count == 0) {
     ++finished_range_count_;

@@ -25,7 +25,7 @@ class TaskLedger {
     uint32_t first_rank;
     uint32_t end_rank;
     uint64_t open_task_count = 1;
-    std::vector<TaskCommit> commits;
+    std::vector<TaskCommit> commits;  // joint commits are elements of their own
     // Empty unless the range has started again; then its new root task and that task's descendants.
     std::set<TaskId> restarted_tasks;
 
@@ -44,8 +44,9 @@ class TaskLedger {
   TaskLedger() = default;
   explicit TaskLedger(std::span<const uint32_t> range_ends);
 
-  // The commit that closes the open task `task_id`. It must be applied before another is made.
-  TaskCommit make_commit(TaskId task_id, SearchResult result) const;
+  // The commit that closes the open `task_ids`, which are of one range, with the `results` of one attempt's
+  // workers. It must be applied before another is made.
+  TaskCommit make_commit(std::vector<TaskId> task_ids, std::vector<SearchResult> results) const;
   // Throws kCorrupt unless the task is open and the IDs of its children are unused.
   void apply_commit(const TaskCommit& commit);
 
@@ -62,6 +63,7 @@ class TaskLedger {
   }
 
  private:
+  void close_task(const TaskCommit& commit);
   void restart_range(Range& range);
   void count_heavy_starts(const SearchResult& result);
 

@@ -36,7 +36,7 @@ PartitionAssigner::PartitionAssigner(CoordinatorContext& context, Job& job)
 }
 
 uint32_t PartitionAssigner::get_group_size() const {
-  return job_.get_spec().strategy() == STRATEGY_DFS ? job_.get_layout().partition_count() : 1;
+  return job_.get_strategy() == STRATEGY_DFS ? job_.get_layout().partition_count() : 1;
 }
 
 uint32_t PartitionAssigner::select_host_count(const ClusterShape& cluster) const {

@@ -1,12 +1,15 @@
 #include "cluster/coordinator/steps/phase.h"
 
+#include "cluster/coordinator/planning/strategy_planner.h"
 #include "cluster/coordinator/steps/pipeline_phase.h"
 #include "cluster/coordinator/steps/scc_phase.h"
 
 namespace roundtrip {
 
 bool Phase::advance_step() {
-  const std::optional<JobCheckpoint> part = advance_phase();
+  std::optional<JobCheckpoint> part = advance_phase();
+  if (part && part->has_partition())
+    plan_strategy(job_, Placement(context_.membership, context_.copy_count).get_shape(), *part);
   if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
   return part.has_value();
 }

@@ -50,21 +50,29 @@ bool SearchForecaster::needs_sample(uint32_t range_index) const {
   return ranges_[range_index].is_sample && !ranges_[range_index].is_measured;
 }
 
-void SearchForecaster::record_result(TaskId task_id, const WorkerResult& result, double elapsed_seconds) {
-  const auto& [range_index, task] = job_.ledger.get_open_tasks().at(task_id);
-  const SearchResult& search = result.search();
-  const double task_fraction = estimate_range_fraction(range_index, task);
-  double fraction = task_fraction;
-  for (const SearchTask& child : search.children()) fraction -= estimate_range_fraction(range_index, child);
+void SearchForecaster::record_results(std::span<const TaskId> task_ids, std::span<const WorkerResult> results,
+                                      double elapsed_seconds) {
+  const auto& open_tasks = job_.ledger.get_open_tasks();
+  const uint32_t range_index = open_tasks.at(task_ids[0]).range_index;
   RangeProgress& range = ranges_[range_index];
-  range.is_measured |= search.children().empty() || fraction > kRoundingError * task_fraction;
+  double task_fraction = 0;
+  for (const TaskId task_id : task_ids)
+    task_fraction += estimate_range_fraction(range_index, open_tasks.at(task_id).task);
+  double child_fraction = 0;
+  for (const WorkerResult& result : results) {
+    const SearchResult& search = result.search();
+    for (const SearchTask& child : search.children())
+      child_fraction += estimate_range_fraction(range_index, child);
+    range.cycle_count += static_cast<double>(count_cycles(search.totals()));
+    range.segment_bytes += static_cast<double>(search.segment().size());
+    range.cpu_seconds += result.cpu_seconds();
+    total_cpu_seconds_ += result.cpu_seconds();
+    total_elapsed_seconds_ += elapsed_seconds;
+  }
+  const double fraction = task_fraction - child_fraction;
+  range.is_measured |= fraction > kRoundingError * task_fraction;
   range.open_fraction -= fraction;
   range.measured_fraction += fraction;
-  range.cycle_count += static_cast<double>(count_cycles(search.totals()));
-  range.segment_bytes += static_cast<double>(search.segment().size());
-  range.cpu_seconds += result.cpu_seconds();
-  total_cpu_seconds_ += result.cpu_seconds();
-  total_elapsed_seconds_ += elapsed_seconds;
 }
 
 double SearchForecaster::extrapolate_rest(double RangeProgress::* total) const {

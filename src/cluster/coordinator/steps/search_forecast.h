@@ -19,8 +19,9 @@ class SearchForecaster {
 
   // Whether the range is in the sample and has no measurement yet.
   bool needs_sample(uint32_t range_index) const;
-  // Call it before `result` is committed. `elapsed_seconds` is how long its attempt took.
-  void record_result(TaskId task_id, const WorkerResult& result, double elapsed_seconds);
+  // Call it before `results` are committed. `elapsed_seconds` is how long their attempt took.
+  void record_results(std::span<const TaskId> task_ids, std::span<const WorkerResult> results,
+                      double elapsed_seconds);
   // `thread_count` compute slots run `worker_count` workers.
   SearchForecast compute_forecast(uint64_t thread_count, uint64_t worker_count) const;
 

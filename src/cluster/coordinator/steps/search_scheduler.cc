@@ -18,6 +18,11 @@ constexpr double kSweepSeconds = 0.1;
 // slice.
 constexpr double kStragglerSliceCount = 2;
 constexpr double kStragglerSeconds = 0.5;
+// A cell advances at the speed of its slowest node, so a node below this relative speed costs more than it
+// adds.
+constexpr double kCellSlowSpeedRatioMax = 0.45;
+// A cell spends some supersteps of each attempt on filling and draining its pipeline.
+constexpr double kCellQuantumFactor = 3;
 constexpr double kAttemptTimeWeight = 1.0 / 64;
 
 }  // namespace
@@ -43,9 +48,9 @@ void SearchScheduler::restart_obsolete_ranges() {
         result.set_restarts_range(true);
         result.add_children()->set_first_start(range.first_rank);
         result.mutable_children(0)->set_end_start(range.end_rank);
-        context_.jobs.commit_task(job_, task_id, std::move(result));
+        context_.jobs.commit_tasks(job_, {task_id}, {result});
       } else if (!is_restarting && range.is_superseded(task_id)) {
-        context_.jobs.commit_task(job_, task_id, {});
+        context_.jobs.commit_tasks(job_, {task_id}, {});
       }
     }
   }
@@ -112,8 +117,9 @@ std::optional<Stall> SearchScheduler::find_stall() const {
 }
 
 void SearchScheduler::replace_slow_node() {
-  const std::optional<NodeIndex> node =
-      context_.slow_node_detector.find_slow_node(context_.get_time_seconds());
+  const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
+      context_.get_time_seconds(), 0,
+      assigner_.get_group_size() > 1 ? kCellSlowSpeedRatioMax : SlowNodeDetector::kSlowSpeedRatioMax);
   if (!node) return;
   context_.membership.exclude_slow_node(*node);
   for (auto entry = groups_.begin(); entry != groups_.end();) {
@@ -143,25 +149,20 @@ void SearchScheduler::finish_group(GroupId group_id) {
   }
   retries_.record_success(attempt.get_worker_nodes());
   mean_attempt_seconds_ += kAttemptTimeWeight * (attempt.get_elapsed_seconds() - mean_attempt_seconds_);
-  std::set<GroupId> competing_groups;
-  for (size_t worker = 0; worker < group.task_ids.size(); ++worker) {
-    const TaskId task_id = group.task_ids[worker];
-    if (!job_.ledger.get_open_tasks().contains(task_id)) continue;
-    forecaster_.record_result(task_id, attempt.get_results()[worker], attempt.get_elapsed_seconds());
-    commit_result(task_id, std::move(*attempt.get_results()[worker].mutable_search()));
-    competing_groups.insert(groups_by_task_.at(task_id).begin(), groups_by_task_.at(task_id).end());
-  }
-  competing_groups.insert(group_id);
-  const auto is_open = [this](TaskId task_id) { return job_.ledger.get_open_tasks().contains(task_id); };
-  for (const GroupId other_id : competing_groups) {
-    if (std::ranges::none_of(groups_.at(other_id).task_ids, is_open)) remove_group(other_id);
-  }
+  commit_results(group);
+  for (const GroupId competing_id : std::vector(groups_by_task_.at(group.task_ids[0])))
+    remove_group(competing_id);
 }
 
-void SearchScheduler::commit_result(TaskId task_id, SearchResult result) {
-  const size_t child_count = result.children_size();
-  const TaskId first_child_id = context_.jobs.commit_task(job_, task_id, std::move(result));
-  for (size_t child = 0; child < child_count; ++child) queue_task(first_child_id + child, child == 0);
+void SearchScheduler::commit_results(const Group& group) {
+  forecaster_.record_results(group.task_ids, group.attempt->get_results(),
+                             group.attempt->get_elapsed_seconds());
+  std::vector<SearchResult> results;
+  for (WorkerResult& result : group.attempt->get_results())
+    results.push_back(std::move(*result.mutable_search()));
+  const TaskId first_child_id = context_.jobs.commit_tasks(job_, group.task_ids, std::move(results));
+  for (TaskId task_id = first_child_id; job_.ledger.get_open_tasks().contains(task_id); ++task_id)
+    queue_task(task_id, task_id == first_child_id);
 }
 
 void SearchScheduler::remove_group(GroupId group_id) {
@@ -181,7 +182,7 @@ std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes
   std::map<NodeIndex, uint32_t> added_counts;
   const auto try_add_node = [&](const std::vector<NodeIndex>& candidates) {
     std::optional<NodeIndex> best;
-    double best_load = 1;
+    double best_speed = -1;
     for (const NodeIndex node : candidates) {
       const NodeSlots& state = nodes_[node];
       if (state.busy_count >= (needs_idle_nodes ? 1 : state.slots.worker_count) ||
@@ -189,9 +190,11 @@ std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes
         continue;
       const auto added = added_counts.find(node);
       const uint32_t busy_count = state.busy_count + (added == added_counts.end() ? 0 : added->second);
-      const double load = static_cast<double>(busy_count) / state.slots.worker_count;
-      if (load < best_load) std::tie(best, best_load) = std::pair(node, load);
-      if (load == 0) break;
+      if (busy_count >= state.slots.worker_count) continue;
+      const double speed_ratio = context_.slow_node_detector.get_speed_ratio(node);
+      const double speed = speed_ratio * state.slots.worker_count / (busy_count + 1);  // of one more worker
+      if (speed > best_speed) std::tie(best, best_speed) = std::pair(node, speed);
+      if (busy_count == 0 && speed_ratio == 1) break;
     }
     if (best) ++added_counts[chosen.emplace_back(*best)];
     return best.has_value();
@@ -204,16 +207,32 @@ std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes
   return chosen;
 }
 
+// With communities, most of a slice's work is at the owner of its start vertex. So a cell that takes one also
+// takes a slice for each other owner, as far as the other cells have enough tasks.
+std::vector<TaskId> SearchScheduler::take_pending_tasks() {
+  std::vector<TaskId> task_ids = {pending_tasks_.extract(pending_tasks_.begin()).value().second};
+  const auto& [range_index, first_task] = job_.ledger.get_open_tasks().at(task_ids[0]);
+  const uint32_t group_size = assigner_.get_group_size();
+  if (!first_task.has_slice()) return task_ids;
+  const size_t count_max =
+      std::min<size_t>(group_size, 1 + pending_tasks_.size() * group_size / worker_count_);
+  std::set<uint32_t> owners = {first_task.first_start() % group_size};
+  auto entry = pending_tasks_.lower_bound({range_index + 1, 0});
+  while (task_ids.size() < count_max && entry != pending_tasks_.end() && entry->first == range_index + 1) {
+    const auto candidate = entry++;
+    const SearchTask& task = job_.ledger.get_open_tasks().at(candidate->second).task;
+    if (task.has_slice() && owners.insert(task.first_start() % group_size).second)
+      task_ids.push_back(pending_tasks_.extract(candidate).value().second);
+  }
+  return task_ids;
+}
+
 void SearchScheduler::dispatch_pending_tasks() {
   while (!pending_tasks_.empty() &&
          context_.environment.get_queued_transaction_count() < kQueuedTransactionCountMax) {
     std::vector<NodeIndex> nodes = select_group_nodes(false);
     if (nodes.empty()) return;
-    std::vector<TaskId> task_ids;
-    while (!pending_tasks_.empty() && task_ids.size() < nodes.size()) {
-      task_ids.push_back(pending_tasks_.extract(pending_tasks_.begin()).value().second);
-    }
-    start_group(std::move(nodes), std::move(task_ids));
+    start_group(std::move(nodes), take_pending_tasks());
   }
 }
 
@@ -225,16 +244,12 @@ void SearchScheduler::dispatch_stragglers() {
         kStragglerSliceCount * std::max(group.quantum_seconds, mean_attempt_seconds_) + kStragglerSeconds) {
       continue;
     }
-    std::vector<TaskId> task_ids = group.task_ids;
-    std::erase_if(task_ids, [this](TaskId task_id) {
-      return groups_by_task_.at(task_id).size() > 1 || !job_.ledger.get_open_tasks().contains(task_id);
-    });
-    if (task_ids.empty()) continue;
+    if (groups_by_task_.at(group.task_ids[0]).size() > 1) continue;
     // The other members of a straggling cell only wait, but are not idle.
     std::vector<NodeIndex> nodes = select_group_nodes(assigner_.get_group_size() == 1);
     if (nodes.empty()) return;
     spdlog::info("straggler_retried job={} attempt={}", job_.get_spec().name(), group.attempt->get_id());
-    start_group(std::move(nodes), std::move(task_ids));
+    start_group(std::move(nodes), group.task_ids);
   }
 }
 
@@ -242,25 +257,29 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   const GroupId group_id = next_group_id_++;
   const JobSpec& spec = job_.get_spec();
   const double quantum_seconds =
-      select_quantum_seconds(worker_count_, job_.get_layout().partition_count(), pending_tasks_.size(),
+      (nodes.size() > 1 ? kCellQuantumFactor : 1) *
+      select_quantum_seconds(worker_count_, job_.get_layout().partition_count(),
+                             pending_tasks_.size() * nodes.size(),
                              job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
-  for (size_t worker = 0; worker < nodes.size(); ++worker) {
-    NodeSlots& state = nodes_[nodes[worker]];
+  for (const NodeIndex node : nodes) {
+    NodeSlots& state = nodes_[node];
     ++state.busy_count;
     plan.worker_share_bytes = std::min(plan.worker_share_bytes, state.slots.share_bytes);
     SearchRequest& request = *plan.requests.emplace_back().mutable_search();
     *request.mutable_layout() = job_.get_layout();
     request.set_min_length(spec.min_length());
     request.set_max_length(spec.max_length());
-    request.set_send_paths(spec.strategy() == STRATEGY_DFS);
+    request.set_send_paths(job_.get_strategy() == STRATEGY_DFS);
+    request.set_memory_limit(spec.search_memory_limit());
     request.set_count_only(spec.count_only());
     request.set_quantum_seconds(quantum_seconds);
     request.set_thread_count(thread_count_);
-    if (worker >= task_ids.size()) continue;
-    *request.mutable_task() = job_.ledger.get_open_tasks().at(task_ids[worker]).task;
-    groups_by_task_[task_ids[worker]].push_back(group_id);
+    for (const TaskId task_id : task_ids)
+      *(request.has_task() ? request.add_joint_tasks() : request.mutable_task()) =
+          job_.ledger.get_open_tasks().at(task_id).task;
   }
+  for (const TaskId task_id : task_ids) groups_by_task_[task_id].push_back(group_id);
   plan.worker_nodes = std::move(nodes);
   plan.place_copies = [this](NodeIndex node) {
     std::vector<std::string>& placement = nodes_[node].placement;

@@ -1,4 +1,5 @@
-// Runs the open tasks of a search on the nodes' workers, and commits the first result of each.
+// Runs the open tasks of a search on the nodes' workers, and commits the first result of each. A group is one
+// worker, or for the strategy dfs a cell, whose results are committed as one.
 #pragma once
 
 #include <map>
@@ -22,7 +23,7 @@ class SearchScheduler : public JobStep {
  private:
   struct Group {
     std::unique_ptr<Attempt> attempt;
-    std::vector<TaskId> task_ids;  // element i is the task of worker i; later workers have none
+    std::vector<TaskId> task_ids;  // of one range; groups that share a task share all
     double quantum_seconds = 0;
   };
   struct NodeSlots {
@@ -39,12 +40,13 @@ class SearchScheduler : public JobStep {
   void collect_groups();
   void finish_group(GroupId group_id);
   void remove_group(GroupId group_id);
-  void commit_result(TaskId task_id, SearchResult result);
+  void commit_results(const Group& group);
   void update_forecast();
   std::optional<Stall> find_stall() const;
 
   // The nodes of a new group, or nothing. With `needs_idle_nodes`, only nodes that run no worker.
   std::vector<NodeIndex> select_group_nodes(bool needs_idle_nodes) const;
+  std::vector<TaskId> take_pending_tasks();
   void dispatch_pending_tasks();
   void dispatch_stragglers();
   void start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids);

@@ -1,0 +1,21 @@
+// Chooses between fetching rows (join) and sending frontiers and paths (dfs). See journal/message-search.md.
+#pragma once
+
+#include "cluster/coordinator/planning/planner.h"
+#include "cluster/coordinator/state/job.h"
+
+namespace roundtrip {
+
+struct ClusterSpeed {
+  double core_speed = 1;             // relative to the cores on which the strategies' costs were measured
+  double link_bytes_per_second = 0;  // of one node
+};
+
+StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph, const ClusterShape& cluster,
+                               const ClusterSpeed& speed);
+
+// Completes `part`, the uncommitted result of the job's partition phase: chooses the strategy unless the job
+// names one, and sizes the ranges for it.
+void plan_strategy(const Job& job, ClusterShape cluster, JobCheckpoint& part);
+
+}  // namespace roundtrip

@@ -1,0 +1,51 @@
+#include "cluster/coordinator/planning/strategy_planner.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/cluster/job_client.h"
+
+namespace roundtrip {
+namespace {
+
+TEST(StrategyPlannerTest, SendsPathsOnlyForALongSearchWithCommunitiesOnSlowLinks) {
+  const auto select = [](uint64_t edge_count, double cut_edge_share, const ClusterSpeed& speed) {
+    JobSpec spec;
+    spec.set_max_length(6);
+    PartitionResult graph;
+    graph.mutable_layout()->set_edge_count(edge_count);
+    graph.mutable_layout()->set_partition_count(11);
+    graph.mutable_layout()->set_cut_edge_share(cut_edge_share);
+    return select_strategy(spec, graph, {22, 2, uint64_t{4} << 30}, speed);
+  };
+  const StrategyChoice choice = select(300'000'000, 0.25, {1, 40e6});
+  EXPECT_EQ(choice.strategy(), STRATEGY_DFS);
+  EXPECT_THAT(choice.reason(), testing::HasSubstr("25% of the edges cross partitions, links carry 40 MB/s"));
+  EXPECT_EQ(select(300'000'000, 0.91, {1, 40e6}).strategy(), STRATEGY_JOIN);
+  EXPECT_EQ(select(300'000'000, 0.25, {1, 4e9}).strategy(), STRATEGY_JOIN);
+  EXPECT_EQ(select(300'000'000, 0.25, {0.01, 40e6}).strategy(), STRATEGY_JOIN);
+  EXPECT_EQ(select(300'000, 0.25, {1, 40e6}).strategy(), STRATEGY_JOIN);
+}
+
+TEST(StrategyPlannerTest, KeepsItsChoiceThroughAFailover) {
+  SimulatedCluster cluster(6);
+  JobClient job(cluster);
+  job.spec.set_strategy(STRATEGY_AUTO);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  const StrategyChoice choice = job.fetch_status().strategy_choice();
+  EXPECT_NE(choice.reason(), "");
+  cluster.replace_coordinator();
+  EXPECT_EQ(job.fetch_status().strategy_choice().SerializeAsString(), choice.SerializeAsString());
+}
+
+// Version 0.1.0 stored join for a job that named no strategy.
+TEST(StrategyPlannerTest, ResubmissionWithoutAStrategyMatchesJoin) {
+  SimulatedCluster cluster(3);
+  JobClient job(cluster);
+  const std::string job_id = job.call_action(ACTION_SUBMIT).status().job_id();
+  job.spec.set_strategy(STRATEGY_AUTO);
+  EXPECT_EQ(job.call_action(ACTION_SUBMIT).status().job_id(), job_id);
+}
+
+}  // namespace
+}  // namespace roundtrip
