@@ -114,8 +114,7 @@ size_t Kernel::select_meeting_edges(const Search& search, const Slice& slice, Di
   return count;
 }
 
-// Tests the larger side against a filter of the smaller, and then the smaller against a filter of what has
-// passed.
+// Tests the larger side against a filter of the smaller, then the smaller against a filter of what passed.
 size_t Kernel::intersect_sides(const Search& search, const Slice& slice, size_t count_max) {
   const auto get_size = [&](Direction side) {
     return store_.estimate_side_size(search.last_layers[side], slice.classes[Slice::kMeetingPosition]);
@@ -213,8 +212,7 @@ WalkGraph::EntryList SideJoiner::take_entries(std::span<const LinkedEdge>& ends,
   return {entries.data(), count};
 }
 
-// Adds one entry for each distinct target of each layer's inner edges, and lists the ends of the half
-// paths.
+// Adds one entry per distinct target of each layer's inner edges, and lists the ends of the half paths.
 void SideJoiner::add_entries(const Slice& slice, const PrunedEdges& pruned, Direction side) {
   Array<LinkedEdge>& linked = half_path_ends_[side];
   linked.clear();

@@ -53,8 +53,7 @@ void PathJoiner::select_part(const Slice& slice, const Slice& part, const Meetin
   }
 }
 
-// The parts of a slice need no new layers. As tasks they would, so they are deferred only if that is worth
-// it.
+// The parts of a slice need no new layers. As tasks they would, so only long remaining work is deferred.
 void PathJoiner::write_in_parts(const Slice& slice, double load, MeetingEdges& meeting_edges,
                                 PrunedEdges& pruned, const std::function<double(const Slice&)>& write_part) {
   const double expansion_time = budget_.get_elapsed_time();

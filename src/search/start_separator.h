@@ -11,8 +11,8 @@ class StartSeparator {
   // Copies the first `depths` layers of `edges`, by Direction. Returns the start vertices that have an edge
   // on both sides, in ascending order.
   std::span<const Vertex> assign_edges(const PrunedEdges& edges, std::array<unsigned, 2> depths);
-  // The edges of the walks from or to `start` over higher vertices, and its self-loop. Valid until the next
-  // call.
+  // The edges of the walks from or to `start` over higher vertices, and its self-loop.
+  // Valid until the next call.
   const PrunedEdges& select_start(Vertex start);
 
  private:

@@ -65,8 +65,7 @@ void LayerStore::insert_side_targets(LayerId id, VertexClass vertex_class, Filte
   }
 }
 
-// Calls `visit(index)` with the index in its chunk of each of the `count` targets that select_targets has
-// kept.
+// Calls `visit(index)` with the index in its chunk of each of the `count` targets that select_targets kept.
 template <class Visitor>
 void LayerStore::visit_selected_indexes(size_t count, Visitor visit) const {
   for (uint32_t word = 0; count > 0; count -= std::popcount(selected_bits_[word++])) {

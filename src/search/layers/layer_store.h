@@ -37,8 +37,8 @@ struct Layer {
 };
 
 struct EdgeSelection {
-  Vertex
-      min_target;  // a fetch serves many searches, so a layer may have lower targets than its search admits
+  // A fetch serves many searches, so a layer may have lower targets than its search admits.
+  Vertex min_target;
   VertexClass source_class;
   VertexSelection targets;
 };
@@ -95,8 +95,7 @@ class LayerStore {
   }
   // Moves the `targets` of a chunk that `selection` admits to its front, and returns them.
   std::span<Vertex> select_targets(const VertexSelection& selection, std::span<Vertex> targets);
-  // The edges into `vertex_class` of the layer, whose targets are all in it, and of all earlier layers of its
-  // side.
+  // The edges into `vertex_class` of the layer, whose targets are all in it, and of all its predecessors.
   size_t estimate_side_size(LayerId id, VertexClass vertex_class) const {
     const Layer& layer = layers_[id];
     return layer.edge_count +

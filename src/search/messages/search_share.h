@@ -48,8 +48,8 @@ class SearchShare {
   struct Depth {
     LayerId layer = kNoLayer;
     ArrivalList arrivals;  // this worker's vertices at this depth
-    Array<Vertex>
-        unblocked;  // targets of `layer`; at depth 0, the meeting vertices among those of all layers
+    // Targets of `layer`; at depth 0, the meeting vertices among those of all layers.
+    Array<Vertex> unblocked;
   };
 
   void visit_level(unsigned level, auto visit) const;

@@ -1,8 +1,8 @@
 // Reads rows from all partitions, with one query to each that is not in this node's memory.
 //
-//   query     = QueryKind RowOptions (count:varint key_block* filter_bytes:varint filters)[2]      by
-//   Direction; see RowRequest key_block = bit_count:u8 field*       the differences of 64 consecutive keys,
-//   modulo a power of two above all keys answer    = (neighbor_count:u64 field* row_ends)[2] see read_rows
+//   query   = QueryKind RowOptions request[2]            by Direction
+//   request = key_blocks filter_bytes:varint filters     see RowRequest and search/query/key_blocks.h
+//   answer  = (neighbor_count:u64 field* row_ends)[2]    by Direction; see read_rows
 #pragma once
 
 #include <vector>
