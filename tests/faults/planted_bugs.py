@@ -43,11 +43,14 @@ PLANTED_BUGS = {
             (
                 "metadata/fenced_store.cc",
                 "  validate_transaction(transaction);",
-                """Transaction unfenced;
-                unfenced.operations = transaction.operations;
-                while (store_.commit_transaction(unfenced, kReadTimeoutMin).outcome !=
-                       TransactionOutcome::kCommitted) std::this_thread::sleep_for(kRetryDelay);
-                return true;""",
+                # An unfenced write of kLostTermKey would stop the cluster before a client can see the bug.
+                """if (transaction.operations.empty() || transaction.operations[0].key != kLostTermKey) {
+                  Transaction unfenced;
+                  unfenced.operations = transaction.operations;
+                  while (store_.commit_transaction(unfenced, kReadTimeoutMin).outcome !=
+                         TransactionOutcome::kCommitted) std::this_thread::sleep_for(kRetryDelay);
+                  return true;
+                }""",
             ),
             (
                 "cluster/node/transaction_writer.cc",
@@ -58,6 +61,23 @@ PLANTED_BUGS = {
                 "cluster/node/transaction_writer.cc",
                 "while (!store_.is_deposed()) {",
                 "while (!store_.is_deposed() || queued_count_ > 0) {",
+            ),
+            # The successor would delete the deposed coordinator's segments before they are committed.
+            (
+                "cluster/coordinator/maintenance/garbage_collector.cc",
+                "if (commands.empty()) return;",
+                "return;",
+            ),
+            # The two coordinators may split the tasks differently, and the next one would refuse the mixture.
+            (
+                "cluster/coordinator/state/task_ledger.cc",
+                "if (closed.empty()) throw",
+                "if (closed.empty()) return; if (false) throw",
+            ),
+            (
+                "cluster/coordinator/state/task_ledger.cc",
+                'throw Error(ErrorCode::kCorrupt, "task {} has a child',
+                'if (false) throw Error(ErrorCode::kCorrupt, "task {} has a child',
             ),
         ],
     ),

@@ -255,6 +255,9 @@ def depose_committing_coordinator(testbed: Testbed) -> None:
             wait_for_successor(testbed, coordinator)
             testbed.workload.wait_for_progress(job)
         time.sleep(HOLD_SECONDS)
+        # A late write for an earlier job becomes visible only once a successor has loaded it.
+        for listed_job in testbed.clients.jobs:
+            testbed.workload.request_until_answered("segments", listed_job)
 
 
 def complete_jobs_during_faults(testbed: Testbed, target: str) -> None:
