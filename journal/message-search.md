@@ -53,3 +53,8 @@ inflated. Every answer was exact. Nodes have 1 thread and 512 MiB.
 1.2 against 0.5 CPU microseconds per edge follow the ratio on `powerlaw-30m`; their scale, and the reference speed of the
 sort, are estimates for an idle machine. 170 bytes per remote edge is from the runs without placement. Nothing was
 measured on separate machines or at a large G, where the filters of `join` cost more.
+
+**Wrong choice.** On the busy local machine the planner first chose `dfs` for `regional-330m`: waits for a core looked like
+waits for a link. Nodes on one host now count as having a fast link. On separate machines other waits still lower the
+estimate. The three searches of that graph by `dfs` took 128 to 133 s and kept under 5 cores busy, against 17 for
+`powerlaw-300m`; how much of that is the machine's load is not known. The planner assumes that a cell uses 60% of its cores.

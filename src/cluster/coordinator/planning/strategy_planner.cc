@@ -18,7 +18,10 @@ struct StrategyCost {
   double remote_bytes;  // if every row or every edge were remote
 };
 constexpr StrategyCost kJoinCost{0.5e-6, 170};
-constexpr StrategyCost kDfsCost{1.2e-6, 170};
+// The workers of a cell wait for each other.
+constexpr double kCellUtilization = 0.6;
+constexpr StrategyCost kDfsCost{1.2e-6 / kCellUtilization, 170};
+constexpr double kLoopbackBytesPerSecond = 2e9;  // per thread
 constexpr double kCpuSecondsPerByte = 2e-9;
 constexpr double kReferenceSecondsPerSortedKey = 2e-9;
 // Below this, latency decides, and join has fewer round trips.
@@ -113,13 +116,14 @@ StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph
   return choice;
 }
 
-void plan_strategy(const Job& job, ClusterShape cluster, JobCheckpoint& part) {
+void plan_strategy(const Job& job, ClusterShape cluster, bool has_one_host, JobCheckpoint& part) {
   SearchStrategy strategy = job.get_strategy();
   if (strategy == STRATEGY_AUTO) {
     cluster.node_count = std::max(cluster.node_count, 1U);
-    *part.mutable_strategy_choice() =
-        select_strategy(job.get_spec(), part.partition(), cluster,
-                        {measure_core_speed(), estimate_link_bytes_per_second(job.record, cluster)});
+    *part.mutable_strategy_choice() = select_strategy(
+        job.get_spec(), part.partition(), cluster,
+        {measure_core_speed(), has_one_host ? kLoopbackBytesPerSecond * cluster.thread_count
+                                            : estimate_link_bytes_per_second(job.record, cluster)});
     strategy = part.strategy_choice().strategy();
   }
   if (strategy == STRATEGY_DFS && job.get_spec().range_count() == 0)

@@ -14,8 +14,9 @@ struct ClusterSpeed {
 StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph, const ClusterShape& cluster,
                                const ClusterSpeed& speed);
 
+// `has_one_host` means that no byte crosses a link.
 // Completes `part`, the uncommitted result of the job's partition phase: chooses the strategy unless the job
 // names one, and sizes the ranges for it.
-void plan_strategy(const Job& job, ClusterShape cluster, JobCheckpoint& part);
+void plan_strategy(const Job& job, ClusterShape cluster, bool has_one_host, JobCheckpoint& part);
 
 }  // namespace roundtrip
