@@ -15,8 +15,9 @@ constexpr size_t kCopyChunkSize = 128;
 
 // The edge sum, and a word for every three accounts.
 double get_path_bytes(unsigned depth) {
-  return 8 * (1 + (depth + 2) / 3);
-}  // NOLINT(bugprone-integer-division)
+  const unsigned word_count = 1 + (depth + 2) / 3;
+  return 8.0 * word_count;
+}
 
 // Most lists are short, so a fixed size is copied without a branch, through the padding of both arrays.
 inline void copy_list(WalkGraph::EntryList entries, Reference* target) {
