@@ -58,8 +58,10 @@ Nanoseconds a row in single profiles of one process, on 30M rows.
 | Shard edges as bit-packed differences: 2.59 bytes a row in place of 3.37 | 1.0 | 3.4 |
 
 The packaged Snappy library calls its helpers through the offset table for every element, in each of the three builds
-that Arrow accepts. Arrow has no hook for a codec, so the program defines `snappy::RawUncompress` itself. Alone, it takes
+that Arrow accepts. Arrow has no hook for a codec, so the program defined `snappy::RawUncompress` itself. Alone, it takes
 6.9 ns an integer against 16.9, and 20.1 an IBAN against 48.7. Remove it once the library inlines those helpers.
+That decoder is commit c5c47f2. It was removed again: decompression belongs to a library, and replacing a symbol that Arrow
+calls can break with any upgrade. A better build of the library would gain the same.
 
 A timeline of the cluster showed two idle periods. The shard of the hub started last, and two cores ran for 0.5 s of a
 1.8 s stage; tasks now report their largest chunks, and such a shard starts first. And each wave of `build` waited about
