@@ -59,7 +59,7 @@ Nanoseconds a row in single profiles of one process, on 30M rows.
 
 The packaged Snappy library calls its helpers through the offset table for every element, in each of the three builds
 that Arrow accepts. Arrow has no hook for a codec, so the program defined `snappy::RawUncompress` itself. Alone, it takes
-6.9 ns an integer against 16.9, and 20.1 an IBAN against 48.7. Remove it once the library inlines those helpers.
+6.9 ns an integer against 16.9, and 20.1 an IBAN against 48.7.
 That decoder is commit c5c47f2. It was removed again: decompression belongs to a library, and replacing a symbol that Arrow
 calls can break with any upgrade. A better build of the library would gain the same.
 

@@ -66,7 +66,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
                              size_t remote_partition_count)
     : search_depth_(std::max(request.max_length(), 2U)),
       quantum_seconds_(request.quantum_seconds()),
-      thread_count_(request.thread_count()),
+      concurrent_task_count_(request.concurrent_task_count()),
       graph_edge_count_(std::max(static_cast<double>(request.layout().edge_count()), 1.0)),
       vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
       remote_partition_count_(static_cast<double>(remote_partition_count)),
@@ -180,7 +180,7 @@ void SearchPlanner::extrapolate_sizes(Slice& slice, SideSizes& sizes,
 
 // Enough slices for the memory, and more while each still takes half a quantum, and twice as long as the
 // reading of the rows, which each repeats. A start vertex whose sides meet on much of the graph gets a like
-// share of the threads, which would otherwise wait for it.
+// share of the workers, which would otherwise wait for it.
 size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& sizes,
                                            double free_bytes) const {
   const LayerSize forward = sizes[kForward].back();
@@ -202,8 +202,9 @@ size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& 
     return meeting_edge_count * kSecondsPerMeetingEdge /
            std::max(quantum_seconds_ / 2, time_per_row_time * row_seconds);
   };
-  const double thread_share = thread_count_ * std::min(2 * meeting_edge_count / graph_edge_count_, 1.0);
-  double count = std::clamp<double>(std::floor(std::clamp(thread_share, count_slices(2), count_slices(0.5))),
+  const double worker_share =
+      concurrent_task_count_ * std::min(2 * meeting_edge_count / graph_edge_count_, 1.0);
+  double count = std::clamp<double>(std::floor(std::clamp(worker_share, count_slices(2), count_slices(0.25))),
                                     1, kSliceCountMax);
   while (count < kSliceCountMax && estimate_slice_bytes(count) > kPlannedFill * free_bytes) ++count;
   return static_cast<size_t>(count);

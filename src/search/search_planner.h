@@ -72,7 +72,7 @@ class SearchPlanner {
 
   unsigned search_depth_;
   double quantum_seconds_;
-  double thread_count_;
+  double concurrent_task_count_;
   double graph_edge_count_;
   double vertex_count_;
   double vertex_bytes_;

@@ -274,7 +274,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
     request.set_memory_limit(spec.search_memory_limit());
     request.set_count_only(spec.count_only());
     request.set_quantum_seconds(quantum_seconds);
-    request.set_thread_count(thread_count_);
+    request.set_concurrent_task_count(worker_count_);
     for (const TaskId task_id : task_ids)
       *(request.has_task() ? request.add_joint_tasks() : request.mutable_task()) =
           job_.ledger.get_open_tasks().at(task_id).task;
