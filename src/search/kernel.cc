@@ -39,7 +39,12 @@
 //  - Consecutive light start vertices share steps 1 to 3. Their layers are the unions of their own, which can
 //    only keep too much, and step 4 runs on what each of them reaches (search/start_separator.h).
 //  - A heavy one is divided into slices (search/slice.h). A slice fixes f, and admits one class of vertices
-//    at each position of a cycle. The steps apply those classes and are otherwise the same.
+//    at each position of a cycle. The steps apply those classes and are otherwise the same. A class is an
+//    interval of class keys, a bijective hash of the vertices that also orders edges for step 4.
+//
+// search/fetch_search.cc calls the steps in order. If one exceeds its `count_max`, nothing is written, and
+// the search is repeated in smaller slices. In steps 3 and 4, a meeting edge is one that step 2 has kept, and
+// an inner edge one that step 3 has.
 #include "search/kernel.h"
 
 #include "base/sort.h"

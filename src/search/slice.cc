@@ -7,8 +7,12 @@ namespace roundtrip {
 Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   const SliceRecord& record = task.slice();
   if (record.forward_depth() == 0 || record.forward_depth() >= search_depth ||
-      static_cast<unsigned>(record.classes_size()) != search_depth - 1) {
-    throw Error(ErrorCode::kCorrupt, "slice with forward_depth {} and {} classes does not fit max_length {}",
+      static_cast<unsigned>(record.classes_size()) != search_depth - 1 ||
+      record.meeting_residue() >= std::max(record.meeting_modulus(), 1U) ||
+      std::ranges::any_of(record.classes(),
+                          [](const auto& keys) { return keys.first_key() > keys.last_key(); })) {
+    throw Error(ErrorCode::kCorrupt,
+                "slice with forward_depth {} and {} classes is invalid for max_length {}",
                 record.forward_depth(), record.classes_size(), search_depth);
   }
   Slice slice{task.first_start(), {record.forward_depth(), search_depth - record.forward_depth()}};

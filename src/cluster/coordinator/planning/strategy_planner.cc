@@ -21,6 +21,8 @@ constexpr StrategyCost kJoinCost{0.5e-6, 170};
 // The workers of a cell wait for each other.
 constexpr double kCellUtilization = 0.6;
 constexpr StrategyCost kDfsCost{1.2e-6 / kCellUtilization, 170};
+// The largest cell to which kDfsCost is assumed to apply.
+constexpr uint32_t kDfsPartitionCountMax = 16;
 constexpr double kLoopbackBytesPerSecond = 2e9;  // per thread
 constexpr double kCpuSecondsPerByte = 2e-9;
 constexpr double kReferenceSecondsPerSortedKey = 2e-9;
@@ -104,6 +106,8 @@ StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph
   StrategyChoice choice;
   if (edges_per_node * kDfsCost.cpu_seconds / cluster.thread_count < kDfsSearchSecondsMin) {
     choice.set_reason("the search is short, and join needs fewer round trips");
+  } else if (layout.partition_count() > kDfsPartitionCountMax) {
+    choice.set_reason(fmt::format("the cost of dfs is unknown above {} partitions", kDfsPartitionCountMax));
   } else if (count_workers(graph, cluster, layout.partition_count()) < count_workers(graph, cluster, 1)) {
     choice.set_reason("the nodes have too little memory for the message buffers of dfs");
   } else {
