@@ -55,7 +55,7 @@ TEST(PlanTest, BalancesFilesOfAnySize) {
   add_file(input, "large.csv", 700 * kMebibyte);
   add_file(input, "empty.csv", 0);
   for (int index = 0; index < 10; ++index) add_file(input, "small.csv", 10 * kMebibyte);
-  EXPECT_THAT(plan_task_bytes(input, 2), Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
+  EXPECT_THAT(plan_task_bytes(input, 2), Each(AllOf(Gt(47 * kMebibyte), Lt(53 * kMebibyte))));
 }
 
 TEST(PlanTest, KeepsCompressedFilesWhole) {
@@ -69,10 +69,10 @@ TEST(PlanTest, ReadsNodeLocalFilesWhereTheyAre) {
   FrozenInput input;
   add_file(input, "1.csv", 300 * kMebibyte, {"b", "a"});
   add_file(input, "2.csv", 100 * kMebibyte, {"a"});
-  EXPECT_THAT(plan_task_bytes(input, 1), Each(AllOf(Gt(93 * kMebibyte), Lt(107 * kMebibyte))));
+  EXPECT_THAT(plan_task_bytes(input, 1), Each(AllOf(Gt(47 * kMebibyte), Lt(53 * kMebibyte))));
   const StagePlan stage = *make_ingest_planner({}, input, {.shard_count = 1})({});
-  EXPECT_EQ(std::ranges::count(stage.tasks, (Nodes{"a", "b"}), &TaskPlan::required_nodes), 3);
-  EXPECT_EQ(std::ranges::count(stage.tasks, Nodes{"a"}, &TaskPlan::required_nodes), 1);
+  EXPECT_EQ(std::ranges::count(stage.tasks, (Nodes{"a", "b"}), &TaskPlan::required_nodes), 6);
+  EXPECT_EQ(std::ranges::count(stage.tasks, Nodes{"a"}, &TaskPlan::required_nodes), 2);
   check_files_reachable(input, Nodes{"a"});
   EXPECT_THAT([&] { check_files_reachable(input, Nodes{"b"}); },
               throws_error(ErrorCode::kUnavailable, "a/2.csv is held only by unreachable nodes: a"));
@@ -82,7 +82,7 @@ TEST(PlanTest, PlansTheFullSize) {
   FrozenInput input;
   for (int index = 0; index < 32'000; ++index)
     add_file(input, "part.csv", 29 * kMebibyte + index, {std::to_string(index % 400)});
-  EXPECT_THAT(plan_task_bytes(input, 800), AllOf(testing::SizeIs(1600), Each(Lt(600 * kMebibyte))));
+  EXPECT_THAT(plan_task_bytes(input, 800), AllOf(testing::SizeIs(6400), Each(Lt(150 * kMebibyte))));
 }
 
 TEST(PlanTest, ReadsSmallInputInOneTask) {
