@@ -38,6 +38,8 @@ class Workload:
         while not (value := probe()):
             if not is_slow and (is_slow := time.monotonic() > start_time + SLOW_WAIT_SECONDS):
                 self.on_slow_wait()
+                # The callback can outlast the timeout, which must not be decided on an earlier probe.
+                continue
             if time.monotonic() > start_time + RECOVERY_TIMEOUT_SECONDS:
                 raise TimeoutError(f"timeout after {RECOVERY_TIMEOUT_SECONDS} s waiting until {description}")
             time.sleep(interval_seconds)
