@@ -184,6 +184,7 @@ class FetchSearch {
 
   // Searches end in the order of their starts. If the budget is spent, defers those from `start` on.
   bool try_stop_at(Vertex start) {
+    if (has_progress_) budget_.record_progress();
     if (start < end_start_ && has_progress_ && budget_.is_spent()) {
       for (SearchTask& task :
            split_range(start, std::exchange(end_start_, start), start - request_.task().first_start(),

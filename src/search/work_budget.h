@@ -3,10 +3,12 @@
 // still to do.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/compute_pool.h"
+#include "base/cpu_clock.h"
 #include "exchange/worker_context.h"
 #include "search/slice.h"
 
@@ -23,10 +25,26 @@ class WorkBudget {
     ComputePool::run_pending_jobs();
   }
 
-  // In quanta, since the attempt began.
-  double get_elapsed_time() const { return (get_monotonic_seconds() - start_seconds_) / quantum_seconds_; }
+  // The time until the first call is the startup time, which every child task would take again.
+  void record_progress() {
+    if (startup_seconds_ == 0) startup_seconds_ = get_elapsed_seconds();
+  }
+
+  // In quanta, since the attempt began. While the attempt mostly waits, a quantum lasts up to
+  // kStartupFactor startup times. Otherwise slow queries would divide a range into tasks of one search each.
+  double get_elapsed_time() const {
+    const double seconds = get_elapsed_seconds();
+    const double extended_quantum_seconds = kStartupFactor * startup_seconds_;
+    if (extended_quantum_seconds <= quantum_seconds_) return seconds / quantum_seconds_;
+    const double busy_seconds = (measure_thread_cpu_seconds() - start_cpu_seconds_) / kBusyCpuShareMin;
+    return std::max(std::min(seconds, busy_seconds) / quantum_seconds_, seconds / extended_quantum_seconds);
+  }
   // Deferred tasks reach idle workers only when the attempt ends, so a few of them end it.
-  bool is_spent() const { return deferred_tasks_.size() >= kDeferredCountMax || get_elapsed_time() >= 1; }
+  bool is_spent() const {
+    // The CPU clock takes a system call, so the monotonic clock is tested first.
+    return deferred_tasks_.size() >= kDeferredCountMax ||
+           (get_elapsed_seconds() >= quantum_seconds_ && get_elapsed_time() >= 1);
+  }
 
   void defer_task(SearchTask task) { deferred_tasks_.push_back(std::move(task)); }
   void defer_slices(std::span<const Slice> slices) {
@@ -36,10 +54,17 @@ class WorkBudget {
 
  private:
   static constexpr size_t kDeferredCountMax = 4;
+  static constexpr double kStartupFactor = 4;
+  // A worker that shares its core with one other gets 0.5.
+  static constexpr double kBusyCpuShareMin = 0.25;
+
+  double get_elapsed_seconds() const { return get_monotonic_seconds() - start_seconds_; }
 
   const WorkerContext& context_;
   double quantum_seconds_;
   double start_seconds_ = get_monotonic_seconds();
+  double start_cpu_seconds_ = measure_thread_cpu_seconds();
+  double startup_seconds_ = 0;
   std::vector<SearchTask> deferred_tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/cpu_clock.h"
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
@@ -19,12 +20,6 @@ constexpr int kMappedBytesMin = 4 * kMebibyte;
 // The free memory that all arenas may keep at their ends, as a part of the node's memory.
 constexpr uint64_t kRetainedMemoryDivisor = 32;
 constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
-
-double read_clock_seconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den;
-}
 
 }  // namespace
 
@@ -42,8 +37,6 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
 }
 
 void release_free_memory() { malloc_trim(0); }
-
-double measure_thread_cpu_seconds() { return read_clock_seconds(CLOCK_THREAD_CPUTIME_ID); }
 
 void measure_process(NodeLoad& load) {
   load.set_cpu_seconds(read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID));

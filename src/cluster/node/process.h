@@ -16,6 +16,4 @@ void release_free_memory();
 // Sets the CPU time and the resident sizes.
 void measure_process(NodeLoad& load);
 
-double measure_thread_cpu_seconds();
-
 }  // namespace roundtrip

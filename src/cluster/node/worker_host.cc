@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/catch_error.h"
+#include "base/cpu_clock.h"
 #include "base/crash_point.h"
 #include "base/scope_exit.h"
 #include "cluster/memory_plan.h"

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <set>
+#include <thread>
 #include <vector>
 
 #include "results/segment_reader.h"
@@ -93,6 +95,7 @@ class LocalPartitions {
     void query_partitions(std::span<Buffer> queries, std::span<Buffer> answers,
                           const std::function<void()>& while_waiting) override {
       while_waiting();
+      std::this_thread::sleep_for(graph_.query_latency);
       for (size_t index = 0; index < queries.size(); ++index) {
         if (queries[index].empty()) continue;
         answers[index] = answer_partition_query(graph_.partitions_[index], queries[index]);
@@ -107,6 +110,7 @@ class LocalPartitions {
   };
 
   GraphLayout layout;
+  std::chrono::milliseconds query_latency{0};
   std::atomic<uint64_t> wire_bytes = 0;
   std::atomic<uint64_t> row_query_count = 0;
 
@@ -122,6 +126,7 @@ struct SearchOptions {
   bool count_only = false;
   size_t memory_bytes = kSearchMemoryBytesMin;
   double quantum_seconds = 3600;
+  std::chrono::milliseconds query_latency{0};
   Vertex first_rank = 0;
   std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
@@ -130,6 +135,7 @@ struct SearchOutcome {
   std::vector<Cycle> cycles;  // sorted
   CycleTotals reported_totals;
   CycleTotals stored_totals;
+  size_t attempt_count = 0;
   size_t slice_task_count = 0;
   uint64_t spilled_bytes = 0;
   uint64_t received_bytes_max = 0;  // by one worker of a cell, in one attempt
@@ -155,6 +161,7 @@ inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
 
 inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, const SearchOptions& options) {
   LocalPartitions partitions(edges, vertex_count, options.partition_count, options.first_rank);
+  partitions.query_latency = options.query_latency;
   SearchRequest base_request;
   *base_request.mutable_layout() = partitions.layout;
   base_request.set_min_length(options.min_length);
@@ -171,6 +178,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   SearchOutcome outcome;
   const uint32_t worker_count = options.send_paths ? options.partition_count : 1;
   while (!tasks.empty()) {
+    ++outcome.attempt_count;
     SearchRequest request = base_request;
     *request.mutable_task() = tasks.back();
     tasks.pop_back();

@@ -205,6 +205,17 @@ TEST_P(SearchTest, SlicesAreExactAtEveryForwardDepthAndPosition) {
   }
 }
 
+// The queries of one batch take longer than a quantum, however few start vertices it has.
+TEST(BatchSearchTest, SlowQueriesDoNotDivideARangeIntoSingleSearches) {
+  constexpr Vertex kVertexCount = 300;
+  std::mt19937_64 random(1);
+  const SearchOptions options{
+      .max_length = 4, .quantum_seconds = 0.1, .query_latency = std::chrono::milliseconds(50)};
+  EXPECT_LT(
+      expect_exact_search(make_random_graph(random, kVertexCount, 900), kVertexCount, options).attempt_count,
+      40);
+}
+
 // Every cycle passes through vertex 0. Its slices have many parts, and their time is always up.
 TEST(SliceTest, DefersItsRemainderExactlyOnce) {
   constexpr Vertex kVertexCount = 400;
