@@ -235,3 +235,68 @@ machines of several threads, which open up to eight bulk connections per peer.
 
 In the search a core was 19% user time, 9% system time, 54% tunnel and steal, and 18% idle. The first minute loads the
 partitions, and the next is bound by the heavy starts' round trips, at 15 MB/s a machine instead of 33.
+
+## The task pipeline on `regional-3b` (ef42fec)
+
+This is the first run of the task pipeline, the new SCC phase, placement by community and the `join` kernel on separate
+machines. The commit precedes the bit-packed pieces (fa5d040), the limit on a stage's tasks (07bb403), the columnar blocks
+and the search by messages. The modules `api`, `cli`, `cluster` and `metadata` and the protobuf code were compiled at -O1.
+
+The VMs have 4 GiB a core and node-local files, which were mostly in the page cache, except on the 14 machines. The four
+sets of machines ran at the same time, and each row is one run. At k = 3 the check covers the counts of accounts, edges and
+cycles by length, and the components with their digest; at k = 6 also the cycle digest. Every completed job passed it.
+
+| Machines x cores | k | Fault | G | Seconds | Ingest, SCC, partition, search | GB by phase |
+|---|--:|---|--:|--:|---|---|
+| 32 x 2, set A | 3 | None | 32 | 131.5 | 44.0, 13.6, 55.5, 17.9 | 66, 13, 93, 41 |
+| 32 x 2, set A | 3 | Five pairs cut, one with the coordinator | | stalled | | |
+| 32 x 2, set B | 3 | None | 32 | 133.2 | 44.3, 16.6, 54.9, 17.1 | 67, 14, 91, 40 |
+| 32 x 2, set B | 3 | A silent loss at 80% of each of the first three phases | 31 | 189.1 | 69.8, 25.9, 72.0, 20.6 | 74, 17, 98, 44 |
+| 32 x 2, set B | 3 | A coordinator kill at 50% of each phase | 32 | 173.9 | 57.8, 25.4, 64.2, 25.8 | 73, 15, 91, 43 |
+| 12 x 8 | 6 | None | 4 | 387.8 | 73.2, 19.0, 82.7, 212.7 | 90, 17, 117, 414 |
+| 14 x 1, 3400 MiB | 3 | None | | failed | 120.9, 125.3 | 61, 62 |
+
+A rehearsal with `regional-330m` at k = 3 on 6 x 2, with two workers cut from each other and the four kills, took 95 s.
+
+### Faults
+
+Percentages are of `phase_progress`. A silent loss drops the node's packets and then kills it; unsynced writes survive, so it
+is no real power loss. The three nodes returned after 15, 30 and 45 s, and a killed coordinator after 2 s.
+
+- **A silent loss added 25.5, 9.3 and 17.1 s** to its phase. Ingest spent 12.8 s of that waiting for the only holder of
+  its files, so the target of 20 s is met. Detection took 2.8 to 3.0 s.
+- **A coordinator kill added 13.5, 8.8, 9.3 and 8.7 s**, together 31% of this short job; the target is 10% at k = 6, which was
+  not run. The election takes 1 to 2 s. The coordinator is also a worker, so its chunks are computed again. The SCC phase needs
+  6 to 7 s to reload and restore its checkpoint, which is half of a whole attempt.
+- **A worker that is cut from the coordinator stops a job with node-local input.** Chunks and exchange packets are relayed, but
+  heartbeats and commands are not. The worker counted as down, and the job was still `stalled` after 12 minutes, with "found
+  2728 of 2816 distinct files". So the cost of the cuts between workers was not measured.
+- **The SCC phase does not fit 14 machines of 3400 MiB.** A worker needs 3.39 GB and has 3.26. The coordinator then repeated
+  ingest with 2,296 shards instead of 126, for 124 s. That cannot help, because a worker takes a fourteenth of the graph at
+  any shard count. The job failed and advised `--node-memory 7708MiB`.
+
+### Eight cores gain nothing before the search
+
+The release took 36, 12, 79 and 240 s on another set of 12 such machines. The target is 70 s until all machines search; here
+the search phase began after 175 s.
+
+| Stage on 12 x 8 | Seconds | GB sent | MB/s a machine | The node's share of the cores | Idle |
+|---|--:|--:|--:|--:|--:|
+| `ingest.read` | 2.6 | 0 | | 70% | 26% |
+| `ingest.number` | 44.2 | 57 | 108 | 11% | 70% |
+| `ingest.build` | 25.1 | 34 | 113 | 13% | 70% |
+| SCC | 19.0 | 17 | 76 | 12% | 76% |
+| `partition.send` | 5.9 | 12 | 164 | 44% | 38% |
+| `partition.build` | 56.6 | 87 | 128 | 12% | 70% |
+| Search, by sixths | 212.7 | 416 | 115 to 193 | 19 to 24% | 52 to 65% |
+
+The tunnels appear to be the limit; their capacity was not measured alone. The first three phases send 67 bytes per edge here
+and 52 on 32 x 2. At 125 MB/s a machine, 70 s allow 31.
+
+**The fault detectors take congestion for faults.** With no fault injected on 12 x 8, a seed was marked down for 0.4 s, two
+nodes were excluded as slow senders, 46 pulls were rerouted through relays, blob holders were replaced in mid-write, and 9 of
+12 nodes ended with a warning. `ingest.number` sent 57 GB, against 35 on 32 x 2. Each response sends more bytes over the busy
+links, which probably explains the difference; no run had them switched off. On set B, too, a healthy seed was marked down
+early in `ingest.number`, in both jobs with faults.
+
+Not run: a machine at a third of its speed, and the two strategies on 22 machines.
