@@ -86,3 +86,31 @@ would refuse graphs that fit today.
 - At G = 256 on 512 local nodes the search sends 1.14 times the bytes of G = 16, but uses 4.1 times the CPU time, and its
   busiest node has 8 times the mean.
 - The worst lookup with a node killed took 1.2 s in the run of 8ad0550, and 97 ms in that of 98bdec4.
+
+## After the kernel and the task pipeline
+
+65aa3a7 against c945caa, medians of three alternating runs of the same job. R is no floor: a shared-memory prototype
+searches in a sixth of it, from which 100 to 130 core-seconds were estimated for 8 partitions, before sockets and output.
+
+| Phase | c945caa | Now | Floor |
+|---|--:|--:|--:|
+| Ingest | 2.8 s | 2.3 s | 1.2 s |
+| SCC | 0.8 s | 0.8 s | 0.2 s |
+| Partition | 3.0 s | 2.9 s | Below 2.4 s, now that pieces are bit-packed |
+| Search | 22.8 s, 689 core-seconds | 17.8 s, 521 | 3.1 to 4.1 s, plus sockets and output |
+| Search on two nodes, one partition | 14.6 s, 426 | 13.2 s, 387 | The same, plus output |
+
+Remote rows now add 134 core-seconds instead of 263. The local work hardly fell on this machine.
+
+**Wrong guess:** that gains measured with a few threads on a processor with AVX-512 would carry over. There, one process
+searches the whole graph at one partition in 207 CPU seconds, or 246 with AVX2 only. The timed machine has AVX2, runs 32
+threads and takes 387. Memory bandwidth is the suspect, since every row costs two cache lines; no profile was taken there.
+
+| Observation | Next |
+|---|---|
+| The three heaviest start vertices take 29% of the CPU time; with 256 MiB they read their rows in ever more slices | Spill the outermost layers by class once, instead of fetching them per slice |
+| Clearing fresh pages is 11% to 16% of the profile, and up to 44% of ingest | Keep a worker's large arrays between tasks |
+| Sorting 64-bit edges is 10% with AVX2 | A radix pass on the class key, which is uniform |
+| Each start vertex reads its rows in its own order | Sort the keys of a whole batch, so that a row is read once for all its searches |
+| The Parquet export takes 9.0 s instead of 5.8 at the same CPU time | Probably fewer, larger segments: divide the parts by block |
+| On two nodes the partition phase takes 4.1 s instead of 2.6 | Not profiled |
