@@ -57,6 +57,10 @@ had different load.
   cache lines alone costs 11.7 ns. Above that, each remote row is sorted by partition, encoded as a key, packed, copied
   through a socket and unpacked, which the prototype does not do.
 - **Slices sized by repeated work alone.** If one hub pays 4M accounts, its 12 slices left 20 of 32 threads idle. A
-  start vertex whose sides meet on much of the graph now gets a like share of the threads.
+  start vertex whose sides meet on much of the graph now gets a like share of the workers. That gained nothing on 32 nodes
+  (3.3 s against 3.1 s for c945caa), because a slice must still last half a quantum, which is 0.25 s when a job begins.
+- **Slices of a sixteenth of a quantum** for such a start vertex; three runs, not kept. The busiest node fell from 2.4 to 1.5
+  times the mean, but the search still took 3.4 s, with 63 CPU seconds instead of 37 and 5.7 GB instead of 2.0. `hub-50m`
+  went from 1.40 to 1.25 times the search time of c945caa. Every slice repeats the expansion, so slices must share it.
 
 [roofline.md](roofline.md) has the figures on a cluster, and what to try next.
