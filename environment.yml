@@ -19,6 +19,8 @@ dependencies:
   - openssl=3.6
   - libprotobuf=7.35
   - libhwy=1.4
+  - aws-sdk-cpp=1.11
+  - libutf8proc=2.11
   - zstd=1.5
   - lz4-c=1.10
   - xxhash=0.8
