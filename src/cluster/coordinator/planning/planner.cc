@@ -17,9 +17,6 @@ constexpr uint64_t kPhaseShareBytesMin = 48 * kMebibyte;
 
 // One worker computes while the other waits for answers or for fsync.
 constexpr uint32_t kSearchWorkersPerThread = 2;
-constexpr uint64_t kSearchMemoryBytesPreferred = 56 * kMebibyte;
-// A round sends one query to each partition, so a large cell needs larger batches.
-constexpr uint64_t kSearchMemoryBytesPerPartitionPreferred = 3 * kMebibyte / 2;
 // Answers to peers and heap fragmentation grow with the shares of the strategy join, and exceed the process
 // overhead of a small node. See journal/roofline.md.
 constexpr uint64_t kJoinReserveDivisor = 4;
@@ -28,9 +25,6 @@ constexpr uint64_t kJoinReserveBytesMax = 32 * kMebibyte;
 constexpr double kHubShare = 0.005;
 constexpr double kHubBytesMax = 64.0 * kMebibyte;
 
-// Measured on power-law graphs at length 6.
-constexpr double kSearchCpuSecondsPerEdge = 0.8e-6;
-constexpr double kSearchGrowthPerHop = 4;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 // A small, dense graph can take a thousand times its estimate, and is cheap to copy.
 constexpr double kSearchNodeCountMin = 32;
@@ -85,9 +79,7 @@ class PartitionCandidate {
       return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ + hub_bytes_) +
              worker_count * get_worker_share_bytes(program_bytes, group_size_);
     };
-    const uint64_t preferred_bytes =
-        std::clamp<uint64_t>(kSearchMemoryBytesPerPartitionPreferred * partition_count_,
-                             kSearchMemoryBytesPreferred, kSearchMemoryBytesMax);
+    const uint64_t preferred_bytes = get_preferred_search_memory_bytes(partition_count_);
     const uint64_t bytes =
         get_bytes(partitions_per_node_, is_preferred ? preferred_bytes : kSearchMemoryBytesMin);
     // With three replicas or more, a node of another partition switches over instead of holding both.
@@ -157,11 +149,6 @@ uint32_t get_phase_slot_count(uint32_t thread_count, uint64_t work_memory_bytes)
   return std::clamp<uint64_t>(work_memory_bytes / kPhaseShareBytesMin, 1, thread_count);
 }
 
-double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length) {
-  return static_cast<double>(edge_count) * kSearchCpuSecondsPerEdge *
-         std::pow(kSearchGrowthPerHop, static_cast<double>(max_length) - 6);
-}
-
 uint32_t select_search_node_count(double cpu_seconds, uint32_t partition_count, const ClusterShape& cluster) {
   const double node_count =
       std::max({cpu_seconds / kCpuSecondsPerNodeMin, 2.0 * partition_count, kSearchNodeCountMin});
@@ -205,7 +192,7 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
   const auto workers = static_cast<double>(worker_count);
   const double affordable_count =
       cpu_seconds * std::min(kCommitsPerSecond * kSearchWorkersPerThread / workers,
-                             1 / (kTaskSecondsPerPartition * partition_count));
+                             1 / estimate_task_overhead_seconds(partition_count));
   const double range_count_max =
       std::min<double>(std::clamp(affordable_count, workers, workers * kRangesPerWorker), kRangeCountMax);
   return {partition_count,

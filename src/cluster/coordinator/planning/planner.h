@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "cluster/status.pb.h"
+#include "search/cost_model.h"
 
 namespace roundtrip {
 
@@ -17,8 +18,6 @@ struct ClusterShape {
 // The workers that a node can host in the first three phases.
 uint32_t get_phase_slot_count(uint32_t thread_count, uint64_t work_memory_bytes);
 
-// The single-core time that the search of such a graph typically takes.
-double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length);
 // As many nodes as the work justifies, but enough for two replicas of each partition on nodes of their own.
 uint32_t select_search_node_count(double cpu_seconds, uint32_t partition_count, const ClusterShape& cluster);
 

@@ -1,0 +1,69 @@
+#include "search/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "search/search.h"
+
+namespace roundtrip {
+namespace {
+
+// Costs are per edge of the ranked graph, at this length.
+constexpr double kReferenceLength = 6;
+constexpr double kGrowthPerHop = 4;
+constexpr double kTypicalCpuSeconds = 0.8e-6;
+// Without the network.
+constexpr double kJoinCpuSeconds = 0.5e-6;
+constexpr double kDfsCpuSeconds = 2e-6;
+// If every row, or every edge, were remote.
+constexpr double kRemoteBytes = 170;
+constexpr double kCpuSecondsPerByte = 2e-9;
+// More partitions mean smaller messages. See journal/separate-machines.md.
+constexpr double kCpuSecondsPerPartition = 0.04e-6;
+
+// On a machine of one core.
+constexpr double kTaskSecondsPerPartition = 0.008;
+
+constexpr uint64_t kPreferredMemoryBytesMin = 56 << 20;
+// A round sends one query to each partition, so a large cell needs larger batches.
+constexpr uint64_t kPreferredMemoryBytesPerPartition = 1536 << 10;
+
+double scale_edge_count(uint64_t edge_count, uint32_t max_length) {
+  return static_cast<double>(edge_count) * std::pow(kGrowthPerHop, max_length - kReferenceLength);
+}
+
+SearchCost estimate_cost(const SearchWorkload& workload, double local_cpu_seconds, double remote_share) {
+  const double edge_count = scale_edge_count(workload.edge_count, workload.max_length);
+  const double network_bytes = edge_count * kRemoteBytes * remote_share;
+  return {edge_count * (local_cpu_seconds + kCpuSecondsPerPartition * workload.partition_count) +
+              kCpuSecondsPerByte * network_bytes,
+          network_bytes};
+}
+
+}  // namespace
+
+// A row is remote if one of about two edges before it is cut.
+SearchCost estimate_join_cost(const SearchWorkload& workload) {
+  const double cut_share = workload.cut_edge_share;
+  return estimate_cost(workload, kJoinCpuSeconds,
+                       std::min(cut_share * (2 - cut_share), 1 - 1.0 / workload.partition_count));
+}
+
+SearchCost estimate_dfs_cost(const SearchWorkload& workload) {
+  return estimate_cost(workload, kDfsCpuSeconds, workload.cut_edge_share);
+}
+
+double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length) {
+  return scale_edge_count(edge_count, max_length) * kTypicalCpuSeconds;
+}
+
+double estimate_task_overhead_seconds(uint32_t partition_count) {
+  return kTaskSecondsPerPartition * partition_count;
+}
+
+uint64_t get_preferred_search_memory_bytes(uint32_t partition_count) {
+  return std::clamp<uint64_t>(kPreferredMemoryBytesPerPartition * partition_count, kPreferredMemoryBytesMin,
+                              kSearchMemoryBytesMax);
+}
+
+}  // namespace roundtrip
