@@ -7,15 +7,20 @@ namespace roundtrip {
 
 // To a seed, with the caller's highest term. It answers with its term if it is the coordinator, and otherwise
 // fails with the reason.
-inline constexpr RpcMethod<CoordinatorTerm, CoordinatorTerm> kLocateMethod{{400, "cluster.locate"}};
-inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{{401, "cluster.heartbeat"}};
-inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{{402, "cluster.request"}};
-inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{{403, "cluster.command"}};
+inline constexpr RpcMethod<CoordinatorTerm, CoordinatorTerm> kLocateMethod{
+    {400, "cluster.locate", TrafficClass::kControl, Delivery::kRepeatable}};
+inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{
+    {401, "cluster.heartbeat", TrafficClass::kControl, Delivery::kRepeatable}};
+inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{
+    {402, "cluster.request", TrafficClass::kControl, Delivery::kRepeatable}};
+inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{
+    {403, "cluster.command", TrafficClass::kControl, Delivery::kRepeatable}};
 // Between nodes, on the connection that bulk data takes.
 inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{
-    {404, "cluster.probe", TrafficClass::kBulk}};
+    {404, "cluster.probe", TrafficClass::kBulk, Delivery::kRepeatable}};
 // The header is a PartitionQueryHeader; the bodies are the query and its answer.
-inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk};
+inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk,
+                                              Delivery::kRepeatable};
 
 // A call that goes to many peers at once may first need a connection to each, so its timeout grows by this.
 inline constexpr double kTimeoutSecondsPerPeer = 0.015;

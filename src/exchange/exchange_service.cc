@@ -76,7 +76,6 @@ ExchangeService::ExchangeService(Transport& transport) : impl_(std::make_shared<
   };
   transport.register_handler(kDeliverPacket, deliver_packet);
   transport.register_handler(kDeliverAbort, deliver_packet);
-  register_relay_handler(transport);
 }
 
 ExchangeService::~ExchangeService() = default;

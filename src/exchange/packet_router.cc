@@ -2,17 +2,11 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "base/hash.h"
-
 namespace roundtrip {
 namespace {
 
-constexpr size_t kRelayCountMax = 6;
-constexpr std::chrono::duration<double> kTimerInterval{0.05};
-// A worker's packets are assumed to drain at least this fast, so that a saturated network is not taken for a
-// cut and loaded with copies.
-constexpr double kBytesPerSecondMin = 10e6;
+// How long a link that sends nothing more keeps its acknowledged packets.
+constexpr std::chrono::milliseconds kReleaseInterval{100};
 
 }  // namespace
 
@@ -46,37 +40,18 @@ void PacketRouter::send_packet(Packet packet) {
 ReliableLink& PacketRouter::open_link(const std::string& address) {
   if (const auto entry = links_.find(address); entry != links_.end()) return entry->second;
   if (links_.empty()) event_thread_ = std::jthread(std::bind_front(&PacketRouter::run_events, this));
-  // Each link starts at another relay, which spreads the load.
-  const size_t first =
-      mix_bits(std::hash<std::string>()(address) + membership_.worker_index) % get_node_count();
-  std::vector<std::string> relays;
-  for (size_t offset = 0; offset < get_node_count() && relays.size() < kRelayCountMax; ++offset) {
-    const std::string_view relay = node_addresses_[(first + offset) % get_node_count()];
-    if (relay != address && relay != transport_.get_address()) relays.emplace_back(relay);
-  }
-  return links_.try_emplace(address, transport_, sequencer_, events_, address, std::move(relays))
-      .first->second;
+  return links_.try_emplace(address, transport_, sequencer_, events_, address).first->second;
 }
 
 void PacketRouter::run_events(const std::stop_token& stop_token) {
   const std::stop_callback wake_on_stop(stop_token, [this] { events_->wake_consumer(); });
-  for (double timer_time = 0; !stop_token.stop_requested();) {
-    const std::vector<std::function<void()>> events = events_->pop_events(kTimerInterval);
+  while (!stop_token.stop_requested()) {
+    const std::vector<std::function<void()>> events = events_->pop_events(kReleaseInterval);
     const std::scoped_lock lock(mutex_);
+    for (auto& [address, link] : links_) link.release_acknowledged_packets();
     for (const std::function<void()>& run_event : events) run_event();
-    if (const double now = get_monotonic_seconds(); now >= timer_time) {
-      timer_time = now + kTimerInterval.count();
-      check_timeouts();
-    }
     if (is_closing_) confirm_links();
   }
-}
-
-void PacketRouter::check_timeouts() {
-  size_t pending_bytes = 0;
-  for (const auto& [address, link] : links_) pending_bytes += link.get_pending_bytes();
-  for (auto& [address, link] : links_)
-    link.check_timeouts(static_cast<double>(pending_bytes) / kBytesPerSecondMin);
 }
 
 void PacketRouter::confirm_links() {

@@ -11,10 +11,10 @@
 namespace roundtrip {
 
 // An abort is a call of its own, because the failure of the worker's link may be its cause.
-inline constexpr Method kDeliverAbort{101, "exchange.abort"};
+inline constexpr Method kDeliverAbort{101, "exchange.abort", TrafficClass::kControl, Delivery::kRepeatable};
 
 // Sends one worker's packets: to `send_local_packet` within the node, and over one ReliableLink per other
-// node. A thread runs the links' timers, so that they recover while the worker computes.
+// node. A thread runs the links' events, so that they recover while the worker computes.
 class PacketRouter {
  public:
   PacketRouter(Transport& transport, const GroupMembership& membership, PacketSequencer& sequencer,
@@ -28,7 +28,6 @@ class PacketRouter {
  private:
   ReliableLink& open_link(const std::string& address);
   void run_events(const std::stop_token& stop_token);
-  void check_timeouts();
   void confirm_links();
 
   Transport& transport_;

@@ -1,6 +1,7 @@
 #include "net/client_connection.h"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "net/listener.h"
 
@@ -13,6 +14,17 @@ using asio::ip::tcp;
 constexpr unsigned kPingTickCount = 5;
 // One minute at the default silence_timeout.
 constexpr unsigned kIdleTickCountMax = 120;
+// At least one whole tick.
+constexpr unsigned kStallTickCount = 2;
+
+// Whether the kernel repeats a packet that the peer's kernel has not acknowledged. A busy or paused process
+// does not cause that.
+bool is_retransmitting(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         (info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0 || info.tcpi_probes > 0);
+}
 
 }  // namespace
 
@@ -85,7 +97,8 @@ void ClientConnection::start_call(const Method& method, OutgoingMessage request,
   if (error) return on_result({std::move(error)});
 
   const uint32_t call_id = next_call_id_++;
-  Call call{method.name, std::move(on_result), asio::steady_timer(get_thread().get_context())};
+  Call call{method, options.is_route_probe, std::move(on_result),
+            asio::steady_timer(get_thread().get_context())};
   Call& entry = calls_.emplace(call_id, std::move(call)).first->second;
   const std::shared_ptr<ClientConnection> self = share_as<ClientConnection>();
   entry.timer.expires_after(options.timeout);
@@ -102,6 +115,7 @@ void ClientConnection::start_call(const Method& method, OutgoingMessage request,
         });
   }
   has_unconfirmed_frames_ = true;
+  needs_route_ |= !options.is_route_probe;
   send_frame(OutgoingFrame({.kind = FrameKind::kRequest, .method_id = method.id, .call_id = call_id},
                            std::move(request)));
 }
@@ -115,7 +129,20 @@ void ClientConnection::abandon_call(uint32_t call_id, ErrorCode code, std::strin
   const auto entry = calls_.find(call_id);
   if (entry == calls_.end()) return;
   drop_request(call_id);
-  complete_call(call_id, {Error(code, "{} to {} {}", entry->second.method_name, get_peer(), reason)});
+  complete_call(call_id, {Error(code, "{} to {} {}", entry->second.method.name, get_peer(), reason)});
+}
+
+void ClientConnection::interrupt_calls() {
+  const Error error(ErrorCode::kUnavailable, "the link is cut");
+  std::vector<uint32_t> call_ids;
+  for (const auto& [call_id, call] : calls_) {
+    if (call.method.delivery == Delivery::kRepeatable) call_ids.push_back(call_id);
+  }
+  if (!is_established() || call_ids.size() == calls_.size()) return close_with_reset(error);
+  for (const uint32_t call_id : call_ids) {
+    drop_request(call_id);
+    complete_call(call_id, {.error = error, .link_failure = LinkFailure::kInterrupted});
+  }
 }
 
 void ClientConnection::attach_stream(const std::shared_ptr<StreamState>& stream) {
@@ -127,7 +154,7 @@ void ClientConnection::send_stream_message(uint16_t method_id, OutgoingMessage m
   if (const std::optional<Error> error = check_message_size(message)) {
     return close(Error(ErrorCode::kUnavailable, "{}", error->what()));
   }
-  has_unconfirmed_frames_ = true;
+  has_unconfirmed_frames_ = needs_route_ = true;
   send_frame(OutgoingFrame({.kind = FrameKind::kStreamMessage, .method_id = method_id}, std::move(message)));
 }
 
@@ -150,6 +177,7 @@ void ClientConnection::handle_frame(const FrameHeader& header, Message message) 
   } else if (header.kind != FrameKind::kKeepAlive) {
     throw Error(ErrorCode::kCorrupt, "unexpected frame kind {} from a server", static_cast<int>(header.kind));
   }
+  needs_route_ &= !calls_.empty() || !streams_.empty();
 }
 
 bool ClientConnection::is_waiting_for_peer() const {
@@ -163,9 +191,18 @@ void ClientConnection::check_liveness() {
   if (idle_tick_count_ > kIdleTickCountMax) close(Error(ErrorCode::kUnavailable, "the connection is idle"));
 }
 
+void ClientConnection::check_stall() {
+  if (needs_route_ && get_silent_tick_count() >= kStallTickCount &&
+      is_retransmitting(get_socket().native_handle()))
+    get_transport().router->report_stall(get_peer());
+}
+
 void ClientConnection::handle_close(const Error& error) {
   pong_callbacks_.clear();
-  while (!calls_.empty()) complete_call(calls_.begin()->first, {error});
+  const LinkFailure failure = error.get_code() != ErrorCode::kUnavailable ? LinkFailure::kNone
+                              : is_established()                          ? LinkFailure::kInterrupted
+                                                                          : LinkFailure::kNotConnected;
+  while (!calls_.empty()) complete_call(calls_.begin()->first, {.error = error, .link_failure = failure});
   for (const std::weak_ptr<StreamState>& entry : std::exchange(streams_, {})) {
     if (const std::shared_ptr<StreamState> stream = entry.lock()) stream->on_failure(error);
   }

@@ -23,6 +23,8 @@ class ClientConnection : public Connection {
   void start_connecting();
   void start_call(const Method& method, OutgoingMessage request, const CallOptions& options,
                   CallCallback on_result);
+  // Fails the calls that may be sent again on another route, and closes the connection unless others remain.
+  void interrupt_calls();
 
   void attach_stream(const std::shared_ptr<StreamState>& stream);
   void send_stream_message(uint16_t method_id, OutgoingMessage message);
@@ -31,7 +33,8 @@ class ClientConnection : public Connection {
 
  private:
   struct Call {
-    const char* method_name;
+    Method method;
+    bool is_route_probe;
     CallCallback on_result;
     asio::steady_timer timer;
     std::unique_ptr<std::stop_callback<std::function<void()>>> stop_callback;
@@ -40,6 +43,7 @@ class ClientConnection : public Connection {
   void handle_frame(const FrameHeader& header, Message message) override;
   bool is_waiting_for_peer() const override;
   void check_liveness() override;
+  void check_stall() override;
   void handle_close(const Error& error) override;
   bool is_client() const override { return true; }
 
@@ -57,6 +61,9 @@ class ClientConnection : public Connection {
   std::deque<std::function<void()>> pong_callbacks_;
   // Set while no ping follows the last request or stream message.
   bool has_unconfirmed_frames_ = false;
+  // Set from a request other than a route probe, or a stream message, until an answer leaves no call or
+  // stream open.
+  bool needs_route_ = false;
   unsigned idle_tick_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 
 namespace roundtrip {
 namespace {
@@ -53,14 +54,12 @@ void Connection::handle_tick() {
     silent_tick_count_ = !is_established() || is_waiting_for_peer() ? silent_tick_count_ + 1 : 0;
     unanswered_tick_count_ = has_unanswered_bytes_ ? unanswered_tick_count_ + 1 : 0;
     if (silent_tick_count_ > thread_.get_silent_tick_count_max()) {
-      // A reset, so that the kernel does not deliver stale requests when the network heals.
-      boost::system::error_code ignored;
-      socket_.set_option(asio::socket_base::linger(true, 0), ignored);
       spdlog::info("connection_silent peer={} is_client={}", peer_, is_client());
-      throw Error(ErrorCode::kUnavailable, "no response for {} ms",
-                  get_transport().options.silence_timeout.count() * (silent_tick_count_ - 1) /
-                      kTicksPerSilenceTimeout);
+      return close_with_reset(Error(ErrorCode::kUnavailable, "no response for {} ms",
+                                    get_transport().options.silence_timeout.count() *
+                                        (silent_tick_count_ - 1) / kTicksPerSilenceTimeout));
     }
+    check_stall();
     if (is_established()) check_liveness();
   });
 }
@@ -70,6 +69,12 @@ void Connection::shut_down() {
     if (is_established()) write_frames();
     close(Error(ErrorCode::kAborted, "the transport was stopped"));
   });
+}
+
+void Connection::close_with_reset(const Error& error) {
+  boost::system::error_code ignored;
+  socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+  close(error);
 }
 
 void Connection::close(const Error& error) {
@@ -117,6 +122,7 @@ void Connection::read_frames() {
   } else if (turn_size > 0) {
     silent_tick_count_ = 0;
     has_unanswered_bytes_ = true;
+    if (peer_receive_time_ != nullptr) *peer_receive_time_ = get_monotonic_seconds();
   }
   wait_until_readable();
 }
@@ -128,6 +134,8 @@ void Connection::accept_frame(const FrameHeader& header, Message message) {
     if (!is_established()) return;
     if (!is_client()) peer_ = handshake_->get_client_address();
     decoder_.allow_large_frames();
+    if (peer_ != get_transport().identity.own_address)
+      peer_receive_time_ = &get_transport().peers.get_receive_time(peer_);
     return;
   }
   if (!is_established()) throw Error(ErrorCode::kUnauthorized, "the peer sent a frame before the handshake");

@@ -32,6 +32,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Whether silence from the peer counts toward the timeout.
   virtual bool is_waiting_for_peer() const = 0;
   virtual void check_liveness() = 0;
+  // Runs in every tick, before the handshake too.
+  virtual void check_stall() {}
   virtual void handle_close(const Error& error) = 0;
   virtual bool is_client() const = 0;
 
@@ -45,6 +47,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns false, and leaves `frame` intact, if the connection is in use.
   bool try_write_frame(OutgoingFrame& frame);
   void close(const Error& error);
+  // Also makes the kernel drop its queue, so that it delivers no stale requests when the network heals.
+  void close_with_reset(const Error& error);
 
   // Runs `step` unless the connection is closed, and closes it if `step` throws.
   template <class Step>
@@ -75,9 +79,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   unsigned get_silent_tick_count() const { return silent_tick_count_; }
   // The ticks since the first byte that was received after the last frame was sent.
   unsigned get_unanswered_tick_count() const { return unanswered_tick_count_; }
+  bool is_established() const { return handshake_ && handshake_->is_complete(); }
 
  private:
-  bool is_established() const { return handshake_ && handshake_->is_complete(); }
   bool is_reading_suspended() const;
   void wait_until_readable();
   void read_frames();
@@ -105,6 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_write_scheduled_ = false;
   bool is_write_blocked_ = false;
 
+  std::atomic<double>* peer_receive_time_ = nullptr;  // null before the handshake, and within a node
   unsigned silent_tick_count_ = 0;
   bool has_unanswered_bytes_ = false;
   unsigned unanswered_tick_count_ = 0;

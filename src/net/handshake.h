@@ -17,7 +17,7 @@
 namespace roundtrip {
 
 // Nodes with different versions refuse each other.
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 
 struct HandshakeIdentity {
   std::string cluster_secret;

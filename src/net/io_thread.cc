@@ -67,6 +67,13 @@ std::shared_ptr<ClientConnection> IoThread::get_client_connection(const std::str
   return connection;
 }
 
+void IoThread::interrupt_calls(const std::string& peer) {
+  for (auto& by_peer : client_connections_) {
+    if (const std::shared_ptr<ClientConnection> connection = by_peer[peer].lock())
+      connection->interrupt_calls();
+  }
+}
+
 void IoThread::add_server_connection(int descriptor) {
   const auto connection = std::make_shared<ServerConnection>(*this);
   connections_.insert(connection);

@@ -16,6 +16,7 @@
 
 #include "net/handshake.h"
 #include "net/method_table.h"
+#include "net/router.h"
 #include "net/tls_context.h"
 
 namespace roundtrip {
@@ -32,6 +33,8 @@ struct TransportState {
   TlsContext tls_context;  // null if TLS is off
   asio::ip::address listen_ip;
   MethodTable methods;
+  PeerTable peers;
+  std::optional<Router> router;
 };
 
 // Connections measure time in ticks of their thread, not on a clock, so that a node that was itself paused
@@ -68,6 +71,8 @@ class IoThread : public std::enable_shared_from_this<IoThread> {
   // Opens a connection if there is none. Must not be called once is_stopping.
   std::shared_ptr<ClientConnection> get_client_connection(const std::string& peer,
                                                           TrafficClass traffic_class);
+  // See ClientConnection::interrupt_calls.
+  void interrupt_calls(const std::string& peer);
   // Takes ownership of an accepted socket.
   void add_server_connection(int descriptor);
   void remove_connection(const std::shared_ptr<Connection>& connection);

@@ -17,6 +17,8 @@ class MethodTable {
   const RequestHandler* find_handler(uint16_t method_id) const;
 
   void record_name(const Method& method);
+  // Returns null if the method was neither registered nor called.
+  const char* find_name(uint16_t method_id) const { return entries_[method_id].name; }
   // Frames that belong to no method have ID 0, which is never reported.
   void count_sent_frame(const FrameHeader& header);
   void count_received_frame(const FrameHeader& header);

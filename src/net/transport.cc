@@ -40,6 +40,8 @@ class PostingStream : public MessageStream {
         state_(std::make_shared<StreamState>(std::move(on_failure))) {
     auto attach = [&thread = *thread_, peer = std::string(peer), method, state = state_] {
       if (thread.is_stopping()) return state->on_failure(make_stopped_error());
+      if (thread.get_transport().router->is_relayed(peer))
+        return state->on_failure(Error(ErrorCode::kUnavailable, "the link to {} is cut", peer));
       thread.get_client_connection(peer, method.traffic_class)->attach_stream(state);
     };
     if (!thread_->try_post(attach)) attach();
@@ -90,6 +92,10 @@ class Transport::Implementation {
     if (address.port == 0) address.port = listen_port;
     state.listen_ip = listener_->get_endpoint().address();
     state.identity = {state.options.cluster_secret, format_address(address)};
+    const DirectCallStarter start_calls = std::bind_front(&Implementation::start_direct_calls, this);
+    register_relay_handlers(state.methods, start_calls);
+    state.router.emplace(state.identity.own_address, state.peers,
+                         Router::Links{start_calls, std::bind_front(&Implementation::interrupt_calls, this)});
     spdlog::debug("transport_started address={} uses_tls={} io_thread_count={}", state.identity.own_address,
                   state.tls_context != nullptr, threads_.size());
     threads_[0]->try_post(
@@ -115,6 +121,13 @@ class Transport::Implementation {
   uint16_t listen_port = 0;
 
  private:
+  void start_direct_calls(std::vector<OutgoingCall> calls);
+
+  void interrupt_calls(const std::string& peer) {
+    for (const auto& thread : threads_)
+      thread->try_post([&thread = *thread, peer] { thread.interrupt_calls(peer); });
+  }
+
   void serve_socket(int descriptor) {
     IoThread& thread = *threads_[accepted_count_++ % threads_.size()];
     if (!thread.try_post([&thread, descriptor] { thread.add_server_connection(descriptor); }))
@@ -151,10 +164,13 @@ void Transport::start_call(std::string_view peer, const Method& method, Outgoing
 }
 
 void Transport::start_calls(std::vector<OutgoingCall> calls) {
+  implementation_->state.router->start_calls(std::move(calls));
+}
+
+void Transport::Implementation::start_direct_calls(std::vector<OutgoingCall> calls) {
   if (calls.empty()) return;
-  for (const OutgoingCall& call : std::span(calls).subspan(1))
-    implementation_->state.methods.record_name(call.method);
-  IoThread& thread = *implementation_->select_thread(calls.front().peer, calls.front().method);
+  for (const OutgoingCall& call : std::span(calls).subspan(1)) state.methods.record_name(call.method);
+  IoThread& thread = *select_thread(calls.front().peer, calls.front().method);
   auto task = [&thread, calls = std::move(calls)]() mutable {
     for (OutgoingCall& call : calls) {
       if (thread.is_stopping()) {
@@ -188,6 +204,12 @@ std::unique_ptr<MessageStream> Transport::open_stream(std::string_view peer, con
 
 std::vector<MethodTraffic> Transport::get_traffic() const {
   return implementation_->state.methods.get_traffic();
+}
+
+const PeerTable& Transport::get_peers() const { return implementation_->state.peers; }
+
+std::vector<std::string> Transport::list_cut_peers() const {
+  return implementation_->state.router->list_cut_peers();
 }
 
 }  // namespace roundtrip

@@ -1,7 +1,8 @@
 // RPC between the nodes of one cluster, over TCP or mutual TLS 1.3. A peer is named by its advertised
 // address, `host:port`; a node may call itself. Connections open on first use, and again on the first use
-// after a failure. The transport never retries, so a request is delivered at most once. Without TLS, a peer
-// answers only under the address that it advertises.
+// after a failure. Calls are relayed around a cut link (router.h). A request is delivered at most once,
+// unless its method is Delivery::kRepeatable. Without TLS, a peer answers only under the address that it
+// advertises.
 //
 // Handlers and callbacks run on an I/O thread, possibly on several at once. They must not block or compute
 // for long, and never run inside the call that registered them. Every method here is thread-safe.
@@ -21,6 +22,8 @@
 #include "net/message.h"
 
 namespace roundtrip {
+
+class PeerTable;
 
 struct TransportOptions {
   // Port 0 selects a free port. A host other than loopback requires `tls_credentials`.
@@ -48,6 +51,8 @@ struct CallOptions {
   std::chrono::milliseconds timeout{10000};
   // A stop request completes the call with kAborted, and drops the request if it is still queued.
   std::stop_token stop_token;
+  // For the router's own calls. Their stall starts no search, or searches would cause one another.
+  bool is_route_probe = false;
 };
 
 // Answers one request, from any thread and at any time, even after the transport is destroyed. Only the first
@@ -131,12 +136,16 @@ class Transport {
   Message call(std::string_view peer, const Method& method, OutgoingMessage request,
                const CallOptions& options = {});
 
-  // `on_failure` may still run while or shortly after the stream is destroyed.
+  // A stream is never relayed: it fails when its link is cut. `on_failure` may still run while or shortly
+  // after the stream is destroyed.
   std::unique_ptr<MessageStream> open_stream(std::string_view peer, const Method& method,
                                              std::function<void(const Error&)> on_failure);
 
   // Totals since construction, for the methods with any traffic.
   std::vector<MethodTraffic> get_traffic() const;
+  const PeerTable& get_peers() const;
+  // The peers that calls have lately reached only through a relay, for longer than a probe takes. Ascending.
+  std::vector<std::string> list_cut_peers() const;
 
  private:
   class Implementation;

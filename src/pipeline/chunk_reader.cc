@@ -15,26 +15,18 @@ namespace {
 
 // The transport detects a silent peer sooner. This ends the wait for a source whose disk hangs.
 constexpr std::chrono::seconds kPullTimeout{120};
-// A pull that is unanswered for this long is followed by a probe of its link, and if that fails, by another
-// route.
-constexpr double kProbeDelaySeconds = 0.25;
-constexpr std::chrono::milliseconds kProbeTimeout{500};
 constexpr double kRetryDelaySeconds = 0.1;
 // A source lags if at most one in this many of the other streams also waits.
 constexpr size_t kLaggingStreamDivisor = 8;
 
 // The chunks that one other node has.
 struct Stream {
+  size_t index;  // the tag of its calls
   std::string source_node;
   std::optional<PullRequest> request;  // in flight, or answered by `next_reply`
   std::optional<Message> next_reply;
-  // The relays through which `request` was sent, where "" is the direct link.
-  std::vector<std::string> tried_routes;
-  uint32_t pending_call_count = 0;
-  uint64_t request_count = 0;
-  double probe_time = 0;               // or that of a retry, if no call is pending
-  std::optional<double> failure_time;  // when every route had failed for `request` for the first time
-  bool is_source_at_fault = false;
+  double retry_time = INFINITY;
+  std::optional<double> failure_time;  // the first for `request`
   double lag_seconds = 0;
 
   // The reply that is being visited.
@@ -42,13 +34,6 @@ struct Stream {
   Buffer body;
   int block_index = 0;
   size_t body_offset = 0;
-};
-
-struct Call {
-  Stream* stream;
-  uint64_t request_count;
-  std::string route;
-  bool is_probe;
 };
 
 }  // namespace
@@ -65,7 +50,7 @@ class ChunkReader::StreamMerger {
     for (const TaskInput::Source& source : input.sources()) {
       Stream* stream = nullptr;
       if (source.node() != service_.get_transport().get_address()) {
-        stream = &streams_.emplace_back(source.node());
+        stream = &streams_.emplace_back(streams_.size(), source.node());
         PullRequest request = common_request_;
         *request.mutable_producers() = source.producers();
         start_request(*stream, std::move(request));
@@ -146,8 +131,7 @@ class ChunkReader::StreamMerger {
       const double previous_time = std::exchange(time, get_monotonic_seconds());
       if (stream.next_reply) return;
       if (is_lagging) stream.lag_seconds += time - previous_time;
-      if (time >= stream.probe_time)
-        stream.pending_call_count > 0 ? start_probe(stream) : try_first_route(stream);
+      if (time >= stream.retry_time) send_request(stream);
       ChunkWait wait;
       wait.set_source_node(stream.source_node);
       wait.set_lag_seconds(stream.lag_seconds);
@@ -159,79 +143,33 @@ class ChunkReader::StreamMerger {
     stream.request = std::move(request);
     stream.failure_time.reset();
     ++waiting_count_;
-    try_first_route(stream);
+    send_request(stream);
   }
 
-  void try_first_route(Stream& stream) {
-    stream.tried_routes.clear();
-    stream.pending_call_count = 0;
-    stream.is_source_at_fault = false;
-    send_request(stream, service_.find_relay(stream.source_node));
-  }
-
-  void send_request(Stream& stream, const std::string& route) {
-    stream.tried_routes.push_back(route);
-    ++stream.pending_call_count;
-    stream.probe_time = get_monotonic_seconds() + kProbeDelaySeconds;
-    stream.request->set_source_node(route.empty() ? "" : stream.source_node);
-    start_call(stream, kPullMethod, encode_message(*stream.request), kPullTimeout);
-  }
-
-  void start_probe(Stream& stream) {
-    stream.probe_time = INFINITY;
-    start_call(stream, kLinkProbeMethod, {stream.request->source_node()}, kProbeTimeout);
-  }
-
-  // On the stream's latest route.
-  void start_call(Stream& stream, const Method& method, OutgoingMessage message,
-                  BlobClock::duration timeout) {
-    const std::string& route = stream.tried_routes.back();
-    calls_.emplace(++call_count_,
-                   Call{&stream, stream.request_count, route, method.id == kLinkProbeMethod.id});
-    call_set_.start_call(call_count_, route.empty() ? stream.source_node : route, method, std::move(message),
-                         timeout);
+  void send_request(Stream& stream) {
+    stream.retry_time = INFINITY;
+    call_set_.start_call(stream.index, stream.source_node, kPullMethod, encode_message(*stream.request),
+                         kPullTimeout);
   }
 
   void handle_completion(CallCompletion completion) {
-    const Call call = std::move(calls_.extract(completion.tag).mapped());
-    Stream& stream = *call.stream;
-    if (call.request_count != stream.request_count) return;
-    const std::optional<Error>& error = completion.result.error;
-    if (!call.is_probe) --stream.pending_call_count;
-    if (error) {
-      const bool was_answered = error->get_code() == ErrorCode::kNotFound;
-      stream.is_source_at_fault |= was_answered;
-      const bool is_final = was_answered && call.route.empty();
-      if (!is_final && call.route == stream.tried_routes.back()) try_next_route(stream);
-      if (is_final || (stream.pending_call_count == 0 && !try_schedule_retry(stream))) {
-        throw_unavailable(stream.source_node, stream.is_source_at_fault, *error);
-      }
-    } else if (!call.is_probe) {
-      if (stream.tried_routes.size() > 1) service_.remember_relay(stream.source_node, call.route);
-      // The wait was for a cut link, not for the source.
-      if (call.route != stream.tried_routes.front()) stream.lag_seconds = 0;
-      stream.next_reply = std::move(completion.result.reply);
-      ++stream.request_count;
+    Stream& stream = streams_[completion.tag];
+    CallResult& result = completion.result;
+    if (!result.error) {
+      stream.next_reply = std::move(result.reply);
       --waiting_count_;
+      return;
     }
+    const bool has_lost_chunks = result.error->get_code() == ErrorCode::kNotFound;
+    if (has_lost_chunks || !try_schedule_retry(stream))
+      throw_unavailable(stream.source_node, has_lost_chunks || result.is_peer_unreachable, *result.error);
   }
 
   bool try_schedule_retry(Stream& stream) const {
     const double now = get_monotonic_seconds();
     stream.failure_time = stream.failure_time.value_or(now);
-    stream.probe_time = now + kRetryDelaySeconds;
-    ++stream.request_count;
+    stream.retry_time = now + kRetryDelaySeconds;
     return reader_.command_.expects_restarts() && now < *stream.failure_time + kSourceRestartSeconds;
-  }
-
-  void try_next_route(Stream& stream) {
-    const auto is_untried = [&](const std::string& route) {
-      return route != stream.source_node && std::ranges::count(stream.tried_routes, route) == 0;
-    };
-    if (is_untried("")) return send_request(stream, "");
-    const auto& relays = reader_.command_.relay_nodes();
-    if (const auto relay = std::ranges::find_if(relays, is_untried); relay != relays.end())
-      send_request(stream, *relay);
   }
 
   [[noreturn]] void throw_unavailable(const std::string& source_node, bool is_source_at_fault,
@@ -246,8 +184,6 @@ class ChunkReader::StreamMerger {
   std::deque<Stream> streams_;
   std::vector<std::pair<uint32_t, Stream*>> producers_;  // null for a local one
   size_t waiting_count_ = 0;                             // streams with an unanswered request
-  std::map<uint64_t, Call> calls_;                       // by tag
-  uint64_t call_count_ = 0;
   CallSet call_set_;
 };
 

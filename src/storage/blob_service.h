@@ -18,14 +18,15 @@ namespace roundtrip {
 inline constexpr size_t kBlobPartBytesMax = 1 << 20;
 
 // kOutOfMemory means that the node's write queue or its memory is full: send the part again later.
-inline constexpr Method kWriteBlobPart{200, "storage.write", TrafficClass::kBulk};
+inline constexpr Method kWriteBlobPart{200, "storage.write", TrafficClass::kBulk, Delivery::kRepeatable};
 // Discards an unfinished copy. The header is the blob ID.
-inline constexpr Method kDiscardBlob{201, "storage.discard", TrafficClass::kBulk};
+inline constexpr Method kDiscardBlob{201, "storage.discard", TrafficClass::kBulk, Delivery::kRepeatable};
 // Makes the node fetch a copy. The header is a BlobRef.
-inline constexpr Method kCopyBlob{202, "storage.copy"};
-inline constexpr Method kReadBlobPart{203, "storage.read", TrafficClass::kBulk};
+inline constexpr Method kCopyBlob{202, "storage.copy", TrafficClass::kControl, Delivery::kRepeatable};
+inline constexpr Method kReadBlobPart{203, "storage.read", TrafficClass::kBulk, Delivery::kRepeatable};
 // The same request on the control connection, so that a lookup does not queue behind bulk data.
-inline constexpr Method kReadSmallBlobPart{204, "storage.read_small"};
+inline constexpr Method kReadSmallBlobPart{204, "storage.read_small", TrafficClass::kControl,
+                                           Delivery::kRepeatable};
 
 class BlobService {
  public:

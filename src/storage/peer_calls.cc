@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "net/peer_table.h"
+
 namespace roundtrip {
 namespace {
 
 constexpr std::chrono::seconds kSlowNodePenalty{10};
 constexpr std::chrono::milliseconds kPollInterval{10};
 constexpr uint64_t kSlowBytesPerMicrosecond = 8;
+constexpr double kSlowCallFactor = 4;
 
 }  // namespace
 
@@ -26,6 +29,16 @@ void NodeSelector::sort_nodes(std::vector<std::string>& nodes) const {
     const auto entry = slow_until_.find(node);
     return entry == slow_until_.end() || entry->second < now;
   });
+}
+
+void NodeSelector::count_written_bytes(const std::string& node, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  written_bytes_[node] += size;
+}
+
+uint64_t NodeSelector::get_written_bytes(const std::string& node) {
+  const std::lock_guard lock(mutex_);
+  return written_bytes_[node];
 }
 
 CallSet::CallSet(Transport& transport, std::stop_token stop_token)
@@ -54,6 +67,11 @@ void check_not_stopped(const std::stop_token& stop_token) {
 
 BlobClock::duration get_transfer_allowance(uint64_t size) {
   return std::chrono::microseconds(size / kSlowBytesPerMicrosecond);
+}
+
+BlobClock::duration get_congestion_allowance(const Transport& transport, const std::string& node) {
+  return std::chrono::ceil<BlobClock::duration>(
+      std::chrono::duration<double>(kSlowCallFactor * transport.get_peers().get_typical_call_seconds(node)));
 }
 
 }  // namespace roundtrip

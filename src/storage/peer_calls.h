@@ -29,10 +29,15 @@ class NodeSelector {
   // Moves slow nodes, and after them dead ones, to the end; otherwise keeps the order.
   void sort_nodes(std::vector<std::string>& nodes) const;
 
+  // The bytes of all writers' parts that `node` has acknowledged.
+  void count_written_bytes(const std::string& node, uint64_t size);
+  uint64_t get_written_bytes(const std::string& node);
+
  private:
   const BlobStoreOptions& options_;
   mutable std::mutex mutex_;
   std::map<std::string, BlobClock::time_point> slow_until_;
+  std::map<std::string, uint64_t> written_bytes_;
 };
 
 struct CallCompletion {
@@ -71,5 +76,7 @@ void check_not_stopped(const std::stop_token& stop_token);
 
 // How long `size` bytes may take before a transfer counts as slow, on top of the hedge delay.
 BlobClock::duration get_transfer_allowance(uint64_t size);
+// What a bulk call to `node` may take on top of that, because the calls to other nodes are slow too.
+BlobClock::duration get_congestion_allowance(const Transport& transport, const std::string& node);
 
 }  // namespace roundtrip

@@ -118,8 +118,12 @@ class ReplicaReader::RemoteRead {
 
   // The parts share one link, so a part is not late while the others arrive.
   bool is_overdue(const Part& part, BlobClock::time_point now) const {
-    return now - std::max(part.last_call_time, last_progress_time_) >
-           reader_.options_.read_hedge_delay + get_transfer_allowance(part.read.output.size());
+    const size_t size = part.read.output.size();
+    const BlobClock::duration delay = now - std::max(part.last_call_time, last_progress_time_) -
+                                      reader_.options_.read_hedge_delay - get_transfer_allowance(size);
+    return delay.count() > 0 &&
+           (size <= kSmallPartBytesMax ||
+            delay > get_congestion_allowance(reader_.transport_, part.replicas[part.asked_count - 1]));
   }
 
   // No replica supplied the whole part. If copies are corrupt, each chunk may still be intact in one of them.

@@ -156,8 +156,16 @@ bool ReplicatedWriter::is_overdue(const Holder& holder, BlobClock::time_point no
   BlobClock::time_point start = holder.start_time;
   if (first_reply_time_)
     start = std::max(start, *first_reply_time_ + (*first_reply_time_ - part_start_time_));
-  const uint64_t size = holder.is_fetching ? checksummer_.get_size() : part_.get_bytes().size();
-  return now - start + holder.lag > context_.options.write_hedge_delay + get_transfer_allowance(size);
+  const BlobClock::duration delay = now - start + holder.lag - context_.options.write_hedge_delay;
+  return delay.count() > 0 && delay > get_allowance(holder);
+}
+
+// The writers of a node share its links, so a part is not late while its holder accepts those of the others.
+BlobClock::duration ReplicatedWriter::get_allowance(const Holder& holder) const {
+  const uint64_t own_size = holder.is_fetching ? checksummer_.get_size() : part_.get_bytes().size();
+  const uint64_t other_size = context_.selector.get_written_bytes(holder.node) - holder.start_written_bytes;
+  return get_transfer_allowance(own_size + other_size) +
+         get_congestion_allowance(context_.transport, holder.node);
 }
 
 BlobClock::duration ReplicatedWriter::get_timeout(const Holder& holder) const {
@@ -173,7 +181,8 @@ void ReplicatedWriter::handle_completion(const CallCompletion& completion) {
     holder->has_part = true;
     if (!first_reply_time_) first_reply_time_ = completion.time;
     const BlobClock::duration delay = completion.time - std::max(*first_reply_time_, holder->start_time);
-    holder->lag = std::max(holder->lag + delay - get_transfer_allowance(kBlobPartBytesMax), {});
+    holder->lag = std::max(holder->lag + delay - get_allowance(*holder), {});
+    if (!holder->is_fetching) context_.selector.count_written_bytes(holder->node, part_.get_bytes().size());
     return;
   }
   const ErrorCode code = error->get_code();
@@ -202,6 +211,7 @@ void ReplicatedWriter::add_holder() {
 
 void ReplicatedWriter::send_request(Holder& holder) {
   holder.retry_time.reset();
+  holder.start_written_bytes = context_.selector.get_written_bytes(holder.node);
   if (holder.is_fetching) {
     calls_.start_call(holder.tag, holder.node, kCopyBlob, encode_message(get_blob()), get_timeout(holder));
   } else if (holder.node == context_.transport.get_address()) {

@@ -46,6 +46,7 @@ class ReplicatedWriter : public BlobWriter {
     bool has_part = false;
     unsigned failure_count = 0;
     BlobClock::time_point start_time;
+    uint64_t start_written_bytes = 0;  // NodeSelector::get_written_bytes when it was sent
     std::optional<BlobClock::time_point> retry_time;
   };
 
@@ -58,6 +59,7 @@ class ReplicatedWriter : public BlobWriter {
   void remove_holder(size_t index, const Error& reason);
   void discard_copy(const std::string& node);
   bool is_overdue(const Holder& holder, BlobClock::time_point now) const;
+  BlobClock::duration get_allowance(const Holder& holder) const;
   BlobClock::duration get_timeout(const Holder& holder) const;
   BlobRef get_blob() const;
 

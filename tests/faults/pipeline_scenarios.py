@@ -5,6 +5,7 @@ import re
 from typing import Any
 
 from tests.faults.disk_faults import DiskFault, break_disks
+from tests.faults.network import RESET
 from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, set_sync_delay
 from tests.faults.testbed import SEED_COUNT, Testbed
 
@@ -68,7 +69,31 @@ def cut_links_between_workers(testbed: Testbed) -> None:
     first, *others = testbed.machines[SEED_COUNT:]
     with testbed.cut_links([first], other_side=others):
         require_one_run_per_phase(testbed, testbed.submit_job())
-    assert "chunks_relayed" in read_logs(testbed), "no pull has used a relay"
+    assert "link_relayed" in read_logs(testbed), "no call has used a relay"
+
+
+def cut_five_pairs(testbed: Testbed) -> None:
+    """The coordinator is in three of the pairs. No node goes down, and no phase is repeated."""
+    coordinator = testbed.find_coordinator()
+    seed, _, *workers = testbed.list_other_machines([coordinator])
+    with (
+        testbed.cut_links([coordinator], other_side=[seed, workers[0]]),
+        testbed.cut_links([coordinator], RESET, other_side=[workers[1]]),
+        testbed.cut_links([workers[0]], other_side=[seed]),
+        testbed.cut_links([workers[0]], directions=["out"], other_side=[workers[2]]),
+    ):
+        job = testbed.submit_job()
+        require_one_run_per_phase(testbed, job)
+        testbed.wait_for_cluster(
+            f"a warning names the cut from {workers[0].id} to a seed",
+            lambda cluster: any(
+                node["id"] == workers[0].id and "only through a relay" in (node["warning"] or "")
+                for node in cluster["nodes"]
+            ),
+        )
+    logs = read_logs(testbed)
+    assert logs.count(f"attempt_started job={job} phase=scc") == 1, "the SCC phase was repeated"
+    assert "node_down" not in logs, "a node was marked down"
 
 
 def break_input_mounts(testbed: Testbed) -> None:

@@ -21,6 +21,7 @@ from tests.faults.injection import Injection, run_step
 from tests.faults.machine import Machine
 from tests.faults.pipeline_scenarios import (
     break_input_mounts,
+    cut_five_pairs,
     cut_links_between_workers,
     lose_unsynced_chunks,
     replace_coordinator_during_runs,
@@ -368,7 +369,7 @@ def cut_pairs_during_scc(testbed: Testbed) -> None:
         )
     logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
     assert logs.count(f"attempt_started job={job} phase=scc") == 1
-    assert "exchange_relayed" in logs
+    assert "link_relayed" in logs
 
 
 def interrupt_heavy_starts(testbed: Testbed) -> None:
@@ -435,6 +436,7 @@ SCENARIOS: dict[str, Scenario] = {
             (break_input_mounts, ("join",), 6, 2, {}),
             (cut_pairs_during_scc, ("join",), 6, 2, {}),
             (interrupt_heavy_starts, ("dfs",), 6, 3, HEAVY_START_OPTIONS),
+            (cut_five_pairs, ("join", "dfs"), 7, 3, {}),
         ]
     )
     for strategy in strategies

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/coordinator.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/coordinator/steps/partition_assigner.h"
@@ -70,6 +71,11 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
                                        heartbeat.jobs_of_dropped_copies().end());
   membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
+  member.link_load = heartbeat.link_load();
+  if (!heartbeat.cut_peers().empty()) {
+    membership.record_warning(node, fmt::format("it reaches {} only through a relay; check the network",
+                                                fmt::join(heartbeat.cut_peers(), ", ")));
+  }
   if (!heartbeat.stuck_program().empty()) {
     membership.record_warning(node,
                               fmt::format("a cancelled task of {} hangs; check the node's disks and mounts",

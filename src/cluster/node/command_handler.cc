@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/catch_error.h"
+#include "base/clock.h"
 #include "base/crash_point.h"
 #include "base/event_queue.h"
 #include "cluster/control_methods.h"
@@ -12,7 +13,8 @@ namespace {
 
 // Far above what the coordinator keeps in flight: two attempts per compute slot, and a few other commands.
 constexpr unsigned kCommandThreadCountMax = 4096;
-constexpr std::chrono::milliseconds kProbeTimeout{1500};
+// Long enough for the transport to find a relay.
+constexpr std::chrono::milliseconds kProbeTimeout{2500};
 
 // Writes a local copy of an existing blob. The bytes must have its checksum.
 class RestoredCopyWriter : public BlobWriter {
@@ -48,27 +50,16 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
     throw Error(ErrorCode::kUnavailable, "node {} has restarted", services_.info.address());
   }
   if (try_execute_inline(command)) return responder.send_reply(encode_message(CommandReply()));
-  std::unique_lock lock(mutex_);
-  const auto entry = running_responders_.insert(running_responders_.end(), responder);
-  lock.unlock();
-  pool_.submit_job([this, command = std::move(command), responder, entry] {
+  if (!commands_.try_start_command(get_order(command), responder)) return;
+  pool_.submit_job([this, command = std::move(command)] {
     CommandReply reply;
     if (const std::optional<Error> error = catch_error([&] { execute_blocking(command, reply); })) {
       reply.set_error_code(static_cast<uint32_t>(error->get_code()));
       reply.set_error_message(error->what());
     }
     catch_error([&] { *reply.mutable_load() = services_.measure_load(); });
-    responder.send_reply(encode_message(reply));
-    const std::lock_guard erase_lock(mutex_);
-    running_responders_.erase(entry);
+    commands_.finish_command(get_order(command), encode_message(reply), get_monotonic_seconds());
   });
-}
-
-void CommandHandler::fail_running_commands(const Error& error) {
-  std::unique_lock lock(mutex_);
-  const std::list<Responder> responders = running_responders_;
-  lock.unlock();
-  for (const Responder& responder : responders) responder.send_error(error);
 }
 
 bool CommandHandler::try_execute_inline(const NodeCommand& command) {

@@ -1,9 +1,6 @@
 // Executes the coordinator's commands on a node, after checking their cluster, epoch and incarnation.
 #pragma once
 
-#include <list>
-#include <mutex>
-
 #include "base/blocking_pool.h"
 #include "cluster/node/node_services.h"
 
@@ -15,7 +12,7 @@ class CommandHandler {
   explicit CommandHandler(NodeServices& services);
 
   // Answers every running command with `error` at once. Their threads may be blocked on the disk for ever.
-  void fail_running_commands(const Error& error);
+  void fail_running_commands(const Error& error) { commands_.fail_running_commands(error); }
 
  private:
   void handle_command(NodeCommand command, const Responder& responder);
@@ -27,8 +24,7 @@ class CommandHandler {
   void delete_blobs(const DeleteBlobsCommand& command);
 
   NodeServices& services_;
-  std::mutex mutex_;
-  std::list<Responder> running_responders_;
+  CommandTable commands_;
   BlockingPool pool_;
 };
 

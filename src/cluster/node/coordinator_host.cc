@@ -12,6 +12,7 @@
 #include "cluster/control_methods.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/node/transaction_writer.h"
+#include "net/peer_table.h"
 
 namespace roundtrip {
 namespace {
@@ -46,6 +47,9 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
                   return true;
                 });
               });
+  }
+  double get_silent_seconds(const std::string& node) override {
+    return transport_.get_peers().get_silent_seconds(node);
   }
 
   void queue_transaction(Transaction transaction, std::string_view step) override {

@@ -93,6 +93,9 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   }
   const std::map<std::string, double> progress = services_.workers.get_progress_by_attempt();
   heartbeat.mutable_progress_by_attempt()->insert(progress.begin(), progress.end());
+  *heartbeat.mutable_link_load() =
+      link_meter_.measure_load(services_.transport.get_traffic(), get_monotonic_seconds());
+  for (std::string& peer : services_.transport.list_cut_peers()) heartbeat.add_cut_peers(std::move(peer));
   services_.tasks.describe_runs(heartbeat);
   *heartbeat.mutable_serving() = services_.partitions.get_state();
   heartbeat.set_membership_version(services_.link.get_membership_version(term.epoch()));

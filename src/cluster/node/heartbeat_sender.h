@@ -6,6 +6,7 @@
 
 #include "cluster/node/command_handler.h"
 #include "cluster/node/coordinator_locator.h"
+#include "cluster/node/link_meter.h"
 
 namespace roundtrip {
 
@@ -25,6 +26,7 @@ class HeartbeatSender {
   NodeServices& services_;
   CommandHandler& commands_;
   CoordinatorLocator locator_;
+  LinkMeter link_meter_;
   double interval_seconds_;
   // What the coordinator has acknowledged, or is being sent.
   bool needs_full_inventory_ = true;

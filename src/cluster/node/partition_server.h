@@ -8,15 +8,13 @@
 #include <stop_token>
 
 #include "base/compute_pool.h"
+#include "cluster/node/command_table.h"
 #include "cluster/node/memory_budget.h"
 #include "cluster/node/replica_router.h"
 #include "net/transport.h"
 #include "search/search.h"
 
 namespace roundtrip {
-
-// The epoch and the sequence number of a command. A later command overrides an earlier one.
-using CommandOrder = std::pair<uint64_t, uint64_t>;
 
 class PartitionServer {
  public:

@@ -94,7 +94,7 @@ void SimulatedCluster::run_heartbeats() {
     node.load.set_cpu_seconds(node.load.cpu_seconds() + seconds / 10);
     node.load.set_busy_slot_seconds(node.load.busy_slot_seconds() +
                                     std::min(seconds * node.slowdown / 10, seconds));
-    if (!node.is_responsive()) continue;
+    if (!node.is_responsive() || node.are_heartbeats_delayed) continue;
     HeartbeatReply reply = send_heartbeat(make_heartbeat(node));
     node.needs_full_inventory = reply.needs_full_inventory();
     if (node.needs_full_inventory) reply = send_heartbeat(make_heartbeat(node));

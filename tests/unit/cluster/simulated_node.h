@@ -28,6 +28,7 @@ struct SimulatedNode {
   // Faults.
   bool is_dead = false;    // refuses connections
   bool is_silent = false;  // paused, or cut off from everyone
+  bool are_heartbeats_delayed = false;
   bool is_disk_full = false;
   bool dies_before_loading = false;
   std::optional<ErrorCode> worker_error_code;  // every worker on it fails
@@ -38,6 +39,7 @@ struct SimulatedNode {
 
   NodeInfo info;
   NodeLoad load;
+  LinkLoad link_load;
   // By blob ID: for a segment, the start vertices whose cycles it holds.
   std::map<std::string, std::vector<uint32_t>> blobs;
   std::map<std::string, std::string> manifest_contents;

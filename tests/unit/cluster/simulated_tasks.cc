@@ -67,15 +67,14 @@ std::optional<std::string> SimulatedNodes::find_failed_source(const SimulatedNod
   for (const TaskInput& input : command.inputs()) {
     for (const TaskInput::Source& source : input.sources()) {
       const SimulatedNode& holder = get_node(source.node());
-      const auto can_relay = [&](const std::string& relay) {
-        return reader.can_reach(get_node(relay)) && get_node(relay).can_reach(holder);
+      const auto can_relay = [&](const auto& entry) {
+        return reader.can_reach(entry.second) && entry.second.can_reach(holder);
       };
       const auto run = holder.outcomes_by_run.find(command.run_id());
       const auto has_chunks = [&](uint32_t producer) {
         return run != holder.outcomes_by_run.end() && run->second.contains({input.stage_id(), producer});
       };
-      const bool is_reachable =
-          reader.can_reach(holder) || std::ranges::any_of(command.relay_nodes(), can_relay);
+      const bool is_reachable = reader.can_reach(holder) || std::ranges::any_of(nodes_, can_relay);
       if (!is_reachable || !std::ranges::all_of(source.producers(), has_chunks)) return source.node();
     }
   }

@@ -9,6 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr size_t kNodeCount = 8;
+constexpr double kLinkRate = 1e8;
 const char* const kFaultyNode = "node-001:1";
 
 class TaskSchedulerTest : public testing::TestWithParam<JobPhase> {
@@ -43,6 +44,18 @@ class TaskSchedulerTest : public testing::TestWithParam<JobPhase> {
         nodes.insert(std::exchange(entry->second, node));
     }
     return nodes;
+  }
+
+  // Makes every execution report a long wait for kFaultyNode.
+  void report_long_waits(double send_rate) {
+    for (const auto& [address, command] : list_executions()) {
+      ChunkWait& wait = cluster.get_node(address).chunk_waits.emplace_back();
+      wait.set_execution_id(command.execution_id());
+      wait.set_source_node(kFaultyNode);
+      wait.set_lag_seconds(10);
+    }
+    for (auto& [address, node] : cluster.get_nodes()) node.link_load.set_peak_receive_rate(kLinkRate);
+    cluster.get_node(kFaultyNode).link_load.set_send_rate(send_rate);
   }
 
   std::map<std::string, std::string> fetch_warnings() {
@@ -123,12 +136,7 @@ TEST_P(TaskSchedulerTest, StartsANewRunIfRecomputedChunksDiffer) {
 
 TEST_P(TaskSchedulerTest, ReplacesAndNamesASourceForWhichMostNodesWait) {
   reach_last_stage();
-  for (const auto& [address, command] : list_executions()) {
-    ChunkWait& wait = cluster.get_node(address).chunk_waits.emplace_back();
-    wait.set_execution_id(command.execution_id());
-    wait.set_source_node(kFaultyNode);
-    wait.set_lag_seconds(10);
-  }
+  report_long_waits(kLinkRate / 20);
   // The job outlasts an ordinary exclusion.
   cluster.load_delay_seconds = 100;
   expect_completion_after_runs(1);
@@ -137,6 +145,26 @@ TEST_P(TaskSchedulerTest, ReplacesAndNamesASourceForWhichMostNodesWait) {
   }));
   EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::ElementsAre(kFaultyNode));
   EXPECT_THAT(fetch_warnings(), testing::ElementsAre(testing::Pair(kFaultyNode, HasSubstr("slowly"))));
+}
+
+TEST_P(TaskSchedulerTest, KeepsASourceWhoseLinkIsSaturated) {
+  reach_last_stage();
+  report_long_waits(kLinkRate / 2);
+  expect_completion_after_runs(1);
+  EXPECT_THAT(list_nodes_of_repeated_tasks(), testing::IsEmpty());
+  EXPECT_THAT(fetch_warnings(), testing::IsEmpty());
+}
+
+TEST_P(TaskSchedulerTest, KeepsANodeWithLateHeartbeatsWhileItsOtherBytesArrive) {
+  reach_last_stage();
+  cluster.get_node(kFaultyNode).are_heartbeats_delayed = true;
+  const auto fetch_node_state = [this] {
+    return job.call_action(ACTION_GET_CLUSTER).cluster().nodes(1).state();
+  };
+  cluster.run_for(6);
+  EXPECT_EQ(fetch_node_state(), NODE_UP);
+  cluster.run_for(10);
+  EXPECT_EQ(fetch_node_state(), NODE_DOWN);
 }
 
 TEST_P(TaskSchedulerTest, BlamesTheNodeForInputThatOthersAccept) {

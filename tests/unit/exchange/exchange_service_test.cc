@@ -6,7 +6,7 @@
 #include <latch>
 
 #include "unit/support/error_code.h"
-#include "unit/support/tcp_proxy.h"
+#include "unit/support/proxied_transport.h"
 
 namespace roundtrip {
 namespace {
@@ -14,15 +14,9 @@ namespace {
 using testing::Each;
 using Program = std::function<void(Exchange&)>;
 
-struct Node {
-  explicit Node(const std::string& listen_host) : host(listen_host) {
-    proxy.set_target(host, transport.get_listen_port());
-  }
+struct Node : ProxiedTransport {
+  using ProxiedTransport::ProxiedTransport;
 
-  std::string host;  // also the source address of its connections
-  TcpProxy proxy;
-  Transport transport{
-      {.listen_address = {host, 0}, .advertised_address = proxy.get_address(), .io_thread_count = 2}};
   ExchangeService service{transport};
 };
 
@@ -50,11 +44,6 @@ class ExchangeServiceTest : public testing::Test {
     std::vector<std::optional<ErrorCode>> results;
     for (auto& worker : workers) results.push_back(worker.get());
     return results;
-  }
-
-  void cut_link(size_t first, size_t second) {
-    nodes[first].proxy.stall_source(nodes[second].host);
-    nodes[second].proxy.stall_source(nodes[first].host);
   }
 
   std::array<Node, 3> nodes{Node("127.0.0.1"), Node("127.0.0.2"), Node("127.0.0.3")};
@@ -135,17 +124,16 @@ TEST_F(ExchangeServiceTest, SurvivesAConnectionReset) {
 }
 
 TEST_F(ExchangeServiceTest, RelaysOverALinkThatIsCutThroughout) {
-  cut_link(0, 1);
+  nodes[0].cut_link(nodes[1]);
   for (const uint32_t worker_count : {3, 20}) {
     EXPECT_THAT(run_group(std::to_string(worker_count), worker_count, shuffle_records), Each(std::nullopt));
   }
 }
 
-// The stalled packets arrive after their relayed copies.
 TEST_F(ExchangeServiceTest, DeliversEachRecordOnceWhileALinkIsCutAndHealed) {
   const auto results = run_group("attempt", 6, [&](Exchange& exchange) {
     for (int i = 0; i < 6; ++i) {
-      if (exchange.get_worker_index() == 0) nodes[1].proxy.stall_source(i % 2 == 0 ? nodes[0].host : "");
+      if (exchange.get_worker_index() == 0) nodes[1].proxy.drop_source(i % 2 == 0 ? nodes[0].host : "");
       shuffle_records(exchange);
     }
   });

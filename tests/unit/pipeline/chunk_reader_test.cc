@@ -8,7 +8,6 @@
 #include "pipeline/chunk_writer.h"
 #include "pipeline/saved_outputs.h"
 #include "unit/support/error_code.h"
-#include "unit/support/tcp_proxy.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
@@ -153,33 +152,19 @@ TEST_F(ChunkReaderTest, NamesASourceThatHasLostItsChunks) {
   expect_failed_source(nodes[2]);
 }
 
-TEST_F(ChunkReaderTest, BlamesAnUnreachableSourceOnlyIfARelayConfirmsIt) {
+TEST_F(ChunkReaderTest, NamesASourceThatAnotherNodeCannotReachEither) {
   produce_stage();
+  expect_values(0);
   nodes[2].transport.stop();
-  EXPECT_EQ(catch_error_code([&] { expect_values(0); }), ErrorCode::kUnavailable);
-  EXPECT_EQ(reader.get_failed_source(), "");
-  command.add_relay_nodes(nodes[1].transport.get_address());
   expect_failed_source(nodes[2]);
 }
 
-TEST_F(ChunkReaderTest, PullsThroughARelay) {
+TEST_F(ChunkReaderTest, BlamesNoUnreachableSourceWithoutAConfirmation) {
+  nodes.pop_back();
   produce_stage();
-  const TestNode relay;
-  nodes[0].service.remember_relay(nodes[1].transport.get_address(), relay.transport.get_address());
-  expect_values(2);
-  EXPECT_THAT(relay.transport.get_traffic(),
-              testing::Contains(testing::Field(&MethodTraffic::sent_bytes, testing::Gt(kValueCount))));
-}
-
-TEST_F(ChunkReaderTest, LeavesASilentRoute) {
-  produce_stage();
-  TcpProxy silent_relay;
-  silent_relay.set_target_port(nodes[2].transport.get_listen_port());
-  silent_relay.set_stalled(true);
-  const std::string& source = nodes[1].transport.get_address();
-  nodes[0].service.remember_relay(source, format_address(silent_relay.get_address()));
-  expect_values(0);
-  EXPECT_EQ(nodes[0].service.find_relay(source), "");
+  nodes[1].transport.stop();
+  EXPECT_EQ(catch_error_code([&] { expect_values(0); }), ErrorCode::kUnavailable);
+  EXPECT_EQ(reader.get_failed_source(), "");
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
-// A loopback TCP proxy that can stall or reset the connections through it.
+// A loopback TCP proxy that can stall, cut or reset the connections through it.
 #pragma once
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -56,8 +57,24 @@ class TcpProxy {
   }
   // A stalled proxy accepts connections and forwards nothing, like a paused peer.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
-  // Stalls only the connections from the IPv4 address `host`, like a cut link.
-  void stall_source(const std::string& host) { stalled_source_ = inet_addr(host.c_str()); }
+  // Drops the packets from the IPv4 address `host`, like a cut link. An empty `host` ends that.
+  void drop_source(const std::string& host) {
+    constexpr uint32_t kSourceAddressOffset = SKF_NET_OFF + 12;
+    std::array<sock_filter, 4> instructions{{
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSourceAddressOffset),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(inet_addr(host.c_str())), 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, 0),
+        BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+    }};
+    const sock_fprog filter{instructions.size(), instructions.data()};
+    const auto attach_filter = [&filter](int descriptor) {
+      check_invariant(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0,
+                      "the socket accepts a filter");
+    };
+    const std::scoped_lock lock(mutex_);
+    attach_filter(listener_);
+    for (const Relay& relay : relays_) attach_filter(relay.descriptors[0]);
+  }
   // Sleeps this long after every 16 KiB.
   void set_delay(std::chrono::milliseconds delay) { delay_ = delay; }
   // Discards the bytes in transit.
@@ -78,25 +95,20 @@ class TcpProxy {
   };
 
   void accept_connections() {
-    sockaddr_in peer{};
-    socklen_t size = sizeof(peer);
-    for (int client;
-         (client = accept4(listener_, reinterpret_cast<sockaddr*>(&peer), &size, SOCK_CLOEXEC)) >= 0;) {
+    for (int client; (client = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
       const int server = connect_to_loopback(target_port_, target_host_);
       const std::scoped_lock lock(mutex_);
       Relay& relay = relays_.emplace_back();
       relay.descriptors = {client, server};
-      const auto forward = [this, peer](const std::stop_token& stop_token, int source, int target) {
-        forward_bytes(stop_token, peer.sin_addr.s_addr, source, target);
-      };
+      const auto forward = std::bind_front(&TcpProxy::forward_bytes, this);
       relay.threads = {std::jthread(forward, client, server), std::jthread(forward, server, client)};
     }
   }
 
-  void forward_bytes(const std::stop_token& stop_token, in_addr_t client_host, int source, int target) {
+  void forward_bytes(const std::stop_token& stop_token, int source, int target) {
     std::array<char, 16384> bytes;
     for (ssize_t size; (size = recv(source, bytes.data(), bytes.size(), 0)) > 0;) {
-      while ((is_stalled_ || client_host == stalled_source_) && !stop_token.stop_requested())
+      while (is_stalled_ && !stop_token.stop_requested())
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
       if (send(target, bytes.data(), size, MSG_NOSIGNAL) != size) break;
       std::this_thread::sleep_for(delay_.load());
@@ -109,7 +121,6 @@ class TcpProxy {
   std::atomic<in_addr_t> target_host_ = INADDR_LOOPBACK;
   std::atomic<uint16_t> target_port_ = 0;
   std::atomic<bool> is_stalled_ = false;
-  std::atomic<in_addr_t> stalled_source_ = INADDR_NONE;
   std::atomic<std::chrono::milliseconds> delay_{};
   std::mutex mutex_;
   std::list<Relay> relays_;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "base/median.h"
+
 namespace roundtrip {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr double kOverdueSecondsDefault = 10;
 // Each further execution of a task waits this many times as long.
 constexpr double kOverdueGrowthFactor = 4;
 constexpr double kSourceLagSecondsMin = 2;
+// A link is busy above this fraction of the usual capacity.
+constexpr double kBusyLinkShare = 0.2;
 
 double get_median(const std::vector<double>& sorted_values) {
   return sorted_values[sorted_values.size() / 2];
@@ -49,6 +53,14 @@ std::vector<StragglerDetector::Wait> StragglerDetector::list_waits() const {
   return waits;
 }
 
+double StragglerDetector::find_busy_link_rate() const {
+  std::vector<double> peak_rates;
+  for (NodeIndex node = 0; node < membership_.size(); ++node) {
+    if (membership_[node].is_up) peak_rates.push_back(membership_[node].link_load.peak_receive_rate());
+  }
+  return kBusyLinkShare * find_median(std::move(peak_rates));
+}
+
 std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wait> waits) const {
   double recomputation_seconds = 0;
   for (const auto& [stage_index, durations] : sorted_seconds_by_stage_)
@@ -58,7 +70,10 @@ std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wai
   for (const auto& [source, nodes] :
        group_waiting_nodes(waits, std::max(recomputation_seconds, kSourceLagSecondsMin))) {
     // One waiting node may itself be the slow one.
-    if (nodes.size() > 1 && 2 * nodes.size() >= busy_nodes.size()) return source;
+    if (nodes.size() > 1 && 2 * nodes.size() >= busy_nodes.size() &&
+        membership_[source].link_load.send_rate() <= find_busy_link_rate()) {
+      return source;
+    }
   }
   return std::nullopt;
 }
@@ -66,12 +81,19 @@ std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wai
 std::vector<TaskRef> StragglerDetector::list_overdue_tasks(std::span<const Wait> waits, double now) const {
   const std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source = group_waiting_nodes(waits, 0);
   std::set<TaskRef> skipped_tasks;
+  const auto is_link_busy = [this, busy_rate = find_busy_link_rate()](NodeIndex node) {
+    const LinkLoad& load = membership_[node].link_load;
+    return std::max(load.send_rate(), load.receive_rate()) > busy_rate;
+  };
   for (const Wait& wait : waits) {
-    if (nodes_by_source.at(wait.source).size() > 1) skipped_tasks.insert(wait.execution->task);
+    if (nodes_by_source.at(wait.source).size() > 1 || is_link_busy(wait.source))
+      skipped_tasks.insert(wait.execution->task);
   }
   std::vector<TaskRef> tasks;
   for (const auto& [id, execution] : executions_.get_executions()) {
-    if (execution.is_cancelled || !skipped_tasks.insert(execution.task).second) continue;
+    if (execution.is_cancelled || is_link_busy(execution.node) ||
+        !skipped_tasks.insert(execution.task).second)
+      continue;
     const auto durations = sorted_seconds_by_stage_.find(execution.task.stage_index);
     const double overdue_seconds =
         durations == sorted_seconds_by_stage_.end()

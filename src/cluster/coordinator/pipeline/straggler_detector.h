@@ -20,12 +20,17 @@ class StragglerDetector {
 
   // From the last heartbeats. The pointers are valid until an execution is extracted.
   std::vector<Wait> list_waits() const;
-  // A node for whose chunks most executions have waited longer than it takes to compute those again.
+  // A node for whose chunks most executions have waited longer than it takes to compute those again, although
+  // it sends far less than the other nodes' links can carry.
   std::optional<NodeIndex> find_slow_source(std::span<const Wait> waits) const;
-  // The running tasks that deserve another execution. One that waits for a source would wait anywhere.
+  // The running tasks that deserve another execution. One that waits for a source would wait anywhere, and
+  // another execution beside a busy link would only add to the traffic.
   std::vector<TaskRef> list_overdue_tasks(std::span<const Wait> waits, double now) const;
 
  private:
+  // In bytes per second.
+  double find_busy_link_rate() const;
+
   const Membership& membership_;
   const ExecutionTable& executions_;
   std::map<uint32_t, std::vector<double>> sorted_seconds_by_stage_;

@@ -5,11 +5,6 @@
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
-namespace {
-
-constexpr size_t kRelayCount = 3;
-
-}  // namespace
 
 TaskPlacer::TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph,
                        const ExecutionTable& executions, std::span<const NodeIndex> unreliable_nodes)
@@ -123,16 +118,6 @@ std::vector<std::string> TaskPlacer::place_blobs(TaskRef task, NodeIndex node) c
   std::vector<NodeIndex> preferred = resolve_addresses(graph_.get_plan(task).preferred_nodes);
   std::erase_if(preferred, [this](NodeIndex holder) { return !context_.membership[holder].is_usable(); });
   return preferred.size() >= context_.copy_count ? context_.membership.list_addresses(preferred) : addresses;
-}
-
-std::vector<std::string> TaskPlacer::select_relays(NodeIndex node) const {
-  const std::vector<NodeIndex>& ring = work_nodes_;
-  const uint64_t first = context_.environment.generate_random_id() % std::max<size_t>(ring.size(), 1);
-  std::vector<NodeIndex> relays;
-  for (size_t offset = 0; offset < ring.size() && relays.size() < kRelayCount; ++offset) {
-    if (const NodeIndex relay = ring[(first + offset) % ring.size()]; relay != node) relays.push_back(relay);
-  }
-  return context_.membership.list_addresses(relays);
 }
 
 }  // namespace roundtrip

@@ -33,7 +33,6 @@ class TaskPlacer {
   std::span<const NodeIndex> list_eligible_nodes(TaskRef task);
 
   std::vector<std::string> place_blobs(TaskRef task, NodeIndex node) const;
-  std::vector<std::string> select_relays(NodeIndex node) const;
 
  private:
   struct Affinity {

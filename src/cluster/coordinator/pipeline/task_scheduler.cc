@@ -197,7 +197,6 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   run.set_run_id(options_.run_id);
   run.set_execution_id(context_.allocate_execution_id());
   for (BlobRef& blob : *run.mutable_input_blobs()) context_.catalog.refresh_replicas(blob);
-  for (std::string& address : placer_->select_relays(node)) run.add_relay_nodes(std::move(address));
   for (std::string& address : placer_->place_blobs(task, node)) run.add_placement(std::move(address));
   run.set_expects_restarts(expects_restarts());
   run.set_memory_bytes(get_memory_bytes(task));

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/median.h"
 #include "cluster/coordinator/state/stored_record.h"
 
 namespace roundtrip {
@@ -19,6 +20,8 @@ constexpr double kHeartbeatIntervalSecondsPreferredMax = 0.6;
 constexpr double kHeartbeatsPerSecondMax = 500;
 // A node is down after this long plus two heartbeat intervals without a heartbeat.
 constexpr double kSilenceSeconds = 2;
+// On a congested link a heartbeat may be this much later still, while other bytes from its node arrive.
+constexpr double kCongestionSecondsMax = 10;
 // A longer gap between two checks means that the coordinator itself did not run.
 constexpr double kCheckGapSecondsMax = 1;
 // When most heartbeats are late, the coordinator or the network is overloaded, and more nodes make that
@@ -207,10 +210,7 @@ double Membership::find_median_delay_seconds(double now) const {
   for (const Member& member : members_) {
     if (member.is_up) ages.push_back(now - member.heartbeat_time);
   }
-  if (ages.empty()) return 0;
-  const auto median = ages.begin() + static_cast<ptrdiff_t>(ages.size() / 2);
-  std::ranges::nth_element(ages, median);
-  return std::max(*median - get_heartbeat_interval_seconds(), 0.0);
+  return std::max(find_median(std::move(ages)) - get_heartbeat_interval_seconds(), 0.0);
 }
 
 void Membership::check_timeouts() {
@@ -226,7 +226,12 @@ void Membership::check_timeouts() {
   for (NodeIndex node = 0; node < size(); ++node) {
     Member& member = members_[node];
     if (was_paused && member.is_up) member.heartbeat_time = now;
-    if (now - member.heartbeat_time > silence_seconds_max) mark_down(node, "no heartbeat");
+    const double overdue_seconds = now - member.heartbeat_time - silence_seconds_max;
+    if (member.is_up && overdue_seconds > 0 &&
+        (overdue_seconds > kCongestionSecondsMax ||
+         environment_.get_silent_seconds(member.get_address()) > kSilenceSeconds)) {
+      mark_down(node, "no heartbeat");
+    }
     if (now >= member.warning_end_time) member.warning.clear();
     if (member.is_excluded && now >= member.exclusion_end_time) {
       member.is_excluded = false;

@@ -21,6 +21,7 @@ using NodeIndex = uint32_t;
 struct Member {
   NodeRecord record;
   NodeLoad load;
+  LinkLoad link_load;
   ServingState serving;
   std::vector<std::string> jobs_of_dropped_copies;
   std::vector<ChunkWait> chunk_waits;

@@ -16,7 +16,7 @@ constexpr double kFullDiskExclusionSeconds = 1;
 constexpr double kCutExclusionSeconds = 10;
 constexpr unsigned kFailuresBeforeExclusion = 2;
 constexpr double kBrokenNodeExclusionSeconds = 10;
-constexpr double kProbeCommandTimeoutSeconds = 3;
+constexpr double kProbeCommandTimeoutSeconds = 4;
 
 }  // namespace
 
