@@ -7,7 +7,9 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/array.h"
 #include "base/cpu_clock.h"
+#include "base/page_allocator.h"
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
@@ -20,6 +22,12 @@ constexpr int kMappedBytesMin = 4 * kMebibyte;
 // The free memory that all arenas may keep at their ends, as a part of the node's memory.
 constexpr uint64_t kRetainedMemoryDivisor = 32;
 constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
+// The rest of the node's memory is left for growth that the page cache observes late.
+constexpr double kPageCacheMemoryShare = 0.8;
+// Each reused huge page may become a memory area, of which Linux allows 65,530 by default.
+constexpr uint64_t kPageCacheResidentBytesMax = 32'768 * kHugePageBytes;
+// Bridges the pause between two tasks. Cached pages are of no use to the heap or to files.
+constexpr std::chrono::milliseconds kPageRetentionTime{250};
 
 }  // namespace
 
@@ -29,6 +37,9 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
   mallopt(M_MMAP_THRESHOLD, kMappedBytesMin);
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(memory_bytes / kRetainedMemoryDivisor / arena_count,
                                                       kRetainedBytesPerArenaMax)));
+  PageAllocator::get_global_allocator().configure_cache(
+      std::min<uint64_t>(memory_bytes * kPageCacheMemoryShare, kPageCacheResidentBytesMax),
+      kPageRetentionTime);
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;

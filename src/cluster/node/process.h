@@ -10,7 +10,7 @@ namespace roundtrip {
 // Tunes the allocator, and raises the limit on open files. Call it before threads start.
 void configure_process(unsigned thread_count, uint64_t memory_bytes);
 
-// Returns the allocator's free memory to the operating system.
+// Returns the heap's free memory to the operating system.
 void release_free_memory();
 
 // Sets the CPU time and the resident sizes.

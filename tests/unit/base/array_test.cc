@@ -2,8 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <numeric>
+
+#include "base/page_allocator.h"
 
 namespace roundtrip {
 namespace {
@@ -19,20 +20,13 @@ TEST(ArrayTest, KeepsItsContentsBetweenTheHeapAndAMapping) {
 
 // The sanitizers keep every array on the heap, and add shadow memory.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-int64_t read_resident_bytes() {
-  int64_t mapped_page_count = 0;
-  int64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
 TEST(ArrayTest, KeepsNoHugePageResidentBeyondItsEnd) {
   constexpr size_t kArrayCount = 16;
   constexpr size_t kArrayBytes = 2 * kHugePageBytes + 1;
-  const int64_t start_bytes = read_resident_bytes();
+  const size_t start_bytes = read_resident_bytes();
   std::vector<Array<uint8_t>> arrays(kArrayCount);
   for (Array<uint8_t>& array : arrays) array.assign(kArrayBytes, 1);
-  EXPECT_LT(read_resident_bytes() - start_bytes, kArrayCount * (kArrayBytes + kHugePageBytes / 2));
+  EXPECT_LT(read_resident_bytes(), start_bytes + kArrayCount * (kArrayBytes + kHugePageBytes / 2));
 }
 #endif
 
