@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "metadata/etcd_store.h"
+#include "metadata/leader_placer.h"
 #include "metadata/member_supervisor.h"
 #include "net/tls_context.h"
 #include "net/transport.h"
@@ -52,12 +53,14 @@ struct MetadataService::Parts {
   std::vector<std::unique_ptr<MemberSupervisor>> supervisors;
   std::optional<EtcdStore> store;
   std::optional<Election> election;
+  std::optional<LeaderPlacer> leader_placer;
 };
 
 MetadataService::MetadataService(const MetadataOptions& options, Transport& transport)
     : parts_(std::make_unique<Parts>()) {
   const std::string& node = transport.get_address();
   if (options.key_prefix.empty()) throw Error(ErrorCode::kInvalidInput, "the etcd key prefix is empty");
+  const auto own_index = std::ranges::find(options.seeds, node) - options.seeds.begin();
   Clients clients;
   if (options.external_endpoints.empty()) {
     parts_->layout = make_member_layout(options);
@@ -69,9 +72,9 @@ MetadataService::MetadataService(const MetadataOptions& options, Transport& tran
           std::make_unique<MemberSupervisor>(parts_->layout, index, clients, *parts_->board));
     }
     // A local member comes first.
-    std::ranges::rotate(clients,
-                        clients.begin() + (std::ranges::find(options.seeds, node) - options.seeds.begin()));
-    parts_->store.emplace(clients, kSupervisedAgreeingMemberCount);
+    Clients ordered_clients = clients;
+    std::ranges::rotate(ordered_clients, ordered_clients.begin() + own_index);
+    parts_->store.emplace(std::move(ordered_clients), kSupervisedAgreeingMemberCount);
   } else {
     for (const std::string& url : options.external_endpoints)
       clients.push_back(make_external_client(url, options));
@@ -79,6 +82,8 @@ MetadataService::MetadataService(const MetadataOptions& options, Transport& tran
   }
   parts_->election.emplace(
       *parts_->store, ElectionOptions{.node = node, .has_lost_coordinator = options.has_lost_coordinator});
+  if (!parts_->supervisors.empty() && parts_->supervisors.size() < clients.size())
+    parts_->leader_placer.emplace(own_index, clients, options.seeds, *parts_->election);
 }
 
 MetadataService::~MetadataService() = default;

@@ -54,7 +54,8 @@ void Connection::handle_tick() {
     silent_tick_count_ = !is_established() || is_waiting_for_peer() ? silent_tick_count_ + 1 : 0;
     unanswered_tick_count_ = has_unanswered_bytes_ ? unanswered_tick_count_ + 1 : 0;
     if (silent_tick_count_ > thread_.get_silent_tick_count_max()) {
-      spdlog::info("connection_silent peer={} is_client={}", peer_, is_client());
+      spdlog::log(is_established() ? spdlog::level::info : spdlog::level::debug,
+                  "connection_silent peer={} is_client={}", peer_, is_client());
       return close_with_reset(Error(ErrorCode::kUnavailable, "no response for {} ms",
                                     get_transport().options.silence_timeout.count() *
                                         (silent_tick_count_ - 1) / kTicksPerSilenceTimeout));

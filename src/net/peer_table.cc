@@ -20,10 +20,17 @@ std::atomic<double>& PeerTable::get_receive_time(const std::string& peer) {
   return peers_[peer].receive_time;
 }
 
-double PeerTable::get_silent_seconds(const std::string& peer) const {
+void PeerTable::record_search(const std::string& peer, bool is_peer_unreachable) {
+  const std::scoped_lock lock(mutex_);
+  peers_[peer].unreachable_time = is_peer_unreachable ? get_monotonic_seconds() : -INFINITY;
+}
+
+LinkStatus PeerTable::get_link_status(const std::string& peer) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = peers_.find(peer);
-  return entry == peers_.end() ? INFINITY : get_monotonic_seconds() - entry->second.receive_time;
+  if (entry == peers_.end()) return {};
+  const double receive_time = entry->second.receive_time;
+  return {get_monotonic_seconds() - receive_time, entry->second.unreachable_time > receive_time};
 }
 
 std::vector<std::string> PeerTable::select_responsive_peers(const std::string& excluded_peer, size_t count) {

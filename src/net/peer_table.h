@@ -10,14 +10,16 @@
 #include <string>
 #include <vector>
 
+#include "net/link_status.h"
+
 namespace roundtrip {
 
 class PeerTable {
  public:
   // For a connection to store the monotonic time at which bytes arrive. Valid as long as the table.
   std::atomic<double>& get_receive_time(const std::string& peer);
-  // Since the last byte that `peer` sent directly. Infinite before the first.
-  double get_silent_seconds(const std::string& peer) const;
+  void record_search(const std::string& peer, bool is_peer_unreachable);
+  LinkStatus get_link_status(const std::string& peer) const;
   // Up to `count` peers other than `excluded_peer`: a random sample of those that were heard lately, and then
   // the least silent.
   std::vector<std::string> select_responsive_peers(const std::string& excluded_peer, size_t count);
@@ -29,6 +31,7 @@ class PeerTable {
  private:
   struct Peer {
     std::atomic<double> receive_time = -INFINITY;
+    double unreachable_time = -INFINITY;
     double call_seconds = 0;  // a moving average
     double call_end_time = -INFINITY;
   };

@@ -101,7 +101,7 @@ void Router::handle_link_failure(const std::shared_ptr<Call>& call, const std::s
 }
 
 void Router::report_stall(const std::string& peer) {
-  if (peer == own_address_ || peers_.get_silent_seconds(peer) < kCutSilenceSeconds) return;
+  if (peer == own_address_ || peers_.get_link_status(peer).silent_seconds < kCutSilenceSeconds) return;
   update_routes([&](Actions& actions) {
     const Route& route = routes_[peer];
     if (!route.relay.empty()) {
@@ -114,7 +114,7 @@ void Router::report_stall(const std::string& peer) {
 
 bool Router::has_failed_lately(const std::string& peer) const {
   return get_monotonic_seconds() - routes_.at(peer).failure_time <
-         std::min(kProbeIntervalSeconds, peers_.get_silent_seconds(peer));
+         std::min(kProbeIntervalSeconds, peers_.get_link_status(peer).silent_seconds);
 }
 
 void Router::start_search(const std::string& peer, Actions& actions) {
@@ -130,6 +130,7 @@ void Router::end_search(const std::string& peer, bool has_route, Actions& action
   Route& route = routes_[peer];
   const std::shared_ptr<Search> search = std::exchange(route.search, nullptr);
   route.failure_time = has_route ? -INFINITY : get_monotonic_seconds();
+  peers_.record_search(peer, !has_route && search->confirmation_count >= kSufficientConfirmationCount);
   if (!search) return;
   --search_count_;
   route.is_failure_confirmed = search->confirmation_count > 0;
@@ -161,7 +162,7 @@ void Router::handle_probe_reply(const std::string& peer, const std::string& rela
   if (relay.empty()) {
     if (!std::exchange(route.relay, "").empty()) spdlog::info("link_restored peer={}", peer);
   } else if (route.relay.empty()) {
-    const bool is_silent = peers_.get_silent_seconds(peer) >= kCutSilenceSeconds;
+    const bool is_silent = peers_.get_link_status(peer).silent_seconds >= kCutSilenceSeconds;
     if (is_silent) actions.interrupted_peer = peer;
     if (is_silent || (route.search && !route.search->waiting_calls.empty())) {
       route.relay = relay;

@@ -51,7 +51,10 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   Membership& membership = context_.membership;
   HeartbeatReply reply;
   *reply.mutable_term() = context_.term;
-  reply.set_interval_seconds(membership.get_heartbeat_interval_seconds());
+  // A failed heartbeat of a seed shortens the next election.
+  reply.set_interval_seconds(heartbeat.info().is_metadata_member()
+                                 ? kHeartbeatIntervalSecondsMin
+                                 : membership.get_heartbeat_interval_seconds());
 
   const NodeIndex node = membership.find_or_add_node(heartbeat.info().address());
   Member& member = membership[node];
@@ -138,8 +141,7 @@ void Coordinator::advance_state() {
     ping_down_nodes();
   }
   const Membership& membership = context_.membership;
-  has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ ||
-                       (membership.size() > 0 && !membership.has_awaited_node());
+  has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ || membership.have_nodes_reported();
   if (!has_warm_up_ended_) return;
   if (!halt_error_) importer_.import_manifests();
   requests_.execute_new_requests(halt_error_);

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "cluster/control.pb.h"
 #include "metadata/key_value_store.h"
+#include "net/link_status.h"
 
 namespace roundtrip {
 
@@ -28,8 +29,7 @@ class CoordinatorEnvironment {
 
   virtual void send_command(const std::string& node, const NodeCommand& command, double timeout_seconds,
                             CommandCallback on_reply) = 0;
-  // Since the last byte from `node` reached the coordinator's node, on any connection.
-  virtual double get_silent_seconds(const std::string& node) = 0;
+  virtual LinkStatus get_link_status(const std::string& node) = 0;
 
   // Queued transactions commit in order, each fenced by the epoch; if one cannot, the epoch ends and no later
   // one commits. The coordinator therefore changes its state at once, and delays every effect that must not

@@ -48,8 +48,8 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
                 });
               });
   }
-  double get_silent_seconds(const std::string& node) override {
-    return transport_.get_peers().get_silent_seconds(node);
+  LinkStatus get_link_status(const std::string& node) override {
+    return transport_.get_peers().get_link_status(node);
   }
 
   void queue_transaction(Transaction transaction, std::string_view step) override {

@@ -3,6 +3,7 @@
 #include "base/catch_error.h"
 #include "base/clock.h"
 #include "cluster/control_methods.h"
+#include "net/relay.h"
 
 namespace roundtrip {
 namespace {
@@ -39,6 +40,11 @@ std::optional<CoordinatorTerm> CoordinatorLocator::try_locate(uint64_t known_epo
     }
   } while (!located && get_monotonic_seconds() < end_time);
   return located;
+}
+
+void CoordinatorLocator::ping_seeds() {
+  for (const auto& [address, seed] : seeds_)
+    services_.transport.start_call(address, kRouteProbeMethod, {}, {}, [](const CallResult&) {});
 }
 
 std::string CoordinatorLocator::describe_failures() const {

@@ -17,6 +17,8 @@ class CoordinatorLocator {
 
   // Asks again, and waits up to `seconds` for a term above `known_epoch` that the node accepts.
   std::optional<CoordinatorTerm> try_locate(uint64_t known_epoch, double seconds);
+  // Does not wait for the answers.
+  void ping_seeds();
   // The last refusal of each seed.
   std::string describe_failures() const;
 

@@ -20,6 +20,8 @@ constexpr double kLocatesPerInterval = 4;
 constexpr std::chrono::seconds kHeartbeatTimeout{30};
 constexpr double kOverdueIntervals = 2;
 constexpr double kLogSeconds = 10;
+// Keeps the connections to the other seeds open, so that a failover does not wait for new ones.
+constexpr double kSeedContactSeconds = 15;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
   };
   std::optional<CoordinatorTerm> term;
   double log_time = get_monotonic_seconds() + kLogSeconds;
+  double seed_contact_time = 0;
   while (!stop_token.stop_requested()) {
     if (!term) {
       needs_full_inventory_ = true;
@@ -52,6 +55,10 @@ void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
       sleep_for(interval_seconds_ / kLocatesPerInterval);
     } else {
       log_time = get_monotonic_seconds() + kLogSeconds;
+      if (get_monotonic_seconds() > seed_contact_time + kSeedContactSeconds) {
+        seed_contact_time = get_monotonic_seconds();
+        locator_.ping_seeds();
+      }
       if (!needs_full_inventory_) sleep_for(interval_seconds_);
     }
     if (const double now = get_monotonic_seconds(); now >= log_time) {

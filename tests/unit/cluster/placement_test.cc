@@ -18,7 +18,7 @@ class IdleEnvironment : public CoordinatorEnvironment {
   int64_t get_unix_time_ms() const override { return 0; }
   uint64_t generate_random_id() override { return 0; }
   void send_command(const std::string&, const NodeCommand&, double, CommandCallback) override {}
-  double get_silent_seconds(const std::string&) override { return 0; }
+  LinkStatus get_link_status(const std::string&) override { return {}; }
   void queue_transaction(Transaction, std::string_view) override {}
   void confirm_writes(std::function<void()>) override {}
   size_t get_queued_transaction_count() const override { return 0; }

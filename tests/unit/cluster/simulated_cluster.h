@@ -60,8 +60,9 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   uint64_t generate_random_id() override { return random_(); }
   void send_command(const std::string& address, const NodeCommand& command, double timeout_seconds,
                     CommandCallback on_reply) override;
-  double get_silent_seconds(const std::string& address) override {
-    return get_node(address).is_responsive() ? 0 : INFINITY;
+  LinkStatus get_link_status(const std::string& address) override {
+    const SimulatedNode& node = get_node(address);
+    return {node.is_responsive() ? 0 : INFINITY, node.is_dead};
   }
   void queue_transaction(Transaction transaction, std::string_view step) override;
   void confirm_writes(std::function<void()> on_confirmed) override;

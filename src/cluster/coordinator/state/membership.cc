@@ -12,7 +12,6 @@
 namespace roundtrip {
 namespace {
 
-constexpr double kHeartbeatIntervalSecondsMin = 0.2;
 // On a virtual network a heartbeat costs the coordinator's machine about 0.5 ms, and the first three phases
 // wait for the busiest machine. So the interval grows early, as long as failures are still detected quickly.
 constexpr double kHeartbeatsPerSecondPreferred = 100;
@@ -32,6 +31,7 @@ constexpr double kExtraSilenceSecondsPerNode = 0.02;
 constexpr double kExtraSilenceDecaySeconds = 20;
 // From this many usable nodes on, the seeds get no work: every round and every cell would wait for them.
 constexpr size_t kDedicatedSeedsNodeCountMin = 100;
+constexpr double kUnreportedShareMax = 0.1;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
 constexpr double kRepeatedFailureSeconds = 15;
@@ -111,9 +111,14 @@ bool Membership::are_all_nodes_usable() const {
       members_, [](const Member& member) { return member.is_usable() || member.record.is_decommissioned(); });
 }
 
-bool Membership::has_awaited_node() const {
-  return std::ranges::any_of(
-      members_, [](const Member& member) { return member.is_awaited && !member.record.is_decommissioned(); });
+bool Membership::have_nodes_reported() const {
+  const auto awaited_count = static_cast<double>(std::ranges::count_if(members_, [](const Member& member) {
+    return member.is_awaited && !member.record.is_decommissioned();
+  }));
+  const bool have_arrivals_ended =
+      environment_.get_time_seconds() >= last_arrival_time_ + get_heartbeat_interval_seconds();
+  return size() > 0 &&
+         awaited_count <= (have_arrivals_ended ? kUnreportedShareMax * static_cast<double>(size()) : 0);
 }
 
 bool Membership::has_several_machines() const {
@@ -150,7 +155,7 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
   const bool is_healthy = disk_fault.empty();
   if (std::exchange(member.disk_fault, disk_fault) == disk_fault && member.is_up == is_healthy) return;
   member.is_up = is_healthy;
-  member.is_awaited = false;
+  if (std::exchange(member.is_awaited, false)) last_arrival_time_ = member.heartbeat_time;
   ++member.session;
   ++version_;
   if (is_healthy) {
@@ -213,6 +218,16 @@ double Membership::find_median_delay_seconds(double now) const {
   return std::max(find_median(std::move(ages)) - get_heartbeat_interval_seconds(), 0.0);
 }
 
+bool Membership::has_timed_out(const Member& member, double now) const {
+  const double overdue_seconds =
+      now - member.heartbeat_time - kSilenceSeconds - 2 * get_heartbeat_interval_seconds();
+  if (overdue_seconds <= 0) return false;
+  const LinkStatus link = environment_.get_link_status(member.get_address());
+  return link.is_peer_unreachable ||
+         overdue_seconds >
+             extra_silence_seconds_ + (link.silent_seconds > kSilenceSeconds ? 0 : kCongestionSecondsMax);
+}
+
 void Membership::check_timeouts() {
   const double now = environment_.get_time_seconds();
   const double gap_seconds = now - std::exchange(check_time_, now);
@@ -221,17 +236,10 @@ void Membership::check_timeouts() {
       std::min(std::max(extra_silence_seconds_ * std::exp(-gap_seconds / kExtraSilenceDecaySeconds),
                         kMedianDelayFactor * find_median_delay_seconds(now)),
                get_extra_silence_seconds_max());
-  const double silence_seconds_max =
-      kSilenceSeconds + 2 * get_heartbeat_interval_seconds() + extra_silence_seconds_;
   for (NodeIndex node = 0; node < size(); ++node) {
     Member& member = members_[node];
     if (was_paused && member.is_up) member.heartbeat_time = now;
-    const double overdue_seconds = now - member.heartbeat_time - silence_seconds_max;
-    if (member.is_up && overdue_seconds > 0 &&
-        (overdue_seconds > kCongestionSecondsMax ||
-         environment_.get_silent_seconds(member.get_address()) > kSilenceSeconds)) {
-      mark_down(node, "no heartbeat");
-    }
+    if (member.is_up && has_timed_out(member, now)) mark_down(node, "no heartbeat");
     if (now >= member.warning_end_time) member.warning.clear();
     if (member.is_excluded && now >= member.exclusion_end_time) {
       member.is_excluded = false;

@@ -14,6 +14,7 @@
 namespace roundtrip {
 
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr double kHeartbeatIntervalSecondsMin = 0.2;
 
 // Valid within one epoch.
 using NodeIndex = uint32_t;
@@ -74,8 +75,9 @@ class Membership {
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.
   bool are_all_nodes_usable() const;
-  // Whether a node that is not decommissioned is awaited.
-  bool has_awaited_node() const;
+  // Whether a new coordinator need not wait for more nodes: all have reported, or nearly all have and no
+  // other has followed for a heartbeat interval.
+  bool have_nodes_reported() const;
   // Whether the nodes that are not decommissioned are on more than one machine.
   bool has_several_machines() const;
   double get_heartbeat_interval_seconds() const;
@@ -99,11 +101,13 @@ class Membership {
  private:
   double get_extra_silence_seconds_max() const;
   double find_median_delay_seconds(double now) const;
+  bool has_timed_out(const Member& member, double now) const;
 
   CoordinatorEnvironment& environment_;
   std::deque<Member> members_;
   std::unordered_map<std::string, NodeIndex> index_by_address_;
   uint64_t version_ = 1;
+  double last_arrival_time_ = 0;  // of an awaited node
   double check_time_ = 0;
   double extra_silence_seconds_ = 0;
 };
