@@ -675,6 +675,8 @@ components:
             excluded_account_count: {type: integer, format: int64, description: "The length of the specification's `excluded_accounts`."}
             rejected_examples: {type: array, items: {type: string}}
             partition_count: {type: integer, format: int64}
+            fits_memory_once: {type: boolean, description: "The nodes have no room for two replicas of every partition, so the second copy is on disk."}
+            cut_edge_share: {type: number, nullable: true, description: The share of the edges whose ends are in different partitions.}
             strategy: {type: string, enum: [auto, dfs, join], description: "`auto` until the planner has chosen."}
             strategy_reason: {type: string, description: Why the planner chose it; otherwise empty.}
             phase_seconds:

@@ -2,19 +2,30 @@
 
 #include <optional>
 
+#include "graph/transposition.h"
+
 namespace roundtrip {
 namespace {
 
-// Moves one piece's rows of one direction into the table.
-void store_rows(PieceReader& reader, std::span<const uint32_t> offsets, Direction direction,
-                size_t piece_index, GraphPartition& partition) {
+constexpr uint32_t kPrefetchRowCount = 12;
+constexpr size_t kCacheLineBytes = 64;
+
+// Calls `visit(key, neighbors)` with each of the rows that `reader` has next.
+void read_rows(PieceReader& reader, std::span<const uint32_t> offsets, Direction direction,
+               size_t piece_index, GraphPartition& partition, auto visit) {
   const VertexCodec codec(partition.layout.vertex_count());
   const size_t width = codec.get_width();
   const size_t piece_count = partition.pieces.size();
-  RowTable& table = partition.rows[direction];
   Buffer divided_row;
   ByteSpan frame;
   for (uint32_t row = 0; row + 1 < offsets.size(); ++row) {
+    if (row + kPrefetchRowCount + 1 < offsets.size()) {
+      const uint8_t* later_row = partition.rows[direction]
+                                     .get_row_bytes((row + kPrefetchRowCount) * piece_count + piece_index)
+                                     .data();
+      __builtin_prefetch(later_row, 1);
+      __builtin_prefetch(later_row + kCacheLineBytes, 1);
+    }
     const size_t size = (offsets[row + 1] - offsets[row]) * width;
     ByteSpan neighbors = frame.first(std::min(size, frame.size()));
     frame = frame.subspan(neighbors.size());
@@ -27,67 +38,89 @@ void store_rows(PieceReader& reader, std::span<const uint32_t> offsets, Directio
       }
       neighbors = divided_row;
     }
-    table.store_row(row * piece_count + piece_index, neighbors);
+    visit(row * piece_count + piece_index, neighbors);
     if (size > 0 && codec.load_vertex(&neighbors[size - width]) == 0)
       partition.pieces[piece_index].rows_with_vertex_zero[direction].push_back(row);
   }
 }
 
+// Merges two descending rows from their ends. `row` has room for both.
+template <size_t kWidth>
+void merge_row(uint8_t* row, size_t row_bytes, ByteSpan added) {
+  size_t added_bytes = added.size();
+  while (row_bytes > 0 && added_bytes > 0) {
+    const Vertex old_vertex = load_vertex<kWidth>(row + row_bytes - kWidth);
+    const Vertex added_vertex = load_vertex<kWidth>(&added[added_bytes - kWidth]);
+    const Vertex lower_vertex = std::min(old_vertex, added_vertex);
+    std::memcpy(row + row_bytes + added_bytes - kWidth, &lower_vertex, kWidth);
+    const size_t step = -size_t{old_vertex < added_vertex} & kWidth;
+    row_bytes -= step;
+    added_bytes -= kWidth - step;
+  }
+  std::memcpy(row, added.data(), added_bytes);
+}
+
+void merge_cut_rows(PieceReader& reader, size_t piece_index, GraphPartition& partition) {
+  RowTable& table = partition.rows[kForward];
+  const Array<uint32_t> offsets = reader.read_cut_offsets();
+  if (offsets.back() == 0) return;
+  VertexCodec(partition.layout.vertex_count()).visit_width([&]<size_t kWidth> {
+    read_rows(reader, offsets, kForward, piece_index, partition, [&](uint32_t key, ByteSpan targets) {
+      if (!targets.empty())
+        merge_row<kWidth>(table.get_row_bytes(key).data(), table.get_row_above_zero(key).size(), targets);
+    });
+  });
+}
+
 }  // namespace
 
 GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, BlobSource& blobs,
-                                    std::span<const BlobRef> pieces, const PieceLoop& for_each_piece) {
+                                    std::span<const BlobRef> pieces, const PieceLoop& for_each_piece,
+                                    uint64_t spare_bytes) {
   const VertexCodec codec(layout.vertex_count());
   GraphPartition partition{layout, index, std::vector<GraphPartition::Piece>(pieces.size())};
   std::vector<std::optional<PieceReader>> readers(pieces.size());
   std::vector<Array<uint32_t>> offsets(pieces.size());
   for_each_piece([&](size_t piece) {
-    partition.pieces[piece].accounts = readers[piece].emplace(blobs, pieces[piece]).read_accounts();
-    partition.pieces[piece].version = readers[piece]->get_version();
-    offsets[piece] = readers[piece]->read_offsets(kForward, codec);
+    PieceReader& reader = readers[piece].emplace(blobs, pieces[piece]);
+    if (reader.get_version() != get_piece_version(layout)) {
+      throw Error(ErrorCode::kCorrupt, "piece {} has version {}; {} expected", pieces[piece].id(),
+                  reader.get_version(), get_piece_version(layout));
+    }
+    partition.pieces[piece].accounts = reader.read_accounts();
+    offsets[piece] = reader.read_offsets(kForward, codec);
   });
   for (const Direction direction : kDirections) {
-    partition.rows[direction] = RowTable(offsets, codec);
+    RowTable& table = partition.rows[direction] = RowTable(offsets, codec);
     for_each_piece([&](size_t piece) {
-      store_rows(*readers[piece], std::exchange(offsets[piece], {}), direction, piece, partition);
+      if (direction == kBackward || !layout.omits_local_out_edges()) {
+        read_rows(*readers[piece], std::exchange(offsets[piece], {}), direction, piece, partition,
+                  [&](uint32_t key, ByteSpan neighbors) { table.store_row(key, neighbors); });
+      }
       if (direction == kForward) offsets[piece] = readers[piece]->read_offsets(kBackward, codec);
     });
+  }
+  if (layout.omits_local_out_edges()) {
+    transpose_local_edges(partition, spare_bytes, for_each_piece);
+    for_each_piece([&](size_t piece) { merge_cut_rows(*readers[piece], piece, partition); });
   }
   return partition;
 }
 
-void write_loaded_piece(const GraphPartition& partition, size_t piece_index, BlobWriter& blob) {
-  const GraphPartition::Piece& piece = partition.pieces[piece_index];
+void append_loaded_row(const GraphPartition& partition, size_t piece_index, Direction direction, uint32_t row,
+                       Array<Vertex>& neighbors) {
   const VertexCodec codec(partition.layout.vertex_count());
-  const auto visit_rows = [&](Direction direction, auto visit) {
-    std::span<const uint32_t> zero_rows = piece.rows_with_vertex_zero[direction];
-    for (uint32_t row = 0; row < piece.accounts.size(); ++row) {
-      const bool has_zero = !zero_rows.empty() && zero_rows[0] == row;
-      zero_rows = zero_rows.subspan(has_zero);
-      const ByteSpan bytes =
-          partition.rows[direction].get_row_above_zero(row * partition.pieces.size() + piece_index);
-      visit(bytes.data(), bytes.size() / codec.get_width(), has_zero);
-    }
-  };
-  std::array<Array<uint32_t>, 2> offsets;
-  for (const Direction direction : kDirections) {
-    offsets[direction].push_back(0);
-    visit_rows(direction, [&](const uint8_t*, size_t count, bool has_zero) {
-      offsets[direction].push_back(offsets[direction].back() + count + has_zero);
-    });
-  }
-  PieceWriter writer(blob, piece.version, partition.layout, piece.accounts,
-                     {offsets[kForward].back(), offsets[kBackward].back()});
-  Array<Vertex> neighbors;
-  for (const Direction direction : kDirections) {
-    writer.start_rows(offsets[direction]);
-    visit_rows(direction, [&](const uint8_t* row, size_t count, bool has_zero) {
-      neighbors.assign(count + has_zero, 0);
-      for (size_t i = 0; i < count; ++i) neighbors[i] = codec.load_vertex(row, i);
-      writer.append_neighbors(neighbors);
-    });
-    writer.finish_rows();
-  }
+  const ByteSpan bytes =
+      partition.rows[direction].get_row_above_zero(row * partition.pieces.size() + piece_index);
+  for (size_t offset = 0; offset < bytes.size(); offset += codec.get_width())
+    neighbors.push_back(codec.load_vertex(&bytes[offset]));
+  if (std::ranges::binary_search(partition.pieces[piece_index].rows_with_vertex_zero[direction], row))
+    neighbors.push_back(0);
+}
+
+void write_loaded_piece(const GraphPartition& partition, size_t piece_index, BlobWriter& blob) {
+  write_piece(partition.layout, partition.index, partition.pieces[piece_index].accounts,
+              std::bind_front(append_loaded_row, std::cref(partition), piece_index), blob);
 }
 
 }  // namespace roundtrip

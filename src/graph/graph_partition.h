@@ -14,7 +14,6 @@ struct GraphPartition {
     AccountList accounts;
     // By Direction. A RowTable cannot tell vertex 0 from padding.
     std::array<Array<uint32_t>, 2> rows_with_vertex_zero;
-    int version = 0;
   };
 
   GraphLayout layout;
@@ -27,9 +26,15 @@ struct GraphPartition {
 // calls have.
 using PieceLoop = std::function<void(const std::function<void(size_t)>&)>;
 
-// Needs little more memory than the result. Throws kCorrupt.
+// Needs little more memory than the result and `spare_bytes`, which save time up to half of the result's
+// size. Throws kCorrupt.
 GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, BlobSource& blobs,
-                                    std::span<const BlobRef> pieces, const PieceLoop& for_each_piece);
+                                    std::span<const BlobRef> pieces, const PieceLoop& for_each_piece,
+                                    uint64_t spare_bytes = 0);
+
+// Appends a row of pieces[piece_index], with vertex 0 if it has that.
+void append_loaded_row(const GraphPartition& partition, size_t piece_index, Direction direction, uint32_t row,
+                       Array<Vertex>& neighbors);
 
 // Writes the same bytes from which pieces[piece_index] was loaded.
 void write_loaded_piece(const GraphPartition& partition, size_t piece_index, BlobWriter& writer);

@@ -1,9 +1,10 @@
-// A piece is a frame stream of a header frame, the accounts (graph/account_frames.h), and the rows of each
-// direction. The header has varints: the row count, each direction's bytes of neighbors in the graph's
-// VertexCodec, and from version 2 on the graph's vertex count.
+// A piece is a frame stream of a header frame, the accounts (graph/account_frames.h), and the parts below.
+// The header has varints: the row count, each direction's bytes of neighbors in the graph's VertexCodec, and
+// from version 2 on the graph's vertex count.
 //
-//   version 1  the offsets and the neighbors, as arrays
-//   version 2  frames of ValueGroups with the degrees, then frames of ValueGroups with the rows
+//   version 1  out-offsets, out-rows, in-offsets, in-rows; as arrays
+//   version 2  out-degrees, out-rows, in-degrees, in-rows; as frames of ValueGroups
+//   version 3  out-degrees, in-degrees, in-rows, and the degrees and rows of the out-edges that are cut
 #include "graph/graph_piece.h"
 
 #include <tmmintrin.h>
@@ -15,7 +16,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr std::array<std::string_view, PieceWriter::kLatestVersion> kMagics = {"RTPIECE1", "RTPIECE2"};
+constexpr std::array<std::string_view, 3> kMagics = {"RTPIECE1", "RTPIECE2", "RTPIECE3"};
 // A decoded frame stays in the cache.
 constexpr size_t kGroupFrameBytes = 32 << 10;
 
@@ -35,25 +36,41 @@ void append_packed_vertices(const ValueGroup& vertices, size_t width, Buffer& ou
 
 }  // namespace
 
-PieceWriter::PieceWriter(BlobWriter& blob, int version, const GraphLayout& layout,
-                         const AccountList& accounts, std::array<uint64_t, 2> edge_counts)
-    : frames_(blob, kMagics.at(version - 1)), version_(version), vertex_count_(layout.vertex_count()) {
+int get_piece_version(const GraphLayout& layout) {
+  if (layout.omits_local_out_edges()) return 3;
+  return layout.groups_degrees() ? 2 : 1;
+}
+
+std::array<Direction, 2> list_stored_directions(const GraphLayout& layout) {
+  return layout.omits_local_out_edges() ? std::array{kBackward, kForward} : kDirections;
+}
+
+PieceWriter::PieceWriter(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
+                         const std::array<Array<uint32_t>, 2>& offsets)
+    : frames_(blob, kMagics.at(get_piece_version(layout) - 1)),
+      version_(get_piece_version(layout)),
+      vertex_count_(layout.vertex_count()) {
   append_varint(frame_, accounts.size());
-  for (const uint64_t count : edge_counts)
-    append_varint(frame_, count * VertexCodec(vertex_count_).get_width());
+  for (const Direction direction : kDirections)
+    append_varint(frame_, uint64_t{offsets[direction].back()} * VertexCodec(vertex_count_).get_width());
   if (version_ > 1) append_varint(frame_, vertex_count_);
   flush_frame();
   AccountFrameWriter account_writer(frames_);
   for (size_t i = 0; i < accounts.size(); ++i) account_writer.append_account(accounts[i]);
   account_writer.finish();
+  if (layout.omits_local_out_edges()) write_degrees(offsets[kForward]);
 }
 
 void PieceWriter::start_rows(const Array<uint32_t>& offsets) {
   if (version_ == 1) {
     write_array(frames_, offsets);
     version1_neighbors_.emplace(frames_, uint64_t{offsets.back()} * VertexCodec(vertex_count_).get_width());
-    return;
+  } else {
+    write_degrees(offsets);
   }
+}
+
+void PieceWriter::write_degrees(const Array<uint32_t>& offsets) {
   for (size_t end = 1; end < offsets.size(); ++end) {
     group_.push_back(offsets[end] - offsets[end - 1]);
     if (group_.is_full() || end + 1 == offsets.size()) flush_group(/*has_neighbors=*/false);
@@ -142,18 +159,31 @@ ByteSpan PieceReader::read_neighbor_frame() {
   return neighbors_;
 }
 
-void write_graph_piece(const GraphPiece& piece, BlobWriter& blob) {
-  FrameWriter frames(blob, "RTPIECE1");
-  Buffer header;
-  append_varint(header, piece.accounts.size());
-  for (const PackedRows& rows : piece.rows) append_varint(header, rows.neighbors.size());
-  frames.write_frame(header);
-  AccountFrameWriter accounts(frames);
-  for (size_t i = 0; i < piece.accounts.size(); ++i) accounts.append_account(piece.accounts[i]);
-  accounts.finish();
-  for (const PackedRows& rows : piece.rows) {
-    write_array(frames, rows.offsets);
-    write_array(frames, rows.neighbors);
+void write_piece(const GraphLayout& layout, uint32_t partition_index, const AccountList& accounts,
+                 const PieceRowReader& read_row, BlobWriter& blob) {
+  Array<Vertex> neighbors;
+  const auto load_row = [&](Direction direction, uint32_t row, bool omits_local_edges) {
+    neighbors.clear();
+    read_row(direction, row, neighbors);
+    const auto is_omitted = [&](Vertex neighbor) {
+      return omits_local_edges && neighbor % layout.partition_count() == partition_index;
+    };
+    return std::span(neighbors.begin(), std::ranges::remove_if(neighbors, is_omitted).begin());
+  };
+  const auto compute_offsets = [&](Direction direction, bool omits_local_edges) {
+    Array<uint32_t> offsets(1, 0);
+    for (uint32_t row = 0; row < accounts.size(); ++row)
+      offsets.push_back(offsets.back() + load_row(direction, row, omits_local_edges).size());
+    return offsets;
+  };
+  PieceWriter writer(blob, layout, accounts,
+                     {compute_offsets(kForward, false), compute_offsets(kBackward, false)});
+  for (const Direction direction : list_stored_directions(layout)) {
+    const bool omits_local_edges = direction == kForward && layout.omits_local_out_edges();
+    writer.start_rows(compute_offsets(direction, omits_local_edges));
+    for (uint32_t row = 0; row < accounts.size(); ++row)
+      writer.append_neighbors(load_row(direction, row, omits_local_edges));
+    writer.finish_rows();
   }
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "base/divider.h"
@@ -17,34 +18,32 @@
 
 namespace roundtrip {
 
-// Each row holds distinct neighbors in descending order, so those ranked above a start vertex are a prefix.
-// A self-loop appears in both rows of its vertex.
-struct PackedRows {
-  Array<uint32_t> offsets;  // one per row and one more, counted in neighbors
-  Buffer neighbors;         // in the VertexCodec of GraphLayout::vertex_count
-};
+// The vertices v with v % count == index: those of a piece or of a partition.
+inline uint32_t count_interleaved_vertices(const GraphLayout& layout, uint32_t index, uint32_t count) {
+  return (layout.vertex_count() + count - 1 - index) / count;
+}
 
-struct GraphPiece {
-  std::array<PackedRows, 2> rows;  // by Direction
-  AccountList accounts;
-};
+int get_piece_version(const GraphLayout& layout);
+// The order in which a piece has its rows.
+std::array<Direction, 2> list_stored_directions(const GraphLayout& layout);
 
-// Writes a piece as one blob: the accounts, then the rows of each direction.
+// Writes a piece as one blob: the accounts, then the rows of each of list_stored_directions. A row holds
+// distinct neighbors in descending order, and a self-loop is in both rows of its vertex. With
+// GraphLayout::omits_local_out_edges, the forward rows have only the targets in other partitions.
 class PieceWriter {
  public:
-  static constexpr int kLatestVersion = 2;
+  // `offsets` is by Direction, and counts the omitted edges too.
+  PieceWriter(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
+              const std::array<Array<uint32_t>, 2>& offsets);
 
-  // An earlier `version` only serves to restore a lost piece. `edge_counts` is by Direction.
-  PieceWriter(BlobWriter& blob, int version, const GraphLayout& layout, const AccountList& accounts,
-              std::array<uint64_t, 2> edge_counts);
-
-  // `offsets` has one element per row and one more, counted in neighbors.
+  // `offsets` has one element per row and one more, counted in stored neighbors.
   void start_rows(const Array<uint32_t>& offsets);
   // The blob does not depend on how the neighbors are divided among calls.
   void append_neighbors(std::span<const Vertex> neighbors);
   void finish_rows();
 
  private:
+  void write_degrees(const Array<uint32_t>& offsets);
   void flush_group(bool has_neighbors);
   void flush_frame();
 
@@ -57,14 +56,16 @@ class PieceWriter {
   Buffer frame_;
 };
 
-// Reads the parts of a piece in that order. Throws kCorrupt.
+// Reads the parts of a piece in the order that graph_piece.cc lists. Throws kCorrupt.
 class PieceReader {
  public:
   PieceReader(BlobSource& blobs, const BlobRef& blob);
   int get_version() const { return frames_.get_version(); }
   AccountList read_accounts();
   Array<uint32_t> read_offsets(Direction direction, VertexCodec codec);
-  // The next bytes of that direction's neighbors, in `codec`. They are padded, and valid until the next call.
+  // Those of the forward rows of version 3.
+  Array<uint32_t> read_cut_offsets() { return read_degrees_as_offsets(); }
+  // The next bytes of those rows' neighbors, in `codec`. They are padded, and valid until the next call.
   ByteSpan read_neighbor_frame();
 
  private:
@@ -78,8 +79,12 @@ class PieceReader {
   Buffer neighbors_;
 };
 
-// Writes version 1.
-void write_graph_piece(const GraphPiece& piece, BlobWriter& blob);
+// Appends the whole row to `neighbors`.
+using PieceRowReader = std::function<void(Direction direction, uint32_t row, Array<Vertex>& neighbors)>;
+// Writes a piece whose rows can be read in any order.
+void write_piece(const GraphLayout& layout, uint32_t partition_index, const AccountList& accounts,
+                 const PieceRowReader& read_row, BlobWriter& blob);
+
 // Reads no edges.
 AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob);
 

@@ -95,9 +95,8 @@ RowTable::RowTable(std::span<const Array<uint32_t>> piece_offsets, VertexCodec c
 }
 
 void RowTable::store_row(uint32_t key, ByteSpan neighbors) {
-  const auto [offset, size] = find_row(key);
-  uint8_t* const target = neighbors_.data() + offset * codec_.get_width();
-  std::fill(std::ranges::copy(neighbors, target).out, target + size_t{size} * codec_.get_width(), 0);
+  const std::span<uint8_t> row = get_row_bytes(key);
+  std::fill(std::ranges::copy(neighbors, row.begin()).out, row.end(), 0);
 }
 
 ByteSpan RowTable::get_row_above_zero(uint32_t key) const {

@@ -68,6 +68,16 @@ class RowTable {
   const uint8_t* get_neighbors() const { return neighbors_.data(); }
   size_t get_memory_bytes() const { return blocks_.size_bytes() + offsets_.size_bytes() + neighbors_.size(); }
 
+  // With the padding.
+  std::span<uint8_t> get_row_bytes(uint32_t key) {
+    const auto [offset, size] = find_row(key);
+    return {neighbors_.data() + offset * codec_.get_width(), size_t{size} * codec_.get_width()};
+  }
+  // The same for consecutive rows.
+  std::span<uint8_t> get_row_bytes(uint32_t first_key, uint32_t end_key) {
+    if (first_key == end_key) return {};
+    return {get_row_bytes(first_key).data(), std::to_address(get_row_bytes(end_key - 1).end())};
+  }
   // Threads may store different rows at the same time.
   void store_row(uint32_t key, ByteSpan neighbors);
   // Without the padding, and hence without vertex 0.

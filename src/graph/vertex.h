@@ -27,10 +27,22 @@ class VertexCodec {
     store_unaligned(target, vertex);
     return target + width_;
   }
+  // Calls `visit.operator()<kWidth>()`.
+  void visit_width(auto visit) const {
+    if (width_ == 1) return visit.template operator()<1>();
+    if (width_ == 2) return visit.template operator()<2>();
+    if (width_ == 3) return visit.template operator()<3>();
+    visit.template operator()<4>();
+  }
 
  private:
   uint32_t width_;
   uint32_t mask_;
 };
+
+template <size_t kWidth>
+Vertex load_vertex(const uint8_t* source) {
+  return load_unaligned<Vertex>(source) & UINT32_MAX >> (32 - 8 * kWidth);
+}
 
 }  // namespace roundtrip

@@ -37,17 +37,24 @@ PartitionParameters make_parameters(const PartitionInput& input) {
   PartitionParameters parameters;
   parameters.set_shard_count(input.shards.size());
   parameters.set_sequence_count(select_sequence_count(input.shards.size()));
-  parameters.set_seeks_communities(options.groups_degrees && options.partition_count > 1 &&
-                                   sum_shard_sizes(input.shards).edge_count() >=
-                                       options.clustered_edge_count_min);
   const auto get_largest_size = [](const SccResult& result) {
     return result.totals().largest_component_size();
   };
   parameters.set_largest_component_id(
       std::ranges::max_element(input.components, {}, get_largest_size)->largest_component_id());
-  parameters.mutable_layout()->set_partition_count(options.partition_count);
-  parameters.mutable_layout()->set_piece_count(options.piece_count);
-  parameters.mutable_layout()->set_groups_degrees(options.groups_degrees);
+  GraphLayout& layout = *parameters.mutable_layout();
+  if (const std::optional<GraphLayout>& original = options.original_layout) {
+    layout.set_partition_count(original->partition_count());
+    layout.set_groups_degrees(original->groups_degrees());
+    parameters.set_seeks_communities(original->follows_communities());
+  } else {
+    layout.set_partition_count(options.community_partition_count != 0 ? options.community_partition_count
+                                                                      : options.partition_count);
+    layout.set_groups_degrees(true);
+    parameters.set_seeks_communities(layout.partition_count() > 1 &&
+                                     sum_shard_sizes(input.shards).edge_count() >=
+                                         options.clustered_edge_count_min);
+  }
   return parameters;
 }
 
@@ -71,14 +78,10 @@ StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<
   uint64_t memory_bytes = estimate_assembly_bytes(totals.cyclic_vertex_count(), totals.cyclic_edge_count(),
                                                   estimate_cyclic_account_bytes(shards, totals));
   memory_bytes += memory_bytes / kPieceSlackDivisor;
-  if (options.piece_count == 0) {
-    const uint32_t task_count = select_task_count(options.shape, totals.cyclic_edge_count(), memory_bytes);
-    options.piece_count = divide_rounding_up(task_count, options.partition_count) * options.partition_count;
-  }
   PartitionInput input{std::move(shards), std::move(components), std::move(options)};
   input.parameters = make_parameters(input);
-  input.piece_memory_bytes =
-      std::max(memory_bytes / input.options.piece_count, input.options.shape.task_memory_bytes);
+  input.piece_count_min = select_task_count(input.options.shape, totals.cyclic_edge_count(), memory_bytes);
+  input.assembly_bytes = memory_bytes;
   return std::bind_front(plan_partition_stage, std::move(input));
 }
 

@@ -10,22 +10,24 @@ namespace roundtrip {
 
 struct PartitionOptions {
   uint32_t partition_count = 1;
-  // A multiple of partition_count, or 0 to choose it from the sizes of the graph and the memory.
-  uint32_t piece_count = 0;
-  // False only to recompute the pieces of a graph without GraphLayout::groups_degrees.
-  bool groups_degrees = true;
+  // Unless 0, it replaces partition_count if the graph has communities.
+  uint32_t community_partition_count = 0;
+  // For GraphLayout::fits_memory_once.
+  bool fits_memory_once = false;
+  // Of the graph whose pieces are to be recomputed. It overrides the options above.
+  std::optional<GraphLayout> original_layout;
   // Returns the nodes that should store a piece. Empty for the default placement.
-  std::function<std::vector<std::string>(uint32_t piece_index, uint32_t piece_count)> place_piece;
+  std::function<std::vector<std::string>(uint32_t piece_index, const GraphLayout& layout)> place_piece;
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
   uint32_t range_count = 1;
   uint32_t max_length = 6;
   PipelineShape shape;
-  // A smaller graph is not placed by community. The ranks depend on it, so only tests change it.
+  // A smaller graph is not placed by community.
   uint64_t clustered_edge_count_min = 500'000;
 };
 
 // `shards` and `components` are in shard order. The ranks depend only on the edge set, the shard count, and
-// the options `partition_count` and `groups_degrees`.
+// the resulting GraphLayout.
 StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<SccResult> components,
                                     PartitionOptions options);
 

@@ -22,8 +22,7 @@ class PieceAssembly {
   explicit PieceAssembly(const PartitionTask& task)
       : task_(task),
         layout_(task.get_parameters().layout()),
-        row_count_((layout_.vertex_count() + layout_.piece_count() - 1 - task.get_index()) /
-                   layout_.piece_count()) {}
+        row_count_(count_interleaved_vertices(layout_, task.get_index(), layout_.piece_count())) {}
 
   PartitionResult store_piece() {
     receive_vertices();
@@ -34,16 +33,11 @@ class PieceAssembly {
                                edge_counts_[kBackward]));
     ContentChecksumWriter blob(
         task_.get_context().blobs.create_blob(fmt::format("piece-{}", task_.get_index())));
-    PieceWriter writer(blob, layout_.groups_degrees() ? PieceWriter::kLatestVersion : 1, layout_, accounts_,
-                       edge_counts_);
-    writer.start_rows(offsets_[kForward]);
-    receive_out_edges();
-    write_out_edges(writer);
-    writer.finish_rows();
-    writer.start_rows(offsets_[kBackward]);
-    receive_in_edges();
-    writer.append_neighbors({neighbors_.data(), edge_counts_[kBackward]});
-    writer.finish_rows();
+    PieceWriter writer(blob, layout_, accounts_, offsets_);
+    for (const Direction direction : list_stored_directions(layout_)) {
+      direction == kForward ? write_out_edges(writer) : write_in_edges(writer);
+      writer.finish_rows();
+    }
     neighbors_ = {};
 
     PieceRecord& record = *result.add_pieces();
@@ -121,10 +115,7 @@ class PieceAssembly {
   // Storing an out-edge straight into its row would miss the cache twice. So it is appended to the bucket of
   // its row, and write_out_edges distributes each bucket while that is in the cache.
   void receive_out_edges() {
-    std::vector<uint8_t*> bucket_ends;
-    for (size_t row = 0; row < row_count_; row += kBucketRowCount) {
-      bucket_ends.push_back(get_bucket(row));
-    }
+    for (size_t row = 0; row < row_count_; row += kBucketRowCount) bucket_ends_.push_back(get_bucket(row));
     uint64_t edge_count = 0;
     ValueGroup rows;
     ValueGroup targets;
@@ -132,7 +123,7 @@ class PieceAssembly {
       rows.read_values(reader);
       targets.read_ascending(reader);
       edge_count += rows.size();
-      uint8_t** const ends = bucket_ends.data();
+      uint8_t** const ends = bucket_ends_.data();
       const Vertex* target = targets.begin();
       for (const uint32_t row : rows) {
         uint8_t* const entry = ends[row / kBucketRowCount];
@@ -142,11 +133,28 @@ class PieceAssembly {
         store_unaligned(entry + 1, *target++);
       }
     });
-    check_invariant(edge_count == edge_counts_[kForward], "a piece receives all its out-edges");
+    check_invariant(edge_count == edge_counts_[kForward] || layout_.omits_local_out_edges(),
+                    "a piece receives all its out-edges");
+  }
+
+  // Returns the offsets of the rows in the buckets.
+  Array<uint32_t> count_received_out_edges() {
+    Array<uint32_t> offsets(row_count_ + 1, 0);
+    for (size_t first_row = 0; first_row < row_count_; first_row += kBucketRowCount) {
+      const uint8_t* const end = bucket_ends_[first_row / kBucketRowCount];
+      for (const uint8_t* entry = get_bucket(first_row); entry != end; entry += kBytesPerEdge)
+        ++offsets[first_row + entry[0] + 1];
+    }
+    std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
+    return offsets;
   }
 
   void write_out_edges(PieceWriter& writer) {
-    const Array<uint32_t>& offsets = offsets_[kForward];
+    receive_out_edges();
+    Array<uint32_t> cut_offsets;
+    if (layout_.omits_local_out_edges()) cut_offsets = count_received_out_edges();
+    const Array<uint32_t>& offsets = cut_offsets.empty() ? offsets_[kForward] : cut_offsets;
+    writer.start_rows(offsets);
     Array<Vertex> targets;
     std::array<Vertex*, kBucketRowCount> row_ends{};
     for (size_t first_row = 0; first_row < row_count_; first_row += kBucketRowCount) {
@@ -162,12 +170,19 @@ class PieceAssembly {
         *row_ends[entry[0]]++ = load_unaligned<Vertex>(entry + 1);
       }
       // The bucket's entries are no longer needed, and its targets are smaller.
-      Vertex* const sorted = neighbors_.data() + offsets[first_row] * kBytesPerEdge / sizeof(Vertex);
+      Vertex* const sorted =
+          neighbors_.data() + offsets_[kForward][first_row] * kBytesPerEdge / sizeof(Vertex);
       for (size_t row = first_row; row < end_row; ++row) {
         sort_row({get_row_begin(row), get_row_begin(row + 1)}, sorted + (offsets[row] - offsets[first_row]));
       }
       writer.append_neighbors({sorted, targets.size()});
     }
+  }
+
+  void write_in_edges(PieceWriter& writer) {
+    writer.start_rows(offsets_[kBackward]);
+    receive_in_edges();
+    writer.append_neighbors({neighbors_.data(), edge_counts_[kBackward]});
   }
 
   void receive_in_edges() {
@@ -206,7 +221,8 @@ class PieceAssembly {
   std::array<Array<uint32_t>, 2> offsets_;  // by Direction
   std::array<uint64_t, 2> edge_counts_{};   // by Direction
   Array<uint32_t> arrived_rows_;
-  Array<Vertex> neighbors_;  // the buckets of out-edges, and later the rows of in-edges
+  Array<Vertex> neighbors_;  // the buckets of out-edges, or the rows of in-edges
+  std::vector<uint8_t*> bucket_ends_;
 };
 
 }  // namespace

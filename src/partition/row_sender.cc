@@ -92,13 +92,17 @@ class EdgeSender {
     const Divider pieces = pieces_;
     const uint32_t partition = pending_edges_[pieces.get_remainder(target)].partition;
     PendingEdges* const pending_edges = pending_edges_.data();
+    const bool sends_local_edges = !layout_.omits_local_out_edges();
     uint32_t cut_edge_count = 0;
     for (const Vertex source : sources) {
       const uint32_t piece = pieces.get_remainder(source);
       PendingEdges& edges = pending_edges[piece];
-      cut_edge_count += edges.partition != partition;
-      edges.targets[edges.source_rows.size()] = target;
-      edges.source_rows.push_back(pieces.get_quotient(source));
+      const bool is_cut = edges.partition != partition;
+      cut_edge_count += is_cut;
+      const size_t position = edges.source_rows.size();
+      edges.targets[position] = target;
+      edges.source_rows[position] = pieces.get_quotient(source);
+      edges.source_rows.resize(position + (is_cut | sends_local_edges));
       if (edges.source_rows.is_full()) [[unlikely]]
         flush_out_edges(piece);
     }

@@ -4,6 +4,8 @@
 //   kVertices  for one vertex: varints of its row, out-degree and in-degree, and its account
 //   kInEdges   a group of the stream of those vertices' rows of sources
 //   kOutEdges  a group of the rows of sources, and an ascending group of their targets
+//
+// With GraphLayout::omits_local_out_edges, kOutEdges has only the edges that are cut.
 #pragma once
 
 #include "partition/partition_task.h"

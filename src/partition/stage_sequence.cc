@@ -28,6 +28,8 @@ constexpr double kModularityMin = 0.1;
 // At this, further rounds on the sample gain nothing.
 constexpr double kSufficientModularity = 0.55;
 constexpr uint32_t kFullRoundCount = 3;
+// More partitions that do not follow communities have too few local edges to pay for transposing them.
+constexpr uint32_t kTransposedPartitionCountMax = 2;
 
 // Returns the shares of LabelAgreement::agreeing_count and chance_count.
 std::pair<double, double> sum_agreements(const StageResults& results) {
@@ -56,7 +58,9 @@ class StageSequence {
       : input_(input), finished_stages_(finished_stages), parameters_(input.parameters) {}
 
   std::optional<StagePlan> plan_next_stage() {
-    if (plan_filtering() || plan_clustering() || plan_ranking() || plan_pieces()) return std::move(plan_);
+    if (plan_filtering() || plan_clustering()) return std::move(plan_);
+    select_layout();
+    if (plan_ranking() || plan_pieces()) return std::move(plan_);
     return std::nullopt;
   }
 
@@ -144,6 +148,21 @@ class StageSequence {
         {"merge", {sources, kLabels, kLabelPairs}, {kLabels, kLinkValues}, progress_end});
   }
 
+  void select_layout() {
+    GraphLayout& layout = *parameters_.mutable_layout();
+    if (const std::optional<GraphLayout>& original = input_.options.original_layout) {
+      layout.set_piece_count(original->piece_count());
+      layout.set_omits_local_out_edges(original->omits_local_out_edges());
+      return;
+    }
+    if (!layout.follows_communities()) layout.set_partition_count(input_.options.partition_count);
+    const uint32_t partition_count = layout.partition_count();
+    layout.set_piece_count(divide_rounding_up(input_.piece_count_min, partition_count) * partition_count);
+    layout.set_omits_local_out_edges(layout.follows_communities() ||
+                                     partition_count <= kTransposedPartitionCountMax);
+    layout.set_fits_memory_once(input_.options.fits_memory_once);
+  }
+
   bool plan_ranking() {
     if (try_plan_stage({"rank", {kKeyRuns}, {kRunPositions}, 0.36})) {
       plan_.tasks.resize(parameters_.sequence_count());
@@ -177,10 +196,11 @@ class StageSequence {
     layout.set_cut_edge_share(static_cast<double>(cut_edge_count) /
                               std::max(static_cast<double>(layout.edge_count()), 1.0));
     if (!try_plan_stage({"build", {kVertices, kOutEdges, kInEdges}, {}, 1})) return false;
+    const uint64_t memory_bytes =
+        std::max(input_.assembly_bytes / layout.piece_count(), input_.options.shape.task_memory_bytes);
     for (uint32_t piece = 0; piece < layout.piece_count(); ++piece) {
-      TaskPlan& task = plan_.tasks.emplace_back(TaskPlan{.memory_bytes = input_.piece_memory_bytes});
-      if (input_.options.place_piece)
-        task.preferred_nodes = input_.options.place_piece(piece, layout.piece_count());
+      TaskPlan& task = plan_.tasks.emplace_back(TaskPlan{.memory_bytes = memory_bytes});
+      if (input_.options.place_piece) task.preferred_nodes = input_.options.place_piece(piece, layout);
     }
     plan_.tasks.front().arguments = make_search_plan_input().SerializeAsString();
     return true;

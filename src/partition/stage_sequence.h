@@ -11,8 +11,9 @@ struct PartitionInput {
   std::vector<GraphShard> shards;
   std::vector<SccResult> components;
   PartitionOptions options;
-  PartitionParameters parameters;
-  uint64_t piece_memory_bytes = 0;
+  PartitionParameters parameters;  // of the first stage
+  uint32_t piece_count_min = 0;
+  uint64_t assembly_bytes = 0;  // of all pieces together
 };
 
 // As for a StagePlanner.

@@ -59,6 +59,10 @@ Json describe_costs(const JobStatus& status) {
       status.has_strategy_choice() ? status.strategy_choice().strategy() : status.spec().strategy();
   return {{"partition_count", status.layout().partition_count()},
           {"strategy", kStrategyNames.at(strategy)},
+          {"fits_memory_once", status.layout().fits_memory_once()},
+          {"cut_edge_share", status.layout().has_cut_edge_share()
+                                 ? Json(round_to_thousandths(status.layout().cut_edge_share()))
+                                 : Json()},
           {"strategy_reason", status.strategy_choice().reason()},
           {"phase_seconds", std::move(seconds)},
           {"network_bytes", network_bytes},

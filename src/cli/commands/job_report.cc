@@ -59,6 +59,8 @@ void add_search_rows(const Json& status, Rows& rows) {
       {"search", fmt::format("{} of {} ranges finished, on {}", format_field(status, "finished_range_count"),
                              format_field(status, "range_count"),
                              format_quantity(status.at("partition_count"), "partition"))});
+  if (status.value("fits_memory_once", false))
+    rows.push_back({"memory", "the graph fits only once; its second copy is on disk"});
   if (const std::string reason = status.value("strategy_reason", ""); !reason.empty())
     rows.push_back({"strategy", fmt::format("{}: {}", get_text(status, "strategy"), reason)});
   if (status.at("partial") == true && !status.at("estimate").is_null()) {

@@ -16,6 +16,8 @@ constexpr size_t kQueuedQueryCountMax = 8192;
 // Each reader waits for one node at a time, and some nodes are slow.
 constexpr unsigned kLoadThreadCountMin = 4;
 constexpr unsigned kLoadThreadCountMax = 16;
+// Loading may take this much of the process overhead.
+constexpr uint64_t kSpareBytesMin = 4 << 20;
 
 Error make_overridden_error() {
   return {ErrorCode::kAborted, "a later command replaced the partitions to load"};
@@ -127,7 +129,11 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
     visit_pieces();
     for (std::future<void>& reader : readers) reader.get();
   };
-  loaded->partition = load_graph_partition(layout, index, blobs_, blobs, for_each_piece);
+  uint64_t spare_bytes = memory_bytes;
+  MemoryBudget::Lease spare_lease;
+  while (!spare_lease && spare_bytes > kSpareBytesMin)
+    spare_lease = memory_.try_acquire_bytes(spare_bytes /= 2);
+  loaded->partition = load_graph_partition(layout, index, blobs_, blobs, for_each_piece, spare_bytes);
   spdlog::info("partition_loaded partition={} memory_bytes={}", index, memory_bytes);
   return loaded;
 }

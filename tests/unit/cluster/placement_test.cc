@@ -86,7 +86,6 @@ TEST_F(PlacementTest, GivesTheSeedsOfALargeClusterOnlyWorkersThatPreferThem) {
   EXPECT_EQ(placement.get_shape().node_count, 99);
   EXPECT_THAT(placement.place_workers(std::vector<std::vector<NodeIndex>>(200)), Each(testing::Ne(0)));
   EXPECT_THAT(placement.place_workers({{{0}, {1}}}), ElementsAre(0, 1));
-  EXPECT_THAT(placement.sort_workers({{0, 1}}), ElementsAre(1, 0));
 }
 
 TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {
@@ -102,11 +101,6 @@ TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {
 TEST_F(PlacementTest, PutsThePiecesCopiesOnDifferentMachines) {
   add_nodes("aaabbb");
   EXPECT_THAT(Placement(membership, 2).place_piece(2, 10, 2, 6), ElementsAre("1", "4"));
-}
-
-TEST_F(PlacementTest, SortsWorkersRoundTheRing) {
-  add_nodes("abc");
-  EXPECT_THAT(Placement(membership, 2).sort_workers({{2, 2, 0, 0, 1}}), ElementsAre(0, 1, 2, 0, 2));
 }
 
 TEST_F(PlacementTest, CatalogForgetsAListedCopyThatNoInventoryConfirms) {

@@ -11,6 +11,7 @@ namespace {
 // A power-law graph of 300 million edges.
 constexpr uint64_t kGraphBytes = 2'100'000'000;
 constexpr uint64_t kEdgeCount = 303'000'000;
+constexpr double kLinkBytesPerSecond = 100e6;
 
 ClusterShape make_cluster(uint32_t node_count, uint64_t node_mebibytes, uint32_t thread_count = 1) {
   return {node_count, thread_count, get_work_memory_bytes(node_mebibytes * kMebibyte)};
@@ -21,7 +22,7 @@ SearchShape plan_graph(const ClusterShape& cluster, uint64_t graph_bytes = kGrap
   JobSpec spec;
   spec.set_max_length(6);
   spec.set_partition_count(partition_count);
-  return plan_search(spec, graph_bytes, edge_count, cluster);
+  return plan_search(spec, graph_bytes, edge_count, cluster, kLinkBytesPerSecond);
 }
 
 TEST(PlannerTest, UsesFewPartitionsThatDivideTheNodes) {
@@ -60,6 +61,29 @@ TEST(PlannerTest, FitsAGraphOf38BillionEdges) {
       2);
 }
 
+TEST(PlannerTest, KeepsASpareNodeForAGraphThatFitsOnlyOnce) {
+  const auto plan_nodes = [](uint32_t node_count) {
+    return plan_graph(make_cluster(node_count, 3400), 30'700'000'000, 3'340'000'000);
+  };
+  EXPECT_FALSE(plan_nodes(24).fits_memory_once);
+  EXPECT_TRUE(plan_nodes(14).fits_memory_once);
+  EXPECT_LT(plan_nodes(14).partition_count, 14);
+  EXPECT_EQ(plan_nodes(10).partition_count, 10);
+  EXPECT_THROW(plan_nodes(9), Error);
+}
+
+TEST(PlannerTest, WeighsTheBytesOfLoadingAgainstThoseOfTheSearch) {
+  const auto plan_length = [](uint32_t max_length) {
+    JobSpec spec;
+    spec.set_max_length(max_length);
+    return plan_search(spec, kGraphBytes, kEdgeCount, make_cluster(24, 8192, 8), kLinkBytesPerSecond);
+  };
+  EXPECT_GE(plan_length(3).partition_count, 12);
+  EXPECT_EQ(plan_length(6).partition_count, 1);
+  EXPECT_EQ(plan_length(8).community_partition_count, 1);
+  EXPECT_GT(plan_length(5).community_partition_count, 1);
+}
+
 TEST(PlannerTest, KeepsATinyGraphInOnePartitionAndRange) {
   const ClusterShape cluster = make_cluster(1000, 512);
   const SearchShape shape = plan_graph(cluster, 10'000, 1000);
@@ -79,9 +103,9 @@ TEST(PlannerTest, RefusesAGraphOnlyBelowTheMemoryThatItNames) {
     spec.set_partition_count(partition_count);
     ClusterShape cluster = make_cluster(4, 512);
     cluster.work_memory_bytes = find_search_work_memory_bytes_min(spec, kGraphBytes, kEdgeCount, cluster);
-    EXPECT_NO_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster));
+    EXPECT_NO_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster, kLinkBytesPerSecond));
     --cluster.work_memory_bytes;
-    EXPECT_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster), Error);
+    EXPECT_THROW(plan_search(spec, kGraphBytes, kEdgeCount, cluster, kLinkBytesPerSecond), Error);
   }
 }
 

@@ -2,58 +2,101 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
+#include <set>
 
+#include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
 
 namespace roundtrip {
 namespace {
 
-constexpr uint32_t kVertexCount = 60'000;
-constexpr uint32_t kPieceCount = 3;
+using Rows = std::array<std::vector<std::set<Vertex, std::greater<>>>, 2>;  // by Direction and vertex
 
-// Rows have `size_min` to `size_max` neighbors, and every seventh ends with vertex 0, which padding also is.
-GraphPiece make_piece(std::mt19937& random, uint32_t size_min, uint32_t size_max) {
-  const VertexCodec codec(kVertexCount);
-  GraphPiece piece;
-  for (PackedRows& rows : piece.rows) rows.offsets.push_back(0);
-  for (uint32_t row = 0; row < kVertexCount / kPieceCount; ++row) {
-    piece.accounts.push_back(AccountView::from_integer(random()));
-    for (PackedRows& rows : piece.rows) {
-      const Vertex last = row % 7 == 0 ? 0 : 1 + random() % (kVertexCount / 2);
-      for (uint32_t i = size_min + random() % (size_max - size_min + 1); i-- > 0;)
-        codec.store_vertex(rows.neighbors.extend(codec.get_width()), last + i);
-      rows.offsets.push_back(rows.neighbors.size() / codec.get_width());
-    }
+// Regular degrees give padded rows. Vertex 0, which the padding also is, is a hub with a self-loop.
+Rows make_rows(uint32_t vertex_count, uint32_t degree, bool is_regular) {
+  Rows rows;
+  for (auto& direction_rows : rows) direction_rows.resize(vertex_count);
+  const auto add_edge = [&](Vertex source, Vertex target) {
+    rows[kForward][source].insert(target);
+    rows[kBackward][target].insert(source);
+  };
+  std::mt19937 random(vertex_count);
+  for (Vertex vertex = 0; vertex < vertex_count && degree > 0; ++vertex) {
+    for (uint32_t i = is_regular ? degree + random() % 2 : random() % (2 * degree); i > 0; --i)
+      add_edge(vertex, (is_regular ? vertex + i * i * 977 : random()) % vertex_count);
+    if (vertex % 7 == 0) add_edge(vertex, 0);
+    if (vertex % 5 == 0) add_edge(0, vertex);
   }
-  return piece;
+  return rows;
 }
 
-TEST(GraphPartitionTest, WritesThePiecesThatItLoadedWithRegularAndIrregularDegrees) {
+void check_partition(const GraphLayout& layout, uint32_t index, const Rows& rows, uint64_t spare_bytes) {
+  MemoryBlobs blobs;
+  std::vector<BlobRef> pieces;
+  for (uint32_t piece = index; piece < layout.piece_count(); piece += layout.partition_count()) {
+    AccountList accounts;
+    for (Vertex vertex = piece; vertex < layout.vertex_count(); vertex += layout.piece_count())
+      accounts.push_back(AccountView::from_integer(vertex));
+    const auto read_row = [&](Direction direction, uint32_t row, Array<Vertex>& neighbors) {
+      std::ranges::copy(rows[direction][row * layout.piece_count() + piece], std::back_inserter(neighbors));
+    };
+    const auto writer = blobs.create_blob(fmt::format("piece-{}", piece));
+    write_piece(layout, index, accounts, read_row, *writer);
+    pieces.push_back(writer->finish());
+  }
+  const auto for_each_piece = [&](const auto& visit) {
+    std::vector<std::future<void>> calls;
+    for (size_t piece = 0; piece < pieces.size(); ++piece) calls.push_back(std::async(visit, piece));
+    for (std::future<void>& call : calls) call.get();
+  };
+  const GraphPartition partition =
+      load_graph_partition(layout, index, blobs, pieces, for_each_piece, spare_bytes);
+
+  for (uint32_t piece = 0; piece < pieces.size(); ++piece) {
+    for (uint32_t row = 0; row < partition.pieces[piece].accounts.size(); ++row) {
+      const Vertex vertex = row * layout.piece_count() + piece * layout.partition_count() + index;
+      for (const Direction direction : kDirections) {
+        Array<Vertex> neighbors;
+        append_loaded_row(partition, piece, direction, row, neighbors);
+        ASSERT_TRUE(std::ranges::equal(neighbors, rows[direction][vertex])) << "vertex " << vertex;
+      }
+    }
+    const auto writer = blobs.create_blob(fmt::format("copy-{}", piece));
+    write_loaded_piece(partition, piece, *writer);
+    EXPECT_TRUE(std::ranges::equal(blobs.read_blob(writer->finish()), blobs.read_blob(pieces[piece])));
+  }
+}
+
+class GraphPartitionTest : public testing::TestWithParam<int> {};
+
+TEST_P(GraphPartitionTest, LoadsEveryRowAndWritesThePiecesThatItLoaded) {
   GraphLayout layout;
-  layout.set_vertex_count(kVertexCount);
-  layout.set_partition_count(1);
-  layout.set_piece_count(kPieceCount);
-  std::mt19937 random(1);
-  for (const auto& [size_min, size_max] : {std::pair(0, 0), {0, 1}, {5, 6}, {0, 70}}) {
-    MemoryBlobs blobs;
-    std::vector<BlobRef> pieces;
-    for (uint32_t index = 0; index < kPieceCount; ++index) {
-      const auto writer = blobs.create_blob(fmt::format("piece-{}", index));
-      write_graph_piece(make_piece(random, size_min, size_max), *writer);
-      pieces.push_back(writer->finish());
-    }
-    const GraphPartition partition = load_graph_partition(layout, 0, blobs, pieces, [](const auto& visit) {
-      for (size_t index = 0; index < kPieceCount; ++index) visit(index);
-    });
-    for (uint32_t index = 0; index < kPieceCount; ++index) {
-      const auto writer = blobs.create_blob(fmt::format("copy-{}", index));
-      write_loaded_piece(partition, index, *writer);
-      EXPECT_TRUE(std::ranges::equal(blobs.read_blob(writer->finish()), blobs.read_blob(pieces[index])))
-          << "rows of up to " << size_max;
+  layout.set_groups_degrees(GetParam() >= 2);
+  layout.set_omits_local_out_edges(GetParam() >= 3);
+  for (const auto& [vertex_count, degree, is_regular] : {std::tuple(0, 0, false),
+                                                         {1, 1, true},
+                                                         {4, 1, false},
+                                                         {200, 0, false},
+                                                         {256, 30, false},
+                                                         {9000, 1, false},
+                                                         {9000, 20, false},
+                                                         {140'000, 4, true}}) {
+    const Rows rows = make_rows(vertex_count, degree, is_regular);
+    for (const uint32_t partition_count : {1, 2, 3, 6}) {
+      SCOPED_TRACE(
+          fmt::format("{} vertices of degree {}, {} partitions", vertex_count, degree, partition_count));
+      layout.set_vertex_count(vertex_count);
+      layout.set_partition_count(partition_count);
+      layout.set_piece_count(3 * partition_count);
+      check_partition(layout, 0, rows, /*spare_bytes=*/0);
+      check_partition(layout, partition_count - 1, rows, /*spare_bytes=*/1 << 30);
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(PieceVersions, GraphPartitionTest, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace roundtrip

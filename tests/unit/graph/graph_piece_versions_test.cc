@@ -3,8 +3,8 @@
 #include <random>
 
 #include "base/sort.h"
+#include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
-#include "unit/support/read_graph_piece.h"
 
 namespace roundtrip {
 namespace {
@@ -30,9 +30,11 @@ TEST_P(GraphPieceVersionsTest, BothVersionsHoldTheSameRows) {
   MemoryBlobs blobs;
   const VertexCodec codec(GetParam());
   uint64_t earlier_size = UINT64_MAX;
-  for (int version = 1; version <= PieceWriter::kLatestVersion; ++version) {
+  for (int version = 1; version <= 2; ++version) {
     const auto blob_writer = blobs.create_blob(std::to_string(version));
-    PieceWriter writer(*blob_writer, version, layout, accounts, {neighbors.size(), neighbors.size()});
+    layout.set_groups_degrees(version == 2);
+    PieceWriter writer(*blob_writer, layout, accounts,
+                       {Array<uint32_t>(std::span(offsets)), Array<uint32_t>(std::span(offsets))});
     for ([[maybe_unused]] const Direction direction : kDirections) {
       writer.start_rows(offsets);
       writer.append_neighbors(std::span(neighbors).first(77));

@@ -9,9 +9,9 @@
 #include "generator/graph_model.h"
 #include "graph/graph_piece.h"
 #include "scc/scc.h"
+#include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
-#include "unit/support/read_graph_piece.h"
 #include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
 #include "unit/support/worker_group.h"
@@ -44,20 +44,23 @@ struct RankedGraph {
 
 RankedGraph read_ranked_graph(BlobSource& blobs, const PartitionResult& result) {
   const GraphLayout& layout = result.layout();
-  const VertexCodec codec(layout.vertex_count());
   RankedGraph graph{.accounts = std::vector<std::string>(layout.vertex_count())};
   for (auto& rows : graph.rows) rows.resize(layout.vertex_count());
-  for (uint32_t index = 0; index < layout.piece_count(); ++index) {
-    const GraphPiece piece = read_graph_piece(blobs, VertexCodec(layout.vertex_count()),
-                                              result.pieces(static_cast<int>(index)).blob());
-    for (size_t row = 0; row < piece.accounts.size(); ++row) {
-      const size_t vertex = row * layout.piece_count() + index;
-      graph.accounts.at(vertex) = piece.accounts[row].to_string();
+  for (uint32_t index = 0; index < layout.partition_count(); ++index) {
+    std::vector<BlobRef> pieces;
+    for (const PieceRecord& piece : result.pieces()) {
+      if (piece.index() % layout.partition_count() == index) pieces.push_back(piece.blob());
+    }
+    const GraphPartition partition =
+        load_graph_partition(layout, index, blobs, pieces, make_serial_loop(pieces.size()));
+    for (Vertex vertex = index; vertex < layout.vertex_count(); vertex += layout.partition_count()) {
+      const uint32_t piece = vertex % layout.piece_count() / layout.partition_count();
+      const uint32_t row = vertex / layout.piece_count();
+      graph.accounts[vertex] = partition.pieces[piece].accounts[row].to_string();
       for (const Direction direction : kDirections) {
-        const PackedRows& rows = piece.rows[direction];
-        for (size_t i = rows.offsets[row]; i < rows.offsets[row + 1]; ++i) {
-          graph.rows[direction][vertex].push_back(codec.load_vertex(rows.neighbors.data(), i));
-        }
+        Array<Vertex> neighbors;
+        append_loaded_row(partition, piece, direction, row, neighbors);
+        graph.rows[direction][vertex].assign(neighbors.begin(), neighbors.end());
       }
     }
   }
@@ -84,6 +87,13 @@ TestGraph generate_test_graph(const GraphModelOptions& options) {
     graph.edges.emplace_back(source, target);
   }
   return graph;
+}
+
+GraphLayout make_layout(uint32_t partition_count, uint32_t piece_count) {
+  GraphLayout layout;
+  layout.set_partition_count(partition_count);
+  layout.set_piece_count(piece_count);
+  return layout;
 }
 
 class PartitionTest : public testing::Test {
@@ -193,19 +203,43 @@ TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
 }
 
 TEST_F(PartitionTest, ReproducesThePiecesOfTheFirstRelease) {
-  run_phases(make_random_graph(3000, 30000, 5, true), 13,
-             {.partition_count = 1, .piece_count = 2, .groups_degrees = false});
+  run_phases(make_random_graph(3000, 30000, 5, true), 13, {.original_layout = make_layout(1, 2)});
   EXPECT_EQ(result.pieces(0).content_checksum(), 0x14a5abe8a29dcee1);
   EXPECT_EQ(result.pieces(1).content_checksum(), 0x168a75a2be0ca5d1);
 }
 
+TEST_F(PartitionTest, ReproducesPiecesOfVersion2WithAndWithoutCommunities) {
+  const TestGraph graph = generate_test_graph(
+      {.vertex_count = 20'000, .edge_count = 300'000, .community_count = 5, .mixing = 0.2});
+  GraphLayout layout = make_layout(4, 8);
+  layout.set_groups_degrees(true);
+  run_phases(graph, 3, {.original_layout = layout});
+  EXPECT_EQ(result.pieces(5).content_checksum(), 0x3e642c9a7437dd01);
+  layout.set_follows_communities(true);
+  run_phases(graph, 3, {.original_layout = layout});
+  EXPECT_EQ(result.pieces(5).content_checksum(), 0x2b49a39d9932751d);
+}
+
+TEST_F(PartitionTest, TakesThePartitionCountThatSuitsTheResultOfClustering) {
+  for (const uint64_t community_count : {1, 5}) {
+    const TestGraph graph = generate_test_graph(
+        {.vertex_count = 20'000, .edge_count = 300'000, .community_count = community_count, .mixing = 0.2});
+    run_phases(graph, 2,
+               {.partition_count = 3, .community_partition_count = 4, .clustered_edge_count_min = 0});
+    check_result(graph);
+    EXPECT_EQ(result.layout().partition_count(), community_count == 1 ? 3 : 4);
+    EXPECT_EQ(result.layout().omits_local_out_edges(), community_count > 1);
+  }
+}
+
 TEST_F(PartitionTest, StoresEachPieceOnItsPreferredNodes) {
-  const auto place_piece = [](uint32_t piece, uint32_t piece_count) {
-    return std::vector{fmt::format("a:{}", piece), fmt::format("b:{}", piece_count)};
+  const auto place_piece = [](uint32_t piece, const GraphLayout& layout) {
+    return std::vector{fmt::format("a:{}", piece), fmt::format("b:{}", layout.piece_count())};
   };
   run_phases(make_clique(9), 2, {.partition_count = 24, .place_piece = place_piece});
   for (const PieceRecord& piece : result.pieces()) {
-    EXPECT_THAT(piece.blob().replicas(), testing::ElementsAreArray(place_piece(piece.index(), 24)));
+    EXPECT_THAT(piece.blob().replicas(),
+                testing::ElementsAreArray(place_piece(piece.index(), make_layout(24, 24))));
   }
 }
 
@@ -243,7 +277,9 @@ TEST_F(PartitionTest, PlacesEachCommunityInOnePartitionWithItsHubsFirst) {
 
   // As a recomputation on another cluster requires.
   const std::vector<std::string> accounts = ranked.accounts;
-  run_phases(graph, 3, {.partition_count = 5, .piece_count = 15, .clustered_edge_count_min = 0}, true);
+  GraphLayout layout = result.layout();
+  layout.set_piece_count(15);
+  run_phases(graph, 3, {.original_layout = layout}, true);
   EXPECT_TRUE(ranked.accounts == accounts);
 }
 
@@ -275,7 +311,8 @@ TEST_F(PartitionTest, StopsClusteringEarlyOrSkipsIt) {
   EXPECT_THAT(stage_count, testing::AnyOf(kPlainStageCount + 2, kPlainStageCount + 3));
   for (const PartitionOptions& options :
        {PartitionOptions{.partition_count = 4}, PartitionOptions{.clustered_edge_count_min = 0},
-        PartitionOptions{.partition_count = 4, .groups_degrees = false, .clustered_edge_count_min = 0}}) {
+        PartitionOptions{
+            .partition_count = 4, .original_layout = make_layout(4, 4), .clustered_edge_count_min = 0}}) {
     run_phases(make_clique(30), 2, options);
     EXPECT_EQ(stage_count, kPlainStageCount);
     EXPECT_EQ(result.pieces_size(), options.partition_count);

@@ -10,8 +10,8 @@
 #include "graph/graph_piece.h"
 #include "results/component_table.h"
 #include "results/verification.h"
+#include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
-#include "unit/support/read_graph_piece.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {

@@ -140,11 +140,10 @@ TEST(AccountCsvTest, FormatsComponentsAndRanks) {
   EXPECT_EQ(format_component_csv(blobs, write_components(blobs, {{"a,b", "0007"}, {"7"}}, 1)[0], sink), 3);
   EXPECT_THAT(split_lines(text), testing::ElementsAre("\"a,b\",\"a,b\",2", "0007,\"a,b\",2", "7,7,1"));
 
-  GraphPiece piece;
-  for (const char* name : {"a,b", "12"}) piece.accounts.push_back(AccountView::parse_text(name));
-  for (PackedRows& rows : piece.rows) rows.offsets.assign(3, 0);
+  AccountList accounts;
+  for (const char* name : {"a,b", "12"}) accounts.push_back(AccountView::parse_text(name));
   const auto writer = blobs.create_blob("piece");
-  write_graph_piece(piece, *writer);
+  write_piece(GraphLayout(), 0, accounts, [](Direction, uint32_t, Array<Vertex>&) {}, *writer);
   text.clear();
   EXPECT_EQ(format_rank_csv(blobs, writer->finish(), 3, 8, sink), 2);
   EXPECT_EQ(text, "\"a,b\",3\n12,11\n");

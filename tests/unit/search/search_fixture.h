@@ -12,6 +12,7 @@
 #include "search/query/partition_query.h"
 #include "search/query/query_format.h"
 #include "search/search.h"
+#include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
 
@@ -69,7 +70,7 @@ class LocalPartitions {
       }
       const auto write_piece = [&] {
         const auto writer = blobs.create_blob(std::to_string(index));
-        write_graph_piece(piece, *writer);
+        write_graph_piece(layout, index, piece, *writer);
         return writer->finish();
       };
       if (piece.accounts.size() == 0 && !empty_piece) empty_piece = write_piece();
@@ -77,10 +78,8 @@ class LocalPartitions {
                                                                                 : write_piece());
     }
     for (uint32_t index = 0; index < partition_count; ++index) {
-      partitions_.push_back(
-          load_graph_partition(layout, index, blobs, piece_blobs[index], [&](const auto& visit) {
-            for (size_t piece = 0; piece < piece_blobs[index].size(); ++piece) visit(piece);
-          }));
+      partitions_.push_back(load_graph_partition(layout, index, blobs, piece_blobs[index],
+                                                 make_serial_loop(piece_blobs[index].size())));
     }
   }
 

@@ -65,6 +65,14 @@ ClusterShape Placement::get_shape() const {
   return shape;
 }
 
+bool Placement::has_one_host() const {
+  const auto get_host = [this](NodeIndex node) {
+    const std::string_view address = membership_[node].get_address();
+    return address.substr(0, address.rfind(':'));
+  };
+  return std::ranges::adjacent_find(nodes_, std::not_equal_to(), get_host) == nodes_.end();
+}
+
 std::string Placement::find_copy_shortage() const {
   if (!nodes_.empty() && place_copies(nodes_.front()).size() >= copy_count_) return {};
   return fmt::format("{} nodes are usable, but each blob needs {} copies on different {}", nodes_.size(),
@@ -174,20 +182,6 @@ std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t p
     needs_more = add_candidate(partition + partition_count + offset);
   }
   return membership_.list_addresses(chosen);
-}
-
-std::vector<NodeIndex> Placement::sort_workers(std::span<const NodeIndex> worker_nodes) const {
-  std::vector<uint32_t> worker_counts(membership_.size());
-  std::vector<std::tuple<uint32_t, size_t, NodeIndex>> keys;
-  for (const NodeIndex node : worker_nodes) {
-    const size_t position = position_by_node_[node];
-    const bool is_in_ring = nodes_[position] == node;
-    keys.emplace_back(worker_counts[node]++, is_in_ring ? position : nodes_.size(), node);
-  }
-  std::ranges::sort(keys);
-  std::vector<NodeIndex> sorted;
-  for (const auto& [slot, position, node] : keys) sorted.push_back(node);
-  return sorted;
 }
 
 }  // namespace roundtrip

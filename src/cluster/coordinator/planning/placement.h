@@ -18,6 +18,8 @@ class Placement {
 
   const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
   ClusterShape get_shape() const;
+  // Whether no byte crosses a link.
+  bool has_one_host() const;
   // Empty if the usable nodes can store the required copies; otherwise the reason why not.
   std::string find_copy_shortage() const;
 
@@ -36,8 +38,6 @@ class Placement {
   // `piece_index`, so that every host both sends and receives while they load the rest from each other.
   std::vector<std::string> place_piece(uint32_t piece_index, uint32_t piece_count, uint32_t partition_count,
                                        uint32_t host_count) const;
-  // Orders workers by going round the ring, so that worker i, which builds piece i, also stores it.
-  std::vector<NodeIndex> sort_workers(std::span<const NodeIndex> worker_nodes) const;
 
  private:
   bool can_store_together(NodeIndex left, NodeIndex right) const;

@@ -28,14 +28,15 @@ constexpr double kHubBytesMax = 64.0 * kMebibyte;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 // A small, dense graph can take a thousand times its estimate, and is cheap to copy.
 constexpr double kSearchNodeCountMin = 32;
-// Copying a partition is bound by the receiver's cores, up to the rate of its link.
-constexpr double kCopyBytesPerThreadSecond = 100e6;
-constexpr double kCopyBytesPerSecondMax = 1e9;
-// The extra CPU time, relative to a search in local memory, if every row is remote; and per partition
-// queried. See journal/separate-machines.md.
-constexpr double kRemoteRowOverhead = 0.5;
-constexpr double kOverheadPerPartition = 0.05;
+// Per byte of a partition in memory.
+constexpr double kLoadCpuSecondsPerByte = 3e-9;
+// The size of pieces that have each edge once, relative to the partitions in memory.
+constexpr double kStoredByteShare = 0.4;
 constexpr double kSecondsPerPartition = 0.002;
+// Placement by community is taken to leave this share of the edges that a random placement cuts.
+constexpr double kCommunityCutRatio = 0.35;
+// A phase leaves the cores idle for about this share of the time even on an unlimited link.
+constexpr double kIdleShareMin = 0.05;
 
 constexpr uint32_t kRangesPerWorker = 8;
 constexpr double kCpuSecondsPerRangeMin = 0.01;
@@ -52,98 +53,143 @@ constexpr double kRemainingSlicesMin = 100;
 
 enum class Headroom : uint8_t { kTakeover, kPreferredWorkers, kAllWorkers, kOneWorker };
 
+struct SearchProblem {
+  double estimate_cpu_seconds() const { return estimate_search_cpu_seconds(edge_count, spec.max_length()); }
+
+  const JobSpec& spec;
+  uint64_t graph_bytes;
+  uint64_t edge_count;
+  const ClusterShape& cluster;
+  double link_bytes_per_second = INFINITY;
+};
+
+// What a partition count must leave room for.
+struct MemoryTier {
+  uint32_t replica_count;  // of every partition
+  Headroom headroom;
+};
+
+// Best first.
+constexpr MemoryTier kMemoryTiers[] = {{2, Headroom::kTakeover},   {2, Headroom::kPreferredWorkers},
+                                       {2, Headroom::kAllWorkers}, {2, Headroom::kOneWorker},
+                                       {1, Headroom::kTakeover},   {1, Headroom::kPreferredWorkers},
+                                       {1, Headroom::kAllWorkers}, {1, Headroom::kOneWorker}};
+
 // Evaluates one partition count.
 class PartitionCandidate {
  public:
-  PartitionCandidate(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds,
-                     const ClusterShape& cluster, uint32_t partition_count)
-      : cluster_(cluster),
-        cpu_seconds_(cpu_seconds),
+  PartitionCandidate(const SearchProblem& problem, uint32_t partition_count, uint32_t replica_count)
+      : problem_(problem),
         partition_count_(partition_count),
-        group_size_(spec.strategy() == STRATEGY_DFS ? partition_count : 1),
-        node_count_(select_search_node_count(cpu_seconds, partition_count, cluster)),
-        partitions_per_node_(
-            divide_rounding_up(uint64_t{partition_count} * std::min(2U, node_count_), node_count_)),
-        partition_bytes_(static_cast<double>(graph_bytes) / partition_count),
-        hub_bytes_(
-            partition_count == 1 ? 0 : std::min(static_cast<double>(graph_bytes) * kHubShare, kHubBytesMax)) {
-  }
+        node_count_(
+            select_search_node_count(problem.estimate_cpu_seconds(), partition_count, problem.cluster)),
+        partitions_per_node_(divide_rounding_up(
+            uint64_t{partition_count} * std::min(replica_count, node_count_), node_count_)),
+        // With more replicas than required, a node of another partition switches over instead of holding
+        // both.
+        has_spare_replica_(node_count_ > (replica_count > 1 ? 3 * partition_count - 1 : partition_count)),
+        partition_bytes_(static_cast<double>(problem.graph_bytes) / partition_count) {}
 
   uint64_t get_required_work_memory_bytes(Headroom headroom) const {
-    const bool is_preferred = headroom <= Headroom::kPreferredWorkers;
-    uint64_t worker_count = group_size_ > 1 ? partitions_per_node_ : 1;
+    const uint32_t group_size = problem_.spec.strategy() == STRATEGY_DFS ? partition_count_ : 1;
+    uint64_t worker_count = group_size > 1 ? partitions_per_node_ : 1;
     if (headroom != Headroom::kOneWorker) {
-      worker_count = std::max<uint64_t>(worker_count, cluster_.thread_count * kSearchWorkersPerThread);
+      worker_count =
+          std::max<uint64_t>(worker_count, problem_.cluster.thread_count * kSearchWorkersPerThread);
     }
+    const double hub_bytes =
+        partition_count_ == 1 ? 0
+                              : std::min(static_cast<double>(problem_.graph_bytes) * kHubShare, kHubBytesMax);
     const auto get_bytes = [&](uint64_t partition_count, uint64_t program_bytes) {
-      return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ + hub_bytes_) +
-             worker_count * get_worker_share_bytes(program_bytes, group_size_);
+      return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ + hub_bytes) +
+             worker_count * get_worker_share_bytes(program_bytes, group_size);
     };
-    const uint64_t preferred_bytes = get_preferred_search_memory_bytes(partition_count_);
     const uint64_t bytes =
-        get_bytes(partitions_per_node_, is_preferred ? preferred_bytes : kSearchMemoryBytesMin);
-    // With three replicas or more, a node of another partition switches over instead of holding both.
-    const bool needs_takeover =
-        headroom == Headroom::kTakeover && node_count_ > 2 && node_count_ < 3 * partition_count_;
+        get_bytes(partitions_per_node_, headroom <= Headroom::kPreferredWorkers
+                                            ? get_preferred_search_memory_bytes(partition_count_)
+                                            : kSearchMemoryBytesMin);
+    const bool needs_takeover = headroom == Headroom::kTakeover && node_count_ > 2 && !has_spare_replica_;
     return needs_takeover ? std::max(bytes, get_bytes(partitions_per_node_ + 1, kSearchMemoryBytesMin))
                           : bytes;
   }
 
-  double estimate_seconds() const {
-    const double replica_count = static_cast<double>(node_count_) / partition_count_;
-    // All replicas of a partition fetch its pieces from one another at once.
-    const double load_seconds =
-        partition_bytes_ * static_cast<double>(partitions_per_node_) *
-        (1 - 1 / std::max(replica_count, 2.0)) /
-        std::min(kCopyBytesPerThreadSecond * cluster_.thread_count, kCopyBytesPerSecondMax);
-    const double remote_share = 1 - static_cast<double>(partitions_per_node_) / partition_count_;
-    // The partitions with the fewest replicas answer the most queries per node.
-    const double imbalance = replica_count < 2 ? 1 : replica_count / std::floor(replica_count);
-    const double overhead =
-        kRemoteRowOverhead * remote_share * imbalance + kOverheadPerPartition * partition_count_;
-    return load_seconds + kSecondsPerPartition * partition_count_ +
-           cpu_seconds_ * (1 + overhead) / (node_count_ * cluster_.thread_count);
+  double estimate_seconds(bool has_communities) const {
+    const double cut_edge_share = (has_communities ? kCommunityCutRatio : 1) * (1 - 1.0 / partition_count_);
+    const SearchWorkload workload{problem_.edge_count, problem_.spec.max_length(), partition_count_,
+                                  cut_edge_share};
+    const SearchStrategy strategy = problem_.spec.strategy();
+    const double search_seconds =
+        std::min(strategy == STRATEGY_DFS ? INFINITY : convert_to_seconds(estimate_join_cost(workload)),
+                 strategy == STRATEGY_JOIN ? INFINITY : convert_to_seconds(estimate_dfs_cost(workload)));
+    return estimate_load_seconds(cut_edge_share) + kSecondsPerPartition * partition_count_ + search_seconds;
   }
 
  private:
-  const ClusterShape& cluster_;
-  double cpu_seconds_;
+  // A replica receives each of its pieces once, be it to build, to store or to load it.
+  double estimate_load_seconds(double cut_edge_share) const {
+    return partition_bytes_ * static_cast<double>(partitions_per_node_) *
+           (kLoadCpuSecondsPerByte / problem_.cluster.thread_count +
+            kStoredByteShare * (1 + cut_edge_share) / problem_.link_bytes_per_second);
+  }
+
+  double convert_to_seconds(const SearchCost& cost) const {
+    // The partitions with the fewest replicas have the most work per node.
+    const double replica_count = static_cast<double>(node_count_) / partition_count_;
+    const double imbalance = partitions_per_node_ > 1 ? 1 : replica_count / std::floor(replica_count);
+    // Computing and sending overlap in part.
+    return imbalance / node_count_ *
+           std::hypot(cost.cpu_seconds / problem_.cluster.thread_count,
+                      cost.network_bytes / problem_.link_bytes_per_second);
+  }
+
+  const SearchProblem& problem_;
   uint32_t partition_count_;
-  uint32_t group_size_;
   uint32_t node_count_;
   uint64_t partitions_per_node_;
+  bool has_spare_replica_;
   double partition_bytes_;
-  double hub_bytes_;
 };
 
-auto list_partition_counts(const JobSpec& spec, const ClusterShape& cluster) {
-  const uint32_t first_count = std::max(spec.partition_count(), 1U);
+auto list_partition_counts(const SearchProblem& problem) {
+  const uint32_t fixed_count = problem.spec.partition_count();
   // More than one partition per node and replica only evens out the memory.
   const uint32_t last_count =
-      spec.partition_count() != 0 ? first_count : std::min(cluster.node_count, kPartitionCountMax);
-  return std::views::iota(first_count, last_count + 1);
+      fixed_count != 0 ? fixed_count : std::min(problem.cluster.node_count, kPartitionCountMax);
+  return std::views::iota(std::max(fixed_count, 1U), last_count + 1);
 }
 
-uint32_t select_partition_count(const JobSpec& spec, uint64_t graph_bytes, double cpu_seconds,
-                                const ClusterShape& cluster) {
-  for (const Headroom headroom :
-       {Headroom::kTakeover, Headroom::kPreferredWorkers, Headroom::kAllWorkers, Headroom::kOneWorker}) {
-    std::optional<std::pair<double, uint32_t>> best;
-    for (const uint32_t count : list_partition_counts(spec, cluster)) {
-      const PartitionCandidate candidate(spec, graph_bytes, cpu_seconds, cluster, count);
-      if (candidate.get_required_work_memory_bytes(headroom) > cluster.work_memory_bytes) continue;
-      const std::pair cost(candidate.estimate_seconds(), count);
-      if (!best || cost < *best) best = cost;
-    }
-    if (best) return best->second;
+// The result has no range count.
+SearchShape select_partition_counts(const SearchProblem& problem) {
+  for (const auto [replica_count, headroom] : kMemoryTiers) {
+    auto counts =
+        list_partition_counts(problem) | std::views::filter([&](uint32_t count) {
+          return PartitionCandidate(problem, count, replica_count).get_required_work_memory_bytes(headroom) <=
+                 problem.cluster.work_memory_bytes;
+        });
+    if (counts.empty()) continue;
+    const auto select_fastest = [&](bool has_communities) {
+      return std::ranges::min(counts, {}, [&](uint32_t count) {
+        return PartitionCandidate(problem, count, replica_count).estimate_seconds(has_communities);
+      });
+    };
+    return {.partition_count = select_fastest(false),
+            .community_partition_count = select_fastest(true),
+            .fits_memory_once = replica_count == 1};
   }
-  throw Error(
-      ErrorCode::kOutOfMemory, "the ranked graph takes {} MiB per replica, which does not fit {} nodes{}",
-      divide_rounding_up(graph_bytes, kMebibyte), cluster.node_count,
-      spec.partition_count() != 0 ? fmt::format(" with --partitions {}", spec.partition_count()) : "");
+  const uint32_t fixed_count = problem.spec.partition_count();
+  throw Error(ErrorCode::kOutOfMemory, "the ranked graph takes {} MiB, which does not fit {} nodes{}",
+              divide_rounding_up(problem.graph_bytes, kMebibyte), problem.cluster.node_count,
+              fixed_count != 0 ? fmt::format(" with --partitions {}", fixed_count) : "");
 }
 
 }  // namespace
+
+double estimate_link_bytes_per_second(const PhaseCost& cost, const ClusterShape& cluster) {
+  const double node_seconds = cost.seconds() * cluster.node_count;
+  const double idle_seconds =
+      std::max(node_seconds - cost.cpu_seconds() / cluster.thread_count, kIdleShareMin * node_seconds);
+  return idle_seconds > 0 ? std::max(static_cast<double>(cost.network_bytes()) / idle_seconds, 1.0) : 1;
+}
 
 uint32_t get_phase_slot_count(uint32_t thread_count, uint64_t work_memory_bytes) {
   return std::clamp<uint64_t>(work_memory_bytes / kPhaseShareBytesMin, 1, thread_count);
@@ -173,19 +219,21 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
 
 uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
                                            const ClusterShape& cluster) {
-  const double cpu_seconds = estimate_search_cpu_seconds(edge_count, spec.max_length());
+  const SearchProblem problem{spec, graph_bytes, edge_count, cluster};
   uint64_t bytes = UINT64_MAX;
-  for (const uint32_t count : list_partition_counts(spec, cluster)) {
-    const PartitionCandidate candidate(spec, graph_bytes, cpu_seconds, cluster, count);
+  for (const uint32_t count : list_partition_counts(problem)) {
+    const PartitionCandidate candidate(problem, count, /*replica_count=*/1);
     bytes = std::min(bytes, candidate.get_required_work_memory_bytes(Headroom::kOneWorker));
   }
   return bytes;
 }
 
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
-                        const ClusterShape& cluster) {
-  const double cpu_seconds = estimate_search_cpu_seconds(edge_count, spec.max_length());
-  const uint32_t partition_count = select_partition_count(spec, graph_bytes, cpu_seconds, cluster);
+                        const ClusterShape& cluster, double link_bytes_per_second) {
+  const SearchProblem problem{spec, graph_bytes, edge_count, cluster, link_bytes_per_second};
+  const double cpu_seconds = problem.estimate_cpu_seconds();
+  SearchShape shape = select_partition_counts(problem);
+  const uint32_t partition_count = shape.partition_count;
   const uint64_t worker_count = uint64_t{select_search_node_count(cpu_seconds, partition_count, cluster)} *
                                 cluster.thread_count * kSearchWorkersPerThread;
   // A short search on many nodes would otherwise wait for the coordinator, or send mostly tiny queries.
@@ -195,8 +243,9 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
                              1 / estimate_task_overhead_seconds(partition_count));
   const double range_count_max =
       std::min<double>(std::clamp(affordable_count, workers, workers * kRangesPerWorker), kRangeCountMax);
-  return {partition_count,
-          static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max))};
+  shape.range_count =
+      static_cast<uint32_t>(std::clamp(cpu_seconds / kCpuSecondsPerRangeMin, 1.0, range_count_max));
+  return shape;
 }
 
 double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,

@@ -15,6 +15,9 @@ struct ClusterShape {
   uint64_t work_memory_bytes = 0;
 };
 
+// The rate at which a node can send, if the phase's cores were idle only because of its bytes.
+double estimate_link_bytes_per_second(const PhaseCost& cost, const ClusterShape& cluster);
+
 // The workers that a node can host in the first three phases.
 uint32_t get_phase_slot_count(uint32_t thread_count, uint64_t work_memory_bytes);
 
@@ -32,14 +35,16 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
 
 struct SearchShape {
   uint32_t partition_count = 1;
+  uint32_t community_partition_count = 1;  // if the graph turns out to have communities
   uint32_t range_count = 1;
+  bool fits_memory_once = false;  // there is no room for two replicas of every partition
 };
-// The least work memory per node in which two replicas of the graph and one worker fit.
+// The least work memory per node in which one replica of the graph and one worker fit.
 uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
                                            const ClusterShape& cluster);
 // Throws kOutOfMemory if the nodes have less.
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
-                        const ClusterShape& cluster);
+                        const ClusterShape& cluster, double link_bytes_per_second);
 
 // Long slices bound the commit rate and the number of segments; short ones split the last tasks.
 double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,

@@ -28,9 +28,6 @@ constexpr double kCpuSecondsPerByte = 2e-9;
 constexpr double kReferenceSecondsPerSortedKey = 2e-9;
 // Below this, latency decides, and join has fewer round trips.
 constexpr double kDfsSearchSecondsMin = 2;
-// The phases before the search leave the cores idle for about this share of the time even on an unlimited
-// link.
-constexpr double kIdleShareMin = 0.05;
 constexpr int kCellRangeCountMin = 32;
 
 // Takes about a millisecond.
@@ -46,18 +43,11 @@ double measure_core_speed() {
   return kReferenceSecondsPerSortedKey * static_cast<double>(keys.size()) / seconds;
 }
 
-// Attributes the idle time of the phases that move the whole graph to their bytes. Other waits lower the
-// result, so the faster phase counts.
+// Other waits than for the link lower a phase's rate, so the faster of those that move the whole graph
+// counts.
 double estimate_link_bytes_per_second(const JobRecord& record, const ClusterShape& cluster) {
-  double rate = 1;
-  for (const JobPhase phase : {PHASE_INGEST, PHASE_PARTITION}) {
-    const PhaseCost& cost = record.phase_costs(phase);
-    const double node_seconds = cost.seconds() * cluster.node_count;
-    const double idle_seconds =
-        std::max(node_seconds - cost.cpu_seconds() / cluster.thread_count, kIdleShareMin * node_seconds);
-    if (idle_seconds > 0) rate = std::max(rate, static_cast<double>(cost.network_bytes()) / idle_seconds);
-  }
-  return rate;
+  return std::max(estimate_link_bytes_per_second(record.phase_costs(PHASE_INGEST), cluster),
+                  estimate_link_bytes_per_second(record.phase_costs(PHASE_PARTITION), cluster));
 }
 
 // The workers that a node can host in groups of `group_size`.

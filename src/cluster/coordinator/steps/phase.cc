@@ -1,8 +1,5 @@
 #include "cluster/coordinator/steps/phase.h"
 
-#include <set>
-#include <string>
-
 #include "cluster/coordinator/planning/strategy_planner.h"
 #include "cluster/coordinator/steps/pipeline_phase.h"
 #include "cluster/coordinator/steps/scc_phase.h"
@@ -13,12 +10,7 @@ bool Phase::advance_step() {
   std::optional<JobCheckpoint> part = advance_phase();
   if (part && part->has_partition()) {
     const Placement placement(context_.membership, context_.copy_count);
-    std::set<std::string> hosts;
-    for (const NodeIndex node : placement.get_nodes()) {
-      const std::string& address = context_.membership[node].get_address();
-      hosts.insert(address.substr(0, address.rfind(':')));
-    }
-    plan_strategy(job_, placement.get_shape(), hosts.size() <= 1, *part);
+    plan_strategy(job_, placement.get_shape(), placement.has_one_host(), *part);
   }
   if (part) context_.jobs.commit_checkpoint(job_, *part, static_cast<JobPhase>(job_.record.phase() + 1));
   return part.has_value();

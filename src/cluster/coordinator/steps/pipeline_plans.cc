@@ -12,6 +12,8 @@ namespace {
 // For rows that are much shorter than estimated, each with two new accounts.
 constexpr uint64_t kReshardingBytesPerRow = 400;
 constexpr uint32_t kReshardingShardsPerSlot = 8;
+// A small ingest, or one that waited for its input, says nothing about the links.
+constexpr double kLinkBytesPerSecondMin = 30e6;
 
 TaskShare get_task_share(const ClusterShape& cluster) {
   return divide_task_memory(cluster.work_memory_bytes,
@@ -43,25 +45,27 @@ StagePlanner plan_partition_stages(const CoordinatorContext& context, const Job&
   std::vector components(job.checkpoint.components().begin(), job.checkpoint.components().end());
   const ComponentTotals totals = merge_scc_results(components);
   const JobSpec& spec = job.get_spec();
-  const GraphLayout original =
-      job.original_checkpoint != nullptr ? job.original_checkpoint->partition().layout() : GraphLayout();
-  const SearchShape search = original.partition_count() > 0
-                                 ? SearchShape{original.partition_count()}
-                                 : plan_search(spec, estimate_ranked_graph_bytes(shards, totals),
-                                               totals.cyclic_edge_count(), cluster);
-  const uint32_t host_count =
-      select_search_node_count(estimate_search_cpu_seconds(totals.cyclic_edge_count(), spec.max_length()),
-                               search.partition_count, cluster);
+  const Placement placement(context.membership, context.copy_count);
   PartitionOptions options;
-  options.partition_count = search.partition_count;
-  options.piece_count = original.piece_count();
-  options.place_piece = [placement = Placement(context.membership, context.copy_count), search, host_count](
-                            uint32_t piece, uint32_t piece_count) {
-    return placement.place_piece(piece, piece_count, search.partition_count, host_count);
+  if (job.original_checkpoint != nullptr) {
+    options.original_layout = job.original_checkpoint->partition().layout();
+  } else {
+    const double link_bytes_per_second =
+        std::max(estimate_link_bytes_per_second(job.record.phase_costs(PHASE_INGEST), cluster),
+                 placement.has_one_host() ? INFINITY : kLinkBytesPerSecondMin);
+    const SearchShape search = plan_search(spec, estimate_ranked_graph_bytes(shards, totals),
+                                           totals.cyclic_edge_count(), cluster, link_bytes_per_second);
+    options.partition_count = search.partition_count;
+    options.community_partition_count = search.community_partition_count;
+    options.fits_memory_once = search.fits_memory_once;
+    options.range_count = spec.range_count() != 0 ? spec.range_count() : search.range_count;
+  }
+  const double cpu_seconds = estimate_search_cpu_seconds(totals.cyclic_edge_count(), spec.max_length());
+  options.place_piece = [placement, cpu_seconds, cluster](uint32_t piece, const GraphLayout& layout) {
+    return placement.place_piece(piece, layout.piece_count(), layout.partition_count(),
+                                 select_search_node_count(cpu_seconds, layout.partition_count(), cluster));
   };
-  options.range_count = spec.range_count() != 0 ? spec.range_count() : search.range_count;
   options.max_length = spec.max_length();
-  options.groups_degrees = original.partition_count() == 0 || original.groups_degrees();
   options.shape = get_pipeline_shape(cluster);
   return make_partition_planner(std::move(shards), std::move(components), std::move(options));
 }

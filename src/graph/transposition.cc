@@ -1,0 +1,247 @@
+// A stable radix sort by source, in two steps whose write positions stay in the cache. The first divides the
+// edges of an interval of targets among buckets of consecutive sources. The second moves a bucket's edges to
+// their rows. Both visit the targets in descending order, so the rows need no sorting.
+//
+// Between the steps an edge takes 4 bytes. Pages of the forward table that are not yet written are not
+// resident, so a pass takes as many buckets as fit their memory. The passes shrink geometrically.
+#include "graph/transposition.h"
+
+#include <atomic>
+#include <numeric>
+#include <ranges>
+
+#include "base/sort.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr int kBucketIndexBitCountMax = 11;
+constexpr int kBucketRowBitCountMin = 11;
+constexpr uint64_t kIntervalEdgeCount = 1 << 19;
+
+// Maps a vertex of one partition to its key, and any other vertex to a value above all keys. It divides by
+// multiplying with the inverse modulo 2^32 (Granlund and Montgomery, 1994).
+class KeyMapping {
+ public:
+  KeyMapping(uint32_t partition_index, uint32_t partition_count)
+      : partition_index_(partition_index), shift_(std::countr_zero(partition_count)) {
+    const uint32_t odd_factor = partition_count >> shift_;
+    while (inverse_ * odd_factor != 1) inverse_ *= 2 - inverse_ * odd_factor;
+  }
+
+  uint32_t get_key(Vertex vertex) const { return std::rotr((vertex - partition_index_) * inverse_, shift_); }
+
+ private:
+  uint32_t partition_index_;
+  int shift_;
+  uint32_t inverse_ = 1;
+};
+
+// An entry has the source's index in its bucket in the high bits, and the target's in the interval in the
+// low.
+struct TargetInterval {
+  uint32_t first_key;
+  uint32_t end_key;
+  Array<uint32_t> bucket_offsets;  // one per bucket and one more, counted in edges
+  uint32_t* entries = nullptr;     // of the buckets of the current pass
+};
+
+template <size_t kWidth>
+class Transposition {
+ public:
+  Transposition(GraphPartition& partition, const PieceLoop& for_each_piece)
+      : partition_(partition),
+        for_each_piece_(for_each_piece),
+        in_rows_(partition.rows[kBackward]),
+        out_rows_(partition.rows[kForward]),
+        key_count_(count_interleaved_vertices(partition.layout, partition.index,
+                                              partition.layout.partition_count())),
+        row_bit_count_(
+            std::max<int>(std::bit_width(key_count_) - kBucketIndexBitCountMax, kBucketRowBitCountMin)),
+        bucket_count_(divide_rounding_up(key_count_, uint64_t{1} << row_bit_count_)) {}
+
+  void transpose_edges(uint64_t spare_bytes) {
+    divide_targets();
+    run_in_parallel(intervals_.size(), [&](size_t index) { count_edges(intervals_[index]); });
+    std::vector<uint64_t> edge_offsets(bucket_count_ + 1);  // by bucket
+    for (const TargetInterval& interval : intervals_)
+      std::ranges::transform(edge_offsets, interval.bucket_offsets, edge_offsets.begin(), std::plus());
+
+    Array<uint32_t> entries;
+    while (end_bucket_ < bucket_count_) {
+      first_bucket_ = end_bucket_++;
+      const auto count_entries = [&](uint32_t end) {
+        return edge_offsets[end] - edge_offsets[first_bucket_];
+      };
+      while (end_bucket_ < bucket_count_ && count_entries(end_bucket_ + 1) * sizeof(uint32_t) <=
+                                                spare_bytes + get_bytes_from_bucket(end_bucket_ + 1)) {
+        ++end_bucket_;
+      }
+      entries.resize(count_entries(end_bucket_));
+      entries.shrink_to_fit();
+      run_pass(entries.data());
+    }
+  }
+
+ private:
+  // The sources whose edges a step takes. Vertex 0 is not among them, because it also pads the rows.
+  struct SourceFilter {
+    uint32_t load_key(const uint8_t* source) const { return mapping.get_key(load_vertex<kWidth>(source)); }
+    bool accepts_key(uint32_t key) const { return key - first_key < key_count; }
+
+    KeyMapping mapping;
+    uint32_t first_key;
+    uint32_t key_count;
+  };
+
+  uint32_t get_first_key(uint32_t bucket) const {
+    return std::min<uint64_t>(uint64_t{bucket} << row_bit_count_, key_count_);
+  }
+  uint64_t get_bytes_from_bucket(uint32_t bucket) const {
+    return out_rows_.get_row_bytes(get_first_key(bucket), key_count_).size();
+  }
+  SourceFilter make_filter(uint32_t first_bucket, uint32_t end_bucket) const {
+    const uint32_t first_key = std::max<uint32_t>(get_first_key(first_bucket), partition_.index == 0);
+    return {{partition_.index, partition_.layout.partition_count()},
+            first_key,
+            get_first_key(end_bucket) - first_key};
+  }
+
+  void run_in_parallel(size_t count, const std::function<void(size_t)>& visit) const {
+    std::atomic<size_t> next_index = 0;
+    for_each_piece_([&](size_t) {
+      for (size_t index = next_index++; index < count; index = next_index++) visit(index);
+    });
+  }
+
+  void divide_targets() {
+    const uint64_t key_count_max = uint64_t{1} << (32 - row_bit_count_);
+    for (uint32_t first_key = 0; first_key < key_count_; first_key = intervals_.back().end_key) {
+      const uint32_t end_key = std::min<uint64_t>(first_key + key_count_max, key_count_);
+      const uint64_t end_offset = in_rows_.find_row(first_key).offset + kIntervalEdgeCount;
+      const auto keys = std::views::iota(first_key, end_key);
+      const auto end = std::ranges::partition_point(
+          keys, [&](uint32_t key) { return in_rows_.find_row(key).offset < end_offset; });
+      intervals_.push_back({first_key, first_key + static_cast<uint32_t>(end - keys.begin())});
+    }
+  }
+
+  void count_edges(TargetInterval& interval) const {
+    const SourceFilter filter = make_filter(0, bucket_count_);
+    const int row_bit_count = row_bit_count_;
+    interval.bucket_offsets.assign(bucket_count_ + 1, 0);
+    uint32_t* const counts = interval.bucket_offsets.data();
+    const ByteSpan sources = in_rows_.get_row_bytes(interval.first_key, interval.end_key);
+    for (size_t offset = 0; offset < sources.size(); offset += kWidth) {
+      const uint32_t key = filter.load_key(&sources[offset]);
+      ++counts[((key >> row_bit_count) + 1) & -uint32_t{filter.accepts_key(key)}];
+    }
+    counts[0] = 0;
+    std::inclusive_scan(counts, counts + bucket_count_ + 1, counts);
+  }
+
+  void run_pass(uint32_t* entries) {
+    for (TargetInterval& interval : intervals_) {
+      interval.entries = entries;
+      entries = find_entries(interval, end_bucket_);
+    }
+    run_in_parallel(intervals_.size(), [&](size_t index) { write_entries(intervals_[index]); });
+    run_in_parallel(end_bucket_ - first_bucket_, [&](size_t index) { write_rows(first_bucket_ + index); });
+  }
+
+  uint32_t* find_entries(const TargetInterval& interval, uint32_t bucket) const {
+    return interval.entries + (interval.bucket_offsets[bucket] - interval.bucket_offsets[first_bucket_]);
+  }
+
+  void write_entries(const TargetInterval& interval) const {
+    const SourceFilter filter = make_filter(first_bucket_, end_bucket_);
+    const int row_bit_count = row_bit_count_;
+    // Element 0 takes the edges that the filter rejects, because no branch could be predicted.
+    uint32_t discarded_entry = 0;
+    std::array<uint32_t*, (1 << kBucketIndexBitCountMax) + 1> positions{&discarded_entry};
+    for (uint32_t bucket = first_bucket_; bucket < end_bucket_; ++bucket)
+      positions[bucket + 1] = find_entries(interval, bucket);
+    for (uint32_t target = interval.end_key; target-- > interval.first_key;) {
+      const uint32_t target_index = target - interval.first_key;
+      const ByteSpan sources = in_rows_.get_row_bytes(target);
+      for (size_t offset = 0; offset < sources.size(); offset += kWidth) {
+        const uint32_t key = filter.load_key(&sources[offset]);
+        const uint32_t is_accepted = filter.accepts_key(key);
+        uint32_t*& position = positions[((key >> row_bit_count) + 1) & -is_accepted];
+        *position = key << (32 - row_bit_count) | target_index;
+        position += is_accepted;
+      }
+    }
+  }
+
+  void write_rows(uint32_t bucket) const {
+    const uint32_t first_key = get_first_key(bucket);
+    Array<uint8_t*> row_ends(get_first_key(bucket + 1) - first_key);
+    for (uint32_t row = 0; row < row_ends.size(); ++row)
+      row_ends[row] = out_rows_.get_row_bytes(first_key + row).data();
+    std::ranges::fill(out_rows_.get_row_bytes(first_key, get_first_key(bucket + 1)), 0);
+
+    const int target_bit_count = 32 - row_bit_count_;
+    const uint32_t partition_count = partition_.layout.partition_count();
+    uint8_t** const ends = row_ends.data();
+    for (const TargetInterval& interval : intervals_ | std::views::reverse) {
+      const Vertex first_target = interval.first_key * partition_count + partition_.index;
+      for (const uint32_t entry :
+           std::span(find_entries(interval, bucket), find_entries(interval, bucket + 1))) {
+        const Vertex target = first_target + entry % (1U << target_bit_count) * partition_count;
+        uint8_t*& end = ends[entry >> target_bit_count];
+        std::memcpy(std::exchange(end, end + kWidth), &target, kWidth);
+      }
+    }
+  }
+
+  const GraphPartition& partition_;
+  const PieceLoop& for_each_piece_;
+  RowTable& in_rows_;
+  RowTable& out_rows_;
+  uint32_t key_count_;
+  int row_bit_count_;  // of a bucket
+  uint32_t bucket_count_;
+  std::vector<TargetInterval> intervals_;
+  // Of the current pass.
+  uint32_t first_bucket_ = 0;
+  uint32_t end_bucket_ = 0;
+};
+
+// The edges from and to vertex 0, which a table cannot tell from padding.
+void transpose_edges_of_vertex_zero(GraphPartition& partition) {
+  const VertexCodec codec(partition.layout.vertex_count());
+  const uint32_t partition_count = partition.layout.partition_count();
+  const uint32_t piece_count = partition.layout.piece_count();
+  Array<Vertex> targets;
+  for (uint32_t piece = 0; piece < partition.pieces.size(); ++piece) {
+    for (const uint32_t row : partition.pieces[piece].rows_with_vertex_zero[kBackward])
+      targets.push_back(row * piece_count + piece * partition_count);
+  }
+  sort_keys(targets);
+  Buffer row;
+  for (const Vertex target : targets | std::views::reverse)
+    codec.store_vertex(row.extend(codec.get_width()), target);
+  partition.rows[kForward].store_row(0, row);
+
+  const auto add_source = [&](Vertex source) {
+    if (source % partition_count != 0) return;
+    partition.pieces[source % piece_count / partition_count].rows_with_vertex_zero[kForward].push_back(
+        source / piece_count);
+  };
+  if (!targets.empty() && targets[0] == 0) add_source(0);
+  const ByteSpan sources = partition.rows[kBackward].get_row_above_zero(0);
+  for (size_t i = sources.size() / codec.get_width(); i-- > 0;)
+    add_source(codec.load_vertex(sources.data(), i));
+}
+
+}  // namespace
+
+void transpose_local_edges(GraphPartition& partition, uint64_t spare_bytes, const PieceLoop& for_each_piece) {
+  VertexCodec(partition.layout.vertex_count()).visit_width([&]<size_t kWidth> {
+    Transposition<kWidth>(partition, for_each_piece).transpose_edges(spare_bytes);
+  });
+  if (partition.index == 0 && partition.layout.vertex_count() > 0) transpose_edges_of_vertex_zero(partition);
+}
+
+}  // namespace roundtrip
