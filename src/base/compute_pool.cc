@@ -1,6 +1,7 @@
 #include "base/compute_pool.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/clock.h"
@@ -8,14 +9,15 @@
 namespace roundtrip {
 namespace {
 
-// The values of `pending_cost_` that are no job's cost.
+// The values of `pending_cost_` that are no cost class.
 constexpr size_t kNothingPending = SIZE_MAX;
 constexpr size_t kPreemptionPending = SIZE_MAX - 1;
-// A job is interrupted only by jobs that are this many times cheaper, which also bounds the nesting.
-constexpr size_t kNestedCostDivisor = 4;
+// A job is interrupted only by jobs that are more than this many classes cheaper, which also bounds the
+// nesting.
+constexpr size_t kNestedClassGap = 1;
 
 thread_local ComputePool* held_pool = nullptr;
-// The calling thread attends to pending work below this cost.
+// The calling thread attends to pending work below this cost class.
 thread_local size_t cost_limit = kNothingPending;
 
 }  // namespace
@@ -41,9 +43,12 @@ void ComputePool::submit_job(std::function<void()> job, size_t cost) {
   const double now = get_monotonic_seconds();
   Lock lock(mutex_);
   are_jobs_overdue_ |=
-      running_job_count_ == 0 && !jobs_.empty() && now >= jobs_.front().submit_time + job_delay_seconds_max_;
-  jobs_.push_back({std::move(job), cost, now});
-  if (cost < pending_cost_) pending_cost_ = cost;
+      running_job_count_ == 0 && queued_class_mask_ != 0 &&
+      now >= jobs_[find_oldest_class(queued_class_mask_)].front().submit_time + job_delay_seconds_max_;
+  const size_t cost_class = std::min<size_t>(std::bit_width(cost), kCostClassCount - 1);
+  jobs_[cost_class].push_back({std::move(job), now});
+  queued_class_mask_ |= 1U << cost_class;
+  update_pending_cost();
   const bool needs_thread = free_slot_count_ > 0 || are_jobs_overdue_;
   lock.unlock();
   if (needs_thread) job_runnable_.notify_one();
@@ -71,16 +76,30 @@ void ComputePool::handle_pending_work() {
 
 void ComputePool::update_pending_cost() {
   size_t cost = preempting_count_ > free_slot_count_ ? kPreemptionPending : kNothingPending;
-  for (const Job& job : jobs_) cost = std::min(cost, job.cost);
-  pending_cost_ = cost;
+  if (queued_class_mask_ != 0) cost = std::countr_zero(queued_class_mask_);
+  // Every slot holder polls this cache line.
+  if (pending_cost_.load(std::memory_order_relaxed) != cost) pending_cost_ = cost;
+}
+
+size_t ComputePool::find_oldest_class(uint32_t class_mask) const {
+  size_t oldest = std::countr_zero(class_mask);
+  while ((class_mask &= class_mask - 1) != 0) {
+    const size_t other = std::countr_zero(class_mask);
+    if (jobs_[other].front().submit_time < jobs_[oldest].front().submit_time) oldest = other;
+  }
+  return oldest;
 }
 
 bool ComputePool::run_next_job(Lock& lock) {
-  const auto position = std::ranges::find_if(jobs_, [](const Job& job) { return job.cost < cost_limit; });
-  if (position == jobs_.end() || is_stopping_) return false;
-  std::function<void()> function = std::move(position->function);
-  const size_t outer_cost_limit = std::exchange(cost_limit, position->cost / kNestedCostDivisor);
-  jobs_.erase(position);
+  const uint32_t class_mask =
+      queued_class_mask_ & ((uint64_t{1} << std::min(cost_limit, kCostClassCount)) - 1);
+  if (class_mask == 0 || is_stopping_) return false;
+  const size_t cost_class = find_oldest_class(class_mask);
+  std::function<void()> function = std::move(jobs_[cost_class].front().function);
+  const size_t outer_cost_limit =
+      std::exchange(cost_limit, cost_class - std::min(cost_class, kNestedClassGap));
+  jobs_[cost_class].pop_front();
+  if (jobs_[cost_class].empty()) queued_class_mask_ &= ~(1U << cost_class);
   update_pending_cost();
   ++running_job_count_;
   lock.unlock();
@@ -97,8 +116,8 @@ void ComputePool::serve_jobs() {
   Lock lock(mutex_);
   while (true) {
     job_runnable_.wait(lock, [this] {
-      return is_stopping_ ||
-             (!jobs_.empty() && (free_slot_count_ > 0 || (are_jobs_overdue_ && running_job_count_ == 0)));
+      return is_stopping_ || (queued_class_mask_ != 0 &&
+                              (free_slot_count_ > 0 || (are_jobs_overdue_ && running_job_count_ == 0)));
     });
     if (is_stopping_) return;
     if (free_slot_count_ == 0) {

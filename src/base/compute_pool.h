@@ -7,6 +7,7 @@
 // of the pool's threads runs the overdue jobs without a slot.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -81,9 +82,9 @@ class ComputePool {
  private:
   struct Job {
     std::function<void()> function;
-    size_t cost;
     double submit_time;
   };
+  static constexpr size_t kCostClassCount = 32;
   using Lock = std::unique_lock<std::mutex>;
 
   void serve_jobs();
@@ -97,6 +98,8 @@ class ComputePool {
   // Returns the condition to notify, which is cheaper after unlocking.
   std::condition_variable& increment_free_slots();
   void update_pending_cost();
+  // The cost class of the oldest job among the classes in `class_mask`, which all have one.
+  size_t find_oldest_class(uint32_t class_mask) const;
   // Returns false if no queued job is below the calling thread's cost limit.
   bool run_next_job(Lock& lock);
 
@@ -106,8 +109,10 @@ class ComputePool {
   std::condition_variable slot_released_;
   std::condition_variable slot_yielded_;  // for preempting threads
   std::condition_variable job_runnable_;
-  std::deque<Job> jobs_;
-  // The lowest cost in `jobs_`, or a higher value that tells of a preempting thread or of nothing.
+  // By cost class, which is the bit width of the cost, so that no operation scans the jobs.
+  std::array<std::deque<Job>, kCostClassCount> jobs_;
+  uint32_t queued_class_mask_ = 0;
+  // The lowest cost class in `jobs_`, or a higher value that tells of a preempting thread or of nothing.
   std::atomic<size_t> pending_cost_;
   unsigned free_slot_count_;
   unsigned preempting_count_ = 0;

@@ -19,6 +19,7 @@ class FetchSearch {
         is_slice_(request.task().has_slice()),
         slice_(is_slice_ ? Slice::from_task(request.task(), planner.get_search_depth()) : Slice()),
         end_start_(request.task().end_start()),
+        start_stride_(get_start_stride(request.task())),
         edges_per_start_(request.task().edges_per_start()),
         store_(request.layout().partition_count(), budget),
         fetcher_(reader, store_, planner, budget),
@@ -31,21 +32,27 @@ class FetchSearch {
     constexpr uint64_t kGrowthFactor = 256;
     uint64_t count_max = edges_per_start_ == 0 ? kProbeCount : UINT32_MAX;
     for (Vertex start = request_.task().first_start(); start < end_start_;) {
-      const auto count = static_cast<uint32_t>(std::min<uint64_t>(
-          {count_max, end_start_ - start, 1 + planner_.select_batch_row_count(0, get_free_bytes())}));
-      search_range(start, start + count,
+      const auto count = static_cast<uint32_t>(
+          std::min<uint64_t>({count_max, divide_rounding_up(end_start_ - start, start_stride_),
+                              1 + planner_.select_batch_row_count(0, get_free_bytes())}));
+      const Vertex next_start = skip_starts(start, count, end_start_);
+      search_range(start, next_start,
                    edges_per_start_ == 0 ? 1 : planner_.select_start_count(edges_per_start_));
       edges_per_start_ = (1 + std::exchange(layer_edge_count_, 0)) / count;
       count_max = count * kGrowthFactor;
-      start += count;
+      start = next_start;
     }
   }
 
  private:
+  Vertex skip_starts(Vertex start, uint64_t count, Vertex end_start) const {
+    return std::min<uint64_t>(start + count * start_stride_, end_start);
+  }
+
   void search_range(Vertex first_start, Vertex end_start, uint32_t starts_per_search) {
     std::vector<Search> searches;
     for (Vertex start = first_start; start < end_start; start = searches.back().end_start)
-      searches.push_back({start, start + std::min(starts_per_search, end_start - start)});
+      searches.push_back({start, skip_starts(start, starts_per_search, end_start), start_stride_});
     expand_searches(searches, 0);
   }
 
@@ -186,9 +193,9 @@ class FetchSearch {
   bool try_stop_at(Vertex start) {
     if (has_progress_) budget_.record_progress();
     if (start < end_start_ && has_progress_ && budget_.is_spent()) {
-      for (SearchTask& task :
-           split_range(start, std::exchange(end_start_, start), start - request_.task().first_start(),
-                       budget_.get_elapsed_time())) {
+      for (SearchTask& task : split_range(start, std::exchange(end_start_, start),
+                                          (start - request_.task().first_start()) / start_stride_,
+                                          budget_.get_elapsed_time(), start_stride_)) {
         task.set_edges_per_start(static_cast<float>(edges_per_start_));
         budget_.defer_task(std::move(task));
       }
@@ -202,6 +209,7 @@ class FetchSearch {
   const bool is_slice_;
   Slice slice_;  // the task's, or else all cycles of the search at hand
   Vertex end_start_;
+  const uint32_t start_stride_;
   bool has_progress_ = false;
   double edges_per_start_;  // in the latest searches
   double layer_edge_count_ = 0;

@@ -77,6 +77,7 @@ Expansion Kernel::make_expansion(const Search& search, Direction side) const {
   const bool is_last = search.depths[kForward] + search.depths[kBackward] + 1U == search_depth_;
   return {.first_start = search.first_start,
           .end_start = search.end_start,
+          .start_stride = search.start_stride,
           .side = side,
           .frontier = search.last_layers[side],
           .frontier_class = get_class(side, search.depths[side]),

@@ -9,10 +9,11 @@ namespace roundtrip {
 
 // The state of a search while it expands. The arrays are by Direction.
 struct Search {
-  uint32_t get_start_count() const { return end_start - first_start; }
+  uint32_t get_start_count() const { return divide_rounding_up(end_start - first_start, start_stride); }
 
   Vertex first_start;
   Vertex end_start;
+  uint32_t start_stride;
   std::array<LayerId, 2> last_layers = {kNoLayer, kNoLayer};
   std::array<float, 2> walk_counts{};  // estimates of the walks that end in the last layers
   std::array<uint8_t, 2> depths{};

@@ -23,6 +23,8 @@ size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& la
 
 void check_task(const SearchRequest& request, const SearchTask& task) {
   if (request.max_length() < 1 || request.max_length() > kCycleLengthMax || task.has_obsolete_slice() ||
+      (task.start_stride() > 1 &&
+       (request.send_paths() || task.start_stride() != request.layout().partition_count())) ||
       task.first_start() >= task.end_start() || task.end_start() > request.layout().vertex_count()) {
     throw Error(ErrorCode::kInternal, "search of starts [{}, {}) with max_length {} is invalid",
                 task.first_start(), task.end_start(), request.max_length());

@@ -1,6 +1,8 @@
 // The search phase: what a node calls, and what it supplies.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <span>
 
 #include "exchange/worker_context.h"
@@ -30,8 +32,17 @@ Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query);
 inline constexpr size_t kSearchMemoryBytesMin = size_t{16} << 20;
 inline constexpr size_t kSearchMemoryBytesMax = size_t{512} << 20;
 
+inline uint32_t get_start_stride(const SearchTask& task) { return std::max(task.start_stride(), 1U); }
+
 // The start vertices of `task`. A slice counts as its expected share of one.
 double estimate_start_count(const SearchTask& task);
+
+// The partition that holds most of the rows that the strategy join reads for `task`, if there is one.
+inline std::optional<uint32_t> find_home_partition(const GraphLayout& layout, const SearchTask& task) {
+  if (task.slice().meeting_modulus() == layout.partition_count()) return task.slice().meeting_residue();
+  if (layout.follows_communities()) return task.first_start() % layout.partition_count();
+  return std::nullopt;
+}
 
 // The share of the edges whose ends are in different partitions.
 inline double get_cut_edge_share(const GraphLayout& layout) {

@@ -73,7 +73,8 @@ bool Slice::try_merge(const Slice& next) {
 }
 
 double estimate_start_count(const SearchTask& task) {
-  double count = task.end_start() - task.first_start();
+  auto count =
+      static_cast<double>(divide_rounding_up(task.end_start() - task.first_start(), get_start_stride(task)));
   for (const VertexClassRecord& record : task.slice().classes())
     count *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
   return count / std::max(task.slice().meeting_modulus(), 1U);

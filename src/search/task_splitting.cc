@@ -49,14 +49,16 @@ std::vector<Slice> split_at_quantiles(const Slice& slice, unsigned position, std
 }  // namespace
 
 std::vector<SearchTask> split_range(Vertex first_start, Vertex end_start, uint32_t done_count,
-                                    double elapsed_time) {
-  const uint64_t start_count = end_start - first_start;
+                                    double elapsed_time, uint32_t start_stride) {
+  const uint64_t start_count = divide_rounding_up(end_start - first_start, start_stride);
   const double time = elapsed_time * static_cast<double>(start_count) / std::max(done_count, 1U);
   std::vector<SearchTask> tasks(
       std::min(start_count, static_cast<uint64_t>(std::clamp(std::round(time), 1.0, kChildCountMax))));
   for (size_t i = 0; i < tasks.size(); ++i) {
-    tasks[i].set_first_start(first_start + start_count * i / tasks.size());
-    tasks[i].set_end_start(first_start + start_count * (i + 1) / tasks.size());
+    tasks[i].set_first_start(first_start + start_count * i / tasks.size() * start_stride);
+    tasks[i].set_end_start(
+        std::min<uint64_t>(first_start + start_count * (i + 1) / tasks.size() * start_stride, end_start));
+    if (start_stride > 1) tasks[i].set_start_stride(start_stride);
   }
   return tasks;
 }

@@ -9,7 +9,7 @@ namespace roundtrip {
 // Divides the rest of a range into tasks of about one quantum, given that the `done_count` start vertices
 // before it took `elapsed_time` quanta.
 std::vector<SearchTask> split_range(Vertex first_start, Vertex end_start, uint32_t done_count,
-                                    double elapsed_time);
+                                    double elapsed_time, uint32_t start_stride = 1);
 
 // For a slice whose layer at `depth` of `side` does not fit. `partial_layer` is what was fetched of it. If
 // most of its edges have one target, returns slices that divide their sources, and otherwise nothing.

@@ -64,6 +64,7 @@ struct NodeCommand {
         ->option_text("SECONDS");
     app.add_option("--log-level", log_level, "debug, info (default), warning or error")
         ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+        ->envname("ROUNDTRIP_LOG_LEVEL")
         ->option_text("LEVEL");
     app.add_option("--exit-with-parent", parent_pid)->group("");
   }

@@ -12,7 +12,8 @@
 namespace roundtrip {
 namespace {
 
-constexpr size_t kQueuedQueryCountMax = 8192;
+// Each worker of a cell has one query here at a time, and the peers have about as many threads as this node.
+constexpr size_t kQueuedQueriesPerThreadMax = 8192;
 // Each reader waits for one node at a time, and some nodes are slow.
 constexpr unsigned kLoadThreadCountMin = 4;
 constexpr unsigned kLoadThreadCountMax = 16;
@@ -205,8 +206,8 @@ void PartitionServer::handle_query(Message request, const Responder& responder) 
   }
   if (!loaded)
     throw Error(ErrorCode::kUnavailable, "partition {} is not in memory", header.partition_index());
-  if (queued_query_count_ >= kQueuedQueryCountMax) {
-    throw Error(ErrorCode::kUnavailable, "{} queries are waiting", kQueuedQueryCountMax);
+  if (queued_query_count_ >= kQueuedQueriesPerThreadMax * thread_count_) {
+    throw Error(ErrorCode::kUnavailable, "{} queries are waiting", queued_query_count_.load());
   }
   ++queued_query_count_;
   const size_t cost = request.body.size();

@@ -11,7 +11,8 @@ namespace {
 
 // The transport notices a silent peer much sooner.
 constexpr std::chrono::seconds kQueryTimeout{120};
-// A query that has waited this long is hedged regardless of the budget, and to an avoided replica too.
+// A query whose replicas have answered nothing for this long is hedged regardless of the budget, and to an
+// avoided replica too. A replica that answers other queries merely has a long queue.
 constexpr double kForcedHedgeSeconds = 1;
 // The queries of one fan-out have similar sizes, so a slow one takes this many times as long as the others.
 constexpr double kSlowSiblingFactor = 3;
@@ -37,6 +38,7 @@ QueryFanOut::QueryFanOut(Transport& transport, ReplicaRouter& router, const std:
 QueryFanOut::~QueryFanOut() {
   inbox_->completions.close();
   calls_.request_stop();
+  for (const auto& [node, byte_count] : called_nodes_) router_.add_outstanding_bytes(node, -byte_count);
 }
 
 void QueryFanOut::add_query(uint32_t partition_index, Buffer query, Buffer& answer) {
@@ -56,7 +58,7 @@ void QueryFanOut::wait_for_answers() {
     const double now = get_monotonic_seconds();
     for (Completion& completion : completions) handle_completion(completion, now);
     if (stop_token_.stop_requested()) throw Error(ErrorCode::kAborted, "the attempt was cancelled");
-    if (answered_count_ == queries_.size()) return;
+    if (samples_.size() == queries_.size()) return report_latency_ratios(now);
 
     const double hedge_delay_seconds = get_hedge_delay_seconds();
     double wake_time = now + kForcedHedgeSeconds;
@@ -70,9 +72,24 @@ void QueryFanOut::wait_for_answers() {
   }
 }
 
+void QueryFanOut::report_latency_ratios(double now) {
+  if (samples_.size() < 2) return;
+  const auto find_median = [this](double Sample::* field) {
+    const auto median = samples_.begin() + (std::ssize(samples_) - 1) / 2;
+    std::ranges::nth_element(samples_, median, {}, field);
+    return (*median).*field;
+  };
+  const double median_seconds = find_median(&Sample::latency_seconds);
+  const double median_bytes = find_median(&Sample::query_bytes);
+  for (const Sample& sample : samples_) {
+    const double expected_seconds = median_seconds * std::max(sample.query_bytes / median_bytes, 1.0);
+    router_.record_latency_ratio(sample.node, sample.latency_seconds / expected_seconds, now);
+  }
+}
+
 double QueryFanOut::get_hedge_delay_seconds() const {
   const double sibling_seconds =
-      answered_count_ == 0 ? 0 : latency_sum_seconds_ / static_cast<double>(answered_count_);
+      samples_.empty() ? 0 : latency_sum_seconds_ / static_cast<double>(samples_.size());
   return std::max(router_.get_hedge_delay_seconds(), kSlowSiblingFactor * sibling_seconds);
 }
 
@@ -93,7 +110,10 @@ double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds
     return query.call_time = now + kRoundDelaySeconds;
   }
   if (now < query.call_time + hedge_delay_seconds) return query.call_time + hedge_delay_seconds;
-  const bool is_forced = now >= query.call_time + kForcedHedgeSeconds;
+  double silence_start_time = query.call_time;
+  for (const std::string& node : query.awaited_nodes)
+    silence_start_time = std::max(silence_start_time, router_.get_answer_time(node));
+  const bool is_forced = now >= silence_start_time + kForcedHedgeSeconds;
   // A replica that failed earlier may have recovered while the awaited ones stay silent.
   if (is_forced) query.tried_nodes = query.awaited_nodes;
   const auto node = router_.select_replica(query.partition_index, query.tried_nodes, is_forced, now);
@@ -107,6 +127,7 @@ void QueryFanOut::call_replica(size_t query_index, const std::string& node, doub
   query.tried_nodes.push_back(node);
   query.awaited_nodes.push_back(node);
   query.call_time = now;
+  router_.add_outstanding_bytes(node, called_nodes_.emplace_back(node, query.body.get_bytes().size()).second);
   header_.set_partition_index(query.partition_index);
   const auto on_result = [inbox = inbox_, query_index, node, now](CallResult result) {
     const bool has_failed = result.error.has_value();
@@ -138,11 +159,12 @@ void QueryFanOut::handle_completion(Completion& completion, double now) {
     router_.avoid_replica(*slower, now);
   const double latency_seconds =
       std::max(completion.latency_seconds - get_size_allowance_seconds(query.body), 0.0);
-  router_.record_answer(query.partition_index, completion.node, latency_seconds);
+  router_.record_answer(query.partition_index, completion.node, latency_seconds, now);
+  samples_.push_back({std::move(completion.node), completion.latency_seconds,
+                      static_cast<double>(query.body.get_bytes().size())});
   *query.answer = std::move(completion.result.reply.body);
   query.is_answered = true;
   query.body = {};
-  ++answered_count_;
   latency_sum_seconds_ += latency_seconds;
 }
 

@@ -46,6 +46,12 @@ class QueryFanOut {
     CallResult result;
   };
 
+  struct Sample {
+    std::string node;
+    double latency_seconds;
+    double query_bytes;
+  };
+
   // Outlives the fan-out while calls are in flight.
   struct Inbox {
     EventQueue<Completion> completions;
@@ -58,6 +64,7 @@ class QueryFanOut {
   // Returns the time at which the query needs attention again.
   double advance_query(size_t query_index, double hedge_delay_seconds, double now);
   double get_hedge_delay_seconds() const;
+  void report_latency_ratios(double now);
 
   Transport& transport_;
   ReplicaRouter& router_;
@@ -67,7 +74,8 @@ class QueryFanOut {
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::vector<OutgoingCall> unsent_calls_;
   std::vector<Query> queries_;
-  size_t answered_count_ = 0;
+  std::vector<std::pair<std::string, ptrdiff_t>> called_nodes_;  // with the bytes of the query
+  std::vector<Sample> samples_;                                  // one per answered query
   double latency_sum_seconds_ = 0;
 };
 

@@ -11,7 +11,13 @@ constexpr double kAvoidSecondsMax = 3;
 // A throttled node answers some queries quickly, so one answer shortens its avoidance time only by this
 // share.
 constexpr double kAvoidanceDecayPerAnswer = 0.1;
+constexpr size_t kPeerCountPreferred = 10;
 constexpr double kLatencyWeight = 1.0 / 32;
+// A replica is slow for this long once the moving average of its latency ratios exceeds the threshold.
+constexpr double kSlowSeconds = 2;
+constexpr double kSlowLatencyRatio = 2.5;
+// A single stall does not make a replica slow.
+constexpr double kLatencyRatioMax = 10;
 constexpr double kHedgeDelaySecondsMin = 0.02;
 constexpr double kHedgeDeviationCount = 5;
 constexpr double kHedgesPerAnswer = 0.03;
@@ -50,25 +56,55 @@ std::optional<std::string> ReplicaRouter::select_replica(uint32_t partition_inde
                                                          bool accepts_avoided, double now) {
   const std::lock_guard lock(mutex_);
   if (partition_index >= replicas_by_partition_.size()) return std::nullopt;
-  Replica last_resort = nullptr;
+  const auto get_penalty = [now](Replica replica) {
+    const Health& health = replica->second;
+    return std::tuple(std::max(health.avoid_end_time, now), now < health.slow_end_time,
+                      health.outstanding_bytes);
+  };
+  Replica best = nullptr;
+  size_t peer_count = 0;
   for (const Replica replica : replicas_by_partition_[partition_index]) {
     if (std::ranges::find(tried_nodes, replica->first) != tried_nodes.end()) continue;
-    if (now >= replica->second.avoid_end_time) return replica->first;
-    if (last_resort == nullptr || replica->second.avoid_end_time < last_resort->second.avoid_end_time) {
-      last_resort = replica;
-    }
+    if (best == nullptr || get_penalty(replica) < get_penalty(best)) best = replica;
+    if (now >= std::max(replica->second.avoid_end_time, replica->second.slow_end_time))
+      peer_count += replicas_by_partition_.size() - 1;
+    if (peer_count >= kPeerCountPreferred) break;
   }
-  return accepts_avoided && last_resort != nullptr ? std::optional(last_resort->first) : std::nullopt;
+  if (best == nullptr || (!accepts_avoided && now < best->second.avoid_end_time)) return std::nullopt;
+  return best->first;
 }
 
-void ReplicaRouter::record_answer(uint32_t partition_index, const std::string& node, double latency_seconds) {
+void ReplicaRouter::add_outstanding_bytes(const std::string& node, ptrdiff_t byte_count) {
   const std::lock_guard lock(mutex_);
-  health_by_node_[node].avoid_seconds *= 1 - kAvoidanceDecayPerAnswer;
+  health_by_node_[node].outstanding_bytes += byte_count;
+}
+
+void ReplicaRouter::record_answer(uint32_t partition_index, const std::string& node, double latency_seconds,
+                                  double now) {
+  const std::lock_guard lock(mutex_);
+  Health& health = health_by_node_[node];
+  health.answer_time = now;
+  health.avoid_seconds *= 1 - kAvoidanceDecayPerAnswer;
   const double difference = latency_seconds - mean_latency_seconds_;
   mean_latency_seconds_ += kLatencyWeight * difference;
   latency_deviation_seconds_ += kLatencyWeight * (std::abs(difference) - latency_deviation_seconds_);
   for (double* debt : {&hedge_debt_, &hedge_debt_by_partition_[partition_index]})
     *debt = std::max(*debt - kHedgesPerAnswer, 0.0);
+}
+
+void ReplicaRouter::record_latency_ratio(const std::string& node, double latency_ratio, double now) {
+  const std::lock_guard lock(mutex_);
+  Health& health = health_by_node_[node];
+  health.mean_latency_ratio +=
+      kLatencyWeight * (std::min(latency_ratio, kLatencyRatioMax) - health.mean_latency_ratio);
+  if (health.mean_latency_ratio < kSlowLatencyRatio) return;
+  health.mean_latency_ratio = 1;
+  health.slow_end_time = now + kSlowSeconds;
+}
+
+double ReplicaRouter::get_answer_time(const std::string& node) {
+  const std::lock_guard lock(mutex_);
+  return health_by_node_[node].answer_time;
 }
 
 void ReplicaRouter::avoid_replica(const std::string& node, double now) {

@@ -1,7 +1,9 @@
 // Chooses the replica for each partition query of a node, from the routes and from how replicas have
-// answered. A node prefers its own cell: the replica at the same position in every partition's list. A
+// answered. A node prefers its own cell: the replica at the same position in every partition's list. With few
+// partitions it spreads concurrent queries over further replicas, because one peer cannot fill its link. A
 // replica that fails, or that loses against a hedged query, is avoided for a time that doubles while this
-// repeats. Thread-safe, with times passed in.
+// repeats. One that keeps answering much later than the other partitions do yields to the next for a while.
+// Thread-safe, with times passed in.
 #pragma once
 
 #include <map>
@@ -25,7 +27,13 @@ class ReplicaRouter {
   std::optional<std::string> select_replica(uint32_t partition_index,
                                             std::span<const std::string> tried_nodes, bool accepts_avoided,
                                             double now);
-  void record_answer(uint32_t partition_index, const std::string& node, double latency_seconds);
+  // `byte_count` is negative once the query has ended.
+  void add_outstanding_bytes(const std::string& node, ptrdiff_t byte_count);
+  void record_answer(uint32_t partition_index, const std::string& node, double latency_seconds, double now);
+  // `latency_ratio` compares an answer with those of the other partitions to the same fan-out.
+  void record_latency_ratio(const std::string& node, double latency_ratio, double now);
+  // When `node` last answered any query.
+  double get_answer_time(const std::string& node);
   void avoid_replica(const std::string& node, double now);
 
   // The latency beyond which a query is unusually slow for this node.
@@ -38,6 +46,10 @@ class ReplicaRouter {
   struct Health {
     double avoid_end_time = 0;
     double avoid_seconds = 0;
+    ptrdiff_t outstanding_bytes = 0;
+    double answer_time = 0;
+    double mean_latency_ratio = 1;
+    double slow_end_time = 0;
   };
   using Replica = std::map<std::string, Health>::value_type*;
 

@@ -1,5 +1,7 @@
 #include "cluster/node/worker_host.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -16,6 +18,16 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kCancelledIdCountMax = 64;
+
+// The result returns the CPU seconds of the calling thread since now. Any thread may call it while that
+// exists.
+auto start_thread_cpu_timer() {
+  clockid_t clock{};
+  pthread_getcpuclockid(pthread_self(), &clock);
+  return [clock, start_seconds = read_clock_seconds(clock)] {
+    return read_clock_seconds(clock) - start_seconds;
+  };
+}
 
 }  // namespace
 
@@ -92,9 +104,17 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, const Work
     const ComputePool::Slot slot(pool_);
     WorkerContext context{exchange,        blobs,      share.program_bytes,
                           spill_directory, stop_token, attempt.counters[local_index]};
-    const double start_cpu_seconds = measure_thread_cpu_seconds();
+    const auto measure_cpu_seconds = start_thread_cpu_timer();
+    const ScopeExit remove_timer([&] {
+      const std::lock_guard lock(mutex_);
+      attempt.cpu_timers.erase(local_index);
+    });
+    if (request.has_search()) {
+      const std::lock_guard lock(mutex_);
+      attempt.cpu_timers[local_index] = measure_cpu_seconds;
+    }
     result = run_program(context, request, command.graph_id());
-    result.set_cpu_seconds(measure_thread_cpu_seconds() - start_cpu_seconds);
+    result.set_cpu_seconds(measure_cpu_seconds());
   });
   return result;
 }
@@ -168,6 +188,8 @@ std::map<std::string, double> WorkerHost::get_progress_by_attempt() const {
   for (const auto& [attempt_id, attempt] : attempts_) {
     double& progress = progress_by_attempt[attempt_id];
     for (const WorkerCounters& counters : attempt.counters) progress += counters.progress;
+    for (const auto& [local_index, measure_cpu_seconds] : attempt.cpu_timers)
+      progress += measure_cpu_seconds();
   }
   return progress_by_attempt;
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -35,6 +36,7 @@ class WorkerHost {
     uint64_t epoch = 0;
     std::stop_source stop_source;
     std::deque<WorkerCounters> counters;
+    std::map<int, std::function<double()>> cpu_timers;  // of the running search workers, by local index
   };
 
   RunningAttempt& register_attempt(const RunWorkersCommand& command, uint64_t epoch);

@@ -59,7 +59,8 @@ void LayerFetcher::list_sort_keys(const Expansion& expansion, Passes passes, uin
   const auto partition_count = static_cast<uint32_t>(partitions_.size());
   if (expansion.frontier == kNoLayer) {
     sort_keys_.clear();
-    for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    for (uint32_t partition = expansion.first_start % expansion.start_stride; partition < partition_count;
+         partition += expansion.start_stride) {
       const auto count_keys_below = [&](uint64_t vertex) {
         return static_cast<uint32_t>((vertex + partition_count - 1 - partition) / partition_count);
       };

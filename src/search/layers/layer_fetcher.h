@@ -12,6 +12,7 @@ namespace roundtrip {
 struct Expansion {
   Vertex first_start;
   Vertex end_start;
+  uint32_t start_stride;  // 1 or the partition count
   Direction side;
   LayerId frontier;
   VertexClass frontier_class;  // has all targets of `frontier`
@@ -28,8 +29,9 @@ class LayerFetcher {
 
   // Duplicates included.
   size_t count_rows(const Expansion& expansion) const {
-    return expansion.frontier == kNoLayer ? expansion.end_start - expansion.first_start
-                                          : store_[expansion.frontier].edge_count;
+    return expansion.frontier == kNoLayer
+               ? divide_rounding_up(expansion.end_start - expansion.first_start, expansion.start_stride)
+               : store_[expansion.frontier].edge_count;
   }
   // Adds one layer for each expansion, with consecutive IDs and only the targets that `options` select.
   // Returns the bytes that they take. If that exceeds `bytes_max`, it is an estimate, and the layers are

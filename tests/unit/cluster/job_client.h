@@ -64,7 +64,9 @@ class JobClient {
     const ResultSnapshot snapshot = fetch_results();
     std::multiset<uint32_t> starts;
     for (const FinishedRange& range : snapshot.ranges()) {
-      for (const RangeSegment& segment : range.segments()) read_segment(segment.blob(), starts);
+      for (const RangeSegment& segment : range.segments()) {
+        if (segment.has_blob()) read_segment(segment.blob(), starts);
+      }
     }
     std::multiset<uint32_t> expected_starts;
     uint64_t expected_digest = 0;

@@ -38,12 +38,35 @@ TEST(ReplicaRouterTest, PrefersItsCellAndAvoidsAFailingReplicaForLongerEachTime)
   EXPECT_EQ(router.select_replica(1, tried_nodes, true, 1.15), "d");
 }
 
+TEST(ReplicaRouterTest, LeavesAConsistentlySlowReplicaForAWhileButStillHedgesToIt) {
+  ReplicaRouter router("c");
+  router.set_routes(make_routes({"a", "b", "c", "d"}, 2));
+  for (int answer = 0; answer < 1000; ++answer)
+    router.record_latency_ratio("d", answer % 20 == 0 ? 1000 : 1, 0);
+  EXPECT_EQ(router.select_replica(1, {}, true, 0), "d");
+  for (int answer = 0; answer < 50; ++answer) router.record_latency_ratio("d", 3, 0);
+  EXPECT_EQ(router.select_replica(1, {}, true, 1), "b");
+  EXPECT_EQ(router.select_replica(1, std::vector<std::string>{"b"}, false, 1), "d");
+  EXPECT_EQ(router.select_replica(1, {}, true, 3), "d");
+}
+
+TEST(ReplicaRouterTest, SpreadsConcurrentQueriesOnlyIfThereAreFewPartitions) {
+  std::vector<std::string> nodes(40);
+  for (size_t index = 0; index < nodes.size(); ++index) nodes[index] = std::to_string(index);
+  ReplicaRouter router("0");
+  router.add_outstanding_bytes("1", 100);
+  router.set_routes(make_routes(nodes, 2));
+  EXPECT_NE(router.select_replica(1, {}, true, 0), "1");
+  router.set_routes(make_routes(nodes, 20));
+  EXPECT_EQ(router.select_replica(1, {}, true, 0), "1");
+}
+
 TEST(ReplicaRouterTest, BoundsHedgesAndFollowsTheUsualLatency) {
   ReplicaRouter router("a");
   size_t hedge_count = 0;
   for (int query = 0; query < 10000; ++query) {
     hedge_count += router.try_spend_hedge(0);
-    router.record_answer(0, "b", 0.4);
+    router.record_answer(0, "b", 0.4, 0);
   }
   EXPECT_THAT(hedge_count, testing::AllOf(testing::Gt(100), testing::Lt(500)));
   EXPECT_GT(router.get_hedge_delay_seconds(), 0.39);
@@ -54,7 +77,7 @@ TEST(ReplicaRouterTest, AnswersOfOtherPartitionsEarnNoHedgesForAnOverloadedOne) 
   size_t hedge_count = 0;
   for (int round = 0; round < 10000; ++round) {
     hedge_count += router.try_spend_hedge(0);
-    for (uint32_t partition = 0; partition < 8; ++partition) router.record_answer(partition, "b", 0.4);
+    for (uint32_t partition = 0; partition < 8; ++partition) router.record_answer(partition, "b", 0.4, 0);
   }
   EXPECT_LT(hedge_count, 500);
   EXPECT_TRUE(router.try_spend_hedge(1));

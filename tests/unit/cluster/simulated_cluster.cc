@@ -95,6 +95,8 @@ void SimulatedCluster::run_heartbeats() {
     node.load.set_busy_slot_seconds(node.load.busy_slot_seconds() +
                                     std::min(seconds * node.slowdown / 10, seconds));
     if (!node.is_responsive() || node.are_heartbeats_delayed) continue;
+    for (auto& [attempt_id, cpu_seconds] : node.cpu_seconds_by_attempt)
+      cpu_seconds += seconds / node.slowdown;
     HeartbeatReply reply = send_heartbeat(make_heartbeat(node));
     node.needs_full_inventory = reply.needs_full_inventory();
     if (node.needs_full_inventory) reply = send_heartbeat(make_heartbeat(node));
@@ -131,6 +133,8 @@ void SimulatedCluster::send_command(const std::string& address, const NodeComman
   node.is_dead |= node.dies_before_loading && command.has_load_partitions();
   double seconds = node.is_dead ? 0 : get_command_seconds(node, command);
   if (node.is_silent) seconds = std::min(timeout_seconds, kSilenceTimeoutSeconds);
+  if (!command.run_workers().graph_id().empty())
+    node.cpu_seconds_by_attempt[command.run_workers().attempt_id()] = 0;
   // A command of a replaced coordinator still runs; only its answer is lost.
   events_.emplace(now_ + seconds, [this, address, command, on_reply = std::move(on_reply)] {
     finish_command(address, command, command.term().epoch() == term_.epoch() ? on_reply : [](auto&&...) {});
@@ -140,6 +144,7 @@ void SimulatedCluster::send_command(const std::string& address, const NodeComman
 void SimulatedCluster::finish_command(const std::string& address, const NodeCommand& command,
                                       const CommandCallback& on_reply) {
   SimulatedNode& node = get_node(address);
+  node.cpu_seconds_by_attempt.erase(command.run_workers().attempt_id());
   if (!node.is_responsive() || node.info.incarnation() != command.incarnation()) {
     return on_reply(Error(ErrorCode::kUnavailable, "{} does not answer", address), {});
   }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "search/search.h"
 
 namespace roundtrip {
 namespace {
@@ -20,7 +21,7 @@ std::vector<std::string> get_placement(const RunWorkersCommand& command) {
 
 uint32_t count_searched_starts(const SearchRequest& request) {
   const auto start_count_max = static_cast<uint32_t>(request.quantum_seconds() / kSimulatedSecondsPerStart);
-  return std::min(request.task().end_start() - request.task().first_start(), start_count_max);
+  return std::min(static_cast<uint32_t>(estimate_start_count(request.task())), start_count_max);
 }
 
 }  // namespace
@@ -59,6 +60,8 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   *heartbeat.mutable_serving() = node.serving;
   for (const auto& [run_id, outcomes] : node.outcomes_by_run)
     (*heartbeat.mutable_progress_by_attempt())[run_id] = 0;
+  heartbeat.mutable_progress_by_attempt()->insert(node.cpu_seconds_by_attempt.begin(),
+                                                  node.cpu_seconds_by_attempt.end());
   heartbeat.mutable_chunk_waits()->Assign(node.chunk_waits.begin(), node.chunk_waits.end());
   InventoryUpdate& update = *heartbeat.mutable_inventory();
   update.set_sequence(++node.inventory_sequence);
@@ -77,6 +80,13 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   return heartbeat;
 }
 
+double SimulatedNodes::get_search_seconds(const SearchRequest& request) const {
+  if (request.task().has_slice()) return first_start_seconds;
+  const bool has_extra_work = request.task().first_start() == 0 && first_start_slice_count == 0;
+  return count_searched_starts(request) * kSimulatedSecondsPerStart +
+         (has_extra_work ? first_start_seconds : 0);
+}
+
 double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const NodeCommand& command) {
   if (command.has_run_task())
     return get_task_seconds(command.run_task()) * node.slowdown + node.task_delay_seconds;
@@ -86,8 +96,7 @@ double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const Node
   const RunWorkersCommand& run = command.run_workers();
   double seconds = kSimulatedPhaseSeconds;
   if (run.workers(0).has_search()) {
-    seconds =
-        kShortCommandSeconds + count_searched_starts(run.workers(0).search()) * kSimulatedSecondsPerStart;
+    seconds = kShortCommandSeconds + get_search_seconds(run.workers(0).search());
   }
   double slowdown = 1;
   for (const std::string& address : run.worker_addresses())
@@ -181,7 +190,7 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
     }
   } else {
     *result.mutable_search() = search_starts(node, command, request);
-    result.set_cpu_seconds(count_searched_starts(request.search()) * kSimulatedSecondsPerStart);
+    result.set_cpu_seconds(get_search_seconds(request.search()));
   }
   return result;
 }
@@ -205,12 +214,19 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
     }
   }
   SearchResult result;
+  if (request.task().has_slice()) return result;
+  for (uint32_t index = 0; request.task().first_start() == 0 && index < first_start_slice_count; ++index) {
+    SearchTask& child = *result.add_children();
+    child.set_end_start(1);
+    child.mutable_slice();
+  }
   // The workers of a cell take the start vertices in turn, and the last worker returns the rest.
-  const uint32_t first = request.task().first_start() + count_searched_starts(request);
+  const uint32_t stride = get_start_stride(request.task());
+  const uint32_t first = request.task().first_start() + count_searched_starts(request) * stride;
   const uint32_t worker_count = command.worker_addresses_size();
   std::vector<uint32_t> starts;
   for (uint32_t start = request.task().first_start() + worker_request.worker_index(); start < first;
-       start += worker_count)
+       start += worker_count * stride)
     starts.push_back(start);
   if (!starts.empty())
     *result.mutable_segment() = write_blob(
@@ -220,12 +236,15 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
   for (const uint32_t start : starts) totals.set_digest(totals.digest() + mix_bits(start));
 
   if (worker_request.worker_index() + 1 < worker_count) return result;
-  const uint32_t rest_count = request.task().end_start() - first;
+  const uint32_t rest_count =
+      static_cast<uint32_t>(estimate_start_count(request.task())) - count_searched_starts(request);
   const uint32_t child_count = std::min(rest_count, 4U);
   for (uint32_t index = 0; index < child_count; ++index) {
     SearchTask& child = *result.add_children();
-    child.set_first_start(first + rest_count * index / child_count);
-    child.set_end_start(first + rest_count * (index + 1) / child_count);
+    child.set_first_start(first + rest_count * index / child_count * stride);
+    child.set_end_start(
+        std::min(first + rest_count * (index + 1) / child_count * stride, request.task().end_start()));
+    child.set_start_stride(stride);
   }
   return result;
 }

@@ -45,6 +45,7 @@ struct SimulatedNode {
   std::map<std::string, std::string> manifest_contents;
   // By run ID, and then by stage ID and task index.
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
+  std::map<std::string, double> cpu_seconds_by_attempt;  // of the running search attempts
   std::set<std::string> deleted_job_ids;
   ServingState serving;
   uint64_t inventory_sequence = 0;
@@ -81,6 +82,9 @@ class SimulatedNodes {
   uint64_t edge_digest = 1;
   uint64_t input_bytes = 500'000'000;
   size_t synced_copy_count = 2;
+  bool follows_communities = false;
+  double first_start_seconds = 0;  // indivisible extra work of start vertex 0, or of each of its slices
+  uint32_t first_start_slice_count = 0;
   double ping_delay_seconds = 0;
   double load_delay_seconds = 0;
   uint64_t segment_bytes_per_cycle = 10;
@@ -98,6 +102,7 @@ class SimulatedNodes {
 
   WorkerResult run_worker(SimulatedNode& node, const RunWorkersCommand& command,
                           const WorkerRequest& request);
+  double get_search_seconds(const SearchRequest& request) const;
   void check_memory(JobPhase phase, uint32_t part_count) const;
   SearchResult search_starts(SimulatedNode& node, const RunWorkersCommand& command,
                              const WorkerRequest& request);

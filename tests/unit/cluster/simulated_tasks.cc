@@ -113,6 +113,7 @@ std::string SimulatedNodes::run_partition_task(const RunTaskCommand& command,
     GraphLayout& layout = *result.mutable_layout() = parameters.layout();
     layout.set_vertex_count(kSimulatedVertexCount);
     layout.set_edge_count(kSimulatedEdgeCount);
+    layout.set_follows_communities(follows_communities);
     plan_ranges(parse_task_message<SearchPlanInput>(command.arguments()).range_count(),
                 *result.mutable_plan());
     result.mutable_plan()->add_estimated_cycle_count_by_length(planned_cycle_count);

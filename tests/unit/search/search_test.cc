@@ -126,6 +126,27 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
   EXPECT_GT(slice_task_count, GetParam() ? 25 : 100);
 }
 
+TEST(BatchSearchTest, StridedTasksPartitionTheCycles) {
+  for (unsigned seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 3 == 0 ? 300 : 20000));
+    SearchOptions options{.max_length = 4, .partition_count = 2 + seed % 5};
+    if (seed % 3 == 0) options.memory_bytes = kTinyMemoryBytes;
+    if (seed % 2 == 0) options.quantum_seconds = 1e-9;
+    for (uint32_t partition = 0; partition < options.partition_count; ++partition) {
+      SearchTask& task = options.tasks.emplace_back();
+      task.set_first_start(partition);
+      task.set_end_start(vertex_count);
+      task.set_start_stride(options.partition_count);
+    }
+    EdgeSet edges = make_random_graph(random, vertex_count, 600);
+    for (Vertex vertex = 2; vertex < vertex_count; ++vertex)
+      edges.insert({{vertex - 1, vertex}, {vertex, vertex - 2}});
+    expect_exact_search(edges, vertex_count, options);
+  }
+}
+
 // Between the extremes, rounds are divided into chunks, chunks overflow, and time runs out between them.
 TEST(BatchSearchTest, IsExactAtEveryMemorySize) {
   for (unsigned seed = 0; seed < 40; ++seed) {

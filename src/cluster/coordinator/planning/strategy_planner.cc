@@ -63,7 +63,8 @@ uint32_t count_workers(const PartitionResult& graph, const ClusterShape& cluster
       .worker_count;
 }
 
-// The ranges were planned for single workers, and a cell has one per partition.
+// The ranges were planned for single workers, but a cell has one per partition. So has a range of the
+// strategy join if the partitions follow communities.
 void merge_ranges(uint32_t partition_count, SearchPlan& plan) {
   auto& ends = *plan.mutable_range_ends();
   const int count =
@@ -71,6 +72,14 @@ void merge_ranges(uint32_t partition_count, SearchPlan& plan) {
   for (int index = 0; index < count; ++index)
     ends[index] = ends[static_cast<int>(int64_t{ends.size()} * (index + 1) / count - 1)];
   ends.Truncate(count);
+}
+
+// Gives each range a start vertex in every partition, so that all partitions begin with their heaviest.
+void align_ranges(const GraphLayout& layout, SearchPlan& plan) {
+  auto& ends = *plan.mutable_range_ends();
+  const uint32_t count = layout.partition_count();
+  for (uint32_t& end : ends) end = std::min(divide_rounding_up(end, count) * count, layout.vertex_count());
+  ends.erase(std::unique(ends.begin(), ends.end()), ends.end());
 }
 
 }  // namespace
@@ -120,8 +129,11 @@ void plan_strategy(const Job& job, ClusterShape cluster, bool has_one_host, JobC
                                             : estimate_link_bytes_per_second(job.record, cluster)});
     strategy = part.strategy_choice().strategy();
   }
-  if (strategy == STRATEGY_DFS && job.get_spec().range_count() == 0)
-    merge_ranges(part.partition().layout().partition_count(), *part.mutable_partition()->mutable_plan());
+  if (job.get_spec().range_count() != 0) return;
+  const GraphLayout& layout = part.partition().layout();
+  SearchPlan& plan = *part.mutable_partition()->mutable_plan();
+  if (strategy == STRATEGY_DFS || layout.follows_communities()) merge_ranges(layout.partition_count(), plan);
+  if (strategy == STRATEGY_JOIN && layout.follows_communities()) align_ranges(layout, plan);
 }
 
 }  // namespace roundtrip

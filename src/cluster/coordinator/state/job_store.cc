@@ -16,8 +16,8 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
 // A program that ignored JobCheckpoint::exclusions would give a wrong answer.
 constexpr uint32_t kExclusionsFormatVersion = 3;
-// So would one that ignored TaskCommit::joint_commits.
-constexpr uint32_t kJointCommitFormatVersion = 4;
+// So would one that ignored TaskCommit::joint_commits (version 4) or SearchTask::start_stride.
+constexpr uint32_t kSearchFormatVersion = 5;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
@@ -34,13 +34,13 @@ std::string get_chunk_key(const std::string& job_id, uint32_t index) {
 std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
 
 bool has_known_format(const JobRecord& record) {
-  return record.format_version() >= kFormatVersion && record.format_version() <= kJointCommitFormatVersion;
+  return record.format_version() >= kFormatVersion && record.format_version() <= kSearchFormatVersion;
 }
 
 void check_format_version(const JobRecord& record) {
   if (!has_known_format(record)) {
     throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
-                record.job_id(), record.format_version(), kFormatVersion, kJointCommitFormatVersion);
+                record.job_id(), record.format_version(), kFormatVersion, kSearchFormatVersion);
   }
 }
 
@@ -225,8 +225,8 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 
 TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results) {
   const TaskCommit commit = job.ledger.make_commit(std::move(task_ids), std::move(results));
-  if (!commit.joint_commits().empty() && job.record.format_version() < kJointCommitFormatVersion) {
-    job.record.set_format_version(kJointCommitFormatVersion);
+  if (job.record.format_version() < kSearchFormatVersion) {
+    job.record.set_format_version(kSearchFormatVersion);
     queue_record(job, "state_change");
   }
   queue_task_commit(job, commit);

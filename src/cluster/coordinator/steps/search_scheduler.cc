@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/steps/disk_projection.h"
+#include "search/search.h"
 
 namespace roundtrip {
 namespace {
@@ -13,23 +14,26 @@ namespace {
 constexpr size_t kQueuedTransactionCountMax = 8192;
 // The interval of the checks that visit every group or node.
 constexpr double kSweepSeconds = 0.1;
-// A task gets a second attempt on an idle node after this many quanta, or mean attempt times if those
-// are longer, plus this many seconds. A batch of starts is indivisible, so most attempts may overrun their
-// slice.
-constexpr double kStragglerSliceCount = 2;
-constexpr double kStragglerSeconds = 0.5;
 // A cell advances at the speed of its slowest node, so a node below this relative speed costs more than it
 // adds.
 constexpr double kCellSlowSpeedRatioMax = 0.45;
 // A cell spends some supersteps of each attempt on filling and draining its pipeline.
 constexpr double kCellQuantumFactor = 3;
-constexpr double kAttemptTimeWeight = 1.0 / 64;
+// A task runs about this many times as fast in its home partition.
+constexpr double kHomeSpeedFactor = 1.3;
 
 }  // namespace
 
 SearchScheduler::SearchScheduler(CoordinatorContext& context, Job& job)
-    : context_(context), job_(job), assigner_(context, job), retries_(context), forecaster_(job) {
+    : context_(context),
+      job_(job),
+      assigner_(context, job),
+      retries_(context),
+      forecaster_(job),
+      stragglers_(context.membership),
+      queue_(job.get_layout().partition_count(), job.ledger.get_ranges().size()) {
   restart_obsolete_ranges();
+  if (job.get_layout().follows_communities() && assigner_.get_group_size() == 1) split_ranges_by_partition();
   std::set<uint32_t> queued_ranges;
   for (const auto& [task_id, task] : job.ledger.get_open_tasks()) {
     queue_task(task_id, queued_ranges.insert(task.range_index).second);
@@ -56,10 +60,30 @@ void SearchScheduler::restart_obsolete_ranges() {
   }
 }
 
+// Consecutive ranks are in different partitions, so a root task is replaced by one task per partition.
+void SearchScheduler::split_ranges_by_partition() {
+  const uint32_t partition_count = job_.get_layout().partition_count();
+  for (TaskId root_id = 0; root_id < job_.ledger.get_ranges().size(); ++root_id) {
+    if (!job_.ledger.get_open_tasks().contains(root_id)) continue;
+    const TaskLedger::Range& range = job_.ledger.get_ranges()[root_id];
+    SearchResult result;
+    for (uint32_t offset = 0; offset < std::min(partition_count, range.end_rank - range.first_rank);
+         ++offset) {
+      SearchTask& child = *result.add_children();
+      child.set_first_start(range.first_rank + offset);
+      child.set_end_start(range.end_rank);
+      child.set_start_stride(partition_count);
+    }
+    context_.jobs.commit_tasks(job_, {root_id}, {result});
+  }
+}
+
 void SearchScheduler::queue_task(TaskId task_id, bool may_be_sample) {
-  const uint32_t range_index = job_.ledger.get_open_tasks().at(task_id).range_index;
-  pending_tasks_.emplace(may_be_sample && forecaster_.needs_sample(range_index) ? 0 : range_index + 1,
-                         task_id);
+  const auto& [range_index, task] = job_.ledger.get_open_tasks().at(task_id);
+  SearchQueue::Entry entry{may_be_sample && forecaster_.needs_sample(range_index) ? 0 : range_index + 1,
+                           task_id, task.has_slice()};
+  if (assigner_.get_group_size() == 1) entry.home_partition = find_home_partition(job_.get_layout(), task);
+  queue_.add_entry(entry);
 }
 
 bool SearchScheduler::advance_step() {
@@ -67,7 +91,9 @@ bool SearchScheduler::advance_step() {
   const bool is_sweep_due = now >= sweep_time_;
   if (is_sweep_due) {
     sweep_time_ = now + kSweepSeconds;
-    for (const auto& [group_id, group] : groups_) answered_groups_.insert(group_id);
+    for (const auto& [group_id, group] : groups_) {
+      if (group.attempt->poll_completion()) answered_groups_.insert(group_id);
+    }
     replace_slow_node();
   }
   collect_groups();
@@ -80,7 +106,7 @@ bool SearchScheduler::advance_step() {
   if (assigner_.are_all_partitions_served() && copy_shortage_.empty() && !disk_stall_ &&
       retries_.can_retry()) {
     dispatch_pending_tasks();
-    if (is_sweep_due && pending_tasks_.empty()) dispatch_stragglers();
+    if (is_sweep_due && queue_.get_entries().empty()) dispatch_stragglers();
   }
   return false;
 }
@@ -89,20 +115,24 @@ void SearchScheduler::refresh_slots() {
   placement_.emplace(context_.membership, context_.copy_count);
   copy_shortage_ = placement_->find_copy_shortage();
   nodes_.resize(context_.membership.size());
-  const ClusterShape shape = placement_->get_shape();
-  thread_count_ = assigner_.select_host_count(shape) * shape.thread_count;
-  worker_count_ = 0;
+  worker_count_ = threads_without_slice_count_ = 0;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    nodes_[node].slots = assigner_.get_search_slots(node);
-    nodes_[node].placement.clear();
-    worker_count_ += nodes_[node].slots.worker_count;
+    NodeSlots& state = nodes_[node];
+    state.slots = assigner_.get_search_slots(node);
+    state.thread_count =
+        std::min(context_.membership[node].get_info().thread_count(), state.slots.worker_count);
+    state.placement.clear();
+    worker_count_ += state.slots.worker_count;
+    threads_without_slice_count_ += state.count_threads_without_slice();
   }
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_worker_count(std::max<uint64_t>(cost.worker_count(), worker_count_));
 }
 
 void SearchScheduler::update_forecast() {
-  job_.forecast = forecaster_.compute_forecast(thread_count_, worker_count_);
+  const ClusterShape shape = placement_->get_shape();
+  job_.forecast = forecaster_.compute_forecast(
+      uint64_t{assigner_.select_host_count(shape)} * shape.thread_count, worker_count_);
   const double elapsed_seconds = job_.get_phase_cost().seconds();
   if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
   disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
@@ -148,7 +178,14 @@ void SearchScheduler::finish_group(GroupId group_id) {
     return remove_group(group_id);
   }
   retries_.record_success(attempt.get_worker_nodes());
-  mean_attempt_seconds_ += kAttemptTimeWeight * (attempt.get_elapsed_seconds() - mean_attempt_seconds_);
+  stragglers_.record_success(attempt.get_results(), attempt.get_elapsed_seconds());
+  const auto& [range_index, task] = job_.ledger.get_open_tasks().at(group.task_ids[0]);
+  spdlog::debug(
+      "attempt_succeeded task={} range={} first_start={} is_slice={} node={} seconds={:.4f} "
+      "cpu_seconds={:.4f}",
+      group.task_ids[0], range_index, task.first_start(), task.has_slice(),
+      context_.membership[attempt.get_worker_nodes()[0]].get_address(), attempt.get_elapsed_seconds(),
+      attempt.get_results()[0].cpu_seconds());
   commit_results(group);
   for (const GroupId competing_id : std::vector(groups_by_task_.at(group.task_ids[0])))
     remove_group(competing_id);
@@ -167,7 +204,8 @@ void SearchScheduler::commit_results(const Group& group) {
 
 void SearchScheduler::remove_group(GroupId group_id) {
   const Group group = std::move(groups_.extract(group_id).mapped());
-  for (const NodeIndex node : group.attempt->get_worker_nodes()) --nodes_[node].busy_count;
+  release_workers(group.attempt->get_worker_nodes());
+  count_slice(group, -1);
   for (const TaskId task_id : group.task_ids) {
     std::vector<GroupId>& groups = groups_by_task_.at(task_id);
     std::erase(groups, group_id);
@@ -177,76 +215,117 @@ void SearchScheduler::remove_group(GroupId group_id) {
   }
 }
 
-std::vector<NodeIndex> SearchScheduler::select_group_nodes(bool needs_idle_nodes) const {
-  std::vector<NodeIndex> chosen;
-  std::map<NodeIndex, uint32_t> added_counts;
-  const auto try_add_node = [&](const std::vector<NodeIndex>& candidates) {
-    std::optional<NodeIndex> best;
-    double best_speed = -1;
-    for (const NodeIndex node : candidates) {
-      const NodeSlots& state = nodes_[node];
-      if (state.busy_count >= (needs_idle_nodes ? 1 : state.slots.worker_count) ||
-          state.slots.worker_count == 0)
-        continue;
-      const auto added = added_counts.find(node);
-      const uint32_t busy_count = state.busy_count + (added == added_counts.end() ? 0 : added->second);
-      if (busy_count >= state.slots.worker_count) continue;
-      const double speed_ratio = context_.slow_node_detector.get_speed_ratio(node);
-      const double speed = speed_ratio * state.slots.worker_count / (busy_count + 1);  // of one more worker
-      if (speed > best_speed) std::tie(best, best_speed) = std::pair(node, speed);
-      if (busy_count == 0 && speed_ratio == 1) break;
-    }
-    if (best) ++added_counts[chosen.emplace_back(*best)];
-    return best.has_value();
-  };
-  if (assigner_.get_group_size() == 1) {
-    try_add_node(placement_->get_nodes());
-  } else if (!std::ranges::all_of(job_.serving_nodes, try_add_node)) {
-    chosen.clear();
+double SearchScheduler::get_free_worker_speed(NodeIndex node) const {
+  const NodeSlots& state = nodes_[node];
+  if (state.busy_count >= state.slots.worker_count) return 0;
+  return context_.slow_node_detector.get_speed_ratio(node) * state.slots.worker_count /
+         (state.busy_count + 1);
+}
+
+std::optional<NodeIndex> SearchScheduler::select_fastest_node(std::span<const NodeIndex> candidates,
+                                                              bool needs_idle_node) const {
+  std::optional<NodeIndex> best;
+  std::pair<bool, double> best_score;
+  for (const NodeIndex node : candidates) {
+    const NodeSlots& state = nodes_[node];
+    if (state.busy_count >= state.slots.worker_count || (needs_idle_node && state.busy_count > 0)) continue;
+    const std::pair score(queue_.get_slice_count() > 0 && state.count_threads_without_slice() > 0,
+                          get_free_worker_speed(node));
+    if (!best || score > best_score) std::tie(best, best_score) = std::pair(node, score);
   }
-  return chosen;
+  return best;
+}
+
+std::vector<NodeIndex> SearchScheduler::reserve_workers(bool needs_idle_nodes) {
+  std::vector<NodeIndex> nodes;
+  for (uint32_t worker = 0; worker < assigner_.get_group_size(); ++worker) {
+    const std::optional<NodeIndex> node = select_fastest_node(
+        assigner_.get_group_size() == 1 ? placement_->get_nodes() : job_.serving_nodes[worker],
+        needs_idle_nodes);
+    if (!node) {
+      release_workers(nodes);
+      return {};
+    }
+    ++nodes_[nodes.emplace_back(*node)].busy_count;
+  }
+  return nodes;
+}
+
+void SearchScheduler::release_workers(std::span<const NodeIndex> nodes) {
+  for (const NodeIndex node : nodes) --nodes_[node].busy_count;
+}
+
+void SearchScheduler::count_slice(const Group& group, int change) {
+  if (!group.is_slice || assigner_.get_group_size() > 1) return;
+  NodeSlots& state = nodes_[group.attempt->get_worker_nodes()[0]];
+  threads_without_slice_count_ -= state.count_threads_without_slice();
+  state.slice_count += change;
+  threads_without_slice_count_ += state.count_threads_without_slice();
+}
+
+// A slice may take many quanta, so two share a thread only if there are more slices than threads.
+std::vector<TaskId> SearchScheduler::take_task(NodeIndex& node) {
+  const std::vector<uint32_t>& partitions = assigner_.get_partitions_by_node()[node];
+  const std::optional<SearchQueue::Entry> selected =
+      queue_.select_entry(partitions, nodes_[node].count_threads_without_slice() > 0 ||
+                                          queue_.get_slice_count() > threads_without_slice_count_);
+  if (!selected) return {};
+  const SearchQueue::Entry& entry = *selected;
+  queue_.remove_entry(entry);
+  if (entry.home_partition && !std::ranges::binary_search(partitions, *entry.home_partition)) {
+    --nodes_[node].busy_count;
+    const std::optional<NodeIndex> home_node =
+        select_fastest_node(job_.serving_nodes[*entry.home_partition], false);
+    if (home_node && kHomeSpeedFactor * get_free_worker_speed(*home_node) >= get_free_worker_speed(node))
+      node = *home_node;
+    ++nodes_[node].busy_count;
+  }
+  return {entry.task_id};
 }
 
 // With communities, most of a slice's work is at the owner of its start vertex. So a cell that takes one also
 // takes a slice for each other owner, as far as the other cells have enough tasks.
-std::vector<TaskId> SearchScheduler::take_pending_tasks() {
-  std::vector<TaskId> task_ids = {pending_tasks_.extract(pending_tasks_.begin()).value().second};
+std::vector<TaskId> SearchScheduler::take_cell_tasks() {
+  const std::set<SearchQueue::Entry>& entries = queue_.get_entries();
+  std::vector<TaskId> task_ids = {entries.begin()->task_id};
+  queue_.remove_entry(*entries.begin());
   const auto& [range_index, first_task] = job_.ledger.get_open_tasks().at(task_ids[0]);
   const uint32_t group_size = assigner_.get_group_size();
   if (!first_task.has_slice()) return task_ids;
-  const size_t count_max =
-      std::min<size_t>(group_size, 1 + pending_tasks_.size() * group_size / worker_count_);
+  const size_t count_max = std::min<size_t>(group_size, 1 + entries.size() * group_size / worker_count_);
   std::set<uint32_t> owners = {first_task.first_start() % group_size};
-  auto entry = pending_tasks_.lower_bound({range_index + 1, 0});
-  while (task_ids.size() < count_max && entry != pending_tasks_.end() && entry->first == range_index + 1) {
-    const auto candidate = entry++;
-    const SearchTask& task = job_.ledger.get_open_tasks().at(candidate->second).task;
-    if (task.has_slice() && owners.insert(task.first_start() % group_size).second)
-      task_ids.push_back(pending_tasks_.extract(candidate).value().second);
+  auto entry = entries.lower_bound({range_index + 1, 0});
+  while (task_ids.size() < count_max && entry != entries.end() && entry->position == range_index + 1) {
+    const SearchQueue::Entry candidate = *entry++;
+    const SearchTask& task = job_.ledger.get_open_tasks().at(candidate.task_id).task;
+    if (!task.has_slice() || !owners.insert(task.first_start() % group_size).second) continue;
+    task_ids.push_back(candidate.task_id);
+    queue_.remove_entry(candidate);
   }
   return task_ids;
 }
 
 void SearchScheduler::dispatch_pending_tasks() {
-  while (!pending_tasks_.empty() &&
+  while (!queue_.get_entries().empty() &&
          context_.environment.get_queued_transaction_count() < kQueuedTransactionCountMax) {
-    std::vector<NodeIndex> nodes = select_group_nodes(false);
+    std::vector<NodeIndex> nodes = reserve_workers(false);
     if (nodes.empty()) return;
-    start_group(std::move(nodes), take_pending_tasks());
+    std::vector<TaskId> task_ids = nodes.size() == 1 ? take_task(nodes[0]) : take_cell_tasks();
+    if (task_ids.empty()) return release_workers(nodes);
+    start_group(std::move(nodes), std::move(task_ids));
   }
 }
 
 void SearchScheduler::dispatch_stragglers() {
   const GroupId end_id = next_group_id_;
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first < end_id; ++entry) {
-    const Group& group = entry->second;
-    if (group.attempt->get_elapsed_seconds() <
-        kStragglerSliceCount * std::max(group.quantum_seconds, mean_attempt_seconds_) + kStragglerSeconds) {
+    Group& group = entry->second;
+    if (!stragglers_.detect_straggler(*group.attempt, group.quantum_seconds, group.straggler_window) ||
+        groups_by_task_.at(group.task_ids[0]).size() > 1) {
       continue;
     }
-    if (groups_by_task_.at(group.task_ids[0]).size() > 1) continue;
     // The other members of a straggling cell only wait, but are not idle.
-    std::vector<NodeIndex> nodes = select_group_nodes(assigner_.get_group_size() == 1);
+    std::vector<NodeIndex> nodes = reserve_workers(assigner_.get_group_size() == 1);
     if (nodes.empty()) return;
     spdlog::info("straggler_retried job={} attempt={}", job_.get_spec().name(), group.attempt->get_id());
     start_group(std::move(nodes), group.task_ids);
@@ -259,13 +338,11 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   const double quantum_seconds =
       (nodes.size() > 1 ? kCellQuantumFactor : 1) *
       select_quantum_seconds(worker_count_, job_.get_layout().partition_count(),
-                             pending_tasks_.size() * nodes.size(),
+                             queue_.get_entries().size() * nodes.size(),
                              job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (const NodeIndex node : nodes) {
-    NodeSlots& state = nodes_[node];
-    ++state.busy_count;
-    plan.worker_share_bytes = std::min(plan.worker_share_bytes, state.slots.share_bytes);
+    plan.worker_share_bytes = std::min(plan.worker_share_bytes, nodes_[node].slots.share_bytes);
     SearchRequest& request = *plan.requests.emplace_back().mutable_search();
     *request.mutable_layout() = job_.get_layout();
     request.set_min_length(spec.min_length());
@@ -290,7 +367,8 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   cost.set_attempt_count(cost.attempt_count() + 1);
   auto attempt = std::make_unique<Attempt>(context_, std::move(plan),
                                            [this, group_id] { answered_groups_.insert(group_id); });
-  groups_.emplace(group_id, Group{std::move(attempt), std::move(task_ids), quantum_seconds});
+  const bool is_slice = job_.ledger.get_open_tasks().at(task_ids[0]).task.has_slice();
+  count_slice(groups_[group_id] = {std::move(attempt), std::move(task_ids), quantum_seconds, is_slice}, 1);
 }
 
 }  // namespace roundtrip

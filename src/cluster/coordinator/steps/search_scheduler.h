@@ -2,6 +2,7 @@
 // worker, or for the strategy dfs a cell, whose results are committed as one.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -11,6 +12,8 @@
 #include "cluster/coordinator/steps/partition_assigner.h"
 #include "cluster/coordinator/steps/retry_policy.h"
 #include "cluster/coordinator/steps/search_forecast.h"
+#include "cluster/coordinator/steps/search_queue.h"
+#include "cluster/coordinator/steps/search_stragglers.h"
 
 namespace roundtrip {
 
@@ -25,15 +28,24 @@ class SearchScheduler : public JobStep {
     std::unique_ptr<Attempt> attempt;
     std::vector<TaskId> task_ids;  // of one range; groups that share a task share all
     double quantum_seconds = 0;
+    bool is_slice = false;
+    SearchStragglerDetector::Window straggler_window;
   };
   struct NodeSlots {
     SearchSlots slots;
     uint32_t busy_count = 0;
+    uint32_t thread_count = 0;  // that its workers can use
+    uint32_t slice_count = 0;
     std::vector<std::string> placement;  // computed on first use
+
+    uint32_t count_threads_without_slice() const {
+      return thread_count - std::min(slice_count, thread_count);
+    }
   };
   using GroupId = uint64_t;
 
   void restart_obsolete_ranges();
+  void split_ranges_by_partition();
   void queue_task(TaskId task_id, bool may_be_sample);
   void refresh_slots();
   void replace_slow_node();
@@ -44,9 +56,18 @@ class SearchScheduler : public JobStep {
   void update_forecast();
   std::optional<Stall> find_stall() const;
 
-  // The nodes of a new group, or nothing. With `needs_idle_nodes`, only nodes that run no worker.
-  std::vector<NodeIndex> select_group_nodes(bool needs_idle_nodes) const;
-  std::vector<TaskId> take_pending_tasks();
+  // The relative speed of one more worker on `node`; 0 if it has no free worker.
+  double get_free_worker_speed(NodeIndex node) const;
+  std::optional<NodeIndex> select_fastest_node(std::span<const NodeIndex> candidates,
+                                               bool needs_idle_node) const;
+  // Takes a worker on each node of a new group, or none. With `needs_idle_nodes`, only on nodes that run
+  // none.
+  std::vector<NodeIndex> reserve_workers(bool needs_idle_nodes);
+  void release_workers(std::span<const NodeIndex> nodes);
+  // Moves the reservation to a node of the task's home partition if one is about as fast as `node`.
+  std::vector<TaskId> take_task(NodeIndex& node);
+  std::vector<TaskId> take_cell_tasks();
+  void count_slice(const Group& group, int change);
   void dispatch_pending_tasks();
   void dispatch_stragglers();
   void start_group(std::vector<NodeIndex> nodes, std::vector<TaskId> task_ids);
@@ -56,22 +77,20 @@ class SearchScheduler : public JobStep {
   PartitionAssigner assigner_;
   RetryPolicy retries_;
   SearchForecaster forecaster_;
+  SearchStragglerDetector stragglers_;
+  SearchQueue queue_;
 
   std::optional<Placement> placement_;
   std::string copy_shortage_;
   uint64_t assigner_version_ = 0;
   std::vector<NodeSlots> nodes_;
   uint64_t worker_count_ = 0;
-  uint32_t thread_count_ = 0;
-  // The open tasks that do not run. The forecast's sample has the key 0, and the others their range index
-  // plus 1: low ranks hold the heavy starts, and a range that has begun finishes before the next begins.
-  std::set<std::pair<uint32_t, TaskId>> pending_tasks_;
+  uint64_t threads_without_slice_count_ = 0;
   std::map<TaskId, std::vector<GroupId>> groups_by_task_;
   std::map<GroupId, Group> groups_;
   std::set<GroupId> answered_groups_;
   GroupId next_group_id_ = 0;
   double sweep_time_ = 0;
-  double mean_attempt_seconds_ = 0;  // of the recent successful attempts
   std::optional<Stall> disk_stall_;
 };
 
