@@ -15,18 +15,18 @@ namespace {
 
 // The transport detects a silent peer sooner. This ends the wait for a source whose disk hangs.
 constexpr std::chrono::seconds kPullTimeout{120};
-constexpr double kRetryDelaySeconds = 0.1;
 // A source lags if at most one in this many of the other streams also waits.
 constexpr size_t kLaggingStreamDivisor = 8;
 
-// The chunks that one other node has.
+// The chunks that one other node had when the execution started.
 struct Stream {
-  size_t index;  // the tag of its calls
-  std::string source_node;
+  std::string original_node;
   std::optional<PullRequest> request;  // in flight, or answered by `next_reply`
   std::optional<Message> next_reply;
-  double retry_time = INFINITY;
-  std::optional<double> failure_time;  // the first for `request`
+  // These describe the latest call for `request`.
+  ChunkLocations::Location source;
+  uint64_t call_tag = 0;
+  CallResult failure;
   double lag_seconds = 0;
 
   // The reply that is being visited.
@@ -50,7 +50,7 @@ class ChunkReader::StreamMerger {
     for (const TaskInput::Source& source : input.sources()) {
       Stream* stream = nullptr;
       if (source.node() != service_.get_transport().get_address()) {
-        stream = &streams_.emplace_back(streams_.size(), source.node());
+        stream = &streams_.emplace_back(source.node());
         PullRequest request = common_request_;
         *request.mutable_producers() = source.producers();
         start_request(*stream, std::move(request));
@@ -113,7 +113,7 @@ class ChunkReader::StreamMerger {
     if (sizes.size() != stream.reply.block_producers_size() ||
         std::accumulate(sizes.begin(), sizes.end(), size_t{0}) != stream.body.size()) {
       throw Error(ErrorCode::kCorrupt, "the blocks from node {} do not match their header",
-                  stream.source_node);
+                  stream.source.node);
     }
     if (stream.reply.has_remainder()) start_request(stream, stream.reply.remainder());
   }
@@ -131,45 +131,68 @@ class ChunkReader::StreamMerger {
       const double previous_time = std::exchange(time, get_monotonic_seconds());
       if (stream.next_reply) return;
       if (is_lagging) stream.lag_seconds += time - previous_time;
-      if (time >= stream.retry_time) send_request(stream);
-      ChunkWait wait;
-      wait.set_source_node(stream.source_node);
-      wait.set_lag_seconds(stream.lag_seconds);
-      reader_.set_wait(std::move(wait));
+      check_source(stream);
     }
+  }
+
+  // Follows the awaited chunk to another node, and reports the wait.
+  void check_source(Stream& stream) {
+    const uint32_t producer = stream.request->producers(0);
+    const std::optional<Error>& error = stream.failure.error;
+    if (const auto location =
+            reader_.locations_.find_newer_location(common_request_.stage_id(), producer, stream.source);
+        location && (error || location->node != stream.source.node)) {
+      stream.lag_seconds = 0;
+      send_request(stream);
+    }
+    if (error && error->get_code() != ErrorCode::kNotFound && !stream.failure.is_peer_unreachable)
+      throw_unavailable(stream.source.node, /*is_source_at_fault=*/false, *error);
+    ChunkWait wait;
+    wait.set_source_node(stream.source.node);
+    wait.set_lag_seconds(stream.lag_seconds);
+    wait.set_stage_id(common_request_.stage_id());
+    wait.set_producer(producer);
+    wait.set_move_version(stream.source.version);
+    if (error) wait.set_failure(error->what());
+    reader_.set_wait(std::move(wait));
   }
 
   void start_request(Stream& stream, PullRequest request) {
     stream.request = std::move(request);
-    stream.failure_time.reset();
     ++waiting_count_;
     send_request(stream);
   }
 
   void send_request(Stream& stream) {
-    stream.retry_time = INFINITY;
-    call_set_.start_call(stream.index, stream.source_node, kPullMethod, encode_message(*stream.request),
+    const ChunkLocations::Location original{stream.original_node};
+    const auto locate_chunk = [&](uint32_t producer) {
+      return reader_.locations_.find_newer_location(common_request_.stage_id(), producer, original)
+          .value_or(original);
+    };
+    const auto& producers = stream.request->producers();
+    stream.source = locate_chunk(producers[0]);
+    const auto is_elsewhere = [&](uint32_t producer) {
+      return locate_chunk(producer).node != stream.source.node;
+    };
+    stream.request->set_deferred_producer_count(producers.end() -
+                                                std::ranges::find_if(producers, is_elsewhere));
+    stream.failure = {};
+    streams_by_tag_.erase(std::exchange(stream.call_tag, ++call_count_));
+    streams_by_tag_[stream.call_tag] = &stream;
+    call_set_.start_call(stream.call_tag, stream.source.node, kPullMethod, encode_message(*stream.request),
                          kPullTimeout);
   }
 
   void handle_completion(CallCompletion completion) {
-    Stream& stream = streams_[completion.tag];
-    CallResult& result = completion.result;
-    if (!result.error) {
-      stream.next_reply = std::move(result.reply);
-      --waiting_count_;
+    const auto entry = streams_by_tag_.extract(completion.tag);
+    if (!entry) return;
+    Stream& stream = *entry.mapped();
+    if (completion.result.error) {
+      stream.failure = std::move(completion.result);
       return;
     }
-    const bool has_lost_chunks = result.error->get_code() == ErrorCode::kNotFound;
-    if (has_lost_chunks || !try_schedule_retry(stream))
-      throw_unavailable(stream.source_node, has_lost_chunks || result.is_peer_unreachable, *result.error);
-  }
-
-  bool try_schedule_retry(Stream& stream) const {
-    const double now = get_monotonic_seconds();
-    stream.failure_time = stream.failure_time.value_or(now);
-    stream.retry_time = now + kRetryDelaySeconds;
-    return reader_.command_.expects_restarts() && now < *stream.failure_time + kSourceRestartSeconds;
+    stream.next_reply = std::move(completion.result.reply);
+    --waiting_count_;
   }
 
   [[noreturn]] void throw_unavailable(const std::string& source_node, bool is_source_at_fault,
@@ -184,6 +207,8 @@ class ChunkReader::StreamMerger {
   std::deque<Stream> streams_;
   std::vector<std::pair<uint32_t, Stream*>> producers_;  // null for a local one
   size_t waiting_count_ = 0;                             // streams with an unanswered request
+  std::map<uint64_t, Stream*> streams_by_tag_;
+  uint64_t call_count_ = 0;
   CallSet call_set_;
 };
 

@@ -2,20 +2,19 @@
 // visited and one is in flight; the streams are merged by producer.
 #pragma once
 
+#include "pipeline/chunk_locations.h"
 #include "pipeline/chunk_service.h"
 
 namespace roundtrip {
 
-// With RunTaskCommand::expects_restarts, a reader tries an unreachable source for this long.
-inline constexpr double kSourceRestartSeconds = 2;
-
 class ChunkReader {
  public:
-  ChunkReader(ChunkService& service, const RunTaskCommand& command, std::stop_token stop_token)
-      : service_(service), command_(command), stop_token_(std::move(stop_token)) {}
+  ChunkReader(ChunkService& service, const RunTaskCommand& command, const ChunkLocations& locations,
+              std::stop_token stop_token)
+      : service_(service), command_(command), locations_(locations), stop_token_(std::move(stop_token)) {}
 
-  // See TaskRuntime::read_chunks. Throws kAborted after a stop request, and kUnavailable if no route to a
-  // source supplies its chunks.
+  // See TaskRuntime::read_chunks. If another node has failed or has lost its chunks, it waits for their new
+  // locations. Throws kAborted after a stop request, and kUnavailable if this node may be at fault.
   void read_chunks(uint32_t input_index, uint32_t destination, const ChunkVisitor& visit);
 
   // After a failure: the node whose chunks must be computed again. Empty if this node may be at fault.
@@ -30,6 +29,7 @@ class ChunkReader {
 
   ChunkService& service_;
   const RunTaskCommand& command_;
+  const ChunkLocations& locations_;
   const std::stop_token stop_token_;
   std::string failed_source_;
   mutable std::mutex mutex_;

@@ -109,7 +109,15 @@ BlockSelection ChunkStore::select_blocks(const PullRequest& request) const {
   uint32_t batch_index = request.first_batch();
   uint32_t block = request.first_block();
   const std::lock_guard lock(mutex_);
-  for (auto producer = request.producers().begin(); producer != request.producers().end(); ++producer) {
+  const auto set_remainder = [&](auto first_producer) {
+    PullRequest& remainder = selection.remainder.emplace(request);
+    remainder.mutable_producers()->Assign(first_producer, request.producers().end());
+    remainder.set_first_batch(batch_index);
+    remainder.set_first_block(block);
+  };
+  const auto end_producer = request.producers().end() -
+                            std::min<int64_t>(request.deferred_producer_count(), request.producers_size());
+  for (auto producer = request.producers().begin(); producer != end_producer; ++producer) {
     const std::span<const std::shared_ptr<StoredBatch>> batches = find_batches(request, *producer);
     for (; batch_index < batches.size(); ++batch_index, block = 0) {
       const std::shared_ptr<StoredBatch>& batch = batches[batch_index];
@@ -121,14 +129,12 @@ BlockSelection ChunkStore::select_blocks(const PullRequest& request) const {
       if (block > first_block)
         selection.ranges.push_back({*producer, batch, batch->pin_memory(), first_block, block});
       if (block + size_t{1} >= offsets.size()) continue;
-      PullRequest& remainder = selection.remainder.emplace(request);
-      remainder.mutable_producers()->Assign(producer, request.producers().end());
-      remainder.set_first_batch(batch_index);
-      remainder.set_first_block(block);
+      set_remainder(producer);
       return selection;
     }
     batch_index = 0;
   }
+  if (end_producer != request.producers().end()) set_remainder(end_producer);
   return selection;
 }
 

@@ -33,7 +33,7 @@ TaskExecution::TaskExecution(const RunTaskCommand& command, std::string name, Se
       services_(std::move(services)),
       blobs_(services_.blobs.open_attempt(command.job_id() + "/" + command.run_id(),
                                           {command.placement().begin(), command.placement().end()})),
-      reader_(services_.chunks, command, services_.stop_token) {}
+      reader_(services_.chunks, command, services_.locations, services_.stop_token) {}
 
 TaskOutcome TaskExecution::run_program(const TaskProgram& program) {
   const std::stop_callback abort_blobs(services_.stop_token, [this] { blobs_->abort(); });
@@ -79,9 +79,10 @@ std::shared_ptr<const void> TaskExecution::get_shared_state(
 
 void TaskExecution::add_batch(uint32_t channel, ChunkBatch batch) {
   std::vector<std::shared_ptr<StoredBatch>>& batches = chunks_[channel];
+  // A reader may continue at a block index in the chunk of another execution, so the blocks must agree too.
   uint64_t seed = mix_bits(channel) + batches.size();
-  for (const uint32_t first_block : batch.index.first_blocks)
-    seed = mix_bits(seed) + batch.index.block_offsets[first_block];
+  for (const uint32_t first_block : batch.index.first_blocks) seed = mix_bits(seed) + first_block;
+  for (const uint32_t offset : batch.index.block_offsets) seed = mix_bits(seed) + offset;
   outcome_.set_chunk_checksum(outcome_.chunk_checksum() + compute_checksum(batch.bytes, seed));
   batches.push_back(services_.chunks.get_store().store_batch(std::move(batch)));
 }

@@ -17,6 +17,7 @@ class TaskExecution : private TaskRuntime, private BlobAccess {
  public:
   struct Services {
     ChunkService& chunks;
+    const ChunkLocations& locations;
     BlobStore& blobs;
     ComputePool& pool;
     SharedTaskState& shared_state;

@@ -30,6 +30,8 @@ class CoordinatorContext {
                     CommandCallback on_reply = {});
   // Charges the growth of the node's counters to the running job.
   void record_load(NodeIndex node, const NodeLoad& load);
+  // Until the running job ends or stalls, or the node restarts.
+  void exclude_for_job(NodeIndex node, const std::string& cause);
   // Runs `on_acknowledged` only if every known node is up and answers.
   void invalidate_job_caches(std::function<void()> on_acknowledged = {});
 

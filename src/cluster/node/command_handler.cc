@@ -51,6 +51,11 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
   }
   if (try_execute_inline(command)) return responder.send_reply(encode_message(CommandReply()));
   if (!commands_.try_start_command(get_order(command), responder)) return;
+  if (command.has_run_task() && !common_parts_.try_complete_command(*command.mutable_run_task())) {
+    CommandReply reply;
+    reply.set_lacks_common_part(true);
+    return commands_.finish_command(get_order(command), encode_message(reply), get_monotonic_seconds());
+  }
   pool_.submit_job([this, command = std::move(command)] {
     CommandReply reply;
     if (const std::optional<Error> error = catch_error([&] { execute_blocking(command, reply); })) {
@@ -69,6 +74,9 @@ bool CommandHandler::try_execute_inline(const NodeCommand& command) {
       return true;
     case NodeCommand::kCancelExecution:
       services_.tasks.cancel_execution(command.cancel_execution(), command.term().epoch());
+      return true;
+    case NodeCommand::kMoveChunks:
+      services_.tasks.move_chunks(command.move_chunks());
       return true;
     case NodeCommand::kUpdateRoutes:
       services_.partitions.update_routes(command.update_routes(), get_order(command));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/blocking_pool.h"
+#include "cluster/node/common_part_cache.h"
 #include "cluster/node/node_services.h"
 
 namespace roundtrip {
@@ -25,6 +26,7 @@ class CommandHandler {
 
   NodeServices& services_;
   CommandTable commands_;
+  CommonPartCache common_parts_;
   BlockingPool pool_;
 };
 

@@ -44,13 +44,17 @@ CommandReply TaskHost::run_task(const RunTaskCommand& command, uint64_t epoch) {
       (run->outputs.contains(key) || std::ranges::count(running_executions_, latest) > 0)) {
     latest->epoch = epoch;
     latest->id = command.execution_id();
+    const auto moves = std::make_shared<ChunkMoves>();
+    *moves->mutable_stages() = command.inputs();
+    latest->locations.add_moves(moves);
     const std::shared_future<CommandReply> reply = latest->reply;
     lock.unlock();
     return reply.get();
   }
   std::promise<CommandReply> promise;
-  const std::shared_ptr<Execution> execution = latest = std::make_shared<Execution>(
-      command.run_id(), command.program(), epoch, command.execution_id(), promise.get_future().share());
+  const std::shared_ptr<Execution> execution = latest =
+      std::make_shared<Execution>(command.run_id(), command.program(), command.stage_index(), epoch,
+                                  command.execution_id(), promise.get_future().share());
   const auto entry = running_executions_.insert(running_executions_.end(), execution);
   lock.unlock();
 
@@ -77,12 +81,15 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
   const std::stop_token stop_token = execution.stop_source.get_token();
   if (command.expects_restarts()) save_outputs(command.run_id(), run);
   MemoryBudget::Lease lease =
-      memory_.acquire_bytes(command.memory_bytes() + command.buffers().total_bytes(), stop_token,
-                            [this] { return store_.try_spill_oldest_batch(); });
+      memory_.acquire_bytes(command.memory_bytes() + command.buffers().total_bytes(), stop_token, [&] {
+        if (store_.try_spill_oldest_batch()) return true;
+        evict_waiting_execution(execution);
+        return false;
+      });
   std::unique_lock lock(mutex_);
-  TaskExecution task(
-      command, fmt::format("e{}x{}", execution.epoch, execution.id),
-      {service_, blobs_, pool_, run.state_by_stage[command.stage_id()], spill_directory_, stop_token});
+  TaskExecution task(command, fmt::format("e{}x{}", execution.epoch, execution.id),
+                     {service_, execution.locations, blobs_, pool_, run.state_by_stage[command.stage_id()],
+                      spill_directory_, stop_token});
   execution.memory_lease = std::move(lease);
   execution.task = &task;
   lock.unlock();
@@ -159,6 +166,28 @@ void TaskHost::cancel_execution(uint64_t execution_id, uint64_t epoch) {
   const std::lock_guard lock(mutex_);
   cancel_executions(
       [&](const Execution& execution) { return execution.epoch == epoch && execution.id == execution_id; });
+}
+
+void TaskHost::evict_waiting_execution(const Execution& starting) {
+  const std::lock_guard lock(mutex_);
+  const Execution* evicted = nullptr;
+  for (const std::shared_ptr<Execution>& execution : running_executions_) {
+    if (!execution->memory_lease) continue;
+    if (execution->cancel_time) return;  // its memory is about to become free
+    const std::optional<ChunkWait> wait = execution->task->get_reader().find_wait();
+    // No coordinator may know of an execution of an earlier epoch.
+    if (wait && (execution->stage_index > starting.stage_index ||
+                 (execution->epoch < starting.epoch && !wait->failure().empty())))
+      evicted = execution.get();
+  }
+  cancel_executions([evicted](const Execution& execution) { return &execution == evicted; });
+}
+
+void TaskHost::move_chunks(const ChunkMoves& moves) {
+  const auto shared_moves = std::make_shared<const ChunkMoves>(moves);
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<Execution>& execution : running_executions_)
+    execution->locations.add_moves(shared_moves);
 }
 
 void TaskHost::end_run(const std::string& run_id) {

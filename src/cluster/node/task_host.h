@@ -28,6 +28,7 @@ class TaskHost {
 
   // These do not block. A command that arrives later still runs; the next heartbeat then ends its run again.
   void cancel_execution(uint64_t execution_id, uint64_t epoch);
+  void move_chunks(const ChunkMoves& moves);
   void end_run(const std::string& run_id);
   void end_all_runs();
 
@@ -46,10 +47,12 @@ class TaskHost {
   struct Execution {
     std::string run_id;
     std::string program;
+    uint32_t stage_index;
     // Of the latest command that awaits it.
     uint64_t epoch = 0;
     uint64_t id = 0;
     std::shared_future<CommandReply> reply;
+    ChunkLocations locations;
     std::stop_source stop_source;
     std::optional<double> cancel_time;
     // Only while it runs.
@@ -67,6 +70,8 @@ class TaskHost {
   TaskOutcome execute_task(const RunTaskCommand& command, Run& run, Execution& execution,
                            CommandReply& reply);
   void save_outputs(const std::string& run_id, Run& run);
+  // Cancels one execution that holds memory while it waits for chunks, which `starting` may have to compute.
+  void evict_waiting_execution(const Execution& starting);
   // These require `mutex_`.
   void publish_output(Run& run, TaskOutput output);
   void cancel_executions(const std::function<bool(const Execution&)>& is_selected);

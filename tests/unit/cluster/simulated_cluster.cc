@@ -125,9 +125,11 @@ void SimulatedCluster::confirm_writes(std::function<void()> on_confirmed) {
   queued_writes_.push_back({.on_confirmed = std::move(on_confirmed)});
 }
 
-void SimulatedCluster::send_command(const std::string& address, const NodeCommand& command,
+void SimulatedCluster::send_command(const std::string& address, const NodeCommand& sent_command,
                                     double timeout_seconds, CommandCallback on_reply) {
-  sent_commands.emplace_back(address, command);
+  NodeCommand command = sent_commands.emplace_back(address, sent_command).second;
+  if (command.has_run_task() && get_node(address).is_responsive())
+    get_node(address).common_parts->try_complete_command(*command.mutable_run_task());
   if (command.has_delete_blobs()) check_deletion(command.delete_blobs());
   SimulatedNode& node = get_node(address);
   node.is_dead |= node.dies_before_loading && command.has_load_partitions();

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "cluster/control.pb.h"
+#include "cluster/node/common_part_cache.h"
 
 namespace roundtrip {
 
@@ -47,6 +48,7 @@ struct SimulatedNode {
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
   std::map<std::string, double> cpu_seconds_by_attempt;  // of the running search attempts
   std::set<std::string> deleted_job_ids;
+  std::shared_ptr<CommonPartCache> common_parts = std::make_shared<CommonPartCache>();
   ServingState serving;
   uint64_t inventory_sequence = 0;
   std::set<std::string> reported_ids;

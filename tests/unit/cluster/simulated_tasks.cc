@@ -35,6 +35,7 @@ double SimulatedNodes::get_task_seconds(const RunTaskCommand& command) {
 
 void SimulatedNodes::run_task(SimulatedNode& node, const NodeCommand& node_command, CommandReply& reply) {
   const RunTaskCommand& command = node_command.run_task();
+  if (command.omits_common_part()) return reply.set_lacks_common_part(true);
   if (node.worker_error_code) throw Error(*node.worker_error_code, "the disk is broken");
   for (const BlobRef& blob : command.input_blobs()) find_source(node, blob);
   if (const std::optional<std::string> source = find_failed_source(node, command)) {

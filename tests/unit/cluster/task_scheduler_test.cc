@@ -183,5 +183,34 @@ TEST_P(TaskSchedulerTest, NodesKeepNoChunksOfACancelledJob) {
     EXPECT_THAT(node.outcomes_by_run, testing::IsEmpty());
 }
 
+// The parameter is the thread count of each node.
+class LargeClusterTest : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Threads, LargeClusterTest, testing::Values(2, 64));
+
+TEST_P(LargeClusterTest, SendsTheLocationsOfAStageOncePerNode) {
+  constexpr size_t kLargeNodeCount = 400;
+  constexpr size_t kShortCommandBytesMax = 1024;
+  SimulatedCluster cluster(kLargeNodeCount, kLargeNodeCount);
+  for (auto& [address, node] : cluster.get_nodes()) {
+    node.info.set_thread_count(GetParam());
+    node.info.set_memory_bytes(uint64_t{GetParam()} * 3 << 30);
+    cluster.restart_node(address);
+  }
+  cluster.run_for(1);
+  cluster.input_bytes = uint64_t{1} << 40;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SCC));
+  std::set<std::pair<std::string, uint64_t>> informed_nodes;
+  for (const auto& [node, command] : cluster.sent_commands) {
+    if (command.has_run_task() && command.ByteSizeLong() > kShortCommandBytesMax) {
+      ASSERT_TRUE(informed_nodes.emplace(node, command.run_task().stage_id()).second)
+          << command.run_task().program();
+    }
+  }
+  EXPECT_GE(informed_nodes.size(), kLargeNodeCount);
+}
+
 }  // namespace
 }  // namespace roundtrip

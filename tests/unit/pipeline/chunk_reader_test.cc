@@ -9,6 +9,7 @@
 #include "pipeline/saved_outputs.h"
 #include "unit/support/error_code.h"
 #include "unit/support/temporary_directory.h"
+#include "unit/support/wait_until.h"
 
 namespace roundtrip {
 namespace {
@@ -73,11 +74,12 @@ class ChunkReaderTest : public testing::Test {
     }
   }
 
-  void expect_values(uint32_t destination) {
+  void expect_values(uint32_t destination, const std::function<void()>& on_block = [] {}) {
     std::vector<uint32_t> values;
     reader.read_chunks(0, destination, [&](uint32_t producer, ByteSpan block) {
       for (ByteReader bytes(block); !bytes.is_at_end();) values.push_back(bytes.read_value<uint32_t>());
       EXPECT_EQ(values.back() / kValueCount, producer);
+      on_block();
     });
     std::vector<uint32_t> expected;
     for (uint32_t value = destination; value < kProducerCount * kValueCount; value += kDestinationCount)
@@ -85,14 +87,28 @@ class ChunkReaderTest : public testing::Test {
     EXPECT_TRUE(values == expected);
   }
 
-  void expect_failed_source(TestNode& node) {
-    EXPECT_EQ(catch_error_code([&] { expect_values(0); }), ErrorCode::kUnavailable);
-    EXPECT_EQ(reader.get_failed_source(), node.transport.get_address());
+  // The reader reports `nodes[index]`, and continues when the other nodes have computed its chunks again.
+  void expect_failed_source(size_t index, const std::function<void()>& on_block = [] {}) {
+    const std::jthread thread([&] { expect_values(0, on_block); });
+    wait_until([&] { return !reader.find_wait().value_or(ChunkWait()).failure().empty(); });
+    EXPECT_EQ(reader.find_wait().value().source_node(), nodes[index].transport.get_address());
+    const auto moves = std::make_shared<ChunkMoves>();
+    TaskInput& stage = *moves->add_stages();
+    stage.set_stage_id(kStageId);
+    for (const uint32_t producer : command.inputs(0).sources(static_cast<int>(index)).producers()) {
+      TestNode& node = nodes[(index + 1 + stage.sources_size() % 2) % nodes.size()];
+      node.produce_chunks(producer);
+      TaskInput::Source& source = *stage.add_sources();
+      source.set_node(node.transport.get_address());
+      source.add_producers(producer);
+    }
+    locations.add_moves(moves);
   }
 
   std::deque<TestNode> nodes{3};
   RunTaskCommand command;
-  ChunkReader reader{nodes[0].service, command, {}};
+  ChunkLocations locations;
+  ChunkReader reader{nodes[0].service, command, locations, {}};
 };
 
 TEST_F(ChunkReaderTest, MergesLocalAndRemoteChunksByProducer) {
@@ -120,7 +136,7 @@ TEST_F(ChunkReaderTest, NamesASourceWhoseSpillFileIsCorrupt) {
       std::fstream(descriptor.path()) << "corrupt";
     }
   }
-  expect_failed_source(nodes[1]);
+  expect_failed_source(1);
 }
 
 TEST_F(ChunkReaderTest, ReadsSavedOutputs) {
@@ -149,14 +165,25 @@ TEST_F(ChunkReaderTest, LoadsNoTruncatedOutput) {
 TEST_F(ChunkReaderTest, NamesASourceThatHasLostItsChunks) {
   produce_stage();
   nodes[2].store.extract_stage(kStageId);
-  expect_failed_source(nodes[2]);
+  expect_failed_source(2);
+}
+
+TEST_F(ChunkReaderTest, ContinuesWithinAChunkOnAnotherNode) {
+  produce_stage();
+  command.mutable_buffers()->set_reply_bytes(1);
+  std::once_flag loss_flag;
+  expect_failed_source(1, [&] {
+    wait_until(
+        [&] { return std::ranges::any_of(nodes[1].transport.get_traffic(), &MethodTraffic::sent_bytes); });
+    std::call_once(loss_flag, [&] { nodes[1].store.extract_stage(kStageId); });
+  });
 }
 
 TEST_F(ChunkReaderTest, NamesASourceThatAnotherNodeCannotReachEither) {
   produce_stage();
   expect_values(0);
   nodes[2].transport.stop();
-  expect_failed_source(nodes[2]);
+  expect_failed_source(2);
 }
 
 TEST_F(ChunkReaderTest, BlamesNoUnreachableSourceWithoutAConfirmation) {

@@ -2,6 +2,8 @@
 // nodes.
 #pragma once
 
+#include <set>
+
 #include "cluster/coordinator/pipeline/task_graph.h"
 
 namespace roundtrip {
@@ -15,17 +17,25 @@ struct Execution {
   double start_time;
   // It occupies its node until it answers, so a node whose tasks hang gets no more.
   bool is_cancelled = false;
+  // Some of its inputs are being computed again. It waits for them, and leaves its room to their tasks.
+  bool is_suspended = false;
+  double resume_time = 0;  // of its last suspension, if that has ended
+
+  bool was_suspended() const { return is_suspended || resume_time > 0; }
 };
 
 class ExecutionTable {
  public:
   struct Load {
-    uint32_t execution_count = 0;
-    uint64_t memory_bytes = 0;  // of those that are not cancelled
+    uint32_t execution_count = 0;  // without the suspended ones
+    uint64_t memory_bytes = 0;     // of those that are not cancelled
   };
 
   void add_execution(const Execution& execution);
   void mark_cancelled(uint64_t id);
+  // Suspends the executions of all tasks but the sorted `runnable_tasks`, and resumes the others. Returns the
+  // nodes of those that it has resumed.
+  std::set<NodeIndex> update_suspensions(std::span<const TaskRef> runnable_tasks, double now);
   // Nothing if it was extracted before.
   std::optional<Execution> extract_execution(uint64_t id);
 
@@ -36,6 +46,9 @@ class ExecutionTable {
   std::vector<Execution> list_executions(TaskRef task) const;
 
  private:
+  // `sign` is 1 or -1.
+  void count_load(const Execution& execution, int sign);
+
   std::map<uint64_t, Execution> executions_;
   std::multimap<TaskRef, uint64_t> ids_by_task_;
   std::vector<Load> loads_;

@@ -28,7 +28,9 @@ std::map<NodeIndex, std::set<NodeIndex>> group_waiting_nodes(std::span<const Str
                                                              double lag_seconds_min) {
   std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source;
   for (const StragglerDetector::Wait& wait : waits) {
-    if (wait.lag_seconds >= lag_seconds_min) nodes_by_source[wait.source].insert(wait.execution->node);
+    if (wait.execution->is_suspended || !wait.report->failure().empty()) continue;
+    if (wait.report->lag_seconds() >= lag_seconds_min)
+      nodes_by_source[wait.source].insert(wait.execution->node);
   }
   return nodes_by_source;
 }
@@ -47,7 +49,7 @@ std::vector<StragglerDetector::Wait> StragglerDetector::list_waits() const {
       const auto entry = executions_.get_executions().find(wait.execution_id());
       const std::optional<NodeIndex> source = membership_.find_node(wait.source_node());
       if (entry == executions_.get_executions().end() || entry->second.is_cancelled || !source) continue;
-      waits.push_back({&entry->second, *source, wait.lag_seconds()});
+      waits.push_back({&entry->second, *source, &wait});
     }
   }
   return waits;
@@ -79,14 +81,14 @@ std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wai
 }
 
 std::vector<TaskRef> StragglerDetector::list_overdue_tasks(std::span<const Wait> waits, double now) const {
-  const std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source = group_waiting_nodes(waits, 0);
+  std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source = group_waiting_nodes(waits, 0);
   std::set<TaskRef> skipped_tasks;
   const auto is_link_busy = [this, busy_rate = find_busy_link_rate()](NodeIndex node) {
     const LinkLoad& load = membership_[node].link_load;
     return std::max(load.send_rate(), load.receive_rate()) > busy_rate;
   };
   for (const Wait& wait : waits) {
-    if (nodes_by_source.at(wait.source).size() > 1 || is_link_busy(wait.source))
+    if (nodes_by_source[wait.source].size() > 1 || is_link_busy(wait.source))
       skipped_tasks.insert(wait.execution->task);
   }
   std::vector<TaskRef> tasks;
@@ -100,7 +102,7 @@ std::vector<TaskRef> StragglerDetector::list_overdue_tasks(std::span<const Wait>
             ? kOverdueSecondsDefault
             : std::max(kOverdueFactor * get_median(durations->second), kOverdueSecondsMin);
     const std::vector<Execution> siblings = executions_.list_executions(execution.task);
-    if (now - siblings.back().start_time >
+    if (now - std::max(siblings.back().start_time, siblings.back().resume_time) >
         overdue_seconds * std::pow(kOverdueGrowthFactor, siblings.size() - 1)) {
       tasks.push_back(execution.task);
     }

@@ -10,7 +10,7 @@ class StragglerDetector {
   struct Wait {
     const Execution* execution;
     NodeIndex source;
-    double lag_seconds;
+    const ChunkWait* report;
   };
 
   StragglerDetector(const Membership& membership, const ExecutionTable& executions)
@@ -18,7 +18,7 @@ class StragglerDetector {
 
   void record_duration(uint32_t stage_index, double seconds);
 
-  // From the last heartbeats. The pointers are valid until an execution is extracted.
+  // From the last heartbeats. The pointers are valid until the next one, or until an execution is extracted.
   std::vector<Wait> list_waits() const;
   // A node for whose chunks most executions have waited longer than it takes to compute those again, although
   // it sends far less than the other nodes' links can carry.

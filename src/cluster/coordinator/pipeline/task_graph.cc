@@ -7,9 +7,37 @@
 #include "base/hash.h"
 
 namespace roundtrip {
+namespace {
+
+// Groups the tasks from `first_producer` to `end_producer` that `is_selected` accepts by their nodes.
+template <class Predicate>
+TaskInput locate_chunks(const TaskGraph::Stage& stage, size_t first_producer, size_t end_producer,
+                        const Membership& membership, Predicate is_selected) {
+  TaskInput located;
+  located.set_stage_id(stage.id);
+  std::map<NodeIndex, TaskInput::Source*> source_by_node;
+  for (size_t producer = first_producer; producer < end_producer; ++producer) {
+    const TaskGraph::Task& task = stage.tasks[producer];
+    if (!is_selected(task)) continue;
+    TaskInput::Source*& source = source_by_node[task.chunk_node.value()];
+    if (source == nullptr) {
+      source = located.add_sources();
+      source->set_node(membership[*task.chunk_node].get_address());
+    }
+    source->add_producers(producer);
+  }
+  return located;
+}
+
+}  // namespace
 
 TaskGraph::TaskGraph(const std::string& run_id, StagePlanner planner)
     : planner_(std::move(planner)), lineage_hash_(compute_checksum(as_bytes(run_id))) {}
+
+const TaskGraph::Task* TaskGraph::find_task(uint64_t stage_id, uint32_t task_index) const {
+  const auto stage = std::ranges::find(stages_, stage_id, &Stage::id);
+  return stage != stages_.end() && task_index < stage->tasks.size() ? &stage->tasks[task_index] : nullptr;
+}
 
 std::string TaskGraph::describe_task(TaskRef task) const {
   return fmt::format("task {} of {}", task.task_index, stages_[task.stage_index].plan.program);
@@ -73,13 +101,18 @@ void TaskGraph::record_outcome(TaskRef task, NodeIndex node, TaskOutcome outcome
   // The first outcome of a task cannot make another runnable, but may make a recomputation unnecessary.
   if (!state.outcome && runnable_tasks_ && !runnable_tasks_->empty() &&
       runnable_tasks_->front().stage_index == task.stage_index) {
-    std::erase(*runnable_tasks_, task);
+    const auto [first, end] = std::ranges::equal_range(*runnable_tasks_, task);
+    runnable_tasks_->erase(first, end);
   } else {
     runnable_tasks_.reset();
   }
   stage.finished_count += state.outcome ? 0 : 1;
   if (task.stage_index < results_.size()) results_[task.stage_index][task.task_index] = outcome.result();
-  state = {std::move(outcome), node, start_time};
+  if (state.outcome) stage.move_version = ++move_version_;
+  state = {.outcome = std::move(outcome),
+           .chunk_node = node,
+           .start_time = start_time,
+           .move_version = state.outcome ? move_version_ : 0};
 }
 
 void TaskGraph::adopt_outcome(NodeIndex node, TaskOutcome outcome) {
@@ -149,6 +182,7 @@ void TaskGraph::find_runnable_tasks() {
   // The next stage will read them.
   if (!is_fully_planned_ && !demands.empty()) demands.back().needs_all_chunks = true;
 
+  ++runnable_version_;
   std::vector<TaskRef>& runnable = runnable_tasks_.emplace();
   for (uint32_t stage_index = stages_.size(); stage_index-- > 0;) {
     const Stage& stage = stages_[stage_index];
@@ -174,40 +208,54 @@ void TaskGraph::find_runnable_tasks() {
   std::ranges::sort(runnable);
 }
 
-RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membership) const {
+RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membership,
+                                       bool omits_common_part) const {
   const Stage& stage = stages_[task.stage_index];
   const TaskPlan& plan = get_plan(task);
   RunTaskCommand command;
   command.set_stage_id(stage.id);
   command.set_task_index(task.task_index);
   command.set_program(stage.plan.program);
-  command.set_parameters(stage.plan.parameters);
+  command.set_stage_index(task.stage_index);
+  command.set_omits_common_part(omits_common_part);
+  if (!omits_common_part) command.set_parameters(stage.plan.parameters);
   command.set_arguments(plan.arguments);
   command.mutable_input_blobs()->Assign(plan.input_blobs.begin(), plan.input_blobs.end());
-  for (const StageInput& input : stage.plan.inputs)
-    *command.add_inputs() = locate_input(task, input, membership);
+  for (const StageInput& input : stage.plan.inputs) {
+    TaskInput& located = *command.add_inputs();
+    const bool is_common = input.producers == StageInput::Producers::kAll;
+    if (is_common && omits_common_part) continue;
+    const Stage& producers = stages_[input.stage_index];
+    located = locate_chunks(producers, is_common ? 0 : task.task_index,
+                            is_common ? producers.tasks.size() : task.task_index + 1, membership,
+                            [&](const Task& producer) {
+                              return std::ranges::count(producer.outcome->channels(), input.channel) > 0;
+                            });
+    located.set_channel(input.channel);
+    located.set_is_common(is_common);
+  }
   return command;
 }
 
-TaskInput TaskGraph::locate_input(TaskRef task, const StageInput& input, const Membership& membership) const {
-  const Stage& stage = stages_[input.stage_index];
-  TaskInput located;
-  located.set_stage_id(stage.id);
-  located.set_channel(input.channel);
-  std::vector<TaskInput::Source*> source_by_node(membership.size());
-  const bool reads_all = input.producers == StageInput::Producers::kAll;
-  const size_t end_producer = reads_all ? stage.tasks.size() : task.task_index + 1;
-  for (uint32_t producer = reads_all ? 0 : task.task_index; producer < end_producer; ++producer) {
-    const Task& state = stage.tasks[producer];
-    if (std::ranges::count(state.outcome->channels(), input.channel) == 0) continue;
-    TaskInput::Source*& source = source_by_node[*state.chunk_node];
-    if (source == nullptr) {
-      source = located.add_sources();
-      source->set_node(membership[*state.chunk_node].get_address());
-    }
-    source->add_producers(producer);
+uint64_t TaskGraph::get_common_part_hash(uint32_t stage_index) const {
+  uint64_t hash = stages_[stage_index].id;
+  for (const StageInput& input : stages_[stage_index].plan.inputs) {
+    if (input.producers == StageInput::Producers::kAll)
+      hash = mix_bits(hash) + stages_[input.stage_index].move_version;
   }
-  return located;
+  return hash;
+}
+
+ChunkMoves TaskGraph::list_moves(const Membership& membership) const {
+  ChunkMoves moves;
+  moves.set_version(move_version_);
+  for (const Stage& stage : stages_) {
+    if (stage.move_version == 0) continue;
+    *moves.add_stages() = locate_chunks(stage, 0, stage.tasks.size(), membership, [](const Task& task) {
+      return task.move_version > 0 && task.chunk_node;
+    });
+  }
+  return moves;
 }
 
 }  // namespace roundtrip

@@ -33,6 +33,7 @@ class TaskGraph {
     std::optional<NodeIndex> chunk_node;
     double start_time = 0;  // of the execution behind `outcome`; 0 if that is from a listing
     bool has_lost_blobs = false;
+    uint64_t move_version = 0;  // the ChunkMoves::version at which a later outcome last replaced its first
     // An earlier coordinator's execution runs there.
     std::optional<NodeIndex> inherited_node;
 
@@ -43,6 +44,7 @@ class TaskGraph {
     StagePlan plan;
     std::vector<Task> tasks;
     size_t finished_count = 0;  // tasks with an outcome
+    uint64_t move_version = 0;  // the highest of its tasks
   };
 
   TaskGraph(const std::string& run_id, StagePlanner planner);
@@ -52,6 +54,8 @@ class TaskGraph {
   const TaskPlan& get_plan(TaskRef task) const {
     return stages_[task.stage_index].plan.tasks[task.task_index];
   }
+  // Null unless the task is planned.
+  const Task* find_task(uint64_t stage_id, uint32_t task_index) const;
   std::string describe_task(TaskRef task) const;
 
   // Plans every stage whose predecessors have finished. Returns whether the last has. Throws what the planner
@@ -72,14 +76,18 @@ class TaskGraph {
 
   // The tasks that must run and have all their inputs, earliest stage first. Running tasks are included.
   const std::vector<TaskRef>& list_runnable_tasks();
+  // Changes with that list, except when a task merely leaves it by finishing.
+  uint64_t get_runnable_version() const { return runnable_version_; }
   // For a runnable task: what it computes, and from what.
-  RunTaskCommand make_command(TaskRef task, const Membership& membership) const;
+  RunTaskCommand make_command(TaskRef task, const Membership& membership, bool omits_common_part) const;
+  // Changes whenever the common part of the stage's commands does.
+  uint64_t get_common_part_hash(uint32_t stage_index) const;
+  ChunkMoves list_moves(const Membership& membership) const;
   std::optional<NodeIndex> extract_inherited_node(TaskRef task) {
     return std::exchange(stages_[task.stage_index].tasks[task.task_index].inherited_node, std::nullopt);
   }
 
  private:
-  TaskInput locate_input(TaskRef task, const StageInput& input, const Membership& membership) const;
   void add_stage(StagePlan plan);
   void find_runnable_tasks();
 
@@ -91,6 +99,8 @@ class TaskGraph {
   std::multimap<uint64_t, std::pair<NodeIndex, TaskOutcome>>
       listed_outcomes_;  // by the ID of an unplanned stage
   std::optional<std::vector<TaskRef>> runnable_tasks_;
+  uint64_t runnable_version_ = 0;
+  uint64_t move_version_ = 0;
 };
 
 }  // namespace roundtrip

@@ -29,6 +29,7 @@ class TaskPlacer {
 
   std::optional<NodeIndex> find_node(const Request& request, Slot slot);
   bool has_idle_slot() const;
+  std::optional<NodeIndex> find_home(TaskRef task) { return get_affinity(task).home; }
   // The nodes that could run the task once they have room.
   std::span<const NodeIndex> list_eligible_nodes(TaskRef task);
 

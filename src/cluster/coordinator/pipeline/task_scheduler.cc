@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "pipeline/chunk_reader.h"
-
 namespace roundtrip {
 namespace {
 
@@ -68,6 +66,7 @@ void TaskScheduler::synchronize_nodes() {
     if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
   }
   placer_.emplace(context_, graph_, executions_, unreliable_nodes_);
+  queue_version_.reset();
   std::vector<uint64_t> lost_ids;
   for (const auto& [id, execution] : executions_.get_executions()) {
     if (execution.session != nodes_[execution.node].session) lost_ids.push_back(id);
@@ -84,6 +83,7 @@ void TaskScheduler::request_listing(NodeIndex node) {
                [this, node, session = nodes_[node].session](const std::optional<Error>&, CommandReply reply) {
                  --pending_listing_count_;
                  if (nodes_[node].session != session) return;
+                 queue_version_.reset();
                  for (TaskOutcome& outcome : *reply.mutable_task_outcomes()) {
                    if (!check_blobs(outcome, context_.copy_count))
                      graph_.adopt_outcome(node, std::move(outcome));
@@ -114,17 +114,22 @@ void TaskScheduler::start_tasks() {
   synchronize_nodes();
   const double now = context_.get_time_seconds();
   if (!retries_.can_retry() || (pending_listing_count_ > 0 && now < start_time_ + kListingSecondsMax)) return;
-  start_runnable_tasks();
+  refill_queue();
+  start_queued_tasks();
   if (now < straggler_check_time_ + kStragglerCheckSeconds) return;
   straggler_check_time_ = now;
+  resolve_waits();
   treat_stragglers();
   if (const double progress = get_progress(); std::exchange(progress_, progress) != progress)
     progress_time_ = now;
 }
 
-void TaskScheduler::start_runnable_tasks() {
+void TaskScheduler::refill_queue() {
+  const std::vector<TaskRef>& runnable_tasks = graph_.list_runnable_tasks();
+  if (std::exchange(queue_version_, graph_.get_runnable_version()) == graph_.get_runnable_version()) return;
+  send_moves(executions_.update_suspensions(runnable_tasks, context_.get_time_seconds()));
   std::vector<TaskRef> tasks;
-  for (const TaskRef task : graph_.list_runnable_tasks()) {
+  for (const TaskRef task : runnable_tasks) {
     if (executions_.is_running(task)) continue;
     if (const std::optional<NodeIndex> node = graph_.extract_inherited_node(task)) {
       start_execution(task, *node);
@@ -136,20 +141,57 @@ void TaskScheduler::start_runnable_tasks() {
   std::ranges::stable_sort(tasks, {}, [this](TaskRef task) {
     return std::pair(task.stage_index, ~graph_.get_plan(task).memory_bytes);
   });
-  std::erase_if(tasks,
-                [this](TaskRef task) { return try_start_execution(task, TaskPlacer::Slot::kIdleAtHome); });
-  // The last tasks would wait longest for their home.
-  const bool is_stage_new = context_.get_time_seconds() < stage_start_time_ + kPreferenceSeconds;
-  bool has_idle_slot = placer_->has_idle_slot();
-  for (auto task = tasks.rbegin(); has_idle_slot && task != tasks.rend(); ++task) {
-    if (is_stage_new && !graph_.get_plan(*task).preferred_nodes.empty()) continue;
-    if (try_start_execution(*task, TaskPlacer::Slot::kIdleAnywhere)) has_idle_slot = placer_->has_idle_slot();
-  }
+  queue_.clear();
   has_unplaceable_task_ = false;
   for (const TaskRef task : tasks) {
-    if (executions_.is_running(task) || try_start_execution(task, TaskPlacer::Slot::kSharedAtHome)) continue;
-    has_unplaceable_task_ |= placer_->list_eligible_nodes(task).empty();
+    const std::optional<NodeIndex> home = placer_->find_home(task);
+    has_unplaceable_task_ |= !home;
+    const auto state = task_states_.find(task);
+    queue_.add_task(task,
+                    state != task_states_.end() && state->second.unconfirmed_failure ? std::nullopt : home);
   }
+}
+
+void TaskScheduler::start_queued_tasks() {
+  const bool is_stage_new = context_.get_time_seconds() < stage_start_time_ + kPreferenceSeconds;
+  const TaskQueue::TaskStarter try_start = [&](TaskRef task, TaskPlacer::Slot slot) {
+    const bool awaits_home = slot == TaskPlacer::Slot::kIdleAnywhere && is_stage_new &&
+                             !graph_.get_plan(task).preferred_nodes.empty();
+    return !awaits_home && try_start_execution(task, slot);
+  };
+  queue_.start_at_homes(TaskPlacer::Slot::kIdleAtHome, try_start);
+  queue_.start_anywhere(*placer_, try_start);
+  queue_.start_at_homes(TaskPlacer::Slot::kSharedAtHome, try_start);
+}
+
+void TaskScheduler::send_moves(const std::set<NodeIndex>& nodes) {
+  if (nodes.empty()) return;
+  NodeCommand command;
+  *command.mutable_move_chunks() = graph_.list_moves(context_.membership);
+  for (const NodeIndex node : nodes) {
+    context_.send_command(node, command, kCommandTimeoutSeconds);
+    context_.membership[node].chunk_waits.clear();
+  }
+}
+
+// Finds the readers that have missed a move, and the chunks that a node that is up has lost.
+void TaskScheduler::resolve_waits() {
+  std::set<NodeIndex> uninformed_nodes;
+  for (const auto& [execution, source, report] : stragglers_.list_waits()) {
+    const TaskGraph::Task* producer = graph_.find_task(report->stage_id(), report->producer());
+    if (producer == nullptr || !producer->chunk_node ||
+        (producer->chunk_node == source && report->failure().empty()))
+      continue;
+    if (report->move_version() < producer->move_version) {
+      uninformed_nodes.insert(execution->node);
+    } else if (producer->chunk_node == source) {
+      discard_chunks(source, report->failure());
+      retries_.record_failure(
+          {Error(ErrorCode::kUnavailable, "its chunks cannot be read: {}", report->failure()), source},
+          {source});
+    }
+  }
+  send_moves(uninformed_nodes);
 }
 
 void TaskScheduler::treat_stragglers() {
@@ -158,15 +200,8 @@ void TaskScheduler::treat_stragglers() {
   if (const auto node = context_.slow_node_detector.find_slow_node(now)) membership.exclude_slow_node(*node);
   const std::vector<StragglerDetector::Wait> waits = stragglers_.list_waits();
   if (const std::optional<NodeIndex> source = stragglers_.find_slow_source(waits)) {
-    membership.exclude_slow_sender(*source);
-    context_.running_job->slow_senders[*source] = membership[*source].session;
+    context_.exclude_for_job(*source, "it sends much more slowly than the other nodes");
     discard_chunks(*source, "the node sends slowly", /*keeps_irreplaceable_chunks=*/true);
-  }
-  for (const StragglerDetector::Wait& wait : waits) {
-    const double discard_time = nodes_[wait.source].discard_time;
-    const bool may_answer = membership[wait.source].is_usable() ||
-                            (expects_restarts() && now < discard_time + kSourceRestartSeconds);
-    if (wait.execution->start_time <= discard_time && !may_answer) cancel_execution(*wait.execution);
   }
   for (const TaskRef task : stragglers_.list_overdue_tasks(waits, now)) {
     if (std::ranges::binary_search(graph_.list_runnable_tasks(), task) &&
@@ -192,7 +227,11 @@ bool TaskScheduler::try_start_execution(TaskRef task, TaskPlacer::Slot slot) {
 
 void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   NodeCommand command;
-  RunTaskCommand& run = *command.mutable_run_task() = graph_.make_command(task, context_.membership);
+  const uint64_t common_part_id = graph_.get_common_part_hash(task.stage_index) ^ common_part_salt_;
+  RunTaskCommand& run = *command.mutable_run_task() =
+      graph_.make_command(task, context_.membership,
+                          std::exchange(nodes_[node].common_part_id, common_part_id) == common_part_id);
+  run.set_common_part_id(common_part_id);
   run.set_job_id(options_.job_id);
   run.set_run_id(options_.run_id);
   run.set_execution_id(context_.allocate_execution_id());
@@ -209,13 +248,22 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
                              run.memory_bytes() + options_.buffers.total_bytes(),
                              context_.get_time_seconds()});
   send_command(node, std::move(command), kLongCommandTimeoutSeconds,
-               [this, id](std::optional<Error> error, CommandReply reply) {
-                 const std::optional<Execution> execution = executions_.extract_execution(id);
-                 if (!execution || execution->is_cancelled) return;
-                 if (!error) error = check_blobs(reply.task_outcomes().at(0), context_.copy_count);
-                 if (error) return handle_failure(*execution, *error, reply);
-                 handle_success(*execution, std::move(*reply.mutable_task_outcomes(0)));
-               });
+               std::bind_front(&TaskScheduler::handle_reply, this, id));
+}
+
+void TaskScheduler::handle_reply(uint64_t execution_id, std::optional<Error> error, CommandReply reply) {
+  const std::optional<Execution> execution = executions_.extract_execution(execution_id);
+  if (!execution || execution->is_cancelled) return;
+  if (reply.lacks_common_part()) {
+    nodes_[execution->node].common_part_id = 0;
+    return queue_version_.reset();
+  }
+  if (!error) error = check_blobs(reply.task_outcomes().at(0), context_.copy_count);
+  if (!error) return handle_success(*execution, std::move(*reply.mutable_task_outcomes(0)));
+  queue_version_.reset();
+  // A node evicts a suspended execution if it needs the memory.
+  const bool is_evicted = error->get_code() == ErrorCode::kAborted && execution->was_suspended();
+  if (!is_evicted) handle_failure(*execution, *error, reply);
 }
 
 uint64_t TaskScheduler::get_memory_bytes(TaskRef task) const {
@@ -246,12 +294,13 @@ void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outco
   const double now = context_.get_time_seconds();
   const double seconds = now - execution.start_time;
   graph_.record_outcome(execution.task, execution.node, std::move(outcome), execution.start_time);
-  stragglers_.record_duration(execution.task.stage_index, seconds);
+  if (!execution.was_suspended()) stragglers_.record_duration(execution.task.stage_index, seconds);
   retries_.record_success({execution.node});
   progress_time_ = now;
   for (const Execution& other : executions_.list_executions(execution.task)) {
     cancel_execution(other);
-    if (now - other.start_time < kSlowSecondsMin || seconds > kSlowDurationRatio * (now - other.start_time))
+    if (other.was_suspended() || now - other.start_time < kSlowSecondsMin ||
+        seconds > kSlowDurationRatio * (now - other.start_time))
       continue;
     context_.membership.record_warning(
         other.node, fmt::format("it had not finished {} after {:.1f} s, and another node needed {:.1f} s",
@@ -320,7 +369,7 @@ double TaskScheduler::get_progress() const {
 std::optional<Stall> TaskScheduler::make_stall() const {
   if (context_.get_time_seconds() > progress_time_ + kNoProgressSecondsMax) {
     for (const auto& [id, execution] : executions_.get_executions()) {
-      if (execution.is_cancelled) continue;
+      if (execution.is_cancelled || execution.is_suspended) continue;
       return make_node_stall(
           context_.membership, ErrorCode::kUnavailable,
           fmt::format("{} has made no progress on node {} for over {} s; check its disks and mounts",

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/coordinator/pipeline/straggler_detector.h"
-#include "cluster/coordinator/pipeline/task_placer.h"
+#include "cluster/coordinator/pipeline/task_queue.h"
 #include "cluster/coordinator/steps/retry_policy.h"
 
 namespace roundtrip {
@@ -43,6 +43,7 @@ class TaskScheduler {
     double up_time = 0;
     double discard_time = 0;  // of its chunks
     bool has_tasks = false;
+    uint64_t common_part_id = 0;  // of its last task
     uint32_t outage_count = 0;
   };
   struct TaskState {
@@ -56,7 +57,10 @@ class TaskScheduler {
   void send_command(NodeIndex node, NodeCommand command, double timeout_seconds, CommandCallback handle);
   bool is_blob_lost(const BlobRef& blob, double start_time) const;
 
-  void start_runnable_tasks();
+  void refill_queue();
+  void start_queued_tasks();
+  void send_moves(const std::set<NodeIndex>& nodes);
+  void resolve_waits();
   void treat_stragglers();
   bool try_start_execution(TaskRef task, TaskPlacer::Slot slot);
   void start_execution(TaskRef task, NodeIndex node);
@@ -64,6 +68,7 @@ class TaskScheduler {
   void cancel_execution(const Execution& execution);
   void discard_chunks(NodeIndex node, std::string_view cause, bool keeps_irreplaceable_chunks = false);
 
+  void handle_reply(uint64_t execution_id, std::optional<Error> error, CommandReply reply);
   void handle_success(const Execution& execution, TaskOutcome outcome);
   void handle_failure(const Execution& execution, const Error& error, const CommandReply& reply);
   void handle_invalid_input(TaskRef task, const AttemptFailure& failure);
@@ -77,6 +82,10 @@ class TaskScheduler {
   StragglerDetector stragglers_{context_.membership, executions_};
   RetryPolicy retries_{context_};
   std::optional<TaskPlacer> placer_;
+  TaskQueue queue_;
+  // TaskGraph::get_runnable_version when the queue was filled; nothing if it must be filled again.
+  std::optional<uint64_t> queue_version_;
+  const uint64_t common_part_salt_ = context_.environment.generate_random_id();
   uint64_t membership_version_ = 0;
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> unreliable_nodes_;

@@ -32,8 +32,8 @@ struct Job {
   double phase_progress = 0;
   SearchForecast forecast;
   std::map<std::string, NodeUsage> usage_by_node;
-  // Nodes with a slow link, and their sessions. They stay excluded unless the job stalls.
-  std::map<NodeIndex, uint64_t> slow_senders;
+  // The sessions of slow nodes, and the causes. They stay excluded unless the job stalls.
+  std::map<NodeIndex, std::pair<uint64_t, std::string>> slow_nodes;
   std::vector<std::vector<NodeIndex>> serving_nodes;  // by partition
   // After a phase has run out of memory: ingest must run again with get_resharding_count shards.
   bool needs_resharding = false;

@@ -29,8 +29,9 @@ constexpr double kCheckGapSecondsMax = 1;
 constexpr double kMedianDelayFactor = 8;
 constexpr double kExtraSilenceSecondsPerNode = 0.02;
 constexpr double kExtraSilenceDecaySeconds = 20;
-// From this many usable nodes on, the seeds get no work: every round and every cell would wait for them.
-constexpr size_t kDedicatedSeedsNodeCountMin = 100;
+// Each usable node beyond this many takes the work from one seed, for which every round and every cell would
+// wait. Adding a node therefore never reduces the nodes that work.
+constexpr size_t kSharedSeedsNodeCountMax = 99;
 constexpr double kUnreportedShareMax = 0.1;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
@@ -86,9 +87,12 @@ std::vector<NodeIndex> Membership::list_usable_nodes() const {
 
 std::vector<NodeIndex> Membership::list_work_nodes() const {
   std::vector<NodeIndex> nodes = list_usable_nodes();
-  if (nodes.size() >= kDedicatedSeedsNodeCountMin) {
-    std::erase_if(nodes, [this](NodeIndex node) { return members_[node].get_info().is_metadata_member(); });
-  }
+  size_t surplus_count = nodes.size() - std::min(nodes.size(), kSharedSeedsNodeCountMax);
+  std::erase_if(nodes, [&](NodeIndex node) {
+    if (surplus_count == 0 || !members_[node].get_info().is_metadata_member()) return false;
+    --surplus_count;
+    return true;
+  });
   return nodes;
 }
 
@@ -192,12 +196,8 @@ void Membership::record_warning(NodeIndex node, std::string_view cause) {
   members_[node].warning_end_time = environment_.get_time_seconds() + kWarningSeconds;
 }
 
-void Membership::exclude_slow_node(NodeIndex node) {
-  exclude_node(node, kExclusionSecondsMax, "it is much slower than the other nodes");
-}
-
-void Membership::exclude_slow_sender(NodeIndex node) {
-  exclude_node(node, kExclusionSecondsMax, "it sends much more slowly than the other nodes");
+void Membership::exclude_slow_node(NodeIndex node, std::string_view cause) {
+  exclude_node(node, kExclusionSecondsMax, cause);
 }
 
 void Membership::decommission_node(NodeIndex node) {

@@ -87,8 +87,7 @@ class Membership {
   void mark_down(NodeIndex node, std::string_view cause);
   // For at least `seconds_min`, and twice as long as the last time if that ended recently.
   void exclude_node(NodeIndex node, double seconds_min, std::string_view cause);
-  void exclude_slow_node(NodeIndex node);
-  void exclude_slow_sender(NodeIndex node);
+  void exclude_slow_node(NodeIndex node, std::string_view cause = "it is much slower than the other nodes");
   // Sets Member::warning for some minutes. An exclusion does so too.
   void record_warning(NodeIndex node, std::string_view cause);
   void decommission_node(NodeIndex node);

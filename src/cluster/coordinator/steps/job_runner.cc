@@ -21,6 +21,11 @@ namespace {
 
 // A coordinator failure loses the byte counts of at most this interval.
 constexpr double kCostCommitSeconds = 1;
+// Every stage and every round before the search waits for a throttled node. That costs more than its share of
+// the work, as long as few nodes are excluded.
+constexpr double kThrottledSpeedRatioMax = 0.45;
+constexpr double kThrottledSecondsMin = 2;
+constexpr size_t kNodesPerThrottledNode = 8;
 
 }  // namespace
 
@@ -76,7 +81,7 @@ void JobRunner::stop_job(Job& job) {
   job.needs_large_workers = false;
   resharded_membership_version_ = 0;
   job.forecast = {};
-  job.slow_senders.clear();
+  job.slow_nodes.clear();
   job.serving_nodes.clear();
   is_recomputing_ = false;
   step_stall_.reset();
@@ -92,13 +97,24 @@ std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
   return std::make_unique<CompletionCheck>(context_, job);
 }
 
+void JobRunner::exclude_slow_nodes(Job& job) {
+  if (job.stall) return;
+  for (const auto& [node, finding] : job.slow_nodes) {
+    if (context_.membership[node].session == finding.first)
+      context_.membership.exclude_slow_node(node, finding.second);
+  }
+  if (job.record.phase() >= PHASE_SEARCH ||
+      job.slow_nodes.size() >= context_.membership.size() / kNodesPerThrottledNode)
+    return;
+  if (const auto node = throttled_nodes_.find_slow_node(context_.get_time_seconds(), kThrottledSecondsMin,
+                                                        kThrottledSpeedRatioMax))
+    context_.exclude_for_job(*node, "it gets less than half of the CPU time of the other nodes");
+}
+
 bool JobRunner::advance_job(Job& job) {
   charge_time(job);
   job.stall = step_stall_;
-  for (const auto& [node, session] : job.slow_senders) {
-    if (!job.stall && context_.membership[node].session == session)
-      context_.membership.exclude_slow_sender(node);
-  }
+  exclude_slow_nodes(job);
   try {
     advance_steps(job);
   } catch (const Error& error) {

@@ -19,6 +19,7 @@ class JobRunner {
 
  private:
   void start_job(Job& job);
+  void exclude_slow_nodes(Job& job);
   void charge_time(Job& job);
   std::unique_ptr<JobStep> create_step(Job& job);
   // Returns true if the job has ended.
@@ -27,6 +28,7 @@ class JobRunner {
   void handle_error(Job& job, const Error& error);
 
   CoordinatorContext& context_;
+  SlowNodeDetector throttled_nodes_{context_.membership};
   // These belong to the running job.
   std::optional<LossHandler> losses_;
   std::unique_ptr<JobStep> step_;
