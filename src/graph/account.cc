@@ -77,6 +77,26 @@ void AccountList::push_text(AccountView account) {
   text_.append(text);
 }
 
+void AccountList::append_selected(const AccountList& source, std::span<const uint32_t> indexes) {
+  constexpr size_t kPrefetchDistance = 48;
+  const uint64_t* const source_keys = source.keys_.data();
+  const std::span keys(keys_.extend(indexes.size()), indexes.size());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (i + kPrefetchDistance < keys.size()) __builtin_prefetch(&source_keys[indexes[i + kPrefetchDistance]]);
+    keys[i] = source_keys[indexes[i]];
+  }
+  const auto get_text = [&](uint64_t key) {
+    return source.text_.data() + (key < kTextFlag ? 0 : (key - kTextFlag) >> 16);
+  };
+  for (size_t i = 0; !source.text_.empty() && i < keys.size(); ++i) {
+    if (i + kPrefetchDistance < keys.size()) __builtin_prefetch(get_text(keys[i + kPrefetchDistance]));
+    if (keys[i] < kTextFlag) continue;
+    const std::span text(get_text(keys[i]), keys[i] & 0xFFFF);
+    keys[i] = kTextFlag | text_.size() << 16 | text.size();
+    text_.append(text);
+  }
+}
+
 // Layout: varint count, then one byte: the width of each offset, or 0 if the accounts are encoded one by one.
 void AccountList::append_encoded(Buffer& buffer) const {
   append_varint(buffer, size());
@@ -101,32 +121,31 @@ void AccountList::append_encoded(Buffer& buffer) const {
   }
 }
 
-AccountList AccountList::read_encoded(ByteReader& reader) {
+void AccountList::append_decoded(ByteReader& reader) {
   const uint64_t count = reader.read_varint();
   const unsigned width = reader.read_value<uint8_t>();
   if (count > reader.get_remaining_size() || width > sizeof(uint64_t)) {
     throw Error(ErrorCode::kCorrupt, "account list has count {} and width {} in {} bytes", count, width,
                 reader.get_remaining_size());
   }
-  AccountList accounts;
-  accounts.keys_.reserve(count);
   if (width == 0) {
-    for (uint64_t i = 0; i < count; ++i) accounts.push_back(AccountView::read_encoded(reader));
-    return accounts;
+    if (keys_.empty()) keys_.reserve(count);
+    for (uint64_t i = 0; i < count; ++i) push_back(AccountView::read_encoded(reader));
+    return;
   }
   const uint64_t min_key = reader.read_varint();
   const ByteSpan offsets = reader.read_bytes(count * width);
   const uint64_t mask = UINT64_MAX >> (64 - 8 * width);
+  uint64_t* key = keys_.extend(count);
   for (size_t position = 0; position < offsets.size(); position += width) {
     uint64_t offset = 0;
-    if (position + sizeof(offset) <= offsets.size()) {
+    if (position + sizeof(offset) <= offsets.size()) [[likely]] {
       offset = load_unaligned<uint64_t>(&offsets[position]) & mask;
     } else {
-      std::memcpy(&offset, &offsets[position], width);
+      for (size_t i = 0; i < width; ++i) offset |= uint64_t{offsets[position + i]} << 8 * i;
     }
-    accounts.keys_.push_back((min_key + offset) % kTextFlag);
+    *key++ = (min_key + offset) % kTextFlag;
   }
-  return accounts;
 }
 
 }  // namespace roundtrip

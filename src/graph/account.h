@@ -93,6 +93,8 @@ class AccountList {
     if (account.is_integer()) return keys_.push_back(account.get_integer());
     push_text(account);
   }
+  // Appends source[index] for each of `indexes`, with overlapping cache misses.
+  void append_selected(const AccountList& source, std::span<const uint32_t> indexes);
   void clear() {
     keys_.clear();
     text_.clear();
@@ -100,8 +102,13 @@ class AccountList {
 
   // A list of integers is stored as fixed-width offsets from its minimum.
   void append_encoded(Buffer& buffer) const;
-  // Throws kCorrupt.
-  static AccountList read_encoded(ByteReader& reader);
+  // Both throw kCorrupt.
+  void append_decoded(ByteReader& reader);
+  static AccountList read_encoded(ByteReader& reader) {
+    AccountList accounts;
+    accounts.append_decoded(reader);
+    return accounts;
+  }
 
  private:
   static constexpr uint64_t kTextFlag = uint64_t{1} << 63;

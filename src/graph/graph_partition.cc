@@ -81,15 +81,22 @@ GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, B
   GraphPartition partition{layout, index, std::vector<GraphPartition::Piece>(pieces.size())};
   std::vector<std::optional<PieceReader>> readers(pieces.size());
   std::vector<Array<uint32_t>> offsets(pieces.size());
+  std::vector<AccountList> accounts(pieces.size());
   for_each_piece([&](size_t piece) {
     PieceReader& reader = readers[piece].emplace(blobs, pieces[piece]);
     if (reader.get_version() != get_piece_version(layout)) {
       throw Error(ErrorCode::kCorrupt, "piece {} has version {}; {} expected", pieces[piece].id(),
                   reader.get_version(), get_piece_version(layout));
     }
-    partition.pieces[piece].accounts = reader.read_accounts();
+    accounts[piece] = reader.read_accounts();
     offsets[piece] = reader.read_offsets(kForward, codec);
   });
+  for (size_t piece = 0; piece < pieces.size(); accounts[piece++] = {}) {
+    partition.pieces[piece].first_account = partition.accounts.size();
+    partition.pieces[piece].account_count = accounts[piece].size();
+    for (size_t row = 0; row < accounts[piece].size(); ++row)
+      partition.accounts.push_back(accounts[piece][row]);
+  }
   for (const Direction direction : kDirections) {
     RowTable& table = partition.rows[direction] = RowTable(offsets, codec);
     for_each_piece([&](size_t piece) {
@@ -119,7 +126,11 @@ void append_loaded_row(const GraphPartition& partition, size_t piece_index, Dire
 }
 
 void write_loaded_piece(const GraphPartition& partition, size_t piece_index, BlobWriter& blob) {
-  write_piece(partition.layout, partition.index, partition.pieces[piece_index].accounts,
+  const GraphPartition::Piece& piece = partition.pieces[piece_index];
+  AccountList accounts;
+  for (uint32_t row = 0; row < piece.account_count; ++row)
+    accounts.push_back(partition.accounts[piece.first_account + row]);
+  write_piece(partition.layout, partition.index, accounts,
               std::bind_front(append_loaded_row, std::cref(partition), piece_index), blob);
 }
 

@@ -11,7 +11,8 @@ namespace roundtrip {
 
 struct GraphPartition {
   struct Piece {
-    AccountList accounts;
+    uint32_t first_account = 0;
+    uint32_t account_count = 0;
     // By Direction. A RowTable cannot tell vertex 0 from padding.
     std::array<Array<uint32_t>, 2> rows_with_vertex_zero;
   };
@@ -20,6 +21,7 @@ struct GraphPartition {
   uint32_t index = 0;
   std::vector<Piece> pieces;     // element j is piece index + j * partition_count
   std::array<RowTable, 2> rows;  // by Direction
+  AccountList accounts;          // of all pieces, so that they fill huge pages
 };
 
 // Calls its argument with the index of each piece in the partition, on any threads, and returns when all

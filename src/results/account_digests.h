@@ -4,8 +4,7 @@
 
 namespace roundtrip {
 
-// Replaces `digests` with the digest_account (graph/digest.h) of each account. Integers take one vector lane
-// each.
+// Replaces `digests` with the digest_account (graph/digest.h) of each account.
 void digest_accounts(const AccountList& accounts, Array<uint64_t>& digests);
 
 }  // namespace roundtrip

@@ -7,8 +7,8 @@
 
 namespace roundtrip {
 
-// Replaces `block`. It is smallest if number_vertices has numbered the vertices of `graph`, and if the
-// entries of each layer are in the order of their first references.
+// Replaces `block`. It is smallest if CycleGraph::number_vertices has numbered the vertices of `graph`, and
+// if the entries of each layer are in the order of their first references.
 void encode_block(const CycleGraph& graph, const AccountList& accounts, Buffer& block);
 
 // Decodes what follows the `account_count` accounts of a block. Throws kCorrupt unless the result meets the

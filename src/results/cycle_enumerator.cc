@@ -9,6 +9,23 @@
 
 namespace roundtrip {
 
+PathExtension CycleEnumerator::make_extension(Direction side, unsigned source_depth,
+                                              std::span<const Reference> references,
+                                              std::span<const Vertex> accounts,
+                                              Array<uint64_t>& digests) const {
+  digests.resize(accounts.size());
+  release_excess_capacity(digests);
+  std::ranges::transform(accounts, digests.begin(),
+                         [all = account_digests_.data()](Vertex account) { return all[account]; });
+  return {side,
+          source_depth,
+          &entry_paths_[side][source_depth],
+          entry_digests_[side][source_depth].data(),
+          references,
+          accounts.data(),
+          digests.data()};
+}
+
 void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& accounts) {
   graph_ = &graph;
   digest_accounts(accounts, account_digests_);
@@ -19,8 +36,10 @@ void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& acc
     PathLists& empty_paths = entry_paths_[side][0];
     empty_paths.offsets.resize(graph.starts.size() + 1);
     std::iota(empty_paths.offsets.begin(), empty_paths.offsets.end(), 0);
-    empty_paths.edge_sums.assign(graph.starts.size() + kPathLaneCountMax, 0);
-    empty_paths.words.assign(graph.starts.size() + kPathLaneCountMax, 0);
+    empty_paths.edge_sums.assign(graph.starts.size(), 0);
+    empty_paths.words.assign(graph.starts.size(), 0);
+    entry_digests_[side][0].clear();
+    for (const Vertex start : graph.starts) entry_digests_[side][0].push_back(account_digests_[start]);
     for (unsigned depth = 1; depth <= kEntryDepthMax; ++depth) {
       const CycleGraph::Layer& layer = graph.layers[side][depth];
       PathLists& paths = entry_paths_[side][depth];
@@ -28,14 +47,41 @@ void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& acc
         if (!paths.offsets.empty()) paths = {};
         continue;
       }
-      PathExtension extension = make_extension(side, depth - 1, layer.predecessors, layer.vertices);
+      PathExtension extension =
+          make_extension(side, depth - 1, layer.predecessors, layer.vertices, entry_digests_[side][depth]);
       extension.depth = depth;
-      path_count +=
-          extend_paths(codec_, account_digests_, extension, SIZE_MAX, kBlockPathCountMax - path_count, paths);
+      extend_paths(codec_, extension, SIZE_MAX, kBlockPathCountMax - path_count, paths);
+      path_count += paths.offsets.back();
       release_excess_capacity(paths.edge_sums);
       release_excess_capacity(paths.words);
       ComputePool::run_pending_jobs();
     }
+  }
+}
+
+void CycleEnumerator::visit_pairings(const CycleGraph::PairingSet& set,
+                                     const std::function<void(const PairingBatch&)>& visit) {
+  // The half paths of a batch stay in the first-level cache.
+  constexpr size_t kBatchPathCount = 512;
+  std::array<PathExtension, 2> extensions;
+  for (const Direction side : kDirections) {
+    extensions[side] =
+        make_extension(side, set.depths[side], set.entries[side], set.meetings, meeting_digests_);
+    half_paths_[side].offsets.assign(1, 0);
+  }
+  for (PairingBatch batch{.lists = {&half_paths_[kForward], &half_paths_[kBackward]}};
+       (batch.first_index += batch.count) < set.meetings.size();) {
+    size_t count = SIZE_MAX;
+    for (const Direction side : kDirections) {
+      batch.first_lists[side] += batch.count;
+      if (batch.first_lists[side] + 1 == half_paths_[side].offsets.size()) {
+        extend_paths(codec_, extensions[side], kBatchPathCount, kBlockPathCountMax, half_paths_[side]);
+        batch.first_lists[side] = 0;
+      }
+      count = std::min(count, half_paths_[side].offsets.size() - 1 - batch.first_lists[side]);
+    }
+    batch.count = count;
+    visit(batch);
   }
 }
 
@@ -45,18 +91,15 @@ Array<uint64_t> CycleEnumerator::count_cycles(CycleTotals& totals) {
     add_cycles(totals, 1, 1, mix_bits(digest_edge(digest, digest)));
   }
   Array<uint64_t> cycle_counts;
-  Array<uint64_t> patterns;
   for (const CycleGraph::PairingSet& set : graph_->pairing_sets) {
     uint64_t* const set_counts = cycle_counts.extend(set.meetings.size());
-    JoinTotals sum;
-    visit_pairings(set, [&](size_t index, const HalfPaths& heads, const HalfPaths& tails) {
-      const auto [cycle_count, digest] = join_half_paths(codec_, heads, tails, patterns);
-      set_counts[index] = cycle_count;
-      sum.cycle_count += cycle_count;
-      sum.digest += digest;
+    uint64_t digest = 0;
+    visit_pairings(set, [&](const PairingBatch& batch) {
+      digest += join_half_paths(codec_, batch, set_counts + batch.first_index);
       ComputePool::run_pending_jobs();
     });
-    if (sum.cycle_count > 0) add_cycles(totals, set.get_cycle_length(), sum.cycle_count, sum.digest);
+    if (const uint64_t count = std::reduce(set_counts, cycle_counts.end()); count > 0)
+      add_cycles(totals, set.get_cycle_length(), count, digest);
   }
   return cycle_counts;
 }

@@ -42,6 +42,12 @@ void visit_vertex_columns(auto& graph, auto visit) {
   for (auto& set : graph.pairing_sets) visit(set.meetings);
 }
 
+size_t count_vertices(const CycleGraph& graph) {
+  size_t count = 0;
+  visit_vertex_columns(graph, [&](const Array<Vertex>& column) { count += column.size(); });
+  return count;
+}
+
 void clear_columns(auto&... columns) { ((release_excess_capacity(columns), columns.clear()), ...); }
 
 }  // namespace
@@ -53,19 +59,15 @@ unsigned CycleGraph::get_depth(Direction side) const {
 }
 
 Array<Vertex> CycleGraph::list_vertices() const {
-  size_t count = 0;
-  visit_vertex_columns(*this, [&](const Array<Vertex>& column) { count += column.size(); });
   Array<Vertex> vertices;
-  vertices.reserve(count);
+  vertices.reserve(count_vertices(*this));
   visit_vertex_columns(*this, [&](const Array<Vertex>& column) { vertices.append(column); });
   return vertices;
 }
 
-void CycleGraph::replace_vertices(std::span<const Vertex> vertices) {
-  visit_vertex_columns(*this, [&](Array<Vertex>& column) {
-    std::ranges::copy(vertices.first(column.size()), column.begin());
-    vertices = vertices.subspan(column.size());
-  });
+void CycleGraph::number_vertices(VertexNumbering& numbering) {
+  numbering.reset(count_vertices(*this));
+  visit_vertex_columns(*this, [&](Array<Vertex>& column) { numbering.number_column(column); });
 }
 
 uint32_t CycleGraph::add_entry(Vertex vertex, Direction side, unsigned depth,
@@ -128,12 +130,44 @@ void CycleGraph::keep_pairings(std::span<const uint32_t> is_kept) {
   renumber_references(self_loops, start_marks);
 }
 
+void CycleGraph::append_graph(const CycleGraph& graph) {
+  const uint32_t start_index = add_start(graph.starts[0]);
+  // Before the entries of `depth` are appended.
+  const auto append_references = [&](Direction side, unsigned depth, std::span<const Reference> references,
+                                     Array<Reference>& column) {
+    const uint32_t offset = depth == 0 ? start_index : layers[side][depth].vertices.size();
+    std::ranges::transform(references, column.extend(references.size()),
+                           [=](Reference reference) { return reference + offset; });
+  };
+  append_references(kForward, 0, graph.self_loops, self_loops);
+  for (const PairingSet& added : graph.pairing_sets) {
+    if (added.meetings.empty()) continue;
+    PairingSet& set = pairing_sets[find_or_add_pairing_set(added.depths)];
+    append_references(kForward, 0, added.start_indexes, set.start_indexes);
+    set.meetings.append(added.meetings);
+    for (const Direction side : kDirections)
+      append_references(side, set.depths[side], added.entries[side], set.entries[side]);
+  }
+  for (const Direction side : kDirections) {
+    for (unsigned depth = graph.get_depth(side); depth > 0; --depth) {
+      layers[side][depth].vertices.append(graph.layers[side][depth].vertices);
+      append_references(side, depth - 1, graph.layers[side][depth].predecessors,
+                        layers[side][depth].predecessors);
+    }
+  }
+}
+
+size_t CycleGraph::count_pairings() const {
+  size_t count = 0;
+  for (const PairingSet& set : pairing_sets) count += set.meetings.size();
+  return count;
+}
+
 void CycleGraph::clear() {
   clear_columns(starts, self_loops);
   for (auto& side : layers) {
     for (Layer& layer : side) clear_columns(layer.vertices, layer.predecessors);
   }
-  std::erase_if(pairing_sets, [](const PairingSet& set) { return set.meetings.empty(); });
   for (PairingSet& set : pairing_sets)
     clear_columns(set.start_indexes, set.meetings, set.entries[kForward], set.entries[kBackward]);
 }

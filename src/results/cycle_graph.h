@@ -18,14 +18,14 @@
 #include <vector>
 
 #include "graph/direction.h"
-#include "graph/vertex.h"
+#include "results/vertex_numbering.h"
 
 namespace roundtrip {
 
 inline constexpr unsigned kCycleLengthMax = 16;
 inline constexpr unsigned kEntryDepthMax = kCycleLengthMax - 2;
 
-// Bounds a reader's memory: the paths of all entries of a block, counted before non-simple ones are dropped.
+// Bounds a reader's memory: the paths of all entries of a block, and those of one side of a pairing.
 inline constexpr size_t kBlockPathCountMax = size_t{1} << 22;
 
 // Throws kCorrupt if a cycle of `length` does not fit a row of `max_length` accounts.
@@ -73,8 +73,8 @@ struct CycleGraph {
   unsigned get_depth(Direction side) const;
   // The start vertices, the vertices of the layers by side and depth, and the meeting vertices by set.
   Array<Vertex> list_vertices() const;
-  // `vertices` is in the order of list_vertices.
-  void replace_vertices(std::span<const Vertex> vertices);
+  // Resets `numbering`, and replaces each vertex with its number, in the order of list_vertices.
+  void number_vertices(VertexNumbering& numbering);
 
   // Returns the index of `start`, which is new unless it is the last start vertex.
   uint32_t add_start(Vertex start) {
@@ -90,6 +90,9 @@ struct CycleGraph {
   // Removes each pairing whose element of `is_kept` is 0, in the order of the sets, and then the entries that
   // are no longer used.
   void keep_pairings(std::span<const uint32_t> is_kept);
+  // `graph` has one start vertex.
+  void append_graph(const CycleGraph& graph);
+  size_t count_pairings() const;
   void clear();
 
   Array<Vertex> starts;

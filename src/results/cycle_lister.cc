@@ -206,11 +206,13 @@ void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnum
     if (is_selected(graph.starts[start_index])) lister.add_self_loop(graph.starts[start_index]);
   }
   for (const CycleGraph::PairingSet& set : graph.pairing_sets) {
-    enumerator.visit_pairings(set, [&](size_t index, const HalfPaths& heads, const HalfPaths& tails) {
-      const uint32_t start = graph.starts[set.start_indexes[index]];
-      const uint32_t meeting = set.meetings[index];
-      lister.add_pairing(start, meeting, heads, tails,
-                         is_selected(start) || is_selected(meeting) ? kNoVertex : required_account);
+    enumerator.visit_pairings(set, [&](const PairingBatch& batch) {
+      for (size_t i = 0; i < batch.count; ++i) {
+        const uint32_t start = graph.starts[set.start_indexes[batch.first_index + i]];
+        const uint32_t meeting = set.meetings[batch.first_index + i];
+        lister.add_pairing(start, meeting, batch.get_paths(kForward, i), batch.get_paths(kBackward, i),
+                           is_selected(start) || is_selected(meeting) ? kNoVertex : required_account);
+      }
     });
   }
   lister.flush_batches();

@@ -26,44 +26,60 @@ HWY_INLINE void load_paths(const uint64_t* paths, size_t stride, JoinVector* wor
   for (size_t word = 0; word < stride; ++word) words[word] = simd::GatherIndex(tag, paths + word, offsets);
 }
 
-// `patterns` has, for each path of `shorter`, the pattern of each of its accounts. Inlining makes `stride` a
-// constant in the usual case.
-HWY_INLINE JoinTotals join_with_stride(const PathCodec& codec, size_t stride, const HalfPaths& longer,
-                                       const HalfPaths& shorter, const uint64_t* patterns) {
+// Returns the number of cycles of one pairing, and adds their digests to `digests`. The lanes hold paths of
+// `inner`. Inlining makes `stride` and `outer_depth` constants in the usual cases.
+HWY_INLINE uint64_t join_pairing(const PathCodec& codec, const HalfPaths& inner, size_t stride,
+                                 const HalfPaths& outer, unsigned outer_depth, JoinVector& digests) {
   const JoinTag tag;
   const JoinVector low_bits = simd::Set(tag, codec.get_low_bits());
   const JoinVector high_bits = simd::Set(tag, codec.get_high_bits());
-  JoinVector digests = simd::Zero(tag);
+  const size_t last = (inner.count - 1) / simd::Lanes(tag) * simd::Lanes(tag);
+  const JoinVector unused_lanes = simd::VecFromMask(tag, simd::Not(simd::FirstN(tag, inner.count - last)));
   uint64_t cycle_count = 0;
-  for (size_t first = 0; first < longer.count; first += simd::Lanes(tag)) {
-    JoinVector words[PathCodec::kWordCountMax];
-    load_paths(&longer.words[first * stride], stride, words);
-    const JoinVector edge_sums = simd::LoadU(tag, longer.edge_sums + first);
-    // An unused lane starts as a match.
-    const JoinVector unused_lanes =
-        simd::VecFromMask(tag, simd::Not(simd::FirstN(tag, longer.count - first)));
-    const uint64_t* pattern = patterns;
-    for (size_t path = 0; path < shorter.count; ++path) {
-      JoinVector matches = unused_lanes;
-      for (const uint64_t* end = pattern + shorter.depth; pattern != end; ++pattern) {
+  for (size_t path = 0; path < outer.count; ++path) {
+    JoinVector patterns[kEntryDepthMax];
+    for (unsigned i = 0; i < outer_depth; ++i)
+      patterns[i] = simd::Set(tag, codec.make_pattern(codec.get_account(outer.get_path(path).data(), i + 1)));
+    const JoinVector outer_sum = simd::Set(tag, outer.edge_sums[path]);
+    const auto join_lanes = [&](size_t first, JoinVector matches) HWY_ATTR __attribute__((always_inline)) {
+      JoinVector words[PathCodec::kWordCountMax];
+      load_paths(&inner.words[first * stride], stride, words);
+      for (unsigned i = 0; i < outer_depth; ++i) {
         for (size_t word = 0; word < stride; ++word) {  // PathCodec::match_pattern on every lane
-          const JoinVector difference = simd::Xor(words[word], simd::Set(tag, *pattern));
+          const JoinVector difference = simd::Xor(words[word], patterns[i]);
           matches = simd::Or(matches, simd::AndNot(difference, simd::Sub(difference, low_bits)));
         }
       }
       const auto disjoint_lanes = simd::Eq(simd::And(matches, high_bits), simd::Zero(tag));
-      const JoinVector terms = mix_lanes(tag, simd::Add(edge_sums, simd::Set(tag, shorter.edge_sums[path])));
-      digests = simd::MaskedAddOr(digests, disjoint_lanes, digests, terms);
+      const JoinVector terms =
+          mix_lanes(tag, simd::Add(simd::LoadU(tag, inner.edge_sums + first), outer_sum));
+      digests = simd::Add(digests, simd::IfThenElseZero(disjoint_lanes, terms));
       cycle_count += simd::CountTrue(tag, disjoint_lanes);
-    }
+    };
+    for (size_t first = 0; first < last; first += simd::Lanes(tag)) join_lanes(first, simd::Zero(tag));
+    join_lanes(last, unused_lanes);
   }
-  return {cycle_count, simd::ReduceSum(tag, digests)};
+  return cycle_count;
 }
 
-JoinTotals join_by_lanes(const PathCodec& codec, const HalfPaths& longer, const HalfPaths& shorter,
-                         const uint64_t* patterns) {
-  return longer.word_count == 1 ? join_with_stride(codec, 1, longer, shorter, patterns)
-                                : join_with_stride(codec, longer.word_count, longer, shorter, patterns);
+uint64_t join_by_lanes(const PathCodec& codec, const PairingBatch& batch,
+                       uint64_t* HWY_RESTRICT cycle_counts) {
+  const Direction deeper_side =
+      batch.lists[kForward]->depth >= batch.lists[kBackward]->depth ? kForward : kBackward;
+  JoinVector digests = simd::Zero(JoinTag());
+  for (size_t i = 0; i < batch.count; ++i) {
+    HalfPaths inner = batch.get_paths(deeper_side, i);
+    HalfPaths outer = batch.get_paths(get_opposite(deeper_side), i);
+    // Only where the unused lanes would cost more than a mispredicted branch.
+    if (outer.count > 2 + inner.count * inner.count) std::swap(inner, outer);
+    cycle_counts[i] = inner.count == 0 ? 0
+                      : inner.word_count > 1
+                          ? join_pairing(codec, inner, inner.word_count, outer, outer.depth, digests)
+                      : outer.depth == 1 ? join_pairing(codec, inner, 1, outer, 1, digests)
+                      : outer.depth == 2 ? join_pairing(codec, inner, 1, outer, 2, digests)
+                                         : join_pairing(codec, inner, 1, outer, outer.depth, digests);
+  }
+  return simd::ReduceSum(JoinTag(), digests);
 }
 
 }  // namespace roundtrip::HWY_NAMESPACE
@@ -74,18 +90,8 @@ namespace roundtrip {
 
 HWY_EXPORT(join_by_lanes);
 
-JoinTotals join_half_paths(const PathCodec& codec, const HalfPaths& heads, const HalfPaths& tails,
-                           Array<uint64_t>& patterns) {
-  const bool has_more_heads = heads.count > tails.count;
-  const HalfPaths& shorter = has_more_heads ? tails : heads;
-  patterns.resize(shorter.count * shorter.depth);
-  uint64_t* pattern = patterns.data();
-  for (size_t path = 0; path < shorter.count; ++path) {
-    for (unsigned depth = 1; depth <= shorter.depth; ++depth) {
-      *pattern++ = codec.make_pattern(codec.get_account(shorter.get_path(path).data(), depth));
-    }
-  }
-  return HWY_DYNAMIC_DISPATCH(join_by_lanes)(codec, has_more_heads ? heads : tails, shorter, patterns.data());
+uint64_t join_half_paths(const PathCodec& codec, const PairingBatch& batch, uint64_t* cycle_counts) {
+  return HWY_DYNAMIC_DISPATCH(join_by_lanes)(codec, batch, cycle_counts);
 }
 
 }  // namespace roundtrip

@@ -5,13 +5,8 @@
 
 namespace roundtrip {
 
-struct JoinTotals {
-  uint64_t cycle_count = 0;
-  uint64_t digest = 0;
-};
-
-// Counts and digests the pairs that share no account. `patterns` is scratch memory.
-JoinTotals join_half_paths(const PathCodec& codec, const HalfPaths& heads, const HalfPaths& tails,
-                           Array<uint64_t>& patterns);
+// Stores for each pairing of `batch` the number of pairs that share no account, and returns the sum of their
+// digests.
+uint64_t join_half_paths(const PathCodec& codec, const PairingBatch& batch, uint64_t* cycle_counts);
 
 }  // namespace roundtrip

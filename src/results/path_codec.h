@@ -83,4 +83,33 @@ struct HalfPaths {
   const uint64_t* words;
 };
 
+// One list of simple paths for each of some entries or pairings.
+struct PathLists {
+  HalfPaths get_list(size_t index) const {
+    return {offsets[index + 1] - offsets[index], depth, word_count, edge_sums.data() + offsets[index],
+            words.data() + size_t{offsets[index]} * word_count};
+  }
+  // Makes room for `count` paths or more, and returns that number. Throws kCorrupt if `count` exceeds
+  // `count_max`.
+  size_t reserve_paths(size_t count, size_t count_max);
+
+  unsigned depth = 0;       // the number of accounts that a path stores
+  unsigned word_count = 1;  // per path
+  Array<uint32_t> offsets;  // of each list and of the end, in paths
+  Array<uint64_t> edge_sums;
+  Array<uint64_t> words;
+};
+
+// The heads and the tails of `count` consecutive pairings of a set, from `first_index` on.
+struct PairingBatch {
+  HalfPaths get_paths(Direction side, size_t index) const {
+    return lists[side]->get_list(first_lists[side] + index);
+  }
+
+  size_t first_index;
+  size_t count;
+  std::array<const PathLists*, 2> lists;  // by Direction
+  std::array<size_t, 2> first_lists;
+};
+
 }  // namespace roundtrip

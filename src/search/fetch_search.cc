@@ -144,22 +144,6 @@ class FetchSearch {
     return planner_.plan_slices(is_slice_ ? slice_ : Slice{search.first_start}, sizes, next_sizes);
   }
 
-  // Returns the slice's size relative to the limits, and writes its cycles if that is at most 1.
-  double write_cycles(const Search& search, const Slice& slice) {
-    const auto edge_count_max = static_cast<double>(planner_.get_pruned_edge_count_max());
-    size_t edge_count = count_meeting_edges(kernel_.pruned_edges, slice);
-    if (const double load = kEdgesPerMeetingEdge * static_cast<double>(edge_count) / edge_count_max; load > 1)
-      return load;
-    for (const Direction side : kDirections)
-      edge_count += kernel_.prune_side(search, slice, side, planner_.get_pruned_edge_count_max());
-    const double edge_load = static_cast<double>(edge_count) / edge_count_max;
-    if (edge_load > 1) return edge_load;
-    if (search.get_start_count() == 1)
-      return std::max(edge_load, joiner_.write_graph(slice, kernel_.pruned_edges));
-    joiner_.write_starts(slice, kernel_.pruned_edges);
-    return edge_load;
-  }
-
   void finish_searches(std::span<const Search> searches) {
     for (const Search& search : searches) {
       if (try_stop_at(search.first_start)) return;
@@ -168,18 +152,24 @@ class FetchSearch {
       const size_t count_max =
           (get_free_bytes(/*is_final=*/true) + store_.get_compacted_bytes()) / sizeof(LayerEdge) +
           planner_.get_pruned_edge_count_max();
-      const double meeting_load = static_cast<double>(kernel_.intersect_sides(search, slice_, count_max)) /
-                                  static_cast<double>(count_max);
-      const double load = meeting_load > 0 && meeting_load <= 1 ? write_cycles(search, slice_) : meeting_load;
+      size_t count = kernel_.intersect_sides(search, slice_, count_max);
+      // Inner edges also have the memory in which the rows were fetched.
+      const size_t total_count_max = count_max + 2 * planner_.get_pruned_edge_count_max();
+      double load = static_cast<double>(count) / static_cast<double>(count_max);
+      for (const Direction side : kDirections) {
+        if (count == 0 || load > 1) break;
+        count += kernel_.prune_side(search, slice_, side, total_count_max - count);
+        load = static_cast<double>(count) / static_cast<double>(total_count_max);
+      }
       if (load > 1 && search.get_start_count() > 1) {
         search_separately(search.first_start, search.end_start);
-      } else if (meeting_load > 1) {
-        budget_.defer_slices(split_by_edges(slice_, kernel_.pruned_edges, load));
       } else if (load > 1) {
-        joiner_.write_in_parts(slice_, load, kernel_.meeting_edges, kernel_.pruned_edges,
-                               [&](const Slice& part) { return write_cycles(search, part); });
+        budget_.defer_slices(split_by_edges(slice_, kernel_.pruned_edges, load));
+      } else if (count > 0) {
+        search.get_start_count() > 1 ? joiner_.write_starts(slice_, kernel_.pruned_edges)
+                                     : joiner_.write_cycles(slice_, kernel_.pruned_edges);
       }
-      if (load > 1) kernel_.meeting_edges = {};
+      if (count > planner_.get_pruned_edge_count_max()) kernel_.pruned_edges = {};
       has_progress_ = true;
     }
   }

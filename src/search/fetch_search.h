@@ -1,6 +1,7 @@
 #pragma once
 
 #include "search/query/partition_query.h"
+#include "search/search_planner.h"
 #include "search/walks/block_builder.h"
 
 namespace roundtrip {

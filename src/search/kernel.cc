@@ -47,16 +47,7 @@
 // an inner edge one that step 3 has.
 #include "search/kernel.h"
 
-#include "base/sort.h"
-
 namespace roundtrip {
-namespace {
-
-void sort_unless_sorted(std::span<uint64_t> keys) {
-  if (!std::ranges::is_sorted(keys)) sort_keys(keys);
-}
-
-}  // namespace
 
 // ---- 1. Expand ----
 
@@ -108,13 +99,12 @@ size_t Kernel::select_meeting_edges(const Search& search, const Slice& slice, Di
   size_t count = 0;
   LayerId layer = search.last_layers[side];
   for (unsigned depth = slice.depths[side]; depth > 0; --depth, layer = store_[layer].previous) {
-    Array<LayerEdge>& edges = meeting_edges[side][depth];
+    Array<LayerEdge>& edges = pruned_edges[side][depth].meeting_edges;
     edges.clear();
     if (const auto target_class = slice.find_meeting_class(side, depth))
       count += store_.select_edges(
           layer, {slice.start + (depth == 1 ? 0 : 1), {}, {*target_class, filter_.get_filter()}}, count_max,
           edges);
-    pruned_edges[side][depth].meeting_edges = edges;
     pruned_edges[side][depth].inner_edges.clear();
   }
   return count;
@@ -134,7 +124,7 @@ size_t Kernel::intersect_sides(const Search& search, const Slice& slice, size_t 
 
   filter_.reset(std::min(larger_count, get_size(smaller)), /*seed=*/2);
   for (unsigned depth = 1; depth <= slice.depths[larger]; ++depth)
-    insert_vertices(meeting_edges[larger][depth], get_target);
+    insert_vertices(pruned_edges[larger][depth].meeting_edges, get_target);
   const size_t smaller_count =
       select_meeting_edges(search, slice, smaller, count_max - std::min(larger_count, count_max));
   if (smaller_count == 0 && larger_count <= count_max) return 0;
@@ -158,14 +148,10 @@ size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction si
   for (unsigned depth = slice.depths[side] - 1; depth > 0; --depth, layer = store_[layer].previous) {
     const PrunedLayer& next = pruned_edges[side][depth + 1];
     Array<LayerEdge>& edges = pruned_edges[side][depth].inner_edges;
-    if (depth == 1 && search.get_start_count() == 1) {  // There is one source, so the layer need not be read.
-      for (const std::span<const LayerEdge> list : next.get_lists()) {
-        for (const LayerEdge edge : list) edges.push_back(make_layer_edge(slice.start, get_source(edge)));
-      }
-      sort_unique_keys(edges);
-      return count + edges.size();
-    }
-    filter_.reset(2 * (next.meeting_edges.size() + next.inner_edges.size()), /*seed=*/1);
+    if (depth == 1 && search.get_start_count() == 1) break;  // Step 4 knows the only source.
+    filter_.reset(
+        std::min<size_t>(2 * (next.meeting_edges.size() + next.inner_edges.size()), store_[layer].edge_count),
+        /*seed=*/1);
     for (const std::span<const LayerEdge> list : next.get_lists()) insert_vertices(list, get_source);
     const EdgeSelection selection{slice.start + 1,
                                   slice.get_class(side, depth - 1),
@@ -177,122 +163,10 @@ size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction si
 
 // ---- 4. Join ----
 
-// Appends each edge's target with the entry of its source, which is among the latest entries, from
-// `first_entry` on. A source has none if the slice admits no walk to it. Skips an edge that leads back to its
-// source's only predecessor.
-void SideJoiner::link_edges(std::span<const LayerEdge> edges, uint32_t first_entry,
-                            Array<LinkedEdge>& linked) const {
-  const std::span entries = graph_.get_entries();
-  if (first_entry == entries.size()) return;
-  const std::span by_source(linked.extend(edges.size()), edges.size());
-  std::ranges::transform(edges, by_source.begin(), [](LayerEdge edge) {
-    return pack_key(get_class_key(get_source(edge)), get_high_half(edge));
-  });
-  sort_unless_sorted(by_source);
-  LinkedEdge* end = by_source.data();
-  uint32_t entry = first_entry;
-  const uint32_t last_key = get_class_key(entries.back().vertex);
-  for (const uint64_t edge : by_source) {
-    if (get_high_half(edge) > last_key) break;
-    entry += get_class_key(entries[entry].vertex) < get_high_half(edge);  // the usual step, without a branch
-    while (get_class_key(entries[entry].vertex) < get_high_half(edge)) ++entry;
-    *end = pack_key(get_low_half(edge), entry);
-    end += get_class_key(entries[entry].vertex) == get_high_half(edge) &&
-           !graph_.is_only_predecessor(get_target(*end), entries[entry]);
-  }
-  linked.resize(end - linked.data());
-}
-
-// Removes the leading `ends` up to `last`, and returns their entries.
-WalkGraph::EntryList SideJoiner::take_entries(std::span<const LinkedEdge>& ends, LinkedEdge last,
-                                              Array<uint32_t>& entries) const {
-  constexpr size_t kPrefetchDistance = 32;
-  entries.resize(ends.size());
-  size_t count = 0;
-  for (; count < ends.size() && ends[count] <= last; ++count) {
-    entries[count] = get_low_half(ends[count]);
-    __builtin_prefetch(
-        &graph_.get_entries()[get_low_half(ends[std::min(count + kPrefetchDistance, ends.size() - 1)])]);
-  }
-  ends = ends.subspan(count);
-  return {entries.data(), count};
-}
-
-// Adds one entry per distinct target of each layer's inner edges, and lists the ends of the half paths.
-void SideJoiner::add_entries(const Slice& slice, const PrunedEdges& pruned, Direction side) {
-  Array<LinkedEdge>& linked = half_path_ends_[side];
-  linked.clear();
-  last_entries_[side][0] = side;
-  for (const LayerEdge edge : pruned[side][1].meeting_edges)
-    linked.push_back(pack_key(get_high_half(edge), side));
-  for (uint32_t depth = 1, first_entry = 0; depth < slice.depths[side]; ++depth) {
-    const size_t end_count = linked.size();
-    if (depth == 1) {
-      for (const LayerEdge edge : pruned[side][1].inner_edges)
-        linked.push_back(pack_key(get_high_half(edge), side));
-    } else {
-      link_edges(pruned[side][depth].inner_edges, first_entry, linked);
-    }
-    first_entry = static_cast<uint32_t>(graph_.get_entries().size());
-    sort_unless_sorted(std::span(linked).subspan(end_count));
-    for (std::span<const LinkedEdge> edges = std::span(linked).subspan(end_count); !edges.empty();) {
-      const LinkedEdge first = edges[0];
-      graph_.add_entry(get_target(first), take_entries(edges, first | UINT32_MAX, scratch_));
-    }
-    last_entries_[side][depth] = static_cast<uint32_t>(graph_.get_entries().size() - 1);
-    linked.resize(end_count);
-    link_edges(pruned[side][depth + 1].meeting_edges, first_entry, linked);
-    budget_.poll_node();
-  }
-  sort_unless_sorted(linked);
-}
-
-// The rule against duplicates, and the lengths that the job asks for.
-bool SideJoiner::is_paired(const Slice& slice, unsigned head_length, unsigned tail_length) const {
-  const unsigned length = head_length + tail_length;
-  return (head_length == slice.depths[kForward] || tail_length == 1) && length >= request_.min_length() &&
-         length <= request_.max_length();
-}
-
-// Calls `visit(length, entries)` for each length of the half paths that lead `ends` and whose meeting vertex
-// has the class key `meeting_key`, and removes them.
-void SideJoiner::take_half_paths(std::span<const LinkedEdge>& ends, uint32_t meeting_key, Direction side,
-                                 auto visit) {
-  for (unsigned depth = 0; !ends.empty() && get_high_half(ends[0]) == meeting_key; ++depth) {
-    while (last_entries_[side][depth] < get_low_half(ends[0])) ++depth;
-    visit(depth + 1, take_entries(ends, pack_key(meeting_key, last_entries_[side][depth]),
-                                  side == kForward ? scratch_ : tail_entries_));
-  }
-}
-
-bool SideJoiner::join_sides(const Slice& slice, const PrunedEdges& pruned) {
-  bool has_self_loop = false;
-  graph_.reset(slice.start);
-  for (const Direction side : kDirections) add_entries(slice, pruned, side);
-  std::span<const LinkedEdge> heads = half_path_ends_[kForward];
-  std::span<const LinkedEdge> tails = half_path_ends_[kBackward];
-  while (!heads.empty() && !tails.empty()) {
-    const uint32_t key = get_high_half(heads[0]);
-    const uint32_t tail_key = get_high_half(tails[0]);
-    const Vertex meeting = get_target(heads[0]);
-    if (key != tail_key || !slice.has_meeting_residue(meeting)) {
-      heads = heads.subspan(key <= tail_key);
-      tails = tails.subspan(tail_key < key);
-      continue;
-    }
-    const std::span all_tails = tails;
-    take_half_paths(heads, key, kForward, [&](unsigned head_length, WalkGraph::EntryList head_entries) {
-      tails = all_tails;
-      take_half_paths(tails, key, kBackward, [&](unsigned tail_length, WalkGraph::EntryList tail_entries) {
-        if (meeting == slice.start) {
-          has_self_loop = request_.min_length() <= 1;
-        } else if (is_paired(slice, head_length, tail_length)) {
-          graph_.add_pairing(meeting, head_entries, tail_entries);
-        }
-      });
-    });
-  }
-  return has_self_loop;
+// The rule against duplicates. search/walks/graph_builder.h pairs the heads and tails of these lengths.
+std::array<unsigned, 2> cut_cycle(const Slice& slice, unsigned length) {
+  const unsigned head_length = std::min(slice.depths[kForward], length - 1);
+  return {head_length, length - head_length};
 }
 
 }  // namespace roundtrip

@@ -3,7 +3,6 @@
 
 #include "search/layers/layer_fetcher.h"
 #include "search/pruned_edges.h"
-#include "search/walks/walk_graph.h"
 
 namespace roundtrip {
 
@@ -39,7 +38,6 @@ class Kernel {
   size_t prune_side(const Search& search, const Slice& slice, Direction side, size_t count_max);
 
   // The results of steps 2 and 3.
-  MeetingEdges meeting_edges;
   PrunedEdges pruned_edges;
 
  private:
@@ -52,36 +50,6 @@ class Kernel {
   const Slice task_slice_;
   FilterBuilder filter_;
   Array<Vertex> scratch_;
-};
-
-// A LayerEdge with the index of an entry in place of its source.
-using LinkedEdge = uint64_t;
-
-// Step 4.
-class SideJoiner {
- public:
-  SideJoiner(const SearchRequest& request, const WorkBudget& budget, WalkGraph& graph)
-      : request_(request), budget_(budget), graph_(graph) {}
-
-  // Replaces the graph with the closed walks of `slice` over `pruned`, the edges of its one start vertex.
-  // Returns whether the slice also has that vertex's self-loop.
-  bool join_sides(const Slice& slice, const PrunedEdges& pruned);
-
- private:
-  void link_edges(std::span<const LayerEdge> edges, uint32_t first_entry, Array<LinkedEdge>& linked) const;
-  WalkGraph::EntryList take_entries(std::span<const LinkedEdge>& ends, LinkedEdge last,
-                                    Array<uint32_t>& entries) const;
-  void add_entries(const Slice& slice, const PrunedEdges& pruned, Direction side);
-  bool is_paired(const Slice& slice, unsigned head_length, unsigned tail_length) const;
-  void take_half_paths(std::span<const LinkedEdge>& ends, uint32_t meeting_key, Direction side, auto visit);
-
-  const SearchRequest& request_;
-  const WorkBudget& budget_;
-  WalkGraph& graph_;
-  std::array<std::array<uint32_t, kCycleLengthMax>, 2> last_entries_{};  // by Direction and depth
-  std::array<Array<LinkedEdge>, 2> half_path_ends_;                      // by Direction
-  Array<uint32_t> scratch_;
-  Array<uint32_t> tail_entries_;
 };
 
 }  // namespace roundtrip

@@ -1,43 +1,41 @@
 // For both strategies: runs step 4 of search/kernel.cc within the limits of a worker, and writes the cycles.
+// A slice is divided into parts, which are slices too, until the graph of each fits a block.
 #pragma once
 
-#include <functional>
-
-#include "search/kernel.h"
+#include "search/search_planner.h"
 #include "search/start_separator.h"
 #include "search/walks/block_builder.h"
+#include "search/walks/graph_builder.h"
+#include "search/walks/walk_counts.h"
 
 namespace roundtrip {
 
 class PathJoiner {
  public:
   PathJoiner(const SearchRequest& request, const SearchPlanner& planner, WorkBudget& budget,
-             BlockBuilder& blocks)
-      : planner_(planner), budget_(budget), blocks_(blocks), joiner_(request, budget, graph_) {}
+             BlockBuilder& blocks);
 
-  // Returns the size of the slice's walks relative to the limits, and writes its cycles if that is at most 1.
-  double write_graph(const Slice& slice, const PrunedEdges& pruned);
-  // For a search of several start vertices, which differ from `slice` only in that. Defers those that exceed
-  // a limit.
-  void write_starts(const Slice& slice, const PrunedEdges& pruned);
-  // For a slice whose `pruned` edges have `load` times the size that fits. Sorts `meeting_edges`, divides the
-  // slice, and defers each part or calls select_part and `write_part`, which returns what write_graph does.
-  void write_in_parts(const Slice& slice, double load, MeetingEdges& meeting_edges, PrunedEdges& pruned,
-                      const std::function<double(const Slice&)>& write_part);
-  // Leaves in `pruned` only those of the slice's sorted `meeting_edges` that `part` admits. Valid until the
-  // next call.
-  void select_part(const Slice& slice, const Slice& part, const MeetingEdges& meeting_edges,
-                   PrunedEdges& pruned);
+  // Writes or defers all cycles of `slice` over `edges`, whose lists it sorts. It reads no inner edge of
+  // depth 1: each source of depth 2 must be a neighbor of the start vertex, and above it.
+  void write_cycles(const Slice& slice, PrunedEdges& edges);
+  // The same for a search of several start vertices, which differ from `slice` only in that.
+  void write_starts(const Slice& slice, const PrunedEdges& edges);
 
  private:
-  const SearchPlanner& planner_;
+  double count_meeting_edges(const Slice& part) const;
+  std::vector<Slice> split_off_block(const Slice& rest) const;
+  double build_part(const Slice& part);
+
+  const BlockLimits limits_;
+  const size_t reference_count_max_;
   WorkBudget& budget_;
   BlockBuilder& blocks_;
+  double meeting_edges_per_block_;  // from the latest parts
 
-  MeetingEdges part_edges_;
   StartSeparator separator_;
-  WalkGraph graph_;
-  SideJoiner joiner_;
+  GraphBuilder builder_;
+  CycleGraph graph_;
+  WalkCounts counts_;
 };
 
 }  // namespace roundtrip

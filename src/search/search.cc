@@ -9,12 +9,12 @@
 namespace roundtrip {
 namespace {
 
-// Accounts are spread over the pieces regardless of their length, so any local piece is a fair sample.
+// Accounts are spread over the partitions regardless of their length, so a local one is a fair sample.
 size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& layout) {
   constexpr size_t kAssumedBytes = 48;
   for (uint32_t index = 0; index < layout.partition_count(); ++index) {
     if (const GraphPartition* partition = partitions.find_local_partition(index)) {
-      const AccountList& accounts = partition->pieces.front().accounts;
+      const AccountList& accounts = partition->accounts;
       return accounts.get_memory_bytes() / std::max<size_t>(accounts.size(), 1);
     }
   }
@@ -65,7 +65,7 @@ SearchResult run_search(WorkerContext& context, PartitionClient& partitions, con
         fetch_accounts(partitions, request.layout(), vertices, accounts);
       },
       request.count_only() ? BlockConsumer() : store_block);
-  BlockBuilder blocks(planner.get_block_limits(), [&](CycleGraph& block) {
+  BlockBuilder blocks([&](CycleGraph& block) {
     budget.poll_node();
     writer.write_block(block);
   });

@@ -37,10 +37,8 @@ constexpr size_t kBlockEntryBytes = 32;
 constexpr size_t kBlockAccountCopyCount = 5;
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
-constexpr double kBlockBytesBase = 14 << 20;
-constexpr double kBlockBytesPerPartition = 512 << 10;
-// A path takes 16 bytes or more.
-constexpr size_t kBlockBytesMax = kBlockPathCountMax / 2 * 16;
+constexpr size_t kBlockBytesMax = size_t{18} << 20;
+static_assert(kBlockBytesMax / 16 < kBlockPathCountMax, "a path takes 16 bytes or more");
 
 // With less, a slice of one vertex at every position might not fit.
 constexpr size_t kLayerBytesPerHopMin = 256;
@@ -72,7 +70,6 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       remote_partition_count_(static_cast<double>(remote_partition_count)),
       remote_share_(remote_partition_count_ / request.layout().partition_count()),
       fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
-      graph_work_max_(0x1p30),
       edges_per_row_(graph_edge_count_ / vertex_count_) {
   vertex_bytes_ =
       std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
@@ -93,9 +90,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
 
   block_limits_.entry_bytes = static_cast<double>(kBlockEntryBytes + kBlockAccountCopyCount * account_bytes);
   block_limits_.size_max = static_cast<double>(std::min(block_bytes, kBlockBytesMax));
-  block_limits_.size_target = std::min(
-      block_limits_.size_max, kBlockBytesBase + request.layout().partition_count() * kBlockBytesPerPartition);
-  block_limits_.pair_count_target = 0x1p27;
+  block_limits_.pair_count_max = 0x1p27;
 }
 
 // The layers of a batch stay in memory while it is divided into smaller batches for the next hop.

@@ -9,10 +9,9 @@ namespace roundtrip {
 
 // Sizes are in bytes of memory.
 struct BlockLimits {
-  double size_target;
   double size_max;
-  double entry_bytes;        // of an entry or a pairing with its account
-  double pair_count_target;  // pairs of a head and a tail
+  double entry_bytes;     // of an entry or a pairing with its account
+  double pair_count_max;  // pairs of a head and a tail
 };
 
 struct FilterShape {
@@ -39,10 +38,8 @@ class SearchPlanner {
   // out.
   size_t get_layer_bytes_max(bool is_slice) const { return is_slice ? layer_bytes_max_ : range_bytes_max_; }
   size_t get_fetch_row_count_max() const { return fetch_row_count_max_; }
-  // For the edges that pruning leaves, and for their WalkGraph.
+  // For the edges that pruning leaves.
   size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
-  // For WalkGraph::get_work, because a graph is written without interruption.
-  double get_graph_work_max() const { return graph_work_max_; }
   const BlockLimits& get_block_limits() const { return block_limits_; }
 
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
@@ -84,7 +81,6 @@ class SearchPlanner {
   size_t fetch_bytes_target_;
   size_t fetch_row_count_max_;
   size_t pruned_edge_count_max_;
-  double graph_work_max_;
   BlockLimits block_limits_;
 
   // From the latest batches.

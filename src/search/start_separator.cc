@@ -43,7 +43,7 @@ std::span<const Vertex> StartSeparator::assign_edges(const PrunedEdges& edges,
   return starts_;
 }
 
-const PrunedEdges& StartSeparator::select_start(Vertex start) {
+PrunedEdges& StartSeparator::select_start(Vertex start) {
   for (const Direction side : kDirections) {
     Array<Vertex>& sources = sources_[side];
     sources.assign(1, start);
@@ -51,9 +51,8 @@ const PrunedEdges& StartSeparator::select_start(Vertex start) {
       LayerCopy& layer = layers_[side][depth];
       PrunedLayer& selected = selected_[side][depth];
       select_edges(layer.meeting_edges_by_source, sources, depth == 1 ? start : start + 1,
-                   layer.selected_meeting_edges);
+                   selected.meeting_edges);
       select_edges(layer.inner_edges_by_source, sources, start + 1, selected.inner_edges);
-      selected.meeting_edges = layer.selected_meeting_edges;
       sources.resize(selected.inner_edges.size());
       std::ranges::transform(selected.inner_edges, sources.begin(), get_target);
       if (sources.size() > 1) sort_unique_keys(sources);

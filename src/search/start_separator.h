@@ -13,14 +13,13 @@ class StartSeparator {
   std::span<const Vertex> assign_edges(const PrunedEdges& edges, std::array<unsigned, 2> depths);
   // The edges of the walks from or to `start` over higher vertices, and its self-loop.
   // Valid until the next call.
-  const PrunedEdges& select_start(Vertex start);
+  PrunedEdges& select_start(Vertex start);
 
  private:
   struct LayerCopy {
     // Each is a LayerEdge with its halves swapped, in ascending order.
     Array<uint64_t> meeting_edges_by_source;
     Array<uint64_t> inner_edges_by_source;
-    Array<LayerEdge> selected_meeting_edges;
   };
 
   std::array<unsigned, 2> depths_{};

@@ -84,7 +84,7 @@ std::vector<Slice> split_by_edges(const Slice& slice, const PrunedEdges& edges, 
       const auto& [meeting_edges, inner_edges] = edges[side][depth];
       for (size_t i = 0; i < meeting_edges.size(); i += stride)
         keys[Slice::kMeetingPosition].push_back(get_class_key(get_target(meeting_edges[i])));
-      for (const std::span<const LayerEdge> list : {meeting_edges, {inner_edges}}) {
+      for (const std::span<const LayerEdge> list : edges[side][depth].get_lists()) {
         for (size_t i = 0; depth > 1 && i < list.size(); i += stride)
           keys[slice.get_position(side, depth - 1)].push_back(get_class_key(get_source(list[i])));
       }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "search/search_planner.h"
 #include "search/walks/block_builder.h"
 
 namespace roundtrip {

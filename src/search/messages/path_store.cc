@@ -65,46 +65,36 @@ void PathStore::sort_inner_edges(Direction side) {
   }
 }
 
-// The selection has the last edges of some paths as its meeting edges. Adds their other edges, and returns
-// the number of all.
-size_t PathStore::select_inner_edges(const Slice& part, Direction side, unsigned last_depth,
-                                     bool includes_implied) {
+// The selection has the last edges of some paths as its meeting edges. Adds their other edges.
+void PathStore::select_inner_edges(const Slice& part, Direction side, unsigned last_depth) {
   auto& layers = context_.selection[side];
   Array<uint32_t>& keys = context_.class_keys;
   layers[last_depth].inner_edges.clear();
-  size_t count = layers[last_depth].meeting_edges.size();
   for (unsigned depth = last_depth - 1; depth > 0; --depth) {
     Array<LayerEdge>& selected = layers[depth].inner_edges;
     selected.clear();
-    if (!has_inner_edges(depth) && !includes_implied) break;
+    if (!has_inner_edges(depth)) break;
     keys.clear();
     for (const std::span<const LayerEdge> list : layers[depth + 1].get_lists())
       std::ranges::transform(list, keys.extend(list.size()),
                              [](LayerEdge edge) { return get_class_key(get_source(edge)); });
     if (keys.size() > 1) sort_unique_keys(keys);
-    if (has_inner_edges(depth)) {
-      const VertexClass source_class = part.get_class(side, depth - 1);
-      const Array<LayerEdge>& edges = sides_[side][depth].inner_edges;
-      for (const LayerEdge* edge = edges.begin(); const uint32_t key : keys) {
-        for (edge = find_lower_bound(edge, edges.end(), pack_key(key, 0));
-             edge != edges.end() && get_high_half(*edge) == key; ++edge) {
-          if (source_class.contains(get_source(*edge))) selected.push_back(*edge);
-        }
+    const VertexClass source_class = part.get_class(side, depth - 1);
+    const Array<LayerEdge>& edges = sides_[side][depth].inner_edges;
+    for (const LayerEdge* edge = edges.begin(); const uint32_t key : keys) {
+      for (edge = find_lower_bound(edge, edges.end(), pack_key(key, 0));
+           edge != edges.end() && get_high_half(*edge) == key; ++edge) {
+        if (source_class.contains(get_source(*edge))) selected.push_back(*edge);
       }
-    } else {
-      std::ranges::transform(keys, selected.extend(keys.size()),
-                             [&](uint32_t key) { return pack_key(key, part.start); });
     }
-    count += selected.size() + layers[depth].meeting_edges.size();
   }
-  return count;
 }
 
 // `kind` is that of the paths' last edges.
 void PathStore::send_selection(const Slice& part, Direction side, unsigned last_depth, RecordKind kind,
                                uint32_t destination, RecordSender& sender) {
   const bool is_local = destination == context_.partition.index;
-  if (!is_local) select_inner_edges(part, side, last_depth, /*includes_implied=*/false);
+  if (!is_local) select_inner_edges(part, side, last_depth);
   for (unsigned depth = 1; depth <= last_depth; ++depth) {
     const PrunedLayer& layer = context_.selection[side][depth];
     if (Depth& state = sides_[side][depth]; is_local) {
@@ -137,7 +127,7 @@ void PathStore::send_to_owners(Direction side, unsigned last_depth, RecordKind k
     for (unsigned depth = 1; depth <= last_depth; ++depth) {
       const size_t count =
           std::ranges::upper_bound(unsent[depth], owner, {}, get_owner) - unsent[depth].begin();
-      context_.selection[side][depth].meeting_edges = unsent[depth].first(count);
+      context_.selection[side][depth].meeting_edges = Array<LayerEdge>(unsent[depth].first(count));
       unsent[depth] = unsent[depth].subspan(count);
     }
     send_selection(slice_, side, last_depth, kind, owner, sender);
@@ -168,36 +158,23 @@ void PathStore::send_half_paths(RecordSender& sender) {
       send_to_owners(side, slice_.depths[side], RecordKind::kMeetingEdges, sender);
     return;
   }
-  MeetingEdges edges;
   for (const Direction side : kDirections) {
     sort_inner_edges(side);
-    for (unsigned depth = 1; depth <= slice_.depths[side]; ++depth)
-      sort_keys(edges[side][depth] = std::move(sides_[side][depth].own.meeting_edges));
+    for (uint32_t worker = 0; const Slice& part : divide_among_workers()) {
+      for (unsigned depth = 1; depth <= part.depths[side]; ++depth) {
+        Array<LayerEdge>& selected = context_.selection[side][depth].meeting_edges;
+        selected.clear();
+        const std::optional<VertexClass> targets = part.find_meeting_class(side, depth);
+        std::ranges::copy_if(sides_[side][depth].own.meeting_edges, std::back_inserter(selected),
+                             [&](LayerEdge edge) {
+                               return targets && targets->contains(get_target(edge)) &&
+                                      part.get_class(side, depth - 1).contains(get_source(edge));
+                             });
+      }
+      send_selection(part, side, part.depths[side], RecordKind::kMeetingEdges, worker++, sender);
+    }
+    for (Depth& state : sides_[side]) state.own.meeting_edges = {};
   }
-  for (uint32_t worker = 0; const Slice& part : divide_among_workers()) {
-    context_.joiner.select_part(slice_, part, edges, context_.selection);
-    for (const Direction side : kDirections)
-      send_selection(part, side, part.depths[side], RecordKind::kMeetingEdges, worker, sender);
-    ++worker;
-  }
-}
-
-// Returns the size of the selected paths relative to the limits, and writes their cycles if that is at
-// most 1.
-double PathStore::write_part(const Slice& part) {
-  const auto edge_count_max = static_cast<double>(context_.joined_edge_count_max);
-  if (const double load = kEdgesPerMeetingEdge *
-                          static_cast<double>(count_meeting_edges(context_.selection, part)) / edge_count_max;
-      load > 1 && has_one_start_)
-    return load;
-  double load = 0;
-  for (const Direction side : kDirections)
-    load +=
-        static_cast<double>(select_inner_edges(part, side, part.depths[side], /*includes_implied=*/true)) /
-        edge_count_max;
-  if (has_one_start_) return load > 1 ? load : context_.joiner.write_graph(part, context_.selection);
-  context_.joiner.write_starts(part, context_.selection);
-  return 0;
 }
 
 void PathStore::write_cycles() {
@@ -211,16 +188,15 @@ void PathStore::write_cycles() {
   } else {
     own_slice = divide_among_workers().at(context_.partition.index);
   }
-  MeetingEdges edges;
+  PrunedEdges edges;
   for (const Direction side : kDirections) {
     sort_inner_edges(side);
     for (unsigned depth = 1; depth <= slice_.depths[side]; ++depth)
-      context_.selection[side][depth].meeting_edges = edges[side][depth] =
-          std::move(sides_[side][depth].meeting_edges);
+      edges[side][depth] = {std::move(sides_[side][depth].meeting_edges),
+                            std::move(sides_[side][depth].inner_edges)};
   }
-  if (const double load = write_part(own_slice); load > 1)
-    context_.joiner.write_in_parts(own_slice, load, edges, context_.selection,
-                                   [this](const Slice& part) { return write_part(part); });
+  has_one_start_ ? context_.joiner.write_cycles(own_slice, edges)
+                 : context_.joiner.write_starts(own_slice, edges);
 }
 
 size_t PathStore::get_memory_bytes() const {

@@ -71,12 +71,11 @@ class PathStore {
   };
 
   void sort_inner_edges(Direction side);
-  size_t select_inner_edges(const Slice& part, Direction side, unsigned last_depth, bool includes_implied);
+  void select_inner_edges(const Slice& part, Direction side, unsigned last_depth);
   void send_to_owners(Direction side, unsigned last_depth, RecordKind kind, RecordSender& sender);
   void send_selection(const Slice& part, Direction side, unsigned last_depth, RecordKind kind,
                       uint32_t destination, RecordSender& sender);
   std::vector<Slice> divide_among_workers() const;
-  double write_part(const Slice& part);
 
   PathContext& context_;
   const Slice& slice_;

@@ -1,201 +1,186 @@
 #include "search/walks/repeat_removal.h"
 
-#include <boost/container/static_vector.hpp>
-#include <optional>
-
-#include "base/hash.h"
-#include "base/sort.h"
-#include "graph/packed_key.h"
-#include "results/cycle_graph.h"
-#include "search/walks/walk_sampler.h"
+#include <map>
+#include <random>
 
 namespace roundtrip {
 namespace {
 
-// Testing this many pairs takes about as long as rewriting one edge, or as setting a rewrite up.
-constexpr double kWorkPerEdgeMax = 128;
-constexpr double kWorkMin = 32768;
+// Testing this many pairs takes about as long as rewriting one reference, or as drawing a sample.
+constexpr double kPairsPerReferenceMax = 32;
+constexpr double kPairCountMin = 32768;
+constexpr size_t kSampleSize = 256;
+// A graph is left alone if one walk in this many is simple.
+constexpr size_t kWalksPerCycleMax = 8;
+constexpr size_t kTrackedCountMax = 64;
 
-// Vertices that every walk of an entry contains.
-struct VertexSet {
-  static uint64_t get_bit(Vertex vertex) { return uint64_t{1} << vertex % 64; }
+using Walk = std::vector<Vertex>;
 
-  bool contains(Vertex vertex) const {
-    return (bits & get_bit(vertex)) != 0 && std::ranges::count(vertices, vertex) > 0;
-  }
-  bool intersects(const VertexSet& other) const {
-    return (bits & other.bits) != 0 &&
-           std::ranges::any_of(vertices, [&](Vertex vertex) { return other.contains(vertex); });
-  }
-  void insert(Vertex vertex) {
-    vertices.insert(std::ranges::lower_bound(vertices, vertex), vertex);
-    bits |= get_bit(vertex);
-    hash += static_cast<uint32_t>(mix_bits(vertex));
-  }
-  void intersect(const VertexSet& other) {
-    for (const Vertex vertex : std::exchange(*this, {}).vertices) {
-      if (other.contains(vertex)) insert(vertex);
+// Draws an index in [first, end), where index i has the weight sums[i + 1] - sums[i].
+size_t draw_index(const Array<double>& sums, size_t first, size_t end, std::minstd_rand& random) {
+  const double value = std::uniform_real_distribution(sums[first], sums[end])(random);
+  return std::upper_bound(&sums[first + 1], &sums[end], value) - &sums[1];
+}
+
+// Extends each walk from the pairing of its element of `indexes` to the start vertex, on one side.
+void draw_half_paths(const CycleGraph& graph, const WalkCounts& counts, const CycleGraph::PairingSet& set,
+                     Direction side, std::vector<size_t> indexes, std::span<Walk> walks,
+                     std::minstd_rand& random) {
+  std::span<const Reference> references = set.entries[side];
+  for (unsigned depth = set.depths[side]; depth > 0; references = graph.layers[side][depth--].predecessors) {
+    Array<double> sums(references.size() + 1, 0);
+    Array<uint32_t> offsets(references.size() + 1, 0);
+    for (size_t i = 0, list = 0; i < references.size(); list += is_list_end(references[i++])) {
+      sums[i + 1] = sums[i] + counts.by_entry[side][depth][get_entry_index(references[i])];
+      offsets[list + 1] = i + 1;
+    }
+    for (size_t i = 0; i < walks.size(); ++i) {
+      indexes[i] =
+          get_entry_index(references[draw_index(sums, offsets[indexes[i]], offsets[indexes[i] + 1], random)]);
+      walks[i].push_back(graph.layers[side][depth].vertices[indexes[i]]);
     }
   }
+}
 
-  boost::container::static_vector<Vertex, kCycleLengthMax> vertices;  // ascending
-  uint64_t bits = 0;
-  uint32_t hash = 0;
-};
-
-// Copies the walks that repeat no tracked vertex. Without a list, every vertex is tracked but no entry is
-// divided: an entry's set is then what all its walks have in common. That removes fewer walks, but the graph
-// cannot grow.
-class GraphRewriter {
- public:
-  GraphRewriter(const WalkGraph& source, const std::vector<Vertex>* tracked_vertices, size_t size_max,
-                const WorkBudget& budget)
-      : source_(source),
-        tracked_vertices_(tracked_vertices),
-        size_max_(size_max),
-        budget_(budget),
-        parts_(source.get_entries().size(), kUnknownParts),
-        set_indexes_(kDirections.size(), 0),
-        sets_(1) {
-    result_.reset(source.get_start());
-    for (const Direction side : kDirections) parts_[side] = {side, side + 1U};
+// Draws closed walks uniformly from the pairing set that has the most.
+std::vector<Walk> draw_walks(const CycleGraph& graph, const WalkCounts& counts) {
+  const CycleGraph::PairingSet* set = graph.pairing_sets.data();
+  Array<double> sums(1, 0);
+  for (const CycleGraph::PairingSet& other_set : graph.pairing_sets) {
+    const auto& [heads, tails] = counts.by_pairing[other_set.get_cycle_length()];
+    Array<double> other_sums(1, 0);
+    for (size_t i = 0; i < other_set.meetings.size(); ++i)
+      other_sums.push_back(other_sums.back() + static_cast<double>(heads[i]) * tails[i]);
+    if (other_sums.back() <= sums.back()) continue;
+    set = &other_set;
+    sums = std::move(other_sums);
   }
+  std::minstd_rand random(sums.size());
+  std::vector<size_t> indexes(kSampleSize);
+  std::vector<Walk> walks(kSampleSize);
+  for (size_t i = 0; i < kSampleSize; ++i)
+    walks[i] = {set->meetings[indexes[i] = draw_index(sums, 0, set->meetings.size(), random)]};
+  for (const Direction side : kDirections) draw_half_paths(graph, counts, *set, side, indexes, walks, random);
+  return walks;
+}
 
-  std::optional<WalkGraph> rewrite_graph() {
-    for (const WalkGraph::Pairing& pairing : source_.get_pairings()) {
-      for (const Direction side : kDirections) {
-        for (const uint32_t entry : source_.get_entries(pairing, side)) copy_entry(entry);
-      }
-      copy_pairing(pairing);
-      if (is_full()) return std::nullopt;
-    }
-    return std::move(result_);
-  }
-
- private:
-  struct PartRange {
-    uint32_t first, end;
-  };
-  static constexpr PartRange kUnknownParts = {UINT32_MAX, 0};
-  static constexpr size_t kEdgesPerSet = 2;  // in memory
-
-  // Entries of the result, in runs of one set.
-  struct PartList {
-    size_t get_run_count() const { return run_offsets.size() - 1; }
-    WalkGraph::EntryList get_run(size_t run) const {
-      return {&parts[run_offsets[run]], run_offsets[run + 1] - run_offsets[run]};
-    }
-
-    Array<uint32_t> parts;
-    Array<uint32_t> run_offsets;
+// The entries into which those of one layer are divided.
+struct DividedLayer {
+  struct Entry {
+    uint64_t subset;  // a bit for each tracked vertex that its walks contain
+    uint32_t index;
   };
 
-  bool is_full() const {
-    return tracked_vertices_ != nullptr && result_.get_size() + kEdgesPerSet * sets_.size() > size_max_;
-  }
-  const VertexSet& get_set(uint32_t part) const { return sets_[set_indexes_[part]]; }
-
-  VertexSet find_common_set(WalkGraph::EntryList parts) const {
-    VertexSet set = get_set(parts[0]);
-    for (size_t i = 1; tracked_vertices_ == nullptr && i < parts.size() && set.bits != 0; ++i)
-      set.intersect(get_set(parts[i]));
-    return set;
-  }
-
-  // Lists the parts of `entries` whose walks may continue to `vertex`.
-  void list_parts(WalkGraph::EntryList entries, Vertex vertex, PartList& list) {
-    budget_.poll_node();
-    sort_keys_.clear();
-    for (const uint32_t entry : entries) {
-      for (uint32_t part = parts_[entry].first; part < parts_[entry].end; ++part) {
-        if (!get_set(part).contains(vertex)) sort_keys_.push_back(pack_key(get_set(part).hash, part));
+  // Consumes a list of references, and replaces `list` with its entries that avoid `subset`, ordered by their
+  // subsets. Returns the number of those subsets.
+  size_t read_list(const Reference*& reference, uint64_t subset, Array<Entry>& list) const {
+    list.clear();
+    do {
+      for (uint32_t i = offsets[get_entry_index(*reference)]; i < offsets[get_entry_index(*reference) + 1];
+           ++i) {
+        if ((subsets[i] & subset) == 0) list.push_back({subsets[i], i});
       }
-    }
-    if (tracked_vertices_ != nullptr && sort_keys_.size() > 1) sort_keys(sort_keys_);
-    list.parts.clear();
-    list.run_offsets.clear();
-    for (const uint64_t key : sort_keys_) {
-      const uint32_t part = get_low_half(key);
-      if (list.parts.empty() ||
-          (tracked_vertices_ != nullptr && get_set(part).vertices != get_set(list.parts.back()).vertices))
-        list.run_offsets.push_back(list.parts.size());
-      list.parts.push_back(part);
-    }
-    list.run_offsets.push_back(list.parts.size());
+    } while (!is_list_end(*reference++));
+    if (!std::ranges::is_sorted(list, {}, &Entry::subset)) std::ranges::stable_sort(list, {}, &Entry::subset);
+    size_t count = 0;
+    for (size_t i = 0; i < list.size(); ++i) count += i == 0 || list[i].subset != list[i - 1].subset;
+    return count;
   }
 
-  void copy_entry(uint32_t index) {
-    if (parts_[index].first != kUnknownParts.first || is_full()) return;
-    const WalkGraph::Entry& entry = source_.get_entries()[index];
-    for (const uint32_t predecessor : source_.get_predecessors(entry)) copy_entry(predecessor);
-    PartList& list = lists_[0];
-    list_parts(source_.get_predecessors(entry), entry.vertex, list);
-    const bool is_tracked =
-        tracked_vertices_ == nullptr || std::ranges::binary_search(*tracked_vertices_, entry.vertex);
-    const auto first_part = static_cast<uint32_t>(set_indexes_.size());
-    for (size_t run = 0; run < list.get_run_count(); ++run) {
-      const WalkGraph::EntryList predecessors = list.get_run(run);
-      result_.add_entry(entry.vertex, predecessors);
-      set_indexes_.push_back(is_tracked ? sets_.size() : set_indexes_[predecessors[0]]);
-      if (is_tracked) sets_.emplace_back(find_common_set(predecessors)).insert(entry.vertex);
-    }
-    parts_[index] = {first_part, static_cast<uint32_t>(set_indexes_.size())};
-  }
-
-  // Each run of one side is paired with all parts of the other side that avoid its set.
-  void copy_pairing(const WalkGraph::Pairing& pairing) {
-    for (const Direction side : kDirections)
-      list_parts(source_.get_entries(pairing, side), pairing.meeting, lists_[side]);
-    const Direction side =
-        lists_[kForward].get_run_count() < lists_[kBackward].get_run_count() ? kForward : kBackward;
-    const Direction opposite = get_opposite(side);
-    const auto try_select = [&](WalkGraph::EntryList parts, const VertexSet& avoided,
-                                Array<uint32_t>& selected) {
-      selected.clear();
-      for (const uint32_t part : parts) {
-        if (!get_set(part).intersects(avoided)) selected.push_back(part);
-      }
-      return !selected.empty();
-    };
-    for (size_t run = 0; run < lists_[side].get_run_count() && !is_full(); ++run) {
-      budget_.poll_node();
-      const WalkGraph::EntryList parts = lists_[side].get_run(run);
-      if (try_select(lists_[opposite].parts, find_common_set(parts), selected_[opposite]) &&
-          try_select(parts, find_common_set(selected_[opposite]), selected_[side])) {
-        result_.add_pairing(pairing.meeting, selected_[kForward], selected_[kBackward]);
-      }
-    }
-  }
-
-  const WalkGraph& source_;
-  const std::vector<Vertex>* tracked_vertices_;
-  size_t size_max_;
-  const WorkBudget& budget_;
-
-  WalkGraph result_;
-  Array<PartRange> parts_;       // by entry of the source: its entries in the result
-  Array<uint32_t> set_indexes_;  // by entry of the result
-  std::vector<VertexSet> sets_;
-
-  Array<uint64_t> sort_keys_;
-  std::array<PartList, 2> lists_;
-  std::array<Array<uint32_t>, 2> selected_;
+  Array<uint32_t> offsets{1, 0};  // by undivided entry, and one more
+  Array<uint64_t> subsets;
 };
 
 }  // namespace
 
-bool try_remove_repeats(WalkGraph& graph, size_t size_max, const WorkBudget& budget) {
-  for (bool is_first = true;
-       !graph.get_pairings().empty() &&
-       graph.get_work() > kWorkMin + kWorkPerEdgeMax * static_cast<double>(graph.get_size());
-       is_first = false) {
-    if (has_enough_simple_walks(graph)) break;
-    const std::vector<Vertex> repeated = is_first ? std::vector<Vertex>() : sample_repeated_vertices(graph);
-    std::optional<WalkGraph> result =
-        GraphRewriter(graph, is_first ? nullptr : &repeated, size_max, budget).rewrite_graph();
-    if (!result) return false;
-    graph = std::move(*result);
+std::vector<Vertex> sample_repeated_vertices(const CycleGraph& graph, const WalkCounts& counts) {
+  if (counts.totals.pair_count <= kPairCountMin + kPairsPerReferenceMax * counts.totals.reference_count)
+    return {};
+  std::map<Vertex, size_t> repeat_counts;
+  size_t count_max = 0;
+  size_t simple_count = 0;
+  for (Walk& walk : draw_walks(graph, counts)) {
+    std::ranges::sort(walk);
+    simple_count += std::ranges::adjacent_find(walk) == walk.end();
+    for (size_t i = 1; i < walk.size(); ++i) {
+      if (walk[i] == walk[i - 1]) count_max = std::max(count_max, ++repeat_counts[walk[i]]);
+    }
   }
+  if (simple_count * kWalksPerCycleMax >= kSampleSize) return {};
+  // Tracking a rarer vertex would divide entries whose walks the frequent ones are about to remove.
+  std::vector<Vertex> vertices;
+  for (const auto [vertex, count] : repeat_counts) {
+    if (4 * count >= count_max && vertices.size() < kTrackedCountMax) vertices.push_back(vertex);
+  }
+  return vertices;
+}
+
+bool try_remove_repeats(CycleGraph& graph, std::span<const Vertex> vertices, size_t reference_count_max,
+                        const WorkBudget& budget) {
+  CycleGraph result{.starts = Array<Vertex>(graph.get_vertices(kForward, 0))};
+  size_t reference_count = 0;
+  std::array<std::array<DividedLayer, kEntryDepthMax + 1>, 2> layers;
+  std::array<Array<DividedLayer::Entry>, 2> lists;
+  std::array<Array<uint32_t>, 2> indexes;
+  const auto get_bit = [&](Vertex vertex) {
+    const auto found = std::ranges::lower_bound(vertices, vertex);
+    return found != vertices.end() && *found == vertex ? uint64_t{1} << (found - vertices.begin()) : 0;
+  };
+  // Calls `visit(subset)` with the entries of each subset of lists[side] in indexes[side].
+  const auto visit_subsets = [&](Direction side, auto visit) {
+    for (size_t i = 0; i < lists[side].size() && reference_count <= reference_count_max;) {
+      const uint64_t subset = lists[side][i].subset;
+      for (indexes[side].clear(); i < lists[side].size() && lists[side][i].subset == subset; ++i)
+        indexes[side].push_back(lists[side][i].index);
+      visit(subset);
+    }
+  };
+  for (const Direction side : kDirections) {
+    layers[side][0].offsets.push_back(1);
+    layers[side][0].subsets.push_back(0);
+    for (unsigned depth = 1; depth <= graph.get_depth(side); ++depth) {
+      DividedLayer& layer = layers[side][depth];
+      const Reference* reference = graph.layers[side][depth].predecessors.data();
+      for (const Vertex vertex : graph.layers[side][depth].vertices) {
+        const uint64_t bit = get_bit(vertex);
+        layers[side][depth - 1].read_list(reference, bit, lists[side]);
+        if (vertex == graph.starts[0]) lists[side].clear();
+        visit_subsets(side, [&](uint64_t subset) {
+          result.add_entry(vertex, side, depth, indexes[side]);
+          layer.subsets.push_back(subset | bit);
+          reference_count += depth > 1 ? indexes[side].size() : 0;
+        });
+        if (reference_count > reference_count_max) return false;
+        layer.offsets.push_back(layer.subsets.size());
+      }
+      budget.poll_node();
+    }
+  }
+  for (const CycleGraph::PairingSet& set : graph.pairing_sets) {
+    std::array references = {set.entries[kForward].data(), set.entries[kBackward].data()};
+    for (const Vertex meeting : set.meetings) {
+      const auto read_list = [&](Direction side) {
+        return layers[side][set.depths[side]].read_list(references[side], get_bit(meeting), lists[side]);
+      };
+      // Each subset of one side is paired with all entries of the other side that avoid it.
+      const Direction side = read_list(kForward) < read_list(kBackward) ? kForward : kBackward;
+      Array<uint32_t>& opposite = indexes[get_opposite(side)];
+      visit_subsets(side, [&](uint64_t subset) {
+        budget.poll_node();
+        opposite.clear();
+        for (const DividedLayer::Entry& entry : lists[get_opposite(side)]) {
+          if ((entry.subset & subset) == 0) opposite.push_back(entry.index);
+        }
+        if (opposite.empty()) return;
+        result.add_pairing(0, meeting, set.depths, indexes[kForward], indexes[kBackward]);
+        reference_count += indexes[kForward].size() + indexes[kBackward].size();
+      });
+      if (reference_count > reference_count_max) return false;
+    }
+  }
+  result.self_loops = std::move(graph.self_loops);
+  result.keep_pairings(Array<uint32_t>(result.count_pairings(), 1));
+  graph = std::move(result);
   return true;
 }
 

@@ -55,7 +55,7 @@ void check_partition(const GraphLayout& layout, uint32_t index, const Rows& rows
       load_graph_partition(layout, index, blobs, pieces, for_each_piece, spare_bytes);
 
   for (uint32_t piece = 0; piece < pieces.size(); ++piece) {
-    for (uint32_t row = 0; row < partition.pieces[piece].accounts.size(); ++row) {
+    for (uint32_t row = 0; row < partition.pieces[piece].account_count; ++row) {
       const Vertex vertex = row * layout.piece_count() + piece * layout.partition_count() + index;
       for (const Direction direction : kDirections) {
         Array<Vertex> neighbors;

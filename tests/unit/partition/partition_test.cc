@@ -56,7 +56,7 @@ RankedGraph read_ranked_graph(BlobSource& blobs, const PartitionResult& result) 
     for (Vertex vertex = index; vertex < layout.vertex_count(); vertex += layout.partition_count()) {
       const uint32_t piece = vertex % layout.piece_count() / layout.partition_count();
       const uint32_t row = vertex / layout.piece_count();
-      graph.accounts[vertex] = partition.pieces[piece].accounts[row].to_string();
+      graph.accounts[vertex] = partition.accounts[partition.pieces[piece].first_account + row].to_string();
       for (const Direction direction : kDirections) {
         Array<Vertex> neighbors;
         append_loaded_row(partition, piece, direction, row, neighbors);
