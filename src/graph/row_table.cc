@@ -5,13 +5,13 @@
 namespace roundtrip {
 namespace {
 
-// Reading more padding than this part of a row would cost more than the row's offset.
-constexpr double kPaddingShareMax = 0.25;
+// Reading more padding than this many neighbors would cost more than a row's offset.
+constexpr double kRowPaddingMax = 8;
 
 struct BlockSummary {
   uint64_t get_padding_count() const { return (end_key - first_key) * row_size_max - neighbor_count; }
-  double get_padding_share() const {
-    return static_cast<double>(get_padding_count()) / static_cast<double>(neighbor_count + 1);
+  double get_row_padding() const {
+    return static_cast<double>(get_padding_count()) / static_cast<double>(end_key - first_key);
   }
 
   uint64_t first_key = 0;
@@ -60,9 +60,9 @@ void select_regular_blocks(std::vector<BlockSummary>& blocks, size_t vertex_byte
   for (BlockSummary& block : blocks) {
     block.is_regular = get_added_bytes(block) <= 0 || block.neighbor_count > UINT32_MAX;
     if (block.is_regular) spare_bytes -= get_added_bytes(block);
-    if (!block.is_regular && block.get_padding_share() <= kPaddingShareMax) candidates.push_back(&block);
+    if (!block.is_regular && block.get_row_padding() <= kRowPaddingMax) candidates.push_back(&block);
   }
-  std::ranges::sort(candidates, {}, &BlockSummary::get_padding_share);
+  std::ranges::sort(candidates, {}, &BlockSummary::get_row_padding);
   for (BlockSummary* block : candidates) block->is_regular = (spare_bytes -= get_added_bytes(*block)) >= 0;
 }
 
@@ -89,6 +89,10 @@ RowTable::RowTable(std::span<const Array<uint32_t>> piece_offsets, VertexCodec c
       const size_t row = divider.get_quotient(key);
       offsets_.push_back(offsets_.back() + (row + 1 < offsets.size() ? offsets[row + 1] - offsets[row] : 0));
     }
+  }
+  for (const Block& block : blocks_) {
+    const bool is_short = block.offset_origin == 0 && block.row_size <= kShortRowSizeMax;
+    short_blocks_.push_back(is_short ? block.origin * codec.get_width() << 8 | block.row_size : UINT8_MAX);
   }
   neighbors_.reserve_for_random_access(offset * codec.get_width() + 1);
   neighbors_.resize(offset * codec.get_width());

@@ -21,36 +21,13 @@ class RowTable {
   // padding.
   static constexpr unsigned kBlockBitCount = 9;
 
-  // A row's start is origin + key * row_size + its offset, and its size row_size + the distance to the next
-  // offset. A regular block has the offsets 0 and 0 for every key, and an irregular one the row size 0, so
-  // neither needs a branch.
-  struct Block {
-    uint64_t origin;  // modulo 2^64
-    uint32_t row_size;
-    uint32_t offset_origin;  // 0 if the block is regular; otherwise the index of key 0's offset, modulo 2^32
-  };
+  static constexpr uint32_t kShortRowSizeMax = 64;
 
   // Counted in neighbors, padding included. An edge's attributes can be stored at the same offset of another
   // array.
   struct Extent {
     uint64_t offset;
     uint32_t size;
-  };
-
-  struct Index {
-    const uint32_t* find_offset(uint32_t key, uint32_t block_index) const {
-      const uint32_t origin = blocks[block_index].offset_origin;
-      return &offsets[(origin + key) & -uint32_t{origin != 0}];
-    }
-    Extent find_row(uint32_t key, uint32_t block_index) const {
-      const Block& block = blocks[block_index];
-      const uint32_t* offset = find_offset(key, block_index);
-      return {block.origin + uint64_t{key} * block.row_size + offset[0],
-              block.row_size + offset[1] - offset[0]};
-    }
-
-    const Block* blocks;
-    const uint32_t* offsets;
   };
 
   RowTable() = default;
@@ -62,11 +39,20 @@ class RowTable {
     const unsigned shift = std::bit_width(key >> (kBlockBitCount + 1));
     return (shift << kBlockBitCount) + (key >> shift);
   }
-  Index get_index() const { return {blocks_.data(), offsets_.data()}; }
-  Extent find_row(uint32_t key) const { return get_index().find_row(key, get_block_index(key)); }
+  Extent find_row(uint32_t key) const {
+    const Block& block = blocks_[get_block_index(key)];
+    const uint32_t* offset = &offsets_[(block.offset_origin + key) & -uint32_t{block.offset_origin != 0}];
+    return {block.origin + uint64_t{key} * block.row_size + offset[0],
+            block.row_size + offset[1] - offset[0]};
+  }
+  // A summary of each block in one word: the byte offset that key 0's row would have, above one byte with the
+  // row size. That byte exceeds kShortRowSizeMax if the rows are longer or irregular.
+  const uint64_t* get_short_blocks() const { return short_blocks_.data(); }
   // In the table's VertexCodec, and padded.
   const uint8_t* get_neighbors() const { return neighbors_.data(); }
-  size_t get_memory_bytes() const { return blocks_.size_bytes() + offsets_.size_bytes() + neighbors_.size(); }
+  size_t get_memory_bytes() const {
+    return blocks_.size_bytes() + short_blocks_.size_bytes() + offsets_.size_bytes() + neighbors_.size();
+  }
 
   // With the padding.
   std::span<uint8_t> get_row_bytes(uint32_t key) {
@@ -84,8 +70,17 @@ class RowTable {
   ByteSpan get_row_above_zero(uint32_t key) const;
 
  private:
+  // A row's start is origin + key * row_size + its offset, and its size row_size + the distance to the next
+  // offset. A regular block has the offsets 0 and 0 for every key, and an irregular one the row size 0.
+  struct Block {
+    uint64_t origin;  // modulo 2^64
+    uint32_t row_size;
+    uint32_t offset_origin;  // 0 if the block is regular; otherwise the index of key 0's offset, modulo 2^32
+  };
+
   VertexCodec codec_;
   Array<Block> blocks_;
+  Array<uint64_t> short_blocks_;
   Array<uint32_t> offsets_;  // within an irregular block: one per row and one more
   Buffer neighbors_;
 };

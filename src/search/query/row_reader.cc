@@ -17,22 +17,19 @@ namespace {
 
 constexpr uint32_t kStripSize = 16;
 // The strips that one step of the listing writes, whatever the row's size.
-constexpr uint32_t kStepStripCount = 4;
-constexpr uint32_t kStepSize = kStepStripCount * kStripSize;
+constexpr uint32_t kStepSize = RowTable::kShortRowSizeMax;
+constexpr uint32_t kStepStripCount = kStepSize / kStripSize;
 constexpr size_t kBurstStripCount = 128;
 constexpr size_t kBurstCapacity = kBurstStripCount + kStepStripCount;
 constexpr size_t kBurstNeighborCountMax = kBurstCapacity * kStripSize;
-// Keys are located in chunks, of which a ring holds the current one and those that the next burst may reach.
-constexpr size_t kLocatedChunkSize = 64;
 constexpr size_t kLocatedRowCount = 512;
 // Neighbors are packed in multiples of kStripSize, which end at a whole byte, once there are this many.
 constexpr size_t kPackedCountMin = 512;
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kPrefetchedFilterBytesMax = 16 << 10;
 
-// The address of its first neighbor, above one byte with the neighbors from there to the end of the step.
+// The byte offset of its first neighbor, above one byte with the neighbors from there to the end of the step.
 using Strip = uint64_t;
-HWY_INLINE const uint8_t* get_address(Strip strip) { return reinterpret_cast<const uint8_t*>(strip >> 8); }
 
 // Strips of consecutive rows that have the same filter.
 struct Burst {
@@ -48,7 +45,7 @@ class StripLister {
   StripLister(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
               ByteSpan filters)
       : table_(partition.rows[direction]),
-        width_(VertexCodec(partition.layout.vertex_count()).get_width()),
+        neighbor_step_(VertexCodec(partition.layout.vertex_count()).get_width() << 8),
         keys_(keys),
         filters_(filters) {}
 
@@ -56,60 +53,73 @@ class StripLister {
 
   HWY_NOINLINE void list_burst(Burst& burst) {
     while (next_row_ == filter_end_) advance_filter();
-    while (located_end_ < std::min(keys_.size(), next_row_ + 2 * kBurstStripCount)) locate_chunk();
+    if (next_row_ == located_end_) locate_rows();
+    const Strip* const rows = &located_rows_[next_row_ % kLocatedRowCount];
+    const size_t row_count = std::min(filter_end_, located_end_) - next_row_;
     const simd::CappedTag<uint64_t, kStepStripCount> tag;
-    const uint64_t address_step = width_ << 8;
-    const uint64_t strip_step = kStripSize * (address_step - 1);
+    const uint64_t strip_step = kStripSize * (neighbor_step_ - 1);
     const auto lane_steps = simd::Mul(simd::Iota(tag, 0), simd::Set(tag, strip_step));
-    const Strip origin = reinterpret_cast<uintptr_t>(table_.get_neighbors()) << 8;
-    const RowTable::Index index = table_.get_index();
-    const uint32_t* const keys = keys_.data();
-    const size_t first_row = next_row_;
-    const size_t end_row = filter_end_;
-    size_t row = first_row;
+    size_t row = 0;
     size_t strip_count = 0;
-    uint32_t listed_count = listed_count_;
-    while (row < end_row && strip_count < kBurstStripCount) {
-      const auto [offset, size] = index.find_row(keys[row], block_indexes_[row % kLocatedRowCount]);
-      const uint32_t count = std::min(size - listed_count, kStepSize);
-      const Strip first = origin + (offset + listed_count) * address_step + count;
-      for (size_t i = 0; i < kStepStripCount; i += simd::Lanes(tag))
-        simd::StoreU(simd::Add(simd::Set(tag, first + i * strip_step), lane_steps), tag,
-                     &burst.strips[strip_count + i]);
-      strip_count += std::max((count + kStripSize - 1) / kStripSize, 1U);
-      if (size - listed_count > kStepSize) [[unlikely]] {
-        listed_count += kStepSize;
-        continue;
+    while (row < row_count && strip_count < kBurstStripCount) {
+      Strip step = rows[row];
+      uint8_t& strip_end = burst.strip_ends[row++];
+      if ((step & 0xFF) > kStepSize) [[unlikely]] {
+        step = take_step(keys_[next_row_ + row - 1]);
+        row -= listed_count_ > 0;
       }
-      listed_count = 0;
-      burst.strip_ends[row++ - first_row] = static_cast<uint8_t>(strip_count);
+      for (size_t i = 0; i < kStepStripCount; i += simd::Lanes(tag))
+        simd::StoreU(simd::Add(simd::Set(tag, step + i * strip_step), lane_steps), tag,
+                     &burst.strips[strip_count + i]);
+      strip_count += (std::max<size_t>(step & 0xFF, 1) + kStripSize - 1) / kStripSize;
+      strip_end = static_cast<uint8_t>(strip_count);
+    }
+    const uint8_t* const neighbors = table_.get_neighbors();
+    for (size_t i = 0; i < strip_count; ++i) {
+      __builtin_prefetch(neighbors + (burst.strips[i] >> 8));
+      __builtin_prefetch(neighbors + (burst.strips[i] >> 8) + kCacheLineBytes - 1);
     }
     burst.strip_count = strip_count;
-    burst.row_count = row - first_row;
+    burst.row_count = row;
     burst.filter = filter_;
-    next_row_ = row;
-    listed_count_ = listed_count;
-    for (size_t i = 0; i < strip_count; ++i) {
-      __builtin_prefetch(get_address(burst.strips[i]));
-      __builtin_prefetch(get_address(burst.strips[i]) + kCacheLineBytes - 1);
-    }
+    next_row_ += row;
   }
 
  private:
-  void locate_chunk() {
-    const size_t count = std::min(kLocatedChunkSize, keys_.size() - located_end_);
-    for (size_t i = located_end_; i < located_end_ + count;
-         i += kVertexLaneCount) {  // RowTable::get_block_index
-      const VertexVector keys = load_lanes(&keys_[i]);
+  // The rows outside the short blocks get a loop of their own, so that the misses of their offsets overlap.
+  HWY_NOINLINE void locate_rows() {
+    const std::span keys = keys_.subspan(next_row_, std::min(kLocatedRowCount, keys_.size() - next_row_));
+    std::array<uint32_t, kLocatedRowCount> block_indexes;
+    for (size_t i = 0; i < keys.size(); i += kVertexLaneCount) {  // RowTable::get_block_index
+      const VertexVector lanes = load_lanes(&keys[i]);
       const VertexVector shifts = simd::Sub(
-          broadcast_value(32), simd::LeadingZeroCount(simd::ShiftRight<RowTable::kBlockBitCount + 1>(keys)));
-      store_lanes(simd::Add(simd::ShiftLeft<RowTable::kBlockBitCount>(shifts), simd::Shr(keys, shifts)),
-                  &block_indexes_[i % kLocatedRowCount]);
+          broadcast_value(32), simd::LeadingZeroCount(simd::ShiftRight<RowTable::kBlockBitCount + 1>(lanes)));
+      store_lanes(simd::Add(simd::ShiftLeft<RowTable::kBlockBitCount>(shifts), simd::Shr(lanes, shifts)),
+                  &block_indexes[i]);
     }
-    const RowTable::Index index = table_.get_index();
-    for (size_t i = located_end_; i < located_end_ + count; ++i)
-      __builtin_prefetch(index.find_offset(keys_[i], block_indexes_[i % kLocatedRowCount]));
-    located_end_ += count;
+    const uint64_t* const short_blocks = table_.get_short_blocks();
+    const uint64_t neighbor_step = neighbor_step_;
+    std::array<uint16_t, kLocatedRowCount> other_rows;
+    size_t other_count = 0;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const uint64_t block = short_blocks[block_indexes[i]];
+      located_rows_[i] = block + keys[i] * neighbor_step * (block & 0xFF);
+      other_rows[other_count] = i;
+      other_count += (block & 0xFF) > kStepSize;
+    }
+    for (const size_t i : std::span(other_rows).first(other_count)) {
+      const auto [offset, size] = table_.find_row(keys[i]);
+      located_rows_[i] = offset * neighbor_step + std::min(size, kStepSize + 1);
+    }
+    located_end_ += keys.size();
+  }
+
+  // The next step of a long row.
+  HWY_INLINE Strip take_step(uint32_t key) {
+    const auto [offset, size] = table_.find_row(key);
+    const uint32_t first = listed_count_;
+    listed_count_ = size - first > kStepSize ? first + kStepSize : 0;
+    return (offset + first) * neighbor_step_ + std::min(size - first, kStepSize);
   }
 
   // Unfiltered and filtered keys alternate.
@@ -131,12 +141,12 @@ class StripLister {
   }
 
   const RowTable& table_;
-  uint64_t width_;
+  uint64_t neighbor_step_;  // advances a Strip by one neighbor
   std::span<const uint32_t> keys_;
   size_t next_row_ = 0;
   uint32_t listed_count_ = 0;  // the neighbors of that row in earlier bursts
 
-  std::array<uint32_t, kLocatedRowCount> block_indexes_;
+  std::array<Strip, kLocatedRowCount> located_rows_;  // a size above kStepSize marks a long row
   size_t located_end_ = 0;
 
   ByteReader filters_;
@@ -148,9 +158,14 @@ class StripLister {
 // Turns bursts into the neighbors and row ends of a RowSet.
 class BurstReader {
  public:
-  BurstReader(uint32_t width, const RowOptions& options, unsigned bit_count, Buffer& neighbors,
-              Buffer& row_ends)
-      : width_(width), options_(options), bit_count_(bit_count), neighbors_(neighbors), row_ends_(row_ends) {
+  BurstReader(const uint8_t* table, uint32_t width, const RowOptions& options, unsigned bit_count,
+              Buffer& neighbors, Buffer& row_ends)
+      : table_(table),
+        width_(width),
+        options_(options),
+        bit_count_(bit_count),
+        neighbors_(neighbors),
+        row_ends_(row_ends) {
     for (uint32_t lane = 0; lane < kVertexLaneCount; ++lane) {
       word_indexes_[lane] = lane / 4 * width + lane % 4;
       for (uint32_t byte = 0; byte < 4; ++byte)
@@ -189,6 +204,7 @@ class BurstReader {
     const auto word_indexes = simd::SetTableIndices(kVertexTag, word_indexes_.data());
     const auto byte_indexes = simd::LoadU(byte_tag, byte_indexes_.data());
     const VertexVector min_vertex = broadcast_value(options_.min_vertex);
+    const uint8_t* const table = table_;
     const size_t width = width_;
     const size_t strip_count = burst.strip_count;
     size_t count = 0;
@@ -197,7 +213,7 @@ class BurstReader {
       uint64_t lower_bits = uint64_t{1} << kStripSize;
       for (size_t i = 0; i < kStripSize; i += kVertexLaneCount) {
         const VertexVector words =
-            simd::BitCast(kVertexTag, simd::LoadU(byte_tag, get_address(strip) + i * width));
+            simd::BitCast(kVertexTag, simd::LoadU(byte_tag, table + (strip >> 8) + i * width));
         const VertexVector lanes = simd::BitCast(
             kVertexTag, simd::TableLookupBytesOr0(simd::TableLookupLanes(words, word_indexes), byte_indexes));
         store_lanes(lanes, vertices + count + i);
@@ -243,6 +259,7 @@ class BurstReader {
     ComputePool::run_pending_jobs();
   }
 
+  const uint8_t* const table_;
   const uint32_t width_;
   const RowOptions options_;
   const unsigned bit_count_;
@@ -263,7 +280,8 @@ uint64_t read_by_lanes(const GraphPartition& partition, Direction direction, std
                        ByteSpan filters, const RowOptions& options, unsigned bit_count, Buffer& neighbors,
                        Buffer& row_ends) {
   StripLister lister(partition, direction, keys, filters);
-  BurstReader reader(VertexCodec(partition.layout.vertex_count()).get_width(), options, bit_count, neighbors,
+  BurstReader reader(partition.rows[direction].get_neighbors(),
+                     VertexCodec(partition.layout.vertex_count()).get_width(), options, bit_count, neighbors,
                      row_ends);
   std::array<Burst, 2> bursts;
   lister.list_burst(bursts[0]);
