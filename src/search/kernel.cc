@@ -41,6 +41,10 @@
 //  - A heavy one is divided into slices (search/slice.h). A slice fixes f, and admits one class of vertices
 //    at each position of a cycle. The steps apply those classes and are otherwise the same. A class is an
 //    interval of class keys, a bijective hash of the vertices that also orders edges for step 4.
+//  - Every slice would read all rows of the outermost layers, for the few edges into its class. So if those
+//    layers cover much of the graph, the slices are reversed: step 1 omits those layers, and step 2 reads the
+//    opposite rows of the class instead. A neighbor there that is a target of the layer before, by an exact
+//    bitmap, is the source of just such an edge.
 //
 // search/fetch_search.cc calls the steps in order. If one exceeds its `count_max`, nothing is written, and
 // the search is repeated in smaller slices. In steps 3 and 4, a meeting edge is one that step 2 has kept, and
@@ -51,34 +55,29 @@ namespace roundtrip {
 
 // ---- 1. Expand ----
 
-Direction Kernel::select_side(const Search& search) const {
-  const auto get_priority = [&](Direction side) {
-    const bool is_complete = task_slice_.depths[side] > 0 && search.depths[side] == task_slice_.depths[side];
-    return std::tuple(is_complete, search.walk_counts[side], search.depths[side]);
+std::optional<Direction> Kernel::select_side(const Search& search) const {
+  const auto is_complete = [&](Direction side) {
+    return task_slice_.depths[side] > 0 ? search.depths[side] == task_slice_.get_expanded_depth(side)
+                                        : search.depths[kForward] + search.depths[kBackward] == search_depth_;
   };
-  return get_priority(kForward) <= get_priority(kBackward) ? kForward : kBackward;
-}
-
-VertexClass Kernel::get_class(Direction side, unsigned depth) const {
-  return task_slice_.depths[side] > 0 ? task_slice_.get_class(side, depth) : VertexClass();
+  const auto get_priority = [&](Direction side) {
+    return std::tuple(is_complete(side), search.walk_counts[side], search.depths[side]);
+  };
+  const Direction side = get_priority(kForward) <= get_priority(kBackward) ? kForward : kBackward;
+  return is_complete(side) ? std::nullopt : std::optional(side);
 }
 
 // The last layer of all is only compared with the other side, so a filter of that side may precede step 2.
 Expansion Kernel::make_expansion(const Search& search, Direction side) const {
-  const bool is_last = search.depths[kForward] + search.depths[kBackward] + 1U == search_depth_;
-  return {.first_start = search.first_start,
-          .end_start = search.end_start,
-          .start_stride = search.start_stride,
+  const unsigned depth = search.depths[side];
+  const bool is_last = depth + search.depths[get_opposite(side)] + 1 == search_depth_;
+  return {.starts = search.starts,
           .side = side,
           .frontier = search.last_layers[side],
-          .frontier_class = get_class(side, search.depths[side]),
-          .opposite = is_last ? search.last_layers[get_opposite(side)] : kNoLayer,
-          .is_outermost = search.depths[side] + 1U == task_slice_.depths[side]};
-}
-
-RowOptions Kernel::make_row_options(const Search& search, Direction side) const {
-  return {.min_vertex = search.first_start + (search.depths[side] == 0 ? 0 : 1),
-          .vertex_class = get_class(side, search.depths[side] + 1)};
+          .frontier_class = task_slice_.get_class(side, depth),
+          .targets = {.min_vertex = search.starts.first + (depth == 0 ? 0 : 1),
+                      .vertex_class = task_slice_.get_class(side, depth + 1)},
+          .opposite = is_last ? search.last_layers[get_opposite(side)] : kNoLayer};
 }
 
 bool Kernel::add_layer(Search& search, Direction side, LayerId layer) const {
@@ -90,75 +89,106 @@ bool Kernel::add_layer(Search& search, Direction side, LayerId layer) const {
   return store_[layer].side_edge_count > 0;
 }
 
+LayerId Kernel::find_layer(const Search& search, Direction side, unsigned depth) const {
+  LayerId layer = search.last_layers[side];
+  for (; depth < search.depths[side]; ++depth) layer = store_[layer].previous;
+  return layer;
+}
+
 // ---- 2. Intersect ----
 
-// Selects the edges of one side into the slice's meeting vertices that pass `filter_`. Returns their
-// number, of which little more than `count_max` per layer are stored.
+// Selects the edges of one side into the slice's meeting vertices that pass `filter_`. Returns their number,
+// of which little more than `count_max` per layer are stored. Those of expanded layers lack their sources.
 size_t Kernel::select_meeting_edges(const Search& search, const Slice& slice, Direction side,
                                     size_t count_max) {
   size_t count = 0;
-  LayerId layer = search.last_layers[side];
-  for (unsigned depth = slice.depths[side]; depth > 0; --depth, layer = store_[layer].previous) {
+  for (unsigned depth = 1; depth <= slice.depths[side]; ++depth) {
     Array<LayerEdge>& edges = pruned_edges[side][depth].meeting_edges;
     edges.clear();
-    if (const auto target_class = slice.find_meeting_class(side, depth))
-      count += store_.select_edges(
-          layer, {slice.start + (depth == 1 ? 0 : 1), {}, {*target_class, filter_.get_filter()}}, count_max,
-          edges);
     pruned_edges[side][depth].inner_edges.clear();
+    if (depth > search.depths[side]) {
+      retain_vertices(filter_.get_filter(), candidates_, std::identity());
+      count += fetcher_.fetch_edges_into(candidates_, make_expansion(search, side), count_max, edges);
+    } else if (const auto target_class = slice.find_meeting_class(side, depth)) {
+      count += store_.append_edges(find_layer(search, side, depth), slice.start + (depth == 1 ? 0 : 1),
+                                   {*target_class, filter_.get_filter()}, count_max, edges);
+    }
   }
   return count;
 }
 
-// Tests the larger side against a filter of the smaller, then the smaller against a filter of what passed.
-size_t Kernel::intersect_sides(const Search& search, const Slice& slice, size_t count_max) {
-  const auto get_size = [&](Direction side) {
-    return store_.estimate_side_size(search.last_layers[side], slice.classes[Slice::kMeetingPosition]);
-  };
-  const Direction smaller = get_size(kForward) < get_size(kBackward) ? kForward : kBackward;
-  const Direction larger = get_opposite(smaller);
-  filter_.reset(get_size(smaller), /*seed=*/1);
-  store_.insert_side_targets(search.last_layers[smaller], slice.classes[Slice::kMeetingPosition], filter_);
-  const size_t larger_count = select_meeting_edges(search, slice, larger, count_max);
-  if (larger_count == 0) return 0;
-
-  filter_.reset(std::min(larger_count, get_size(smaller)), /*seed=*/2);
-  for (unsigned depth = 1; depth <= slice.depths[larger]; ++depth)
-    insert_vertices(pruned_edges[larger][depth].meeting_edges, get_target);
-  const size_t smaller_count =
-      select_meeting_edges(search, slice, smaller, count_max - std::min(larger_count, count_max));
-  if (smaller_count == 0 && larger_count <= count_max) return 0;
-  return larger_count + smaller_count;
+void Kernel::reset_filter_to_side(const Slice& slice, Direction side, size_t vertex_count, unsigned seed) {
+  filter_.reset(vertex_count, seed);
+  for (unsigned depth = 1; depth <= slice.depths[side]; ++depth)
+    filter_.insert_vertices(pruned_edges[side][depth].meeting_edges, get_target);
 }
 
-void Kernel::insert_vertices(std::span<const LayerEdge> edges, auto get_vertex) {
-  constexpr size_t kChunkSize = 1024;
-  for (; !edges.empty(); edges = edges.subspan(scratch_.size())) {
-    scratch_.resize(std::min(edges.size(), kChunkSize));
-    std::ranges::transform(edges.first(scratch_.size()), scratch_.begin(), get_vertex);
-    filter_.insert_vertices(scratch_);
+// Tests one side against a filter of the other, the other against a filter of what passed, and the first
+// again. The first filter is of the smaller side, or of all meeting vertices that a reversed slice admits.
+size_t Kernel::intersect_sides(const Search& search, const Slice& slice, size_t count_max) {
+  const VertexClass meeting_class = slice.classes[Slice::kMeetingPosition];
+  const auto get_size = [&](Direction side) {
+    return store_.estimate_side_size(search.last_layers[side], meeting_class);
+  };
+  const Direction first =
+      (get_size(kForward) < get_size(kBackward)) == slice.is_reversed ? kForward : kBackward;
+  const Direction second = get_opposite(first);
+  if (slice.is_reversed) {
+    candidates_ = slice.list_meeting_vertices(vertex_count_);
+    filter_.reset(candidates_.size(), /*seed=*/1);
+    filter_.insert_vertices(candidates_);
+  } else {
+    filter_.reset(get_size(second), /*seed=*/1);
+    store_.insert_side_targets(search.last_layers[second], meeting_class, filter_);
   }
+  const size_t first_count = select_meeting_edges(search, slice, first, count_max);
+  if (first_count == 0) return 0;
+  reset_filter_to_side(slice, first, std::min(first_count, get_size(second)), /*seed=*/2);
+  const size_t second_count =
+      select_meeting_edges(search, slice, second, count_max - std::min(first_count, count_max));
+  size_t count = first_count + second_count;
+  if (count <= count_max) {
+    if (second_count == 0) return 0;
+    reset_filter_to_side(slice, second, count = second_count, /*seed=*/0);
+    for (unsigned depth = 1; depth <= slice.depths[first]; ++depth)
+      count += retain_vertices(filter_.get_filter(), pruned_edges[first][depth].meeting_edges, get_target);
+  }
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 1; depth <= search.depths[side]; ++depth)
+      store_.resolve_sources(find_layer(search, side, depth), pruned_edges[side][depth].meeting_edges);
+  }
+  return count;
 }
 
 // ---- 3. Prune ----
 
 size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction side, size_t count_max) {
+  const unsigned depth_min = search.starts.get_count() == 1 ? 2 : 1;  // Step 4 knows an only start vertex.
   size_t count = 0;
-  LayerId layer = store_[search.last_layers[side]].previous;
-  for (unsigned depth = slice.depths[side] - 1; depth > 0; --depth, layer = store_[layer].previous) {
-    const PrunedLayer& next = pruned_edges[side][depth + 1];
+  for (unsigned depth = slice.depths[side] - 1; depth >= depth_min && count <= count_max; --depth) {
+    const LayerId layer = find_layer(search, side, depth);
+    const auto& [meeting_edges, inner_edges] = pruned_edges[side][depth + 1];
+    filter_.reset(std::min<size_t>(2 * (meeting_edges.size() + inner_edges.size()), store_[layer].edge_count),
+                  /*seed=*/1);
+    filter_.insert_vertices(meeting_edges, get_source);
+    filter_.insert_vertices(inner_edges, get_source);
     Array<LayerEdge>& edges = pruned_edges[side][depth].inner_edges;
-    if (depth == 1 && search.get_start_count() == 1) break;  // Step 4 knows the only source.
-    filter_.reset(
-        std::min<size_t>(2 * (next.meeting_edges.size() + next.inner_edges.size()), store_[layer].edge_count),
-        /*seed=*/1);
-    for (const std::span<const LayerEdge> list : next.get_lists()) insert_vertices(list, get_source);
-    const EdgeSelection selection{slice.start + 1,
-                                  slice.get_class(side, depth - 1),
-                                  {slice.get_class(side, depth), filter_.get_filter()}};
-    count += store_.select_edges(layer, selection, count_max, edges);
+    count += store_.append_edges(layer, slice.start + 1, {.filter = filter_.get_filter()}, count_max - count,
+                                 edges);
+    store_.resolve_sources(layer, edges);
   }
   return count;
+}
+
+double Kernel::select_edges(const Search& search, const Slice& slice, size_t count_max) {
+  const size_t meeting_count_max = count_max * 3 / 4;
+  size_t count = intersect_sides(search, slice, meeting_count_max);
+  const double meeting_load = static_cast<double>(count) / static_cast<double>(meeting_count_max);
+  if (count == 0 || meeting_load > 1) return meeting_load;
+  for (const Direction side : kDirections) {
+    if (count <= count_max) count += prune_side(search, slice, side, count_max - count);
+  }
+  return std::max(meeting_load, static_cast<double>(count) / static_cast<double>(count_max));
 }
 
 // ---- 4. Join ----

@@ -8,8 +8,10 @@ namespace roundtrip {
 namespace {
 
 // The costs, in CPU seconds. See journal/search-kernel.md.
-constexpr double kSecondsPerRow = 15e-9;           // of a slice's outermost layer
-constexpr double kSecondsPerMeetingEdge = 130e-9;  // from its selection to the segment
+constexpr double kSecondsPerRow = 30e-9;
+constexpr double kSecondsPerReadEdge = 1.2e-9;     // where the row is
+constexpr double kSecondsPerLayerEdge = 6e-9;      // transferred and scanned
+constexpr double kSecondsPerMeetingEdge = 100e-9;  // from its selection to the segment
 constexpr double kSecondsPerLayerByte = 8e-9;      // of a start vertex whose sides meet often
 
 // A fetch from local partitions should stay in the second-level cache. Each remote one gets a query per
@@ -18,10 +20,9 @@ constexpr size_t kLocalFetchBytes = size_t{384} << 10;
 constexpr size_t kFetchBytesPerRemotePartition = size_t{256} << 10;
 // While a fetch runs: the sort key, the key in the request and in the query, and the length.
 constexpr size_t kFetchBytesPerRow = 20;
+constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 1;
 constexpr size_t kBytesPerPrunedEdge = 24;
 constexpr size_t kPrunedBytesMax = size_t{16} << 20;
-// The outermost layers of a slice are kept as lists of edges if their rows are shorter than this.
-constexpr double kSparseRowSize = 4;
 // Light start vertices share a search until it has this many edges, but few enough that their sides rarely
 // meet by chance.
 constexpr double kSearchEdgeCount = 16384;
@@ -45,8 +46,9 @@ constexpr size_t kLayerBytesPerHopMin = 256;
 constexpr size_t kPrunedEdgeCountMin = 96;
 
 // The shares of the layers' memory that the inner layers may take, and that a planned slice should fill.
-constexpr double kInnerShareMax = 0.8;
+constexpr double kInnerShareMax = 0.85;
 constexpr double kPlannedFill = 0.9;
+constexpr double kBitmapShareMax = 0.2;
 constexpr size_t kInnerSliceCountMax = 16;
 constexpr size_t kSliceCountMax = 512;
 
@@ -65,6 +67,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
     : search_depth_(std::max(request.max_length(), 2U)),
       quantum_seconds_(request.quantum_seconds()),
       concurrent_task_count_(request.concurrent_task_count()),
+      partition_count_(request.layout().partition_count()),
       graph_edge_count_(std::max(static_cast<double>(request.layout().edge_count()), 1.0)),
       vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
       remote_partition_count_(static_cast<double>(remote_partition_count)),
@@ -84,6 +87,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
   range_bytes_max_ = static_cast<size_t>(std::min<double>(
       static_cast<double>(layer_bytes_max_), std::max(quantum_seconds_, 0.25) / kSecondsPerLayerByte +
                                                  3 * static_cast<double>(fetch_bytes_target_)));
+  edge_bytes_min_ = pruned_bytes;
   fetch_row_count_max_ = fetch_bytes / kFetchBytesPerRow + 1;
   pruned_edge_count_max_ = std::max(
       (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);
@@ -144,8 +148,9 @@ double SearchPlanner::estimate_bytes(LayerSize size) const {
          (size.edge_count + size.row_count) / 8;
 }
 
-bool SearchPlanner::has_sparse_rows(double class_fraction) const {
-  return edges_per_row_ * class_fraction < kSparseRowSize;
+size_t SearchPlanner::get_edge_count_max(size_t layer_bytes) const {
+  const size_t bytes = edge_bytes_min_ + layer_bytes_max_ - std::min(layer_bytes, layer_bytes_max_);
+  return std::max(bytes / kBytesPerKeptEdge, kPrunedEdgeCountMin);
 }
 
 // Adds the missing layers as the kernel would, if every row had the mean length.
@@ -173,79 +178,107 @@ void SearchPlanner::extrapolate_sizes(Slice& slice, SideSizes& sizes,
   }
 }
 
-// Enough slices for the memory, and more while each still takes half a quantum, and twice as long as the
-// reading of the rows, which each repeats. A start vertex whose sides meet on much of the graph gets a like
-// share of the workers, which would otherwise wait for it.
-size_t SearchPlanner::count_meeting_slices(const Slice& slice, const SideSizes& sizes,
-                                           double free_bytes) const {
-  const LayerSize forward = sizes[kForward].back();
-  const LayerSize backward = sizes[kBackward].back();
-  const double class_size = vertex_count_ * slice.classes[Slice::kMeetingPosition].get_fraction();
-  const auto [smaller_count, larger_count] = std::minmax(forward.edge_count, backward.edge_count);
-  const double larger_meeting_count = -larger_count * std::expm1(-smaller_count / class_size);
-  const double meeting_edge_count =
-      larger_meeting_count - smaller_count * std::expm1(-larger_count / class_size);
-  const auto estimate_slice_bytes = [&](double count) {
-    if (has_sparse_rows(class_size / vertex_count_ / count))
-      return (smaller_count + larger_meeting_count) / count * sizeof(LayerEdge);
-    return estimate_bytes({forward.row_count, forward.edge_count / count}) +
-           estimate_bytes({backward.row_count, backward.edge_count / count}) +
-           meeting_edge_count / count * sizeof(LayerEdge);
-  };
-  const auto count_slices = [&](double time_per_row_time) {
-    const double row_seconds = (forward.row_count + backward.row_count) * kSecondsPerRow;
-    return meeting_edge_count * kSecondsPerMeetingEdge /
-           std::max(quantum_seconds_ / 2, time_per_row_time * row_seconds);
-  };
+// As many as still take a quantum each, and four times as long as the work that each repeats. A start vertex
+// whose sides meet on much of the graph gets a like share of the workers, which would otherwise wait for it.
+size_t SearchPlanner::count_parallel_slices(double meeting_edge_count, double repeated_seconds) const {
+  const double count =
+      meeting_edge_count * kSecondsPerMeetingEdge / std::max(quantum_seconds_, 4 * repeated_seconds);
   const double worker_share =
       concurrent_task_count_ * std::min(2 * meeting_edge_count / graph_edge_count_, 1.0);
-  double count = std::clamp<double>(std::floor(std::clamp(worker_share, count_slices(2), count_slices(0.25))),
-                                    1, kSliceCountMax);
-  while (count < kSliceCountMax && estimate_slice_bytes(count) > kPlannedFill * free_bytes) ++count;
-  return static_cast<size_t>(count);
+  return static_cast<size_t>(std::clamp(worker_share, count, 16 * count));
+}
+
+// `outer` has the sizes of the two outermost layers, and `inner` the sum of the others. Returns nothing if
+// the keys of the outermost layers leave too little memory.
+std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
+                                                         LayerSize inner, size_t count_min) const {
+  const auto [forward, backward] = outer;
+  const LayerSize both{forward.row_count + backward.row_count, forward.edge_count + backward.edge_count};
+  const double fraction = slice.get_meeting_class().get_fraction();
+  const double class_size = vertex_count_ * fraction;
+  const double meeting_edge_count = -forward.edge_count * std::expm1(-backward.edge_count / class_size) -
+                                    backward.edge_count * std::expm1(-forward.edge_count / class_size);
+  const double inner_seconds = inner.row_count * kSecondsPerRow + inner.edge_count * kSecondsPerLayerEdge;
+  const double outer_seconds =
+      both.row_count * kSecondsPerRow + both.edge_count / fraction * kSecondsPerReadEdge;
+  const double free_bytes = kPlannedFill * static_cast<double>(layer_bytes_max_) - estimate_bytes(inner) -
+                            estimate_bytes({both.row_count, 0});
+  const double count =
+      std::max(std::ceil(estimate_bytes({0, both.edge_count}) / std::max(free_bytes, 1.0)),
+               static_cast<double>(std::max(
+                   count_parallel_slices(meeting_edge_count, inner_seconds + outer_seconds), count_min)));
+
+  const size_t class_count = std::clamp<size_t>(
+      divide_rounding_up(count_parallel_slices(meeting_edge_count, inner_seconds), partition_count_), 1,
+      divide_rounding_up(kSliceCountMax, partition_count_));
+  const double reversed_seconds =
+      partition_count_ * inner_seconds +
+      2 * fraction * (vertex_count_ * kSecondsPerRow + graph_edge_count_ * kSecondsPerReadEdge);
+  std::vector<Slice> slices;
+  if (slice.meeting_modulus == 1 &&
+      vertex_count_ / 8 <= kBitmapShareMax * static_cast<double>(layer_bytes_max_) &&
+      reversed_seconds < count * (inner_seconds + outer_seconds) + both.edge_count * kSecondsPerLayerEdge) {
+    for (Slice part : slice.split_evenly(Slice::kMeetingPosition, class_count)) {
+      part.is_reversed = true;
+      part.meeting_modulus = partition_count_;
+      for (; part.meeting_residue < partition_count_; ++part.meeting_residue) slices.push_back(part);
+    }
+  } else if (free_bytes >= (1 - kInnerShareMax) * static_cast<double>(layer_bytes_max_)) {
+    slices = slice.split_evenly(Slice::kMeetingPosition,
+                                static_cast<size_t>(std::min<double>(count, kSliceCountMax)));
+  }
+  return slices;
 }
 
 // Dividing the meeting vertices stores each half path once. Dividing an inner layer stores the other side's
-// half paths once per part, so that is done only if the inner layers do not fit.
+// half paths once per part, so that is done only if the rest does not fit. Those parts are planned again.
 std::vector<Slice> SearchPlanner::plan_slices(Slice slice, SideSizes sizes,
                                               std::array<LayerSize, 2> next_sizes) const {
   const size_t count_min = slice.depths[kForward] > 0 ? 2 : 1;
   extrapolate_sizes(slice, sizes, next_sizes);
-  double inner_bytes = 0;
+  LayerSize inner{};
   double largest_bytes = -1;
   unsigned position = Slice::kMeetingPosition;
   for (const Direction side : kDirections) {
     for (unsigned depth = 1; depth < slice.depths[side]; ++depth) {
-      const double bytes = estimate_bytes(sizes[side][depth - 1]);
-      inner_bytes += bytes;
+      const LayerSize size = sizes[side][depth - 1];
+      inner = {inner.row_count + size.row_count, inner.edge_count + size.edge_count};
+      const double bytes = estimate_bytes({sizes[side][depth].row_count, size.edge_count});
       if (bytes <= largest_bytes || slice.get_class(side, depth).get_key_count() == 1) continue;
       largest_bytes = bytes;
       position = slice.get_position(side, depth);
     }
   }
   const auto bytes_max = static_cast<double>(layer_bytes_max_);
-  size_t inner_count = slice.classes[Slice::kMeetingPosition].get_key_count() == 1 ? 2 : 1;
-  const auto get_inner_bytes = [&] {
-    return inner_bytes - largest_bytes * (1 - 1.0 / static_cast<double>(inner_count));
-  };
-  // If the other inner layers are too large as well, the parts are planned again.
-  while (inner_count < kInnerSliceCountMax && get_inner_bytes() > kInnerShareMax * bytes_max &&
-         (inner_count == 1 || largest_bytes / static_cast<double>(inner_count) > bytes_max / 4))
-    ++inner_count;
-  size_t meeting_count = 1;
-  if (get_inner_bytes() <= kInnerShareMax * bytes_max) {
-    for (const Direction side : kDirections) {
-      if (slice.depths[side] == 1 || position != slice.get_position(side, slice.depths[side] - 1)) continue;
-      sizes[side].back().row_count /= static_cast<double>(inner_count);
-      sizes[side].back().edge_count /= static_cast<double>(inner_count);
-    }
-    meeting_count = std::clamp(count_meeting_slices(slice, sizes, bytes_max - get_inner_bytes()),
-                               inner_count == 1 ? count_min : 1, kSliceCountMax / inner_count);
+  const double excess_bytes = estimate_bytes(inner) - kInnerShareMax * bytes_max;
+  if (excess_bytes <= 0 && !slice.is_reversed && slice.get_meeting_class().get_key_count() > 1) {
+    std::vector<Slice> slices =
+        split_meeting_vertices(slice, {sizes[kForward].back(), sizes[kBackward].back()}, inner, count_min);
+    if (!slices.empty()) return slices;
   }
-  std::vector<Slice> slices;
-  for (const Slice& part : slice.split_evenly(position, inner_count))
-    std::ranges::copy(part.split_evenly(Slice::kMeetingPosition, meeting_count), std::back_inserter(slices));
-  return slices;
+  const double part_bytes = std::max(largest_bytes - excess_bytes, kInnerShareMax * bytes_max / 2);
+  return slice.split_evenly(position, static_cast<size_t>(std::clamp<double>(
+                                          std::ceil(largest_bytes / part_bytes), 2, kInnerSliceCountMax)));
+}
+
+std::vector<Slice> SearchPlanner::split_off_sample(const Slice& slice, size_t layer_bytes) const {
+  const VertexClass keys = slice.get_meeting_class();
+  const double edges_per_key = 2 * graph_edge_count_ / slice.meeting_modulus / 0x1p32;
+  const double key_count = std::ceil(static_cast<double>(get_edge_count_max(layer_bytes)) / edges_per_key);
+  if (key_count >= static_cast<double>(keys.get_key_count())) return {slice};
+  return slice.split_at_keys(Slice::kMeetingPosition,
+                             std::array{keys.first_key + static_cast<uint32_t>(key_count)});
+}
+
+// A part also lists its meeting vertices, however few edges they have.
+std::vector<Slice> SearchPlanner::split_like_sample(const Slice& rest, const Slice& sample,
+                                                    double load) const {
+  const double rest_load = std::clamp(load, std::min(vertex_count_ / graph_edge_count_, 0.5), 1.0) *
+                           rest.get_meeting_class().get_fraction() /
+                           sample.get_meeting_class().get_fraction();
+  return rest.split_evenly(
+      Slice::kMeetingPosition,
+      std::min(static_cast<size_t>(std::ceil(rest_load / kPlannedFill)), kSliceCountMax));
 }
 
 }  // namespace roundtrip

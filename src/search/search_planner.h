@@ -40,6 +40,8 @@ class SearchPlanner {
   size_t get_fetch_row_count_max() const { return fetch_row_count_max_; }
   // For the edges that pruning leaves.
   size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
+  // For the edges that pruning leaves, beside layers of `layer_bytes`.
+  size_t get_edge_count_max(size_t layer_bytes) const;
   const BlockLimits& get_block_limits() const { return block_limits_; }
 
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
@@ -55,21 +57,25 @@ class SearchPlanner {
   // rows, of whose neighbors `class_fraction` are selected. Every remote partition gets all of it.
   FilterShape select_filter(size_t row_count, size_t opposite_size, double class_fraction) const;
 
-  // Whether a layer that keeps `class_fraction` of each row should be compacted.
-  bool has_sparse_rows(double class_fraction) const;
-
   // Divides `slice`, whose first layers have `sizes` and whose next ones would have `next_sizes`, into slices
   // that are expected to fit. Chooses the depths if they are 0. Otherwise, the result has two slices or more.
   std::vector<Slice> plan_slices(Slice slice, SideSizes sizes, std::array<LayerSize, 2> next_sizes) const;
+  // For a reversed slice: a part that would fit even if all its rows were kept, and any rest.
+  std::vector<Slice> split_off_sample(const Slice& slice, size_t layer_bytes) const;
+  // Divides that rest into parts that should fit, given that the sample took `load` of the memory.
+  std::vector<Slice> split_like_sample(const Slice& rest, const Slice& sample, double load) const;
 
  private:
   double estimate_bytes(LayerSize size) const;
   void extrapolate_sizes(Slice& slice, SideSizes& sizes, std::array<LayerSize, 2> next_sizes) const;
-  size_t count_meeting_slices(const Slice& slice, const SideSizes& sizes, double free_bytes) const;
+  size_t count_parallel_slices(double meeting_edge_count, double repeated_seconds) const;
+  std::vector<Slice> split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
+                                            LayerSize inner, size_t count_min) const;
 
   unsigned search_depth_;
   double quantum_seconds_;
   double concurrent_task_count_;
+  uint32_t partition_count_;
   double graph_edge_count_;
   double vertex_count_;
   double vertex_bytes_;
@@ -77,6 +83,7 @@ class SearchPlanner {
   double remote_share_;
 
   size_t layer_bytes_max_;
+  size_t edge_bytes_min_;
   size_t range_bytes_max_;
   size_t fetch_bytes_target_;
   size_t fetch_row_count_max_;

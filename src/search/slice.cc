@@ -1,5 +1,6 @@
 #include "search/slice.h"
 
+#include "search/query/vertex_filter.h"
 #include "search/search.h"
 
 namespace roundtrip {
@@ -21,6 +22,7 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   }
   slice.meeting_modulus = std::max(record.meeting_modulus(), 1U);
   slice.meeting_residue = record.meeting_residue();
+  slice.is_reversed = record.is_reversed();
   return slice;
 }
 
@@ -32,12 +34,28 @@ SearchTask Slice::to_task() const {
   record.set_forward_depth(depths[kForward]);
   record.set_meeting_modulus(meeting_modulus);
   record.set_meeting_residue(meeting_residue);
+  record.set_is_reversed(is_reversed);
   for (unsigned position = 0; position < get_position_count(); ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);
     vertex_class.set_last_key(classes[position].last_key);
   }
   return task;
+}
+
+Array<Vertex> Slice::list_meeting_vertices(uint64_t graph_vertex_count) const {
+  Array<Vertex> vertices;
+  std::array<uint64_t, kVertexChunkSize / 64> bits;
+  const uint32_t step = meeting_modulus;
+  for (uint64_t first = start + (uint64_t{meeting_residue} + step - start % step) % step;
+       first < graph_vertex_count; first += kVertexChunkSize * step) {
+    const uint32_t count = std::min(kVertexChunkSize, divide_rounding_up(graph_vertex_count - first, step));
+    Vertex* const chunk = vertices.extend(count);
+    for (uint32_t i = 0; i < count; ++i) chunk[i] = static_cast<Vertex>(first) + i * step;
+    vertices.resize(vertices.size() - count +
+                    select_vertices({get_meeting_class()}, chunk, count, bits.data()));
+  }
+  return vertices;
 }
 
 std::vector<Slice> Slice::split_at_keys(unsigned position, std::span<const uint32_t> keys) const {

@@ -30,10 +30,15 @@ struct Slice {
     if (depth == depths[side]) return kMeetingPosition;
     return side == kForward ? depth : depths[kForward] - 1 + depth;
   }
-  // Depth 0 has only the start vertex.
+  // Depth 0 has only the start vertex. A slice without depths admits all vertices.
   VertexClass get_class(Direction side, unsigned depth) const {
-    return depth == 0 ? VertexClass() : classes[get_position(side, depth)];
+    return depth == 0 || depths[side] == 0 ? VertexClass() : classes[get_position(side, depth)];
   }
+  VertexClass get_meeting_class() const { return classes[kMeetingPosition]; }
+  // Those that the slice admits, from the start vertex on, in ascending order.
+  Array<Vertex> list_meeting_vertices(uint64_t graph_vertex_count) const;
+  // The layers that the expansion builds.
+  unsigned get_expanded_depth(Direction side) const { return std::max(depths[side] - is_reversed, 1U); }
   // The meeting vertices of the slice's half paths of `length` edges on `side`, if it has such half paths.
   std::optional<VertexClass> find_meeting_class(Direction side, unsigned length) const {
     for (unsigned depth = length + 1; depth < depths[side]; ++depth) {
@@ -58,9 +63,10 @@ struct Slice {
   Vertex start = 0;
   std::array<unsigned, 2> depths{};  // by Direction
   std::array<VertexClass, kCycleLengthMax - 1> classes{};
-  // A worker of the strategy dfs defers only the cycles whose meeting vertices it owns.
+  // Restricts the meeting vertices to those of one partition.
   uint32_t meeting_modulus = 1;
   uint32_t meeting_residue = 0;
+  bool is_reversed = false;  // see search/kernel.cc
 };
 
 }  // namespace roundtrip

@@ -46,6 +46,14 @@ class WorkBudget {
            (get_elapsed_seconds() >= quantum_seconds_ && get_elapsed_time() >= 1);
   }
 
+  // For work that began at `start_time`, after a setup that a child task would repeat, and of which
+  // `rest_per_done` times as much is left. Returns into how many tasks to divide that, or 0 to go on.
+  double count_tasks_for_rest(double start_time, double rest_per_done) const {
+    if (rest_per_done == 0) return 0;
+    const double done_task_count = (get_elapsed_time() - start_time) / std::max(1.0, 2 * start_time);
+    return done_task_count > 0.5 && done_task_count * rest_per_done > 2 ? done_task_count * rest_per_done : 0;
+  }
+
   void defer_task(SearchTask task) { deferred_tasks_.push_back(std::move(task)); }
   void defer_slices(std::span<const Slice> slices) {
     for (const Slice& slice : slices) defer_task(slice.to_task());

@@ -10,7 +10,7 @@ HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
 namespace {
 
-size_t write_sort_keys(std::span<const Vertex> vertices, Vertex start,
+size_t write_sort_keys(std::span<const Vertex> vertices, Vertex min_vertex,
                        std::array<uint32_t, 2> partition_range, uint32_t partition_count, uint32_t small_size,
                        uint32_t large_count, uint32_t* sort_keys) {
   const VertexVector first_partition = broadcast_value(partition_range[0]);
@@ -22,7 +22,7 @@ size_t write_sort_keys(std::span<const Vertex> vertices, Vertex start,
     VertexVector key = divide_lanes(lanes, partition_count, partition);
     key = simd::Add(key, simd::MulAdd(partition, broadcast_value(small_size),
                                       simd::Min(partition, broadcast_value(large_count))));
-    const auto selected = simd::And(simd::And(simd::Gt(lanes, broadcast_value(start)),
+    const auto selected = simd::And(simd::And(simd::Ge(lanes, broadcast_value(min_vertex)),
                                               simd::Lt(simd::Sub(partition, first_partition), range_size)),
                                     select_first_lanes(vertices.size() - i));
     store_lanes(simd::Compress(key, selected), sort_keys + count);
@@ -66,11 +66,11 @@ void FrontierKeys::take_keys(std::span<const uint32_t>& sort_keys, uint32_t part
   sort_keys = sort_keys.subspan(last + 1);
 }
 
-void FrontierKeys::append_sort_keys(std::span<const Vertex> vertices, Vertex start,
+void FrontierKeys::append_sort_keys(std::span<const Vertex> vertices, Vertex min_vertex,
                                     std::array<uint32_t, 2> partition_range,
                                     Array<uint32_t>& sort_keys) const {
   const size_t size = sort_keys.size();
-  sort_keys.resize(size + HWY_DYNAMIC_DISPATCH(write_sort_keys)(vertices, start, partition_range,
+  sort_keys.resize(size + HWY_DYNAMIC_DISPATCH(write_sort_keys)(vertices, min_vertex, partition_range,
                                                                 partition_count_, small_size_, large_count_,
                                                                 sort_keys.extend(vertices.size())));
 }

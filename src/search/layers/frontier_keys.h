@@ -27,9 +27,9 @@ class FrontierKeys {
     return partition;
   }
 
-  // Appends the sort keys of the `vertices`, which are padded, that are above `start` and in the partitions
-  // [partition_range[0], partition_range[1]).
-  void append_sort_keys(std::span<const Vertex> vertices, Vertex start,
+  // Appends the sort keys of the `vertices`, which are padded, that are at least `min_vertex` and in the
+  // partitions [partition_range[0], partition_range[1]).
+  void append_sort_keys(std::span<const Vertex> vertices, Vertex min_vertex,
                         std::array<uint32_t, 2> partition_range, Array<uint32_t>& sort_keys) const;
   // Removes the leading `sort_keys` of `partition`, which has the first, and appends their distinct keys.
   // `sort_keys` ascend and are padded.

@@ -19,12 +19,12 @@ LayerFetcher::LayerFetcher(GraphReader& reader, LayerStore& store, const SearchP
       planner_(planner),
       budget_(budget),
       frontier_keys_(reader.get_layout()),
+      filter_(reader.get_layout().vertex_count()),
       partitions_(reader.get_layout().partition_count()) {}
 
-size_t LayerFetcher::fetch_layers(std::span<const Expansion> expansions, const RowOptions& options,
-                                  size_t bytes_max) {
+size_t LayerFetcher::fetch_layers(std::span<const Expansion> expansions, size_t bytes_max) {
   const size_t initial_bytes = store_.get_memory_bytes();
-  options_ = options;
+  options_ = expansions[0].targets;
   store_bytes_max_ = initial_bytes + bytes_max;
   size_t row_count = 0;
   for (const Expansion& expansion : expansions) row_count += count_rows(expansion);
@@ -57,20 +57,6 @@ LayerFetcher::Passes LayerFetcher::plan_passes(const Expansion& expansion) const
 
 void LayerFetcher::list_sort_keys(const Expansion& expansion, Passes passes, uint32_t pass) {
   const auto partition_count = static_cast<uint32_t>(partitions_.size());
-  if (expansion.frontier == kNoLayer) {
-    sort_keys_.clear();
-    for (uint32_t partition = expansion.first_start % expansion.start_stride; partition < partition_count;
-         partition += expansion.start_stride) {
-      const auto count_keys_below = [&](uint64_t vertex) {
-        return static_cast<uint32_t>((vertex + partition_count - 1 - partition) / partition_count);
-      };
-      for (uint32_t key = count_keys_below(expansion.first_start),
-                    end = count_keys_below(expansion.end_start);
-           key < end; ++key)
-        sort_keys_.push_back(frontier_keys_.get_first_sort_key(partition) + key);
-    }
-    return;
-  }
   std::array<uint32_t, 2> partition_range = {0, partition_count};
   VertexSelection selection;
   if (passes.get_count() > 1) {
@@ -83,17 +69,24 @@ void LayerFetcher::list_sort_keys(const Expansion& expansion, Passes passes, uin
           expansion.frontier_class.get_part(pass / passes.range_count, passes.class_count);
   }
   sort_keys_.clear();
-  store_.visit_targets(expansion.frontier, [&](uint32_t, std::span<Vertex> targets) {
-    if (!selection.selects_all()) targets = store_.select_targets(selection, targets);
-    frontier_keys_.append_sort_keys(targets, expansion.first_start, partition_range, sort_keys_);
-  });
+  if (expansion.frontier == kNoLayer) {
+    Array<Vertex> starts(expansion.starts.get_count());
+    for (size_t i = 0; i < starts.size(); ++i)
+      starts[i] = expansion.starts.first + i * expansion.starts.stride;
+    frontier_keys_.append_sort_keys(starts, 0, partition_range, sort_keys_);
+  } else {
+    store_.visit_targets(expansion.frontier, [&](uint32_t, std::span<Vertex> targets) {
+      if (!selection.selects_all()) targets = store_.select_targets(selection, targets);
+      frontier_keys_.append_sort_keys(targets, expansion.targets.min_vertex, partition_range, sort_keys_);
+    });
+  }
   sort_keys(sort_keys_);
 }
 
-SearchPlanner::LayerSize LayerFetcher::estimate_size(const Expansion& expansion, const RowOptions& options) {
+SearchPlanner::LayerSize LayerFetcher::estimate_size(const Expansion& expansion) {
   const Passes passes = plan_passes(expansion);
   const uint64_t sample_count = divide_rounding_up(passes.get_count(), kPassesPerSample);
-  options_ = options;
+  options_ = expansion.targets;
   store_bytes_max_ = store_.get_memory_bytes();
   counted_size_ = {};
   filter_.reset(0, 0, 0);
@@ -105,31 +98,55 @@ SearchPlanner::LayerSize LayerFetcher::estimate_size(const Expansion& expansion,
   return {counted_size_.row_count * factor, counted_size_.edge_count * factor};
 }
 
+// A batch whose rows do not fit is halved. One row always may: it has no more edges than the frontier.
+size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Expansion& expansion,
+                                      size_t count_max, Array<LayerEdge>& edges) {
+  filter_.reset_as_bitmap();
+  store_.visit_targets(expansion.frontier,
+                       [&](uint32_t, std::span<const Vertex> sources) { filter_.insert_vertices(sources); });
+  options_ = {.min_vertex = expansion.targets.min_vertex};
+  expected_key_count_ = 0;
+  edges.clear();
+  const LayerStore::Mark mark = store_.get_mark();
+  size_t batch_size = planner_.get_fetch_row_count_max();
+  for (size_t done_count = 0; done_count < targets.size(); store_.release_layers(mark)) {
+    if (edges.size() > count_max) return edges.size() * targets.size() / done_count;
+    batch_size = std::min(batch_size, targets.size() - done_count);
+    sort_keys_.clear();
+    frontier_keys_.append_sort_keys(targets.subspan(done_count, batch_size), options_.min_vertex,
+                                    {0, static_cast<uint32_t>(partitions_.size())}, sort_keys_);
+    if (!std::ranges::is_sorted(sort_keys_)) sort_keys(sort_keys_);
+    store_bytes_max_ =
+        store_.get_memory_bytes() + (batch_size == 1 ? UINT32_MAX : count_max * sizeof(Vertex));
+    const LayerId layer = store_.add_layer(kNoLayer);
+    if (!try_request_rows(layer, get_opposite(expansion.side), /*filters_local_rows=*/true) ||
+        !try_fetch_rows()) {
+      batch_size = std::max<size_t>(batch_size / 2, 1);
+      continue;
+    }
+    const size_t old_count = edges.size();
+    store_.append_edges(layer, 0, {}, count_max - old_count, edges);
+    const std::span added = std::span(edges).subspan(old_count);
+    store_.resolve_sources(layer, added);
+    for (LayerEdge& edge : added) edge = make_layer_edge(get_target(edge), get_source(edge));
+    done_count += batch_size;
+  }
+  return edges.size();
+}
+
 bool LayerFetcher::try_request_layer(const Expansion& expansion) {
   const LayerId layer = store_.add_layer(expansion.frontier);
   const Passes passes = plan_passes(expansion);
-  const bool is_compacted =
-      expansion.is_outermost && planner_.has_sparse_rows(options_.vertex_class.get_fraction());
   prepare_filter(expansion);
-  if (passes.get_count() == 1 && !is_compacted) {
+  if (passes.get_count() == 1) {
     list_sort_keys(expansion, passes, 0);
     return try_request_rows(layer, expansion.side);
   }
 
-  FilterBuilder local_filter;
-  if (is_compacted && expansion.opposite != kNoLayer) {
-    local_filter.reset(store_.estimate_side_size(expansion.opposite, options_.vertex_class) / 2, /*seed=*/2);
-    store_.insert_side_targets(expansion.opposite, options_.vertex_class, local_filter);
-  }
-  const LayerStore::Mark mark = store_.get_mark();
   const auto initial_bytes = static_cast<double>(store_.get_memory_bytes());
   for (uint32_t pass = 0; pass < passes.get_count(); ++pass) {
     list_sort_keys(expansion, passes, pass);
     const bool fits = try_request_rows(layer, expansion.side) && try_fetch_rows();
-    if (fits && is_compacted) {
-      store_.compact_layer(mark, options_.min_vertex, local_filter.get_filter());
-      required_store_bytes_ = static_cast<double>(store_.get_memory_bytes());
-    }
     const double projected_bytes = (required_store_bytes_ - initial_bytes) * passes.get_count() / (pass + 1);
     if (!fits || (pass > 0 && projected_bytes > kProjectedExcessMax * (static_cast<double>(store_bytes_max_) -
                                                                        initial_bytes))) {
@@ -140,14 +157,14 @@ bool LayerFetcher::try_request_layer(const Expansion& expansion) {
   return true;
 }
 
-bool LayerFetcher::try_request_rows(LayerId layer, Direction side) {
+bool LayerFetcher::try_request_rows(LayerId layer, Direction side, bool filters_local_rows) {
   for (std::span<const uint32_t> sort_keys = sort_keys_; !sort_keys.empty();) {
     const uint32_t partition = frontier_keys_.find_partition(sort_keys[0]);
     RowRequest& request = partitions_[partition].requests[side];
     const auto first_key = static_cast<uint32_t>(request.keys.size());
     request.keys.reserve(expected_key_count_);
     frontier_keys_.take_keys(sort_keys, partition, request.keys);
-    if (filter_.get_filter().word_count > 0 && !reader_.is_local(partition)) {
+    if (filter_.get_filter().word_count > 0 && (filters_local_rows || !reader_.is_local(partition))) {
       request.filters.reserve(kExpectedFilterBytesPerKey * expected_key_count_);
       request.add_filter(first_key, filter_.get_filter());
     }

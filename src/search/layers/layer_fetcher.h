@@ -6,20 +6,20 @@
 #include "search/layers/layer_store.h"
 #include "search/query/partition_query.h"
 #include "search/search_planner.h"
+#include "search/start_range.h"
 
 namespace roundtrip {
 
+// Describes the next layer of a search.
 struct Expansion {
-  Vertex first_start;
-  Vertex end_start;
-  uint32_t start_stride;  // 1 or the partition count
+  StartRange starts;
   Direction side;
   LayerId frontier;
   VertexClass frontier_class;  // has all targets of `frontier`
+  RowOptions targets;          // selects those of the new layer
   // If not kNoLayer, the last layer of the other side: the new layer may then omit the edges whose targets
   // are not on that side.
   LayerId opposite;
-  bool is_outermost;  // of a slice, so that no later layer depends on it
 };
 
 class LayerFetcher {
@@ -29,16 +29,20 @@ class LayerFetcher {
 
   // Duplicates included.
   size_t count_rows(const Expansion& expansion) const {
-    return expansion.frontier == kNoLayer
-               ? divide_rounding_up(expansion.end_start - expansion.first_start, expansion.start_stride)
-               : store_[expansion.frontier].edge_count;
+    return expansion.frontier == kNoLayer ? expansion.starts.get_count()
+                                          : store_[expansion.frontier].edge_count;
   }
-  // Adds one layer for each expansion, with consecutive IDs and only the targets that `options` select.
+  // Adds one layer for each expansion, with consecutive IDs and only the targets that the first selects.
   // Returns the bytes that they take. If that exceeds `bytes_max`, it is an estimate, and the layers are
   // incomplete.
-  size_t fetch_layers(std::span<const Expansion> expansions, const RowOptions& options, size_t bytes_max);
+  size_t fetch_layers(std::span<const Expansion> expansions, size_t bytes_max);
   // Counts the edges of a sample of the layer, without transferring them.
-  SearchPlanner::LayerSize estimate_size(const Expansion& expansion, const RowOptions& options);
+  SearchPlanner::LayerSize estimate_size(const Expansion& expansion);
+  // Replaces `edges` with those of the expansion's layer that lead to `targets`, which it finds in the
+  // reverse rows of `targets`. Stops soon after `count_max`, and then returns an estimate of the number of
+  // all.
+  size_t fetch_edges_into(std::span<const Vertex> targets, const Expansion& expansion, size_t count_max,
+                          Array<LayerEdge>& edges);
 
  private:
   // Keys of one layer that are consecutive in a RowRequest.
@@ -64,7 +68,7 @@ class LayerFetcher {
   void prepare_filter(const Expansion& expansion);
   // These return false once the layers exceed their memory.
   bool try_request_layer(const Expansion& expansion);
-  bool try_request_rows(LayerId layer, Direction side);
+  bool try_request_rows(LayerId layer, Direction side, bool filters_local_rows = false);
   bool try_fetch_rows();
 
   GraphReader& reader_;

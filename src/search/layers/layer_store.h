@@ -6,7 +6,6 @@
 // packed spans. The source of an edge is looked up, by its index in the layer, only if the edge is selected.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "graph/packed_key.h"
@@ -20,8 +19,8 @@ using LayerEdge = uint64_t;
 inline LayerEdge make_layer_edge(Vertex source, Vertex target) {
   return pack_key(get_class_key(target), source);
 }
-inline Vertex get_source(LayerEdge edge) { return get_low_half(edge); }
-inline Vertex get_target(LayerEdge edge) { return get_class_vertex(get_high_half(edge)); }
+inline constexpr auto get_source = [](LayerEdge edge) { return get_low_half(edge); };
+inline constexpr auto get_target = [](LayerEdge edge) { return get_class_vertex(get_high_half(edge)); };
 
 using LayerId = uint32_t;
 // Stands for the start vertex, which precedes a side's first layer.
@@ -36,13 +35,6 @@ struct Layer {
   uint32_t run_count = 0;
 };
 
-struct EdgeSelection {
-  // A fetch serves many searches, so a layer may have lower targets than its search admits.
-  Vertex min_target;
-  VertexClass source_class;
-  VertexSelection targets;
-};
-
 // A stack: layers are released in the reverse order of their creation.
 class LayerStore {
  public:
@@ -54,8 +46,7 @@ class LayerStore {
       : partition_count_(partition_count), budget_(budget) {}
 
   const Layer& operator[](LayerId id) const { return layers_[id]; }
-  size_t get_memory_bytes() const;
-  size_t get_compacted_bytes() const;
+  size_t get_memory_bytes() const { return layers_.size_bytes() + runs_.size_bytes() + fetched_bytes_; }
   Mark get_mark() const { return {layers_.size(), runs_.size(), fetched_rows_.size(), fetched_bytes_}; }
   void release_layers(const Mark& mark);
 
@@ -64,9 +55,6 @@ class LayerStore {
   // any of a later layer, and their memory must then be passed to keep_rows.
   void add_rows(LayerId id, uint32_t partition, std::span<const uint32_t> keys, RowSet& rows);
   void keep_rows(PartitionRows rows);
-  // Replaces the rows of the latest layer, which were added since `mark`, with a list of the edges that pass
-  // `filter`. That takes less memory if few edges share a row.
-  void compact_layer(const Mark& mark, Vertex min_target, const VertexFilter& filter);
 
   // Calls `visit(first_index, targets)` for consecutive chunks of the layer. It may overwrite `targets`,
   // which are padded.
@@ -84,14 +72,6 @@ class LayerStore {
       }
     }
     if (size > 0) visit(kChunkSize * chunk_index, std::span(targets_.data(), size));
-    const std::span<const LayerEdge> edges =
-        layers_[id].run_count == 0 ? find_edge_list(id) : std::span<LayerEdge>();
-    for (uint32_t first_index = 0; first_index < edges.size(); first_index += kChunkSize) {
-      const size_t count = std::min<size_t>(edges.size() - first_index, kChunkSize);
-      std::ranges::transform(edges.subspan(first_index, count), targets_.data(), get_target);
-      visit(first_index, std::span(targets_.data(), count));
-      budget_.poll_node();
-    }
   }
   // Moves the `targets` of a chunk that `selection` admits to its front, and returns them.
   std::span<Vertex> select_targets(const VertexSelection& selection, std::span<Vertex> targets);
@@ -103,10 +83,13 @@ class LayerStore {
   }
   // Inserts the targets in `vertex_class` of the layer and of all earlier layers of its side.
   void insert_side_targets(LayerId id, VertexClass vertex_class, FilterBuilder& filter);
-  // Replaces `edges` with the selected edges. Stops adding them soon after `count_max`, but returns the
-  // number of all. A compacted layer gives its memory to `edges`, and cannot be read again; only
-  // `selection.targets` applies to it.
-  size_t select_edges(LayerId id, const EdgeSelection& selection, size_t count_max, Array<LayerEdge>& edges);
+  // Appends the edges into the selected targets from `min_target` on: a fetch serves many searches,
+  // so a layer may have lower targets than its search admits. Each has its index in the layer in place of its
+  // source. Stops adding them soon after `count_max`, but returns the number of all.
+  size_t append_edges(LayerId id, Vertex min_target, const VertexSelection& selection, size_t count_max,
+                      Array<LayerEdge>& edges);
+  // Replaces the indexes of such edges, which ascend, with their sources.
+  void resolve_sources(LayerId id, std::span<LayerEdge> edges) const;
 
  private:
   static constexpr uint32_t kChunkSize = 1024;
@@ -119,21 +102,12 @@ class LayerStore {
     uint32_t partition;
   };
 
-  std::span<LayerEdge> find_edge_list(LayerId id) {
-    return edge_lists_.empty() || !edge_lists_.contains(id) ? std::span<LayerEdge>() : edge_lists_[id];
-  }
-  size_t append_row_edges(LayerId id, const EdgeSelection& selection, size_t count_max,
-                          Array<LayerEdge>& edges);
-  template <class Visitor>
-  void visit_selected_indexes(size_t count, Visitor visit) const;
-
   const uint32_t partition_count_;
   const WorkBudget& budget_;
   Array<Layer> layers_;
   Array<Run> runs_;
   std::vector<PartitionRows> fetched_rows_;
   size_t fetched_bytes_ = 0;
-  std::map<LayerId, Array<LayerEdge>> edge_lists_;  // of the compacted layers
 
   // Of the chunk at hand.
   Array<Vertex> targets_{kChunkSize};

@@ -217,13 +217,18 @@ bool SearchShare::try_select_edges(Direction side, unsigned depth, VertexClass t
                                    Array<LayerEdge>& edges) {
   const LayerId layer = sides_[side][depth].layer;
   if (layer == kNoLayer) return true;
-  const EdgeSelection selection{slice_.start, {}, {target_class, context_.filter.get_filter()}};
-  const size_t count =
-      layers_.select_edges(layer, selection, kUnreservedEdgeCount + context_.sort_key_count_max, edges);
+  const auto select_edges = [&](size_t count_max) {
+    edges.clear();
+    const size_t count = layers_.append_edges(layer, slice_.start,
+                                              {target_class, context_.filter.get_filter()}, count_max, edges);
+    layers_.resolve_sources(layer, edges);
+    return count;
+  };
+  const size_t count = select_edges(kUnreservedEdgeCount + context_.sort_key_count_max);
   if (count == edges.size()) return true;
   edges = {};
   return context_.try_reserve(get_memory_bytes() + count * sizeof(LayerEdge), 0) &&
-         layers_.select_edges(layer, selection, count, edges) == count;
+         select_edges(count) == count;
 }
 
 bool SearchShare::try_select_meeting_edges(Direction side) {

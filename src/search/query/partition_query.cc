@@ -79,7 +79,7 @@ void locate_row_sets(uint32_t neighbor_count_max, unsigned bit_count, PartitionR
     answer.neighbors = read_fields(reader, answer.neighbor_count, bit_count);
     const ByteSpan row_ends = reader.read_bytes(get_packed_bytes(answer.neighbor_count + row_count, 1));
     check_row_ends(row_ends, row_count, answer.neighbor_count);
-    answer.row_ends = RowEndCursor(row_ends.data());
+    answer.row_ends = {row_ends.data()};
   }
 }
 
@@ -118,8 +118,9 @@ void GraphReader::query_rows(std::span<PartitionRows> partitions, RowOptions opt
       options.neighbor_count_max = limits[index];
       if (limits[index] == 0 || !is_local(index)) continue;
       const auto& [forward, backward] = partitions[index].requests;
-      partitions[index].memory = read_row_sets(*local_partitions_[index], {forward.keys, backward.keys}, {},
-                                               options, kUnpackedBitCount);
+      partitions[index].memory =
+          read_row_sets(*local_partitions_[index], {forward.keys, backward.keys},
+                        {forward.filters, backward.filters}, options, kUnpackedBitCount);
     }
   });
   for (uint32_t index = 0; index < partitions.size(); ++index) {

@@ -28,37 +28,49 @@ inline unsigned select_bit(uint64_t word, unsigned rank) {
   return shift + kPositions[word >> shift & 0xFF][rank - (sums << 8 >> shift & 0xFF)];
 }
 
-// Moves forward through padded bits that are known to have what it is asked for.
-class RowEndCursor {
+// Finds the bits that equal `kValue`, from a position on, in padded bits that are known to have them.
+template <bool kValue>
+class BitFinder {
  public:
-  RowEndCursor() = default;
-  explicit RowEndCursor(const uint8_t* bits) : bits_(bits) {}
+  BitFinder(const uint8_t* bits, size_t position) : bits_(bits + position / 8), shift_(position % 8) {}
 
-  // Returns the neighbors of the next `row_count` rows, which is at least 1, and moves past them.
-  size_t skip_rows(size_t row_count) { return skip_bits(0, row_count); }
-  // Moves past `neighbor_count` neighbors, which is at least 1, and returns the row ends on the way.
-  size_t skip_neighbors(size_t neighbor_count) { return skip_bits(UINT64_MAX, neighbor_count); }
-
- private:
-  static constexpr unsigned kWindowBitCount = 56;
-
-  // Moves past `count` bits that differ from those of `other_value`, and returns the number of the others.
-  size_t skip_bits(uint64_t other_value, size_t count) {
-    const size_t first_position = position_;
-    for (size_t remaining_count = count;; position_ += kWindowBitCount) {
-      const uint64_t word = (load_unaligned<uint64_t>(bits_ + position_ / 8) ^ other_value) >> position_ % 8 &
-                            ((uint64_t{1} << kWindowBitCount) - 1);
-      const size_t word_count = std::popcount(word);
-      if (word_count >= remaining_count) {
-        position_ += 1 + select_bit(word, remaining_count - 1);
-        return position_ - first_position - count;
-      }
-      remaining_count -= word_count;
+  // The number of other bits before bit `rank` of those. `rank` must not fall from call to call.
+  size_t count_others_before(size_t rank) {
+    for (; rank - earlier_count_ >= static_cast<size_t>(std::popcount(window_)); window_ = load_window()) {
+      earlier_count_ += std::popcount(window_);
+      offset_ += kWindowBytes;
     }
+    return 8 * offset_ + select_bit(window_, rank - earlier_count_) - rank;
   }
 
-  const uint8_t* bits_ = nullptr;
-  size_t position_ = 0;
+ private:
+  static constexpr size_t kWindowBytes = 7;
+
+  uint64_t load_window() const {
+    const uint64_t word = load_unaligned<uint64_t>(bits_ + offset_) >> shift_;
+    return (kValue ? word : ~word) & ((uint64_t{1} << 8 * kWindowBytes) - 1);
+  }
+
+  const uint8_t* bits_;
+  unsigned shift_;
+  size_t offset_ = 0;
+  size_t earlier_count_ = 0;
+  uint64_t window_ = load_window();
+};
+
+// The start of a row.
+struct RowEndCursor {
+  // Returns the neighbors of the next `row_count` rows, which is at least 1, and moves past them.
+  size_t skip_rows(size_t row_count) {
+    const size_t neighbor_count = BitFinder<true>(bits, position).count_others_before(row_count - 1);
+    position += neighbor_count + row_count;
+    return neighbor_count;
+  }
+  // Its count_others_before gives the row of a neighbor, both counted from here.
+  BitFinder<false> make_row_finder() const { return {bits, position}; }
+
+  const uint8_t* bits = nullptr;
+  size_t position = 0;
 };
 
 }  // namespace roundtrip

@@ -16,40 +16,49 @@ constexpr size_t kChunkSize = 256;
 constexpr std::array<uint32_t, VertexFilter::kSeedCount + 1> kMultipliers = {0xD6E8FEB9, 0x2C1B3C6D,
                                                                              0x85EBCA6B, 0xC2B2AE35};
 
-// Where up to kChunkSize vertices have their bits. The lanes past the last vertex have none.
-struct FilterProbes {
-  HWY_INLINE FilterProbes(const VertexFilter& filter, const Vertex* vertices, size_t count) {
-    const VertexVector word_multiplier = broadcast_value(kMultipliers[filter.seed]);
-    const VertexVector bit_multiplier = broadcast_value(kMultipliers[filter.seed + 1]);
-    const VertexVector word_count = broadcast_value(filter.word_count);
-    const VertexVector first_bit = broadcast_value(1);
-    const VertexVector second_bit = broadcast_value(filter.probe_count >= 2 ? 1 : 0);
-    const VertexVector third_bit = broadcast_value(filter.probe_count >= 3 ? 1 : 0);
-    const VertexVector shift_mask = broadcast_value(31);
-    for (size_t i = 0; i < count; i += kVertexLaneCount) {
-      const VertexVector lanes = load_lanes(vertices + i);
-      const VertexVector hash = simd::Mul(lanes, bit_multiplier);
-      const VertexVector pattern =
-          simd::Or3(simd::Shl(first_bit, simd::ShiftRight<27>(hash)),
-                    simd::Shl(second_bit, simd::And(simd::ShiftRight<22>(hash), shift_mask)),
-                    simd::Shl(third_bit, simd::And(simd::ShiftRight<17>(hash), shift_mask)));
-      store_lanes(simd::MulHigh(simd::Mul(lanes, word_multiplier), word_count), &word_indexes[i]);
-      store_lanes(simd::IfThenElseZero(select_first_lanes(count - i), pattern), &patterns[i]);
-    }
+// Where vertices have their bits. Any value, also one past the end of an array, has a valid word.
+class FilterHash {
+ public:
+  HWY_INLINE explicit FilterHash(const VertexFilter& filter)
+      : is_bitmap_(filter.probe_count == 0),
+        word_count_(broadcast_value(filter.word_count)),
+        word_multiplier_(broadcast_value(kMultipliers[filter.seed])),
+        bit_multiplier_(broadcast_value(is_bitmap_ ? 1 << 27 : kMultipliers[filter.seed + 1])),
+        second_bit_(broadcast_value(filter.probe_count >= 2 ? 1 : 0)),
+        third_bit_(broadcast_value(filter.probe_count >= 3 ? 1 : 0)) {}
+
+  HWY_INLINE VertexVector get_word_indexes(VertexVector vertices) const {
+    return is_bitmap_ ? simd::Min(simd::ShiftRight<5>(vertices), simd::Sub(word_count_, broadcast_value(1)))
+                      : simd::MulHigh(simd::Mul(vertices, word_multiplier_), word_count_);
+  }
+  HWY_INLINE VertexVector get_patterns(VertexVector vertices) const {
+    const VertexVector hash = simd::Mul(vertices, bit_multiplier_);
+    return simd::Or3(simd::Shl(broadcast_value(1), simd::ShiftRight<27>(hash)),
+                     simd::Shl(second_bit_, simd::And(simd::ShiftRight<22>(hash), broadcast_value(31))),
+                     simd::Shl(third_bit_, simd::And(simd::ShiftRight<17>(hash), broadcast_value(31))));
   }
 
-  HWY_ALIGN std::array<uint32_t, kChunkSize> word_indexes;
-  HWY_ALIGN std::array<uint32_t, kChunkSize> patterns;
+ private:
+  bool is_bitmap_;
+  VertexVector word_count_, word_multiplier_, bit_multiplier_, second_bit_, third_bit_;
 };
 
 void insert_by_lanes(const VertexFilter& filter, std::span<const Vertex> vertices, uint8_t* words) {
+  const FilterHash hash(filter);
+  HWY_ALIGN std::array<uint32_t, kChunkSize> word_indexes;
+  HWY_ALIGN std::array<uint32_t, kChunkSize> patterns;
   for (size_t first = 0; first < vertices.size(); first += kChunkSize) {
     const size_t count = std::min(kChunkSize, vertices.size() - first);
-    const FilterProbes probes(filter, &vertices[first], count);
+    for (size_t i = 0; i < count; i += kVertexLaneCount) {
+      const VertexVector lanes = load_lanes(&vertices[first + i]);
+      store_lanes(hash.get_word_indexes(lanes), &word_indexes[i]);
+      store_lanes(simd::IfThenElseZero(select_first_lanes(count - i), hash.get_patterns(lanes)),
+                  &patterns[i]);
+    }
     for (size_t i = 0; i < count; i += kVertexLaneCount) {
       for (size_t lane = i; lane < i + kVertexLaneCount; ++lane) {
-        uint8_t* word = words + probes.word_indexes[lane] * VertexFilter::kWordBytes;
-        store_unaligned(word, load_unaligned<uint32_t>(word) | probes.patterns[lane]);
+        uint8_t* word = words + word_indexes[lane] * VertexFilter::kWordBytes;
+        store_unaligned(word, load_unaligned<uint32_t>(word) | patterns[lane]);
       }
     }
   }
@@ -67,44 +76,70 @@ HWY_INLINE void load_words(const uint8_t* words, uint32_t* indexes, size_t count
   }
 }
 
-size_t select_by_lanes(const VertexSelection& selection, Vertex* vertices, size_t total_count,
-                       uint64_t* selected_bits) {
-  const VertexVector multiplier = broadcast_value(get_class_key(1));
+// The vertices whose results are whole bytes.
+constexpr size_t kStepSize = std::max<size_t>(kVertexLaneCount, 8);
+
+template <bool kHasClass, bool kHasFilter>
+HWY_INLINE void test_chunks(const VertexSelection& selection, std::span<const Vertex> vertices,
+                            uint8_t* bits) {
+  const FilterHash hash(selection.filter);
   const VertexVector first_key = broadcast_value(selection.vertex_class.first_key);
-  const VertexVector key_range =
-      broadcast_value(selection.vertex_class.last_key - selection.vertex_class.first_key);
-  const bool has_class = !selection.vertex_class.contains_all();
-  const bool has_filter = selection.filter.word_count > 0;
-  size_t selected_count = 0;
-  for (size_t first = 0; first < total_count; first += kChunkSize) {
-    const size_t count = std::min(kChunkSize, total_count - first);
-    FilterProbes probes(selection.filter, vertices + first, has_filter ? count : 0);
-    if (has_filter) load_words(selection.filter.words, probes.word_indexes.data(), count);
-    // The masks come first, in a loop of their own, so that the address of each store is known early.
-    std::array<simd::Mask<VertexTag>, kChunkSize / kVertexLaneCount> masks;
-    for (size_t i = 0; i < count; i += kVertexLaneCount) {
-      auto selected = select_first_lanes(count - i);
-      if (has_class)
-        selected = simd::And(
-            selected, simd::Le(simd::Sub(simd::Mul(load_lanes(vertices + first + i), multiplier), first_key),
-                               key_range));
-      if (has_filter) {
-        const VertexVector missing =
-            simd::AndNot(load_lanes(&probes.word_indexes[i]), load_lanes(&probes.patterns[i]));
-        selected = simd::And(selected, simd::Eq(missing, simd::Zero(kVertexTag)));
-      }
-      masks[i / kVertexLaneCount] = selected;
+  const VertexVector key_range = broadcast_value(selection.vertex_class.get_key_count() - 1);
+  const auto test_class = [&](VertexVector lanes) HWY_ATTR {
+    return simd::Le(simd::Sub(simd::Mul(lanes, broadcast_value(get_class_key(1))), first_key), key_range);
+  };
+  HWY_ALIGN std::array<uint32_t, kChunkSize> words;
+  for (size_t first = 0; first < vertices.size(); first += kChunkSize) {
+    const Vertex* const chunk = &vertices[first];
+    const size_t count = (std::min(kChunkSize, vertices.size() - first) + kStepSize - 1) & -kStepSize;
+    for (size_t i = 0; kHasFilter && i < count; i += kVertexLaneCount) {
+      const VertexVector lanes = load_lanes(chunk + i);
+      const VertexVector indexes = hash.get_word_indexes(lanes);
+      // A vertex outside the class need not miss the cache.
+      store_lanes(kHasClass ? simd::IfThenElseZero(test_class(lanes), indexes) : indexes, &words[i]);
     }
-    uint64_t bits = 0;
-    for (size_t i = 0; i < count; i += kVertexLaneCount) {
-      const auto selected = masks[i / kVertexLaneCount];
-      store_lanes(simd::Compress(load_lanes(vertices + first + i), selected), vertices + selected_count);
-      const uint64_t lane_bits = simd::BitsFromMask(kVertexTag, selected);
-      selected_count += std::popcount(lane_bits);
-      selected_bits[(first + i) / 64] = bits = (i % 64 == 0 ? 0 : bits) | lane_bits << i % 64;
+    if (kHasFilter) load_words(selection.filter.words, words.data(), count);
+    for (size_t step = 0; step < count; step += kStepSize, bits += kStepSize / 8) {
+      uint64_t step_bits = 0;
+      for (size_t i = 0; i < kStepSize; i += kVertexLaneCount) {
+        const VertexVector lanes = load_lanes(chunk + step + i);
+        auto selected = kHasClass ? test_class(lanes) : select_first_lanes(kVertexLaneCount);
+        if (kHasFilter) {
+          const VertexVector missing = simd::AndNot(load_lanes(&words[step + i]), hash.get_patterns(lanes));
+          selected = simd::And(selected, simd::Eq(missing, simd::Zero(kVertexTag)));
+        }
+        step_bits |= simd::BitsFromMask(kVertexTag, selected) << i;
+      }
+      std::memcpy(bits, &step_bits, kStepSize / 8);
     }
   }
-  return selected_count;
+}
+
+size_t test_by_lanes(const VertexSelection& selection, std::span<const Vertex> vertices,
+                     uint64_t* selected_bits) {
+  auto* const bits = reinterpret_cast<uint8_t*>(selected_bits);
+  if (selection.filter.word_count == 0) {
+    test_chunks<true, false>(selection, vertices, bits);
+  } else if (selection.vertex_class.contains_all()) {
+    test_chunks<false, true>(selection, vertices, bits);
+  } else {
+    test_chunks<true, true>(selection, vertices, bits);
+  }
+  if (vertices.size() % 64 != 0)
+    selected_bits[vertices.size() / 64] &= (uint64_t{1} << vertices.size() % 64) - 1;
+  size_t count = 0;
+  for (size_t i = 0; 64 * i < vertices.size(); ++i) count += std::popcount(selected_bits[i]);
+  return count;
+}
+
+void compress_by_lanes(std::span<Vertex> vertices, const uint64_t* selected_bits) {
+  Vertex* target = vertices.data();
+  for (size_t i = 0; i < vertices.size(); i += kVertexLaneCount) {
+    const unsigned bits = selected_bits[i / 64] >> i % 64 & ((1U << kVertexLaneCount) - 1);
+    const std::array<uint8_t, 8> bytes = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
+    store_lanes(simd::CompressBits(load_lanes(&vertices[i]), bytes.data()), target);
+    target += std::popcount(bits);
+  }
 }
 
 }  // namespace
@@ -115,14 +150,17 @@ HWY_AFTER_NAMESPACE();
 namespace roundtrip {
 
 HWY_EXPORT(insert_by_lanes);
-HWY_EXPORT(select_by_lanes);
+HWY_EXPORT(test_by_lanes);
+HWY_EXPORT(compress_by_lanes);
 
 // Two words per vertex admit 0.2% of the other vertices, and half a word 0.8%.
 void FilterBuilder::reset(size_t expected_vertex_count, unsigned seed) {
   constexpr size_t kCachedWordCount = size_t{8} << 10;
   constexpr size_t kWordCountMin = 32;
-  reset(kWordCountMin + std::clamp(kCachedWordCount, expected_vertex_count / 2, expected_vertex_count * 2),
-        VertexFilter::kProbeCountMax, seed);
+  const size_t word_count =
+      kWordCountMin + std::clamp(kCachedWordCount, expected_vertex_count / 2, expected_vertex_count * 2);
+  2 * word_count < bitmap_word_count_ ? reset(word_count, VertexFilter::kProbeCountMax, seed)
+                                      : reset_as_bitmap();
 }
 
 void FilterBuilder::reset(size_t word_count, unsigned probe_count, unsigned seed) {
@@ -135,9 +173,16 @@ void FilterBuilder::insert_vertices(std::span<const Vertex> vertices) {
   HWY_DYNAMIC_DISPATCH(insert_by_lanes)(filter_, vertices, words_.data());
 }
 
+size_t test_vertices(const VertexSelection& selection, std::span<const Vertex> vertices,
+                     uint64_t* selected_bits) {
+  return HWY_DYNAMIC_DISPATCH(test_by_lanes)(selection, vertices, selected_bits);
+}
+
 size_t select_vertices(const VertexSelection& selection, Vertex* vertices, size_t count,
                        uint64_t* selected_bits) {
-  return HWY_DYNAMIC_DISPATCH(select_by_lanes)(selection, vertices, count, selected_bits);
+  const size_t selected_count = test_vertices(selection, {vertices, count}, selected_bits);
+  HWY_DYNAMIC_DISPATCH(compress_by_lanes)({vertices, count}, selected_bits);
+  return selected_count;
 }
 
 }  // namespace roundtrip

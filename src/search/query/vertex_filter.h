@@ -1,5 +1,7 @@
-// A Bloom filter of vertices in which all bits of one vertex lie in one 32-bit word.
+// A Bloom filter of vertices in which all bits of one vertex lie in one 32-bit word, or a bitmap of them.
 #pragma once
+
+#include <array>
 
 #include "search/vertex_class.h"
 
@@ -12,22 +14,42 @@ struct VertexFilter {
   static constexpr unsigned kSeedCount = 3;
 
   const uint8_t* words = nullptr;
-  uint32_t word_count = 0;  // 0 if the filter admits every vertex
-  uint8_t probe_count = kProbeCountMax;
-  uint8_t seed = 0;  // filters with different seeds err independently
+  uint32_t word_count = 0;               // 0 if the filter admits every vertex
+  uint8_t probe_count = kProbeCountMax;  // 0 for a bitmap
+  uint8_t seed = 0;                      // filters with different seeds err independently
 };
+
+// Calls `visit(first_index, vertices)` with `get_vertex` of consecutive chunks of `values`.
+inline constexpr size_t kVertexChunkSize = 1024;
+template <class T>
+void visit_vertex_chunks(const Array<T>& values, auto get_vertex, auto visit) {
+  std::array<Vertex, kVertexChunkSize + kArrayPaddingBytes / sizeof(Vertex)> vertices;
+  for (size_t first = 0; first < values.size(); first += kVertexChunkSize) {
+    const size_t count = std::min(kVertexChunkSize, values.size() - first);
+    std::transform(&values[first], &values[first] + count, vertices.begin(), get_vertex);
+    visit(first, std::span(vertices).first(count));
+  }
+}
 
 // Owns the words of a VertexFilter.
 class FilterBuilder {
  public:
-  // Both empty the filter. The first suits a filter that stays in this process.
+  explicit FilterBuilder(uint64_t graph_vertex_count) : bitmap_word_count_(graph_vertex_count / 32 + 1) {}
+  FilterBuilder() = default;
+
+  // These empty the filter. The first suits a filter that stays in this process.
   void reset(size_t expected_vertex_count, unsigned seed);
   void reset(size_t word_count, unsigned probe_count, unsigned seed);
+  void reset_as_bitmap() { reset(bitmap_word_count_, /*probe_count=*/0, /*seed=*/0); }
   // `vertices` must be padded, as the memory of an Array is.
   void insert_vertices(std::span<const Vertex> vertices);
+  void insert_vertices(const auto& values, auto get_vertex) {
+    visit_vertex_chunks(values, get_vertex, [this](size_t, auto vertices) { insert_vertices(vertices); });
+  }
   const VertexFilter& get_filter() const { return filter_; }
 
  private:
+  size_t bitmap_word_count_ = SIZE_MAX;
   Buffer words_;
   VertexFilter filter_;
 };
@@ -40,9 +62,31 @@ struct VertexSelection {
   VertexFilter filter;
 };
 
-// Moves the selected `vertices`, which are padded, to the front, and returns their number. Writes one bit per
-// vertex to `selected_bits`, in whole words.
+// Writes one bit for each of the `vertices`, which are padded, to `selected_bits`, in whole words. Returns
+// the number of selected vertices.
+size_t test_vertices(const VertexSelection& selection, std::span<const Vertex> vertices,
+                     uint64_t* selected_bits);
+// Also moves the selected vertices to the front.
 size_t select_vertices(const VertexSelection& selection, Vertex* vertices, size_t count,
                        uint64_t* selected_bits);
+
+// Calls `visit(index)` for the first `count` set bits of `words`.
+inline void visit_set_bits(const uint64_t* words, size_t count, auto visit) {
+  for (uint32_t word = 0; count > 0; count -= std::popcount(words[word++])) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) visit(64 * word + std::countr_zero(bits));
+  }
+}
+
+// Keeps the `values` whose vertices pass `filter`, in order, and returns their number.
+size_t retain_vertices(const VertexFilter& filter, auto& values, auto get_vertex) {
+  size_t count = 0;
+  visit_vertex_chunks(values, get_vertex, [&](size_t first, std::span<const Vertex> vertices) {
+    std::array<uint64_t, kVertexChunkSize / 64> bits;
+    visit_set_bits(bits.data(), test_vertices({.filter = filter}, vertices, bits.data()),
+                   [&](uint32_t index) { values[count++] = values[first + index]; });
+  });
+  values.resize(count);
+  return count;
+}
 
 }  // namespace roundtrip

@@ -238,6 +238,37 @@ TEST(BatchSearchTest, SlowQueriesDoNotDivideARangeIntoSingleSearches) {
 }
 
 // Every cycle passes through vertex 0. Its slices have many parts, and their time is always up.
+TEST(SliceTest, ReversedSlicesAreExactAtEveryModulusAndMemorySize) {
+  constexpr Vertex kVertexCount = 70;
+  for (unsigned seed = 0; seed < 36; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const EdgeSet edges = make_random_graph(random, kVertexCount, 260);
+    SearchOptions options{.max_length = 1 + seed % 7,
+                          .partition_count = 1 + seed % 4,
+                          .memory_bytes = seed % 5 < 2 ? kTinyMemoryBytes : kSearchMemoryBytesMin};
+    for (SearchTask task : make_slices(edges, options.max_length, seed % 12)) {
+      task.mutable_slice()->set_is_reversed(true);
+      task.mutable_slice()->set_meeting_modulus(1 + seed % 3);
+      for (uint32_t residue = 0; residue < task.slice().meeting_modulus(); ++residue)
+        options.tasks.emplace_back(task).mutable_slice()->set_meeting_residue(residue);
+    }
+    expect_exact_search(edges, kVertexCount, options);
+  }
+}
+
+TEST(SliceTest, ReversesTheSlicesOfAHubThatReachesTheWholeGraph) {
+  constexpr Vertex kVertexCount = 4000;
+  std::mt19937_64 random(1);
+  EdgeSet edges;
+  for (Vertex vertex = 1; vertex < kVertexCount; ++vertex) {
+    edges.emplace(0, vertex);
+    if (vertex % 7 == 0) edges.emplace(vertex, 0);
+    for (unsigned i = 0; i < 3; ++i) edges.emplace(vertex, 1 + random() % (kVertexCount - 1));
+  }
+  EXPECT_GT(expect_exact_search(edges, kVertexCount, {.memory_bytes = 150'000}).residue_task_count, 0);
+}
+
 TEST(SliceTest, DefersItsRemainderExactlyOnce) {
   constexpr Vertex kVertexCount = 400;
   std::mt19937_64 random(1);
