@@ -35,8 +35,4 @@ struct Adjacency {
   }
 };
 
-// Row i holds the sources of the edges into local index i. Throws kOutOfMemory if the shard has 2^32 edges or
-// more.
-Adjacency load_in_edges(BlobSource& blobs, const GraphShard& shard);
-
 }  // namespace roundtrip

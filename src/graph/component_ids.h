@@ -9,16 +9,9 @@ namespace roundtrip {
 
 using ComponentId = uint32_t;
 inline constexpr ComponentId kAcyclicComponent = kNoVertex;
-inline constexpr std::string_view kComponentIdsMagic = "RTCOMID1";
 
-inline void write_component_ids(const Array<ComponentId>& ids, BlobWriter& writer) {
-  FrameWriter frames(writer, kComponentIdsMagic);
-  write_array(frames, ids);
-}
-
-inline Array<ComponentId> read_component_ids(BlobSource& blobs, const BlobRef& blob, size_t account_count) {
-  FrameReader reader(blobs, blob, kComponentIdsMagic);
-  return read_array<ComponentId>(reader, account_count);
-}
+void write_component_ids(const Array<ComponentId>& ids, BlobWriter& writer);
+// Throws kCorrupt unless the blob has `account_count` IDs.
+Array<ComponentId> read_component_ids(BlobSource& blobs, const BlobRef& blob, size_t account_count);
 
 }  // namespace roundtrip

@@ -10,13 +10,11 @@ namespace roundtrip {
 // `runs` has pack_key(target, index of its first source) for ascending targets, and then the number of
 // sources. Overwrites `sources`. The frame is smallest if the sources of a run ascend by shard and then by
 // local index.
-void encode_edge_frame(std::span<const uint64_t> runs, std::span<Vertex> sources, uint32_t shard_count,
+void encode_edge_frame(std::span<const uint64_t> runs, Array<Vertex>& sources, uint32_t shard_count,
                        Buffer& frame);
 
-// Edge i is sources[i] -> targets[i]. `frame` is padded like an Array. Both throw kCorrupt.
-void decode_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& targets,
+// Edge i is sources[i] -> targets[i]. `frame` is padded like an Array. `version` is 1 or 2. Throws kCorrupt.
+void decode_edge_frame(ByteSpan frame, int version, uint64_t account_count, Array<uint32_t>& targets,
                        Array<Vertex>& sources);
-void decode_version_1_edge_frame(ByteSpan frame, uint64_t account_count, Array<uint32_t>& targets,
-                                 Array<Vertex>& sources);
 
 }  // namespace roundtrip

@@ -10,13 +10,6 @@ namespace {
 
 constexpr std::string_view kAccountMagic = "RTSHACC1";
 constexpr std::string_view kEdgeMagic = "RTSHEDG2";
-constexpr std::string_view kVersion1EdgeMagic = "RTSHEDG1";
-
-bool has_magic(BlobSource& blobs, const BlobRef& blob, std::string_view magic) {
-  Buffer bytes(std::min<uint64_t>(magic.size(), blob.size()));
-  blobs.read_range(blob, 0, bytes);
-  return as_text(bytes) == magic;
-}
 
 }  // namespace
 
@@ -83,13 +76,11 @@ AccountList load_accounts(BlobSource& blobs, const GraphShard& shard) {
 }
 
 void scan_in_edges(BlobSource& blobs, const GraphShard& shard, const InEdgeVisitor& visit) {
-  const bool is_version_1 = has_magic(blobs, shard.in_edges(), kVersion1EdgeMagic);
-  const auto decode_frame = is_version_1 ? decode_version_1_edge_frame : decode_edge_frame;
-  FrameReader reader(blobs, shard.in_edges(), is_version_1 ? kVersion1EdgeMagic : kEdgeMagic);
+  FrameReader reader(blobs, shard.in_edges(), kEdgeMagic);
   Array<uint32_t> targets;
   Array<Vertex> sources;
   for (uint64_t edge_count = 0; edge_count < shard.edge_count(); edge_count += sources.size()) {
-    decode_frame(reader.read_frame(), shard.account_count(), targets, sources);
+    decode_edge_frame(reader.read_frame(), reader.get_version(), shard.account_count(), targets, sources);
     if (sources.size() > shard.edge_count() - edge_count) {
       throw Error(ErrorCode::kCorrupt, "blob {} has more than {} edges", shard.in_edges().id(),
                   shard.edge_count());

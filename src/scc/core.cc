@@ -68,16 +68,37 @@ PivotSet select_connected_pivots(std::vector<PivotSet> links) {
   return largest;
 }
 
-// All pivots that label a vertex in the result are in one component.
+PivotLabels label_from_pivots(SccWorker& worker, const std::array<Adjacency, 2>& rows, uint32_t pivot) {
+  PivotTraversal traversal(worker, rows, pivot, /*label_count=*/1);
+  while (traversal.try_run_round()) {
+  }
+  return std::move(traversal.get_labels());
+}
+
+// All pivots that label a vertex in the result are in one component. Hubs prove that long before the dense
+// rounds, which then need not tell the pivots apart.
 PivotLabels label_from_connected_pivots(SccWorker& worker, const std::array<Adjacency, 2>& rows) {
+  constexpr uint64_t kEdgeGrowthPerCheck = 4;
   const uint32_t pivot_count = std::min(worker.exchange.get_worker_count(), kPivotCountMax);
   const uint32_t pivot = worker.worker_index < pivot_count ? select_pivot(rows) : kNoVertex;
-  PivotLabels labels = traverse_from_pivot(worker, rows, pivot, std::bit_width(pivot_count - 1));
-  const PivotSet connected = select_connected_pivots(find_pivot_links(worker, labels, pivot_count));
-  if (connected.count() == pivot_count) return labels;
-  labels = {};
-  const bool is_connected = pivot != kNoVertex && connected[worker.worker_index];
-  return traverse_from_pivot(worker, rows, is_connected ? pivot : kNoVertex, 0);
+  PivotSet connected;
+  {
+    PivotTraversal traversal(worker, rows, pivot, pivot_count);
+    const auto update_connected_pivots = [&] {
+      if (connected.count() < pivot_count)
+        connected = select_connected_pivots(find_pivot_links(worker, traversal.get_labels(), pivot_count));
+      if (connected.count() == pivot_count) traversal.merge_labels();
+    };
+    for (uint64_t next_edge_count = worker.row_count_max / kEdgeGrowthPerCheck; traversal.try_run_round();) {
+      if (traversal.get_followed_edge_count() < next_edge_count) continue;
+      next_edge_count = kEdgeGrowthPerCheck * traversal.get_followed_edge_count();
+      update_connected_pivots();
+    }
+    update_connected_pivots();
+    if (connected.count() == pivot_count) return std::move(traversal.get_labels());
+  }
+  return label_from_pivots(worker, rows,
+                           pivot != kNoVertex && connected[worker.worker_index] ? pivot : kNoVertex);
 }
 
 // Contraction costs a remote read per edge that ends outside the core.
@@ -107,7 +128,7 @@ Array<CoreRelation> find_core(SccWorker& worker, Adjacency& in_edges) {
   in_edges = std::move(rows[kBackward]);
 
   const bool has_all_ancestors =
-      worker.exchange.reduce_all(labels.unexpanded_indexes.size(), Reduction::kSum) == 0;
+      worker.exchange.reduce_all(labels.frontiers[kBackward].size(), Reduction::kSum) == 0;
   Array<CoreRelation> relations(worker.row_count, CoreRelation::kUnknown);
   for (uint32_t index = 0; index < worker.get_proxy_index(); ++index) {
     if (labels.is_reached(kBackward, index)) {
@@ -118,7 +139,7 @@ Array<CoreRelation> find_core(SccWorker& worker, Adjacency& in_edges) {
     }
   }
   // Every source of an edge into the core is reached backward, because the core has only expanded vertices.
-  for (const uint32_t index : labels.unexpanded_indexes) relations[index] = CoreRelation::kAncestor;
+  for (const uint32_t index : labels.frontiers[kBackward]) relations[index] = CoreRelation::kAncestor;
   if (!is_worth_contracting(worker, relations, in_edges))
     std::ranges::fill(relations, CoreRelation::kUnknown);
   return relations;

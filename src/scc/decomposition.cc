@@ -23,6 +23,8 @@ uint64_t count_edges(SccWorker& worker, const Adjacency& in_edges) {
 
 void refine_order(SccWorker& worker, Checkpointer& checkpointer, SccLabels& labels, Adjacency in_edges,
                   uint64_t range_weight_min) {
+  check_weight_capacity(worker.memory, in_edges.neighbors.size() + kEdgesPerRowWeight * worker.row_count,
+                        worker.context.memory_bytes);
   OrderRefinement refinement(worker, std::move(in_edges), range_weight_min);
   const auto initial_weight = static_cast<double>(refinement.get_weight());
   if (!labels.positions.empty()) refinement.restore_order(std::exchange(labels.positions, {}));

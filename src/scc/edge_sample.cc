@@ -1,57 +1,103 @@
+// A record is a ValueGroup of the sources' local indexes, and one of the targets', which ascend.
 #include "scc/edge_sample.h"
 
 #include <numeric>
 
 #include "base/hash.h"
+#include "graph/value_group.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr uint32_t kSampledInEdgeCount = 3;
 
-// `edges` holds (row index, neighbor) keys.
-Adjacency build_rows(const Array<uint64_t>& edges, uint32_t row_count) {
-  Adjacency rows{Array<uint32_t>(row_count + 1, 0), Array<Vertex>(edges.size())};
-  for (const uint64_t edge : edges) ++rows.offsets[get_high_half(edge)];
-  // Each offset starts at the end of its row and moves back as the row fills.
-  std::inclusive_scan(rows.offsets.begin(), rows.offsets.end(), rows.offsets.begin());
-  for (const uint64_t edge : edges) rows.neighbors[--rows.offsets[get_high_half(edge)]] = get_low_half(edge);
-  return rows;
+struct EdgeGroup {
+  ValueGroup sources;
+  ValueGroup targets;
+};
+
+void send_sample(const SccWorker& worker, const Adjacency& in_edges, Round& round) {
+  std::vector<EdgeGroup> groups(worker.exchange.get_worker_count());
+  const auto send_group = [&](uint32_t destination) {
+    auto& [sources, targets] = groups[destination];
+    if (sources.empty()) return;
+    uint8_t* output = round.reserve(destination, 2 * sources.get_encoded_bytes_max());
+    round.commit(destination, targets.write_ascending(sources.write_values(output)));
+  };
+  const VertexNumbering numbering = worker.numbering;
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    const std::span<const Vertex> row = in_edges.get_row(index);
+    const size_t stride = std::max<size_t>(row.size() / kSampledInEdgeCount, 1);
+    const size_t first = select_bucket(mix_bits(worker.get_vertex(index)), stride);
+    for (size_t i = 0; i < std::min<size_t>(row.size(), kSampledInEdgeCount); ++i) {
+      const Vertex source = row[first + i * stride];
+      auto& [sources, targets] = groups[numbering.get_shard(source)];
+      sources.push_back(numbering.get_local_index(source));
+      targets.push_back(index);
+      if (sources.is_full()) send_group(numbering.get_shard(source));
+    }
+  }
+  for (uint32_t destination = 0; destination < groups.size(); ++destination) send_group(destination);
 }
+
+// Keeps the records encoded until all have arrived.
+class SampleReceiver {
+ public:
+  explicit SampleReceiver(const SccWorker& worker) : worker_(worker), offsets_(worker.row_count + 1, 0) {}
+
+  void receive_batch(uint32_t sender, ByteSpan batch) {
+    if (bytes_.size() + edge_count_ * sizeof(Vertex) > worker_.memory.sample_bytes) return;
+    bytes_.append(batch);
+    batches_.push_back({sender, batch.size()});
+    ValueGroup sources;
+    for (ByteReader reader(batch); !reader.is_at_end(); ValueGroup::skip_ascending(reader)) {
+      sources.read_values(reader);
+      for (const uint32_t source : sources) ++offsets_[source];
+      edge_count_ += sources.size();
+    }
+  }
+
+  Adjacency build_rows() {
+    // Each offset starts at the end of its row and moves back as the row fills.
+    std::inclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin());
+    Array<Vertex> neighbors(edge_count_);
+    const VertexNumbering numbering = worker_.numbering;
+    auto [sources, targets] = EdgeGroup();
+    ByteReader all_bytes(bytes_);
+    for (const auto [sender, size_bytes] : batches_) {
+      for (ByteReader reader(all_bytes.read_bytes(size_bytes)); !reader.is_at_end();) {
+        sources.read_values(reader);
+        targets.read_ascending(reader);
+        ValueGroup& positions = sources;
+        for (uint32_t& value : positions) __builtin_prefetch(&neighbors[value = --offsets_[value]], 1);
+        for (size_t i = 0; i < positions.size(); ++i)
+          neighbors[positions[i]] = numbering.make_vertex(targets[i], sender);
+      }
+    }
+    return {std::move(offsets_), std::move(neighbors)};
+  }
+
+ private:
+  struct Batch {
+    uint32_t sender;
+    size_t size_bytes;
+  };
+
+  const SccWorker& worker_;
+  Array<uint32_t> offsets_;  // the degrees, until build_rows
+  Buffer bytes_;
+  Array<Batch> batches_;
+  uint64_t edge_count_ = 0;
+};
 
 }  // namespace
 
 Adjacency sample_out_edges(SccWorker& worker, const Adjacency& in_edges) {
-  // A record is the source's local index and the target.
-  const VertexCodec index_codec(worker.row_count_max);
-  const VertexCodec vertex_codec(uint64_t{worker.row_count_max} * worker.exchange.get_worker_count());
-  const size_t record_bytes = index_codec.get_width() + vertex_codec.get_width();
-  Array<uint64_t> edges;
-  Round round(worker.exchange,
-              {[&edges, &worker, index_codec, vertex_codec, record_bytes](uint32_t, ByteSpan batch) {
-                const size_t count =
-                    std::min(batch.size() / record_bytes, worker.memory.sample_capacity - edges.size());
-                const uint8_t* record = batch.data();
-                for (uint64_t& edge : std::span(edges.extend(count), count)) {
-                  edge = pack_key(index_codec.load_vertex(record),
-                                  vertex_codec.load_vertex(record + index_codec.get_width()));
-                  record += record_bytes;
-                }
-              }});
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    const std::span<const Vertex> sources = in_edges.get_row(index);
-    const Vertex target = worker.get_vertex(index);
-    const size_t stride = std::max<size_t>(sources.size() / kSampledInEdgeCount, 1);
-    const size_t first = select_bucket(mix_bits(target), stride);
-    for (size_t i = 0; i < std::min<size_t>(sources.size(), kSampledInEdgeCount); ++i) {
-      const VertexLocation source = worker.locate_vertex(sources[first + i * stride]);
-      uint8_t* record = round.reserve(source.worker_index, record_bytes);
-      round.commit(source.worker_index, record + record_bytes);
-      vertex_codec.store_vertex(index_codec.store_vertex(record, source.index), target);
-    }
-  }
+  SampleReceiver receiver(worker);
+  Round round(worker.exchange, {std::bind_front(&SampleReceiver::receive_batch, &receiver)});
+  send_sample(worker, in_edges, round);
   round.finish();
-  return build_rows(edges, worker.row_count);
+  return receiver.build_rows();
 }
 
 }  // namespace roundtrip

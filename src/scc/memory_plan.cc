@@ -12,8 +12,11 @@ constexpr uint64_t kFixedBytes = uint64_t{8} << 20;
 constexpr uint64_t kPermanentBytesPerVertex = 10;
 // An edge exists twice while rows are moved or concatenated.
 constexpr uint64_t kBytesPerWeight = 8;
-// While its row is built, a sampled edge is a key and a neighbor.
-constexpr uint64_t kBytesPerSampledEdge = 12;
+// The search for the core has two arrays of row offsets, two of labels, and the frontiers.
+constexpr uint64_t kCoreBytesPerVertex = 26;
+// Twice as many labels in a SetSender save about a bit each.
+constexpr uint64_t kEdgesPerLabelMin = 2;
+constexpr uint64_t kLabelCapacityMin = 1 << 16;
 // Two sort keys, and Tarjan's state if every edge has its own vertex.
 constexpr uint64_t kGatherBytesPerEdge = 48;
 // Labeling holds an account up to four times: in the shard, a request, the best candidates and a reply.
@@ -21,14 +24,16 @@ constexpr uint64_t kLabelingBytesPerVertex = 72;
 constexpr uint64_t kLabelingAccountCopyCount = 4;
 
 // Leaves room for uneven ranges and the edges to the proxy.
-uint64_t get_weight_capacity_min(const GraphShard& shard) {
-  const uint64_t weight = shard.edge_count() + kEdgesPerRowWeight * shard.account_count();
-  return weight + weight / 4 + shard.account_count() * 3 / 4 + (1 << 16);
+uint64_t get_refinement_bytes_min(uint64_t account_count, uint64_t edge_count) {
+  const uint64_t weight = edge_count + kEdgesPerRowWeight * account_count;
+  return kFixedBytes + kPermanentBytesPerVertex * account_count +
+         kBytesPerWeight * (weight + weight / 4 + account_count * 3 / 4 + (1 << 16));
 }
 
-uint64_t get_traversal_bytes_min(const GraphShard& shard) {
-  return kFixedBytes + kPermanentBytesPerVertex * shard.account_count() +
-         kBytesPerWeight * get_weight_capacity_min(shard);
+uint64_t get_needed_bytes(const GraphShard& shard, uint64_t residual_edge_count) {
+  return std::max(get_refinement_bytes_min(shard.account_count(), residual_edge_count),
+                  kFixedBytes + kLabelingBytesPerVertex * shard.account_count() +
+                      kLabelingAccountCopyCount * shard.accounts().size());
 }
 
 [[noreturn]] void throw_out_of_memory(uint64_t needed_bytes, uint64_t memory_bytes) {
@@ -38,23 +43,30 @@ uint64_t get_traversal_bytes_min(const GraphShard& shard) {
 
 }  // namespace
 
+// Refining half of the edges takes 5 bytes per edge, which the search for the core needs too.
+uint64_t get_scc_memory_bytes_min(const GraphShard& shard) {
+  return get_needed_bytes(shard, shard.edge_count() / 2);
+}
+
 uint64_t estimate_scc_memory_bytes(const GraphShard& shard) {
-  return std::max(get_traversal_bytes_min(shard), kFixedBytes +
-                                                      kLabelingBytesPerVertex * shard.account_count() +
-                                                      kLabelingAccountCopyCount * shard.accounts().size());
+  return get_needed_bytes(shard, shard.edge_count());
 }
 
 SccMemoryPlan plan_scc_memory(const GraphShard& shard, uint64_t memory_bytes) {
-  const uint64_t needed_bytes = estimate_scc_memory_bytes(shard);
+  const uint64_t needed_bytes = get_scc_memory_bytes_min(shard);
   if (memory_bytes < needed_bytes) throw_out_of_memory(needed_bytes, memory_bytes);
-  const uint64_t spare_bytes = memory_bytes - get_traversal_bytes_min(shard);
+  const uint64_t free_bytes = memory_bytes - kFixedBytes - kPermanentBytesPerVertex * shard.account_count();
+  const uint64_t core_bytes =
+      free_bytes - sizeof(Vertex) * shard.edge_count() - kCoreBytesPerVertex * shard.account_count();
+  const uint64_t label_capacity =
+      std::min(shard.edge_count() / kEdgesPerLabelMin + kLabelCapacityMin, core_bytes / 3 / sizeof(uint32_t));
+  const uint64_t spare_bytes =
+      memory_bytes -
+      std::min(memory_bytes, get_refinement_bytes_min(shard.account_count(), shard.edge_count()));
   const uint64_t spare_fetch_bytes = spare_bytes / 8;
-  const uint64_t graph_bytes =
-      kBytesPerWeight * get_weight_capacity_min(shard) + spare_bytes - spare_fetch_bytes;
-  // Beside the sample are the in-edges and two arrays of row offsets.
-  const uint64_t sample_bytes =
-      graph_bytes - sizeof(Vertex) * (shard.edge_count() + 2 * shard.account_count());
-  return {.sample_capacity = std::min<uint64_t>(sample_bytes / kBytesPerSampledEdge, UINT32_MAX),
+  const uint64_t graph_bytes = free_bytes - spare_fetch_bytes;
+  return {.sample_bytes = std::min<uint64_t>(core_bytes - label_capacity * sizeof(uint32_t), UINT32_MAX),
+          .label_capacity = label_capacity,
           .weight_capacity = std::min<uint64_t>(graph_bytes / kBytesPerWeight, UINT32_MAX),
           .gather_edge_capacity = graph_bytes / kGatherBytesPerEdge,
           .fetch_bytes = kFixedBytes / 4 + spare_fetch_bytes};

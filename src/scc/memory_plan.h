@@ -11,13 +11,14 @@ inline constexpr uint64_t kEdgesPerRowWeight = 6;
 
 // How a worker divides what its per-vertex arrays leave of the budget.
 struct SccMemoryPlan {
-  uint64_t sample_capacity = 0;  // sampled out-edges
+  uint64_t sample_bytes = 0;     // for the sampled out-edges
+  uint64_t label_capacity = 0;   // of the SetSender of a PivotTraversal
   uint64_t weight_capacity = 0;  // of one range of an OrderedGraph
   uint64_t gather_edge_capacity = 0;
   uint64_t fetch_bytes = 0;  // for one batch of remote reads
 };
 
-// Throws kOutOfMemory if `memory_bytes` is below estimate_scc_memory_bytes.
+// Throws kOutOfMemory if `memory_bytes` is below get_scc_memory_bytes_min.
 SccMemoryPlan plan_scc_memory(const GraphShard& shard, uint64_t memory_bytes);
 
 // Throws kOutOfMemory, with the budget that would suffice, if `weight` exceeds the capacity of `plan`.

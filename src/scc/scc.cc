@@ -18,13 +18,13 @@ struct EdgeSummary {
   std::vector<bool> has_self_loop;
 };
 
-EdgeSummary summarize_edges(const SccWorker& worker, const Adjacency& in_edges) {
-  EdgeSummary summary{Array<uint32_t>(worker.row_count), std::vector<bool>(worker.row_count)};
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
+Adjacency load_edges(const SccWorker& worker, const ShardLayout& layout, EdgeSummary& summary) {
+  summary = {Array<uint32_t>(worker.row_count), std::vector<bool>(worker.row_count)};
+  Adjacency in_edges = layout.load_in_edges(worker.context.blobs, summary.has_self_loop);
+  in_edges.offsets.push_back(in_edges.offsets.back());  // the proxy's row
+  for (uint32_t index = 0; index < worker.row_count; ++index)
     summary.in_degrees[index] = in_edges.get_degree(index);
-    summary.has_self_loop[index] = std::ranges::count(in_edges.get_row(index), worker.get_vertex(index)) > 0;
-  }
-  return summary;
+  return in_edges;
 }
 
 uint64_t compute_component_digest(const AccountList& accounts, const ShardComponents& components) {
@@ -96,9 +96,8 @@ SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request) {
   const ShardLayout layout(context.exchange, request);
   SccWorker worker(context, layout);
   Checkpointer checkpointer(worker, layout, request);
-  Adjacency in_edges = layout.load_in_edges(context.blobs);
-  in_edges.offsets.push_back(in_edges.offsets.back());  // the proxy's row
-  const EdgeSummary edges = summarize_edges(worker, in_edges);
+  EdgeSummary edges;
+  Adjacency in_edges = load_edges(worker, layout, edges);
   context.counters.progress = 0.1;
   find_representatives(worker, request, checkpointer, std::move(in_edges));
 

@@ -61,7 +61,7 @@ Vertex ShardLayout::find_stored_vertex(Vertex vertex) const {
   return kNoVertex;
 }
 
-Adjacency ShardLayout::load_in_edges(BlobSource& blobs) const {
+Adjacency ShardLayout::load_in_edges(BlobSource& blobs, std::vector<bool>& has_self_loop) const {
   if (local_totals_.edge_count() > UINT32_MAX) {
     throw Error(ErrorCode::kOutOfMemory, "a worker has {} edges and the limit is {}; use more workers",
                 local_totals_.edge_count(), UINT32_MAX);
@@ -70,14 +70,24 @@ Adjacency ShardLayout::load_in_edges(BlobSource& blobs) const {
   rows.offsets.assign(local_totals_.account_count() + 1, 0);
   rows.neighbors.reserve(local_totals_.edge_count());
   for (const LocalShard& local : local_shards_) {
-    scan_in_edges(blobs, local.shard,
-                  [&](std::span<const uint32_t> targets, std::span<const Vertex> sources) {
-                    uint32_t* row_ends = &rows.offsets[local.first_index + 1];
-                    auto end = static_cast<uint32_t>(rows.neighbors.size());
-                    for (const uint32_t target : targets) row_ends[target] = ++end;
-                    std::ranges::transform(sources, rows.neighbors.extend(sources.size()),
-                                           [this](Vertex source) { return translate_stored_vertex(source); });
-                  });
+    const auto append_edges = [&](std::span<const uint32_t> targets, std::span<const Vertex> sources) {
+      // Without these copies, every store would reload the members.
+      const VertexNumbering numbering = stored_numbering_;
+      const uint32_t worker_count = worker_count_;
+      const uint32_t shard_index = local.shard_index;
+      uint32_t* row_ends = &rows.offsets[local.first_index + 1];
+      auto end = static_cast<uint32_t>(rows.neighbors.size());
+      Vertex* neighbors = rows.neighbors.extend(sources.size());
+      for (size_t i = 0; i < sources.size(); ++i) {
+        const uint32_t source_shard = numbering.get_shard(sources[i]);
+        const uint32_t source_index = numbering.get_local_index(sources[i]);
+        neighbors[i] = first_vertices_[source_shard] + source_index * worker_count;
+        row_ends[targets[i]] = ++end;
+        if (source_index == targets[i] && source_shard == shard_index) [[unlikely]]
+          has_self_loop[local.first_index + source_index] = true;
+      }
+    };
+    scan_in_edges(blobs, local.shard, append_edges);
   }
   // An empty row ends where its predecessor ends.
   for (size_t i = 1; i < rows.offsets.size(); ++i) {

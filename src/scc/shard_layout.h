@@ -42,7 +42,8 @@ class ShardLayout {
   Vertex find_stored_vertex(Vertex vertex) const;
 
   // Row i holds the sources of the edges into local index i. Throws kOutOfMemory for 2^32 edges or more.
-  Adjacency load_in_edges(BlobSource& blobs) const;
+  // Sets the elements of `has_self_loop`, by local index, that are true.
+  Adjacency load_in_edges(BlobSource& blobs, std::vector<bool>& has_self_loop) const;
 
  private:
   struct ShardExtent {

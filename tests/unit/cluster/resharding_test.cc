@@ -63,6 +63,20 @@ TEST_P(ReshardingTest, JobThatFitsNoShardCountFailsWithASufficientMemory) {
               testing::ContainsRegex("--node-memory [0-9]+MiB is enough on 6 nodes"));
 }
 
+TEST(SccReshardingTest, EvenSharesFailWithoutASecondIngest) {
+  SimulatedCluster cluster(kNodeCount);
+  JobClient job(cluster);
+  cluster.input_bytes = 1'000'000'000;
+  std::set<uint32_t> shard_counts;
+  cluster.fits_memory = [&](JobPhase phase, uint32_t part_count) {
+    if (phase == PHASE_INGEST) shard_counts.insert(part_count);
+    return phase != PHASE_SCC;
+  };
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_state(JOB_FAILED));
+  EXPECT_EQ(shard_counts.size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, ReshardingTest, testing::Values(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
 
 }  // namespace

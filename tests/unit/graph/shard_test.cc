@@ -3,10 +3,14 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
-#include "graph/adjacency.h"
+#include "graph/component_ids.h"
+#include "graph/edge_frame.h"
 #include "unit/support/error_code.h"
+#include "unit/support/instruction_sets.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/read_in_edges.h"
 
 namespace roundtrip {
 namespace {
@@ -42,11 +46,7 @@ TEST_F(ShardTest, ReadsBackAccountsAndEdges) {
     for (size_t i = 0; i < run.size(); ++i) scanned.push_back(run[i].to_string());
   });
   EXPECT_TRUE(scanned == accounts);
-  const Adjacency in_edges = load_in_edges(blobs, shard);
-  ASSERT_EQ(in_edges.get_row_count(), rows.size());
-  for (uint32_t index = 0; index < rows.size(); ++index) {
-    ASSERT_TRUE(std::ranges::equal(in_edges.get_row(index), rows[index])) << index;
-  }
+  run_with_each_instruction_set([&] { EXPECT_TRUE(read_in_edges(blobs, shard) == rows); });
 }
 
 TEST_F(ShardTest, ReadsTheEdgesOfVersion1) {
@@ -54,9 +54,9 @@ TEST_F(ShardTest, ReadsTheEdgesOfVersion1) {
   *shard.mutable_in_edges() =
       blobs.write_blob("old", as_bytes("RTSHEDG1\x09\0\0\0\x03\x09\x07\x09\x08\x01\x02\x02\x01"sv));
   shard.set_edge_count(3);
-  const Adjacency in_edges = load_in_edges(blobs, shard);
-  EXPECT_TRUE(std::ranges::equal(in_edges.get_row(1), std::vector<Vertex>{7, 9}));
-  EXPECT_TRUE(std::ranges::equal(in_edges.get_row(3), std::vector<Vertex>{8}));
+  rows = read_in_edges(blobs, shard);
+  EXPECT_EQ(rows[1], (std::vector<Vertex>{7, 9}));
+  EXPECT_EQ(rows[3], std::vector<Vertex>{8});
 }
 
 TEST_F(ShardTest, StoresOrderedSourcesAsDifferences) {
@@ -71,17 +71,55 @@ TEST_F(ShardTest, StoresOrderedSourcesAsDifferences) {
 
 TEST_F(ShardTest, RejectsATruncatedBlob) {
   shard.mutable_in_edges()->set_size(shard.in_edges().size() - 1);
-  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
+  EXPECT_EQ(catch_error_code([&] { read_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
 }
 
 TEST_F(ShardTest, RejectsTheWrongKindOfBlob) {
   *shard.mutable_in_edges() = shard.accounts();
-  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
+  EXPECT_EQ(catch_error_code([&] { read_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
 }
 
 TEST_F(ShardTest, RejectsATargetWithoutAnAccount) {
   shard.set_account_count(50);
-  EXPECT_EQ(catch_error_code([&] { load_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
+  EXPECT_EQ(catch_error_code([&] { read_in_edges(blobs, shard); }), ErrorCode::kCorrupt);
+}
+
+TEST(EdgeFrameTest, EncodesEveryWidthEquallyWithEachInstructionSet) {
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> runs;
+  std::vector<Vertex> expected_sources;
+  for (uint32_t target = 0; target < 2000; ++target) {
+    runs.push_back(pack_key(target, expected_sources.size()));
+    for (uint32_t count = 1 + random() % 40, source = 0; count > 0; --count)
+      expected_sources.push_back(source += random() >> (32 + target % 32));
+  }
+  runs.push_back(expected_sources.size());
+  for (const uint32_t shard_count : {1, 96}) {
+    std::set<uint64_t> checksums;
+    run_with_each_instruction_set([&] {
+      Array<Vertex> sources{std::span<const Vertex>(expected_sources)};
+      Array<uint32_t> targets;
+      Buffer frame;
+      encode_edge_frame(runs, sources, shard_count, frame);
+      checksums.insert(compute_checksum(frame));
+      decode_edge_frame(frame, /*version=*/2, runs.size(), targets, sources);
+      EXPECT_TRUE(std::ranges::equal(sources, expected_sources));
+    });
+    EXPECT_EQ(checksums.size(), 1);
+  }
+}
+
+TEST(ComponentIdsTest, ReadsBackLongRunsAndSeveralFrames) {
+  Array<ComponentId> ids(1'000'000, kAcyclicComponent);
+  for (uint32_t index = 0; index < 100'000; ++index) ids[index] = index % 3;
+  MemoryBlobs blobs;
+  const auto writer = blobs.create_blob("ids", {});
+  write_component_ids(ids, *writer);
+  const BlobRef blob = writer->finish();
+  EXPECT_LT(blob.size(), ids.size());
+  EXPECT_TRUE(std::ranges::equal(read_component_ids(blobs, blob, ids.size()), ids));
+  for (const size_t count : {ids.size() - 1, ids.size() + 1})
+    EXPECT_EQ(catch_error_code([&] { read_component_ids(blobs, blob, count); }), ErrorCode::kCorrupt);
 }
 
 }  // namespace

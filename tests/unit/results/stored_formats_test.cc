@@ -5,13 +5,13 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 
-#include "graph/adjacency.h"
 #include "graph/component_ids.h"
 #include "graph/graph_piece.h"
 #include "results/component_table.h"
 #include "results/verification.h"
 #include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/read_in_edges.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
@@ -75,9 +75,9 @@ TEST_F(StoredFormatsTest, ReadsAShardAndItsComponentIds) {
       "525453484544473121000000150401020304000203040001030400010204000102030400040104010401040105");
   const std::vector<std::string> ids = list_ids(load_accounts(blobs, shard));
   ASSERT_THAT(ids, testing::UnorderedElementsAreArray(kAccountsByRank));
-  const Adjacency in_edges = load_in_edges(blobs, shard);
+  const auto in_edges = read_in_edges(blobs, shard);
   for (uint32_t index = 0; index < ids.size(); ++index)
-    EXPECT_EQ(in_edges.get_degree(index), ids[index] == "42" ? 5 : 4);
+    EXPECT_EQ(in_edges[index].size(), ids[index] == "42" ? 5 : 4);
   const Array<ComponentId> components = read_component_ids(
       blobs,
       write_hex_blob("component-ids",

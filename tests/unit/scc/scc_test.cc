@@ -10,6 +10,7 @@
 #include "graph/digest.h"
 #include "results/component_table.h"
 #include "scc/checkpoint_name.h"
+#include "unit/support/error_code.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/scc_requests.h"
 #include "unit/support/test_graphs.h"
@@ -21,7 +22,7 @@ namespace {
 struct SccOptions {
   uint32_t worker_count = 4;
   std::optional<uint64_t> gather_edge_limit = 0;
-  bool has_minimum_memory = false;
+  uint64_t (*get_memory_bytes)(const GraphShard&) = nullptr;
   uint32_t extra_shard_count = 0;  // beyond one per worker
   bool writes_checkpoints = false;
   std::optional<SccCheckpoint> checkpoint;
@@ -87,7 +88,7 @@ WorkerGroupTotals check_shards(const TestGraph& graph, std::span<const GraphShar
         if (options.checkpoint) *request.mutable_checkpoint() = *options.checkpoint;
         GraphShard sizes;
         for (const auto& [index, shard] : request.shards()) add_shard_sizes(shard, sizes);
-        if (options.has_minimum_memory) context.memory_bytes = estimate_scc_memory_bytes(sizes);
+        if (options.get_memory_bytes != nullptr) context.memory_bytes = options.get_memory_bytes(sizes);
         store_scc_results(run_scc(context, request), results);
       });
   const ComponentsByAccount expected = label_expected_components(graph);
@@ -181,7 +182,7 @@ TEST(SccTest, MatchesOracleOnMixedGraphs) {
 TEST(SccTest, ContractsComponentsLargerThanAWorkerWithTheMinimumMemory) {
   TestGraph graph;
   for (uint64_t seed = 0; seed < 3; ++seed) graph.append_graph(make_random_graph(20000, 600000, seed));
-  check_scc(graph, {.worker_count = 16, .has_minimum_memory = true});
+  check_scc(graph, {.worker_count = 16, .get_memory_bytes = estimate_scc_memory_bytes});
 }
 
 // Gives each attempt its own blob names.
@@ -340,14 +341,22 @@ TEST(SccTest, MatchesOracleWithTheMinimumMemory) {
   TestGraph graph = make_random_graph(20000, 120000, 1, true);
   graph.append_graph(make_random_graph(10000, 100000, 2));
   graph.append_graph(make_grid(20000, 3, Links::kTwoWay, Links::kTwoWay));
-  check_scc(graph, {.worker_count = 2, .has_minimum_memory = true});
+  check_scc(graph, {.worker_count = 2, .get_memory_bytes = estimate_scc_memory_bytes});
 }
 
-TEST(SccTest, RefusesABudgetBelowTheEstimate) {
+TEST(SccTest, NeedsLessMemoryForAGraphWithACore) {
+  const SccOptions options{.worker_count = 1, .get_memory_bytes = get_scc_memory_bytes_min};
+  TestGraph graph = make_random_graph(20000, 1'000'000, 1);
+  check_scc(graph, options);
+  std::erase_if(graph.edges, [](const auto& edge) { return edge.first > edge.second; });
+  EXPECT_EQ(catch_error_code([&] { check_scc(graph, options); }), ErrorCode::kOutOfMemory);
+}
+
+TEST(SccTest, RefusesABudgetBelowTheMinimum) {
   MemoryBlobs blobs;
   SccRequest request;
   (*request.mutable_shards())[0] = write_shards(make_clique(5), 1, blobs)[0];
-  const uint64_t needed_bytes = estimate_scc_memory_bytes(request.shards().at(0));
+  const uint64_t needed_bytes = get_scc_memory_bytes_min(request.shards().at(0));
   try {
     run_worker_group({.memory_bytes = needed_bytes - 1}, blobs,
                      [&](WorkerContext& context) { run_scc(context, request); });

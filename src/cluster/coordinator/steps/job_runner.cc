@@ -11,6 +11,7 @@
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/phase.h"
 #include "cluster/coordinator/steps/pipeline_plans.h"
+#include "cluster/coordinator/steps/scc_plan.h"
 #include "cluster/coordinator/steps/search_scheduler.h"
 #include "cluster/excluded_accounts.h"
 #include "cluster/job_status.h"
@@ -142,8 +143,10 @@ void JobRunner::handle_error(Job& job, const Error& error) {
           ? std::cmp_less(checkpoint.ingest().shards_size(), get_resharding_count(checkpoint.input(), shape))
           : !job.needs_resharding;
   if (!std::exchange(job.needs_large_workers, true) && job.record.phase() == PHASE_SCC) return step_.reset();
+  const bool may_fit = job.record.phase() == PHASE_SCC ? may_resharding_fit_scc(checkpoint.ingest(), shape)
+                                                       : may_search_fit(checkpoint, shape);
   const uint64_t version = context_.membership.get_version();
-  if (!checkpoint.has_partition() && has_large_shards && may_search_fit(checkpoint, shape) &&
+  if (!checkpoint.has_partition() && has_large_shards && may_fit &&
       std::exchange(resharded_membership_version_, version) != version) {
     spdlog::warn("resharding_started job={} cause=\"{}\"", job.get_spec().name(), error.what());
     job.needs_resharding = true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/divider.h"
+#include "cluster/coordinator/steps/scc_shard_assignment.h"
 #include "cluster/memory_plan.h"
 #include "scc/scc.h"
 
@@ -52,40 +53,6 @@ std::vector<NodeIndex> list_shard_holders(const CoordinatorContext& context, con
   return holders;
 }
 
-// Returns the shard indexes of each worker. Their counts differ by at most one, and within that limit a shard
-// goes to a node that holds it.
-std::vector<std::vector<uint32_t>> assign_shards(std::span<const std::vector<NodeIndex>> holders_by_shard,
-                                                 std::span<const NodeIndex> worker_nodes) {
-  std::multimap<NodeIndex, size_t> workers_by_node;
-  for (size_t worker = 0; worker < worker_nodes.size(); ++worker) {
-    workers_by_node.emplace(worker_nodes[worker], worker);
-  }
-  std::vector<std::vector<uint32_t>> shards_by_worker(worker_nodes.size());
-  std::vector<bool> is_assigned(holders_by_shard.size());
-  const size_t count_min = holders_by_shard.size() / worker_nodes.size();
-  size_t extra_count = holders_by_shard.size() % worker_nodes.size();
-  const auto offer_shard = [&](uint32_t shard, size_t worker) {
-    std::vector<uint32_t>& shards = shards_by_worker[worker];
-    if (is_assigned[shard] || shards.size() >= count_min + (extra_count > 0)) return;
-    extra_count -= shards.size() == count_min;
-    shards.push_back(shard);
-    is_assigned[shard] = true;
-  };
-  const size_t choice_count = std::ranges::max(holders_by_shard, {}, &std::vector<NodeIndex>::size).size();
-  for (size_t choice = 0; choice < choice_count; ++choice) {
-    for (uint32_t shard = 0; shard < is_assigned.size(); ++shard) {
-      if (choice >= holders_by_shard[shard].size()) continue;
-      const auto [first, last] = workers_by_node.equal_range(holders_by_shard[shard][choice]);
-      for (auto entry = first; entry != last; ++entry) offer_shard(shard, entry->second);
-    }
-  }
-  size_t next_worker = 0;
-  for (uint32_t shard = 0; shard < is_assigned.size(); ++shard) {
-    while (!is_assigned[shard]) offer_shard(shard, next_worker++ % worker_nodes.size());
-  }
-  return shards_by_worker;
-}
-
 }  // namespace
 
 AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement) {
@@ -117,6 +84,17 @@ AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, 
       request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
   }
   return plan;
+}
+
+bool may_resharding_fit_scc(const IngestSummary& graph, const ClusterShape& shape) {
+  if (graph.shards_size() % shape.node_count == 0) return false;
+  GraphShard share;
+  for (const GraphShard& shard : graph.shards()) add_shard_sizes(shard, share);
+  share.set_account_count(share.account_count() / shape.node_count);
+  share.set_edge_count(share.edge_count() / shape.node_count);
+  share.mutable_accounts()->set_size(share.accounts().size() / shape.node_count);
+  return get_scc_memory_bytes_min(share) <=
+         divide_worker_share(shape.work_memory_bytes, shape.node_count).program_bytes;
 }
 
 JobCheckpoint merge_scc_attempt(std::span<const WorkerResult> results) {

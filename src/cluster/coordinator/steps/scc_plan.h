@@ -11,6 +11,10 @@ namespace roundtrip {
 // `placement` must outlive the plan.
 AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement);
 
+// More shards only even out the nodes' shares. That cannot help if they are even, or if an even one is too
+// large.
+bool may_resharding_fit_scc(const IngestSummary& graph, const ClusterShape& shape);
+
 // What the results of a successful attempt add to the job's checkpoint.
 JobCheckpoint merge_scc_attempt(std::span<const WorkerResult> results);
 
