@@ -17,7 +17,7 @@ constexpr double kSecondsPerLayerByte = 8e-9;      // of a start vertex whose si
 // A fetch from local partitions should stay in the second-level cache. Each remote one gets a query per
 // fetch.
 constexpr size_t kLocalFetchBytes = size_t{384} << 10;
-constexpr size_t kFetchBytesPerRemotePartition = size_t{256} << 10;
+constexpr size_t kFetchBytesPerRemotePartition = size_t{1} << 20;
 // While a fetch runs: the sort key, the key in the request and in the query, and the length.
 constexpr size_t kFetchBytesPerRow = 20;
 constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 1;

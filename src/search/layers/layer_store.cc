@@ -63,21 +63,27 @@ size_t LayerStore::append_edges(LayerId id, Vertex min_target, const VertexSelec
   return count;
 }
 
+// The keys have left the cache, so those of a chunk are prefetched before any is read.
 void LayerStore::resolve_sources(LayerId id, std::span<LayerEdge> edges) const {
-  auto edge = edges.begin();
-  for (uint32_t run_index = layers_[id].first_run, first_index = 0; edge != edges.end(); ++run_index) {
-    const auto [targets, row_ends, keys, partition] = runs_[run_index];
-    const auto is_in_run = [&] {
-      return edge != edges.end() && get_source(*edge) - first_index < targets.count;
-    };
-    if (is_in_run()) {
-      for (auto rows = row_ends.make_row_finder(); is_in_run(); ++edge) {
-        const uint32_t key = keys[rows.count_others_before(get_source(*edge) - first_index)];
-        *edge = pack_key(get_high_half(*edge), key * partition_count_ + partition);
+  if (edges.empty()) return;
+  const Run* run = &runs_[layers_[id].first_run];
+  uint32_t first_index = 0;
+  auto rows = run->row_ends.make_row_finder();
+  std::array<const uint32_t*, kChunkSize> keys;
+  while (!edges.empty()) {
+    const size_t count = std::min<size_t>(edges.size(), kChunkSize);
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t index = get_source(edges[i]);
+      if (index - first_index >= run->targets.count) {
+        while (index - first_index >= run->targets.count) first_index += run++->targets.count;
+        rows = run->row_ends.make_row_finder();
       }
-      budget_.poll_node();
+      __builtin_prefetch(keys[i] = run->keys + rows.count_others_before(index - first_index));
+      edges[i] = pack_key(get_high_half(edges[i]), run->partition);
     }
-    first_index += targets.count;
+    for (size_t i = 0; i < count; ++i) edges[i] += uint64_t{*keys[i]} * partition_count_;
+    edges = edges.subspan(count);
+    budget_.poll_node();
   }
 }
 

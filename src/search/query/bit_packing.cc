@@ -14,7 +14,7 @@ namespace {
 
 // The spans of one answer are unpacked in order, but in turns with those of too many others for the hardware
 // to follow.
-constexpr size_t kStreamPrefetchBytes = 1024;
+constexpr size_t kStreamPrefetchBytes = 4096;
 
 // A packed word is the union of the end of one field and of up to three fields that start in it.
 constexpr size_t kTermCount = 4;

@@ -19,7 +19,7 @@ constexpr uint32_t kStripSize = 16;
 // The strips that one step of the listing writes, whatever the row's size.
 constexpr uint32_t kStepSize = RowTable::kShortRowSizeMax;
 constexpr uint32_t kStepStripCount = kStepSize / kStripSize;
-constexpr size_t kBurstStripCount = 128;
+constexpr size_t kBurstStripCount = 64;
 constexpr size_t kBurstCapacity = kBurstStripCount + kStepStripCount;
 constexpr size_t kBurstNeighborCountMax = kBurstCapacity * kStripSize;
 constexpr size_t kLocatedRowCount = 512;
