@@ -16,20 +16,24 @@ struct WorkerCounters {
   std::atomic<double> progress = 0;  // the fraction of the worker's work that is done
 };
 
-// Everything that a phase uses of its node. The worker's thread holds a compute slot.
-struct WorkerContext {
-  Exchange& exchange;
+// What a node gives to a worker or to a task of the pipeline, whose thread holds a compute slot.
+struct WorkResources {
   BlobAccess& blobs;
-  // What the phase may allocate. The buffers of `exchange` and `blobs` are budgeted separately.
+  // What the work may allocate. The buffers of the exchange, of chunks and of `blobs` are budgeted
+  // separately.
   size_t memory_bytes;
-  // Private to the worker, and removed when it ends.
+  // Private to the work, and removed when it ends.
   std::filesystem::path spill_directory;
   std::stop_token stop_token;
   WorkerCounters& counters;
 
   void throw_if_cancelled() const {
-    if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the attempt was cancelled");
+    if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the work was cancelled");
   }
+};
+
+struct WorkerContext : WorkResources {
+  Exchange& exchange;
 };
 
 }  // namespace roundtrip

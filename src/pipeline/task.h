@@ -42,28 +42,16 @@ class TaskRuntime {
   virtual void add_batch(uint32_t channel, ChunkBatch batch) = 0;
 };
 
-// The task's thread holds a compute slot.
-struct TaskContext {
+// A blob's name must be unique within the phase, and only later phases can read the blob. `memory_bytes`
+// excludes two ChunkWriters and one read_chunks. After kOutOfMemory the task runs again with twice as much,
+// up to PipelineShape::task_memory_bytes_max.
+struct TaskContext : WorkResources {
   uint32_t task_index;
   std::string_view parameters;
   std::string_view arguments;
   std::span<const BlobRef> input_blobs;  // TaskPlan::input_blobs with their current replicas
   std::string_view node_address;         // selects the copy of a node-local file
-
   TaskRuntime& runtime;
-  // A blob's name must be unique within the phase. Only later phases can read the blob.
-  BlobAccess& blobs;
-  // What the task may allocate, apart from two ChunkWriters, one read_chunks and the buffers of `blobs`.
-  // After kOutOfMemory it runs again with twice as much, up to PipelineShape::task_memory_bytes_max.
-  size_t memory_bytes;
-  // Private to the execution, and removed when it ends.
-  std::filesystem::path spill_directory;
-  std::stop_token stop_token;
-  WorkerCounters& counters;
-
-  void throw_if_cancelled() const {
-    if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the task was cancelled");
-  }
 };
 
 struct TaskProgram {

@@ -44,17 +44,13 @@ TaskOutcome TaskExecution::run_program(const TaskProgram& program) {
     std::filesystem::remove_all(spill_directory, ignored);
   });
   const std::vector<BlobRef> input_blobs(command_.input_blobs().begin(), command_.input_blobs().end());
-  TaskContext context{command_.task_index(),
+  TaskContext context{{*this, command_.memory_bytes(), spill_directory, services_.stop_token, counters_},
+                      command_.task_index(),
                       command_.parameters(),
                       command_.arguments(),
                       input_blobs,
                       services_.chunks.get_transport().get_address(),
-                      *this,
-                      *this,
-                      command_.memory_bytes(),
-                      spill_directory,
-                      services_.stop_token,
-                      counters_};
+                      *this};
   const ComputePool::Slot slot(services_.pool);
   context.throw_if_cancelled();
   outcome_.set_result(program.run_task(context));

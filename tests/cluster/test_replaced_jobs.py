@@ -1,13 +1,11 @@
 """A command or a client that reads with several requests never combines the answers of two jobs."""
 
-import contextlib
-import http.server
 import itertools
-import json
 import threading
 
 from tests.cluster.jobs import create_job_name
 from tests.harness.graphs import write_edges
+from tests.harness.recording_proxy import forward_request, run_recording_proxy
 
 BATCH_ACCOUNT_COUNT = 10_000
 
@@ -22,37 +20,19 @@ def replace_job(jobs, job):
     submit_ring(jobs, job, "abcd")
 
 
-@contextlib.contextmanager
 def run_delaying_proxy(cluster, target_part, request_index, action):
     """Yield an endpoint that calls `action` before it forwards one of the requests with `target_part`."""
     indices = itertools.count()
-    node = cluster.list_nodes()[0]
+    # A request that the client repeats after a timeout also waits for `action`.
+    lock = threading.Lock()
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def forward_request(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if target_part in self.path and next(indices) == request_index:
+    def send_request(request):
+        with lock:
+            if target_part in request.target and next(indices) == request_index:
                 action()
-            with cluster.connect_api(node) as api:
-                response = api.send_request(self.command, self.path, json.loads(body or "null"))
-            self.send_response_only(response.status)
-            for name, value in response.headers.items():
-                self.send_header(name, value)
-            with contextlib.suppress(ConnectionError):
-                self.end_headers()
-                self.wfile.write(response.body)
+        return forward_request(cluster, cluster.list_nodes()[0], request)
 
-    for method in ("GET", "PUT", "POST"):
-        setattr(Handler, f"do_{method}", Handler.forward_request)
-    # With one thread, a request that the client repeats after a timeout also waits for `action`.
-    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    return run_recording_proxy(send_request, [])
 
 
 def test_component_answers_all_batches_from_one_job(jobs, cluster, tmp_path):

@@ -17,6 +17,7 @@ from tests.faults.history import COMMAND_JOB, Event
 from tests.faults.recorder import omit_large_keys
 from tests.faults.testbed import Testbed
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
+from tests.harness.api import Response
 from tests.harness.program import Argument, format_options
 from tests.harness.recording_proxy import Request, run_recording_proxy
 
@@ -145,13 +146,13 @@ class CommandClient:
         self._generator.choice((changing_input.rewrite_file, changing_input.add_file))()
         self._run_command("submit")
 
-    def _forward_request(self, request: Request) -> tuple[int, bytes]:
+    def _forward_request(self, request: Request) -> Response:
         timeout_seconds = None if request.method == "GET" else self._generator.choice(DISCONNECT_SECONDS)
         return self._proxy_executor.submit(self._send_request, request).result(timeout_seconds)
 
-    def _send_request(self, request: Request) -> tuple[int, bytes]:
+    def _send_request(self, request: Request) -> Response:
         response, content = self._testbed.recorder.fetch_response(self._proxied_node, *request)
-        return response.status, content
+        return Response(response.status, response.headers, content)
 
     def _replay_requests(self) -> None:
         """A paused node executes the requests in its sockets after their clients have failed over."""
@@ -161,7 +162,7 @@ class CommandClient:
         for request in recent_requests[:REPLAYED_REQUEST_COUNT]:
             invoked = history.get_time()
             try:
-                status, _ = self._send_request(request)
+                status = self._send_request(request).status
             except (OSError, http.client.HTTPException):
                 return
             history.record_event(

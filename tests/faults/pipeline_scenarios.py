@@ -1,12 +1,18 @@
 """Faults that must cost ingest and partition some tasks, but not their run."""
 
 import contextlib
+import itertools
+import os
+import random
 import re
+from pathlib import Path
 from typing import Any
 
+from tests.faults.disk import flip_bit
 from tests.faults.disk_faults import DiskFault, break_disks
+from tests.faults.history import PHASES
 from tests.faults.network import RESET
-from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, set_sync_delay
+from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, restart_machine, set_sync_delay
 from tests.faults.testbed import SEED_COUNT, Testbed
 
 PIPELINE_PHASES = ("ingest", "partition")
@@ -35,18 +41,39 @@ def lose_unsynced_chunks(testbed: Testbed) -> None:
         "pipeline.after_blob_sync:1",
         "pipeline.after_chunks_written:5",
     ):
-        worker.kill()
-        worker.start(crash_point)
-        pid = worker.list_processes()[0].pid
-
-        def is_restarted(cluster: Any, pid: int = pid) -> bool:
-            return any(node["pid"] == pid and node["state"] == "up" for node in cluster["nodes"])
-
-        testbed.wait_for_cluster(f"{worker.id} has restarted", is_restarted)
+        pid = restart_machine(testbed, worker, crash_point)
         while [process.pid for process in worker.list_processes()] == [pid]:
             require_one_run_per_phase(testbed, testbed.submit_job())
         testbed.wait_for_crash(crash_point)
     assert "chunks_discarded" in read_logs(testbed), "no crash has cost a chunk"
+
+
+def damage_saved_outputs(testbed: Testbed) -> None:
+    """Restarts make the nodes save their outputs. A power loss then truncates or damages those files."""
+    generator = random.Random(testbed.setup.seed)
+    *restarted, damaged = testbed.machines[SEED_COUNT:]
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    job = testbed.submit_job()
+    wait_for_log(testbed, "stage=ingest.build")
+
+    def list_saved_outputs() -> list[Path]:
+        return list(damaged.disk.directory.glob("task-outputs/*/*"))
+
+    for machine in itertools.cycle([*restarted, damaged]):
+        if list_saved_outputs():
+            break
+        assert testbed.workload.get_job_progress(job) < PHASES.index("search"), "no output was saved"
+        restart_machine(testbed, machine)
+    with damaged.lock:
+        damaged.kill()
+        for path in list_saved_outputs():
+            if generator.random() < 0.5:
+                os.truncate(path, generator.randrange(path.stat().st_size + 1))
+            else:
+                flip_bit(path, generator)
+        damaged.start()
+    set_sync_delay(testbed, 0)
+    require_one_run_per_phase(testbed, job)
 
 
 def replace_coordinator_during_runs(testbed: Testbed) -> None:

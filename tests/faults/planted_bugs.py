@@ -127,6 +127,17 @@ PLANTED_BUGS = {
             ),
         ],
     ),
+    "wrong_scc_checkpoint": PlantedBug(
+        "resume_scc_from_checkpoints-join",
+        "P1",
+        [
+            (
+                "scc/checkpoint.cc",
+                "relation = reader.read_value<CoreRelation>();",
+                "relation = CoreRelation::kMember;",
+            )
+        ],
+    ),
     "stale_progress_read": PlantedBug(
         "depose_committing_coordinator-join",
         "P3",

@@ -27,10 +27,27 @@ def set_sync_delay(testbed: Testbed, microseconds: int) -> None:
         machine.configure_shim(sync_delay_microseconds=microseconds)
 
 
+def restart_machine(testbed: Testbed, machine: Machine, crash_point: str = "") -> int:
+    """Return the new process ID once the coordinator counts the node as up."""
+    machine.kill()
+    machine.start(crash_point)
+    pid = machine.list_processes()[0].pid
+    testbed.wait_for_cluster(
+        f"{machine.id} has restarted",
+        lambda cluster: any(node["pid"] == pid and node["state"] == "up" for node in cluster["nodes"]),
+    )
+    return pid
+
+
 def start_slow_search(testbed: Testbed) -> tuple[str, Any]:
     """Return a job that has finished a range with cycles, but is far from complete, and its status."""
-    job = testbed.reach_progress(PHASES.index("partition"))
-    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    # The clients may see the partition phase so late that an unhindered search would have ended.
+    for machine in testbed.machines:
+        machine.configure_shim(blocks_segments=True)
+    job = testbed.submit_job()
+    testbed.workload.wait_for_progress(job, PHASES.index("partition"))
+    for machine in testbed.machines:
+        machine.configure_shim(sync_delay_microseconds=HELD_SYNC_MICROSECONDS, blocks_segments=False)
     return job, wait_for_status(
         testbed, job, testbed.machines[0], "a range is finished", lambda status: status["cycle_count"]
     )

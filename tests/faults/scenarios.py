@@ -23,11 +23,14 @@ from tests.faults.pipeline_scenarios import (
     break_input_mounts,
     cut_five_pairs,
     cut_links_between_workers,
+    damage_saved_outputs,
     lose_unsynced_chunks,
+    read_logs,
     replace_coordinator_during_runs,
 )
 from tests.faults.scenario_steps import (
     HELD_SYNC_MICROSECONDS,
+    restart_machine,
     run_complete_job,
     set_sync_delay,
     start_slow_search,
@@ -350,7 +353,7 @@ def interrupt_large_groups(testbed: Testbed) -> None:
             fault = Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32))
             run_step(testbed, Step(progress, (fault,)))
             testbed.wait_until_all_up()
-    logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
+    logs = read_logs(testbed)
     worker_counts = [int(count) for count in re.findall(r"attempt_started .* worker_count=(\d+)", logs)]
     assert max(worker_counts) > DIRECT_WORKER_COUNT_MAX, worker_counts
 
@@ -367,9 +370,20 @@ def cut_pairs_during_scc(testbed: Testbed) -> None:
         wait_for_status(
             testbed, job, first, "the SCC phase ends", lambda status: status["phase"] not in ("ingest", "scc")
         )
-    logs = "".join(machine.log_path.read_text() for machine in testbed.machines)
+    logs = read_logs(testbed)
     assert logs.count(f"attempt_started job={job} phase=scc") == 1
     assert "link_relayed" in logs
+
+
+def resume_scc_from_checkpoints(testbed: Testbed) -> None:
+    """A worker crashes with a checkpoint half written, and with one complete. Each job restores one."""
+    for restore_count, crash_point in enumerate(("scc.before_manifest:2", "scc.after_manifest:2"), 1):
+        restart_machine(testbed, testbed.machines[-1], crash_point)
+        testbed.workload.wait_for_progress(testbed.submit_job(scc_gather_limit=0))
+        testbed.wait_for_crash(crash_point)
+        assert read_logs(testbed).count("scc_checkpoint_restored") >= restore_count, (
+            f"no checkpoint was restored after {crash_point}"
+        )
 
 
 def interrupt_heavy_starts(testbed: Testbed) -> None:
@@ -437,6 +451,8 @@ SCENARIOS: dict[str, Scenario] = {
             (cut_pairs_during_scc, ("join",), 6, 2, {}),
             (interrupt_heavy_starts, ("dfs",), 6, 3, HEAVY_START_OPTIONS),
             (cut_five_pairs, ("join", "dfs"), 7, 3, {}),
+            (damage_saved_outputs, ("join",), 6, 2, {}),
+            (resume_scc_from_checkpoints, ("join",), 5, 2, {}),
         ]
     )
     for strategy in strategies

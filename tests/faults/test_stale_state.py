@@ -1,22 +1,18 @@
 """Requests that a node executes late, and metadata that is older than the blobs."""
 
-import http.client
-import http.server
 import json
 import shutil
 import signal
 import time
-from contextlib import closing
 from functools import partial
-from urllib.parse import urlsplit
 
 import pytest
 
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
 from tests.harness.program import Program
-from tests.harness.recording_proxy import run_recording_proxy
-from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
+from tests.harness.recording_proxy import forward_request, run_recording_proxy, start_request
+from tests.harness.waiting import wait_until
 
 # Many scans of the garbage collector, and far more than a request takes.
 OBSERVATION_SECONDS = 3
@@ -34,18 +30,6 @@ def write_input(directory, cycle_count):
     return write_edges(directory / "input.csv", pairs + [(target, source) for source, target in pairs])
 
 
-def start_request(cluster, node, method, target, body=None):
-    connection = http.client.HTTPConnection(urlsplit(node.endpoint).netloc, timeout=TIMEOUT_SECONDS)
-    connection.request(method, target, body, {"Authorization": f"Bearer {cluster.read_token()}"})
-    return closing(connection)
-
-
-def send_request(cluster, node, request):
-    with start_request(cluster, node, *request) as connection:
-        response = connection.getresponse()
-        return response.status, response.read()
-
-
 def list_job_states(cluster):
     return [(job["job_id"], job["state"] == "cancelled") for job in cluster.client.run_json("jobs")["jobs"]]
 
@@ -56,12 +40,12 @@ def test_no_earlier_command_undoes_a_later_one(cluster, tmp_path):
     commands = [submit, ["cancel"], ["resume"], ["cancel"], ["delete"], submit, ["cancel"]]
     node = cluster.list_workers()[0]
     requests = []
-    with run_recording_proxy(partial(send_request, cluster, node), requests) as endpoint:
+    with run_recording_proxy(partial(forward_request, cluster, node), requests) as endpoint:
         for command in commands:
             cluster.client.run(*command, "night", "--endpoint", endpoint)
             expected_states = list_job_states(cluster)
             for request in requests:
-                assert send_request(cluster, node, request)[0] in (200, 404, 409)
+                assert forward_request(cluster, node, request).status in (200, 404, 409)
                 assert list_job_states(cluster) == expected_states, f"{request[:2]} after {command[0]}"
     assert len(requests) == len(commands)
 

@@ -6,6 +6,11 @@ import http.server
 import threading
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from tests.harness.api import Response
+from tests.harness.cluster import LocalCluster, Node
+from tests.harness.waiting import TIMEOUT_SECONDS
 
 
 class Request(NamedTuple):
@@ -14,11 +19,25 @@ class Request(NamedTuple):
     body: bytes
 
 
+def start_request(
+    cluster: LocalCluster, node: Node, method: str, target: str, body: bytes | str | None = None
+) -> contextlib.closing[http.client.HTTPConnection]:
+    connection = http.client.HTTPConnection(urlsplit(node.endpoint).netloc, timeout=TIMEOUT_SECONDS)
+    connection.request(method, target, body, {"Authorization": f"Bearer {cluster.read_token()}"})
+    return contextlib.closing(connection)
+
+
+def forward_request(cluster: LocalCluster, node: Node, request: Request) -> Response:
+    with start_request(cluster, node, *request) as connection:
+        response = connection.getresponse()
+        return Response(response.status, response.headers, response.read())
+
+
 @contextlib.contextmanager
 def run_recording_proxy(
-    send_request: Callable[[Request], tuple[int, bytes]], requests: list[Request]
+    send_request: Callable[[Request], Response], requests: list[Request]
 ) -> Iterator[str]:
-    """Yield the proxy's endpoint. `send_request` returns the status and the body of a node's response."""
+    """Yield the proxy's endpoint. `send_request` returns a node's response."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -30,11 +49,14 @@ def run_recording_proxy(
             if self.command != "GET":
                 requests.append(request)
             try:
-                status, body = send_request(request)
-                self.send_response_only(status)
-                self.send_header("Content-Length", str(len(body)))
+                response = send_request(request)
+                self.send_response_only(response.status)
+                for name, value in response.headers.items():
+                    if name.lower() not in ("content-length", "transfer-encoding"):
+                        self.send_header(name, value)
+                self.send_header("Content-Length", str(len(response.body)))
                 self.end_headers()
-                self.wfile.write(body)
+                self.wfile.write(response.body)
             except (OSError, http.client.HTTPException):
                 self.close_connection = True
 

@@ -103,6 +103,8 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
   });
 
   TaskOutcome outcome = task.run_program(program);
+  if (command.has_expected_chunk_checksum() && outcome.chunk_checksum() != command.expected_chunk_checksum())
+    return outcome;
   {
     const std::lock_guard publish_lock(mutex_);
     // The run may have ended, and then nothing would remove the chunks.

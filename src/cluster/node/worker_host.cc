@@ -102,8 +102,8 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, const Work
   const std::stop_token stop_token = attempt.stop_source.get_token();
   exchange_service_.run_worker(membership, stop_token, [&](Exchange& exchange) {
     const ComputePool::Slot slot(pool_);
-    WorkerContext context{exchange,        blobs,      share.program_bytes,
-                          spill_directory, stop_token, attempt.counters[local_index]};
+    WorkerContext context{
+        {blobs, share.program_bytes, spill_directory, stop_token, attempt.counters[local_index]}, exchange};
     const auto measure_cpu_seconds = start_thread_cpu_timer();
     const ScopeExit remove_timer([&] {
       const std::lock_guard lock(mutex_);

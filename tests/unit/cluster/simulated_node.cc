@@ -160,7 +160,11 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
       get_node(replica).manifest_contents[reply.blob().id()] = write.contents();
     }
   }
-  if (command.has_read_local_blob()) reply.set_contents(node.manifest_contents.at(command.read_local_blob()));
+  if (const std::string& id = command.read_local_blob(); !id.empty()) {
+    if (!node.manifest_contents.contains(id))
+      throw Error(ErrorCode::kNotFound, "there is no copy of blob {}", id);
+    reply.set_contents(node.manifest_contents.at(id));
+  }
   return reply;
 }
 

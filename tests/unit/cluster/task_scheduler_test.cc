@@ -127,6 +127,40 @@ TEST_P(TaskSchedulerTest, RunsTheTasksOfAHungNodeElsewhere) {
   expect_completion_after_runs(1);
 }
 
+TEST_P(TaskSchedulerTest, RunsTheTasksOfAHungNodeElsewhereAlthoughItsLinkIsBusy) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(GetParam()));
+  cluster.get_node(kFaultyNode).task_delay_seconds = 10000;
+  cluster.get_node(kFaultyNode).link_load.set_send_rate(kLinkRate);
+  expect_completion_after_runs(1);
+}
+
+TEST_P(TaskSchedulerTest, RecomputesLostChunksBesideTheirReadersAndSendsTheNewLocations) {
+  for (auto& [address, node] : cluster.get_nodes()) node.task_delay_seconds = 8;
+  reach_last_stage();
+  for (auto& [address, node] : cluster.get_nodes()) node.task_delay_seconds = 0;
+  std::set<std::string> uninformed_nodes;
+  for (const auto& [node, command] : list_executions()) {
+    if (command.program().ends_with(".build") && node != kFaultyNode) uninformed_nodes.insert(node);
+  }
+  cluster.sent_commands.clear();
+  cluster.restart_node(kFaultyNode);
+  cluster.run_for(7);
+  for (const auto& [node, command] : cluster.sent_commands) {
+    EXPECT_FALSE(command.has_cancel_execution() && uninformed_nodes.contains(node));
+    if (!command.move_chunks().stages().empty()) uninformed_nodes.erase(node);
+  }
+  EXPECT_THAT(uninformed_nodes, testing::IsEmpty());
+}
+
+TEST_P(TaskSchedulerTest, SendsTheCommonPartAgainToANodeThatLacksIt) {
+  cluster.input_bytes *= 10;
+  reach_last_stage();
+  cluster.get_node(kFaultyNode).common_parts = std::make_shared<CommonPartCache>();
+  expect_completion_after_runs(1);
+  EXPECT_THAT(fetch_warnings(), testing::IsEmpty());
+}
+
 TEST_P(TaskSchedulerTest, StartsANewRunIfRecomputedChunksDiffer) {
   reach_last_stage();
   ++cluster.edge_digest;

@@ -58,17 +58,14 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
     const std::string node_address = task.required_nodes.empty() ? "node" : task.required_nodes.front();
     for (uint64_t bytes = task.memory_bytes > 0 ? task.memory_bytes : shape_.task_memory_bytes;; bytes *= 2) {
       const TemporaryDirectory spill_directory;
-      TaskContext context{task_index_,
+      TaskContext context{{*this, std::min(bytes, shape_.task_memory_bytes_max), spill_directory.get_path(),
+                           stop_source.get_token(), counters},
+                          task_index_,
                           stage_.parameters,
                           task.arguments,
                           task.input_blobs,
                           node_address,
-                          *this,
-                          *this,
-                          std::min(bytes, shape_.task_memory_bytes_max),
-                          spill_directory.get_path(),
-                          stop_source.get_token(),
-                          counters};
+                          *this};
       output_.clear();
       ++execution_count;
       try {

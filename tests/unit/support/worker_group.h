@@ -64,12 +64,9 @@ inline WorkerGroupTotals run_worker_group(const WorkerGroupOptions& options, Blo
           {index, options.worker_count, options.worker_count, options.buffer_bytes, options.probe_delay},
           mailboxes[index], options.intercept_packet ? intercept : deliver);
       Exchange exchange(endpoint);
-      WorkerContext context{.exchange = exchange,
-                            .blobs = blobs,
-                            .memory_bytes = options.memory_bytes,
-                            .spill_directory = directory.get_path() / std::to_string(index),
-                            .stop_token = stop_source.get_token(),
-                            .counters = counters};
+      WorkerContext context{{blobs, options.memory_bytes, directory.get_path() / std::to_string(index),
+                             stop_source.get_token(), counters},
+                            exchange};
       std::filesystem::create_directories(context.spill_directory);
       program(context);
       endpoint.send_probes();

@@ -17,8 +17,11 @@ constexpr double kOverdueSecondsDefault = 10;
 // Each further execution of a task waits this many times as long.
 constexpr double kOverdueGrowthFactor = 4;
 constexpr double kSourceLagSecondsMin = 2;
-// A link is busy above this fraction of the usual capacity.
+// A link is busy above this fraction of the usual capacity, and above what control messages need.
 constexpr double kBusyLinkShare = 0.2;
+constexpr double kBusyLinkRateMin = 2e6;
+// The traffic may be a client's, and never end.
+constexpr double kBusyLinkOverdueFactor = 4;
 
 double get_median(const std::vector<double>& sorted_values) {
   return sorted_values[sorted_values.size() / 2];
@@ -60,7 +63,7 @@ double StragglerDetector::find_busy_link_rate() const {
   for (NodeIndex node = 0; node < membership_.size(); ++node) {
     if (membership_[node].is_up) peak_rates.push_back(membership_[node].link_load.peak_receive_rate());
   }
-  return kBusyLinkShare * find_median(std::move(peak_rates));
+  return std::max(kBusyLinkShare * find_median(std::move(peak_rates)), kBusyLinkRateMin);
 }
 
 std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wait> waits) const {
@@ -83,27 +86,28 @@ std::optional<NodeIndex> StragglerDetector::find_slow_source(std::span<const Wai
 std::vector<TaskRef> StragglerDetector::list_overdue_tasks(std::span<const Wait> waits, double now) const {
   std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source = group_waiting_nodes(waits, 0);
   std::set<TaskRef> skipped_tasks;
+  std::set<TaskRef> congested_tasks;
   const auto is_link_busy = [this, busy_rate = find_busy_link_rate()](NodeIndex node) {
     const LinkLoad& load = membership_[node].link_load;
     return std::max(load.send_rate(), load.receive_rate()) > busy_rate;
   };
   for (const Wait& wait : waits) {
-    if (nodes_by_source[wait.source].size() > 1 || is_link_busy(wait.source))
-      skipped_tasks.insert(wait.execution->task);
+    if (nodes_by_source[wait.source].size() > 1) skipped_tasks.insert(wait.execution->task);
+    if (is_link_busy(wait.source)) congested_tasks.insert(wait.execution->task);
   }
   std::vector<TaskRef> tasks;
   for (const auto& [id, execution] : executions_.get_executions()) {
-    if (execution.is_cancelled || is_link_busy(execution.node) ||
-        !skipped_tasks.insert(execution.task).second)
-      continue;
+    if (execution.is_cancelled || !skipped_tasks.insert(execution.task).second) continue;
     const auto durations = sorted_seconds_by_stage_.find(execution.task.stage_index);
     const double overdue_seconds =
         durations == sorted_seconds_by_stage_.end()
             ? kOverdueSecondsDefault
             : std::max(kOverdueFactor * get_median(durations->second), kOverdueSecondsMin);
+    const bool is_congested = is_link_busy(execution.node) || congested_tasks.contains(execution.task);
     const std::vector<Execution> siblings = executions_.list_executions(execution.task);
     if (now - std::max(siblings.back().start_time, siblings.back().resume_time) >
-        overdue_seconds * std::pow(kOverdueGrowthFactor, siblings.size() - 1)) {
+        overdue_seconds * (is_congested ? kBusyLinkOverdueFactor : 1) *
+            std::pow(kOverdueGrowthFactor, siblings.size() - 1)) {
       tasks.push_back(execution.task);
     }
   }

@@ -208,8 +208,7 @@ void TaskGraph::find_runnable_tasks() {
   std::ranges::sort(runnable);
 }
 
-RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membership,
-                                       bool omits_common_part) const {
+RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membership, bool omits_common_part) {
   const Stage& stage = stages_[task.stage_index];
   const TaskPlan& plan = get_plan(task);
   RunTaskCommand command;
@@ -221,18 +220,26 @@ RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membershi
   if (!omits_common_part) command.set_parameters(stage.plan.parameters);
   command.set_arguments(plan.arguments);
   command.mutable_input_blobs()->Assign(plan.input_blobs.begin(), plan.input_blobs.end());
+  if (const auto& outcome = get_task(task).outcome)
+    command.set_expected_chunk_checksum(outcome->chunk_checksum());
+  const uint64_t common_part_hash = get_common_part_hash(task.stage_index);
+  if (std::exchange(common_inputs_hash_, common_part_hash) != common_part_hash) common_inputs_.clear();
   for (const StageInput& input : stage.plan.inputs) {
-    TaskInput& located = *command.add_inputs();
-    const bool is_common = input.producers == StageInput::Producers::kAll;
-    if (is_common && omits_common_part) continue;
     const Stage& producers = stages_[input.stage_index];
-    located = locate_chunks(producers, is_common ? 0 : task.task_index,
-                            is_common ? producers.tasks.size() : task.task_index + 1, membership,
-                            [&](const Task& producer) {
-                              return std::ranges::count(producer.outcome->channels(), input.channel) > 0;
-                            });
+    const auto has_channel = [&](const Task& producer) {
+      return std::ranges::count(producer.outcome->channels(), input.channel) > 0;
+    };
+    TaskInput& located = *command.add_inputs();
+    if (input.producers != StageInput::Producers::kAll) {
+      located = locate_chunks(producers, task.task_index, task.task_index + 1, membership, has_channel);
+    } else if (!omits_common_part) {
+      const auto [entry, is_new] = common_inputs_.try_emplace(command.inputs_size());
+      if (is_new)
+        entry->second = locate_chunks(producers, 0, producers.tasks.size(), membership, has_channel);
+      located = entry->second;
+      located.set_is_common(true);
+    }
     located.set_channel(input.channel);
-    located.set_is_common(is_common);
   }
   return command;
 }

@@ -79,7 +79,7 @@ class TaskGraph {
   // Changes with that list, except when a task merely leaves it by finishing.
   uint64_t get_runnable_version() const { return runnable_version_; }
   // For a runnable task: what it computes, and from what.
-  RunTaskCommand make_command(TaskRef task, const Membership& membership, bool omits_common_part) const;
+  RunTaskCommand make_command(TaskRef task, const Membership& membership, bool omits_common_part);
   // Changes whenever the common part of the stage's commands does.
   uint64_t get_common_part_hash(uint32_t stage_index) const;
   ChunkMoves list_moves(const Membership& membership) const;
@@ -101,6 +101,9 @@ class TaskGraph {
   std::optional<std::vector<TaskRef>> runnable_tasks_;
   uint64_t runnable_version_ = 0;
   uint64_t move_version_ = 0;
+  // The located inputs of the last common part, by their position.
+  std::map<int, TaskInput> common_inputs_;
+  uint64_t common_inputs_hash_ = 0;
 };
 
 }  // namespace roundtrip
