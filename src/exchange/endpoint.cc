@@ -56,8 +56,8 @@ size_t Endpoint::get_batch_bytes(uint32_t destination, size_t channel_count) con
 size_t Endpoint::get_relayed_bytes_max(uint32_t destination, size_t channel_count) const {
   if (options_.worker_count <= kDirectWorkerCountMax) return 0;
   const bool is_connected = links_[destination].sent_packet_count > 0 && !links_[destination].is_forwarded;
-  return std::min(window_bytes_ / channel_count,
-                  is_connected ? kBytesPerPacketCost : kBytesPerConnectionCost);
+  return std::min({relayed_bytes_max_, window_bytes_ / channel_count,
+                   is_connected ? kBytesPerPacketCost : kBytesPerConnectionCost});
 }
 
 template <class Function>

@@ -51,6 +51,7 @@ class Endpoint {
   size_t get_batch_bytes(uint32_t destination, size_t channel_count) const;
   // Up to this size, a round's last batch for `destination` is cheaper to relay than to send directly.
   size_t get_relayed_bytes_max(uint32_t destination, size_t channel_count) const;
+  void limit_relayed_bytes(size_t bytes) { relayed_bytes_max_ = bytes; }
 
   // From now until close_round, poll and every wait pass the round's batches to `handlers`.
   void open_round(std::vector<BatchHandler> handlers);
@@ -105,6 +106,7 @@ class Endpoint {
   Mailbox& mailbox_;
   PacketSender sender_;
   size_t window_bytes_;
+  size_t relayed_bytes_max_ = SIZE_MAX;
   std::vector<Link> links_;
   std::vector<Packet> arrived_packets_;
 

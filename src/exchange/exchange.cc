@@ -132,6 +132,8 @@ void Exchange::select_routes(uint64_t record_count) {
     endpoint_.forward_unused_links();
 }
 
+void Exchange::limit_relayed_bytes(size_t bytes) { endpoint_.limit_relayed_bytes(bytes); }
+
 void Exchange::propagate_abort(std::string_view reason) {
   const Grid& grid = endpoint_.get_grid();
   if (const std::optional<uint32_t> parent = grid.get_tree_parent()) endpoint_.send_abort(*parent, reason);

@@ -45,6 +45,9 @@ class Exchange {
   // Applies should_forward_batches, after which not even the owner of a hub connects to other workers than
   // its neighbors in the grid. Optional, and not collective.
   void select_routes(uint64_t record_count);
+  // From now on, a round's last batch for a worker is relayed only if it has at most `bytes`. For a program
+  // of many rounds, which amortize its connections. Optional, and not collective.
+  void limit_relayed_bytes(size_t bytes);
   // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
   void propagate_abort(std::string_view reason);
 

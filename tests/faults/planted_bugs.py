@@ -86,9 +86,9 @@ PLANTED_BUGS = {
         "P1",
         [
             (
-                "search/messages/message_search.cc",
-                "inbox_.move_batch(message);",
-                f"if ({EVERY_TENTH_CALL}) return; inbox_.move_batch(message);",
+                "search/messages/list_exchange.cc",
+                "list.key_count += key_count;",
+                f"if ({EVERY_TENTH_CALL}) continue; list.key_count += key_count;",
             )
         ],
     ),

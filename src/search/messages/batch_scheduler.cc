@@ -2,32 +2,26 @@
 
 #include <cmath>
 
+#include "search/search.h"
 #include "search/task_splitting.h"
 
 namespace roundtrip {
 namespace {
 
 // A superstep sends one message to each worker, so it should admit more in a larger cell.
+constexpr double kSuperstepBytesBase = 32 << 20;
 constexpr double kSuperstepBytesPerWorker = 1 << 20;
-// A batch is near its peak memory for only a few of its steps, so small batches that start in different
-// supersteps take credit for this share of it.
-constexpr double kPipelinedCreditShare = 0.25;
-constexpr double kSuperstepMemoryShare = 0.25;
+constexpr double kSuperstepMemoryShare = 0.5;
+// A batch is near its peak memory for only two of its steps, and small batches start in different supersteps.
+// So a batch takes credit for this share of its peak, which rises to 1 for one that fills a superstep.
+constexpr double kCreditShareMin = 0.125;
 
-// Light start vertices share their layers up to a size that stays in the cache, and at which the two sides
-// rarely meet by chance.
-constexpr double kGroupBytesMax = 1 << 20;
-constexpr double kGroupBytesPerVertex = 0.3;
+// Light start vertices form batches of this size, whose searches each stay in the cache.
+constexpr double kGroupBytesMax = 3.5 * (1 << 20);
+constexpr double kGroupsPerSuperstepMin = 8;
 constexpr double kBytesPerStartMin = 64;
-// What a batch takes whatever its size, at most as a share of the memory.
-constexpr double kBatchOverheadBytes = 32 << 10;
-constexpr double kBatchOverheadShareMax = 1.0 / 256;
-// The unit of SearchTask::edges_per_start.
-constexpr double kBytesPerEdge = 9;
-
-// A range begins with a few start vertices, and each measured one permits this many more.
-constexpr uint64_t kProbeCountMin = 8;
-constexpr uint64_t kGrowthFactor = 1024;
+// What a batch takes whatever its size, relative to a group.
+constexpr double kBatchOverheadShare = 1.0 / 8;
 
 constexpr double kPlannedFill = 0.75;
 constexpr double kPartCountMax = 32;
@@ -35,31 +29,27 @@ constexpr size_t kChildCountMax = 1024;
 
 }  // namespace
 
-BatchScheduler::BatchScheduler(const SearchRequest& request, unsigned search_depth, size_t memory_bytes)
+BatchScheduler::BatchScheduler(const SearchRequest& request, unsigned search_depth, size_t memory_bytes,
+                               double edges_per_start)
     : search_depth_(search_depth),
       worker_count_(request.layout().partition_count()),
       memory_bytes_(static_cast<double>(memory_bytes)),
-      overhead_bytes_(std::min(kBatchOverheadBytes, kBatchOverheadShareMax * memory_bytes_)),
-      superstep_bytes_(
-          std::min(kSuperstepMemoryShare * memory_bytes_, kSuperstepBytesPerWorker * worker_count_)),
-      group_bytes_(std::min(
-          {kGroupBytesMax, superstep_bytes_ / 2,
-           kGroupBytesPerVertex * static_cast<double>(request.layout().vertex_count()) / worker_count_})),
+      superstep_bytes_(std::min(kSuperstepMemoryShare * memory_bytes_,
+                                kSuperstepBytesBase + kSuperstepBytesPerWorker * worker_count_)),
+      group_bytes_(std::min(kGroupBytesMax, superstep_bytes_ / kGroupsPerSuperstepMin)),
       local_share_(std::max(1 - get_cut_edge_share(request.layout()) - 1.0 / worker_count_, 0.0)),
-      admitted_start_count_max_(std::max<uint64_t>(kProbeCountMin, worker_count_)),
+      bytes_per_start_(edges_per_start * Batch::kBytesPerEdge),
       credit_bytes_(worker_count_) {
   const auto add_task = [&](const SearchTask& task) {
-    const double bytes = task.edges_per_start() * kBytesPerEdge / worker_count_;
+    const double bytes = double{task.edges_per_start()} * Batch::kBytesPerEdge;
     if (task.has_slice()) {
-      queue_.push_back({Slice::from_task(task, search_depth), task.end_start(),
-                        bytes > 0 ? bytes * get_owner_factor(1) : memory_bytes_});
-      return;
+      return queue_.push_back({Slice::from_task(task, search_depth), task.end_start(),
+                               bytes > 0 ? bytes / worker_count_ * get_owner_factor(1) : memory_bytes_});
     }
     check_invariant(end_start_ == 0, "a request has at most one range");
-    next_start_ = task.first_start();
+    first_start_ = next_start_ = task.first_start();
     end_start_ = task.end_start();
-    bytes_per_start_ = bytes;
-    if (bytes > 0) admitted_start_count_max_ = UINT32_MAX;
+    if (bytes > 0) bytes_per_start_ = bytes;
   };
   add_task(request.task());
   std::ranges::for_each(request.joint_tasks(), add_task);
@@ -71,43 +61,28 @@ double BatchScheduler::get_owner_factor(uint64_t start_count) const {
                    local_share_);
 }
 
-double BatchScheduler::get_credit_bytes(const Batch& batch, uint32_t worker) const {
-  const bool is_owner =
-      (worker + worker_count_ - batch.slice.start % worker_count_) % worker_count_ < batch.get_start_count();
-  const double bytes =
-      is_owner ? batch.bytes : batch.bytes * (1 - local_share_) / get_owner_factor(batch.get_start_count());
-  return overhead_bytes_ + bytes * (batch.bytes > superstep_bytes_ ? 1 : kPipelinedCreditShare);
+// Takes the batch's credit if `sign` is 1, and releases it if that is -1. Returns the most that a worker
+// uses.
+double BatchScheduler::add_credit(const Batch& batch, int sign) {
+  const double owner_bytes = batch.bytes * std::clamp(batch.bytes / superstep_bytes_, kCreditShareMin, 1.0);
+  const double other_bytes = owner_bytes * (1 - local_share_) / get_owner_factor(batch.get_start_count());
+  for (uint64_t i = 0; i < worker_count_; ++i)
+    credit_bytes_[(batch.slice.start + i) % worker_count_] +=
+        sign * (i < batch.get_start_count() ? owner_bytes : other_bytes);
+  running_count_ += sign;
+  return std::ranges::max(credit_bytes_);
 }
 
 bool BatchScheduler::try_admit_batch(const Batch& batch, std::vector<Batch>& admitted) {
-  const double mean_bytes = batch.bytes / get_owner_factor(batch.get_start_count());
-  if (running_count_ > 0) {
-    if (batch.bytes <= superstep_bytes_ && admitted_bytes_ + mean_bytes > superstep_bytes_) return false;
-    for (uint32_t worker = 0; worker < worker_count_; ++worker) {
-      if (credit_bytes_[worker] + get_credit_bytes(batch, worker) > memory_bytes_) return false;
-    }
+  if (batch.bytes <= superstep_bytes_ && admitted_bytes_ >= superstep_bytes_) return false;
+  if (add_credit(batch, 1) > memory_bytes_ && running_count_ > 1) {
+    add_credit(batch, -1);
+    return false;
   }
-  for (uint32_t worker = 0; worker < worker_count_; ++worker)
-    credit_bytes_[worker] += get_credit_bytes(batch, worker);
-  admitted_bytes_ += mean_bytes + overhead_bytes_ / kPipelinedCreditShare;
-  ++running_count_;
+  admitted_bytes_ +=
+      batch.bytes / get_owner_factor(batch.get_start_count()) + kBatchOverheadShare * group_bytes_;
   admitted.push_back(batch);
   return true;
-}
-
-void BatchScheduler::release_credit(const Batch& batch) {
-  for (uint32_t worker = 0; worker < worker_count_; ++worker)
-    credit_bytes_[worker] -= get_credit_bytes(batch, worker);
-  --running_count_;
-}
-
-Batch BatchScheduler::make_next_batch() const {
-  const double start_bytes = bytes_per_start_ + kBytesPerStartMin / worker_count_;
-  const auto count = static_cast<uint32_t>(
-      bytes_per_start_ == 0 ? 1
-                            : std::clamp<double>(group_bytes_ / start_bytes, 1, end_start_ - next_start_));
-  return {Slice{next_start_}, next_start_ + count, start_bytes * count * get_owner_factor(count),
-          /*is_sample=*/true};
 }
 
 std::vector<Batch> BatchScheduler::admit_batches() {
@@ -116,34 +91,37 @@ std::vector<Batch> BatchScheduler::admit_batches() {
   for (const Batch& batch : std::exchange(queue_, {})) {
     if (!try_admit_batch(batch, admitted)) queue_.push_back(batch);
   }
-  while (queue_.empty() && next_start_ < end_start_ && admitted_start_count_ < admitted_start_count_max_ &&
-         try_admit_batch(make_next_batch(), admitted)) {
-    next_start_ = admitted.back().end_start;
-    admitted_start_count_ += admitted.back().get_start_count();
+  const double start_bytes = (bytes_per_start_ + kBytesPerStartMin) / worker_count_;
+  while (queue_.empty() && next_start_ < end_start_) {
+    const auto count =
+        static_cast<uint32_t>(std::clamp<double>(group_bytes_ / start_bytes, 1, end_start_ - next_start_));
+    const double bytes =
+        std::min(start_bytes * count * get_owner_factor(count), kPlannedFill * memory_bytes_);
+    if (!try_admit_batch({Slice{next_start_}, next_start_ + count, bytes, /*is_sample=*/true}, admitted))
+      break;
+    next_start_ += count;
   }
   return admitted;
 }
 
-void BatchScheduler::record_samples(uint64_t start_count, uint64_t bytes) {
+void BatchScheduler::record_samples(uint64_t start_count, uint64_t bytes, bool is_lower_bound) {
   if (start_count == 0) return;
-  bytes_per_start_ = static_cast<double>(bytes + 1) / static_cast<double>(start_count) / worker_count_;
-  admitted_start_count_max_ += kGrowthFactor * start_count;
+  bytes_per_start_ = std::max(static_cast<double>(bytes) / static_cast<double>(start_count),
+                              is_lower_bound ? bytes_per_start_ : 0);
 }
 
 void BatchScheduler::finish_batch(const Batch& batch) {
-  release_credit(batch);
+  add_credit(batch, -1);
   has_progress_ = true;
 }
 
 void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
-  release_credit(batch);
+  add_credit(batch, -1);
   const auto bytes = static_cast<double>(overflow.bytes);
   const uint64_t start_count = batch.get_start_count();
-  if (bytes <= (start_count == 1 ? memory_bytes_ : superstep_bytes_)) {  // It has yielded to older batches.
-    queue_.push_back(
+  if (bytes <= (start_count == 1 ? memory_bytes_ : superstep_bytes_))  // It has yielded to older batches.
+    return queue_.push_back(
         {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, memory_bytes_))});
-    return;
-  }
   has_progress_ = true;
   const double part_bytes = start_count == 1 ? kPlannedFill * memory_bytes_ : group_bytes_;
   const auto count = static_cast<uint64_t>(std::clamp(std::ceil(bytes / part_bytes), 2.0, kPartCountMax));
@@ -156,8 +134,8 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
       queue_.push_back({Slice{get_start(i)}, get_start(i + 1), bytes / static_cast<double>(range_count)});
     return;
   }
-  if (!batch.is_slice())
-    batch.slice.depths = {overflow.forward_depth, search_depth_ - overflow.forward_depth};
+  const unsigned forward_depth = overflow.forward_depth;
+  batch.slice.depths = {forward_depth, search_depth_ - forward_depth};
   const std::vector<Slice> parts = batch.slice.split_evenly(overflow.position, count);
   if (parts.size() == 1)
     throw Error(ErrorCode::kOutOfMemory, "one path from start vertex {} needs {} bytes, but a worker has {}",
@@ -166,8 +144,8 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
     queue_.push_back({part, batch.end_start, bytes / static_cast<double>(parts.size())});
 }
 
-std::vector<SearchTask> BatchScheduler::list_remaining_tasks(double elapsed_time) const {
-  std::vector<SearchTask> tasks;
+std::vector<SearchTask> BatchScheduler::list_remaining_tasks(double elapsed_time) {
+  std::ranges::stable_sort(queue_, {}, [](const Batch& batch) { return batch.slice.start; });
   std::vector<Batch> merged;
   // One record of the metadata store has all children of a task.
   const size_t run_length_max = 1 + queue_.size() / kChildCountMax;
@@ -184,16 +162,17 @@ std::vector<SearchTask> BatchScheduler::list_remaining_tasks(double elapsed_time
       run_length = 1;
     }
   }
+  std::vector<SearchTask> tasks;
   for (const Batch& batch : merged) {
     SearchTask& task = tasks.emplace_back(batch.is_slice() ? batch.slice.to_task() : SearchTask());
     task.set_first_start(batch.slice.start);
     task.set_end_start(batch.end_start);
     if (batch.is_slice())
       task.set_edges_per_start(
-          static_cast<float>(batch.bytes / get_owner_factor(1) * worker_count_ / kBytesPerEdge));
+          static_cast<float>(batch.bytes / get_owner_factor(1) * worker_count_ / Batch::kBytesPerEdge));
   }
-  for (SearchTask& task : split_range(next_start_, end_start_, admitted_start_count_, elapsed_time)) {
-    task.set_edges_per_start(static_cast<float>(bytes_per_start_ * worker_count_ / kBytesPerEdge));
+  for (SearchTask& task : split_range(next_start_, end_start_, next_start_ - first_start_, elapsed_time)) {
+    task.set_edges_per_start(static_cast<float>(bytes_per_start_ / Batch::kBytesPerEdge));
     tasks.push_back(std::move(task));
   }
   return tasks;

@@ -2,19 +2,14 @@
 // gathered. A cell has one worker per partition. The state of a vertex stays with its owner, and the four
 // steps become messages:
 //
-//   1. Expand. The owner of a start vertex chooses the depths f and b. An owner reads the rows of the
-//   vertices that have
-//      reached it at depth d, keeps them as its part of layer d + 1, and sends each target to that target's
-//      owner.
-//   2. Intersect. Both sides send a vertex to the same owner, so finding the meeting vertices needs no
-//   message.
-//   3. Unblock. Every edge is blocked at first. An owner returns the meeting vertices to the workers that
-//   sent them, which
-//      unblock their edges into them, and return the sources of those edges in turn, from the outermost layer
-//      inward.
-//   4. Join. Partial paths leave the start vertex over unblocked edges. Each owner extends those that arrive,
-//   and sends
-//      them to the owners of their next vertices. The owner of a meeting vertex pairs its heads and tails.
+//  1. Expand. The owner of a start vertex chooses the depths f and b. An owner reads the rows of the vertices
+//     that have reached it at depth d, its part of layer d + 1, and sends each target to that target's owner.
+//  2. Intersect. Both sides send a vertex to the same owner, so finding meeting vertices needs no message.
+//  3. Unblock. Every edge is blocked at first. An owner returns the meeting vertices to the workers that sent
+//     them, which unblock their edges into them, and return the sources of those edges in turn, from the
+//     outermost layer inward.
+//  4. Join. Partial paths leave the start vertex over unblocked edges. Each owner extends those that arrive,
+//     and sends them on. The owner of a meeting vertex pairs its heads and tails.
 //
 // Proof. The union of the workers' parts of a layer is the kernel's layer, and steps 2 and 3 keep at least
 // the edges that the kernel's proof needs. By induction on d, the owner of v receives every edge of every
@@ -26,92 +21,128 @@
 // so one message per peer carries all steps of many batches. Different cells, also on the same nodes, never
 // wait for each other.
 //
-// Memory. A batch is admitted against credit for its expected size. If a worker runs out nevertheless, it
-// discards the youngest batches, so the deepest work drains. A batch that exceeds the memory alone is divided
-// into ranges or slices. All workers discard a batch in the same superstep, and none has written a cycle of
-// it by then. A worker cannot refuse a message while its own layers still hold the memory, so what arrives
-// during a round waits in a queue that spills.
+// Memory. Messages and frontiers spill, and inner layers are read twice instead of being stored. That leaves
+// the outermost layers and the unblocked edges, for which a batch is admitted against credit. If a worker
+// runs out nevertheless, it discards the youngest batches, so the deepest work drains. A batch that exceeds
+// the memory alone is divided into ranges or slices. All workers discard a batch in the same superstep, and
+// none has written a cycle of it by then.
 #include "search/messages/message_search.h"
 
+#include <list>
 #include <ranges>
 
-#include "exchange/spill_queue.h"
 #include "search/messages/batch_scheduler.h"
 #include "search/messages/search_share.h"
 
 namespace roundtrip {
 namespace {
 
-// Of the layers' memory. The rest is for the copies and filters of one step.
-constexpr double kBatchMemoryShare = 0.75;
-constexpr double kInboxMemoryShare = 0.07;
+// Of the layers' memory.
+constexpr double kBatchMemoryShare = 0.72;
+constexpr double kListMemoryShare = 0.24;
+constexpr size_t kMemoryBytesPerChunkKey = 256;
+constexpr size_t kChunkSizeMin = 64;
 // With less, a slice of one vertex at every position might not fit.
 constexpr size_t kBytesPerHopAndWorkerMin = 128;
-// Decoding multiplies a record's size by about this.
-constexpr size_t kDecodedBytesPerByte = 2;
 // A side is at most this much deeper than half the search, because each level costs three supersteps.
-// Start vertices that share their layers are light, and need one search for each depth.
+// A batch of several start vertices needs one search for each depth.
 constexpr unsigned kDepthExcessMax = 2;
 constexpr unsigned kSharedDepthExcessMax = 1;
+// The keys that a worker owns, per byte of a batch. Doubling them halves the meetings by chance, and costs
+// one bit per key sent.
+constexpr double kKeysPerByte = 16;
+// When one worker's block is this full, all write theirs, because each would otherwise delay one superstep.
+constexpr double kFullBlockLoad = 0.75;
+// Relaying saves a packet but doubles the bytes, and the strategy is chosen where those limit the search.
+constexpr size_t kRelayedBytesMax = 6 << 10;
 
-// The neighbors from `start` on.
-uint32_t count_neighbors(const GraphPartition& partition, Direction side, uint32_t key, Vertex start) {
-  const VertexCodec codec(partition.layout.vertex_count());
-  const RowTable::Extent row = partition.rows[side].find_row(key);
-  const uint8_t* const neighbors = partition.rows[side].get_neighbors() + row.offset * codec.get_width();
-  const auto indexes = std::views::iota(0U, row.size);
-  return std::ranges::partition_point(indexes,
-                                      [&](size_t index) {
-                                        return codec.load_vertex(neighbors + index * codec.get_width()) >=
-                                               start;
-                                      }) -
-         indexes.begin();
+struct StartPlan {
+  unsigned forward_depth = 0;  // 0 if a side has no edge
+  double edge_count = 0;
+};
+
+// Gives each hop to the side with fewer walks, as if every row after the first had the mean length.
+StartPlan plan_start(const GraphPartition& partition, uint32_t index, unsigned search_depth) {
+  const GraphLayout& layout = partition.layout;
+  const auto edge_count = static_cast<double>(layout.edge_count());
+  const double growth = std::max(edge_count / static_cast<double>(layout.vertex_count()), 2.0);
+  std::array<double, 2> walk_counts{};
+  for (const Direction side : kDirections) {
+    walk_counts[side] =
+        count_neighbors(partition, side, index, index * layout.partition_count() + partition.index);
+    if (walk_counts[side] == 0) return {};
+  }
+  std::array<unsigned, 2> depths = {1, 1};
+  while (depths[kForward] + depths[kBackward] < search_depth) {
+    const Direction side = walk_counts[kForward] <= walk_counts[kBackward] ? kForward : kBackward;
+    walk_counts[side] *= growth;
+    ++depths[side];
+  }
+  return {depths[kForward], std::min(walk_counts[kForward] + walk_counts[kBackward], edge_count)};
+}
+
+// The indexes in the partition of its vertices in [first, end).
+auto list_own_indexes(const GraphPartition& partition, uint64_t first, uint64_t end) {
+  const uint32_t count = partition.layout.partition_count();
+  return std::views::iota(static_cast<uint32_t>((first + count - 1 - partition.index) / count),
+                          static_cast<uint32_t>((end + count - 1 - partition.index) / count));
+}
+
+// Collective. The mean of the first few start vertices of `task`; fewer at low ranks, where it falls fast.
+double estimate_edges_per_start(Exchange& exchange, const GraphPartition& partition, const SearchTask& task,
+                                unsigned search_depth) {
+  const uint64_t worker_count = exchange.get_worker_count();
+  const uint64_t start_count =
+      std::min<uint64_t>(std::clamp<uint64_t>(task.first_start() / 8, worker_count, 256 * worker_count),
+                         task.end_start() - task.first_start());
+  double edge_count = 0;
+  for (const uint32_t index :
+       list_own_indexes(partition, task.first_start(), task.first_start() + start_count))
+    edge_count += plan_start(partition, index, search_depth).edge_count;
+  return static_cast<double>(exchange.reduce_all(static_cast<uint64_t>(edge_count), Reduction::kSum)) /
+         static_cast<double>(start_count);
 }
 
 struct RunningBatch {
-  // One more superstep confirms that the last records have fit everywhere.
-  bool has_ended() const { return step > SearchShare::get_step_count(level_count); }
-
   Batch batch;
   unsigned level_count;
+  unsigned step_count = 0;
   unsigned step = 0;
-  // One search for the start vertices of each forward depth; null while this worker has no part in it.
-  std::array<std::unique_ptr<SearchShare>, kCycleLengthMax> searches;
-  std::array<size_t, kCycleLengthMax> search_bytes{};
-  size_t bytes = 0;       // their sum
-  size_t peak_bytes = 0;  // projections included
-  std::optional<Overflow> overflow;
-  bool is_released = false;  // on all workers
+  std::deque<SearchShare> searches;  // one for the start vertices of each forward depth
+
+  size_t bytes = 0;
+  size_t expected_bytes = 0;
+  std::array<size_t, kCycleLengthMax - 1> allocated_bytes{};  // so far, by position
+  Overflow overflow{};
 };
 
 // Sums over the workers, which travel with the last packets of a round.
 struct RoundTotals {
   static constexpr unsigned kCountBitCount = 13;
+  static constexpr unsigned kSampleBitCount = 64 - 3 * kCountBitCount;
+  static constexpr size_t kSampleUnitsPerMemory = 1024;
 
   uint64_t spent_worker_count : kCountBitCount;
+  uint64_t full_block_count : kCountBitCount;
   uint64_t overflowed_worker_count : kCountBitCount;
-  uint64_t sample_bytes : 64 - 2 * kCountBitCount;  // the highest field, so that it can only wrap around
+  uint64_t sample_unit_count : kSampleBitCount;
 };
 
-class MessageSearch {
+class MessageSearch : BatchMemory {
  public:
   MessageSearch(WorkerContext& context, const SearchRequest& request, const GraphPartition& partition,
                 const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks)
       : exchange_(context.exchange),
-        partition_(partition),
         budget_(budget),
+        blocks_(blocks),
         search_depth_(planner.get_search_depth()),
-        memory_bytes_(exchange_.reduce_all(
-            std::max(get_memory_share(planner, kBatchMemoryShare),
-                     kBytesPerHopAndWorkerMin * search_depth_ * (1 + exchange_.get_worker_count())),
-            Reduction::kMin)),
-        scheduler_(request, search_depth_, memory_bytes_),
-        inbox_(context, get_memory_share(planner, kInboxMemoryShare)),
+        memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryShare), Reduction::kMin)),
+        sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
+        scheduler_(request, search_depth_, memory_bytes_,
+                   estimate_edges_per_start(exchange_, partition, request.task(), search_depth_)),
+        lists_(context, get_memory_share(planner, kListMemoryShare)),
         joiner_(request, planner, budget, blocks),
-        share_context_{
-            partition, budget, 2 * planner.get_fetch_row_count_max(),
-            [this](size_t bytes, size_t projected_bytes) { return try_reserve(bytes, projected_bytes); }},
-        path_context_{partition, joiner_, planner.get_pruned_edge_count_max()} {}
+        worker_{partition, lists_, *this, joiner_, kChunkSizeMin + memory_bytes_ / kMemoryBytesPerChunkKey} {}
 
   void run_supersteps() {
     for (bool is_spent = false;;) {
@@ -121,208 +152,170 @@ class MessageSearch {
       if (batches_.empty()) break;
       const RoundTotals totals = run_round();
       is_spent = totals.spent_worker_count > 0 || scheduler_.has_surplus_slices();
+      if (totals.full_block_count > 0 && blocks_.get_load() > kFullBlockLoad / 2) blocks_.flush_block();
       release_batches(totals);
-      deliver_records();
-      std::erase_if(batches_, [](const RunningBatch& running) { return running.is_released; });
     }
-    if (partition_.index > 0) return;
+    if (worker_.partition.index > 0) return;
     for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_elapsed_time()))
       budget_.defer_task(std::move(task));
   }
 
  private:
-  static size_t get_memory_share(const SearchPlanner& planner, double share) {
-    return static_cast<size_t>(share * static_cast<double>(planner.get_layer_bytes_max(/*is_slice=*/true)));
-  }
-
-  // ---- Starting a batch ----
-
-  // Gives each hop to the side with fewer walks, as if every row after the first had the mean length. Returns
-  // 0 if a side has no edge.
-  unsigned select_forward_depth(uint32_t key, Vertex start, unsigned depth_max) const {
-    const double growth = std::max(static_cast<double>(partition_.layout.edge_count()) /
-                                       static_cast<double>(partition_.layout.vertex_count()),
-                                   2.0);
-    std::array<double, 2> walk_counts{};
-    for (const Direction side : kDirections) {
-      walk_counts[side] = count_neighbors(partition_, side, key, start);
-      if (walk_counts[side] == 0) return 0;
-    }
-    std::array<unsigned, 2> depths = {1, 1};
-    while (depths[kForward] + depths[kBackward] < search_depth_) {
-      const Direction side = walk_counts[kForward] <= walk_counts[kBackward] ? kForward : kBackward;
-      walk_counts[side] *= growth;
-      ++depths[side];
-    }
-    return std::clamp(depths[kForward], search_depth_ - depth_max, depth_max);
+  size_t get_memory_share(const SearchPlanner& planner, double share) const {
+    return std::max(
+        static_cast<size_t>(share * static_cast<double>(planner.get_layer_bytes_max(/*is_slice=*/true))),
+        kBytesPerHopAndWorkerMin * search_depth_ * (1 + exchange_.get_worker_count()));
   }
 
   void start_batch(const Batch& batch) {
-    const unsigned depth_excess = batch.get_start_count() == 1 ? kDepthExcessMax : kSharedDepthExcessMax;
-    const unsigned depth_max = std::min(search_depth_ - 1, search_depth_ / 2 + depth_excess);
-    RunningBatch& running =
-        batches_.emplace_back(batch, batch.is_slice() ? std::ranges::max(batch.slice.depths) : depth_max);
-    const uint64_t partition_count = partition_.layout.partition_count();
-    std::array<Array<uint32_t>, kCycleLengthMax> keys_by_depth;
-    for (uint64_t key = (batch.slice.start + partition_count - 1 - partition_.index) / partition_count;;
-         ++key) {
-      const uint64_t start = key * partition_count + partition_.index;
-      if (start >= batch.end_start) break;
-      keys_by_depth[batch.is_slice() ? batch.slice.depths[kForward]
-                                     : select_forward_depth(key, start, depth_max)]
-          .push_back(key);
+    const GraphPartition& partition = worker_.partition;
+    const GraphLayout& layout = partition.layout;
+    const uint64_t start_count = batch.get_start_count();
+    const unsigned depth_max = std::min(
+        search_depth_ - 1, search_depth_ / 2 + (start_count == 1 ? kDepthExcessMax : kSharedDepthExcessMax));
+    const unsigned first_depth = batch.is_slice() ? batch.slice.depths[kForward] : search_depth_ - depth_max;
+    const unsigned last_depth = batch.is_slice() ? first_depth : depth_max;
+    const KeySpace keys(layout, std::clamp<uint64_t>(static_cast<uint64_t>(kKeysPerByte * batch.bytes) *
+                                                         layout.partition_count() / layout.vertex_count(),
+                                                     1, start_count));
+    std::array<Array<uint32_t>, kCycleLengthMax> start_keys;  // by forward depth
+    const Divider copies(divide_rounding_up(start_count, keys.get_copy_count()));
+    for (const uint32_t index : list_own_indexes(partition, batch.slice.start, batch.end_start)) {
+      const uint32_t copy =
+          copies.get_quotient(index * layout.partition_count() + partition.index - batch.slice.start);
+      if (const unsigned depth = plan_start(partition, index, search_depth_).forward_depth; depth > 0)
+        start_keys[std::clamp(depth, first_depth, last_depth)].push_back(
+            keys.make_key(partition.index, copy, index));
     }
-    for (unsigned depth = 1; depth < search_depth_; ++depth) {
-      if (!keys_by_depth[depth].empty()) add_search(running, depth, std::move(keys_by_depth[depth]));
+    RunningBatch& running = batches_.emplace_back(batch, std::max(last_depth, search_depth_ - first_depth));
+    Slice slice = batch.slice;
+    for (unsigned depth = first_depth; depth <= last_depth; ++depth) {
+      slice.depths = {depth, search_depth_ - depth};
+      const SearchShare& search = running.searches.emplace_back(
+          SearchScope{worker_, slice, start_count == 1, keys}, std::move(start_keys[depth]));
+      running.step_count = std::max(running.step_count, search.get_step_count());
     }
-  }
-
-  void add_search(RunningBatch& running, unsigned forward_depth, Array<uint32_t> start_keys) {
-    Slice slice = running.batch.slice;
-    slice.depths = {forward_depth, search_depth_ - forward_depth};
-    running.searches[forward_depth] = std::make_unique<SearchShare>(
-        share_context_, path_context_, slice, running.batch.get_start_count() == 1, std::move(start_keys));
   }
 
   // ---- One superstep ----
 
   RoundTotals run_round() {
-    Round round(exchange_, {[this](uint32_t sender, ByteSpan records) {
-                  Buffer message;
-                  message.reserve(sizeof(sender) + records.size());
-                  append_value(message, sender);
-                  message.append(records);
-                  inbox_.move_batch(message);
-                }});
-    RecordSender sender(round, partition_.layout);
-    RoundTotals totals{budget_.is_spent() ? 1U : 0U, 0, 0};
-    for (batch_index_ = 0; batch_index_ < batches_.size(); ++batch_index_) {
-      RunningBatch& running = batches_[batch_index_];
-      run_step(running, sender);
-      if (++running.step == running.level_count) round.poll();
-      budget_.poll_node();
-      if (running.overflow) totals.overflowed_worker_count = 1;
-      if (running.batch.is_sample && (running.overflow || running.step == running.level_count))
-        totals.sample_bytes += running.peak_bytes;
+    lists_.start_round();
+    RoundTotals totals{budget_.is_spent(), blocks_.get_load() > kFullBlockLoad, 0, 0};
+    uint64_t sample_bytes = 0;
+    for (RunningBatch& running : batches_) {
+      run_step(running);
+      const bool has_overflowed = running.overflow.bytes > 0;
+      totals.overflowed_worker_count |= has_overflowed;
+      if (running.batch.is_sample && (has_overflowed || running.step == running.level_count))
+        sample_bytes += running.expected_bytes;
     }
-    return std::bit_cast<RoundTotals>(round.finish(std::bit_cast<uint64_t>(totals)));
+    totals.sample_unit_count =
+        std::min<uint64_t>(divide_rounding_up(sample_bytes, sample_unit_bytes_),
+                           (1U << RoundTotals::kSampleBitCount) / exchange_.get_worker_count() - 1);
+    return std::bit_cast<RoundTotals>(lists_.finish_round(std::bit_cast<uint64_t>(totals)));
   }
 
-  void run_step(RunningBatch& running, RecordSender& sender) {
-    for (forward_depth_ = 1; forward_depth_ < search_depth_; ++forward_depth_) {
-      SearchShare* const search = running.searches[forward_depth_].get();
-      if (search == nullptr) continue;
-      if (running.step < SearchShare::get_step_count(running.level_count)) {
-        sender.set_search_id(batch_index_ * search_depth_ + forward_depth_);
-        search->run_step(running.step, running.level_count, sender);
-        record_search_bytes(search->get_memory_bytes());
-      } else if (!search->get_paths().can_write_cycles()) {
-        discard_batch(running, {memory_bytes_});
+  void run_step(RunningBatch& running) {
+    current_batch_ = &running;
+    for (SearchShare& search : running.searches) {
+      if (running.step >= search.get_step_count()) continue;
+      const size_t other_bytes = running.bytes - (running.step == 0 ? 0 : search.get_memory_bytes());
+      search.run_step(running.step);
+      if (running.overflow.bytes > 0) {
+        running.overflow.forward_depth = search.get_slice().depths[kForward];
+        running.overflow.position = select_split_position(running);
+        discard_batch(running);
+        break;
       }
+      set_batch_bytes(running, other_bytes + search.get_memory_bytes());
     }
-  }
-
-  void deliver_records() {
-    for (Buffer message; inbox_.try_pop_batch(message); budget_.poll_node()) {
-      ByteReader reader(message);
-      const auto sender = reader.read_value<uint32_t>();
-      while (!reader.is_at_end()) {
-        const SearchRecord record = SearchRecord::read_record(reader);
-        batch_index_ = record.search_id / search_depth_;
-        forward_depth_ = record.search_id % search_depth_;
-        if (batch_index_ >= batches_.size() || forward_depth_ == 0)
-          throw Error(ErrorCode::kCorrupt, "a record has unknown search_id {}", record.search_id);
-        RunningBatch& running = batches_[batch_index_];
-        if (running.overflow) {
-          if (running.overflow->bytes > memory_bytes_)
-            running.overflow->bytes += kDecodedBytesPerByte * record.payload.size();
-          continue;
-        }
-        if (!running.searches[forward_depth_]) add_search(running, forward_depth_, {});
-        record_search_bytes(running.search_bytes[forward_depth_] +
-                            running.searches[forward_depth_]->receive_record(sender, record));
-      }
-    }
+    ++running.step;
+    budget_.poll_node();
   }
 
   // Agrees on the batches that have overflowed, and writes the cycles of the others that have ended.
   void release_batches(RoundTotals totals) {
     std::vector<uint64_t> overflows;
     for (const RunningBatch& running : batches_)
-      overflows.push_back(running.overflow ? running.overflow->to_word() : 0);
+      overflows.push_back(std::bit_cast<uint64_t>(running.overflow));
     if (totals.overflowed_worker_count > 0) exchange_.reduce_all(overflows, Reduction::kMax);
-
     uint64_t sample_start_count = 0;
-    for (size_t index = 0; index < batches_.size(); ++index) {
-      RunningBatch& running = batches_[index];
-      if ((overflows[index] != 0 || running.step == running.level_count) &&
-          std::exchange(running.batch.is_sample, false))
-        sample_start_count += running.batch.get_start_count();
-      running.is_released = overflows[index] != 0 || running.has_ended();
-      if (overflows[index] != 0) {
-        discard_batch(running, {});
-        scheduler_.retry_batch(running.batch, Overflow::from_word(overflows[index]));
-      } else if (running.has_ended()) {
-        for (std::unique_ptr<SearchShare>& search : running.searches) {
-          if (search) std::exchange(search, nullptr)->get_paths().write_cycles();
-        }
-        used_bytes_ -= std::exchange(running.bytes, 0);
-        scheduler_.finish_batch(running.batch);
+    for (auto next = batches_.begin(); const uint64_t overflow : overflows) {
+      const auto running = next++;
+      if ((overflow != 0 || running->step == running->level_count) &&
+          std::exchange(running->batch.is_sample, false))
+        sample_start_count += running->batch.get_start_count();
+      if (overflow != 0) {
+        scheduler_.retry_batch(running->batch, std::bit_cast<Overflow>(overflow));
+      } else if (running->step == running->step_count) {
+        for (SearchShare& search : running->searches) search.write_cycles();
+        scheduler_.finish_batch(running->batch);
+      } else {
+        continue;
       }
+      set_batch_bytes(*running, 0);
+      batches_.erase(running);
     }
-    scheduler_.record_samples(sample_start_count, totals.sample_bytes);
+    scheduler_.record_samples(sample_start_count, totals.sample_unit_count * sample_unit_bytes_,
+                              /*is_lower_bound=*/totals.overflowed_worker_count > 0);
   }
 
   // ---- Memory ----
 
-  // After the search at hand has changed. Discards its batch if that does not fit.
-  void record_search_bytes(size_t search_bytes) {
-    RunningBatch& running = batches_[batch_index_];
-    if (running.overflow || !try_reserve(search_bytes, 0)) discard_batch(running, *running.overflow);
+  bool try_allocate(size_t bytes, unsigned position) override {
+    current_batch_->allocated_bytes[position] += bytes;
+    set_batch_bytes(*current_batch_, current_batch_->bytes + bytes);
+    return try_expect(0);
   }
 
-  // See ShareContext.
-  bool try_reserve(size_t search_bytes, size_t projected_bytes) {
-    RunningBatch& running = batches_[batch_index_];
-    const size_t added_bytes =
-        search_bytes - std::exchange(running.search_bytes[forward_depth_], search_bytes);
-    running.bytes += added_bytes;
-    used_bytes_ += added_bytes;
-    running.peak_bytes =
-        std::max({running.peak_bytes, running.bytes, running.bytes - search_bytes + projected_bytes});
-    if (running.peak_bytes <= memory_bytes_) {
-      for (size_t index = batches_.size() - 1; used_bytes_ > memory_bytes_ && index > batch_index_; --index) {
-        if (batches_[index].bytes > 0) discard_batch(batches_[index], {batches_[index].peak_bytes});
+  bool try_expect(size_t bytes) override {
+    RunningBatch& running = *current_batch_;
+    running.expected_bytes += bytes;
+    const size_t peak_bytes = std::max(running.bytes, running.expected_bytes);
+    if (running.overflow.bytes == 0 && peak_bytes <= memory_bytes_) {
+      for (auto other = batches_.rbegin(); used_bytes_ > memory_bytes_ && &*other != &running; ++other) {
+        if (other->bytes > 0) discard_batch(*other);
       }
-      if (used_bytes_ <= memory_bytes_) return true;
+      if (used_bytes_ <= memory_bytes_ || running.bytes == 0) return true;
     }
-    running.overflow = {running.peak_bytes, forward_depth_,
-                        running.searches[forward_depth_]->select_split_position()};
+    running.overflow.bytes = peak_bytes;
     return false;
   }
 
-  void discard_batch(RunningBatch& running, Overflow overflow) {
-    running.overflow = overflow;
-    running.searches = {};
-    used_bytes_ -= std::exchange(running.bytes, 0);
+  void set_batch_bytes(RunningBatch& running, size_t bytes) {
+    used_bytes_ += bytes - std::exchange(running.bytes, bytes);
+  }
+
+  void discard_batch(RunningBatch& running) {
+    if (running.overflow.bytes == 0) running.overflow.bytes = std::min(running.bytes, memory_bytes_);
+    running.searches.clear();
+    set_batch_bytes(running, 0);
+  }
+
+  // The divisible position with the most memory. Favors the meeting position, whose division stores no half
+  // path twice.
+  unsigned select_split_position(const RunningBatch& running) const {
+    return std::ranges::max(std::views::iota(0U, search_depth_ - 1), {}, [&](unsigned position) -> size_t {
+      if (running.batch.slice.classes[position].get_key_count() == 1) return 0;
+      return (1 + running.allocated_bytes[position]) * (position == Slice::kMeetingPosition ? 2 : 1);
+    });
   }
 
   Exchange& exchange_;
-  const GraphPartition& partition_;
   WorkBudget& budget_;
+  BlockBuilder& blocks_;
   const unsigned search_depth_;
   const size_t memory_bytes_;  // for all batches
+  const size_t sample_unit_bytes_;
   BatchScheduler scheduler_;
-  SpillQueue inbox_;
+  ListExchange lists_;
   PathJoiner joiner_;
-  ShareContext share_context_;
-  PathContext path_context_;
+  CellWorker worker_;
 
-  std::deque<RunningBatch> batches_;  // the oldest first; the same on every worker
+  std::list<RunningBatch> batches_;  // the oldest first; the same on every worker
+  RunningBatch* current_batch_ = nullptr;
   size_t used_bytes_ = 0;
-  // The search at hand.
-  size_t batch_index_ = 0;
-  unsigned forward_depth_ = 0;
 };
 
 }  // namespace
@@ -331,6 +324,7 @@ void search_by_messages(WorkerContext& context, const SearchRequest& request, co
                         const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks) {
   check_invariant(context.exchange.get_worker_count() >> RoundTotals::kCountBitCount == 0,
                   "RoundTotals can count the workers");
+  context.exchange.limit_relayed_bytes(kRelayedBytesMax);
   MessageSearch(context, request, partition, planner, budget, blocks).run_supersteps();
 }
 

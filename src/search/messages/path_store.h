@@ -5,82 +5,62 @@
 // in the edges however many paths it has, which a hub that pays its neighbors back would otherwise square.
 #pragma once
 
-#include "search/messages/search_records.h"
-#include "search/path_joiner.h"
+#include "search/messages/search_scope.h"
 
 namespace roundtrip {
 
-// By position of a slice: about the items that dividing its class would divide.
-using PositionWeights = std::array<size_t, kCycleLengthMax - 1>;
-
-// Favors the meeting position, whose division stores no half path twice.
-inline void raise_weight(PositionWeights& weights, unsigned position, size_t item_count) {
-  weights[position] = std::max(weights[position], item_count * (position == Slice::kMeetingPosition ? 2 : 1));
-}
-
-// What all path stores of one worker use in turn.
-struct PathContext {
-  const GraphPartition& partition;
-  PathJoiner& joiner;
-  size_t joined_edge_count_max;
-
-  // The paths at hand.
-  PrunedEdges selection;
-  Array<uint32_t> class_keys;
-};
-
 class PathStore {
  public:
-  // The unblocked edges out of this worker's vertices in one layer.
-  struct OwnEdges {
-    Array<LayerEdge> meeting_edges;
-    Array<LayerEdge> inner_edges;
-  };
+  explicit PathStore(const SearchScope& scope) : scope_(scope), layers_(scope.get_depth_sum()) {}
 
-  PathStore(PathContext& context, const Slice& slice, bool has_one_start);
-
-  OwnEdges& get_own_edges(Direction side, unsigned depth) { return sides_[side][depth].own; }
-  // The first edge of a path from the only start vertex follows from the second, and is neither stored nor
-  // sent.
-  bool has_inner_edges(unsigned depth) const { return depth > (has_one_start_ ? 1 : 0); }
-
-  // Extends the paths of depth - 1 edges over the inner edges, and sends each to the owner of its last
-  // vertex.
-  void extend_paths(Direction side, unsigned depth, RecordSender& sender);
-  // Extends all paths over the meeting edges, and sends each to the worker that joins it.
-  void send_half_paths(RecordSender& sender);
-  // Returns the added memory.
-  size_t receive_edges(const SearchRecord& record);
-  // The paths of several start vertices cannot be joined in parts.
-  bool can_write_cycles() const {
-    return has_one_start_ || get_memory_bytes() <= context_.joined_edge_count_max * sizeof(LayerEdge);
+  // Unblocked edges out of this worker's vertices.
+  bool try_add_own_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
+                         std::span<const uint32_t> sources) {
+    return try_add_edges(side, depth, targets, sources, get_layer(side, depth).own_edges);
   }
-  // Joins the half paths that have arrived, and writes or defers all their cycles.
+  // Edges that are implied, into this worker's meeting vertices.
+  void add_first_edges(Direction side, std::span<const uint32_t> targets, uint32_t start_key) {
+    try_add_edges(side, 1, targets, Array<uint32_t>(targets.size(), start_key),
+                  get_layer(side, 1).meeting_edges);
+  }
+
+  // Extends the paths of depth - 1 edges, and sends each to the owner of its last vertex.
+  void extend_paths(Direction side, unsigned depth);
+  // After the last extension: finds the paths that end in `meetings`, which ascend.
+  void collect_half_paths(std::span<const uint32_t> meetings);
+  // A slice with a meeting residue is what one owner could not join in time, so the whole cell shares it.
+  // That takes one more step.
+  bool is_join_shared() const { return scope_.slice.meeting_modulus > 1; }
+  void share_half_paths();
+  void receive_shared_paths();
+  // Writes or defers the cycles of the half paths.
   void write_cycles();
 
   size_t get_memory_bytes() const;
-  void raise_weights(PositionWeights& weights) const;
 
  private:
-  struct Depth {
-    OwnEdges own;
-    // Of the paths that have arrived.
-    Array<LayerEdge> meeting_edges;
-    Array<LayerEdge> inner_edges;
-    size_t sorted_count = 0;  // of `inner_edges`
+  // The key of the target, packed above that of the source.
+  using KeyEdge = uint64_t;
+
+  struct Layer {
+    Array<KeyEdge> own_edges;
+    Array<KeyEdge> path_edges;
+    Array<KeyEdge> meeting_edges;
+    size_t sorted_count = 0;  // of `path_edges`
   };
 
-  void sort_inner_edges(Direction side);
-  void select_inner_edges(const Slice& part, Direction side, unsigned last_depth);
-  void send_to_owners(Direction side, unsigned last_depth, RecordKind kind, RecordSender& sender);
-  void send_selection(const Slice& part, Direction side, unsigned last_depth, RecordKind kind,
-                      uint32_t destination, RecordSender& sender);
+  Layer& get_layer(Direction side, unsigned depth) { return layers_[scope_.get_layer_index(side, depth)]; }
+  void visit_layers(auto visit);
+  bool try_add_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
+                     std::span<const uint32_t> sources, Array<KeyEdge>& edges);
+  void receive_edges(ListKind kind, Direction side, unsigned depth, Array<KeyEdge>& edges);
+  void receive_paths(Direction side, unsigned last_depth);
+  void send_paths(uint32_t destination, ListKind kind, Direction side, unsigned depth,
+                  std::span<const KeyEdge> edges);
   std::vector<Slice> divide_among_workers() const;
 
-  PathContext& context_;
-  const Slice& slice_;
-  const bool has_one_start_;
-  std::array<std::vector<Depth>, 2> sides_;  // by Direction and by depth
+  const SearchScope& scope_;
+  std::vector<Layer> layers_;
 };
 
 }  // namespace roundtrip

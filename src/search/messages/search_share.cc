@@ -2,306 +2,266 @@
 
 #include <cmath>
 
-#include "base/sort.h"
+#include "search/messages/batch_scheduler.h"
 
 namespace roundtrip {
 namespace {
 
-// An edge is stored in its layer, and as a key at its target's owner.
-constexpr size_t kBytesPerEdge = 9;
-// An edge of an inner layer brings a row of the next. A meeting edge brings an inner edge, and is copied
-// once.
-constexpr size_t kBytesPerInnerEdge = 24;
-constexpr double kBytesPerMeetingEdge = 14;
-// A first attempt to read or select edges may keep this many beyond its estimate. If there are more, it only
-// counts them.
-constexpr size_t kUnreservedEdgeCount = 1 << 16;
-constexpr size_t kReservedEdgesPerRow = 24;
-// The memory of a row, relative to that of an edge.
-constexpr size_t kRowWeight = 3;
+// A meeting edge is stored by its sender and by its receiver, and brings inner edges.
+constexpr double kBytesPerMeetingEdge = 16;
 
 }  // namespace
 
-SearchShare::SearchShare(ShareContext& context, PathContext& path_context, const Slice& slice,
-                         bool has_one_start, Array<uint32_t> start_keys)
-    : context_(context),
-      slice_(slice),
-      has_one_start_(has_one_start),
+SearchShare::SearchShare(const SearchScope& scope, Array<uint32_t> start_keys)
+    : scope_(scope),
+      worker_(scope.worker),
+      owned_keys_(scope.keys.get_owned_keys(worker_.partition.index)),
+      start_key_(scope.keys.make_key(scope.slice.start % worker_.partition.layout.partition_count(), 0,
+                                     scope.slice.start / worker_.partition.layout.partition_count())),
+      level_count_(std::ranges::max(scope.slice.depths)),
+      path_level_count_(scope.has_one_start ? std::max(level_count_ - 1, 1U) : level_count_),
       start_keys_(std::move(start_keys)),
-      layers_(context.partition.layout.partition_count(), context.budget),
-      paths_(path_context, slice_, has_one_start) {
-  for (const Direction side : kDirections) sides_[side].resize(slice.depths[side] + 1);
-}
+      cached_frontiers_(scope.get_depth_sum()),
+      paths_(scope_) {}
 
 // Calls `visit(side, depth)` for each side that has a layer at `level`.
 void SearchShare::visit_level(unsigned level, auto visit) const {
   for (const Direction side : kDirections) {
-    if (level < slice_.depths[side]) visit(side, slice_.depths[side] - level);
+    if (level < scope_.slice.depths[side]) visit(side, scope_.slice.depths[side] - level);
   }
 }
 
-void SearchShare::run_step(unsigned step, unsigned level_count, RecordSender& sender) {
-  if (step < level_count) return expand_level(level_count - 1 - step, sender);
-  if (step == level_count) return intersect_sides(sender);
-  if (step <= 2 * level_count) unblock_level(step - level_count - 1, sender);
-  if (step < 2 * level_count) return;
-  const unsigned level = get_step_count(level_count) - 1 - step;
-  if (level == 0) return paths_.send_half_paths(sender);
-  visit_level(level, [&](Direction side, unsigned depth) { paths_.extend_paths(side, depth, sender); });
-}
-
-size_t SearchShare::receive_record(uint32_t sender, const SearchRecord& record) {
-  const RecordTag tag = record.tag;
-  if (tag.depth > slice_.depths[tag.side])
-    throw Error(ErrorCode::kCorrupt, "a record has depth {}, but its side has {}", unsigned{tag.depth},
-                slice_.depths[tag.side]);
-  const GraphLayout& layout = context_.partition.layout;
-  Depth& state = sides_[tag.side][tag.depth];
-  if (tag.kind == RecordKind::kFrontierKeys) {
-    const size_t bytes = state.arrivals.get_memory_bytes();
-    state.arrivals.add_keys(
-        sender, [&](Array<uint32_t>& keys) { record.append_keys(layout, context_.partition.index, keys); });
-    return state.arrivals.get_memory_bytes() - bytes;
+void SearchShare::run_step(unsigned step) {
+  const unsigned collection_step = level_count_ + 2 * path_level_count_;
+  if (step + 1 < level_count_)
+    return visit_level(level_count_ - 1 - step, std::bind_front(&SearchShare::expand_inner_layer, this));
+  if (step + 1 == level_count_) return expand_outer_layers();
+  if (step == level_count_) return intersect_sides();
+  if (step <= level_count_ + path_level_count_) {
+    visit_level(step - level_count_ - 1, [this](Direction side, unsigned depth) {
+      const Array<uint32_t> sources = unblock_edges(side, depth);
+      if (depth > 1) unblock_frontier(side, depth - 1, sources);
+    });
+    if (step < level_count_ + path_level_count_) return;
   }
-  if (tag.kind != RecordKind::kUnblockedKeys) return paths_.receive_edges(record);
-  const size_t size = state.unblocked.size();
-  record.append_keys(layout, sender, state.unblocked);
-  const std::span added = std::span(state.unblocked).subspan(size);
-  for (const uint32_t count = layout.partition_count(); uint32_t& key : added) key = key * count + sender;
-  return added.size_bytes();
+  if (step < collection_step)
+    return visit_level(collection_step - 1 - step, std::bind_front(&PathStore::extend_paths, &paths_));
+  if (step > collection_step) return paths_.receive_shared_paths();
+  paths_.collect_half_paths(std::exchange(meetings_, {}));
+  if (paths_.is_join_shared()) paths_.share_half_paths();
 }
 
 // ---- Expand ----
 
-void SearchShare::expand_level(unsigned level, RecordSender& sender) {
-  marks_.push_back(layers_.get_mark());
-  const size_t initial_bytes = get_memory_bytes();
-  std::array<size_t, 2> edge_counts{};
-  visit_level(level, [&](Direction side, unsigned depth) {
-    edge_counts[side] = read_layer(side, depth, context_.sort_key_count_max);
-  });
-  const size_t edge_count = edge_counts[kForward] + edge_counts[kBackward];
-  if (edge_count == 0 || !context_.try_reserve(initial_bytes + edge_count * kBytesPerEdge,
-                                               initial_bytes + project_bytes(level, edge_counts)))
+// Passes this worker's distinct vertices at `depth` to `visit`, in ascending order. Each chunk takes one pass
+// over the list.
+void SearchShare::visit_frontier(Direction side, unsigned depth, const KeyVisitor& visit) {
+  if (depth == 0) return visit(start_keys_);
+  Array<uint32_t>& cached = cached_frontiers_[scope_.get_layer_index(side, depth)];
+  if (!cached.empty()) return visit(cached);
+  const size_t chunk_size = worker_.chunk_size;
+  for (KeyRange range = owned_keys_;; range = {range.last + 1, owned_keys_.last}) {
+    Array<uint32_t> keys;
+    worker_.lists.read_list(scope_.get_list(ListKind::kFrontier, side, depth), /*is_kept=*/true, chunk_size,
+                            [&](const Arrivals& arrivals) {
+                              append_keys_in_range(arrivals.keys, range, keys);
+                              if (keys.size() < 4 * chunk_size) return;
+                              sort_distinct_keys(keys);
+                              if (keys.size() <= 3 * chunk_size) return;
+                              keys.resize(3 * chunk_size);
+                              range.last = keys.back();
+                            });
+    if (keys.empty()) return;
+    sort_distinct_keys(keys);
+    visit(keys);
+    if (range.last != owned_keys_.last) continue;
+    if (range.first == owned_keys_.first && keys.size() <= chunk_size) cached.append(keys);
     return;
-  visit_level(level, [&](Direction side, unsigned depth) {
-    if (edge_counts[side] > context_.sort_key_count_max) read_layer(side, depth, edge_counts[side]);
-    if (edge_counts[side] > 0) send_frontier(side, depth, sender);
+  }
+}
+
+void SearchShare::read_layer(Direction side, unsigned depth, const std::function<void(LayerChunk&)>& visit) {
+  visit_frontier(side, depth - 1, [&](std::span<const uint32_t> sources) {
+    const bool has_self_loop = depth == 2 && sources[0] == start_key_;  // which is not extended
+    read_layer_chunks(scope_, side, depth, sources.subspan(has_self_loop ? 1 : 0), visit);
   });
 }
 
-// Returns the edges of the layer, and stores it unless they exceed `edge_count_max`.
-size_t SearchShare::read_layer(Direction side, unsigned depth, size_t edge_count_max) {
-  const GraphPartition& partition = context_.partition;
-  const uint32_t partition_count = partition.layout.partition_count();
-  PartitionRows rows;
-  Array<uint32_t>& keys = rows.requests[side].keys;
-  keys.append(depth == 1 ? start_keys_ : sides_[side][depth - 1].arrivals.get_keys());
-  if (depth > 1 && !keys.empty()) {
-    sort_unique_keys(keys);
-    if (depth == 2 && slice_.start % partition_count == partition.index)  // a self-loop is not extended
-      keys.resize(std::ranges::remove(keys, slice_.start / partition_count).begin() - keys.begin());
-  }
-  if (keys.empty()) return 0;
-
-  const RowOptions options{slice_.start + (depth == 1 ? 0 : 1), slice_.get_class(side, depth),
-                           static_cast<uint32_t>(edge_count_max)};
-  rows.memory.reserve(std::min(keys.size() * kReservedEdgesPerRow, edge_count_max) * sizeof(Vertex));
-  const size_t edge_count = read_rows(partition, side, keys, {}, options, kUnpackedBitCount, rows.memory);
-  const unsigned position = slice_.get_position(side, depth);
-  raise_weight(layer_weights_, position, edge_count);
-  if (depth > 1) raise_weight(layer_weights_, slice_.get_position(side, depth - 1), kRowWeight * keys.size());
-  if (edge_count == 0 || edge_count > edge_count_max) return edge_count;
-
-  rows.memory.shrink_to_fit();
-  RowSet row_set{edge_count,
-                 {rows.memory.data(), static_cast<uint32_t>(edge_count)},
-                 RowEndCursor(&rows.memory[edge_count * sizeof(Vertex)])};
-  sides_[side][depth].layer = layers_.add_layer(kNoLayer);
-  layers_.add_rows(sides_[side][depth].layer, partition.index, keys, row_set);
-  layers_.keep_rows(std::move(rows));
-  return edge_count;
+// Consumes `keys`.
+void SearchShare::send_frontier(Direction side, unsigned depth, Array<uint32_t>& keys) {
+  sort_distinct_keys(keys);
+  scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, std::span<const uint32_t> owned) {
+    worker_.lists.send_keys(owner, scope_.get_list(ListKind::kFrontier, side, depth), owned);
+  });
+  keys.clear();
 }
 
-// A search that will not fit should find out before it has sent much.
-size_t SearchShare::project_bytes(unsigned level, std::array<size_t, 2> edge_counts) const {
-  const size_t edge_count = edge_counts[kForward] + edge_counts[kBackward];
-  if (level > 0) return edge_count * kBytesPerInnerEdge;
-  const GraphLayout& layout = context_.partition.layout;
-  const double class_size = static_cast<double>(layout.vertex_count()) / layout.partition_count() *
-                            slice_.classes[Slice::kMeetingPosition].get_fraction();
-  double meeting_edge_count = 0;
-  for (const Direction side : kDirections)
-    meeting_edge_count -= static_cast<double>(edge_counts[side]) *
-                          std::expm1(-static_cast<double>(edge_counts[get_opposite(side)]) / class_size);
-  return edge_count * kBytesPerEdge + static_cast<size_t>(meeting_edge_count * kBytesPerMeetingEdge);
+// An inner layer is not stored. It is read again if an edge of it is unblocked.
+void SearchShare::expand_inner_layer(Direction side, unsigned depth) {
+  Array<uint32_t> keys;
+  read_layer(side, depth, [&](LayerChunk& chunk) {
+    if (!scope_.has_one_start && !worker_.memory.try_expect(chunk.edge_count * Batch::kBytesPerEdge)) return;
+    keys.append(chunk.get_targets());
+    if (keys.size() >= worker_.chunk_size) send_frontier(side, depth, keys);
+  });
+  send_frontier(side, depth, keys);
 }
 
-// Remote keys are sorted, which groups them by owner, removes duplicates and shortens their code. Local ones
-// need none of that.
-void SearchShare::send_frontier(Direction side, unsigned depth, RecordSender& sender) {
-  const FrontierKeys& frontier_keys = context_.frontier_keys;
-  const uint32_t own_index = context_.partition.index;
-  Array<uint32_t>& remote_keys = context_.sort_keys;
-  const auto send_remote_keys = [&] {
-    sort_keys(remote_keys);
-    for (std::span<const uint32_t> rest = remote_keys; !rest.empty();) {
-      const uint32_t owner = frontier_keys.find_partition(rest[0]);
-      context_.keys.clear();
-      frontier_keys.take_keys(rest, owner, context_.keys);
-      sender.send_keys(owner, make_record_tag(RecordKind::kFrontierKeys, side, depth), context_.keys);
-    }
-    remote_keys.clear();
-  };
-  // A worker usually receives about as many keys as it sends, and the intersection appends the inner ones.
-  const size_t expected_count =
-      std::min<size_t>(layers_[sides_[side][depth].layer].edge_count, context_.sort_key_count_max);
-  sides_[side][depth].arrivals.reserve(expected_count * 3 / 2, context_.partition.layout.partition_count());
-  sides_[side][depth].arrivals.add_keys(own_index, [&](Array<uint32_t>& local_keys) {
-    if (depth == 1 && slice_.start == 0 && own_index == 0)
-      local_keys.push_back(0);  // has no sort key, but may have a self-loop
-    layers_.visit_targets(sides_[side][depth].layer, [&](uint32_t, std::span<const Vertex> targets) {
-      const size_t size = local_keys.size();
-      frontier_keys.append_sort_keys(targets, 0, {own_index, own_index + 1}, local_keys);
-      for (const uint32_t first = frontier_keys.get_first_sort_key(own_index);
-           uint32_t& key : std::span(local_keys).subspan(size))
-        key -= first;
-      frontier_keys.append_sort_keys(targets, 0, {own_index + 1, own_index},
-                                     remote_keys);  // the range wraps around
-      if (remote_keys.size() >= context_.sort_key_count_max) send_remote_keys();
+// Keeps the layers, which have most of the edges. Their local targets are neither sorted nor sent.
+void SearchShare::expand_outer_layers() {
+  std::array<double, 2> edge_counts{};
+  visit_level(0, [&](Direction side, unsigned depth) {
+    read_layer(side, depth, [&](LayerChunk& chunk) {
+      edge_counts[side] += static_cast<double>(chunk.edge_count);
+      worker_.memory.try_allocate(chunk.sources.size_bytes(),
+                                  scope_.slice.get_position(side, std::max(depth - 1, 1U)));
+      if (scope_.try_allocate_edges(side, depth, chunk.get_targets(), sizeof(uint32_t)))
+        outer_layers_[side].emplace_back(std::move(chunk)).rows.shrink_to_fit();
     });
   });
-  send_remote_keys();
+  const double key_count = 1 + (owned_keys_.last - owned_keys_.first) *
+                                   scope_.slice.classes[Slice::kMeetingPosition].get_fraction();
+  double bytes = 0;
+  for (const Direction side : kDirections)
+    bytes +=
+        edge_counts[side] * (Batch::kBytesPerEdge -
+                             kBytesPerMeetingEdge * std::expm1(-edge_counts[get_opposite(side)] / key_count));
+  if (!worker_.memory.try_expect(static_cast<size_t>(bytes)) ||
+      worker_.partition.layout.partition_count() == 1)
+    return;
+  Array<uint32_t> keys;
+  visit_level(0, [&](Direction side, unsigned depth) {
+    for (LayerChunk& chunk : outer_layers_[side]) {
+      append_keys_in_range(chunk.get_targets(), {owned_keys_.last + 1, owned_keys_.first - 1}, keys);
+      if (keys.size() >= worker_.chunk_size) send_frontier(side, depth, keys);
+    }
+    send_frontier(side, depth, keys);
+  });
 }
 
 // ---- Intersect ----
 
-// A false positive travels on as a path, so a small filter gets many words per value.
-const VertexFilter& SearchShare::build_filter(std::span<const uint32_t> values, unsigned seed) {
-  context_.filter.reset(std::clamp<size_t>(8192, values.size(), 4 * values.size()), seed);
-  context_.filter.insert_vertices(values);
-  return context_.filter.get_filter();
+// A false positive travels on as a path, so a small filter gets many words per key.
+void SearchShare::reset_filter(size_t key_count, unsigned seed) {
+  worker_.filter.reset(std::clamp<size_t>(4096, key_count, 16 * key_count), seed);
 }
 
-void SearchShare::intersect_sides(RecordSender& sender) {
-  std::array<ArrivalList, 2> lists;
-  for (const Direction side : kDirections) {
-    lists[side] = std::exchange(sides_[side].back().arrivals, {});
-    for (const Depth& state : sides_[side]) lists[side].add_list(state.arrivals);
+// This worker's vertices on one side that the slice admits as meeting vertices. Only those of other workers'
+// outermost layers are in runs.
+Arrivals SearchShare::collect_side(Direction side) {
+  const Slice& slice = scope_.slice;
+  const ListId list = scope_.get_list(ListKind::kFrontier, side, slice.depths[side]);
+  Arrivals all;
+  const auto try_add_keys = [&](size_t count) {
+    return worker_.memory.try_allocate(count * sizeof(uint32_t), Slice::kMeetingPosition);
+  };
+  if (try_add_keys(worker_.lists.get_key_count(list)))
+    worker_.lists.read_list(list, /*is_kept=*/false, SIZE_MAX,
+                            [&](Arrivals& arrivals) { all = std::move(arrivals); });
+  for (LayerChunk& chunk : outer_layers_[side]) {
+    const size_t size = all.keys.size();
+    append_keys_in_range(chunk.get_targets(), owned_keys_, all.keys);
+    if (!try_add_keys(all.keys.size() - size)) all = {};
   }
-  Direction side =
-      lists[kForward].get_keys().size() < lists[kBackward].get_keys().size() ? kForward : kBackward;
+  for (unsigned depth = 1; depth < slice.depths[side]; ++depth) {
+    const std::optional<VertexClass> meeting_class = slice.find_meeting_class(side, depth);
+    if (!meeting_class) continue;
+    visit_frontier(side, depth, [&](std::span<const uint32_t> keys) {
+      const size_t size = all.keys.size();
+      if (meeting_class->contains_all()) {
+        all.keys.append(keys);
+      } else {
+        std::ranges::copy_if(keys, std::back_inserter(all.keys), [&](uint32_t key) {
+          return meeting_class->contains(scope_.keys.get_vertex(key));
+        });
+      }
+      if (!try_add_keys(all.keys.size() - size)) all = {};
+    });
+  }
+  return all;
+}
+
+void SearchShare::intersect_sides() {
+  std::array sides = {collect_side(kForward), collect_side(kBackward)};
+  const Direction smaller = sides[kForward].keys.size() < sides[kBackward].keys.size() ? kForward : kBackward;
+  if (!worker_.memory.try_allocate(sides[smaller].keys.size_bytes() / 2, Slice::kMeetingPosition)) return;
+  Direction side = smaller;
   for (unsigned seed = 0; seed < VertexFilter::kSeedCount; ++seed, side = get_opposite(side)) {
-    if (lists[side].get_keys().empty()) return;
-    lists[get_opposite(side)].retain_keys(build_filter(lists[side].get_keys(), seed));
-    context_.budget.poll_node();
+    if (sides[side].keys.empty()) return;
+    reset_filter(sides[side].keys.size(), seed);
+    worker_.filter.insert_vertices(sides[side].keys);
+    sides[get_opposite(side)].retain_keys(worker_.filter.get_filter());
+    worker_.lists.poll_round();
   }
-  for (const Direction direction : kDirections) send_unblocked(lists[direction], direction, 0, sender);
+  visit_level(
+      0, [&](Direction direction, unsigned depth) { send_unblocked(direction, depth, sides[direction]); });
+  sort_distinct_keys(sides[smaller].keys);
+  meetings_.append(sides[smaller].keys);
 }
 
 // ---- Unblock ----
 
-void SearchShare::send_unblocked(const ArrivalList& arrivals, Direction side, unsigned depth,
-                                 RecordSender& sender) {
-  const uint32_t partition_count = context_.partition.layout.partition_count();
-  arrivals.visit_runs([&](uint32_t origin, std::span<const uint32_t> keys) {
-    if (origin != context_.partition.index)
-      return sender.send_keys(origin, make_record_tag(RecordKind::kUnblockedKeys, side, depth), keys);
-    std::ranges::transform(keys, sides_[side][depth].unblocked.extend(keys.size()),
-                           [&](uint32_t key) { return key * partition_count + origin; });
-  });
-}
-
-// Selects the edges whose targets pass the context's filter.
-bool SearchShare::try_select_edges(Direction side, unsigned depth, VertexClass target_class,
-                                   Array<LayerEdge>& edges) {
-  const LayerId layer = sides_[side][depth].layer;
-  if (layer == kNoLayer) return true;
-  const auto select_edges = [&](size_t count_max) {
-    edges.clear();
-    const size_t count = layers_.append_edges(layer, slice_.start,
-                                              {target_class, context_.filter.get_filter()}, count_max, edges);
-    layers_.resolve_sources(layer, edges);
-    return count;
-  };
-  const size_t count = select_edges(kUnreservedEdgeCount + context_.sort_key_count_max);
-  if (count == edges.size()) return true;
-  edges = {};
-  return context_.try_reserve(get_memory_bytes() + count * sizeof(LayerEdge), 0) &&
-         select_edges(count) == count;
-}
-
-bool SearchShare::try_select_meeting_edges(Direction side) {
-  Array<Vertex> meetings = std::move(sides_[side][0].unblocked);
-  if (slice_.meeting_modulus > 1)
-    meetings.resize(std::ranges::remove_if(
-                        meetings, [this](Vertex vertex) { return !slice_.has_meeting_residue(vertex); })
-                        .begin() -
-                    meetings.begin());
-  if (meetings.empty()) return true;
-  build_filter(std::exchange(meetings, {}), 0);
-  for (unsigned depth = 1; depth <= slice_.depths[side]; ++depth) {
-    const std::optional<VertexClass> meeting_class = slice_.find_meeting_class(side, depth);
-    if (meeting_class &&
-        !try_select_edges(side, depth, *meeting_class, paths_.get_own_edges(side, depth).meeting_edges))
-      return false;
+void SearchShare::send_unblocked(Direction side, unsigned depth, const Arrivals& arrivals) {
+  for (uint32_t first = 0; const auto& [sender, end] : arrivals.runs) {
+    worker_.lists.send_keys(sender, scope_.get_list(ListKind::kUnblocked, side, depth),
+                            std::span(arrivals.keys).subspan(first, end - first));
+    first = end;
   }
-  return true;
 }
 
-// Replaces the layers at `level` with their unblocked edges, and unblocks the sources of those.
-void SearchShare::unblock_level(unsigned level, RecordSender& sender) {
-  bool fits = true;
-  visit_level(level, [&](Direction side, unsigned depth) {
-    PathStore::OwnEdges& edges = paths_.get_own_edges(side, depth);
-    if (level == 0) {
-      fits = fits && try_select_meeting_edges(side);
-    } else if (!sides_[side][depth].unblocked.empty()) {
-      build_filter(std::exchange(sides_[side][depth].unblocked, {}), 0);
-      fits = fits && try_select_edges(side, depth, {}, edges.inner_edges);
-    }
-    ArrivalList arrivals = std::exchange(sides_[side][depth - 1].arrivals, {});
-    if (!fits || !paths_.has_inner_edges(depth - 1) ||
-        (edges.meeting_edges.empty() && edges.inner_edges.empty()))
-      return;
-    const Divider divider(context_.partition.layout.partition_count());
-    Array<uint32_t> keys;
-    for (const Array<LayerEdge>* list : {&edges.meeting_edges, &edges.inner_edges}) {
-      for (Vertex previous = kNoVertex; const LayerEdge edge : *list) {
-        if (std::exchange(previous, get_source(edge)) != get_source(edge))
-          keys.push_back(divider.get_quotient(previous));
-      }
-    }
-    arrivals.retain_keys(build_filter(keys, 1));
-    send_unblocked(arrivals, side, depth - 1, sender);
-  });
-  if (marks_.empty()) return;  // The share was created by a record of a later level.
-  layers_.release_layers(marks_.back());
-  marks_.pop_back();
+// Keeps this worker's edges at `depth` whose targets have been returned, and returns their sources.
+Array<uint32_t> SearchShare::unblock_edges(Direction side, unsigned depth) {
+  const bool is_outermost = depth == scope_.slice.depths[side];
+  std::vector<LayerChunk> chunks = std::exchange(outer_layers_[side], {});
+  const ListId list = scope_.get_list(ListKind::kUnblocked, side, depth);
+  const size_t key_count = worker_.lists.get_key_count(list) + (is_outermost ? meetings_.size() : 0);
+  Array<uint32_t> sources;
+  if (key_count == 0 ||
+      !worker_.memory.try_allocate(key_count * sizeof(uint32_t), scope_.slice.get_position(side, depth)))
+    return sources;
+  reset_filter(2 * key_count, 0);
+  if (is_outermost) worker_.filter.insert_vertices(meetings_);
+  worker_.lists.read_list(list, /*is_kept=*/false, worker_.chunk_size,
+                          [&](const Arrivals& arrivals) { worker_.filter.insert_vertices(arrivals.keys); });
+  const auto select_edges = [&](LayerChunk& chunk) {
+    chunk.select_edges(worker_.filter.get_filter());
+    if (paths_.try_add_own_edges(side, depth, chunk.get_targets(), chunk.sources))
+      sources.append({chunk.sources.begin(), std::ranges::unique(chunk.sources).begin()});
+    chunk = {};
+  };
+  std::ranges::for_each(chunks, select_edges);
+  if (!is_outermost) read_layer(side, depth, select_edges);
+  return sources;
 }
 
-// ---- Memory ----
+// Returns this worker's vertices at `depth` that are meeting vertices or among `sources` to their senders.
+void SearchShare::unblock_frontier(Direction side, unsigned depth, std::span<const uint32_t> sources) {
+  if (scope_.is_implied(side, depth)) {
+    visit_frontier(side, depth, [&](std::span<const uint32_t> keys) {
+      Array<uint32_t> meetings;
+      std::ranges::set_intersection(keys, meetings_, std::back_inserter(meetings));
+      paths_.add_first_edges(side, meetings, start_key_);
+    });
+  } else if (!sources.empty() || !meetings_.empty()) {
+    reset_filter(sources.size() + meetings_.size(), 1);
+    worker_.filter.insert_vertices(sources);
+    worker_.filter.insert_vertices(meetings_);
+    worker_.lists.read_list(scope_.get_list(ListKind::kFrontier, side, depth), /*is_kept=*/false,
+                            worker_.chunk_size, [&](Arrivals& arrivals) {
+                              arrivals.retain_keys(worker_.filter.get_filter());
+                              send_unblocked(side, depth, arrivals);
+                            });
+  }
+  cached_frontiers_[scope_.get_layer_index(side, depth)] = {};
+}
 
 size_t SearchShare::get_memory_bytes() const {
-  size_t bytes = layers_.get_memory_bytes() + paths_.get_memory_bytes();
-  for (const std::vector<Depth>& side : sides_) {
-    for (const Depth& state : side) bytes += state.arrivals.get_memory_bytes() + state.unblocked.size_bytes();
+  size_t bytes = start_keys_.size_bytes() + meetings_.size_bytes() + paths_.get_memory_bytes();
+  for (const Array<uint32_t>& frontier : cached_frontiers_) bytes += frontier.size_bytes();
+  for (const std::vector<LayerChunk>& layer : outer_layers_) {
+    for (const LayerChunk& chunk : layer) bytes += chunk.sources.size_bytes() + chunk.rows.size();
   }
   return bytes;
-}
-
-unsigned SearchShare::select_split_position() const {
-  PositionWeights weights = layer_weights_;
-  paths_.raise_weights(weights);
-  for (const Direction side : kDirections) {
-    for (unsigned depth = 1; depth <= slice_.depths[side]; ++depth)
-      raise_weight(weights, slice_.get_position(side, depth),
-                   1 + sides_[side][depth].arrivals.get_keys().size());
-  }
-  for (unsigned position = 0; position < slice_.get_position_count(); ++position) {
-    if (slice_.classes[position].get_key_count() == 1) weights[position] = 0;
-  }
-  return std::ranges::max_element(weights) - weights.begin();
 }
 
 }  // namespace roundtrip

@@ -18,6 +18,8 @@ class BlockBuilder {
     block_.append_graph(graph);
     load_ += load;
   }
+  // Of the graphs that are not yet written.
+  double get_load() const { return load_; }
   void flush_block() {
     write_block_(block_);
     block_.clear();

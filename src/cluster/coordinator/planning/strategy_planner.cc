@@ -133,7 +133,7 @@ void plan_strategy(const Job& job, ClusterShape cluster, bool has_one_host, JobC
   const GraphLayout& layout = part.partition().layout();
   SearchPlan& plan = *part.mutable_partition()->mutable_plan();
   if (strategy == STRATEGY_DFS || layout.follows_communities()) merge_ranges(layout.partition_count(), plan);
-  if (strategy == STRATEGY_JOIN && layout.follows_communities()) align_ranges(layout, plan);
+  if (layout.follows_communities()) align_ranges(layout, plan);
 }
 
 }  // namespace roundtrip

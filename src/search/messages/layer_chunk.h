@@ -1,0 +1,26 @@
+// A worker reads its part of a layer in chunks of bounded size.
+#pragma once
+
+#include "search/messages/search_scope.h"
+
+namespace roundtrip {
+
+// The neighbors from `min_vertex` on of the vertex that has `index` in the partition.
+uint32_t count_neighbors(const GraphPartition& partition, Direction side, uint32_t index, Vertex min_vertex);
+
+// Some rows, as keys.
+struct LayerChunk {
+  std::span<uint32_t> get_targets() { return {reinterpret_cast<uint32_t*>(rows.data()), edge_count}; }
+  // Leaves only the targets that pass `filter`, and one source for each.
+  void select_edges(const VertexFilter& filter);
+
+  Array<uint32_t> sources;
+  Buffer rows;  // see read_rows
+  size_t edge_count = 0;
+};
+
+// Passes to `visit` the edges at `depth` out of `sources`, which ascend. No chunk is empty.
+void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth,
+                       std::span<const uint32_t> sources, const std::function<void(LayerChunk&)>& visit);
+
+}  // namespace roundtrip

@@ -1,0 +1,107 @@
+#include "search/messages/list_exchange.h"
+
+#include "search/messages/key_run.h"
+
+namespace roundtrip {
+
+void Arrivals::retain_keys(const VertexFilter& filter) {
+  Array<uint64_t> bits(keys.size() / 64 + 1);
+  bits.back() = 0;
+  keys.resize(test_vertices({.filter = filter}, keys, bits.data()));
+  visit_set_bits(bits.data(), keys.size(),
+                 [this, key = keys.data()](uint32_t index) mutable { *key++ = keys[index]; });
+  for (uint32_t word = 0, count = 0; Run& run : runs) {
+    for (; word < run.end / 64; ++word) count += std::popcount(bits[word]);
+    run.end = count + std::popcount(bits[word] & ((uint64_t{1} << run.end % 64) - 1));
+  }
+}
+
+ListId ListExchange::open_lists(size_t count) {
+  lists_.resize(lists_.size() + count);
+  return first_id_ + lists_.size() - count;
+}
+
+void ListExchange::close_lists(ListId first, size_t count) {
+  for (ListId id = first; id < first + count; ++id)
+    used_bytes_ -= std::exchange(lists_[id - first_id_], {.is_open = false}).runs.capacity();
+  for (; !lists_.empty() && !lists_.front().is_open; ++first_id_) lists_.pop_front();
+}
+
+void ListExchange::start_round() {
+  round_.emplace(context_.exchange,
+                 std::vector<BatchHandler>{std::bind_front(&ListExchange::receive_records, this)});
+}
+
+void ListExchange::send_keys(uint32_t destination, ListId id, std::span<const uint32_t> keys,
+                             std::span<const uint32_t> sources) {
+  for (size_t first = 0; first < keys.size(); first += kRunKeyCountMax) {
+    const std::span run = keys.subspan(first, std::min(keys.size() - first, kRunKeyCountMax));
+    const uint64_t difference = id - std::exchange(sent_ids_[destination], id);
+    record_.clear();
+    append_varint(record_, difference << 1 ^ -(difference >> 63));
+    append_run(run, sources.empty() ? nullptr : &sources[first], record_);
+    round_->commit(destination, std::ranges::copy(record_, round_->reserve(destination, record_.size())).out);
+  }
+}
+
+void ListExchange::receive_records(uint32_t sender, ByteSpan records) {
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const uint64_t difference = reader.read_varint();
+    const ListId id = received_ids_[sender] += difference >> 1 ^ -(difference & 1);
+    if (id >= first_id_ + lists_.size()) throw Error(ErrorCode::kCorrupt, "a record has unknown list {}", id);
+    const ByteSpan rest = records.last(reader.get_remaining_size());
+    const size_t key_count = read_run(reader, nullptr, nullptr);
+    if (id < first_id_ || !lists_[id - first_id_].is_open) continue;
+    List& list = lists_[id - first_id_];
+    list.key_count += key_count;
+    used_bytes_ -= list.runs.capacity();
+    append_value(list.runs, static_cast<uint16_t>(sender));
+    list.runs.append(rest.first(rest.size() - reader.get_remaining_size()));
+    used_bytes_ += list.runs.capacity();
+    if (used_bytes_ <= memory_bytes_) continue;
+    List& largest =
+        *std::ranges::max_element(lists_, {}, [](const List& other) { return other.runs.capacity(); });
+    used_bytes_ -= largest.runs.capacity();
+    spill_runs(largest, std::exchange(largest.runs, {}));
+  }
+}
+
+void ListExchange::spill_runs(List& list, ByteSpan runs) {
+  if (!list.spilled_runs) list.spilled_runs = std::make_unique<SpillQueue>(context_, 0);
+  list.spilled_runs->push_batch(runs);
+}
+
+void ListExchange::read_list(ListId id, bool is_kept, size_t chunk_size,
+                             const std::function<void(Arrivals&)>& visit) {
+  List& list = lists_[id - first_id_];
+  if (list.key_count == 0) return;
+  List taken = std::exchange(list, {});  // `visit` may receive records, which may spill any list
+  Arrivals arrivals;
+  arrivals.keys.reserve(std::min(taken.key_count, chunk_size));
+  const auto flush_arrivals = [&] {
+    if (!arrivals.keys.empty()) visit(arrivals);
+    arrivals.keys.clear();
+    arrivals.sources.clear();
+    arrivals.runs.clear();
+  };
+  const auto read_runs = [&](ByteSpan runs) {
+    for (ByteReader reader(runs); !reader.is_at_end();) {
+      const auto sender = reader.read_value<uint16_t>();
+      read_run(reader, &arrivals.keys, &arrivals.sources);
+      arrivals.runs.push_back({sender, static_cast<uint32_t>(arrivals.keys.size())});
+      if (arrivals.keys.size() >= chunk_size) flush_arrivals();
+    }
+  };
+  for (Buffer runs; taken.spilled_runs && taken.spilled_runs->try_pop_batch(runs); read_runs(runs)) {
+    if (is_kept) spill_runs(list, runs);
+  }
+  read_runs(taken.runs);
+  flush_arrivals();
+  if (is_kept) {
+    list.runs.swap(taken.runs);
+    list.key_count = taken.key_count;
+  }
+  used_bytes_ -= taken.runs.capacity();
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,78 @@
+// The messages of the strategy dfs. Every worker has the same numbered lists, and appends runs of ascending
+// keys to those of any worker. Lists stay encoded until they are read, and the largest spill to disk.
+//
+//   record = list:varint run     see search/messages/key_run.h
+//
+// A list is named by its zigzag-coded difference from that of the sender's previous record.
+#pragma once
+
+#include "exchange/spill_queue.h"
+#include "search/query/vertex_filter.h"
+
+namespace roundtrip {
+
+// Decoded runs. A key may occur more than once.
+struct Arrivals {
+  struct Run {
+    uint32_t sender;
+    uint32_t end;  // in `keys`
+  };
+
+  // Removes the keys that do not pass `filter`, also those after the last run.
+  void retain_keys(const VertexFilter& filter);
+
+  Array<uint32_t> keys;
+  Array<uint32_t> sources;
+  Array<Run> runs;
+};
+
+using ListId = uint64_t;
+
+class ListExchange {
+ public:
+  ListExchange(WorkerContext& context, size_t memory_bytes)
+      : context_(context), memory_bytes_(memory_bytes) {}
+
+  // All workers open the same lists, between two rounds. Returns the first.
+  ListId open_lists(size_t count);
+  // Also discards what arrives later.
+  void close_lists(ListId first, size_t count);
+
+  void start_round();
+  // `keys` ascend and are padded. `sources` is empty or has one value for each.
+  void send_keys(uint32_t destination, ListId id, std::span<const uint32_t> keys,
+                 std::span<const uint32_t> sources = {});
+  // Receives what has arrived, so that its senders regain their credit.
+  void poll_round() { round_->poll(); }
+  // See Round::finish.
+  uint64_t finish_round(uint64_t contribution) { return round_->finish(contribution); }
+
+  size_t get_key_count(ListId id) const { return lists_[id - first_id_].key_count; }
+  // Passes the list to `visit`, in chunks of about `chunk_size` keys.
+  // Empties the list unless `is_kept`, in which case it must be complete. Throws kCorrupt.
+  void read_list(ListId id, bool is_kept, size_t chunk_size, const std::function<void(Arrivals&)>& visit);
+
+ private:
+  struct List {
+    Buffer runs;  // each after its sender, as a u16
+    std::unique_ptr<SpillQueue> spilled_runs;
+    size_t key_count = 0;
+    bool is_open = true;
+  };
+
+  void receive_records(uint32_t sender, ByteSpan records);
+  void spill_runs(List& list, ByteSpan runs);
+
+  WorkerContext& context_;
+  const size_t memory_bytes_;
+  size_t used_bytes_ = 0;
+  std::deque<List> lists_;
+  ListId first_id_ = 0;
+  std::optional<Round> round_;
+  // The lists of the latest records, by worker.
+  std::vector<ListId> sent_ids_ = std::vector<ListId>(context_.exchange.get_worker_count());
+  std::vector<ListId> received_ids_ = sent_ids_;
+  Buffer record_;
+};
+
+}  // namespace roundtrip
