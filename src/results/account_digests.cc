@@ -24,27 +24,45 @@ constexpr struct GroupTables {
   std::array<std::array<uint8_t, kGroupBase>, 3> characters{};
 } kGroupTables;
 
-// FNV-1a of the digits of `value`.
-template <unsigned kGroupCountMax = 7>
-[[gnu::always_inline]] inline uint64_t hash_digits(uint64_t value) {
+// FNV-1a of the digits of each value. The multiplications for one value depend on each other, so those of
+// several are interleaved while their digit counts allow.
+template <unsigned kGroupCountMax, size_t kCount>
+[[gnu::always_inline]] inline std::array<uint64_t, kCount> hash_digits(std::array<uint64_t, kCount> values) {
+  std::array<uint64_t, kCount> states;
   if constexpr (kGroupCountMax > 1) {
-    if (value >= kGroupBase) {
-      uint64_t state = hash_digits<kGroupCountMax - 1>(value / kGroupBase);
-      for (const auto& characters : kGroupTables.characters)
-        state = (state ^ characters[value % kGroupBase]) * kFnvPrime;
-      return state;
+    bool has_groups = true;
+    for (size_t i = 0; i < kCount; ++i) has_groups = (states[i] = values[i] / kGroupBase) > 0 && has_groups;
+    if (has_groups) {
+      states = hash_digits<kGroupCountMax - 1>(states);
+      for (const auto& characters : kGroupTables.characters) {
+        for (size_t i = 0; i < kCount; ++i)
+          states[i] = (states[i] ^ characters[values[i] % kGroupBase]) * kFnvPrime;
+      }
+      return states;
     }
   }
-  return kGroupTables.leading_states[value];
+  for (size_t i = 0; i < kCount; ++i) {
+    if constexpr (kCount > 1) {
+      states[i] = hash_digits<kGroupCountMax, 1>({values[i]})[0];
+    } else {
+      states[i] = kGroupTables.leading_states[values[i]];
+    }
+  }
+  return states;
 }
 
 }  // namespace
 
 void digest_accounts(const AccountList& accounts, Array<uint64_t>& digests) {
   digests.resize(accounts.size());
-  for (size_t index = 0; uint64_t& digest : digests) {
-    const AccountView account = accounts[index++];
-    digest = account.is_integer() ? mix_bits(hash_digits(account.get_integer())) : digest_account(account);
+  for (size_t i = 0; i < digests.size(); i += 2) {
+    const std::array pair = {accounts[i], accounts[std::min(i + 1, digests.size() - 1)]};
+    if (pair[0].is_integer() && pair[1].is_integer()) {
+      std::ranges::transform(hash_digits<7, 2>({pair[0].get_integer(), pair[1].get_integer()}), &digests[i],
+                             [](uint64_t x) { return mix_bits(x); });
+    } else {
+      std::ranges::transform(pair, &digests[i], digest_account);
+    }
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "results/vertex_numbering.h"
+
 namespace roundtrip {
 namespace {
 
@@ -34,18 +36,13 @@ void renumber_references(std::span<Reference> references, std::span<const uint32
     reference = new_indexes[get_entry_index(reference)] | (reference & kListEndFlag);
 }
 
-void visit_vertex_columns(auto& graph, auto visit) {
-  visit(graph.starts);
+auto list_vertex_columns(auto& graph) {
+  std::vector columns = {std::span(graph.starts)};
   for (auto& side : graph.layers) {
-    for (auto& layer : side) visit(layer.vertices);
+    for (auto& layer : side) columns.emplace_back(layer.vertices);
   }
-  for (auto& set : graph.pairing_sets) visit(set.meetings);
-}
-
-size_t count_vertices(const CycleGraph& graph) {
-  size_t count = 0;
-  visit_vertex_columns(graph, [&](const Array<Vertex>& column) { count += column.size(); });
-  return count;
+  for (auto& set : graph.pairing_sets) columns.emplace_back(set.meetings);
+  return columns;
 }
 
 void clear_columns(auto&... columns) { ((release_excess_capacity(columns), columns.clear()), ...); }
@@ -58,17 +55,9 @@ unsigned CycleGraph::get_depth(Direction side) const {
   return depth;
 }
 
-Array<Vertex> CycleGraph::list_vertices() const {
-  Array<Vertex> vertices;
-  vertices.reserve(count_vertices(*this));
-  visit_vertex_columns(*this, [&](const Array<Vertex>& column) { vertices.append(column); });
-  return vertices;
-}
+Array<Vertex> CycleGraph::list_vertices() const { return concatenate_columns(list_vertex_columns(*this)); }
 
-void CycleGraph::number_vertices(VertexNumbering& numbering) {
-  numbering.reset(count_vertices(*this));
-  visit_vertex_columns(*this, [&](Array<Vertex>& column) { numbering.number_column(column); });
-}
+Array<Vertex> CycleGraph::number_vertices() { return roundtrip::number_vertices(list_vertex_columns(*this)); }
 
 uint32_t CycleGraph::add_entry(Vertex vertex, Direction side, unsigned depth,
                                std::span<const uint32_t> predecessors) {

@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "graph/direction.h"
-#include "results/vertex_numbering.h"
+#include "graph/vertex.h"
 
 namespace roundtrip {
 
@@ -73,8 +73,8 @@ struct CycleGraph {
   unsigned get_depth(Direction side) const;
   // The start vertices, the vertices of the layers by side and depth, and the meeting vertices by set.
   Array<Vertex> list_vertices() const;
-  // Resets `numbering`, and replaces each vertex with its number, in the order of list_vertices.
-  void number_vertices(VertexNumbering& numbering);
+  // Replaces each vertex with its index in the result, which has the distinct ones of list_vertices in order.
+  Array<Vertex> number_vertices();
 
   // Returns the index of `start`, which is new unless it is the last start vertex.
   uint32_t add_start(Vertex start) {

@@ -8,7 +8,6 @@
 
 #include "base/compute_pool.h"
 #include "base/crash_point.h"
-#include "results/block_stream.h"
 #include "results/component_table.h"
 #include "results/cycle_parquet.h"
 #include "results/text_output.h"
@@ -61,11 +60,11 @@ uint64_t write_parquet(ExportFile& file, auto write_rows) {
   }
 }
 
-uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                             const StreamPointer& stream) {
+uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, BlockRun run,
+                             unsigned max_length, const StreamPointer& stream) {
   CycleParquetWriter writer(stream, max_length);
   for (const BlobRef& segment : segments) {
-    visit_blocks(blobs, segment, [&](ByteSpan block) {
+    visit_block_run(blobs, segment, run, [&](ByteSpan block) {
       writer.add_block(block);
       return true;
     });
@@ -121,13 +120,13 @@ uint64_t write_component_parquet(BlobSource& blobs, std::span<const BlobRef> sha
   return row_count;
 }
 
-uint64_t write_cycle_csv(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                         ExportFile& file) {
+uint64_t write_cycle_csv(BlobSource& blobs, std::span<const BlobRef> segments, BlockRun run,
+                         unsigned max_length, ExportFile& file) {
   const CycleTextOptions options{.max_length = max_length};
   file.append(format_cycle_header(options));
   CycleFormatter formatter(options, [&](std::string_view lines) { file.append(lines); });
   for (const BlobRef& segment : segments) {
-    visit_blocks(blobs, segment, [&](ByteSpan block) { return formatter.add_block(block); });
+    visit_block_run(blobs, segment, run, [&](ByteSpan block) { return formatter.add_block(block); });
   }
   return formatter.finish();
 }
@@ -149,11 +148,11 @@ ExportedFile finish_file(ExportFile& file, uint64_t row_count) {
 }  // namespace
 
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                           ExportFormat format, ExportFile& file) {
+                           ExportFormat format, ExportFile& file, BlockRun run) {
   if (format == ExportFormat::kCsv)
-    return finish_file(file, write_cycle_csv(blobs, segments, max_length, file));
+    return finish_file(file, write_cycle_csv(blobs, segments, run, max_length, file));
   const auto write_rows = [&](const StreamPointer& stream) {
-    return write_cycle_parquet(blobs, segments, max_length, stream);
+    return write_cycle_parquet(blobs, segments, run, max_length, stream);
   };
   return finish_file(file, write_parquet(file, write_rows));
 }

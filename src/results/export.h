@@ -4,8 +4,8 @@
 
 #include <span>
 
+#include "results/block_stream.h"
 #include "results/export_store.h"
-#include "storage/blob_access.h"
 
 namespace roundtrip {
 
@@ -17,9 +17,9 @@ struct ExportedFile {
 };
 
 // Columns: `length` (int32), then `account_1` to `account_K` for K = `max_length` (strings; null past the
-// cycle's length).
+// cycle's length). Only `run` of each segment is exported.
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                           ExportFormat format, ExportFile& file);
+                           ExportFormat format, ExportFile& file, BlockRun run = {});
 
 // Columns: `account`, `component` (strings) and `component_size` (int64).
 ExportedFile export_components(BlobSource& blobs, std::span<const BlobRef> shards, ExportFormat format,

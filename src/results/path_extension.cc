@@ -14,6 +14,8 @@ namespace {
 
 namespace simd = hwy::HWY_NAMESPACE;
 
+constexpr size_t kPrefetchDistance = 16;
+
 // The edge that one reference stands for, and where its paths go.
 struct Edge {
   size_t first_path;  // of the source entry
@@ -25,12 +27,19 @@ struct Edge {
 };
 
 // One loop over all references, because the end of a list is not predictable. `append_paths(edge)` stores the
-// simple paths over an edge, and returns their number. Inlining makes `side` and `word_count` constants.
+// simple paths over an edge, and returns their number. With `has_single_paths`, source entry i has only path
+// i. Inlining makes that, `side` and `word_count` constants.
 HWY_INLINE void extend_lists(const PathCodec& codec, PathExtension& rest, Direction side, size_t word_count,
-                             size_t path_count_target, size_t path_count_max, PathLists& target,
-                             auto append_paths) {
+                             bool has_single_paths, size_t path_count_target, size_t path_count_max,
+                             PathLists& target, auto append_paths) {
   const PathExtension extension = rest;
   const uint32_t* const source_offsets = extension.sources->offsets.data();
+  const auto get_first_path = [=](size_t source) {
+    return has_single_paths ? source : source_offsets[source];
+  };
+  const std::array source_columns = {extension.sources->edge_sums.data(), extension.sources->words.data()};
+  const Reference* const prefetch_end = std::to_address(extension.references.end()) -
+                                        std::min(extension.references.size(), 2 * kPrefetchDistance);
   const uint64_t low_bits = codec.get_low_bits();
   uint32_t* const list_ends = target.offsets.data() + 1;
   uint64_t* sums = nullptr;
@@ -41,7 +50,17 @@ HWY_INLINE void extend_lists(const PathCodec& codec, PathExtension& rest, Direct
   const Reference* reference = extension.references.data();
   for (; reference != std::to_address(extension.references.end()); ++reference) {
     const size_t source = get_entry_index(*reference);
-    const size_t added_count = source_offsets[source + 1] - source_offsets[source];
+    if (reference < prefetch_end) [[likely]] {
+      __builtin_prefetch(&extension.source_digests[get_entry_index(reference[kPrefetchDistance])]);
+      const size_t path = get_first_path(get_entry_index(reference[kPrefetchDistance]));
+      for (const uint64_t* column : source_columns) {
+        __builtin_prefetch(column + path);
+        if (!has_single_paths) __builtin_prefetch(column + path + kPathLaneCountMax - 1);
+      }
+      if (!has_single_paths)
+        __builtin_prefetch(&source_offsets[get_entry_index(reference[2 * kPrefetchDistance])]);
+    }
+    const size_t added_count = get_first_path(source + 1) - get_first_path(source);
     if (path_count + added_count >= checked_count) [[unlikely]] {
       if (path_count >= path_count_target && is_list_end(reference[-1])) break;
       checked_count =
@@ -50,7 +69,7 @@ HWY_INLINE void extend_lists(const PathCodec& codec, PathExtension& rest, Direct
       words = target.words.data();
     }
     const std::array digests = {extension.source_digests[source], extension.digests[list_count]};
-    path_count += append_paths(Edge{source_offsets[source], added_count,
+    path_count += append_paths(Edge{get_first_path(source), added_count,
                                     (uint64_t{extension.accounts[list_count]} + 1) * low_bits,
                                     digest_edge(digests[side], digests[get_opposite(side)]),
                                     sums + path_count, words + path_count * word_count});
@@ -77,29 +96,6 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
     *edge.target_sums = sums[edge.first_path] + edge.digest;
     return codec.match_pattern(word, edge.pattern) == 0;
   };
-  // Most entries have at most a vector of paths, so the loop is predictable.
-  const auto append_short_paths = [=](Edge edge) HWY_ATTR {
-    const simd::CappedTag<uint64_t, kPathLaneCountMax> tag;
-    const auto pattern = simd::Set(tag, edge.pattern);
-    size_t count = 0;
-    size_t i = 0;
-    do {
-      const auto lanes = simd::LoadU(tag, words + edge.first_path + i);
-      const auto difference = simd::Xor(lanes, pattern);  // PathCodec::match_pattern on every lane
-      const auto matches =
-          simd::And(simd::AndNot(difference, simd::Sub(difference, simd::Set(tag, codec.get_low_bits()))),
-                    simd::Set(tag, codec.get_high_bits()));
-      const auto is_simple =
-          simd::And(simd::Eq(matches, simd::Zero(tag)), simd::FirstN(tag, edge.path_count - i));
-      simd::CompressStore(simd::OrAnd(lanes, pattern, simd::Set(tag, field_mask)), is_simple, tag,
-                          edge.target_words + count);
-      count += simd::CompressStore(
-          simd::Add(simd::LoadU(tag, sums + edge.first_path + i), simd::Set(tag, edge.digest)), is_simple,
-          tag, edge.target_sums + count);
-      i += simd::Lanes(tag);
-    } while (i < edge.path_count);
-    return count;
-  };
   const auto append_long_paths = [=, stride = rest.sources->word_count,
                                   word_count = target.word_count](Edge edge) HWY_ATTR {
     size_t count = 0;
@@ -115,14 +111,36 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
     }
     return count;
   };
-  const auto extend_side = [&](size_t word_count, auto append_paths) HWY_ATTR {
-    rest.side == kForward ? extend_lists(codec, rest, kForward, word_count, path_count_target, path_count_max,
-                                         target, append_paths)
-                          : extend_lists(codec, rest, kBackward, word_count, path_count_target,
-                                         path_count_max, target, append_paths);
+  // For paths of one word. Few entries have more paths than one step copies, and few paths repeat a vertex.
+  const auto append_short_paths = [=](Edge edge) HWY_ATTR {
+    const simd::CappedTag<uint64_t, kPathLaneCountMax> tag;
+    const auto pattern = simd::Set(tag, edge.pattern);
+    auto matches = simd::Zero(tag);
+    size_t i = 0;
+    do {
+      for (size_t step = 0; step < kPathLaneCountMax; step += simd::Lanes(tag), i += simd::Lanes(tag)) {
+        const auto lanes = simd::LoadU(tag, words + edge.first_path + i);
+        const auto difference = simd::Xor(lanes, pattern);  // PathCodec::match_pattern on every lane
+        matches = simd::Or(
+            matches, simd::AndNot(difference, simd::Sub(difference, simd::Set(tag, codec.get_low_bits()))));
+        simd::StoreU(simd::OrAnd(lanes, pattern, simd::Set(tag, field_mask)), tag, edge.target_words + i);
+        simd::StoreU(simd::Add(simd::LoadU(tag, sums + edge.first_path + i), simd::Set(tag, edge.digest)),
+                     tag, edge.target_sums + i);
+      }
+    } while (i < edge.path_count);
+    const bool is_simple = simd::AllBits0(tag, simd::And(matches, simd::Set(tag, codec.get_high_bits())));
+    return HWY_LIKELY(is_simple) ? edge.path_count : append_long_paths(edge);
   };
-  if (target.word_count > 1) return extend_side(target.word_count, append_long_paths);
-  rest.sources->depth <= 1 ? extend_side(1, append_only_path) : extend_side(1, append_short_paths);
+  const auto extend_side = [&](size_t word_count, bool has_single_paths, auto append_paths) HWY_ATTR
+      __attribute__((always_inline)) {
+        rest.side == kForward ? extend_lists(codec, rest, kForward, word_count, has_single_paths,
+                                             path_count_target, path_count_max, target, append_paths)
+                              : extend_lists(codec, rest, kBackward, word_count, has_single_paths,
+                                             path_count_target, path_count_max, target, append_paths);
+      };
+  if (target.word_count > 1) return extend_side(target.word_count, false, append_long_paths);
+  rest.sources->depth <= 1 ? extend_side(1, true, append_only_path)
+                           : extend_side(1, false, append_short_paths);
 }
 
 }  // namespace

@@ -18,9 +18,8 @@ void SegmentWriter::remove_empty_pairings(CycleGraph& graph, std::span<const uin
   Array<uint32_t> is_kept(cycle_counts.size());
   std::ranges::transform(cycle_counts, is_kept.begin(), [](uint64_t count) { return count > 0; });
   graph.keep_pairings(is_kept);
-  graph.number_vertices(numbering_);
   AccountList used_accounts;
-  used_accounts.append_selected(accounts_, numbering_.get_vertices());
+  used_accounts.append_selected(accounts_, graph.number_vertices());
   accounts_ = std::move(used_accounts);
   ComputePool::run_pending_jobs();
 }
@@ -53,8 +52,7 @@ uint64_t SegmentWriter::record_starts(const CycleGraph& graph, std::span<const V
 uint64_t SegmentWriter::write_block(CycleGraph& graph) {
   if (graph.starts.empty()) return 0;
   const Array<Vertex> starts(graph.get_vertices(kForward, 0));
-  graph.number_vertices(numbering_);
-  resolve_accounts_(numbering_.get_vertices(), accounts_);
+  resolve_accounts_(graph.number_vertices(), accounts_);
   enumerator_.load_graph(graph, accounts_);
   const Array<uint64_t> cycle_counts = enumerator_.count_cycles(totals_);
   const uint64_t cycle_count = record_starts(graph, starts, cycle_counts);

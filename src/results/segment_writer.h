@@ -34,7 +34,6 @@ class SegmentWriter {
 
   AccountResolver resolve_accounts_;
   BlockConsumer consume_block_;
-  VertexNumbering numbering_;
   AccountList accounts_;
   CycleEnumerator enumerator_;
   Buffer block_;

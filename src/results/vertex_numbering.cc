@@ -1,40 +1,58 @@
 #include "results/vertex_numbering.h"
 
+#include <bit>
+
+#include "base/hash.h"
+
 namespace roundtrip {
 namespace {
 
-// Each collision is a mispredicted branch.
-constexpr size_t kSlotsPerVertex = 3;
-constexpr size_t kPrefetchDistance = kArrayPaddingBytes / sizeof(Vertex);
+// Returns the position of the first occurrence of each of `vertices`.
+//
+// Probing would mispredict a branch per collision. Instead a slot keeps the first vertex that maps to it, and
+// those that lose their slot, about a fifth, are hashed again in the next pass. The hash is a bijection whose
+// high bits select the slot, so 32 bits hold both the rest of the vertex and its position.
+Array<uint32_t> find_first_positions(std::span<const Vertex> vertices, uint64_t pass) {
+  const uint32_t multiplier = mix_bits(pass) | 1;
+  const unsigned bit_count = std::bit_width(vertices.size() + 64);
+  Array<uint32_t> slots(size_t{1} << bit_count);
+  for (auto i = static_cast<uint32_t>(vertices.size()); i-- > 0;) {
+    const uint64_t hash = uint64_t{vertices[i] * multiplier} << bit_count;
+    slots[hash >> 32] = static_cast<uint32_t>(hash) | i;
+  }
+  Array<uint32_t> first_positions(vertices.size());
+  for (size_t i = 0; i < vertices.size(); ++i) {
+    const uint64_t hash = uint64_t{vertices[i] * multiplier} << bit_count;
+    first_positions[i] = slots[hash >> 32] ^ static_cast<uint32_t>(hash);
+  }
+  Array<uint32_t>& positions = slots;  // of the vertices without a slot
+  size_t count = 0;
+  for (uint32_t i = 0; i < vertices.size(); count += first_positions[i++] >= vertices.size())
+    positions[count] = i;
+  if (count == 0) return first_positions;
+  Array<Vertex> rest(count);
+  for (size_t i = 0; i < count; ++i) rest[i] = vertices[positions[i]];
+  for (size_t i = 0; const uint32_t first : find_first_positions(rest, pass + 1))
+    first_positions[positions[i++]] = positions[first];
+  return first_positions;
+}
 
 }  // namespace
 
-void VertexNumbering::reset(size_t count) {
-  slots_.assign(kSlotsPerVertex * count + 1, UINT32_MAX);
-  vertices_.clear();
-}
-
-// Whether a vertex is new is not predictable. Each is therefore stored under the next number, for which an
-// empty slot stands, so that both cases take the same branch.
-void VertexNumbering::number_column(Array<Vertex>& column) {
-  auto count = static_cast<uint32_t>(vertices_.size());
-  Vertex* const vertices = vertices_.extend(column.size()) - count;
-  const std::span slots(slots_);
-  const auto hash_vertex = [&](Vertex vertex) {
-    return (vertex * 0x9E3779B97F4A7C15 >> 32) * slots.size() >> 32;
-  };
-  for (Vertex& element : column) {
-    __builtin_prefetch(&slots[hash_vertex((&element)[kPrefetchDistance])]);
-    const Vertex vertex = vertices[count] = element;
-    size_t slot = hash_vertex(vertex);
-    while (vertices[std::min(slots[slot], count)] != vertex) [[unlikely]] {
-      slot = (slot == 0 ? slots.size() : slot) - 1;
-    }
-    const uint32_t number = std::min(slots[slot], count);
-    element = slots[slot] = number;
-    count += number == count;
+Array<Vertex> number_vertices(std::span<const std::span<Vertex>> columns) {
+  Array<Vertex> vertices = concatenate_columns(columns);
+  Array<uint32_t> numbers = find_first_positions(vertices, 1);
+  uint32_t count = 0;
+  for (size_t i = 0; i < numbers.size(); ++i) {
+    const uint32_t first_position = std::exchange(numbers[i], count);
+    numbers[i] = numbers[first_position];
+    vertices[count] = vertices[i];
+    count += first_position == i;
   }
-  vertices_.resize(count);
+  for (const uint32_t* number = numbers.data(); const std::span<Vertex> column : columns)
+    number = std::ranges::copy(number, number + column.size(), column.begin()).in;
+  vertices.resize(count);
+  return vertices;
 }
 
 }  // namespace roundtrip

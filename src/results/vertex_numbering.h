@@ -4,19 +4,17 @@
 
 namespace roundtrip {
 
-// Numbers distinct vertices from 0, in the order of their first occurrence.
-class VertexNumbering {
- public:
-  // `count` bounds the sum of the sizes of all columns until the next reset.
-  void reset(size_t count);
-  // Replaces each vertex of `column` with its number.
-  void number_column(Array<Vertex>& column);
-  // By number.
-  std::span<const Vertex> get_vertices() const { return vertices_; }
+Array<Vertex> concatenate_columns(const auto& columns) {
+  size_t size = 0;
+  for (const std::span<const Vertex> column : columns) size += column.size();
+  Array<Vertex> vertices;
+  vertices.reserve(size);
+  for (const std::span<const Vertex> column : columns) vertices.append(column);
+  return vertices;
+}
 
- private:
-  Array<uint32_t> slots_;  // numbers, with linear probing
-  Array<Vertex> vertices_;
-};
+// Returns the distinct vertices of `columns` in the order of their first occurrence, and replaces each vertex
+// of `columns` with its index in the result.
+Array<Vertex> number_vertices(std::span<const std::span<Vertex>> columns);
 
 }  // namespace roundtrip

@@ -22,6 +22,13 @@ uint64_t compute_weight(const RangeSegment& input) {
   return std::max(count_cycles(input.totals()), input.blob().size());
 }
 
+// A segment of few bytes may be one block, however many cycles it has.
+uint64_t count_block_runs(const PartRequest& prototype, const RangeSegment& input, uint64_t part_weight) {
+  constexpr uint64_t kRunBytesMin = 1 << 20;
+  if (prototype.kind() != PART_EXPORT_CYCLES) return 1;
+  return 1 + std::min(compute_weight(input) / part_weight, input.blob().size() / kRunBytesMin);
+}
+
 // Whether another node may succeed. An export's destination may be read-only or full for one node alone.
 bool is_retryable(const PartRequest& request, ErrorCode code) {
   return to_api_error_kind(code) == ApiErrorKind::kUnavailable ||
@@ -123,23 +130,35 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
   // Heaviest first, so that no long part starts last.
   std::vector<std::reference_wrapper<const RangeSegment>> sorted_inputs(inputs.begin(), inputs.end());
   std::ranges::stable_sort(sorted_inputs, std::greater(), compute_weight);
-  for (const RangeSegment& input : sorted_inputs) {
+  const auto select_node = [&](const BlobRef& blob) -> size_t {
     std::optional<size_t> lightest;
-    for (const std::string& replica : input.blob().replicas()) {
+    for (const std::string& replica : blob.replicas()) {
       const auto entry = index_by_address.find(replica);
       if (entry == index_by_address.end()) continue;
       if (!lightest || node_weights[entry->second] < node_weights[*lightest]) lightest = entry->second;
     }
-    const size_t node_index =
-        lightest ? *lightest : std::ranges::min_element(node_weights) - node_weights.begin();
-    if (open_part_weights[node_index] >= part_weight) {
-      open_part_weights[node_index] = 0;
-      open_part_indexes[node_index] = parts.size();
-      parts.push_back({prototype, node_index});
+    return lightest ? *lightest : std::ranges::min_element(node_weights) - node_weights.begin();
+  };
+  for (const RangeSegment& input : sorted_inputs) {
+    const uint64_t run_count = count_block_runs(prototype, input, part_weight);
+    for (uint64_t run = 0; run < run_count; ++run) {
+      const size_t node_index = select_node(input.blob());
+      node_weights[node_index] += compute_weight(input) / run_count;
+      if (run_count > 1) {
+        PartRequest& request = parts.emplace_back(prototype, node_index).request;
+        *request.add_inputs() = input;
+        request.set_block_run_index(run);
+        request.set_block_run_count(run_count);
+        continue;
+      }
+      if (open_part_weights[node_index] >= part_weight) {
+        open_part_weights[node_index] = 0;
+        open_part_indexes[node_index] = parts.size();
+        parts.push_back({prototype, node_index});
+      }
+      *parts[open_part_indexes[node_index]].request.add_inputs() = input;
+      open_part_weights[node_index] += compute_weight(input);
     }
-    *parts[open_part_indexes[node_index]].request.add_inputs() = input;
-    open_part_weights[node_index] += compute_weight(input);
-    node_weights[node_index] += compute_weight(input);
   }
   return parts;
 }

@@ -31,7 +31,7 @@ struct PartWeightLimits {
 };
 
 // Copies `prototype` once per group of `inputs`. Groups are sized to give every slot a few parts, within
-// `limits`; a single input is never divided.
+// `limits`; only an export of cycles divides a single input.
 std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prototype,
                              std::span<const RangeSegment> inputs, PartWeightLimits limits);
 

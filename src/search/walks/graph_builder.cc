@@ -1,5 +1,7 @@
 #include "search/walks/graph_builder.h"
 
+#include "results/vertex_numbering.h"
+
 // Highway compiles this file once for each instruction set and selects one at run time.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/walks/graph_builder.cc"
@@ -82,11 +84,13 @@ size_t look_up_edges(const EdgeIndex& index, VertexClass source_class, Vertex st
   constexpr size_t kPrefetchDistance = 24;
   const std::span<const Vertex> vertices = layer.vertices;
   const std::span edges = index.edges;
-  list_ends.assign(vertices.size() + kPrefetchDistance, 0);
-  uint32_t* const offsets = list_ends.data();  // in `edges` at first
-  std::ranges::transform(vertices, offsets, [&](Vertex vertex) {
-    return index.first_edges[index.get_bucket(get_class_key(vertex))];
-  });
+  list_ends.assign(vertices.size() + 2 * kPrefetchDistance, 0);
+  uint32_t* const offsets = list_ends.data();  // at first in `first_edges`, and then in `edges`
+  for (size_t i = 0; i < vertices.size(); ++i) offsets[i] = index.get_bucket(get_class_key(vertices[i]));
+  for (size_t i = 0; i < vertices.size(); ++i) {
+    __builtin_prefetch(&index.first_edges[offsets[i + 2 * kPrefetchDistance]]);
+    offsets[i] = index.first_edges[offsets[i]];
+  }
   SourceCollector collector{source_class, layer.predecessors};
   for (size_t i = 0; i < vertices.size(); ++i) {
     __builtin_prefetch(edges.data() + offsets[i + kPrefetchDistance]);
@@ -119,7 +123,7 @@ HWY_EXPORT(merge_edges);
 HWY_EXPORT(look_up_edges);
 
 void EdgeIndex::assign_edges(std::span<LayerEdge> unsorted_edges) {
-  constexpr size_t kEdgesPerBucket = 2;
+  constexpr size_t kEdgesPerBucket = 3;
   sort_by_high_half(unsorted_edges);
   edges = unsorted_edges;
   first_key = edges.empty() ? 0 : get_high_half(edges[0]);
@@ -178,23 +182,23 @@ void GraphBuilder::add_pairings(const Slice& part, unsigned length, CycleGraph& 
 }
 
 void GraphBuilder::add_entries(const Slice& part, Direction side, unsigned depth, CycleGraph& graph) {
-  const auto visit_columns = [&](auto visit) {
-    for (CycleGraph::PairingSet& set : graph.pairing_sets) {
-      if (set.depths[side] == depth && !set.meetings.empty())
-        visit(set.entries[side], pairing_ends_[set.get_cycle_length()][side]);
-    }
-    if (depth + 1 < part.depths[side]) visit(graph.layers[side][depth + 1].predecessors, predecessor_ends_);
-  };
+  std::array<std::span<Reference>, kCycleLengthMax> columns;
+  std::array<std::span<const uint32_t>, kCycleLengthMax> list_ends;
   size_t count = 0;
-  visit_columns([&](const Array<Reference>& column, const auto&) { count += column.size(); });
-  numbering_.reset(count);
-  visit_columns([&](Array<Reference>& column, std::span<const uint32_t> list_ends) {
-    numbering_.number_column(column);
-    if (reference_count_ > reference_count_max_) return;
-    for (const uint32_t end : list_ends) column[end - 1] |= kListEndFlag;
-  });
+  for (CycleGraph::PairingSet& set : graph.pairing_sets) {
+    columns[count] = set.entries[side];
+    list_ends[count] = pairing_ends_[set.get_cycle_length()][side];
+    count += set.depths[side] == depth && !set.meetings.empty();
+  }
+  if (depth + 1 < part.depths[side]) {
+    columns[count] = graph.layers[side][depth + 1].predecessors;
+    list_ends[count++] = predecessor_ends_;
+  }
   CycleGraph::Layer& layer = graph.layers[side][depth];
-  layer.vertices.append(numbering_.get_vertices());
+  layer.vertices = number_vertices(std::span(columns).first(count));
+  for (size_t i = 0; i < count && reference_count_ <= reference_count_max_; ++i) {
+    for (const uint32_t end : list_ends[i]) columns[i][end - 1] |= kListEndFlag;
+  }
   if (depth == 1) return layer.predecessors.assign(layer.vertices.size(), kListEndFlag);
   const EdgeIndex& index = inner_edges_[side][depth];
   reserve_column(layer.predecessors, index.edges.size() + layer.vertices.size());

@@ -52,7 +52,6 @@ class GraphBuilder {
   // the lists, which are kept here.
   std::array<std::array<Array<uint32_t>, 2>, kCycleLengthMax + 1> pairing_ends_;  // by length and Direction
   Array<uint32_t> predecessor_ends_;
-  VertexNumbering numbering_;
 };
 
 }  // namespace roundtrip

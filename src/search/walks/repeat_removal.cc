@@ -1,5 +1,6 @@
 #include "search/walks/repeat_removal.h"
 
+#include <boost/container/static_vector.hpp>
 #include <map>
 #include <random>
 
@@ -9,12 +10,13 @@ namespace {
 // Testing this many pairs takes about as long as rewriting one reference, or as drawing a sample.
 constexpr double kPairsPerReferenceMax = 32;
 constexpr double kPairCountMin = 32768;
-constexpr size_t kSampleSize = 256;
+constexpr size_t kSampleSizeMin = 24;
+constexpr size_t kReferencesPerSample = 256;
 // A graph is left alone if one walk in this many is simple.
 constexpr size_t kWalksPerCycleMax = 8;
 constexpr size_t kTrackedCountMax = 64;
 
-using Walk = std::vector<Vertex>;
+using Walk = boost::container::static_vector<Vertex, kCycleLengthMax>;
 
 // Draws an index in [first, end), where index i has the weight sums[i + 1] - sums[i].
 size_t draw_index(const Array<double>& sums, size_t first, size_t end, std::minstd_rand& random) {
@@ -56,9 +58,10 @@ std::vector<Walk> draw_walks(const CycleGraph& graph, const WalkCounts& counts) 
     sums = std::move(other_sums);
   }
   std::minstd_rand random(sums.size());
-  std::vector<size_t> indexes(kSampleSize);
-  std::vector<Walk> walks(kSampleSize);
-  for (size_t i = 0; i < kSampleSize; ++i)
+  std::vector<size_t> indexes(kSampleSizeMin +
+                              static_cast<size_t>(counts.totals.reference_count) / kReferencesPerSample);
+  std::vector<Walk> walks(indexes.size());
+  for (size_t i = 0; i < walks.size(); ++i)
     walks[i] = {set->meetings[indexes[i] = draw_index(sums, 0, set->meetings.size(), random)]};
   for (const Direction side : kDirections) draw_half_paths(graph, counts, *set, side, indexes, walks, random);
   return walks;
@@ -99,14 +102,15 @@ std::vector<Vertex> sample_repeated_vertices(const CycleGraph& graph, const Walk
   std::map<Vertex, size_t> repeat_counts;
   size_t count_max = 0;
   size_t simple_count = 0;
-  for (Walk& walk : draw_walks(graph, counts)) {
+  std::vector<Walk> walks = draw_walks(graph, counts);
+  for (Walk& walk : walks) {
     std::ranges::sort(walk);
     simple_count += std::ranges::adjacent_find(walk) == walk.end();
     for (size_t i = 1; i < walk.size(); ++i) {
       if (walk[i] == walk[i - 1]) count_max = std::max(count_max, ++repeat_counts[walk[i]]);
     }
   }
-  if (simple_count * kWalksPerCycleMax >= kSampleSize) return {};
+  if (simple_count * kWalksPerCycleMax >= walks.size()) return {};
   // Tracking a rarer vertex would divide entries whose walks the frequent ones are about to remove.
   std::vector<Vertex> vertices;
   for (const auto [vertex, count] : repeat_counts) {
