@@ -41,16 +41,16 @@ Array<uint32_t> find_first_positions(std::span<const Vertex> vertices, uint64_t 
 
 Array<Vertex> number_vertices(std::span<const std::span<Vertex>> columns) {
   Array<Vertex> vertices = concatenate_columns(columns);
-  Array<uint32_t> numbers = find_first_positions(vertices, 1);
+  const Array<uint32_t> first_positions = find_first_positions(vertices, 1);
+  Array<uint32_t> numbers(vertices.size());  // by first position
   uint32_t count = 0;
   for (size_t i = 0; i < numbers.size(); ++i) {
-    const uint32_t first_position = std::exchange(numbers[i], count);
-    numbers[i] = numbers[first_position];
-    vertices[count] = vertices[i];
-    count += first_position == i;
+    vertices[numbers[i] = count] = vertices[i];
+    count += first_positions[i] == i;
   }
-  for (const uint32_t* number = numbers.data(); const std::span<Vertex> column : columns)
-    number = std::ranges::copy(number, number + column.size(), column.begin()).in;
+  for (const uint32_t* position = first_positions.data(); const std::span<Vertex> column : columns) {
+    for (Vertex& vertex : column) vertex = numbers[*position++];
+  }
   vertices.resize(count);
   return vertices;
 }

@@ -150,14 +150,11 @@ void PathJoiner::write_cycles(const Slice& slice, PrunedEdges& edges) {
 
     budget_.poll_node();
     if (done_count == 0) start_time = budget_.get_elapsed_time();
-    const double elapsed_task_count =
-        (budget_.get_elapsed_time() - start_time) / std::max(1.0, 2 * start_time);
-    if (elapsed_task_count < 0.5) continue;
     const double rest_count = has_rest ? count_meeting_edges(pending[0]) / meeting_edges_per_block_ : 0;
-    const double task_count =
-        elapsed_task_count *
-        std::max((rest_count + static_cast<double>(pending.size())) / (done_count + 1), 1.0);
-    if (task_count <= 2) continue;
+    // A pending part may turn out to be many.
+    const double task_count = budget_.count_tasks_for_rest(
+        start_time, std::max((rest_count + static_cast<double>(pending.size())) / (done_count + 1), 1.0));
+    if (task_count == 0) continue;
     const std::vector<Slice> rest = pending[0].split_evenly(
         Slice::kMeetingPosition, 1 + static_cast<size_t>(std::min(rest_count, kPartCountMax)));
     pending.insert(pending.erase(pending.begin()), rest.rbegin(), rest.rend());

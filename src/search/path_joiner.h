@@ -15,8 +15,9 @@ class PathJoiner {
   PathJoiner(const SearchRequest& request, const SearchPlanner& planner, WorkBudget& budget,
              BlockBuilder& blocks);
 
-  // Writes or defers all cycles of `slice` over `edges`, whose lists it sorts. It reads no inner edge of
-  // depth 1: each source of depth 2 must be a neighbor of the start vertex, and above it.
+  // Writes or defers all cycles of `slice` over `edges`, which it sorts, and from which it may remove edges
+  // that are on no simple path. It reads no inner edge of depth 1: each source of depth 2 must be a neighbor
+  // of the start vertex, and above it.
   void write_cycles(const Slice& slice, PrunedEdges& edges);
   // The same for a search of several start vertices, which differ from `slice` only in that.
   void write_starts(const Slice& slice, const PrunedEdges& edges);

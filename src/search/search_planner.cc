@@ -38,7 +38,7 @@ constexpr size_t kBlockEntryBytes = 32;
 constexpr size_t kBlockAccountCopyCount = 5;
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
-constexpr size_t kBlockBytesMax = size_t{18} << 20;
+constexpr size_t kBlockBytesMax = size_t{32} << 20;
 static_assert(kBlockBytesMax / 16 < kBlockPathCountMax, "a path takes 16 bytes or more");
 
 // With less, a slice of one vertex at every position might not fit.

@@ -133,6 +133,19 @@ void EdgeIndex::assign_edges(std::span<LayerEdge> unsorted_edges) {
   for (size_t i = edges.size(); i-- > 0;) first_edges[get_bucket(get_high_half(edges[i]))] = i;
 }
 
+bool EdgeIndex::can_precede(LayerEdge next) const {
+  const uint32_t key = get_class_key(get_source(next));
+  const LayerEdge* const end = std::to_address(edges.end());
+  const LayerEdge* edge = edges.data() + first_edges[get_bucket(key)];
+  constexpr ptrdiff_t kScanSizeMax = 16;  // The bucket may begin with the edges into a hub.
+  if (end - edge > kScanSizeMax && get_high_half(edge[kScanSizeMax]) < key)
+    edge = std::lower_bound(edge, end, pack_key(key, 0));
+  for (; edge != end && get_high_half(*edge) <= key; ++edge) {
+    if (get_high_half(*edge) == key && get_source(*edge) != get_target(next)) return true;
+  }
+  return false;
+}
+
 std::span<const LayerEdge> GraphBuilder::find_meeting_edges(const Slice& part, Direction side,
                                                             unsigned depth) const {
   const auto keys = part.find_meeting_class(side, depth);
@@ -142,15 +155,32 @@ std::span<const LayerEdge> GraphBuilder::find_meeting_edges(const Slice& part, D
           std::ranges::upper_bound(edges, pack_key(keys->last_key, UINT32_MAX))};
 }
 
+// Where a hub's neighbors pay it back, whole layers only lead back. Their parts would multiply, so if a
+// sample finds such a layer, those edges are removed from its side.
+void GraphBuilder::assign_side(Direction side, unsigned side_depth, bool removes_edges) {
+  constexpr size_t kSampleSize = 8;
+  for (unsigned depth = 1; depth <= side_depth; ++depth) {
+    auto& [meeting_edges, inner_edges] = (*edges_)[side][depth];
+    const auto is_removable = [&](LayerEdge edge) {
+      return !inner_edges_[side][depth - 1].can_precede(edge);
+    };
+    for (Array<LayerEdge>* edges : {&meeting_edges, &inner_edges}) {
+      if (depth > 2 && removes_edges) {
+        edges->resize(edges->size() - std::ranges::remove_if(*edges, is_removable).size());
+      } else if (const size_t stride = edges->size() / kSampleSize; depth > 2 && stride >= kSampleSize) {
+        size_t count = 0;
+        for (size_t i = 0; i < kSampleSize; ++i) count += is_removable((*edges)[i * stride]);
+        if (2 * count > kSampleSize) return assign_side(side, side_depth, /*removes_edges=*/true);
+      }
+    }
+    sort_by_high_half(meeting_edges);
+    if (depth > 1) inner_edges_[side][depth].assign_edges(inner_edges);
+  }
+}
+
 void GraphBuilder::assign_edges(const Slice& slice, PrunedEdges& edges) {
   edges_ = &edges;
-  for (const Direction side : kDirections) {
-    for (unsigned depth = 1; depth <= slice.depths[side]; ++depth) {
-      sort_by_high_half(edges[side][depth].meeting_edges);
-      if (depth > 1 && depth < slice.depths[side])
-        inner_edges_[side][depth].assign_edges(edges[side][depth].inner_edges);
-    }
-  }
+  for (const Direction side : kDirections) assign_side(side, slice.depths[side], /*removes_edges=*/false);
 }
 
 // A few vertices of every column are kept, by which an oversized part can be divided.

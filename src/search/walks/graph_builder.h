@@ -12,6 +12,8 @@ namespace roundtrip {
 // The sorted edges of one list, with a directory over the class keys of their targets.
 struct EdgeIndex {
   void assign_edges(std::span<LayerEdge> unsorted_edges);
+  // Whether an edge leads to the source of `next`, from another vertex than its target.
+  bool can_precede(LayerEdge next) const;
   size_t get_bucket(uint32_t key) const { return std::min(key - first_key, key_span) * scale >> 32; }
 
   std::span<const LayerEdge> edges;
@@ -26,7 +28,7 @@ class GraphBuilder {
   GraphBuilder(const SearchRequest& request, size_t reference_count_max)
       : request_(request), reference_count_max_(reference_count_max) {}
 
-  // Sorts the lists of `edges`, which must outlive the calls of build_graph.
+  // Modifies the lists of `edges`, which must outlive the calls of build_graph.
   void assign_edges(const Slice& slice, PrunedEdges& edges);
   std::span<const LayerEdge> find_meeting_edges(const Slice& part, Direction side, unsigned depth) const;
   // Replaces `graph` with the closed walks of `part`, and returns its references relative to the maximum.
@@ -37,13 +39,14 @@ class GraphBuilder {
   bool has_unreachable_entries() const { return has_unreachable_entries_; }
 
  private:
+  void assign_side(Direction side, unsigned side_depth, bool removes_edges);
   void add_pairings(const Slice& part, unsigned length, CycleGraph& graph);
   void add_entries(const Slice& part, Direction side, unsigned depth, CycleGraph& graph);
   void reserve_column(Array<Reference>& column, size_t count) const;
 
   const SearchRequest& request_;
   const size_t reference_count_max_;
-  const PrunedEdges* edges_ = nullptr;
+  PrunedEdges* edges_ = nullptr;
   std::array<std::array<EdgeIndex, kCycleLengthMax>, 2> inner_edges_;  // by Direction and depth
 
   size_t reference_count_ = 0;

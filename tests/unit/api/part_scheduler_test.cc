@@ -59,6 +59,20 @@ TEST_F(PartSchedulerTest, PlansPartsWhereTheBlobsAre) {
   EXPECT_THAT(shapes, ElementsAre(std::pair(1, 2), std::pair(1, 1), std::pair(0, 2), std::pair(2, 1)));
 }
 
+TEST_F(PartSchedulerTest, DividesTheExportOfALargeSegmentAmongItsReplicas) {
+  add_inputs(1, "a");
+  inputs[0].mutable_blob()->add_replicas("c");
+  inputs[0].mutable_blob()->set_size(25 << 20);
+  PartRequest prototype;
+  constexpr PartWeightLimits kLimits = {10 << 20, 10 << 20};
+  EXPECT_EQ(plan_parts(cluster, prototype, inputs, kLimits).size(), 1);
+  prototype.set_kind(PART_EXPORT_CYCLES);
+  std::vector<std::tuple<size_t, uint32_t, uint32_t>> runs;
+  for (const auto& [request, node_index] : plan_parts(cluster, prototype, inputs, kLimits))
+    runs.emplace_back(node_index, request.block_run_index(), request.block_run_count());
+  EXPECT_THAT(runs, ElementsAre(std::tuple(0, 0, 3), std::tuple(2, 1, 3), std::tuple(0, 2, 3)));
+}
+
 TEST_F(PartSchedulerTest, IdleNodesTakeOverParts) {
   add_inputs(40, "a");
   run_all_parts();

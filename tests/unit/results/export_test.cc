@@ -95,6 +95,25 @@ TEST_F(ExportTest, WritesCycles) {
   EXPECT_EQ(read_text(), "length,account_1,account_2\n1,007,\n2,7,\"a,\"\"b\"\"\"\n");
 }
 
+TEST_F(ExportTest, BlockRunsPartitionASegment) {
+  SegmentBuilder segment;
+  for (const size_t size : {1, 300, 2, 2, 90, 1}) segment.add_block({{"x"}, make_numbered_names(size, size)});
+  const std::array blob{blobs.write_blob("runs", segment.get_bytes())};
+  stage_cycles(blob, 2, ExportFormat::kCsv);
+  const auto read_rows = [&] { return read_text().substr(read_text().find('\n') + 1); };
+  const std::string expected = read_rows();
+  for (const uint32_t count : {2, 3, 40}) {
+    std::string rows;
+    for (uint32_t index = 0; index < count; ++index) {
+      record_path(export_cycles(blobs, blob, 2, ExportFormat::kCsv, *store->stage_part(claim, "part"),
+                                {index, count}));
+      EXPECT_LT(read_rows().size(), expected.size());
+      rows += read_rows();
+    }
+    EXPECT_EQ(rows, expected) << count;
+  }
+}
+
 TEST_F(ExportTest, WritesComponents) {
   const std::vector<BlobRef> shards = write_components(blobs, {{"7", "007"}, {"NA"}}, 1);
   EXPECT_EQ(stage_components(shards, ExportFormat::kParquet).row_count, 3);
