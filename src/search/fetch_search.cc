@@ -20,8 +20,9 @@ class FetchSearch {
         starts_(StartRange::from_task(request.task())),
         edges_per_start_(request.task().edges_per_start()),
         store_(request.layout().partition_count(), budget),
-        fetcher_(reader, store_, planner, budget),
-        kernel_(store_, fetcher_, request.layout(), planner.get_search_depth(), slice_),
+        filter_(request.layout().vertex_count()),
+        fetcher_(reader, store_, filter_, planner, budget),
+        kernel_(store_, fetcher_, filter_, request.layout(), planner.get_search_depth(), slice_),
         joiner_(request, planner, budget, blocks) {}
 
   // Begins with a few start vertices, to learn how large their searches are.
@@ -133,7 +134,7 @@ class FetchSearch {
   // Returns the slice's size relative to the free memory, and writes its cycles if that is at most 1.
   double try_write_cycles(const Search& search, const Slice& slice) {
     const double load =
-        kernel_.select_edges(search, slice, planner_.get_edge_count_max(store_.get_memory_bytes()));
+        kernel_.select_edges(search, slice, planner_.get_edge_count_max(slice, store_.get_memory_bytes()));
     if (load == 0 || load > 1) return load;
     search.starts.get_count() > 1 ? joiner_.write_starts(slice, kernel_.pruned_edges)
                                   : joiner_.write_cycles(slice, kernel_.pruned_edges);
@@ -200,6 +201,7 @@ class FetchSearch {
   double layer_edge_count_ = 0;
 
   LayerStore store_;
+  FilterBuilder filter_;
   LayerFetcher fetcher_;
   std::vector<Expansion> expansions_;
 

@@ -183,6 +183,7 @@ size_t Kernel::prune_side(const Search& search, const Slice& slice, Direction si
 double Kernel::select_edges(const Search& search, const Slice& slice, size_t count_max) {
   const size_t meeting_count_max = count_max * 3 / 4;
   size_t count = intersect_sides(search, slice, meeting_count_max);
+  candidates_ = {};
   const double meeting_load = static_cast<double>(count) / static_cast<double>(meeting_count_max);
   if (count == 0 || meeting_load > 1) return meeting_load;
   for (const Direction side : kDirections) {

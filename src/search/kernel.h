@@ -17,14 +17,14 @@ struct Search {
 class Kernel {
  public:
   // `slice` restricts the layers of all searches. If its depths are 0, each search chooses its own.
-  Kernel(LayerStore& store, LayerFetcher& fetcher, const GraphLayout& layout, unsigned search_depth,
-         const Slice& slice)
+  Kernel(LayerStore& store, LayerFetcher& fetcher, FilterBuilder& filter, const GraphLayout& layout,
+         unsigned search_depth, const Slice& slice)
       : store_(store),
         fetcher_(fetcher),
+        filter_(filter),
         vertex_count_(layout.vertex_count()),
         search_depth_(search_depth),
-        task_slice_(slice),
-        filter_(vertex_count_) {}
+        task_slice_(slice) {}
 
   // The side that gets the next layer, unless the expansion is complete.
   std::optional<Direction> select_side(const Search& search) const;
@@ -48,10 +48,10 @@ class Kernel {
 
   LayerStore& store_;
   LayerFetcher& fetcher_;
+  FilterBuilder& filter_;
   const uint64_t vertex_count_;
   const unsigned search_depth_;
   const Slice task_slice_;
-  FilterBuilder filter_;
   Array<Vertex> candidates_;  // of a reversed slice: the vertices that may still be meeting vertices
 };
 

@@ -20,7 +20,7 @@ constexpr size_t kLocalFetchBytes = size_t{384} << 10;
 constexpr size_t kFetchBytesPerRemotePartition = size_t{1} << 20;
 // While a fetch runs: the sort key, the key in the request and in the query, and the length.
 constexpr size_t kFetchBytesPerRow = 20;
-constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 1;
+constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 2;
 constexpr size_t kBytesPerPrunedEdge = 24;
 constexpr size_t kPrunedBytesMax = size_t{16} << 20;
 // Light start vertices share a search until it has this many edges, but few enough that their sides rarely
@@ -48,7 +48,7 @@ constexpr size_t kPrunedEdgeCountMin = 96;
 // The shares of the layers' memory that the inner layers may take, and that a planned slice should fill.
 constexpr double kInnerShareMax = 0.85;
 constexpr double kPlannedFill = 0.9;
-constexpr double kBitmapShareMax = 0.2;
+constexpr double kBitmapShareMax = 0.35;
 constexpr size_t kInnerSliceCountMax = 16;
 constexpr size_t kSliceCountMax = 512;
 
@@ -87,7 +87,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
   range_bytes_max_ = static_cast<size_t>(std::min<double>(
       static_cast<double>(layer_bytes_max_), std::max(quantum_seconds_, 0.25) / kSecondsPerLayerByte +
                                                  3 * static_cast<double>(fetch_bytes_target_)));
-  edge_bytes_min_ = pruned_bytes;
+  edge_bytes_min_ = pruned_bytes / 3;  // The rest is for a filter and for building blocks.
   fetch_row_count_max_ = fetch_bytes / kFetchBytesPerRow + 1;
   pruned_edge_count_max_ = std::max(
       (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);
@@ -148,7 +148,8 @@ double SearchPlanner::estimate_bytes(LayerSize size) const {
          (size.edge_count + size.row_count) / 8;
 }
 
-size_t SearchPlanner::get_edge_count_max(size_t layer_bytes) const {
+size_t SearchPlanner::get_edge_count_max(const Slice& slice, size_t layer_bytes) const {
+  if (slice.is_reversed) layer_bytes += static_cast<size_t>(get_bitmap_bytes());
   const size_t bytes = edge_bytes_min_ + layer_bytes_max_ - std::min(layer_bytes, layer_bytes_max_);
   return std::max(bytes / kBytesPerKeptEdge, kPrunedEdgeCountMin);
 }
@@ -189,7 +190,7 @@ size_t SearchPlanner::count_parallel_slices(double meeting_edge_count, double re
 }
 
 // `outer` has the sizes of the two outermost layers, and `inner` the sum of the others. Returns nothing if
-// the keys of the outermost layers leave too little memory.
+// the keys of the outermost layers, or the bitmaps, leave too little memory.
 std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
                                                          LayerSize inner, size_t count_min) const {
   const auto [forward, backward] = outer;
@@ -216,8 +217,9 @@ std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std
       2 * fraction * (vertex_count_ * kSecondsPerRow + graph_edge_count_ * kSecondsPerReadEdge);
   std::vector<Slice> slices;
   if (slice.meeting_modulus == 1 &&
-      vertex_count_ / 8 <= kBitmapShareMax * static_cast<double>(layer_bytes_max_) &&
+      get_bitmap_bytes() <= kBitmapShareMax * static_cast<double>(layer_bytes_max_) &&
       reversed_seconds < count * (inner_seconds + outer_seconds) + both.edge_count * kSecondsPerLayerEdge) {
+    if (estimate_bytes(inner) + get_bitmap_bytes() > static_cast<double>(layer_bytes_max_)) return {};
     for (Slice part : slice.split_evenly(Slice::kMeetingPosition, class_count)) {
       part.is_reversed = true;
       part.meeting_modulus = partition_count_;
@@ -264,7 +266,8 @@ std::vector<Slice> SearchPlanner::plan_slices(Slice slice, SideSizes sizes,
 std::vector<Slice> SearchPlanner::split_off_sample(const Slice& slice, size_t layer_bytes) const {
   const VertexClass keys = slice.get_meeting_class();
   const double edges_per_key = 2 * graph_edge_count_ / slice.meeting_modulus / 0x1p32;
-  const double key_count = std::ceil(static_cast<double>(get_edge_count_max(layer_bytes)) / edges_per_key);
+  const double key_count =
+      std::ceil(static_cast<double>(get_edge_count_max(slice, layer_bytes)) / edges_per_key);
   if (key_count >= static_cast<double>(keys.get_key_count())) return {slice};
   return slice.split_at_keys(Slice::kMeetingPosition,
                              std::array{keys.first_key + static_cast<uint32_t>(key_count)});

@@ -41,7 +41,7 @@ class SearchPlanner {
   // For the edges that pruning leaves.
   size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
   // For the edges that pruning leaves, beside layers of `layer_bytes`.
-  size_t get_edge_count_max(size_t layer_bytes) const;
+  size_t get_edge_count_max(const Slice& slice, size_t layer_bytes) const;
   const BlockLimits& get_block_limits() const { return block_limits_; }
 
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
@@ -66,6 +66,8 @@ class SearchPlanner {
   std::vector<Slice> split_like_sample(const Slice& rest, const Slice& sample, double load) const;
 
  private:
+  // Of a reversed slice: one in the worker, and one in a request.
+  double get_bitmap_bytes() const { return vertex_count_ / 4; }
   double estimate_bytes(LayerSize size) const;
   void extrapolate_sizes(Slice& slice, SideSizes& sizes, std::array<LayerSize, 2> next_sizes) const;
   size_t count_parallel_slices(double meeting_edge_count, double repeated_seconds) const;

@@ -12,14 +12,14 @@ constexpr size_t kExpectedFilterBytesPerKey = 8;
 
 }  // namespace
 
-LayerFetcher::LayerFetcher(GraphReader& reader, LayerStore& store, const SearchPlanner& planner,
-                           const WorkBudget& budget)
+LayerFetcher::LayerFetcher(GraphReader& reader, LayerStore& store, FilterBuilder& filter,
+                           const SearchPlanner& planner, const WorkBudget& budget)
     : reader_(reader),
       store_(store),
+      filter_(filter),
       planner_(planner),
       budget_(budget),
       frontier_keys_(reader.get_layout()),
-      filter_(reader.get_layout().vertex_count()),
       partitions_(reader.get_layout().partition_count()) {}
 
 size_t LayerFetcher::fetch_layers(std::span<const Expansion> expansions, size_t bytes_max) {

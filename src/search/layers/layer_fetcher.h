@@ -24,7 +24,8 @@ struct Expansion {
 
 class LayerFetcher {
  public:
-  LayerFetcher(GraphReader& reader, LayerStore& store, const SearchPlanner& planner,
+  // Any call may overwrite `filter`.
+  LayerFetcher(GraphReader& reader, LayerStore& store, FilterBuilder& filter, const SearchPlanner& planner,
                const WorkBudget& budget);
 
   // Duplicates included.
@@ -73,6 +74,7 @@ class LayerFetcher {
 
   GraphReader& reader_;
   LayerStore& store_;
+  FilterBuilder& filter_;
   const SearchPlanner& planner_;
   const WorkBudget& budget_;
   const FrontierKeys frontier_keys_;
@@ -82,7 +84,6 @@ class LayerFetcher {
   double required_store_bytes_ = 0;
 
   Array<uint32_t> sort_keys_;
-  FilterBuilder filter_;
   std::vector<PartitionRows> partitions_;
   Array<KeyRun> runs_;
   size_t requested_row_count_ = 0;
