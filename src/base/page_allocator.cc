@@ -124,7 +124,9 @@ void PageAllocator::grow_mapping(Extents& extents, size_t size_bytes) {
   const bool is_within_limit = other_bytes_ + mapped_bytes_ + size_bytes - old_bytes <= resident_bytes_max_;
   // Above the limit, the mapping may be a reservation that is never filled and that no budget counts.
   if (is_within_limit)
-    std::ranges::copy(take_cached_extents(mapping.size() - kept_bytes), std::back_inserter(extents));
+    std::ranges::copy(
+        take_cached_extents(round_down_to_huge_pages(size_bytes + kHugePageBytes / 2) - kept_bytes),
+        std::back_inserter(extents));
   size_bytes = std::max(size_bytes, sum_sizes(extents));
   mapped_bytes_ += size_bytes - old_bytes;
   evict_extents(lock);

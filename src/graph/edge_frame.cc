@@ -23,12 +23,10 @@ constexpr uint64_t kWidthCount = 33;
 // The kernels load and store whole vectors, which the arrays' padding allows.
 using Tag = simd::CappedTag<uint32_t, 8>;
 
-// Replaces each `quotient * divisor + remainder` by `remainder * factor + quotient`, which converts between
-// vertices and ordinals.
-void swap_digits(std::span<uint32_t> values, uint32_t divisor, uint32_t factor) {
+void convert_ordinals_to_vertices(std::span<uint32_t> values, OrdinalLayout layout) {
   const Tag tag;
-  const auto divisors = simd::Set(tag, divisor);
-  const auto reciprocals = simd::Set(tag, UINT32_MAX / divisor);
+  const auto divisors = simd::Set(tag, layout.stride);
+  const auto reciprocals = simd::Set(tag, UINT32_MAX / layout.stride);
   for (size_t i = 0; i < values.size(); i += simd::Lanes(tag)) {
     const auto dividends = simd::LoadU(tag, &values[i]);
     auto quotients = simd::MulHigh(dividends, reciprocals);  // at most 1 too small
@@ -36,7 +34,7 @@ void swap_digits(std::span<uint32_t> values, uint32_t divisor, uint32_t factor) 
     const auto is_too_small = simd::Ge(remainders, divisors);
     quotients = simd::Sub(quotients, simd::VecFromMask(tag, is_too_small));
     remainders = simd::Sub(remainders, simd::IfThenElseZero(is_too_small, divisors));
-    simd::StoreU(simd::MulAdd(remainders, simd::Set(tag, factor), quotients), tag, &values[i]);
+    simd::StoreU(simd::MulAdd(remainders, simd::Set(tag, layout.shard_count), quotients), tag, &values[i]);
   }
 }
 
@@ -106,7 +104,7 @@ void decode_version_2(ByteReader reader, uint64_t account_count, std::span<uint3
                    sources.subspan(first_edge, count));
         bit_offset += count * width;
       });
-  swap_digits(sources, stride, shard_count);
+  convert_ordinals_to_vertices(sources, {shard_count, stride});
 }
 
 void decode_version_1(ByteReader reader, uint64_t account_count, std::span<uint32_t> targets,
@@ -119,22 +117,17 @@ void decode_version_1(ByteReader reader, uint64_t account_count, std::span<uint3
   decode_runs<1>(reader, account_count, targets, [](size_t, size_t, uint64_t) {});
 }
 
-void encode_version_2(std::span<const uint64_t> runs, std::span<Vertex> sources, uint32_t shard_count,
-                      Buffer& frame) {
-  Vertex source_max = 0;
-  for (const Vertex source : sources) source_max = std::max(source_max, source);
-  if (source_max > UINT32_MAX - shard_count) shard_count = 1;  // or else an ordinal could overflow
-  const uint32_t stride = source_max / shard_count + 1;
-  swap_digits(sources, shard_count, stride);
-  Array<uint32_t> differences(sources.size());
-  for (size_t i = 1; i < sources.size(); ++i) differences[i] = sources[i] - sources[i - 1];
+void encode_version_2(std::span<const uint64_t> runs, std::span<const uint32_t> ordinals,
+                      OrdinalLayout layout, Buffer& frame) {
+  Array<uint32_t> differences(ordinals.size());
+  for (size_t i = 1; i < ordinals.size(); ++i) differences[i] = ordinals[i] - ordinals[i - 1];
   for (const uint64_t run : runs.first(runs.size() - 1))
-    differences[get_low_half(run)] = sources[get_low_half(run)];
+    differences[get_low_half(run)] = ordinals[get_low_half(run)];
   differences[0] = 0;
   frame.clear();
-  append_varint(frame, sources.size());
-  for (const uint32_t value : {shard_count, stride, sources[0]}) append_varint(frame, value);
-  uint8_t* const size_field = frame.extend(sizeof(uint32_t) + sources.size_bytes());
+  append_varint(frame, ordinals.size());
+  for (const uint32_t value : {layout.shard_count, layout.stride, ordinals[0]}) append_varint(frame, value);
+  uint8_t* const size_field = frame.extend(sizeof(uint32_t) + ordinals.size_bytes());
   uint8_t* const bits = size_field + sizeof(uint32_t);
   Buffer headers(runs.size() * 2 * kVarintBytesMax);
   uint8_t* header = headers.data();
@@ -179,9 +172,9 @@ HWY_EXPORT(encode_version_2);
 HWY_EXPORT(decode_version_1);
 HWY_EXPORT(decode_version_2);
 
-void encode_edge_frame(std::span<const uint64_t> runs, Array<Vertex>& sources, uint32_t shard_count,
-                       Buffer& frame) {
-  HWY_DYNAMIC_DISPATCH(encode_version_2)(runs, sources, shard_count, frame);
+void encode_edge_frame(std::span<const uint64_t> runs, std::span<const uint32_t> ordinals,
+                       OrdinalLayout layout, Buffer& frame) {
+  HWY_DYNAMIC_DISPATCH(encode_version_2)(runs, ordinals, layout, frame);
 }
 
 void decode_edge_frame(ByteSpan frame, int version, uint64_t account_count, Array<uint32_t>& targets,

@@ -3,8 +3,6 @@
 
 #include <algorithm>
 
-#include "graph/edge_frame.h"
-
 namespace roundtrip {
 namespace {
 
@@ -13,8 +11,8 @@ constexpr std::string_view kEdgeMagic = "RTSHEDG2";
 
 }  // namespace
 
-ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index, uint32_t shard_count)
-    : shard_count_(shard_count),
+ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index, OrdinalLayout layout)
+    : layout_(layout),
       account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
       edge_blob_(blobs.create_blob(fmt::format("in-edges-{}", shard_index))),
       account_writer_(FrameWriter(*account_blob_, kAccountMagic)),
@@ -47,7 +45,7 @@ void ShardWriter::flush_edges() {
                     "in-edges are appended in ascending order of target");
   }
   runs_.push_back(sources_.size());
-  encode_edge_frame(runs_, sources_, shard_count_, frame_);
+  encode_edge_frame(runs_, sources_, layout_, frame_);
   edge_writer_.write_frame(frame_);
   shard_.set_edge_count(shard_.edge_count() + sources_.size());
   runs_.clear();

@@ -9,6 +9,7 @@
 
 #include "base/divider.h"
 #include "graph/account_frames.h"
+#include "graph/edge_frame.h"
 #include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
 #include "graph/packed_key.h"
@@ -32,21 +33,19 @@ class VertexNumbering {
 };
 
 // `target_index` is a local index. Keys sort by target.
-inline uint64_t make_in_edge_key(uint32_t target_index, Vertex source) {
-  return pack_key(target_index, source);
+inline uint64_t make_in_edge_key(uint32_t target_index, uint32_t source_ordinal) {
+  return pack_key(target_index, source_ordinal);
 }
 
 // Writes one shard and buffers under a megabyte. Accounts and edges may be appended in any interleaving.
 class ShardWriter {
  public:
-  // `shard_count` affects only the size, which is least if a target's sources ascend by shard and then by
-  // local index.
-  ShardWriter(BlobAccess& blobs, uint32_t shard_index, uint32_t shard_count = 1);
+  ShardWriter(BlobAccess& blobs, uint32_t shard_index, OrdinalLayout layout = {});
 
   // Appends the account with the next local index.
   void append_account(AccountView account) { account_writer_.append_account(account); }
   // The keys are from make_in_edge_key, and their targets never decrease. The sources of one target are
-  // distinct and in any order; a self-loop is an ordinary edge.
+  // distinct, and take the least space if they ascend; a self-loop is an ordinary edge.
   void append_in_edges(std::span<const uint64_t> keys);
   GraphShard finish();
 
@@ -55,7 +54,7 @@ class ShardWriter {
 
   void flush_edges();
 
-  uint32_t shard_count_;
+  OrdinalLayout layout_;
   std::unique_ptr<BlobWriter> account_blob_;
   std::unique_ptr<BlobWriter> edge_blob_;
   AccountFrameWriter account_writer_;

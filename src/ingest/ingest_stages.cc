@@ -1,12 +1,13 @@
-// An account belongs to the shard that its hash selects. Each transfer crosses the network twice:
+// An account belongs to the shard that its hash selects. Each ID of a row crosses the network at most once:
 //
-//   read     sends (source, target) to the source's shard. If a split boundary was inside a quoted field, the
-//            stage is repeated without splitting text files.
-//   verify   checks that no file changed between the tasks that read it; only if there were several.
-//   number   numbers a shard's sources, and sends (target, source index) to the target's shard.
-//   build    numbers the targets, removes duplicate edges and writes the shard.
+//   read       sends each ID to its own shard, and keeps which source belongs to which target. If a split
+//              boundary was inside a quoted field, the stage is repeated without splitting text files.
+//   verify     checks that no file changed between the tasks that read it; only if there were several.
+//   number     numbers a shard's sources, and returns the numbers.
+//   translate  passes the numbers of one read task on to the shards of the targets.
+//   build      numbers the targets, removes duplicate edges and writes the shard.
 //   route_spellings, compare_spellings
-//            only if the characters in the IDs allow two spellings of one.
+//              only if the characters in the IDs allow two spellings of one.
 #include "ingest/ingest_stages.h"
 
 #include <spdlog/spdlog.h>
@@ -19,8 +20,10 @@
 #include "ingest/plan.h"
 #include "ingest/row_reader.h"
 #include "ingest/stages/bucket_store.h"
+#include "ingest/stages/index_chunks.h"
 #include "ingest/stages/read_outcome.h"
 #include "ingest/stages/spelling_check.h"
+#include "ingest/stages/transfer_writer.h"
 
 namespace roundtrip {
 namespace {
@@ -29,6 +32,10 @@ namespace {
 constexpr uint64_t kShardMemoryBytesPerRow = 20;
 // The buffers of the file readers. A Parquet column in S3 has the largest.
 constexpr uint64_t kReadMemoryBytes = 16 << 20;
+constexpr uint64_t kSpanBytesMin = 1 << 20;
+// For the routes of a span, which a third ChunkWriter holds.
+constexpr double kSpanOverhead = 1.125;
+constexpr uint64_t kMemoryBytesPerTargetByte = 3;
 constexpr double kShardImbalance = 1.25;
 
 template <IngestTaskResult (*run_task)(TaskContext&, const IngestParameters&)>
@@ -39,10 +46,12 @@ std::string run_program(TaskContext& context) {
 constexpr TaskProgram kRead{"ingest.read", run_program<read_input>};
 constexpr TaskProgram kVerify{"ingest.verify", run_program<verify_input>};
 constexpr TaskProgram kNumber{"ingest.number", run_program<number_sources>};
+constexpr TaskProgram kTranslate{"ingest.translate", run_program<translate_sources>};
 constexpr TaskProgram kBuild{"ingest.build", run_program<build_shard>};
 constexpr TaskProgram kRouteSpellings{"ingest.route_spellings", run_program<route_spellings>};
 constexpr TaskProgram kCompareSpellings{"ingest.compare_spellings", run_program<compare_spellings>};
-constexpr TaskProgram kPrograms[] = {kRead, kVerify, kNumber, kBuild, kRouteSpellings, kCompareSpellings};
+constexpr TaskProgram kPrograms[] = {kRead,  kVerify,         kNumber,          kTranslate,
+                                     kBuild, kRouteSpellings, kCompareSpellings};
 
 constexpr auto kSameIndex = StageInput::Producers::kSameIndex;
 
@@ -72,6 +81,14 @@ void check_no_spelling_conflict(const StageResults& results) {
   }
 }
 
+// Preferably a task has one span: a larger one has more equal sources, and smaller differences between
+// numbers.
+uint64_t select_span_bytes(std::span<const ReadArguments> read_tasks, const PipelineShape& shape) {
+  uint64_t row_count = 0;
+  for (const ReadArguments& task : read_tasks) row_count = std::max(row_count, estimate_row_count(task));
+  return std::min(kSpanBytesMin + row_count * kShardMemoryBytesPerRow, shape.task_memory_bytes * 2 / 3);
+}
+
 class IngestPlanner {
  public:
   IngestPlanner(InputSpec spec, std::span<const ReadArguments> read_tasks, IngestOptions options)
@@ -80,11 +97,13 @@ class IngestPlanner {
     spec.clear_manifest();
     *parameters_.mutable_spec() = std::move(spec);
     parameters_.set_shard_count(options_.shard_count);
+    parameters_.set_span_bytes(select_span_bytes(read_tasks, options_.shape));
     for (const ReadArguments& arguments : read_tasks) {
       TaskPlan& task = read_tasks_.emplace_back();
       task.arguments = arguments.SerializeAsString();
       if (!arguments.ranges().empty()) task.required_nodes = list_holders(arguments.ranges(0).file());
-      task.memory_bytes = std::min(kReadMemoryBytes, options_.shape.task_memory_bytes);
+      task.memory_bytes = limit_memory_bytes(kReadMemoryBytes + TransferWriter::kRunMemoryBytes +
+                                             parameters_.span_bytes() * kSpanOverhead);
     }
   }
 
@@ -114,15 +133,21 @@ class IngestPlanner {
     parameters.set_may_check_spellings(parameters.spec().ids().empty() &&
                                        (input.transfers().has_text_ids() || input.spelling_features() != 0));
     const uint32_t number_index = next_index++;
-    if (stages.size() == number_index) {
-      return add_hub_memory(plan_shard_stage(kNumber, parameters, {{read_index, kEdgeChannel}}, 0.6), input);
+    if (stages.size() == number_index) return plan_number(parameters, read_index, stages[read_index]);
+    parameters.set_ordinal_stride(sum_stage_results(stages[number_index]).ordinal_stride());
+    const uint32_t translate_index = next_index++;
+    if (stages.size() == translate_index) {
+      return plan_translate(parameters,
+                            {{read_index, kRouteChannel, kSameIndex}, {number_index, kSourceChannel}},
+                            stages[read_index]);
     }
     const uint32_t build_index = next_index++;
     if (stages.size() == build_index) {
-      const std::vector<StageInput> inputs{{number_index, kEdgeChannel},
-                                           {number_index, kAccountChannel, kSameIndex}};
-      return add_hub_memory(plan_shard_stage(kBuild, parameters, inputs, 0.98),
-                            sum_stage_results(stages[number_index]));
+      return plan_build(parameters,
+                        {{number_index, kAccountChannel, kSameIndex},
+                         {translate_index, kSourceChannel},
+                         {read_index, kTargetChannel}},
+                        input);
     }
 
     const uint32_t features =
@@ -145,7 +170,7 @@ class IngestPlanner {
   // The size of the IDs is unknown when the shard count is selected. A task that exceeds the usual memory
   // moves only the excess of its node's chunks to disk, but one that lacks memory spills most of its records.
   uint64_t limit_memory_bytes(uint64_t bytes) const {
-    return std::min(bytes, 2 * options_.shape.task_memory_bytes);
+    return std::min({bytes, 2 * options_.shape.task_memory_bytes, options_.shape.task_memory_bytes_max});
   }
 
   void add_exclusions(TaskPlan& task) const {
@@ -155,13 +180,13 @@ class IngestPlanner {
   StagePlan plan_read(const IngestParameters& parameters) const {
     if (parameters.is_text_unsplit())
       spdlog::warn("ingest_restarted_unsplit cause=split_boundary_inside_quoted_field");
-    StagePlan stage{std::string(kRead.name), parameters.SerializeAsString(), {}, read_tasks_, 0.25};
+    StagePlan stage{std::string(kRead.name), parameters.SerializeAsString(), {}, read_tasks_, 0.3};
     for (TaskPlan& task : stage.tasks) add_exclusions(task);
     return stage;
   }
 
   StagePlan plan_verify(const IngestParameters& parameters, const StageResults& read_results) const {
-    StagePlan stage{std::string(kVerify.name), parameters.SerializeAsString(), {}, read_tasks_, 0.26};
+    StagePlan stage{std::string(kVerify.name), parameters.SerializeAsString(), {}, read_tasks_, 0.31};
     for (size_t task = 0; task < stage.tasks.size(); ++task) {
       stage.tasks[task].preferred_nodes = {
           parse_task_message<IngestTaskResult>(read_results[task]).file_versions().node()};
@@ -169,20 +194,58 @@ class IngestPlanner {
     return stage;
   }
 
+  // A task has the memory for its share of `record_count` records of a BucketStore, whose keys take
+  // `key_bytes`.
+  uint64_t estimate_shard_memory_bytes(uint64_t record_count, uint64_t key_bytes) const {
+    return BucketStore::estimate_task_memory_bytes((key_bytes + record_count * sizeof(uint32_t)) *
+                                                   kShardImbalance / options_.shard_count);
+  }
+
   StagePlan plan_shard_stage(const TaskProgram& program, const IngestParameters& parameters,
                              std::vector<StageInput> inputs, double progress_end) const {
-    const uint64_t memory_bytes = BucketStore::estimate_task_memory_bytes(
-        parameters.transfers().size_bytes() * kShardImbalance / options_.shard_count);
-    const TaskPlan task{.memory_bytes = limit_memory_bytes(memory_bytes)};
+    const TransferTotals& totals = parameters.transfers();
+    const TaskPlan task{.memory_bytes = limit_memory_bytes(
+                            estimate_shard_memory_bytes(totals.count(), totals.target_bytes()))};
     return {std::string(program.name), parameters.SerializeAsString(), std::move(inputs),
             std::vector(options_.shard_count, task), progress_end};
   }
 
-  // The task of a hub's shard then does not spill, and starts first.
-  StagePlan add_hub_memory(StagePlan stage, const IngestTaskResult& producers) const {
-    for (const LargeChunk& chunk : producers.large_chunks()) {
+  StagePlan plan_number(IngestParameters parameters, uint32_t read_index,
+                        const StageResults& read_results) const {
+    uint64_t memory_bytes = estimate_shard_memory_bytes(parameters.transfers().source_count(),
+                                                        parameters.transfers().source_bytes());
+    for (const auto& result : parse_stage_results<IngestTaskResult>(read_results)) {
+      parameters.add_span_counts(result.transfers().span_count());
+      memory_bytes += result.transfers().span_count() * IndexChunkWriter::kBytesPerDestination;
+    }
+    StagePlan stage = plan_shard_stage(kNumber, parameters, {{read_index, kSourceChannel}}, 0.52);
+    for (TaskPlan& task : stage.tasks) task.memory_bytes = limit_memory_bytes(memory_bytes);
+    return stage;
+  }
+
+  StagePlan plan_translate(const IngestParameters& parameters, std::vector<StageInput> inputs,
+                           const StageResults& read_results) const {
+    StagePlan stage{std::string(kTranslate.name), parameters.SerializeAsString(), std::move(inputs), {}, 0.6};
+    TranslateArguments arguments;
+    for (const auto& result : parse_stage_results<IngestTaskResult>(read_results)) {
+      arguments.set_first_span(arguments.first_span() + arguments.span_count());
+      arguments.set_span_count(result.transfers().span_count());
+      arguments.set_span_row_count_max(result.transfers().span_row_count_max());
+      stage.tasks.push_back({.arguments = arguments.SerializeAsString(),
+                             .memory_bytes = limit_memory_bytes(
+                                 arguments.span_row_count_max() * sizeof(uint32_t) +
+                                 options_.shard_count * IndexChunkWriter::kBytesPerDestination)});
+    }
+    return stage;
+  }
+
+  // The task of a hub's shard gets more memory, so it does not spill, and starts first.
+  StagePlan plan_build(const IngestParameters& parameters, std::vector<StageInput> inputs,
+                       const IngestTaskResult& input) const {
+    StagePlan stage = plan_shard_stage(kBuild, parameters, std::move(inputs), 0.98);
+    for (const LargeChunk& chunk : input.large_chunks()) {
       uint64_t& bytes = stage.tasks.at(chunk.shard()).memory_bytes;
-      bytes = limit_memory_bytes(bytes + chunk.excess_bytes() * 3 / 2);
+      bytes = limit_memory_bytes(bytes + chunk.excess_bytes() * kMemoryBytesPerTargetByte);
     }
     return stage;
   }

@@ -83,6 +83,13 @@ uint64_t estimate_row_count(const FrozenInput& input) {
   return row_count;
 }
 
+uint64_t estimate_row_count(const ReadArguments& task) {
+  uint64_t row_count = 0;
+  for (const FileRange& range : task.ranges())
+    row_count += (range.end() - range.begin()) / get_bytes_per_row(range.file());
+  return row_count;
+}
+
 std::vector<std::string> list_holders(const FrozenFile& file) {
   std::set<std::string> nodes;
   for (const FileCopy& copy : file.copies()) {

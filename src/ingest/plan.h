@@ -12,6 +12,7 @@ namespace roundtrip {
 
 // From file sizes and formats alone; the true count may be several times smaller.
 uint64_t estimate_row_count(const FrozenInput& input);
+uint64_t estimate_row_count(const ReadArguments& task);
 
 // The nodes that hold `file`, sorted; empty if every node can read it.
 std::vector<std::string> list_holders(const FrozenFile& file);

@@ -38,8 +38,9 @@ class BasicAccountKey {
     const uint8_t* text = std::exchange(output, pack_text(account.get_non_integer(), output));
     return from_packed_text(text, output - text);
   }
+  AccountView get_integer_account() const { return AccountView::from_integer(bits_ - kIntegerTokenMin); }
   AccountView unpack_account(AccountTextBuffer& buffer) const {
-    if (is_integer()) return AccountView::from_integer(bits_ - kIntegerTokenMin);
+    if (is_integer()) return get_integer_account();
     return AccountView::from_non_integer(
         as_text({buffer.data(), unpack_text(get_packed_text(), buffer.data())}));
   }

@@ -8,6 +8,7 @@
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/counting_sort.h"
 #include "ingest/stages/distinct_sorter.h"
+#include "ingest/stages/index_chunks.h"
 #include "ingest/stages/key_chunks.h"
 #include "ingest/stages/key_dictionary.h"
 #include "ingest/stages/spelling_check.h"
@@ -15,6 +16,13 @@
 
 namespace roundtrip {
 namespace {
+
+constexpr uint32_t kAccountInput = 0;
+constexpr uint32_t kOrdinalInput = 1;
+constexpr uint32_t kTargetInput = 2;
+
+// Sorting by this many leading bits of the ordinal leaves few inversions in rows of up to a bucket's size.
+constexpr int kOrdinalSortBits = 12;
 
 // Shares of BucketStore::get_unused_memory_bytes.
 constexpr double kDictionaryMemoryShare = 0.55;
@@ -28,10 +36,9 @@ class ShardBuilder {
   ShardBuilder(TaskContext& context, const IngestParameters& parameters)
       : context_(context),
         memory_bytes_(BucketStore::get_unused_memory_bytes(context)),
-        numbering_(parameters.shard_count()),
-        ordinal_divider_((kNoVertex - 1) / parameters.shard_count()),
+        ordinal_layout_{parameters.shard_count(), parameters.ordinal_stride()},
         bucket_codec_(parameters.transfers().token_width()),
-        buckets_(context, parameters.transfers().count() / parameters.shard_count()),
+        buckets_(context, bucket_codec_, parameters.transfers().count() / parameters.shard_count()),
         source_counts_(buckets_.get_bucket_count(), 0),
         dictionary_(memory_bytes_ * kDictionaryMemoryShare),
         sorter_(context),
@@ -42,12 +49,12 @@ class ShardBuilder {
 
   IngestTaskResult run_task() {
     receive_records();
-    ShardWriter writer(context_.blobs, context_.task_index, numbering_.get_shard_count());
+    ShardWriter writer(context_.blobs, context_.task_index, ordinal_layout_);
     for (size_t bucket = 0; bucket < buckets_.get_bucket_count(); ++bucket) {
       sort_bucket(bucket);
       const uint32_t source_count = source_counts_[bucket];
       const size_t sink_count = dictionary_.size() - source_count;
-      check_account_count(first_sink_index_ + sink_count);
+      check_account_count(first_sink_index_ + sink_count, ordinal_layout_.shard_count);
       write_bucket_accounts(source_count, writer);
       sorter_.drain_keys(
           [&](std::span<const uint64_t> keys) { write_bucket_edges(keys, source_count, writer); });
@@ -61,60 +68,50 @@ class ShardBuilder {
   }
 
  private:
-  // A source's ordinal is its shard times the limit of local indices, plus its local index. Edges arrive by
-  // ascending ordinal, apart from those in the bucket of a hub, so a stable sort by target sorts them fully.
   void receive_records() {
-    const auto store_record = [&buckets = buckets_, codec = bucket_codec_](Key key, uint32_t ordinal) {
-      uint8_t* output =
-          buckets.append_record(buckets.get_bucket(key), codec.get_encoded_size(key) + sizeof(ordinal));
-      store_unaligned(codec.write_key(output, key), ordinal);
-    };
-    read_key_records<Key>(context_.runtime, kAccountChannel, 0, [&](Key source, RecordTail&) {
-      store_record(source, kNoVertex);
-      ++source_counts_[buckets_.get_bucket(source)];
+    const auto store_record = buckets_.get_appender();
+    read_key_records<Key>(context_.runtime, kAccountInput, 0, [&](Key source, RecordTail&) {
+      ++source_counts_[store_record(source, kNoVertex)];
       ++first_sink_index_;
     });
-    Array<uint32_t> last_ordinals(numbering_.get_shard_count());
-    for (uint32_t shard = 0; shard < last_ordinals.size(); ++shard)
-      last_ordinals[shard] = shard * ordinal_divider_.get_divisor();
-    read_key_records<Key>(context_.runtime, kEdgeChannel, context_.task_index,
-                          [store_record, ordinals = last_ordinals.data()](Key target, RecordTail& tail) {
-                            store_record(target, ordinals[tail.producer] += tail.read_varint());
-                          });
+    IndexChunkReader ordinals(context_, kOrdinalInput, BucketStore::get_work_memory_bytes(context_));
+    read_key_records<Key>(
+        context_.runtime, kTargetInput, context_.task_index,
+        [store_record, &ordinals](Key target, RecordTail&) { store_record(target, ordinals.read_index()); });
+    check_invariant(ordinals.is_at_end(), "every source ordinal has a target");
   }
 
   // Fills `dictionary_`, in which the sources precede the sinks, and `sorter_`.
   void sort_bucket(size_t bucket) {
-    const auto read_record = [this, codec = bucket_codec_](const uint8_t*& input, uint32_t& index,
-                                                           uint32_t& ordinal) {
-      index = dictionary_.intern_key(codec.template read_key<Key>(input));
-      ordinal = load_unaligned<uint32_t>(std::exchange(input, input + sizeof(ordinal)));
-    };
     const auto number_sinks = [&] {
       sorted_indices_ = dictionary_.list_sorted_indices(source_counts_[bucket]);
       ranks_.resize(sorted_indices_.size());
       for (uint32_t rank = 0; rank < ranks_.size(); ++rank) ranks_[sorted_indices_[rank]] = rank;
     };
-    dictionary_.clear();
-    buckets_.process_bucket(bucket, indices_, ordinals_, read_record, number_sinks,
-                            [this] { sort_segment(); });
+    buckets_.process_bucket(bucket, dictionary_, number_sinks, [this](auto indices, auto ordinals) {
+      const size_t first_edge =
+          std::ranges::find_if(ordinals, [](uint32_t value) { return value != kNoVertex; }) -
+          ordinals.begin();
+      sort_segment(indices.subspan(first_edge), ordinals.subspan(first_edge));
+    });
   }
 
-  void sort_segment() {
-    const uint32_t* ordinal =
-        std::ranges::find_if(ordinals_, [](uint32_t value) { return value != kNoVertex; });
-    const auto indices = std::span(indices_).subspan(ordinal - ordinals_.data());
+  // Two counting sorts: by the leading bits of the ordinal, then by target.
+  void sort_segment(std::span<const uint32_t> indices, std::span<const uint32_t> ordinals) {
+    const uint64_t factor =
+        (uint64_t{1} << (32 + kOrdinalSortBits)) / ordinal_layout_.shard_count / ordinal_layout_.stride;
+    std::array<uint32_t, 1 << kOrdinalSortBits> cell_offsets{};
+    for (const uint32_t ordinal : ordinals) ++cell_offsets[get_high_half(ordinal * factor)];
+    std::exclusive_scan(cell_offsets.begin(), cell_offsets.end(), cell_offsets.begin(), uint32_t{0});
+    in_edges_.resize(indices.size());
+    uint64_t* const edges = in_edges_.data();
+    for (size_t i = 0; i < indices.size(); ++i)
+      edges[cell_offsets[get_high_half(ordinals[i] * factor)]++] = pack_key(indices[i], ordinals[i]);
+
     uint64_t* keys = sorter_.append_keys(indices.size(), memory_bytes_ * kSorterMemoryShare);
     Array<uint32_t> offsets = compute_group_offsets(indices, sorted_indices_);
-    for (const uint32_t index : indices) keys[offsets[index]++] = pack_key(ranks_[index], *ordinal++);
-  }
-
-  void check_account_count(uint64_t account_count) const {
-    if (account_count <= ordinal_divider_.get_divisor()) return;
-    throw Error(
-        ErrorCode::kInvalidInput,
-        "the graph has too many accounts: one of {} shards has {}, which needs more than {} vertex IDs",
-        numbering_.get_shard_count(), account_count, kNoVertex - 1);
+    for (const uint64_t edge : in_edges_)
+      keys[offsets[get_high_half(edge)]++] = pack_key(ranks_[get_high_half(edge)], get_low_half(edge));
   }
 
   void write_account(Key key, ShardWriter& writer) {
@@ -147,12 +144,7 @@ class ShardBuilder {
 
   const Array<uint64_t>& make_in_edges(std::span<const uint64_t> keys, uint32_t index_offset) {
     in_edges_.resize(keys.size());
-    std::ranges::transform(keys, in_edges_.begin(), [&](uint64_t key) {
-      const uint32_t ordinal = get_low_half(key);
-      return make_in_edge_key(get_high_half(key) + index_offset,
-                              numbering_.make_vertex(ordinal_divider_.get_remainder(ordinal),
-                                                     ordinal_divider_.get_quotient(ordinal)));
-    });
+    std::ranges::transform(keys, in_edges_.begin(), std::bind_front(std::plus(), pack_key(index_offset, 0)));
     return in_edges_;
   }
 
@@ -172,8 +164,7 @@ class ShardBuilder {
 
   TaskContext& context_;
   size_t memory_bytes_;  // without that of `buckets_`
-  VertexNumbering numbering_;
-  Divider ordinal_divider_;
+  OrdinalLayout ordinal_layout_;
   KeyCodec bucket_codec_;
   BucketStore buckets_;            // (key, kNoVertex) for each source, then (target key, source ordinal)
   Array<uint32_t> source_counts_;  // by bucket
@@ -189,11 +180,7 @@ class ShardBuilder {
   uint64_t first_sink_index_ = 0;
   Array<uint32_t> sorted_indices_;  // in `dictionary_`, by rank in the current bucket
   Array<uint32_t> ranks_;           // the inverse
-
-  // Of the current segment.
-  Array<uint32_t> ordinals_;
-  Array<uint32_t> indices_;
-  Array<uint64_t> in_edges_;
+  Array<uint64_t> in_edges_;        // scratch space
 };
 
 }  // namespace

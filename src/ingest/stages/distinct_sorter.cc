@@ -80,6 +80,10 @@ void DistinctSorter::release_memory(size_t memory_bytes) {
 // the vectorized sort is several times faster than a heap.
 void DistinctSorter::drain_keys(const KeyVisitor& visit) {
   if (!try_sort_by_insertion(keys_)) sort_unique_keys(keys_);
+  if (runs_.empty() && keys_.size() <= kRunCountMax * kBatchKeyCount) {
+    if (!keys_.empty()) visit(keys_);
+    return keys_.clear();
+  }
   std::list<RunCursor> cursors;
   cursors.push_back({nullptr, keys_, {}});
   for (SpillQueue& run : runs_) cursors.push_back({&run, {}, {}});

@@ -1,5 +1,6 @@
 // Chunks whose records start with an AccountKey. The token width starts at one byte. In place of a record,
-// the token 0 and one byte set the width for the rest of the chunk.
+// the token 0 and one byte set the width for the rest of the chunk. If that byte is 0, four more set the
+// section number instead.
 #pragma once
 
 #include "ingest/stages/account_key.h"
@@ -31,6 +32,29 @@ class KeyChunkWriter : public ChunkWriter {
     commit(destination, codec.write_key(reserve(destination, codec.get_encoded_size(key)), key));
   }
 
+  // The same for keys that the selected codec can write.
+  template <class Key>
+  void append_keys(uint32_t destination, std::span<const Key> keys) {
+    constexpr size_t kKeysPerReservation = 16;
+    const KeyCodec codec = codec_;
+    for (size_t first = 0; first < keys.size(); first += kKeysPerReservation) {
+      const auto part = keys.subspan(first, std::min(kKeysPerReservation, keys.size() - first));
+      size_t size = 0;
+      for (const Key key : part) size += codec.get_encoded_size(key);
+      uint8_t* output = reserve(destination, size);
+      for (const Key key : part) output = codec.write_key(output, key);
+      commit(destination, output);
+    }
+  }
+
+  // Sets RecordTail::section for the following records of `destination`.
+  void start_section(uint32_t destination, uint32_t section) {
+    const size_t zero_count = codec_.get_token_width() + 1;
+    uint8_t* output = std::fill_n(reserve(destination, zero_count + sizeof(section)), zero_count, 0);
+    store_unaligned(output, section);
+    commit(destination, output + sizeof(section));
+  }
+
  private:
   uint32_t destination_count_;
   KeyCodec codec_;
@@ -41,15 +65,7 @@ struct RecordTail {
   uint32_t producer;
   KeyCodec codec;
   const uint8_t* input;
-
-  uint32_t read_varint() {
-    if (*input < 0x80) [[likely]]
-      return *input++;
-    ByteReader reader({input, kVarintBytesMax});
-    const uint64_t value = reader.read_varint();
-    input += kVarintBytesMax - reader.get_remaining_size();
-    return value;
-  }
+  uint32_t section;
 };
 
 // Calls `visit(Key, RecordTail&)` for each record. It must advance the tail's `input` to the record's
@@ -61,12 +77,17 @@ void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t desti
   runtime.read_chunks(input_index, destination, [&](uint32_t producer, ByteSpan block) {
     // The compiler keeps these copies in registers, although the visitor stores bytes.
     const Visitor visit_record = visit;
-    RecordTail tail{producer, producer == last_tail.producer ? last_tail.codec : KeyCodec(), block.data()};
+    RecordTail tail = producer == last_tail.producer ? last_tail : RecordTail{producer, KeyCodec()};
+    tail.input = block.data();
     const uint8_t* const end = block.data() + block.size();
     while (tail.input < end) {
       if (tail.codec.peek_token(tail.input) == 0) [[unlikely]] {
         tail.input += tail.codec.get_token_width();
-        tail.codec = KeyCodec(*tail.input++);
+        if (const size_t width = *tail.input++; width != 0) {
+          tail.codec = KeyCodec(width);
+        } else {
+          tail.section = load_unaligned<uint32_t>(std::exchange(tail.input, tail.input + sizeof(uint32_t)));
+        }
         continue;
       }
       visit_record(tail.codec.read_key<Key>(tail.input), tail);

@@ -18,15 +18,19 @@ IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
   RowCounts& rows = *total.mutable_rows();
   TransferTotals& transfers = *total.mutable_transfers();
   transfers.set_token_width(1);
+  total.set_ordinal_stride(1);
   for (const IngestTaskResult& result : results) {
     rows.set_read(rows.read() + result.rows().read());
     rows.set_kept(rows.kept() + result.rows().kept());
     rows.set_filtered(rows.filtered() + result.rows().filtered());
     rows.set_rejected(rows.rejected() + result.rows().rejected());
     transfers.set_count(transfers.count() + result.transfers().count());
-    transfers.set_size_bytes(transfers.size_bytes() + result.transfers().size_bytes());
+    transfers.set_target_bytes(transfers.target_bytes() + result.transfers().target_bytes());
+    transfers.set_source_count(transfers.source_count() + result.transfers().source_count());
+    transfers.set_source_bytes(transfers.source_bytes() + result.transfers().source_bytes());
     transfers.set_token_width(std::max(transfers.token_width(), result.transfers().token_width()));
     transfers.set_has_text_ids(transfers.has_text_ids() || result.transfers().has_text_ids());
+    total.set_ordinal_stride(std::max(total.ordinal_stride(), result.ordinal_stride()));
     total.mutable_split_reports()->MergeFrom(result.split_reports());
     total.mutable_large_chunks()->MergeFrom(result.large_chunks());
     total.mutable_problems()->MergeFrom(result.problems());

@@ -54,7 +54,7 @@ class SplitScanner {
         spec_(parameters.spec()),
         splits_(list_splits(context, parameters)),
         filter_(spec_, exclusions),
-        writer_(context.runtime, parameters.shard_count()) {
+        writer_(context.runtime, parameters) {
     for (const InputSplit& split : splits_) total_bytes_ += split.end() - split.begin();
   }
 

@@ -1,27 +1,152 @@
 #include "ingest/stages/transfer_writer.h"
 
+#include <numeric>
 #include <tuple>
 
+#include "base/compute_pool.h"
+#include "graph/value_group.h"
+#include "ingest/stages/bucket_store.h"
 #include "ingest/stages/large_chunks.h"
 #include "ingest/stages/tasks.h"
 
 namespace roundtrip {
+namespace {
 
-TransferWriter::TransferWriter(TaskRuntime& runtime, uint32_t shard_count)
-    : shard_count_(shard_count), chunks_(runtime, kEdgeChannel, shard_count) {}
+constexpr size_t kBytesPerSortedRowMax = 64;
+constexpr uint32_t kRunSizeMax = TransferWriter::kRunMemoryBytes / kBytesPerSortedRowMax;
 
-void TransferWriter::write_records(size_t count, uint64_t token_bits, auto get_transfer) {
-  const KeyCodec codec = chunks_.select_codec(token_bits);
-  const uint32_t shard_count = shard_count_;
-  for (size_t index = 0; index < count; ++index) {
-    const auto [source_account, source, target] = get_transfer(index);
-    const uint32_t shard = select_bucket(source_account.compute_hash(), shard_count);
-    uint8_t* output = chunks_.reserve(shard, codec.get_encoded_size(source) + codec.get_encoded_size(target));
-    chunks_.commit(shard, codec.write_key(codec.write_key(output, source), target));
+uint32_t select_shard(AccountView account, uint32_t shard_count) {
+  return select_bucket(account.compute_hash(), shard_count);
+}
+
+}  // namespace
+
+// The loops work on local copies of members, which every store of a byte would otherwise reload.
+template <class Key>
+class TransferWriter::SpanWriter {
+ public:
+  explicit SpanWriter(TransferWriter& writer)
+      : writer_(writer),
+        span_index_(writer.totals_.span_count()),
+        routes_(writer.runtime_, kRouteChannel, span_index_ + 1) {}
+
+  void write_runs() {
+    for (uint32_t shard = 0; shard < writer_.shard_count_; ++shard) {
+      if (writer_.run_sizes_[shard] == 0) continue;
+      ComputePool::run_pending_jobs();
+      decode_run(shard);
+      sort_run();
+      write_sources(shard, write_targets());
+    }
+    routes_.finish();
   }
-  totals_.set_count(totals_.count() + count);
-  totals_.set_size_bytes(totals_.size_bytes() + 2 * count * codec.get_token_width());
-  totals_.set_token_width(codec.get_token_width());
+
+ private:
+  struct Row {
+    Key source;
+    Key target;
+    uint32_t target_shard;
+    uint32_t cell;  // the leading bits of the source's order hash
+  };
+
+  void decode_run(uint32_t shard) {
+    rows_.resize(writer_.run_sizes_[shard]);
+    const int cell_bits = std::max<int>(std::bit_width(rows_.size()), BucketStore::kBucketBits);
+    cell_offsets_.assign(size_t{1} << cell_bits, 0);
+    Row* row = rows_.data();
+    const auto read_row = [&row, cell_bits, codec = writer_.codec_, shard_count = writer_.shard_count_,
+                           cell_sizes = cell_offsets_.data()](const uint8_t*& input) {
+      const auto source = codec.template read_key<Key>(input);
+      const auto target = codec.template read_key<Key>(input);
+      const uint32_t target_shard =
+          target.is_integer() ? select_shard(target.get_integer_account(), shard_count)
+                              : load_unaligned<uint32_t>(std::exchange(input, input + sizeof(uint32_t)));
+      const uint32_t cell = source.compute_order_hash() >> (64 - cell_bits);
+      ++cell_sizes[cell];
+      *row++ = {source, target, target_shard, cell};
+    };
+    const std::span<const ByteSpan> pages = writer_.runs_.list_pages(shard);
+    for (size_t i = 0; i < pages.size(); ++i)
+      BucketPages::visit_records(pages[i], pages[std::min(i + 1, pages.size() - 1)].data(), read_row);
+  }
+
+  void sort_run() {
+    std::exclusive_scan(cell_offsets_.begin(), cell_offsets_.end(), cell_offsets_.begin(), uint32_t{0});
+    order_.resize(rows_.size());
+    for (uint32_t index = 0; const Row& row : rows_) order_[cell_offsets_[row.cell]++] = index++;
+  }
+
+  // Also writes the routes. Returns the sources without adjacent duplicates.
+  std::span<const Key> write_targets() {
+    const KeyCodec codec = writer_.codec_;
+    KeyChunkWriter& targets = writer_.targets_;
+    const Row* const rows = rows_.data();
+    sources_.resize(rows_.size());
+    Key* last_source = sources_.data();
+    Key previous_source = rows[order_[0]].source;
+    ValueGroup group;
+    for (std::span<const uint32_t> indexes = order_; !indexes.empty();) {
+      const bool is_first_group = indexes.size() == order_.size();
+      indexes = group.append_prefix(indexes);
+      for (uint32_t& value : group) {
+        const Row row = rows[value];
+        const bool has_next_source = row.source != std::exchange(previous_source, row.source);
+        last_source += has_next_source;
+        *last_source = row.source;
+        value = 2 * row.target_shard + has_next_source;
+        uint8_t* output = targets.reserve(row.target_shard, codec.get_encoded_size(row.target));
+        targets.commit(row.target_shard, codec.write_key(output, row.target));
+      }
+      group[0] |= is_first_group;
+      routes_.commit(span_index_,
+                     group.write_values(routes_.reserve(span_index_, group.get_encoded_bytes_max())));
+    }
+    return {sources_.data(), last_source + 1};
+  }
+
+  void write_sources(uint32_t shard, std::span<const Key> sources) {
+    writer_.sources_.start_section(shard, span_index_);
+    writer_.sources_.append_keys(shard, sources);
+    writer_.totals_.set_source_count(writer_.totals_.source_count() + sources.size());
+  }
+
+  TransferWriter& writer_;
+  uint32_t span_index_;
+  ChunkWriter routes_;
+
+  // Of the current run.
+  Array<Row> rows_;
+  Array<uint32_t> cell_offsets_;
+  Array<uint32_t> order_;
+  Array<Key> sources_;
+};
+
+TransferWriter::TransferWriter(TaskRuntime& runtime, const IngestParameters& parameters)
+    : runtime_(runtime),
+      shard_count_(parameters.shard_count()),
+      sources_(runtime, kSourceChannel, shard_count_),
+      targets_(runtime, kTargetChannel, shard_count_),
+      runs_(shard_count_, parameters.span_bytes(), [this] { write_span(); }),
+      run_sizes_(shard_count_, 0) {}
+
+void TransferWriter::store_rows(size_t count, uint64_t token_bits, auto get_row) {
+  if (get_byte_width(token_bits) > codec_.get_token_width()) write_span();
+  sources_.select_codec(token_bits);
+  const KeyCodec codec = codec_ = targets_.select_codec(token_bits);
+  const uint32_t shard_count = shard_count_;
+  uint32_t* const run_sizes = run_sizes_.data();
+  for (size_t index = 0; index < count; ++index) {
+    const auto [edge, source, target] = get_row(index);
+    const uint32_t shard = select_shard(edge.source, shard_count);
+    uint8_t* output =
+        runs_.append_record(shard, codec.get_encoded_size(source) + codec.get_encoded_size(target) +
+                                       (target.is_integer() ? 0 : sizeof(uint32_t)));
+    output = codec.write_key(codec.write_key(output, source), target);
+    // The hash of text needs its unpacked form.
+    if (!target.is_integer()) store_unaligned(output, select_shard(edge.target, shard_count));
+    if (++run_sizes[shard] == kRunSizeMax) [[unlikely]]
+      write_span();
+  }
 }
 
 void TransferWriter::write_transfers(const FilteredBatch& batch) {
@@ -36,9 +161,10 @@ void TransferWriter::write_integer_transfers(std::span<const int64_t> sources,
     token_bits |= IntegerKey::from_integer(sources[index]).get_token() |
                   IntegerKey::from_integer(targets[index]).get_token();
   }
-  write_records(sources.size(), token_bits, [sources, targets](size_t index) {
-    return std::tuple(AccountView::from_integer(sources[index]), IntegerKey::from_integer(sources[index]),
-                      IntegerKey::from_integer(targets[index]));
+  store_rows(sources.size(), token_bits, [sources, targets](size_t index) {
+    return std::tuple(
+        AccountEdge{AccountView::from_integer(sources[index]), AccountView::from_integer(targets[index])},
+        IntegerKey::from_integer(sources[index]), IntegerKey::from_integer(targets[index]));
   });
 }
 
@@ -48,6 +174,7 @@ void TransferWriter::write_edges(std::span<const AccountEdge> edges) {
   };
   size_t size_max = 0;
   for (const auto& [source, target] : edges) size_max += get_size_max(source) + get_size_max(target);
+  if (size_max > 0) totals_.set_has_text_ids(true);
   packed_text_.resize(size_max);
   keys_.resize(2 * edges.size());
   uint8_t* text = packed_text_.data();
@@ -57,17 +184,34 @@ void TransferWriter::write_edges(std::span<const AccountEdge> edges) {
     token_bits |= (keys[2 * index] = AccountKey::pack_account(edges[index].source, text)).get_token();
     token_bits |= (keys[2 * index + 1] = AccountKey::pack_account(edges[index].target, text)).get_token();
   }
-  write_records(edges.size(), token_bits, [edges, keys](size_t index) {
-    return std::tuple(edges[index].source, keys[2 * index], keys[2 * index + 1]);
+  store_rows(edges.size(), token_bits, [edges, keys](size_t index) {
+    return std::tuple(edges[index], keys[2 * index], keys[2 * index + 1]);
   });
-  totals_.set_size_bytes(totals_.size_bytes() + (text - packed_text_.data()));
-  if (size_max > 0) totals_.set_has_text_ids(true);
+}
+
+void TransferWriter::write_span() {
+  const uint64_t row_count = std::reduce(run_sizes_.begin(), run_sizes_.end(), uint64_t{0});
+  if (row_count == 0) return;
+  totals_.has_text_ids() ? SpanWriter<AccountKey>(*this).write_runs()
+                         : SpanWriter<IntegerKey>(*this).write_runs();
+  runs_.clear();
+  run_sizes_.assign(shard_count_, 0);
+  totals_.set_count(totals_.count() + row_count);
+  totals_.set_span_count(totals_.span_count() + 1);
+  totals_.set_span_row_count_max(std::max(totals_.span_row_count_max(), row_count));
 }
 
 void TransferWriter::finish(IngestTaskResult& result) {
-  chunks_.finish();
+  write_span();
+  const auto finish_chunks = [](ChunkWriter& writer) {
+    writer.finish();
+    return std::reduce(writer.get_chunk_sizes().begin(), writer.get_chunk_sizes().end());
+  };
+  totals_.set_source_bytes(finish_chunks(sources_));
+  totals_.set_target_bytes(finish_chunks(targets_));
+  totals_.set_token_width(codec_.get_token_width());
   *result.mutable_transfers() = totals_;
-  report_large_chunks(chunks_, result);
+  report_large_chunks(targets_, result);
 }
 
 }  // namespace roundtrip

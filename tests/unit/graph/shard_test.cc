@@ -20,7 +20,7 @@ class ShardTest : public testing::Test {
  protected:
   void SetUp() override {
     std::mt19937_64 random(1);
-    ShardWriter writer(blobs, 0, /*shard_count=*/7);
+    ShardWriter writer(blobs, 0);
     for (uint32_t index = 0; index < 40000; ++index) {
       accounts.push_back(index < 20000 ? std::to_string(index * 7) : fmt::format("IBAN{}", index));
       writer.append_account(AccountView::parse_text(accounts.back()));
@@ -60,11 +60,10 @@ TEST_F(ShardTest, ReadsTheEdgesOfVersion1) {
 }
 
 TEST_F(ShardTest, StoresOrderedSourcesAsDifferences) {
-  const VertexNumbering numbering(100);
-  ShardWriter writer(blobs, 1, numbering.get_shard_count());
+  ShardWriter writer(blobs, 1);
   writer.append_account(AccountView::from_integer(1));
   for (uint32_t edge = 0; edge < 100'000; ++edge) {
-    writer.append_in_edges({{make_in_edge_key(0, numbering.make_vertex(edge % 1000 * 100, edge / 1000))}});
+    writer.append_in_edges({{make_in_edge_key(0, edge * 100)}});
   }
   EXPECT_LT(writer.finish().in_edges().size(), 100'000);
 }
@@ -87,20 +86,24 @@ TEST_F(ShardTest, RejectsATargetWithoutAnAccount) {
 TEST(EdgeFrameTest, EncodesEveryWidthEquallyWithEachInstructionSet) {
   std::mt19937_64 random(1);
   std::vector<uint64_t> runs;
-  std::vector<Vertex> expected_sources;
+  std::vector<uint32_t> ordinals;
   for (uint32_t target = 0; target < 2000; ++target) {
-    runs.push_back(pack_key(target, expected_sources.size()));
+    runs.push_back(pack_key(target, ordinals.size()));
     for (uint32_t count = 1 + random() % 40, source = 0; count > 0; --count)
-      expected_sources.push_back(source += random() >> (32 + target % 32));
+      ordinals.push_back(source += random() >> (32 + target % 32));
   }
-  runs.push_back(expected_sources.size());
-  for (const uint32_t shard_count : {1, 96}) {
+  runs.push_back(ordinals.size());
+  for (const OrdinalLayout layout :
+       {OrdinalLayout{96, kNoVertex / 96}, OrdinalLayout{5000, 3}, OrdinalLayout{7, 1}}) {
+    std::vector<Vertex> expected_sources;
+    for (const uint32_t ordinal : ordinals)
+      expected_sources.push_back(ordinal % layout.stride * layout.shard_count + ordinal / layout.stride);
     std::set<uint64_t> checksums;
     run_with_each_instruction_set([&] {
-      Array<Vertex> sources{std::span<const Vertex>(expected_sources)};
+      Array<Vertex> sources;
       Array<uint32_t> targets;
       Buffer frame;
-      encode_edge_frame(runs, sources, shard_count, frame);
+      encode_edge_frame(runs, ordinals, layout, frame);
       checksums.insert(compute_checksum(frame));
       decode_edge_frame(frame, /*version=*/2, runs.size(), targets, sources);
       EXPECT_TRUE(std::ranges::equal(sources, expected_sources));

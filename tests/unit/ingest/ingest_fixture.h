@@ -11,6 +11,7 @@
 #include "ingest/ingest_stages.h"
 #include "ingest/listing.h"
 #include "ingest/plan.h"
+#include "ingest/stages/tasks.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
 #include "unit/support/temporary_directory.h"
@@ -25,7 +26,8 @@ struct IngestOutcome {
   EdgeSet edges;
   std::vector<std::vector<std::string>> accounts;  // by shard and local index
   std::vector<StagePlan> stages;
-  std::vector<uint64_t> edge_bytes;  // by stage: the size of the chunks of channel 0
+  uint64_t shuffled_bytes = 0;
+  uint64_t vertex_digest = 0;  // of the edges as vertices, in the order of their frames
   uint64_t spilled_bytes = 0;
 };
 
@@ -82,7 +84,8 @@ class IngestFixture : public testing::Test {
     IngestOutcome outcome;
     outcome.summary = merge_ingest_stages(runner.run_stages([&](std::span<const StageResults> stages) {
       if (stages.size() == 1 && on_input_read) on_input_read();
-      if (!stages.empty()) outcome.edge_bytes.push_back(runner.count_chunk_bytes(stages.size() - 1, 0));
+      for (const uint32_t channel : {kSourceChannel, kTargetChannel})
+        outcome.shuffled_bytes += stages.empty() ? 0 : runner.count_chunk_bytes(stages.size() - 1, channel);
       std::optional<StagePlan> stage = planner(stages);
       if (stage) outcome.stages.push_back(*stage);
       return stage;
@@ -122,6 +125,7 @@ class IngestFixture : public testing::Test {
     for (size_t shard = 0; shard < outcome.accounts.size(); ++shard) {
       scan_in_edges(blobs, outcome.summary.shards(shard), [&](auto targets, auto sources) {
         for (size_t i = 0; i < targets.size(); ++i) {
+          outcome.vertex_digest = mix_bits(outcome.vertex_digest + i) + pack_key(targets[i], sources[i]);
           outcome.edges.emplace(
               outcome.accounts[numbering.get_shard(sources[i])].at(numbering.get_local_index(sources[i])),
               outcome.accounts[shard].at(targets[i]));

@@ -27,14 +27,14 @@ class IngestTest : public IngestFixture {
     }
   }
 
-  // Writes rows with a skewed source, and returns the distinct edges.
+  // Writes rows with a hub among the sources and another among the targets, and returns the distinct edges.
   EdgeSet write_random_rows(size_t row_count, uint64_t account_count, uint64_t seed = 1) {
     std::mt19937_64 random(seed);
     EdgeSet edges;
     std::string text = "source,target\n";
     for (size_t row = 0; row < row_count; ++row) {
       const std::string source = make_account(random() % 4 == 0 ? 3 : random() % account_count);
-      const std::string target = make_account(random() % account_count);
+      const std::string target = make_account(random() % 4 == 0 ? 4 : random() % account_count);
       text += fmt::format("{},{}\n", source, target);
       edges.emplace(source, target);
     }
@@ -69,25 +69,30 @@ TEST_F(IngestTest, WritesTheSameShardsWithOtherSplitsAndMemory) {
   }
 }
 
+// The ranks of a stored job depend on this order, and are computed again if its pieces are destroyed.
+TEST_F(IngestTest, KeepsTheVerticesAndFramesOfStoredJobs) {
+  write_random_rows(150'000, 40'000);
+  EXPECT_EQ(ingest_path("input.csv").vertex_digest, 8067447967204234963);
+}
+
 TEST_F(IngestTest, GivesMoreMemoryToTheShardOfAHub) {
   shard_count = 8;
   write_random_rows(20'000, 3000);
-  const std::vector<TaskPlan> tasks = ingest_path("input.csv").stages.at(2).tasks;
+  const std::vector<TaskPlan> tasks = ingest_path("input.csv").stages.at(4).tasks;
   EXPECT_EQ(std::ranges::max_element(tasks, {}, &TaskPlan::memory_bytes) - tasks.begin(),
-            select_bucket(AccountView::parse_text(make_account(3)).compute_hash(), shard_count));
+            select_bucket(AccountView::parse_text(make_account(4)).compute_hash(), shard_count));
   EXPECT_GT(std::ranges::max(tasks, {}, &TaskPlan::memory_bytes).memory_bytes,
             std::ranges::min(tasks, {}, &TaskPlan::memory_bytes).memory_bytes);
 }
 
-TEST_F(IngestTest, ShufflesIbansAtAboutHalfTheirSize) {
+TEST_F(IngestTest, ShufflesIbansAtHalfTheirSizeAndRepeatedSourcesRarely) {
   constexpr uint64_t kRowCount = 10'000;
   std::string text = "src,dst\n";
   for (uint64_t row = 0; row < kRowCount; ++row)
     text += fmt::format("DE{:020},DE{:020}\n", mix_bits(row % 999), mix_bits(row));
   const IngestOutcome outcome = ingest_text(text);
   EXPECT_EQ(outcome.stages.back().program, "ingest.build");
-  EXPECT_LT(outcome.edge_bytes[0], 27 * kRowCount);
-  EXPECT_LT(outcome.edge_bytes[2], 15 * kRowCount);
+  EXPECT_LT(outcome.shuffled_bytes, 18 * kRowCount);
 }
 
 TEST_F(IngestTest, IngestsMoreCopiesOfOneRowThanFitTheMemory) {
