@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace roundtrip {
 namespace {
@@ -31,6 +33,8 @@ void validate_parts(std::string_view text, size_t part_count_min, size_t part_co
 }
 
 }  // namespace
+
+uint64_t digest_blob_id(std::string_view blob_id) { return compute_checksum(as_bytes(blob_id)); }
 
 void validate_blob_id(std::string_view blob_id) { validate_parts(blob_id, 3, 3); }
 void validate_blob_prefix(std::string_view prefix) { validate_parts(prefix, 1, 2); }

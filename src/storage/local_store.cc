@@ -207,17 +207,29 @@ std::optional<BlobRef> LocalStore::find_blob(const std::string& blob_id) const {
   return blob;
 }
 
+void LocalStore::add_to_digest(const std::string& blob_id, uint64_t change) {
+  const auto entry = digest_by_job_.try_emplace(std::string(get_job_prefix(blob_id))).first;
+  entry->second += change;
+  if (entry->second == 0) digest_by_job_.erase(entry);
+}
+
+std::map<std::string, uint64_t, std::less<>> LocalStore::get_inventory_digests() const {
+  const std::lock_guard lock(mutex_);
+  return digest_by_job_;
+}
+
 void LocalStore::set_copy(const std::string& blob_id, std::optional<Copy> copy) {
-  ++status_.inventory_version;
-  unreadable_ids_.erase(blob_id);
+  const bool was_readable = unreadable_ids_.erase(blob_id) == 0;
   if (const auto previous = copies_.extract(blob_id)) {
     stored_bytes_ -= previous.mapped().size;
     status_.blob_count -= previous.mapped().is_listed;
+    if (previous.mapped().is_listed && was_readable) add_to_digest(blob_id, -digest_blob_id(blob_id));
   }
   if (!copy) return;
-  copy->generation = status_.inventory_version;
+  copy->generation = ++generation_count_;
   stored_bytes_ += copy->size;
   status_.blob_count += copy->is_listed;
+  if (copy->is_listed) add_to_digest(blob_id, digest_blob_id(blob_id));
   copies_.emplace(blob_id, *copy);
 }
 
@@ -299,7 +311,7 @@ void LocalStore::set_readable(const std::string& blob_id, const Copy& copy, bool
   const auto current = copies_.find(blob_id);
   if (!copy.is_listed || current == copies_.end() || current->second.generation != copy.generation) return;
   if (is_readable ? unreadable_ids_.erase(blob_id) > 0 : unreadable_ids_.insert(blob_id).second) {
-    ++status_.inventory_version;
+    add_to_digest(blob_id, is_readable ? digest_blob_id(blob_id) : -digest_blob_id(blob_id));
   }
 }
 

@@ -35,7 +35,6 @@ struct LocalStoreStatus {
   uint64_t stored_bytes = 0;
   uint64_t available_bytes = 0;  // what can still be written
   uint64_t dropped_copy_count = 0;
-  uint64_t inventory_version = 0;  // grows with every change of the inventory; restarts with the process
 };
 
 // Writes one local copy. Destroying it before finish returns discards the copy; so does any exception.
@@ -64,6 +63,8 @@ class LocalStore {
   std::optional<BlobRef> find_blob(const std::string& blob_id) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
   std::vector<std::string> list_blobs(std::string_view prefix = {}) const;
+  // By job, the sum of digest_blob_id over those IDs.
+  std::map<std::string, uint64_t, std::less<>> get_inventory_digests() const;
   // The jobs of the dropped and the unreadable copies, whose files only fence_and_delete and a repair remove.
   std::set<std::string> list_jobs_of_dropped_copies() const;
   LocalStoreStatus get_status() const;
@@ -107,7 +108,8 @@ class LocalStore {
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
   void set_readable(const std::string& blob_id, const Copy& copy, bool is_readable);
 
-  // Requires `mutex_`.
+  // These require `mutex_`.
+  void add_to_digest(const std::string& blob_id, uint64_t change);
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
 
   const LocalStoreOptions options_;
@@ -120,11 +122,13 @@ class LocalStore {
   std::map<std::string, Copy, std::less<>> copies_;
   std::set<std::string, std::less<>>
       unreadable_ids_;  // their copies keep Copy::is_listed and their file name
+  std::map<std::string, uint64_t, std::less<>> digest_by_job_;
   std::set<std::string, std::less<>> fenced_prefixes_;
   std::set<std::string, std::less<>> claimed_ids_;
   std::vector<std::filesystem::path> unremoved_paths_;
   std::condition_variable claim_released_;
   LocalStoreStatus status_;
+  uint64_t generation_count_ = 0;
 };
 
 }  // namespace roundtrip

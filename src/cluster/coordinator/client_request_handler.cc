@@ -41,6 +41,7 @@ void ClientRequestHandler::execute_new_requests(const std::optional<Error>& halt
 void ClientRequestHandler::answer_due_requests() {
   std::erase_if(waiting_requests_, [this](const WaitingRequest& waiting) {
     try {
+      if (needs_unloaded_job(waiting.request)) return false;
       if (waiting.input_check && !waiting.input_check->poll_completion()) return false;
     } catch (const Error& error) {
       answer_request(waiting, error);
@@ -52,9 +53,19 @@ void ClientRequestHandler::answer_due_requests() {
   });
 }
 
-bool ClientRequestHandler::must_defer(const ClientRequest& request) const {
+bool ClientRequestHandler::needs_unloaded_job(const ClientRequest& request) {
+  const ClientAction action = request.action();
+  const bool needs_checkpoint =
+      action == ACTION_SUBMIT || action == ACTION_GET_RESULTS || action == ACTION_GET_COMPONENTS;
+  if (!needs_checkpoint && action != ACTION_GET_RANGES) return false;
+  Job* job =
+      action == ACTION_SUBMIT ? context_.jobs.find_job_by_name(request.spec().name()) : &get_job(request);
+  return job != nullptr && !loader_.request_job(*job) && (!needs_checkpoint || job->has_only_record());
+}
+
+bool ClientRequestHandler::must_defer(const ClientRequest& request) {
   if (request.action() == ACTION_GET_CLUSTER) return false;
-  return importer_.is_import_pending() ||
+  return importer_.is_import_pending() || needs_unloaded_job(request) ||
          (request.action() == ACTION_SUBMIT && context_.jobs.is_name_reserved(request.spec().name()));
 }
 
@@ -113,7 +124,8 @@ ClientReply ClientRequestHandler::make_reply(const ClientRequest& request) {
       *reply.mutable_cluster() = make_cluster_status();
       break;
     case ACTION_DECOMMISSION:
-      *reply.mutable_node() = make_node_status(*context_.membership.find_node(request.node()));
+      *reply.mutable_node() =
+          make_node_status(*context_.membership.find_node(request.node()), compute_copy_shortage());
       break;
     case ACTION_DELETE:
       break;
@@ -259,7 +271,13 @@ void ClientRequestHandler::decommission_node(const std::string& address,
   membership.store_record(node);
 }
 
-NodeStatus ClientRequestHandler::make_node_status(NodeIndex node) const {
+CopyShortage ClientRequestHandler::compute_copy_shortage() const {
+  CopyShortage shortage = repairer_.compute_shortage();
+  shortage.add_shortage(auditor_.compute_shortage());
+  return shortage;
+}
+
+NodeStatus ClientRequestHandler::make_node_status(NodeIndex node, const CopyShortage& shortage) const {
   const Member& member = context_.membership[node];
   NodeStatus status;
   *status.mutable_info() = member.get_info();
@@ -267,7 +285,7 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node) const {
   status.set_disk_fault(member.disk_fault);
   status.set_warning(member.warning);
   if (member.record.is_decommissioned()) {
-    status.set_state(repairer_.is_drained(node) ? NODE_DECOMMISSIONED : NODE_DECOMMISSIONING);
+    status.set_state(shortage.undrained_nodes.contains(node) ? NODE_DECOMMISSIONING : NODE_DECOMMISSIONED);
   } else {
     status.set_state(member.is_up ? NODE_UP : NODE_DOWN);
   }
@@ -276,16 +294,17 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node) const {
 
 ClusterStatus ClientRequestHandler::make_cluster_status() const {
   ClusterStatus status;
+  const CopyShortage shortage = compute_copy_shortage();
   for (NodeIndex node = 0; node < context_.membership.size(); ++node)
-    *status.add_nodes() = make_node_status(node);
+    *status.add_nodes() = make_node_status(node, shortage);
   std::sort(status.mutable_nodes()->begin(), status.mutable_nodes()->end(),
             [](const NodeStatus& left, const NodeStatus& right) {
               return left.info().address() < right.info().address();
             });
   status.set_coordinator(context_.term.node());
   status.set_epoch(context_.term.epoch());
-  status.set_under_replicated_blob_count(repairer_.get_under_replicated_count());
-  status.set_unreachable_blob_count(repairer_.get_unreachable_count());
+  status.set_under_replicated_blob_count(shortage.under_replicated_count);
+  status.set_unreachable_blob_count(shortage.unreachable_count);
   return status;
 }
 

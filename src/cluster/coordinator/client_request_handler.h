@@ -4,6 +4,8 @@
 
 #include <functional>
 #include <vector>
+
+#include "cluster/coordinator/maintenance/archive_auditor.h"
 #include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/maintenance/repair.h"
 #include "cluster/coordinator/state/job_version.h"
@@ -17,8 +19,13 @@ using ClientCallback = std::function<void(std::optional<Error> error, ClientRepl
 class ClientRequestHandler {
  public:
   ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,
-                       const ManifestImporter& importer)
-      : context_(context), runner_(runner), repairer_(repairer), importer_(importer) {}
+                       const ManifestImporter& importer, JobLoader& loader, const ArchiveAuditor& auditor)
+      : context_(context),
+        runner_(runner),
+        repairer_(repairer),
+        importer_(importer),
+        loader_(loader),
+        auditor_(auditor) {}
 
   void queue_request(ClientRequest request, ClientCallback on_reply);
   // With a `halt_error`, refuses them with kUnavailable instead.
@@ -33,7 +40,9 @@ class ClientRequestHandler {
     std::unique_ptr<ResubmissionCheck> input_check;
   };
 
-  bool must_defer(const ClientRequest& request) const;
+  bool must_defer(const ClientRequest& request);
+  // Also starts to load that job. Throws if it cannot be loaded.
+  bool needs_unloaded_job(const ClientRequest& request);
   void execute_request(WaitingRequest waiting);
   bool is_answer_due(const WaitingRequest& waiting);
   void apply_action(ClientRequest& request);
@@ -48,13 +57,16 @@ class ClientRequestHandler {
   void resume_job(Job& job);
   NodeIndex get_node(const std::string& address) const;
   void decommission_node(const std::string& address, const std::string& expected_version);
-  NodeStatus make_node_status(NodeIndex node) const;
+  CopyShortage compute_copy_shortage() const;
+  NodeStatus make_node_status(NodeIndex node, const CopyShortage& shortage) const;
   ClusterStatus make_cluster_status() const;
 
   CoordinatorContext& context_;
   JobRunner& runner_;
   Repairer& repairer_;
   const ManifestImporter& importer_;
+  JobLoader& loader_;
+  const ArchiveAuditor& auditor_;
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;
 };

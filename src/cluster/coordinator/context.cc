@@ -82,13 +82,13 @@ void CoordinatorContext::invalidate_job_caches(std::function<void()> on_acknowle
 }
 
 std::string CoordinatorContext::open_attempt() {
-  std::string attempt_id = format_attempt_id(term.epoch(), ++attempt_count_, coordinator_id_);
+  std::string attempt_id = format_attempt_id(term.epoch(), ++attempt_count_, coordinator_id);
   progress_by_attempt[attempt_id];
   return attempt_id;
 }
 
 bool CoordinatorContext::is_own_attempt(const std::string& attempt_id) const {
-  return attempt_id.ends_with(fmt::format("-{:x}", coordinator_id_));
+  return attempt_id.ends_with(fmt::format("-{:x}", coordinator_id));
 }
 
 }  // namespace roundtrip

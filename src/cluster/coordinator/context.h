@@ -20,8 +20,12 @@ inline constexpr double kLongCommandTimeoutSeconds = 7 * 24 * 3600;
 
 class CoordinatorContext {
  public:
-  CoordinatorContext(CoordinatorEnvironment& environment, CoordinatorTerm term, unsigned copy_count)
-      : environment(environment), term(std::move(term)), copy_count(copy_count) {}
+  CoordinatorContext(CoordinatorEnvironment& environment, CoordinatorTerm term, unsigned copy_count,
+                     const HistoryLimits& limits = {})
+      : environment(environment),
+        term(std::move(term)),
+        copy_count(copy_count),
+        jobs(environment, catalog, limits) {}
 
   double get_time_seconds() const { return environment.get_time_seconds(); }
 
@@ -50,10 +54,11 @@ class CoordinatorContext {
   const CoordinatorTerm term;
   // The synced copies that a commit requires.
   const unsigned copy_count;
+  const uint64_t coordinator_id = environment.generate_random_id();
   Membership membership{environment};
   SlowNodeDetector slow_node_detector{membership};
-  BlobCatalog catalog{membership};
-  JobStore jobs{environment, catalog};
+  BlobCatalog catalog{membership, coordinator_id};
+  JobStore jobs;
   Job* running_job = nullptr;
   // The open attempts, with the progress that each of their nodes has reported.
   std::map<std::string, std::map<NodeIndex, double>> progress_by_attempt;
@@ -63,7 +68,6 @@ class CoordinatorContext {
   std::set<std::string> lost_blob_ids;
 
  private:
-  const uint64_t coordinator_id_ = environment.generate_random_id();
   uint64_t attempt_count_ = 0;
   uint64_t command_count_ = 0;
   uint64_t execution_count_ = 0;

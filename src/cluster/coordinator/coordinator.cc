@@ -16,8 +16,9 @@ constexpr double kDownNodePingSeconds = 1;
 
 Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term,
                          const std::string& failed_predecessor, unsigned copy_count,
-                         std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries)
-    : context_(environment, std::move(term), copy_count) {
+                         std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries,
+                         const HistoryLimits& limits)
+    : context_(environment, std::move(term), copy_count, limits) {
   context_.membership.load_records(node_entries);
   context_.jobs.load_jobs(job_entries);
   // The election has waited for that node already, so neither the warm-up nor repair does.
@@ -64,7 +65,9 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
                            : inventory.is_full()
                                ? inventory.sequence() > member.inventory_sequence
                                : member.session > 0 && inventory.sequence() == member.inventory_sequence + 1;
-  if (!is_in_order) {
+  const InventoryScope& scope = context_.catalog.get_scope();
+  if (inventory.scope_version() != scope.version()) *reply.mutable_inventory_scope() = scope;
+  if (!is_in_order || !context_.catalog.has_known_scope(inventory)) {
     reply.set_needs_full_inventory(true);
     return reply;
   }
@@ -143,6 +146,7 @@ void Coordinator::advance_state() {
   const Membership& membership = context_.membership;
   has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ || membership.have_nodes_reported();
   if (!has_warm_up_ended_) return;
+  loader_.advance_loads();
   if (!halt_error_) importer_.import_manifests();
   requests_.execute_new_requests(halt_error_);
   if (!halt_error_) {
@@ -151,6 +155,8 @@ void Coordinator::advance_state() {
     repairer_.repair_blobs();
     collector_.collect_garbage();
     manifests_.update_manifests();
+    archiver_.archive_jobs();
+    auditor_.audit_jobs();
     names_.release_names();
   }
   if (!manifests_.is_completion_pending()) requests_.answer_due_requests();

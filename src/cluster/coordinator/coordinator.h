@@ -7,6 +7,7 @@
 
 #include "cluster/coordinator/client_request_handler.h"
 #include "cluster/coordinator/maintenance/garbage_collector.h"
+#include "cluster/coordinator/maintenance/job_archiver.h"
 #include "cluster/coordinator/maintenance/manifest_keeper.h"
 #include "cluster/coordinator/maintenance/name_releaser.h"
 #include "cluster/coordinator/maintenance/repair.h"
@@ -23,7 +24,8 @@ class Coordinator {
   // Throws kCorrupt.
   Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term,
               const std::string& failed_predecessor, unsigned copy_count,
-              std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries);
+              std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries,
+              const HistoryLimits& limits = {});
 
   // Throws kConflict if the node belongs to another cluster or has seen a later epoch.
   HeartbeatReply handle_heartbeat(const Heartbeat& heartbeat);
@@ -39,11 +41,14 @@ class Coordinator {
   CoordinatorContext context_;
   JobRunner runner_{context_};
   Repairer repairer_{context_};
+  JobLoader loader_{context_};
+  JobArchiver archiver_{context_, repairer_};
+  ArchiveAuditor auditor_{context_, loader_, repairer_};
   ManifestImporter importer_{context_, runner_};
   GarbageCollector collector_{context_, importer_};
   ManifestKeeper manifests_{context_};
   NameReleaser names_{context_};
-  ClientRequestHandler requests_{context_, runner_, repairer_, importer_};
+  ClientRequestHandler requests_{context_, runner_, repairer_, importer_, loader_, auditor_};
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

@@ -38,6 +38,8 @@ class CoordinatorEnvironment {
   // Runs `on_confirmed` when every transaction queued so far has committed, and a write that began after this
   // call has proved that no later coordinator existed at the time of the call.
   virtual void confirm_writes(std::function<void()> on_confirmed) = 0;
+  // Passes the entries under `prefix`, in key order, after every transaction queued so far has committed.
+  virtual void read_prefix(std::string prefix, std::function<void(std::span<const KeyValue>)> on_read) = 0;
   virtual size_t get_queued_transaction_count() const = 0;
 };
 

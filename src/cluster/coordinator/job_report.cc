@@ -9,6 +9,7 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kSegmentsPerPage = 20000;
+constexpr size_t kArchiveBytesMax = kTransactionBytesMax / 2;
 
 void describe_state(const Job& job, JobStatus& status) {
   const JobRecord& record = job.record;
@@ -106,9 +107,22 @@ void list_partitions(const CoordinatorContext& context, const Job& job, JobStatu
   }
 }
 
+JobStatus make_archived_status(const CoordinatorContext& context, const Job& job) {
+  JobStatus status = job.record.archive().status();
+  status.mutable_spec()->set_name(job.get_spec().name());
+  status.set_coordinator(context.term.node());
+  status.set_epoch(context.term.epoch());
+  return status;
+}
+
 }  // namespace
 
 JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
+  if (job.record.has_archive()) {
+    JobStatus status = make_archived_status(context, job);
+    status.clear_finished_ranges();
+    return status;
+  }
   JobStatus status;
   InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
   input.clear_manifest();
@@ -125,7 +139,15 @@ JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
   return status;
 }
 
+std::optional<JobArchive> try_make_job_archive(const CoordinatorContext& context, const Job& job) {
+  JobArchive archive;
+  list_finished_intervals(job.ledger, *archive.mutable_status() = make_job_summary(context, job));
+  archive.set_commit_count(job.ledger.get_commit_count());
+  return archive.ByteSizeLong() <= kArchiveBytesMax ? std::optional(archive) : std::nullopt;
+}
+
 JobStatus make_job_status(const CoordinatorContext& context, const Job& job) {
+  if (job.record.has_archive()) return make_archived_status(context, job);
   JobStatus status = make_job_summary(context, job);
   list_finished_intervals(job.ledger, status);
   list_partitions(context, job, status);
@@ -182,7 +204,7 @@ ResultSnapshot make_range_page(const CoordinatorContext& context, const Job& job
     finished.set_index(index);
     finished.mutable_ranks()->set_first(range.first_rank);
     finished.mutable_ranks()->set_end(range.end_rank);
-    *finished.mutable_totals() = range.compute_totals();
+    *finished.mutable_totals() = range.totals;
     finished.set_is_reachable(true);
     for (const TaskCommit& commit : range.get_result_commits()) {
       const SearchResult& result = commit.result();

@@ -8,6 +8,8 @@ namespace roundtrip {
 // Without the lists that grow with the cluster or the graph.
 JobStatus make_job_summary(const CoordinatorContext& context, const Job& job);
 JobStatus make_job_status(const CoordinatorContext& context, const Job& job);
+// For a complete job with its checkpoint. Returns nothing if its status is too large for a record.
+std::optional<JobArchive> try_make_job_archive(const CoordinatorContext& context, const Job& job);
 
 // Only the job's ID and its component table.
 ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const Job& job);

@@ -132,6 +132,7 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kReadLocalBlob: {
       const std::optional<BlobRef> blob = services_.local_store.find_blob(command.read_local_blob());
       if (!blob) throw Error(ErrorCode::kNotFound, "there is no copy of blob {}", command.read_local_blob());
+      *reply.mutable_blob() = *blob;
       return reply.set_contents(as_text(services_.blobs.read_blob(*blob)));
     }
     default:

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "base/blocking_pool.h"
 #include "base/catch_error.h"
 #include "base/clock.h"
 #include "base/random_id.h"
@@ -25,6 +26,7 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
  public:
   Environment(Transport& transport, FencedStore& store, std::shared_ptr<EventQueue<Event>> events)
       : transport_(transport),
+        store_(store),
         stop_token_(store.get_stop_token()),
         events_(std::move(events)),
         writer_(store) {}
@@ -63,12 +65,27 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
       });
     });
   }
+  void read_prefix(std::string prefix, std::function<void(std::span<const KeyValue>)> on_read) override {
+    const auto read_entries = [this, prefix = std::move(prefix), on_read = std::move(on_read)] {
+      events_->push_event([on_read, entries = store_.read_prefix(prefix)](Coordinator&) {
+        on_read(entries);
+        return true;
+      });
+    };
+    writer_.confirm_writes([this, read_entries] {
+      reader_.submit_job([this, read_entries] {
+        if (catch_error(read_entries)) store_.depose();
+      });
+    });
+  }
   size_t get_queued_transaction_count() const override { return writer_.get_queued_count(); }
 
  private:
   Transport& transport_;
+  FencedStore& store_;
   const std::stop_token stop_token_;
   const std::shared_ptr<EventQueue<Event>> events_;
+  BlockingPool reader_{1};
   TransactionWriter writer_;
 };
 

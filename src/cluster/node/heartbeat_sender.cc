@@ -59,7 +59,7 @@ void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
         seed_contact_time = get_monotonic_seconds();
         locator_.ping_seeds();
       }
-      if (!needs_full_inventory_) sleep_for(interval_seconds_);
+      if (!needs_full_inventory_ && !inventory_reporter_.has_unlisted_group()) sleep_for(interval_seconds_);
     }
     if (const double now = get_monotonic_seconds(); now >= log_time) {
       spdlog::error("no_coordinator error=\"{}\"", services_.link.get_last_error());
@@ -68,29 +68,16 @@ void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
   }
 }
 
-InventoryUpdate HeartbeatSender::make_inventory_update() {
-  InventoryUpdate update;
-  update.set_sequence(++inventory_sequence_);
-  update.set_is_full(needs_full_inventory_);
-  if (needs_full_inventory_) inventory_.clear();
-  const uint64_t version = services_.local_store.get_status().inventory_version;
-  if (std::exchange(inventory_version_, version) == version && !needs_full_inventory_) return update;
-  std::vector<std::string> inventory = services_.local_store.list_blobs();
-  std::set_difference(inventory.begin(), inventory.end(), inventory_.begin(), inventory_.end(),
-                      google::protobuf::RepeatedPtrFieldBackInserter(update.mutable_added()));
-  std::set_difference(inventory_.begin(), inventory_.end(), inventory.begin(), inventory.end(),
-                      google::protobuf::RepeatedPtrFieldBackInserter(update.mutable_removed()));
-  inventory_ = std::move(inventory);
-  return update;
-}
-
 Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   Heartbeat heartbeat;
   *heartbeat.mutable_info() = services_.info;
   *heartbeat.mutable_load() = services_.measure_load();
   heartbeat.set_disk_fault(services_.disk_health.get_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
-  *heartbeat.mutable_inventory() = make_inventory_update();
+  *heartbeat.mutable_inventory() = inventory_reporter_.make_update(
+      services_.local_store.get_inventory_digests(),
+      [this](const std::string& job_id) { return services_.local_store.list_blobs(job_id); },
+      needs_full_inventory_, term.epoch());
   if (heartbeat.inventory().is_full()) {
     for (const std::string& job_id : services_.deletion_log.list_job_ids())
       heartbeat.add_deleted_job_ids(job_id);
@@ -129,7 +116,8 @@ std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const Coordinator
   const auto& [error, reply] = answer.front();
   if (error) throw *error;
   services_.accept_term(reply.term());
-  if (reply.term().epoch() != term.epoch() || (reply.needs_full_inventory() && needs_full_inventory_)) {
+  if (reply.term().epoch() != term.epoch() ||
+      (reply.needs_full_inventory() && needs_full_inventory_ && !reply.has_inventory_scope())) {
     throw Error(ErrorCode::kUnavailable, "the coordinator at {} has changed", term.node());
   }
   apply_reply(heartbeat, reply);
@@ -145,6 +133,7 @@ std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const Coordinator
 void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) {
   interval_seconds_ = reply.interval_seconds();
   needs_full_inventory_ = reply.needs_full_inventory();
+  inventory_reporter_.apply_reply(reply);
   if (needs_full_inventory_) return;
   services_.link.record_reply(reply);
   // The coordinator now counts this node as down, and expects its calls to end as if the connection had

@@ -6,6 +6,7 @@
 
 #include "cluster/node/command_handler.h"
 #include "cluster/node/coordinator_locator.h"
+#include "cluster/node/inventory_reporter.h"
 #include "cluster/node/link_meter.h"
 
 namespace roundtrip {
@@ -21,18 +22,14 @@ class HeartbeatSender {
                                                 const std::stop_token& stop_token);
   void apply_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply);
   Heartbeat make_heartbeat(const CoordinatorTerm& term);
-  InventoryUpdate make_inventory_update();
 
   NodeServices& services_;
   CommandHandler& commands_;
   CoordinatorLocator locator_;
   LinkMeter link_meter_;
   double interval_seconds_;
-  // What the coordinator has acknowledged, or is being sent.
   bool needs_full_inventory_ = true;
-  uint64_t inventory_sequence_ = 0;
-  uint64_t inventory_version_ = 0;
-  std::vector<std::string> inventory_;
+  InventoryReporter inventory_reporter_;
   // The heartbeats must not wait for the disk, or they could not report that it hangs.
   std::atomic<bool> is_saving_term_ = false;
   BlockingPool disk_pool_{1};

@@ -21,6 +21,7 @@ class IdleEnvironment : public CoordinatorEnvironment {
   LinkStatus get_link_status(const std::string&) override { return {}; }
   void queue_transaction(Transaction, std::string_view) override {}
   void confirm_writes(std::function<void()>) override {}
+  void read_prefix(std::string, std::function<void(std::span<const KeyValue>)>) override {}
   size_t get_queued_transaction_count() const override { return 0; }
 };
 
@@ -105,13 +106,15 @@ TEST_F(PlacementTest, PutsThePiecesCopiesOnDifferentMachines) {
 
 TEST_F(PlacementTest, CatalogForgetsAListedCopyThatNoInventoryConfirms) {
   add_nodes("aa");
-  BlobCatalog catalog(membership);
+  BlobCatalog catalog(membership, 0);
+  catalog.add_job_to_scope("job", /*includes_segments=*/true);
   BlobRef blob;
   blob.set_id("job/e1-1/segment");
   blob.add_replicas("0");
   blob.add_replicas("1");
   catalog.commit_blob(blob, BlobKind::kSegment);
   InventoryUpdate update;
+  update.set_scope_version(catalog.get_scope().version());
   for (const NodeIndex node : {0, 1}) catalog.apply_inventory(node, update);
   EXPECT_THAT(catalog.list_live_holders(blob.id()), SizeIs(2)) << "these inventories may predate the write";
   catalog.apply_inventory(0, update);

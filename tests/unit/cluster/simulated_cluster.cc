@@ -13,7 +13,9 @@ constexpr double kRequestTimeoutSeconds = 10;
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(size_t node_count, size_t machine_count, uint64_t seed) : random_(seed) {
+SimulatedCluster::SimulatedCluster(size_t node_count, size_t machine_count, uint64_t seed,
+                                   const HistoryLimits& limits)
+    : limits_(limits), random_(seed) {
   spdlog::set_level(spdlog::level::off);
   for (size_t index = 0; index < node_count; ++index)
     add_node(fmt::format("machine-{}", index % machine_count));
@@ -30,7 +32,7 @@ void SimulatedCluster::replace_coordinator(const std::string& failed_predecessor
   term_.set_epoch(term_.epoch() + 1);
   coordinator_ =
       std::make_unique<Coordinator>(static_cast<CoordinatorEnvironment&>(*this), term_, failed_predecessor, 2,
-                                    read_prefix(kNodeKeyPrefix), read_prefix(kJobKeyPrefix));
+                                    read_entries(kNodeKeyPrefix), read_entries(kJobKeyPrefix), limits_);
 }
 
 void SimulatedCluster::lose_metadata() {
@@ -42,8 +44,9 @@ void SimulatedCluster::lose_metadata() {
 }
 
 SimulatedCluster::MetadataSnapshot SimulatedCluster::take_metadata_snapshot() {
-  MetadataSnapshot snapshot{term_, read_prefix(kJobKeyPrefix)};
-  for (KeyValue& entry : read_prefix(kNodeKeyPrefix)) snapshot.entries.push_back(std::move(entry));
+  MetadataSnapshot snapshot{term_, read_entries(kJobKeyPrefix)};
+  for (const std::string_view prefix : {kNodeKeyPrefix, kHistoryKeyPrefix})
+    std::ranges::move(read_entries(prefix), std::back_inserter(snapshot.entries));
   return snapshot;
 }
 
@@ -56,7 +59,7 @@ void SimulatedCluster::restore_metadata(const MetadataSnapshot& snapshot) {
   replace_coordinator();
 }
 
-std::vector<KeyValue> SimulatedCluster::read_prefix(std::string_view prefix) {
+std::vector<KeyValue> SimulatedCluster::read_entries(std::string_view prefix) {
   return store_->read_range({std::string(prefix), get_prefix_end(prefix), 0, SIZE_MAX}, {}).entries;
 }
 
@@ -97,10 +100,13 @@ void SimulatedCluster::run_heartbeats() {
     if (!node.is_responsive() || node.are_heartbeats_delayed) continue;
     for (auto& [attempt_id, cpu_seconds] : node.cpu_seconds_by_attempt)
       cpu_seconds += seconds / node.slowdown;
-    HeartbeatReply reply = send_heartbeat(make_heartbeat(node));
-    node.needs_full_inventory = reply.needs_full_inventory();
-    if (node.needs_full_inventory) reply = send_heartbeat(make_heartbeat(node));
-    node.needs_full_inventory = reply.needs_full_inventory();
+    node.needs_full_inventory |= std::exchange(node.coordinator_epoch, term_.epoch()) != term_.epoch();
+    HeartbeatReply reply;
+    for (int count = 0; count == 0 || (count == 1 && node.needs_full_inventory); ++count) {
+      reply = send_heartbeat(make_heartbeat(node));
+      node.needs_full_inventory = reply.needs_full_inventory();
+      node.inventory_reporter.apply_reply(reply);
+    }
     for (const std::string& run_id : reply.ended_attempts()) node.outcomes_by_run.erase(run_id);
     if (reply.releases_partitions()) node.serving.Clear();
   }
@@ -108,7 +114,14 @@ void SimulatedCluster::run_heartbeats() {
 
 void SimulatedCluster::commit_writes() {
   if (is_metadata_stalled_) return;
-  for (const QueuedWrite& write : std::exchange(queued_writes_, {})) {
+  for (size_t count = queued_writes_.size(); count > 0; --count) {
+    if (const std::string& step = queued_writes_.front().step; planned_stall_ && !step.empty()) {
+      if (planned_stall_->step == step) planned_stall_->step.clear();
+      is_metadata_stalled_ = planned_stall_->step.empty() && planned_stall_->transaction_count-- == 0;
+      if (is_metadata_stalled_) return planned_stall_.reset();
+    }
+    const QueuedWrite write = std::move(queued_writes_.front());
+    queued_writes_.pop_front();
     if (write.on_confirmed) {
       write.on_confirmed();
     } else {
@@ -117,12 +130,21 @@ void SimulatedCluster::commit_writes() {
   }
 }
 
-void SimulatedCluster::queue_transaction(Transaction transaction, std::string_view) {
-  queued_writes_.push_back({std::move(transaction)});
+void SimulatedCluster::queue_transaction(Transaction transaction, std::string_view step) {
+  validate_transaction(transaction);
+  queued_writes_.push_back({std::move(transaction), std::string(step)});
 }
 
 void SimulatedCluster::confirm_writes(std::function<void()> on_confirmed) {
   queued_writes_.push_back({.on_confirmed = std::move(on_confirmed)});
+}
+
+void SimulatedCluster::read_prefix(std::string prefix,
+                                   std::function<void(std::span<const KeyValue>)> on_read) {
+  const auto read = [this, prefix = std::move(prefix), on_read = std::move(on_read), epoch = term_.epoch()] {
+    if (epoch == term_.epoch()) on_read(read_entries(prefix));
+  };
+  confirm_writes([this, read] { events_.emplace(now_ + history_read_seconds, read); });
 }
 
 void SimulatedCluster::send_command(const std::string& address, const NodeCommand& sent_command,
@@ -160,13 +182,35 @@ void SimulatedCluster::finish_command(const std::string& address, const NodeComm
   on_reply(std::nullopt, std::move(reply));
 }
 
+std::vector<TaskCommit> SimulatedCluster::list_stored_commits(const JobRecord& record) {
+  for (const auto& [address, node] : get_nodes()) {
+    const auto contents = node.manifest_contents.find(record.manifest().id());
+    if (!record.has_archive() || contents == node.manifest_contents.end()) continue;
+    const auto manifest = parse_record<JobManifest>(contents->first, contents->second);
+    return {manifest.commits().begin(), manifest.commits().end()};
+  }
+  std::vector<TaskCommit> commits;
+  for (uint32_t index = 0; index < record.history_batch_count(); ++index) {
+    const std::string prefix = get_batch_prefix(record.job_id(), index);
+    const auto batch = parse_record<CommitBatch>(prefix, concatenate_values(read_entries(prefix), prefix));
+    for (const std::string& bytes : batch.commits())
+      commits.push_back(parse_record<TaskCommit>(prefix, bytes));
+  }
+  for (const KeyValue& entry : read_entries(get_task_prefix(record.job_id())))
+    commits.push_back(parse_record<TaskCommit>(entry.key, entry.value));
+  return commits;
+}
+
 void SimulatedCluster::check_deletion(const DeleteBlobsCommand& deletion) {
-  for (const KeyValue& entry : read_prefix(kJobKeyPrefix)) {
-    TaskCommit commit;
-    if (entry.key.find("/task/") == std::string::npos || !commit.ParseFromString(entry.value)) continue;
-    const std::string& id = commit.result().segment().id();
+  const auto expect_kept = [&](const std::string& id) {
     EXPECT_EQ(std::ranges::count(deletion.blob_ids(), id), 0) << id << " is committed";
     EXPECT_EQ(std::ranges::count(deletion.job_ids(), id.substr(0, id.find('/'))), 0) << id << " is committed";
+  };
+  for (const KeyValue& entry : read_entries(kJobKeyPrefix)) {
+    if (!entry.key.ends_with("/record")) continue;
+    const auto record = parse_record<JobRecord>(entry.key, entry.value);
+    if (record.has_archive()) expect_kept(record.manifest().id());
+    for (const TaskCommit& commit : list_stored_commits(record)) expect_kept(commit.result().segment().id());
   }
 }
 

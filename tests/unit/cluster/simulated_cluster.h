@@ -15,7 +15,9 @@ namespace roundtrip {
 class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
  public:
   // The nodes take turns on `machine_count` machines.
-  explicit SimulatedCluster(size_t node_count, size_t machine_count = 1, uint64_t seed = 1);
+  explicit SimulatedCluster(size_t node_count, size_t machine_count = 1, uint64_t seed = 1,
+                            const HistoryLimits& limits = {.batch_commit_count_min = 8,
+                                                           .unarchived_job_count_max = 1});
   ~SimulatedCluster() override;
 
   // Starts the next epoch. Queued transactions and answers in flight are lost.
@@ -25,11 +27,15 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
     CoordinatorTerm term;
     std::vector<KeyValue> entries;
   };
+  std::vector<KeyValue> read_entries(std::string_view prefix);
   MetadataSnapshot take_metadata_snapshot();
   // The epochs after the snapshot's recur.
   void restore_metadata(const MetadataSnapshot& snapshot);
   // While the store is stalled, no transaction commits and no epoch is confirmed.
   void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }
+  bool is_metadata_stalled() const { return is_metadata_stalled_; }
+  // Stalls the store after `count` transactions, counted from the next one of `step`.
+  void stall_metadata_at(std::string step, size_t count) { planned_stall_ = {std::move(step), count}; }
 
   const CoordinatorEnvironment& get_environment() const { return *this; }
   double get_time_seconds() const override { return now_; }
@@ -47,13 +53,19 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
     return coordinator_->handle_heartbeat(heartbeat);
   }
 
+  double history_read_seconds = 0;
   // The commands sent so far, by node.
   std::vector<std::pair<std::string, NodeCommand>> sent_commands;
 
  private:
   struct QueuedWrite {
     Transaction transaction;
+    std::string step;
     std::function<void()> on_confirmed;
+  };
+  struct PlannedStall {
+    std::string step;  // empty once it is reached
+    size_t transaction_count;
   };
 
   int64_t get_unix_time_ms() const override { return static_cast<int64_t>(now_ * 1000); }
@@ -66,6 +78,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   }
   void queue_transaction(Transaction transaction, std::string_view step) override;
   void confirm_writes(std::function<void()> on_confirmed) override;
+  void read_prefix(std::string prefix, std::function<void(std::span<const KeyValue>)> on_read) override;
   size_t get_queued_transaction_count() const override { return queued_writes_.size(); }
 
   void run_tick();
@@ -73,15 +86,17 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   void commit_writes();
   void finish_command(const std::string& address, const NodeCommand& command,
                       const CommandCallback& on_reply);
-  std::vector<KeyValue> read_prefix(std::string_view prefix);
+  std::vector<TaskCommit> list_stored_commits(const JobRecord& record);
   void check_deletion(const DeleteBlobsCommand& deletion);
 
+  const HistoryLimits limits_;
   double now_ = 1000;
   uint64_t tick_count_ = 0;
   std::mt19937_64 random_;
   std::multimap<double, std::function<void()>> events_;
   std::unique_ptr<MemoryStore> store_ = std::make_unique<MemoryStore>();
   bool is_metadata_stalled_ = false;
+  std::optional<PlannedStall> planned_stall_;
   std::deque<QueuedWrite> queued_writes_;
   CoordinatorTerm term_;
   std::unique_ptr<Coordinator> coordinator_;

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "search/search.h"
+#include "storage/blob_id.h"
 
 namespace roundtrip {
 namespace {
@@ -63,20 +64,21 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   heartbeat.mutable_progress_by_attempt()->insert(node.cpu_seconds_by_attempt.begin(),
                                                   node.cpu_seconds_by_attempt.end());
   heartbeat.mutable_chunk_waits()->Assign(node.chunk_waits.begin(), node.chunk_waits.end());
-  InventoryUpdate& update = *heartbeat.mutable_inventory();
-  update.set_sequence(++node.inventory_sequence);
-  update.set_is_full(node.needs_full_inventory);
-  if (node.needs_full_inventory) {
-    node.reported_ids.clear();
+  if (node.needs_full_inventory)
     heartbeat.mutable_deleted_job_ids()->Add(node.deleted_job_ids.begin(), node.deleted_job_ids.end());
-  }
-  std::erase_if(node.reported_ids, [&](const std::string& id) {
-    if (!node.blobs.contains(id)) update.add_removed(id);
-    return !node.blobs.contains(id);
-  });
-  for (const auto& [id, starts] : node.blobs) {
-    if (node.reported_ids.insert(id).second) update.add_added(id);
-  }
+  std::map<std::string, uint64_t, std::less<>> digest_by_job;
+  for (const auto& [id, starts] : node.blobs)
+    digest_by_job[std::string(get_job_prefix(id))] += digest_blob_id(id);
+  const auto list_blobs = [&](const std::string& job_id) {
+    std::vector<std::string> ids;
+    for (auto blob = node.blobs.lower_bound(job_id);
+         blob != node.blobs.end() && get_job_prefix(blob->first) == job_id; ++blob) {
+      ids.push_back(blob->first);
+    }
+    return ids;
+  };
+  *heartbeat.mutable_inventory() = node.inventory_reporter.make_update(
+      digest_by_job, list_blobs, node.needs_full_inventory, node.coordinator_epoch);
   return heartbeat;
 }
 
@@ -161,9 +163,10 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
     }
   }
   if (const std::string& id = command.read_local_blob(); !id.empty()) {
-    if (!node.manifest_contents.contains(id))
+    if (!node.blobs.contains(id) || !node.manifest_contents.contains(id))
       throw Error(ErrorCode::kNotFound, "there is no copy of blob {}", id);
     reply.set_contents(node.manifest_contents.at(id));
+    reply.mutable_blob()->set_id(id);
   }
   return reply;
 }

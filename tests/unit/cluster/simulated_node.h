@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "cluster/control.pb.h"
 #include "cluster/node/common_part_cache.h"
+#include "cluster/node/inventory_reporter.h"
 
 namespace roundtrip {
 
@@ -50,8 +51,8 @@ struct SimulatedNode {
   std::set<std::string> deleted_job_ids;
   std::shared_ptr<CommonPartCache> common_parts = std::make_shared<CommonPartCache>();
   ServingState serving;
-  uint64_t inventory_sequence = 0;
-  std::set<std::string> reported_ids;
+  InventoryReporter inventory_reporter;
+  uint64_t coordinator_epoch = 0;
   bool needs_full_inventory = true;
 
   bool is_responsive() const { return !is_dead && !is_silent; }

@@ -62,21 +62,23 @@ TEST_F(DiskHealthCheckTest, ReportsAHungDiskAndThenRaisesTheTimeout) {
 
 TEST_F(DiskHealthCheckTest, UnreadableCopyIsUnlistedUntilItCanBeReadAgain) {
   const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 1h});
-  const uint64_t version = store.get_status().inventory_version;
+  const auto digests = store.get_inventory_digests();
   disk.fails_opens = true;
   EXPECT_FALSE(store.verify_copy(blob.id()));
   EXPECT_THAT(store.list_blobs(), IsEmpty());
   EXPECT_THAT(store.list_jobs_of_dropped_copies(), ElementsAre("job"));
-  EXPECT_GT(store.get_status().inventory_version, version);
+  EXPECT_THAT(store.get_inventory_digests(), IsEmpty());
   disk.fails_opens = false;
   wait_until([&] { return has_intact_copy(store, blob); });
 }
 
 TEST_F(DiskHealthCheckTest, RepairReplacesAnUnreadableCopy) {
+  const auto digests = store.get_inventory_digests();
   disk.fails_opens = true;
   EXPECT_FALSE(store.verify_copy(blob.id()));
   write_copy(store, blob.id(), blob.size());
   EXPECT_THAT(store.list_blobs(), ElementsAre(blob.id()));
+  EXPECT_EQ(store.get_inventory_digests(), digests);
 }
 
 TEST_F(DiskHealthCheckTest, DescriptorShortageUnlistsNoCopy) {

@@ -91,37 +91,53 @@ bool GarbageCollector::is_garbage(const std::string& id, const BlobId& parts, co
          evidence.has_only_result;
 }
 
-void GarbageCollector::request_deletions() {
+void GarbageCollector::add_blob_deletions(const Job& job, std::map<NodeIndex, NodeCommand>& commands) {
+  const auto ids = list_uncommitted_ids(context_.catalog, job);
+  if (ids.empty()) return;
   const double now = context_.get_time_seconds();
-  std::map<NodeIndex, NodeCommand> commands;
-  std::map<const Job*, JobEvidence> evidence_by_job;
-  for (const std::string& id : context_.catalog.get_uncommitted_ids()) {
+  const JobEvidence evidence = collect_evidence(job);
+  for (const std::string& id : ids) {
     const std::optional<BlobId> parts = try_parse_blob_id(id);
-    const Job* job = parts ? context_.jobs.find_job_by_id(parts->job_id) : nullptr;
-    if (job == nullptr) continue;
-    const bool is_job_deleted = job->record.is_deleted();
-    const auto [evidence, is_new] = evidence_by_job.try_emplace(job);
-    if (is_new) evidence->second = collect_evidence(*job);
-    if (!is_job_deleted && !is_garbage(id, *parts, *job, evidence->second)) continue;
+    if (!parts || !is_garbage(id, *parts, job, evidence)) continue;
     for (const NodeIndex node : context_.catalog.list_live_holders(id)) {
       if (now < quiet_end_times_[node]) continue;
       DeleteBlobsCommand& deletion = *commands[node].mutable_delete_blobs();
-      if (!is_job_deleted) {
-        if (deletion.blob_ids_size() < kBlobsPerCommandMax) deletion.add_blob_ids(id);
-      } else if (std::ranges::find(deletion.job_ids(), parts->job_id) == deletion.job_ids().end()) {
-        deletion.add_job_ids(parts->job_id);
-      }
+      if (deletion.blob_ids_size() < kBlobsPerCommandMax) deletion.add_blob_ids(id);
+    }
+  }
+}
+
+void GarbageCollector::add_job_deletions(std::map<NodeIndex, NodeCommand>& commands) {
+  const auto is_deleted = [this](const std::string& job_id) {
+    const Job* job = context_.jobs.find_job_by_id(job_id);
+    return job != nullptr && job->record.is_deleted();
+  };
+  std::set<std::pair<NodeIndex, std::string>> deletions;
+  for (const auto& [job_id, digests] : context_.catalog.get_digests_by_job()) {
+    if (!is_deleted(job_id)) continue;
+    for (NodeIndex node = 0; node < digests.size(); ++node) {
+      if (digests[node] != 0) deletions.emplace(node, job_id);
     }
   }
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    const Member& member = context_.membership[node];
-    for (const std::string& job_id : member.jobs_of_dropped_copies) {
-      const Job* job = context_.jobs.find_job_by_id(job_id);
-      if (job != nullptr && job->record.is_deleted() && member.is_up && now >= quiet_end_times_[node]) {
-        commands[node].mutable_delete_blobs()->add_job_ids(job_id);
-      }
+    for (const std::string& job_id : context_.membership[node].jobs_of_dropped_copies) {
+      if (is_deleted(job_id)) deletions.emplace(node, job_id);
     }
   }
+  for (const auto& [node, job_id] : deletions) {
+    if (context_.membership[node].is_up && context_.get_time_seconds() >= quiet_end_times_[node])
+      commands[node].mutable_delete_blobs()->add_job_ids(job_id);
+  }
+}
+
+void GarbageCollector::request_deletions() {
+  const double now = context_.get_time_seconds();
+  std::map<NodeIndex, NodeCommand> commands;
+  for (const Job* job : context_.jobs.list_jobs()) {
+    // Until a job is loaded, its committed blobs look uncommitted.
+    if (job->is_loaded) add_blob_deletions(*job, commands);
+  }
+  add_job_deletions(commands);
   if (commands.empty()) return;
 
   for (const auto& [node, command] : commands) quiet_end_times_[node] = now + kLongCommandTimeoutSeconds;

@@ -37,6 +37,8 @@ class GarbageCollector {
   JobEvidence collect_evidence(const Job& job) const;
   bool is_garbage(const std::string& id, const BlobId& parts, const Job& job,
                   const JobEvidence& evidence) const;
+  void add_blob_deletions(const Job& job, std::map<NodeIndex, NodeCommand>& commands);
+  void add_job_deletions(std::map<NodeIndex, NodeCommand>& commands);
   void request_deletions();
 
   CoordinatorContext& context_;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/job_report.h"
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/job_status.h"
 
@@ -36,7 +37,10 @@ void ManifestImporter::import_manifests() {
     find_unread_manifests();
   }
   const std::set<std::string>& blob_ids = newer_ids_.empty() ? older_ids_ : newer_ids_;
-  if (!blob_ids.empty() && now >= import_time_.value_or(now)) read_manifest(std::string(*blob_ids.rbegin()));
+  if (blob_ids.empty() || now < import_time_.value_or(now)) return;
+  const std::string blob_id = *blob_ids.rbegin();
+  const Job* job = context_.jobs.find_job_by_id(std::string(get_job_prefix(blob_id)));
+  if (job == nullptr || job->is_loaded) read_manifest(blob_id);
 }
 
 void ManifestImporter::import_deletion(const std::string& job_id) {
@@ -48,13 +52,12 @@ void ManifestImporter::import_deletion(const std::string& job_id) {
 }
 
 bool ManifestImporter::is_metadata_lost() const {
-  const auto is_of_unknown_job = [this](const std::string& blob_id) {
-    const std::optional<BlobId> parts = try_parse_blob_id(blob_id);
-    return parts && context_.jobs.find_job_by_id(parts->job_id) == nullptr;
+  const auto is_of_unknown_job = [this](const auto& entry) {
+    return context_.jobs.find_job_by_id(entry.first) == nullptr;
   };
   return context_.jobs.list_jobs().empty() &&
          (!context_.term.replaced_cluster_ids().empty() ||
-          std::ranges::any_of(context_.catalog.get_uncommitted_ids(), is_of_unknown_job));
+          std::ranges::any_of(context_.catalog.get_digests_by_job(), is_of_unknown_job));
 }
 
 bool ManifestImporter::is_import_pending() const {
@@ -75,7 +78,7 @@ void ManifestImporter::find_unread_manifests() {
     const std::optional<BlobId> parts = try_parse_blob_id(id);
     if (!parts || context_.is_own_attempt(parts->attempt_id)) continue;
     const Job* job = context_.jobs.find_job_by_id(parts->job_id);
-    if (job != nullptr && job->record.is_deleted()) continue;
+    if (job != nullptr && (job->record.is_deleted() || job->has_only_record())) continue;
     has_unknown_job |= job == nullptr;
     const bool is_newer = job == nullptr || parts->name > get_manifest_name(*job);
     (is_newer ? newer_ids_ : older_ids_).insert(id);
@@ -94,7 +97,7 @@ void ManifestImporter::read_manifest(const std::string& blob_id) {
     if (error) {
       retry_time_by_id_[blob_id] = context_.get_time_seconds() + kRetrySeconds;
     } else if (manifest.ParseFromString(reply.contents()) && has_known_format(manifest)) {
-      apply_manifest(blob_id, manifest);
+      apply_manifest(reply.blob(), manifest);
     } else {
       spdlog::error("manifest_unreadable blob={}", blob_id);
       retry_time_by_id_[blob_id] = kNoRetryTime;
@@ -121,8 +124,22 @@ void ManifestImporter::cancel_predecessor(const JobManifest& manifest) {
   context_.jobs.change_state(*job, JOB_CANCELLED);
 }
 
-void ManifestImporter::apply_manifest(const std::string& blob_id, const JobManifest& manifest) {
+// After a loss of the metadata, it would not have room for the commits of all jobs at once.
+bool ManifestImporter::try_import_as_archived(const BlobRef& blob, const JobManifest& manifest) {
+  JobStore& jobs = context_.jobs;
+  if (manifest.record().state() != JOB_COMPLETE ||
+      jobs.list_unarchived_complete_jobs().size() < jobs.get_limits().unarchived_job_count_max) {
+    return false;
+  }
+  const std::optional<JobArchive> archive = try_make_job_archive(context_, replay_manifest(manifest));
+  if (archive) jobs.import_archived_job(manifest.record(), blob, *archive);
+  return archive.has_value();
+}
+
+void ManifestImporter::apply_manifest(const BlobRef& blob, const JobManifest& manifest) {
+  const std::string& blob_id = blob.id();
   Job* job = context_.jobs.find_job_by_id(manifest.record().job_id());
+  if (job != nullptr && !job->is_loaded) return;
   const ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
   if (order == ManifestOrder::kDivergent) {
     spdlog::warn("manifest_diverges blob={}", blob_id);
@@ -132,7 +149,7 @@ void ManifestImporter::apply_manifest(const std::string& blob_id, const JobManif
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);
     cancel_predecessor(manifest);
-    context_.jobs.import_job(manifest);
+    if (job != nullptr || !try_import_as_archived(blob, manifest)) context_.jobs.import_job(manifest);
     context_.invalidate_job_caches();
   }
   redundant_ids_.insert(blob_id);

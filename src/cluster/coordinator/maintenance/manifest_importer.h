@@ -29,7 +29,8 @@ class ManifestImporter {
   void find_unread_manifests();
   void read_manifest(const std::string& blob_id);
   void cancel_predecessor(const JobManifest& manifest);
-  void apply_manifest(const std::string& blob_id, const JobManifest& manifest);
+  void apply_manifest(const BlobRef& blob, const JobManifest& manifest);
+  bool try_import_as_archived(const BlobRef& blob, const JobManifest& manifest);
 
   CoordinatorContext& context_;
   JobRunner& runner_;

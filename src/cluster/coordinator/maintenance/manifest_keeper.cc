@@ -24,7 +24,8 @@ constexpr size_t kManifestBytesMax = kMessageHeaderBytesMax - (size_t{1} << 20);
 
 bool ManifestKeeper::needs_manifest(const Job& job) const {
   const std::string& manifest_id = job.record.manifest().id();
-  return !oversized_job_ids_.contains(job.get_id()) && job.record.phase() >= PHASE_PARTITION &&
+  return !job.has_only_record() && !oversized_job_ids_.contains(job.get_id()) &&
+         job.record.phase() >= PHASE_PARTITION &&
          (!manifest_id.ends_with(get_manifest_name(job)) || context_.lost_blob_ids.contains(manifest_id));
 }
 
@@ -52,7 +53,7 @@ void ManifestKeeper::update_manifests() {
   for (const Job* job : context_.jobs.list_jobs()) {
     const bool is_due =
         is_terminal_state(job->record.state()) || (job->is_running && now >= periodic_write_time_);
-    if (!is_due || !needs_manifest(*job)) continue;
+    if (!is_due || !job->is_loaded || !needs_manifest(*job)) continue;
     if (job->is_running) periodic_write_time_ = now + kPeriodicWriteSeconds;
     is_busy_ = true;
     return write_manifest(*job, [this](bool is_written) {

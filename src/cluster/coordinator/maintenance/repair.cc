@@ -15,7 +15,8 @@ namespace {
 constexpr double kScanSeconds = 1;
 // While a job runs, routine scans of a large catalog are rarer, so that they take little of the coordinator.
 constexpr double kScannedBlobsPerSecondMax = 30000;
-constexpr unsigned kSeveralMachinesCopyCount = 3;
+constexpr size_t kSeveralMachinesCopyCount = 3;
+constexpr size_t kArchiveCopyCount = 5;
 // After a change of the membership.
 constexpr double kPromptScanSeconds = 0.1;
 // A new coordinator gives the nodes this long to report before it replaces their copies.
@@ -53,12 +54,12 @@ void Repairer::repair_blobs() {
 
 bool Repairer::is_scan_due() const {
   // A running job changes the catalog with every commit, which only the routine scans follow.
-  if (under_replicated_count_ == 0 && is_scan_outdated() && context_.running_job == nullptr)
+  if (shortage_by_job_.empty() && is_scan_outdated() && context_.running_job == nullptr)
     return scan_limiter_.is_due(0);
   if (scanned_membership_version_ != context_.membership.get_version()) {
     return scan_limiter_.is_due(kPromptScanSeconds);
   }
-  const bool has_work = under_replicated_count_ > 0 || !draining_attempt_ids_.empty() ||
+  const bool has_work = !shortage_by_job_.empty() || !draining_attempt_ids_.empty() ||
                         scanned_catalog_version_ != context_.catalog.get_version();
   const size_t blob_count = context_.running_job == nullptr ? 0 : context_.catalog.get_entries().size();
   return has_work && scan_limiter_.is_due(
@@ -70,18 +71,45 @@ bool Repairer::is_scan_outdated() const {
          scanned_catalog_version_ != context_.catalog.get_version();
 }
 
-uint64_t Repairer::get_under_replicated_count() const {
-  return std::max<uint64_t>(under_replicated_count_, is_scan_outdated() ? 1 : 0);
+void CopyShortage::add_shortage(const CopyShortage& other) {
+  under_replicated_count += other.under_replicated_count;
+  unreachable_count += other.unreachable_count;
+  undrained_nodes.insert(other.undrained_nodes.begin(), other.undrained_nodes.end());
+}
+
+CopyShortage Repairer::compute_shortage() const {
+  CopyShortage total;
+  for (const auto& [job_id, shortage] : shortage_by_job_) total.add_shortage(shortage);
+  if (total.under_replicated_count == 0 && is_scan_outdated()) total.under_replicated_count = 1;
+  if (scanned_membership_version_ != context_.membership.get_version() || !draining_attempt_ids_.empty()) {
+    for (NodeIndex node = 0; node < context_.membership.size(); ++node) total.undrained_nodes.insert(node);
+  }
+  return total;
+}
+
+CopyShortage Repairer::get_job_shortage(const std::string& job_id) const {
+  const auto entry = shortage_by_job_.find(job_id);
+  return entry == shortage_by_job_.end() ? CopyShortage() : entry->second;
+}
+
+unsigned Repairer::get_full_copy_count(BlobKind kind) const {
+  if (kind == BlobKind::kCheckpoint) return context_.copy_count;
+  const size_t domain_count = has_several_machines_ ? usable_machine_count_ : usable_nodes_.size();
+  return std::max<unsigned>(context_.copy_count,
+                            kind == BlobKind::kArchive
+                                ? std::min(domain_count, kArchiveCopyCount)
+                                : std::min(usable_machine_count_, kSeveralMachinesCopyCount));
+}
+
+bool Repairer::has_all_copies(const std::string& committed_id) const {
+  const CatalogEntry& entry = context_.catalog.get_entries().at(committed_id);
+  return scanned_membership_version_ == context_.membership.get_version() &&
+         count_copies(entry, 0).safe >= get_full_copy_count(entry.kind);
 }
 
 void Repairer::start_draining() {
   for (const auto& [attempt_id, progress] : context_.progress_by_attempt)
     draining_attempt_ids_.insert(attempt_id);
-}
-
-bool Repairer::is_drained(NodeIndex node) const {
-  return scanned_membership_version_ == context_.membership.get_version() && draining_attempt_ids_.empty() &&
-         !undrained_nodes_.contains(node);
 }
 
 Repairer::CopyCounts Repairer::count_copies(const CatalogEntry& entry, double grace_seconds) const {
@@ -113,27 +141,27 @@ void Repairer::scan_catalog() {
   usable_nodes_ = membership.list_usable_nodes();
   std::set<std::string_view> machines;
   for (const NodeIndex node : usable_nodes_) machines.insert(membership[node].get_info().machine());
-  const unsigned required_count = context_.copy_count;
-  const unsigned full_count =
-      std::max<unsigned>(required_count, std::min<size_t>(machines.size(), kSeveralMachinesCopyCount));
+  usable_machine_count_ = machines.size();
   const bool is_idle = context_.running_job == nullptr;
 
   queued_ids_.clear();
-  undrained_nodes_.clear();
   std::erase_if(draining_attempt_ids_,
                 [this](const std::string& id) { return !context_.progress_by_attempt.contains(id); });
-  under_replicated_count_ = 0;
-  unreachable_count_ = 0;
+  shortage_by_job_.clear();
+  ++scan_count_;
   std::vector<std::string_view> irreparable_ids;
   for (const auto& [id, entry] : context_.catalog.get_entries()) {
     if (entry.kind == BlobKind::kUncommitted) continue;
     const CopyCounts counts = count_copies(entry, 0);
-    if (counts.safe >= (entry.kind == BlobKind::kCheckpoint ? required_count : full_count)) continue;
-    ++under_replicated_count_;
-    unreachable_count_ += counts.live == 0;
+    const unsigned full_count = get_full_copy_count(entry.kind);
+    if (counts.safe >= full_count) continue;
+    const unsigned required_count = entry.kind == BlobKind::kArchive ? full_count : context_.copy_count;
+    CopyShortage& shortage = shortage_by_job_[std::string(get_job_prefix(id))];
+    ++shortage.under_replicated_count;
+    shortage.unreachable_count += counts.live == 0;
     if (counts.live == 0 && is_beyond_repair(id, entry)) irreparable_ids.push_back(id);
     if (counts.safe < required_count) {
-      for (const CatalogEntry::Copy& copy : entry.copies) undrained_nodes_.insert(copy.node);
+      for (const CatalogEntry::Copy& copy : entry.copies) shortage.undrained_nodes.insert(copy.node);
     }
     if (queued_ids_.size() >= kQueuedCountMax || (!is_idle && counts.expected >= required_count) ||
         copying_ids_.contains(id) || list_sources(id, entry).empty()) {
@@ -141,7 +169,7 @@ void Repairer::scan_catalog() {
     }
     if (counts.expected < required_count) {
       queued_ids_.push_front(id);
-    } else if (is_idle && queued_ids_.size() < kQueuedCountMax / 2 && entry.kind != BlobKind::kCheckpoint &&
+    } else if (is_idle && queued_ids_.size() < kQueuedCountMax / 2 &&
                count_copies(entry, kTopUpGraceSeconds).expected < full_count) {
       queued_ids_.push_back(id);
     }

@@ -4,6 +4,10 @@
 #include <cinttypes>
 #include <cstdio>
 
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "cluster/inventory_group.h"
+
 namespace roundtrip {
 
 bool CatalogEntry::has_copy(NodeIndex node) const {
@@ -33,16 +37,94 @@ std::optional<Error> find_missing_copies(const BlobRef& blob, unsigned copy_coun
                replicas.size(), copy_count);
 }
 
-void BlobCatalog::commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+BlobCatalog::BlobCatalog(Membership& membership, uint64_t coordinator_id)
+    : membership_(membership), first_scope_version_(coordinator_id / 2 + 1) {
+  scope_.set_version(first_scope_version_);
+}
+
+bool BlobCatalog::has_known_scope(const InventoryUpdate& update) const {
+  return update.scope_version() >= first_scope_version_ && update.scope_version() <= scope_.version();
+}
+
+void BlobCatalog::add_job_to_scope(const std::string& job_id, bool includes_segments) {
+  scope_.set_version(scope_.version() + 1);
+  scope_.mutable_version_by_group()->insert({job_id, scope_.version()});
+  if (includes_segments)
+    scope_.mutable_version_by_group()->insert({get_segment_group(job_id), scope_.version()});
+}
+
+void BlobCatalog::remove_job_from_scope(const std::string& job_id) {
+  if (scope_.mutable_version_by_group()->erase(job_id) == 0) return;
+  scope_.mutable_version_by_group()->erase(get_segment_group(job_id));
+  scope_.set_version(scope_.version() + 1);
+  ++version_;
+  for (auto [next, end] = list_job_entries(job_id); next != end;) {
+    const auto entry = next++;
+    if (is_manifest_id(entry->first)) continue;
+    for (const CatalogEntry::Copy& copy : entry->second.copies) ids_by_node_[copy.node].erase(entry->first);
+    uncommitted_ids_.erase(entry->first);
+    entries_.erase(entry);
+  }
+}
+
+std::ranges::subrange<std::map<std::string, CatalogEntry>::const_iterator> BlobCatalog::list_job_entries(
+    const std::string& job_id) const {
+  const std::string prefix = job_id + "/";
+  return {entries_.lower_bound(prefix), entries_.lower_bound(get_prefix_end(prefix))};
+}
+
+bool BlobCatalog::have_nodes_listed_job(const std::string& job_id) const {
+  const uint64_t version = scope_.version_by_group().at(get_segment_group(job_id));
+  for (NodeIndex node = 0; node < scope_versions_.size(); ++node) {
+    if (membership_[node].is_up && scope_versions_[node] < version) return false;
+  }
+  return true;
+}
+
+uint64_t BlobCatalog::compute_copy_digest(const std::string& job_id) const {
+  const auto entry = digests_by_job_.find(job_id);
+  uint64_t sum = 0;
+  for (NodeIndex node = 0; entry != digests_by_job_.end() && node < entry->second.size(); ++node) {
+    const Member& member = membership_[node];
+    if (entry->second[node] != 0 && member.is_up && !member.record.is_decommissioned())
+      sum += mix_bits(entry->second[node] + machine_hashes_[node]);
+  }
+  return sum;
+}
+
+CatalogEntry& BlobCatalog::commit_entry(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
   CatalogEntry& entry = entries_[blob.id()];
   entry.kind = kind;
   entry.partition_index = partition_index;
   entry.size = blob.size();
   entry.checksum = blob.checksum();
   uncommitted_ids_.erase(blob.id());
+  ++version_;
+  return entry;
+}
+
+void BlobCatalog::commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+  commit_entry(blob, kind, partition_index);
   for (const std::string& address : blob.replicas())
     add_copy(blob.id(), membership_.find_or_add_node(address));
-  ++version_;
+}
+
+void BlobCatalog::restore_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
+  const auto known = entries_.find(blob.id());
+  if (known != entries_.end() && known->second.kind != BlobKind::kUncommitted) return;
+  CatalogEntry& entry = commit_entry(blob, kind, partition_index);
+  for (const std::string& address : blob.replicas()) {
+    const NodeIndex node = membership_.find_or_add_node(address);
+    if (!membership_[node].is_up) {
+      add_copy(blob.id(), node);
+    } else if (!entry.has_copy(node)) {
+      entry.former_holders.push_back(node);
+    }
+  }
+}
+
+void BlobCatalog::set_kind(const std::string& id, BlobKind kind) {
+  version_ += std::exchange(entries_.at(id).kind, kind) != kind;
 }
 
 void BlobCatalog::release_blob(const std::string& id) {
@@ -58,11 +140,8 @@ void BlobCatalog::release_blob(const std::string& id) {
 }
 
 void BlobCatalog::release_job_blobs(const std::string& job_id) {
-  const std::string prefix = job_id + "/";
-  for (auto entry = entries_.lower_bound(prefix);
-       entry != entries_.end() && entry->first.starts_with(prefix);) {
+  for (auto [entry, end] = list_job_entries(job_id); entry != end;)
     release_blob(std::string((entry++)->first));
-  }
 }
 
 void BlobCatalog::add_copy(const std::string& id, NodeIndex node) {
@@ -92,19 +171,42 @@ void BlobCatalog::remove_copy(const std::string& id, NodeIndex node) {
   }
 }
 
+void BlobCatalog::apply_digests(NodeIndex node, const InventoryUpdate& update) {
+  const auto set_digest = [&](const std::string& job_id, uint64_t digest) {
+    const auto entry = digests_by_job_.try_emplace(job_id).first;
+    entry->second.resize(membership_.size());
+    entry->second[node] = digest;
+    if (digest == 0 && std::ranges::none_of(entry->second, std::identity())) digests_by_job_.erase(entry);
+  };
+  if (update.is_full()) {
+    machine_hashes_.resize(membership_.size());
+    machine_hashes_[node] = compute_checksum(as_bytes(membership_[node].get_info().machine()));
+    for (auto entry = digests_by_job_.begin(); entry != digests_by_job_.end();) {
+      const auto& [job_id, digests] = *entry++;
+      if (node < digests.size() && digests[node] != 0) set_digest(job_id, 0);
+    }
+  }
+  for (const auto& [job_id, digest] : update.digest_by_job()) set_digest(job_id, digest);
+}
+
 void BlobCatalog::apply_inventory(NodeIndex node, const InventoryUpdate& update) {
+  apply_digests(node, update);
+  scope_versions_.resize(membership_.size());
+  scope_versions_[node] = update.scope_version();
   UnconfirmedCopies& unconfirmed = unconfirmed_by_node_[node];
   if (update.is_full()) {
     // A copy that was synced after this inventory was taken is forgotten until the next update adds it.
     const std::set<std::string_view> present_ids(update.added().begin(), update.added().end());
     std::vector<std::string> absent_ids;
     for (const std::string_view id : ids_by_node_[node]) {
-      if (!present_ids.contains(id)) absent_ids.emplace_back(id);
+      if (!present_ids.contains(id) && is_in_scope(scope_, id, update.scope_version()))
+        absent_ids.emplace_back(id);
     }
     for (const std::string& id : absent_ids) remove_copy(id, node);
   }
   for (const std::string& id : update.removed()) remove_copy(id, node);
   for (const std::string& id : update.added()) {
+    if (!is_in_scope(scope_, id, update.scope_version())) continue;
     auto& [key, entry] = *entries_.try_emplace(id).first;
     std::erase_if(entry.copies, [node](const CatalogEntry::Copy& copy) { return copy.node == node; });
     entry.copies.push_back({node, true});
@@ -116,7 +218,12 @@ void BlobCatalog::apply_inventory(NodeIndex node, const InventoryUpdate& update)
     const auto entry = entries_.find(id);
     if (entry == entries_.end()) continue;
     const auto copy = std::ranges::find(entry->second.copies, node, &CatalogEntry::Copy::node);
-    if (copy != entry->second.copies.end() && !copy->is_in_inventory) remove_copy(id, node);
+    if (copy == entry->second.copies.end() || copy->is_in_inventory) continue;
+    if (is_in_scope(scope_, id, update.scope_version())) {
+      remove_copy(id, node);
+    } else {
+      unconfirmed.recent_ids.push_back(id);
+    }
   }
   unconfirmed.due_ids = std::exchange(unconfirmed.recent_ids, {});
 }

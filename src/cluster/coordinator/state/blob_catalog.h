@@ -1,9 +1,11 @@
 // Which blobs are committed, and which nodes have a copy of which blob. The first follows from the job
 // records. The second is soft state: the nodes' inventories, plus the replicas that a writer listed until
-// their inventories can have caught up.
+// their inventories can have caught up. Beyond its InventoryScope, it has only manifests and a digest per job
+// and node.
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,7 +21,8 @@ enum class BlobKind : uint8_t {
   kPiece,
   kSegment,
   kManifest,
-  kExclusions
+  kExclusions,
+  kArchive  // the manifest of a job that is archived, or is about to be
 };
 
 struct CatalogEntry {
@@ -55,9 +58,27 @@ std::optional<Error> find_missing_copies(const BlobRef& blob, unsigned copy_coun
 
 class BlobCatalog {
  public:
-  explicit BlobCatalog(Membership& membership) : membership_(membership) {}
+  // `coordinator_id` is random.
+  BlobCatalog(Membership& membership, uint64_t coordinator_id);
+
+  const InventoryScope& get_scope() const { return scope_; }
+  // Whether the update was made for a scope of this coordinator.
+  bool has_known_scope(const InventoryUpdate& update) const;
+  void add_job_to_scope(const std::string& job_id, bool includes_segments);
+  // Forgets all blobs of the job except its manifests.
+  void remove_job_from_scope(const std::string& job_id);
+  // Whether every node that is up has listed all of its blobs of a job that is wholly in the scope.
+  bool have_nodes_listed_job(const std::string& job_id) const;
+  // Identifies which of the job's blobs are on which machine, over the nodes that are up and not
+  // decommissioned.
+  uint64_t compute_copy_digest(const std::string& job_id) const;
 
   void commit_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index = 0);
+  // The same for an old commit, after have_nodes_listed_job: only the replicas that are down are taken on
+  // trust.
+  void restore_blob(const BlobRef& blob, BlobKind kind, uint32_t partition_index = 0);
+  // For a committed blob.
+  void set_kind(const std::string& id, BlobKind kind);
   // Makes a committed blob uncommitted.
   void release_blob(const std::string& id);
   void release_job_blobs(const std::string& job_id);
@@ -69,8 +90,12 @@ class BlobCatalog {
 
   const Membership& get_membership() const { return membership_; }
   const std::map<std::string, CatalogEntry>& get_entries() const { return entries_; }
+  std::ranges::subrange<std::map<std::string, CatalogEntry>::const_iterator> list_job_entries(
+      const std::string& job_id) const;
   // The blobs that have a copy and are not committed.
   const std::set<std::string>& get_uncommitted_ids() const { return uncommitted_ids_; }
+  // The jobs of which a node has blobs. Each has the digests by node, where 0 or no element means none.
+  const std::map<std::string, std::vector<uint64_t>>& get_digests_by_job() const { return digests_by_job_; }
   // Changes whenever a committed blob is added or loses a copy.
   uint64_t get_version() const { return version_; }
 
@@ -90,9 +115,17 @@ class BlobCatalog {
     std::vector<std::string> due_ids;
   };
 
+  CatalogEntry& commit_entry(const BlobRef& blob, BlobKind kind, uint32_t partition_index);
+  void apply_digests(NodeIndex node, const InventoryUpdate& update);
   void remove_copy(const std::string& id, NodeIndex node);
 
   Membership& membership_;
+  const uint64_t first_scope_version_;
+  InventoryScope scope_;
+  // These vectors are by node.
+  std::vector<uint64_t> scope_versions_;
+  std::vector<uint64_t> machine_hashes_;
+  std::map<std::string, std::vector<uint64_t>> digests_by_job_;
   std::map<std::string, CatalogEntry> entries_;
   std::set<std::string> uncommitted_ids_;
   // The keys of `entries_` of which each node has a copy.

@@ -22,6 +22,11 @@ PhaseCost& Job::get_phase_cost() {
   return *record.mutable_phase_costs(std::min(record.phase(), PHASE_SEARCH));
 }
 
+TaskLedger make_initial_ledger(const JobCheckpoint& checkpoint) {
+  const auto& range_ends = checkpoint.partition().plan().range_ends();
+  return TaskLedger({range_ends.data(), static_cast<size_t>(range_ends.size())});
+}
+
 ComponentTotals get_component_totals(const JobCheckpoint& checkpoint) {
   return merge_scc_results(std::vector(checkpoint.components().begin(), checkpoint.components().end()));
 }
@@ -42,6 +47,7 @@ void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit
 }
 
 void visit_result_blobs(const Job& job, const BlobVisitor& visit) {
+  check_invariant(job.is_loaded, "only a loaded job lists all of its blobs");
   visit_graph_blobs(job.checkpoint, visit);
   for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
     for (const TaskCommit& commit : range.commits) {

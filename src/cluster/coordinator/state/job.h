@@ -24,6 +24,12 @@ struct Job {
   JobRecord record;
   JobCheckpoint checkpoint;
   TaskLedger ledger;
+  CommitBatch recent_commits;  // those that have keys of their own
+
+  // If false, `ledger` lacks commits and the catalog lacks blobs. An archived job then has only its record
+  // and its name. See JobLoader.
+  bool is_loaded = true;
+  uint64_t generation = 0;  // changes when the job is imported or deleted
 
   // Known only to the coordinator that runs the job.
   bool is_submit_pending = false;  // blobs of a job without a durable record could never be collected
@@ -42,6 +48,7 @@ struct Job {
   // Only in the copy of a job whose phases run again: they must repeat this one's shard count and layout.
   const JobCheckpoint* original_checkpoint = nullptr;
 
+  bool has_only_record() const { return record.has_archive() && !is_loaded; }
   const std::string& get_id() const { return record.job_id(); }
   const JobSpec& get_spec() const { return checkpoint.spec(); }
   const GraphLayout& get_layout() const { return checkpoint.partition().layout(); }
@@ -55,6 +62,7 @@ struct Job {
   }
 };
 
+TaskLedger make_initial_ledger(const JobCheckpoint& checkpoint);
 ComponentTotals get_component_totals(const JobCheckpoint& checkpoint);
 
 using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint32_t partition_index)>;

@@ -11,36 +11,35 @@
 namespace roundtrip {
 namespace {
 
-// A record keeps the first version unless its checkpoint is replaced, which that version cannot express.
-constexpr uint32_t kFormatVersion = 1;
-constexpr uint32_t kReplacedCheckpointFormatVersion = 2;
-// A program that ignored JobCheckpoint::exclusions would give a wrong answer.
-constexpr uint32_t kExclusionsFormatVersion = 3;
-// So would one that ignored TaskCommit::joint_commits (version 4) or SearchTask::start_stride.
-constexpr uint32_t kSearchFormatVersion = 5;
+// Version 2 added replaced checkpoints, 3 the blob of excluded accounts, 4 joint commits, and 5 strided
+// tasks, commit batches and archives. Each is a superset of the one before.
+constexpr uint32_t kFormatVersion = 5;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
 
-std::string get_record_key(const std::string& job_id) {
-  return fmt::format("{}{}/record", kJobKeyPrefix, job_id);
+// A compaction also writes a snapshot, so it waits for one commit per this many ranges and open tasks.
+constexpr size_t kSnapshotEntriesPerCommit = 16;
+constexpr int kBatchCommitCountMax = 2048;
+
+Transaction make_data_deletion(const std::string& job_id) {
+  return Transaction().delete_prefix(get_data_prefix(job_id)).delete_prefix(get_history_prefix(job_id));
 }
-std::string get_data_prefix(const std::string& job_id) {
-  return fmt::format("{}{}/data/", kJobKeyPrefix, job_id);
+
+void clear_data_counts(JobRecord& record) {
+  record.set_first_chunk_index(0);
+  record.set_chunk_count(0);
+  record.set_history_batch_count(0);
 }
-std::string get_chunk_key(const std::string& job_id, uint32_t index) {
-  return fmt::format("{}chunk/{:08x}", get_data_prefix(job_id), index);
-}
-std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
 
 bool has_known_format(const JobRecord& record) {
-  return record.format_version() >= kFormatVersion && record.format_version() <= kSearchFormatVersion;
+  return record.format_version() >= 1 && record.format_version() <= kFormatVersion;
 }
 
 void check_format_version(const JobRecord& record) {
   if (!has_known_format(record)) {
-    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions {} to {}",
-                record.job_id(), record.format_version(), kFormatVersion, kSearchFormatVersion);
+    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions 1 to {}",
+                record.job_id(), record.format_version(), kFormatVersion);
   }
 }
 
@@ -57,14 +56,8 @@ bool is_displaced(const Job& job) { return job.get_spec().name().ends_with(job.g
 
 JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord& record) {
   std::string bytes;
-  for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index) {
-    const std::string key = get_chunk_key(record.job_id(), index);
-    const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
-    if (entry == entries.end() || entry->key != key) {
-      throw Error(ErrorCode::kCorrupt, "the metadata at {} is missing", key);
-    }
-    bytes += entry->value;
-  }
+  for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index)
+    bytes += concatenate_values(entries, get_chunk_key(record.job_id(), index));
   return parse_record<JobCheckpoint>(get_data_prefix(record.job_id()), bytes);
 }
 
@@ -78,16 +71,87 @@ void JobStore::load_jobs(std::span<const KeyValue> entries) {
   for (const KeyValue& entry : entries) {
     if (!entry.key.ends_with("/record")) continue;
     Job& job = reset_job(parse_record<JobRecord>(entry.key, entry.value));
-    if (job.record.is_deleted()) continue;
-    if (job.record.has_pipeline_run()) run_ids_.insert(job.record.pipeline_run().id());
-    apply_checkpoint(job, read_checkpoint(entries, job.record));
-    if (job.record.has_manifest()) catalog_.commit_blob(job.record.manifest(), BlobKind::kManifest);
-    const std::string task_prefix = get_task_prefix(job.get_id());
-    for (auto task = std::ranges::lower_bound(entries, task_prefix, {}, &KeyValue::key);
-         task != entries.end() && task->key.starts_with(task_prefix); ++task) {
-      apply_task_commit(job, parse_record<TaskCommit>(task->key, task->value));
+    if (job.record.has_archive()) {
+      load_archived_job(job);
+    } else if (!job.record.is_deleted()) {
+      load_job(entries, job);
     }
   }
+}
+
+void JobStore::load_job(std::span<const KeyValue> entries, Job& job) {
+  if (job.record.has_pipeline_run()) run_ids_.insert(job.record.pipeline_run().id());
+  job.is_loaded = job.record.history_batch_count() == 0;
+  catalog_.add_job_to_scope(job.get_id(), /*includes_segments=*/job.is_loaded);
+  apply_checkpoint(job, read_checkpoint(entries, job.record));
+  if (job.record.has_manifest()) catalog_.commit_blob(job.record.manifest(), BlobKind::kManifest);
+  if (!job.is_loaded) {
+    const std::string prefix = get_snapshot_prefix(job.get_id(), job.record.history_batch_count());
+    job.ledger.restore_snapshot(parse_record<LedgerSnapshot>(prefix, concatenate_values(entries, prefix)));
+  }
+  const std::string task_prefix = get_task_prefix(job.get_id());
+  for (const KeyValue& entry : select_entries(entries, task_prefix)) {
+    apply_task_commit(job, parse_record<TaskCommit>(entry.key, entry.value));
+  }
+}
+
+void JobStore::load_archived_job(Job& job) {
+  job.is_loaded = false;
+  JobCheckpoint part;
+  part.mutable_spec()->set_name(job.record.archive().status().spec().name());
+  apply_checkpoint(job, part);
+  catalog_.commit_blob(job.record.manifest(), BlobKind::kArchive);
+}
+
+void JobStore::finish_load(Job& job, Job contents) {
+  contents.ledger.apply_batch(job.recent_commits);
+  const uint64_t expected_count =
+      job.record.has_archive() ? job.record.archive().commit_count() : job.ledger.get_commit_count();
+  if (contents.ledger.get_commit_count() != expected_count) {
+    throw Error(ErrorCode::kCorrupt, "the history of job {} has {} commits; expected {}", job.get_id(),
+                contents.ledger.get_commit_count(), expected_count);
+  }
+  job.ledger = std::move(contents.ledger);
+  if (job.record.has_archive()) {
+    contents.checkpoint.mutable_spec()->set_name(job.get_spec().name());
+    job.checkpoint = std::move(contents.checkpoint);
+  }
+  job.is_loaded = true;
+  if (job.checkpoint.has_exclusions())
+    catalog_.restore_blob(job.checkpoint.exclusions().blob(), BlobKind::kExclusions);
+  visit_result_blobs(job, std::bind_front(&BlobCatalog::restore_blob, &catalog_));
+  spdlog::info("job_loaded job={} commit_count={}", job.get_spec().name(), expected_count);
+}
+
+void JobStore::unload_job(Job& archived_job) {
+  catalog_.remove_job_from_scope(archived_job.get_id());
+  Job unloaded{.record = archived_job.record, .is_loaded = false, .generation = archived_job.generation};
+  unloaded.checkpoint.mutable_spec()->set_name(archived_job.get_spec().name());
+  archived_job = std::move(unloaded);
+}
+
+void JobStore::archive_job(Job& job, const JobArchive& archive) {
+  *job.record.mutable_archive() = archive;
+  clear_data_counts(job.record);
+  job.recent_commits = {};
+  queue_record(job, "archive", make_data_deletion(job.get_id()));
+  spdlog::info("job_archived job={} job_id={}", archive.status().spec().name(), job.get_id());
+}
+
+void JobStore::commit_audit(Job& archived_job, uint64_t copy_digest, uint32_t copy_count) {
+  archived_job.record.mutable_archive()->set_copy_digest(copy_digest);
+  archived_job.record.mutable_archive()->set_copy_count(copy_count);
+  // Lets a later coordinator name the holders that are down.
+  catalog_.list_all_replicas(*archived_job.record.mutable_manifest());
+  queue_record(archived_job, "archive");
+}
+
+void JobStore::import_archived_job(JobRecord record, const BlobRef& manifest, const JobArchive& archive) {
+  record.set_is_imported(true);
+  *record.mutable_manifest() = manifest;
+  Job& job = reset_job(record);
+  archive_job(job, archive);
+  load_archived_job(job);
 }
 
 Job* JobStore::find_job_by_id(const std::string& job_id) {
@@ -120,6 +184,13 @@ std::vector<Job*> JobStore::list_jobs() {
   return jobs;
 }
 
+std::vector<Job*> JobStore::list_unarchived_complete_jobs() {
+  std::vector<Job*> jobs = list_jobs();
+  std::erase_if(
+      jobs, [](const Job* job) { return job->record.state() != JOB_COMPLETE || job->record.has_archive(); });
+  return jobs;
+}
+
 Job* JobStore::find_next_job() {
   Job* next = nullptr;
   for (const auto& [name, job] : job_by_name_) {
@@ -138,6 +209,7 @@ Job& JobStore::create_job(const JobSpec& spec) {
   record.set_submitted_unix_ms(environment_.get_unix_time_ms());
   for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
   Job& job = reset_job(record);
+  catalog_.add_job_to_scope(job.get_id(), /*includes_segments=*/true);
   JobCheckpoint part;
   *part.mutable_spec() = spec;
   apply_checkpoint(job, part);
@@ -151,9 +223,11 @@ Job& JobStore::create_job(const JobSpec& spec) {
 }
 
 JobManifest JobStore::make_manifest(const Job& job) const {
+  check_invariant(job.is_loaded, "a manifest has every commit");
   JobManifest manifest;
   manifest.set_magic(kManifestMagic);
   *manifest.mutable_record() = job.record;
+  manifest.mutable_record()->clear_archive();
   *manifest.mutable_checkpoint() = job.checkpoint;
   for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
     manifest.mutable_commits()->Add(range.commits.begin(), range.commits.end());
@@ -167,23 +241,21 @@ void JobStore::import_job(const JobManifest& manifest) {
   record.clear_manifest();
   record.clear_pipeline_run();
   record.set_is_imported(true);
-  record.set_first_chunk_index(0);
-  record.set_chunk_count(0);
+  clear_data_counts(record);
   // The nodes cannot tell whether an unfinished job was cancelled later, so the operator resumes it.
   if (!is_terminal_state(record.state()))
     record.set_state(known_job != nullptr ? known_job->record.state() : JOB_CANCELLED);
   Job& job = reset_job(record);
+  // The nodes have yet to list the blobs of an unknown job.
+  job.is_loaded = known_job != nullptr;
+  catalog_.add_job_to_scope(job.get_id(), /*includes_segments=*/true);
   // An interrupted import leaves data without a record, and is repeated.
-  Transaction removal;
-  removal.delete_key(get_record_key(job.get_id())).delete_prefix(get_data_prefix(job.get_id()));
-  environment_.queue_transaction(std::move(removal), "import");
+  environment_.queue_transaction(make_data_deletion(job.get_id()).delete_key(get_record_key(job.get_id())),
+                                 "import");
   apply_checkpoint(job, manifest.checkpoint());
   queue_chunks(job, job.checkpoint);
-  for (const TaskCommit& commit : manifest.commits()) {
-    apply_task_commit(job, commit);
-    queue_task_commit(job, commit);
-  }
-  queue_record(job, "import");
+  for (const TaskCommit& commit : manifest.commits()) apply_task_commit(job, commit);
+  compact_commits(job, "import");
   spdlog::warn("job_imported job={} job_id={}", job.get_spec().name(), job.get_id());
 }
 
@@ -209,9 +281,6 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 
   JobRecord& record = job.record;
   const uint32_t old_first_index = record.first_chunk_index();
-  record.set_format_version(std::max(record.format_version(), job.checkpoint.has_exclusions()
-                                                                  ? kExclusionsFormatVersion
-                                                                  : kReplacedCheckpointFormatVersion));
   record.set_first_chunk_index(record.chunk_count());
   queue_chunks(job, job.checkpoint);
   if (!job.checkpoint.has_input()) record.set_spec_chunk_count(record.chunk_count());
@@ -225,18 +294,25 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 
 TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results) {
   const TaskCommit commit = job.ledger.make_commit(std::move(task_ids), std::move(results));
-  if (job.record.format_version() < kSearchFormatVersion) {
-    job.record.set_format_version(kSearchFormatVersion);
-    queue_record(job, "state_change");
-  }
-  queue_task_commit(job, commit);
+  const std::string key = fmt::format("{}{:016x}", get_task_prefix(job.get_id()), commit.task_id());
+  Transaction transaction;
+  transaction.require_absent(key).put_value(key, commit.SerializeAsString());
+  validate_transaction(transaction);
+  if (job.record.format_version() < kFormatVersion) queue_record(job, "state_change");
+  environment_.queue_transaction(std::move(transaction), "task_commit");
   apply_task_commit(job, commit);
+  const size_t snapshot_size = job.ledger.get_ranges().size() + job.ledger.get_open_tasks().size();
+  if (std::cmp_greater_equal(
+          job.recent_commits.commits_size(),
+          std::max(limits_.batch_commit_count_min, snapshot_size / kSnapshotEntriesPerCommit))) {
+    compact_commits(job, "compaction");
+  }
   return commit.first_child_id();
 }
 
 void JobStore::commit_manifest(Job& job, const BlobRef& manifest) {
   catalog_.release_blob(job.record.manifest().id());
-  catalog_.commit_blob(manifest, BlobKind::kManifest);
+  catalog_.commit_blob(manifest, job.record.has_archive() ? BlobKind::kArchive : BlobKind::kManifest);
   *job.record.mutable_manifest() = manifest;
   queue_record(job, "manifest_commit");
 }
@@ -302,10 +378,8 @@ void JobStore::delete_job(Job& job) {
   record.set_reserved_name(job.get_spec().name());
   record.set_deleted_name(job.get_spec().name());
   reset_job(record);
-  Transaction transaction;
-  transaction.put_value(get_record_key(job.get_id()), job.record.SerializeAsString())
-      .delete_prefix(get_data_prefix(job.get_id()));
-  environment_.queue_transaction(std::move(transaction), "delete");
+  catalog_.remove_job_from_scope(job.get_id());
+  queue_record(job, "delete", make_data_deletion(job.get_id()));
 }
 
 void JobStore::add_tombstone(const std::string& job_id) {
@@ -331,8 +405,7 @@ Job& JobStore::reset_job(const JobRecord& record) {
   job_by_name_.erase(job.get_spec().name());
   catalog_.release_job_blobs(record.job_id());
   clear_pipeline_run(job);
-  job = Job();
-  job.record = record;
+  job = {.record = record, .generation = job.generation + 1};
   sequence_ = std::max(sequence_, record.state_sequence());
   if (!record.reserved_name().empty()) deleted_job_by_name_.emplace(record.reserved_name(), &job);
   if (!record.deleted_name().empty()) claim_name(job, record.deleted_name());
@@ -363,8 +436,7 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
   if (part.has_spec()) claim_name(job, part.spec().name());
   if (part.has_exclusions()) catalog_.commit_blob(part.exclusions().blob(), BlobKind::kExclusions);
   if (part.has_partition()) {
-    const auto& range_ends = part.partition().plan().range_ends();
-    job.ledger = TaskLedger({range_ends.data(), static_cast<size_t>(range_ends.size())});
+    job.ledger = make_initial_ledger(part);
     visit_checkpoint_blobs(job.checkpoint, [this](const BlobRef& blob, BlobKind, uint32_t) {
       catalog_.release_blob(blob.id());
     });
@@ -376,6 +448,7 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
 
 void JobStore::apply_task_commit(Job& job, const TaskCommit& commit) {
   job.ledger.apply_commit(commit);
+  job.recent_commits.add_commits(commit.SerializeAsString());
   if (commit.result().has_segment()) catalog_.commit_blob(commit.result().segment(), BlobKind::kSegment);
   for (const TaskCommit& joint : commit.joint_commits()) {
     if (joint.result().has_segment()) catalog_.commit_blob(joint.result().segment(), BlobKind::kSegment);
@@ -393,19 +466,44 @@ void JobStore::queue_chunks(Job& job, const JobCheckpoint& part) {
   }
 }
 
-void JobStore::queue_task_commit(const Job& job, const TaskCommit& commit) {
-  const std::string key = fmt::format("{}{:016x}", get_task_prefix(job.get_id()), commit.task_id());
-  Transaction transaction;
-  transaction.require_absent(key).put_value(key, commit.SerializeAsString());
-  validate_transaction(transaction);
-  environment_.queue_transaction(std::move(transaction), "task_commit");
+// Replaces the keys of the recent commits by batches and a snapshot. Writing the record commits them.
+void JobStore::compact_commits(Job& job, std::string_view step) {
+  CommitBatch recent = std::exchange(job.recent_commits, {});
+  if (recent.commits().empty()) return queue_record(job, step);
+  uint32_t batch_count = job.record.history_batch_count();
+  Transaction replacement;
+  replacement.delete_prefix(get_task_prefix(job.get_id()))
+      .delete_prefix(get_snapshot_prefix(job.get_id(), batch_count));
+  std::vector<std::pair<std::string, std::string>> values;  // with their prefixes
+  for (int index = 0; index < recent.commits_size();) {
+    CommitBatch batch;
+    while (index < recent.commits_size() && batch.commits_size() < kBatchCommitCountMax)
+      batch.add_commits(std::move(*recent.mutable_commits(index++)));
+    values.emplace_back(get_batch_prefix(job.get_id(), batch_count++), batch.SerializeAsString());
+  }
+  values.emplace_back(get_snapshot_prefix(job.get_id(), batch_count),
+                      job.ledger.make_snapshot().SerializeAsString());
+  // An interrupted compaction may have left more parts.
+  for (const auto& [prefix, bytes] : values)
+    environment_.queue_transaction(Transaction().delete_prefix(prefix), "history_write");
+  for (const auto& [prefix, bytes] : values) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kChunkBytesMax) {
+      environment_.queue_transaction(
+          Transaction().put_value(fmt::format("{}{:04x}", prefix, offset / kChunkBytesMax),
+                                  bytes.substr(offset, kChunkBytesMax)),
+          "history_write");
+    }
+  }
+  job.record.set_history_batch_count(batch_count);
+  queue_record(job, step, std::move(replacement));
 }
 
-void JobStore::queue_record(Job& job, std::string_view step) {
+void JobStore::queue_record(Job& job, std::string_view step, Transaction transaction) {
+  job.record.set_format_version(kFormatVersion);
   const bool is_running = job.is_running && !is_terminal_state(job.record.state());
   job.record.set_running_unix_ms(is_running ? environment_.get_unix_time_ms() : 0);
-  environment_.queue_transaction(
-      Transaction().put_value(get_record_key(job.get_id()), job.record.SerializeAsString()), step);
+  transaction.put_value(get_record_key(job.get_id()), job.record.SerializeAsString());
+  environment_.queue_transaction(std::move(transaction), step);
 }
 
 }  // namespace roundtrip

@@ -1,9 +1,5 @@
 // All jobs, in memory and in the metadata store. Each change takes effect in memory at once and queues its
-// transaction (see CoordinatorEnvironment::queue_transaction). The keys are:
-//
-//   jobs/JOB_ID/record            JobRecord
-//   jobs/JOB_ID/data/chunk/INDEX  a part of the JobCheckpoint; valid if the record counts it
-//   jobs/JOB_ID/data/task/ID      TaskCommit; written once
+// transaction (see CoordinatorEnvironment::queue_transaction). job_keys.h has the keys.
 #pragma once
 
 #include <map>
@@ -14,17 +10,27 @@
 
 #include "cluster/coordinator/environment.h"
 #include "cluster/coordinator/state/job.h"
+#include "cluster/coordinator/state/job_keys.h"
 
 namespace roundtrip {
 
-inline constexpr std::string_view kJobKeyPrefix = "jobs/";
+// How much of the jobs' past stays in its detailed form. Tests lower the limits.
+struct HistoryLimits {
+  // Task commits are compacted in batches of at least this many.
+  size_t batch_commit_count_min = 512;
+  // The latest complete jobs are not archived. The commits of the very latest do not count.
+  size_t unarchived_job_count_max = 4;
+  uint64_t unarchived_commit_count_max = 20'000;
+};
 
 bool has_known_format(const JobManifest& manifest);
 
 class JobStore {
  public:
-  JobStore(CoordinatorEnvironment& environment, BlobCatalog& catalog)
-      : environment_(environment), catalog_(catalog) {}
+  JobStore(CoordinatorEnvironment& environment, BlobCatalog& catalog, const HistoryLimits& limits)
+      : environment_(environment), catalog_(catalog), limits_(limits) {}
+
+  const HistoryLimits& get_limits() const { return limits_; }
 
   // `entries` has every key under kJobKeyPrefix, in key order. Throws kCorrupt.
   void load_jobs(std::span<const KeyValue> entries);
@@ -36,13 +42,25 @@ class JobStore {
   // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
   Job* find_job_by_name(const std::string& name);
   std::vector<Job*> list_jobs();
+  std::vector<Job*> list_unarchived_complete_jobs();
   // The job that was queued first and has not ended, once its submission is durable.
   Job* find_next_job();
 
   Job& create_job(const JobSpec& spec);
   // Creates or replaces the records of the manifest's job, which must not be running.
   void import_job(const JobManifest& manifest);
+  // Creates an unknown job as archived. `record` is from `manifest`.
+  void import_archived_job(JobRecord record, const BlobRef& manifest, const JobArchive& archive);
+  // The job must be loaded.
   JobManifest make_manifest(const Job& job) const;
+
+  // Deletes all keys of a complete job but its record. Its manifest must be current.
+  void archive_job(Job& job, const JobArchive& archive);
+  void commit_audit(Job& archived_job, uint64_t copy_digest, uint32_t copy_count);
+  // `contents` is an archived job's replayed manifest, and otherwise has the ledger after the job's batches.
+  // Throws kCorrupt.
+  void finish_load(Job& job, Job contents);
+  void unload_job(Job& archived_job);
 
   // Appends `part` to the checkpoint and enters `phase`, atomically. Releases the blobs that this supersedes.
   void commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase);
@@ -74,17 +92,21 @@ class JobStore {
 
  private:
   Job& reset_job(const JobRecord& record);
+  void load_job(std::span<const KeyValue> entries, Job& job);
+  void load_archived_job(Job& job);
   uint64_t advance_sequence();
   void claim_name(Job& job, const std::string& name);
   void apply_checkpoint(Job& job, const JobCheckpoint& part);
   void clear_pipeline_run(Job& job);
   void apply_task_commit(Job& job, const TaskCommit& commit);
   void queue_chunks(Job& job, const JobCheckpoint& part);
-  void queue_task_commit(const Job& job, const TaskCommit& commit);
-  void queue_record(Job& job, std::string_view step);
+  void compact_commits(Job& job, std::string_view step);
+  // `transaction` commits together with the record.
+  void queue_record(Job& job, std::string_view step, Transaction transaction = {});
 
   CoordinatorEnvironment& environment_;
   BlobCatalog& catalog_;
+  const HistoryLimits limits_;
   std::map<std::string, Job> jobs_;
   std::map<std::string, Job*> job_by_name_;
   std::map<std::string, Job*> owner_by_name_;

@@ -27,7 +27,11 @@ std::string get_manifest_name(const Job& job) {
   return fmt::format("manifest-{:016x}-{:016x}", job.ledger.get_commit_count(), job.record.state_sequence());
 }
 
-bool is_manifest_id(const std::string& blob_id) { return blob_id.find("/manifest-") != std::string::npos; }
+Job replay_manifest(const JobManifest& manifest) {
+  Job job{manifest.record(), manifest.checkpoint(), make_initial_ledger(manifest.checkpoint())};
+  for (const TaskCommit& commit : manifest.commits()) job.ledger.apply_commit(commit);
+  return job;
+}
 
 ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job) {
   using enum ManifestOrder;

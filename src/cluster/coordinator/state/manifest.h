@@ -5,13 +5,15 @@
 #include <string>
 
 #include "cluster/coordinator/state/job.h"
+#include "cluster/inventory_group.h"
 
 namespace roundtrip {
 
 // The last part of the blob ID. Later manifests of a job have greater names.
 std::string get_manifest_name(const Job& job);
 
-bool is_manifest_id(const std::string& blob_id);
+// The stored state of the manifest's job. Throws kCorrupt.
+Job replay_manifest(const JobManifest& manifest);
 
 enum class ManifestOrder : uint8_t {
   kContained,  // the job has every commit of the manifest

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "cluster/coordinator/state/stored_record.h"
 #include "cluster/job_status.h"
 #include "results/segment_reader.h"
 
@@ -12,12 +13,6 @@ namespace {
 constexpr size_t kHeavyStartCountMax = 16;
 
 }  // namespace
-
-CycleTotals TaskLedger::Range::compute_totals() const {
-  CycleTotals totals;
-  for (const TaskCommit& commit : get_result_commits()) add_totals(totals, commit.result().totals());
-  return totals;
-}
 
 TaskLedger::TaskLedger(std::span<const uint32_t> range_ends) {
   uint32_t first_rank = 0;
@@ -61,6 +56,58 @@ void TaskLedger::apply_commit(const TaskCommit& commit) {
   for (const TaskCommit& joint : commit.joint_commits()) close_task(joint);
 }
 
+void TaskLedger::apply_batch(const CommitBatch& batch) {
+  for (const std::string& bytes : batch.commits())
+    apply_commit(parse_record<TaskCommit>("a commit batch", bytes));
+}
+
+LedgerSnapshot TaskLedger::make_snapshot() const {
+  LedgerSnapshot snapshot;
+  for (const Range& range : ranges_) {
+    LedgerSnapshot::Range& stored = *snapshot.add_ranges();
+    *stored.mutable_totals() = range.totals;
+    stored.set_segment_bytes(range.segment_bytes);
+    stored.mutable_restarted_tasks()->Add(range.restarted_tasks.begin(), range.restarted_tasks.end());
+  }
+  for (const auto& [task_id, open] : open_tasks_) {
+    LedgerSnapshot::OpenTask& stored = *snapshot.add_open_tasks();
+    stored.set_task_id(task_id);
+    stored.set_range_index(open.range_index);
+    *stored.mutable_task() = open.task;
+  }
+  snapshot.set_next_task_id(next_task_id_);
+  snapshot.set_commit_count(commit_count_);
+  snapshot.mutable_heavy_start_cycle_counts()->insert(heavy_start_cycle_counts_.begin(),
+                                                      heavy_start_cycle_counts_.end());
+  return snapshot;
+}
+
+void TaskLedger::restore_snapshot(const LedgerSnapshot& snapshot) {
+  const auto has_valid_range = [this](const auto& open) { return open.range_index() < ranges_.size(); };
+  if (std::cmp_not_equal(snapshot.ranges_size(), ranges_.size()) ||
+      !std::ranges::all_of(snapshot.open_tasks(), has_valid_range)) {
+    throw Error(ErrorCode::kCorrupt, "the ledger snapshot does not match the plan of {} ranges",
+                ranges_.size());
+  }
+  open_tasks_.clear();
+  for (Range& range : ranges_) range.open_task_count = 0;
+  for (const LedgerSnapshot::OpenTask& stored : snapshot.open_tasks()) {
+    open_tasks_.emplace(stored.task_id(), OpenTask{stored.range_index(), stored.task()});
+    ++ranges_[stored.range_index()].open_task_count;
+  }
+  auto stored = snapshot.ranges().begin();
+  for (Range& range : ranges_) {
+    range.restarted_tasks = {stored->restarted_tasks().begin(), stored->restarted_tasks().end()};
+    add_result(range, stored->totals(), stored->segment_bytes());
+    count_if_finished(range);
+    ++stored;
+  }
+  next_task_id_ = snapshot.next_task_id();
+  commit_count_ = snapshot.commit_count();
+  heavy_start_cycle_counts_ = {snapshot.heavy_start_cycle_counts().begin(),
+                               snapshot.heavy_start_cycle_counts().end()};
+}
+
 void TaskLedger::close_task(const TaskCommit& commit) {
   const auto closed = open_tasks_.extract(commit.task_id());
   if (closed.empty()) throw Error(ErrorCode::kCorrupt, "task {} is committed but not open", commit.task_id());
@@ -83,22 +130,31 @@ void TaskLedger::close_task(const TaskCommit& commit) {
   }
   range.commits.emplace_back(commit).clear_joint_commits();
   range.open_task_count += result.children().size();
-  if (--range.open_task_count == 0) {
-    ++finished_range_count_;
-    add_totals(finished_totals_, range.compute_totals());
-  }
+  --range.open_task_count;
   ++commit_count_;
-  if (range.is_superseded(commit.task_id())) return;
-  cycle_count_ += count_cycles(result.totals());
-  segment_bytes_ += result.segment().size();
-  count_heavy_starts(result);
+  if (!range.is_superseded(commit.task_id())) {
+    add_result(range, result.totals(), result.segment().size());
+    count_heavy_starts(result);
+  }
+  count_if_finished(range);
+}
+
+void TaskLedger::add_result(Range& range, const CycleTotals& totals, uint64_t segment_bytes) {
+  add_totals(range.totals, totals);
+  range.segment_bytes += segment_bytes;
+  cycle_count_ += count_cycles(totals);
+  segment_bytes_ += segment_bytes;
+}
+
+void TaskLedger::count_if_finished(const Range& range) {
+  if (!range.is_finished()) return;
+  ++finished_range_count_;
+  add_totals(finished_totals_, range.totals);
 }
 
 void TaskLedger::restart_range(Range& range) {
-  for (const TaskCommit& commit : range.get_result_commits()) {
-    cycle_count_ -= count_cycles(commit.result().totals());
-    segment_bytes_ -= commit.result().segment().size();
-  }
+  cycle_count_ -= count_cycles(std::exchange(range.totals, {}));
+  segment_bytes_ -= std::exchange(range.segment_bytes, 0);
   heavy_start_cycle_counts_.erase(heavy_start_cycle_counts_.lower_bound(range.first_rank),
                                   heavy_start_cycle_counts_.lower_bound(range.end_rank));
 }

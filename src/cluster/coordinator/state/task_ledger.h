@@ -25,7 +25,11 @@ class TaskLedger {
     uint32_t first_rank;
     uint32_t end_rank;
     uint64_t open_task_count = 1;
-    std::vector<TaskCommit> commits;  // joint commits are elements of their own
+    // Joint commits are elements of their own. Those before a restored snapshot are absent.
+    std::vector<TaskCommit> commits;
+    // Of the result commits.
+    CycleTotals totals;
+    uint64_t segment_bytes = 0;
     // Empty unless the range has started again; then its new root task and that task's descendants.
     std::set<TaskId> restarted_tasks;
 
@@ -38,7 +42,6 @@ class TaskLedger {
           commits, [this](const TaskCommit& commit) { return !is_superseded(commit.task_id()); });
     }
     bool is_finished() const { return open_task_count == 0; }
-    CycleTotals compute_totals() const;
   };
 
   TaskLedger() = default;
@@ -49,6 +52,11 @@ class TaskLedger {
   TaskCommit make_commit(std::vector<TaskId> task_ids, std::vector<SearchResult> results) const;
   // Throws kCorrupt unless the task is open and the IDs of its children are unused.
   void apply_commit(const TaskCommit& commit);
+  void apply_batch(const CommitBatch& batch);
+
+  LedgerSnapshot make_snapshot() const;
+  // Only for a ledger without commits. Throws kCorrupt.
+  void restore_snapshot(const LedgerSnapshot& snapshot);
 
   const std::map<TaskId, OpenTask>& get_open_tasks() const { return open_tasks_; }
   const std::vector<Range>& get_ranges() const { return ranges_; }
@@ -64,6 +72,8 @@ class TaskLedger {
 
  private:
   void close_task(const TaskCommit& commit);
+  void add_result(Range& range, const CycleTotals& totals, uint64_t segment_bytes);
+  void count_if_finished(const Range& range);
   void restart_range(Range& range);
   void count_heavy_starts(const SearchResult& result);
 

@@ -14,7 +14,7 @@ constexpr double kCheckSeconds = 0.1;
 
 // A round has no time limit of its own: every ping is answered, or fails and marks its node down.
 bool CompletionCheck::advance_step() {
-  if (!input_check_.advance_step()) return false;
+  if (!input_check_.advance_step() || !job_.is_loaded) return false;
   if (!round_guard_) {
     if (scan_limiter_.is_due(kRoundSeconds)) scan_limiter_.run_scan([this] { start_round(); });
     return false;

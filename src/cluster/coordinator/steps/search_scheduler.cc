@@ -131,8 +131,8 @@ void SearchScheduler::refresh_slots() {
 
 void SearchScheduler::update_forecast() {
   const ClusterShape shape = placement_->get_shape();
-  job_.forecast = forecaster_.compute_forecast(
-      uint64_t{assigner_.select_host_count(shape)} * shape.thread_count, worker_count_);
+  planned_thread_count_ = uint64_t{assigner_.select_host_count(shape)} * shape.thread_count;
+  job_.forecast = forecaster_.compute_forecast(planned_thread_count_, worker_count_);
   const double elapsed_seconds = job_.get_phase_cost().seconds();
   if (elapsed_seconds > 0) job_.phase_progress = elapsed_seconds / (elapsed_seconds + job_.forecast.seconds);
   disk_stall_ = check_disk_projection(context_.membership, job_, context_.copy_count);
@@ -351,7 +351,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
     request.set_memory_limit(spec.search_memory_limit());
     request.set_count_only(spec.count_only());
     request.set_quantum_seconds(quantum_seconds);
-    request.set_concurrent_task_count(worker_count_);
+    request.set_concurrent_task_count(std::max<uint64_t>(planned_thread_count_, 1));
     for (const TaskId task_id : task_ids)
       *(request.has_task() ? request.add_joint_tasks() : request.mutable_task()) =
           job_.ledger.get_open_tasks().at(task_id).task;

@@ -85,6 +85,7 @@ class SearchScheduler : public JobStep {
   uint64_t assigner_version_ = 0;
   std::vector<NodeSlots> nodes_;
   uint64_t worker_count_ = 0;
+  uint64_t planned_thread_count_ = 0;  // also of the nodes that still load their partitions
   uint64_t threads_without_slice_count_ = 0;
   std::map<TaskId, std::vector<GroupId>> groups_by_task_;
   std::map<GroupId, Group> groups_;

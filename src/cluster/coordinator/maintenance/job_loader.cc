@@ -1,0 +1,169 @@
+#include "cluster/coordinator/maintenance/job_loader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/catch_error.h"
+#include "cluster/coordinator/state/manifest.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kScanSeconds = 0.1;
+constexpr double kRetrySeconds = 0.25;
+constexpr uint64_t kLoadCostPerJob = 1000;
+// The archived jobs in memory cost at most this much, unless they are this few.
+constexpr uint64_t kLoadCostMax = 200'000;
+constexpr size_t kLoadCountMin = 2;
+// An archived job leaves memory this long after its last request; the shorter time applies if another waits.
+constexpr double kIdleSecondsMax = 60;
+constexpr double kIdleSecondsMin = 0.5;
+
+// A coordinator with older metadata may have replaced the manifest by another of the same name and contents.
+std::vector<std::pair<std::string, NodeIndex>> list_manifest_copies(const BlobCatalog& catalog,
+                                                                    const Job& job) {
+  const std::string& manifest_id = job.record.manifest().id();
+  const std::string suffix = manifest_id.substr(manifest_id.rfind('/'));
+  std::vector<std::pair<std::string, NodeIndex>> copies;
+  for (const auto& [id, entry] : catalog.list_job_entries(job.get_id())) {
+    if (!id.ends_with(suffix)) continue;
+    for (const NodeIndex node : catalog.list_live_holders(id)) copies.emplace_back(id, node);
+  }
+  return copies;
+}
+
+Job parse_archived_job(const Job& job, const std::string& blob_id, const std::string& bytes) {
+  JobManifest manifest;
+  if (manifest.ParseFromString(bytes) && has_known_format(manifest)) {
+    Job contents = replay_manifest(manifest);
+    if (contents.ledger.get_open_tasks().empty() &&
+        contents.ledger.get_finished_totals().digest() == job.record.archive().status().totals().digest()) {
+      return contents;
+    }
+  }
+  throw Error(ErrorCode::kCorrupt, "manifest {} does not match the record of job '{}'", blob_id,
+              job.get_spec().name());
+}
+
+}  // namespace
+
+uint64_t estimate_load_cost(const Job& job) { return kLoadCostPerJob + job.record.archive().commit_count(); }
+
+bool JobLoader::request_job(Job& job) {
+  if (!job.record.has_archive()) return job.is_loaded;
+  const auto entry = load_by_job_.find(job.get_id());
+  const bool is_known = entry != load_by_job_.end();
+  if (!is_known && !job.is_loaded && !try_make_room(job)) return false;
+  Load& load = is_known ? entry->second : start_load(job);
+  load.request_time = context_.get_time_seconds();
+  if (job.is_loaded || load.is_reading || load.contents) return job.is_loaded;
+  if (load.error && load.request_time < load.retry_time) throw Error(*load.error);
+  read_manifest(job, load);
+  return false;
+}
+
+bool JobLoader::try_make_room(const Job& job) {
+  std::multimap<double, Job*> jobs_by_request_time;
+  uint64_t cost = estimate_load_cost(job);
+  for (const auto& [job_id, load] : load_by_job_) {
+    Job* other = context_.jobs.find_job_by_id(job_id);
+    if (!other->record.has_archive()) continue;
+    jobs_by_request_time.emplace(load.request_time, other);
+    cost += estimate_load_cost(*other);
+  }
+  size_t count = jobs_by_request_time.size();
+  for (const auto& [request_time, other] : jobs_by_request_time) {
+    if (cost <= kLoadCostMax || count-- < kLoadCountMin) break;
+    if (context_.get_time_seconds() < request_time + kIdleSecondsMin) return false;
+    cost -= estimate_load_cost(*other);
+    unload_job(*other);
+  }
+  return true;
+}
+
+JobLoader::Load& JobLoader::start_load(Job& job) {
+  context_.catalog.add_job_to_scope(job.get_id(), /*includes_segments=*/true);
+  Load& load = load_by_job_[job.get_id()];
+  load.job_generation = job.generation;
+  return load;
+}
+
+void JobLoader::unload_job(Job& job) {
+  // ManifestKeeper needs the job in memory to replace a lost manifest.
+  if (job.is_loaded && !context_.catalog.is_reachable(job.record.manifest())) return;
+  context_.jobs.unload_job(job);
+  load_by_job_.erase(job.get_id());
+}
+
+void JobLoader::advance_loads() {
+  const double now = context_.get_time_seconds();
+  if (now >= scan_time_) {
+    scan_time_ = now + kScanSeconds;
+    for (Job* job : context_.jobs.list_jobs()) {
+      if (job->is_loaded || job->record.has_archive() || load_by_job_.contains(job->get_id())) continue;
+      start_load(*job).contents.emplace().ledger = make_initial_ledger(job->checkpoint);
+    }
+  }
+  for (auto entry = load_by_job_.begin(); entry != load_by_job_.end();) {
+    auto& [job_id, load] = *entry++;
+    Job& job = *context_.jobs.find_job_by_id(job_id);
+    if (job.generation != load.job_generation || (job.is_loaded && !job.record.has_archive())) {
+      load_by_job_.erase(job.get_id());
+    } else if (job.record.has_archive() && now >= load.request_time + kIdleSecondsMax) {
+      unload_job(job);
+    } else if (!load.is_reading && load.contents) {
+      advance_load(job, load);
+    }
+  }
+}
+
+void JobLoader::advance_load(Job& job, Load& load) {
+  if (load.batch_count < job.record.history_batch_count()) return read_history(job, load);
+  if (!context_.catalog.have_nodes_listed_job(job.get_id())) return;
+  context_.jobs.finish_load(job, *std::exchange(load.contents, std::nullopt));
+  load.request_time = context_.get_time_seconds();
+}
+
+void JobLoader::read_history(const Job& job, Load& load) {
+  load.is_reading = true;
+  const uint32_t end_index =
+      std::min(job.record.history_batch_count(), (load.batch_count / kBatchesPerPage + 1) * kBatchesPerPage);
+  context_.environment.read_prefix(
+      get_page_prefix(job.get_id(), load.batch_count),
+      load.guard.wrap_callback([&job, &load, end_index](std::span<const KeyValue> entries) {
+        if (job.generation != load.job_generation) return;
+        load.is_reading = false;
+        for (; load.batch_count < end_index; ++load.batch_count) {
+          const std::string prefix = get_batch_prefix(job.get_id(), load.batch_count);
+          load.contents->ledger.apply_batch(
+              parse_record<CommitBatch>(prefix, concatenate_values(entries, prefix)));
+        }
+      }));
+}
+
+void JobLoader::read_manifest(const Job& job, Load& load) {
+  const auto copies = list_manifest_copies(context_.catalog, job);
+  if (copies.empty()) {
+    MissingBlobs missing_blobs(context_.catalog);
+    missing_blobs(job.record.manifest(), BlobKind::kArchive, 0);
+    throw Error(ErrorCode::kUnavailable, "job '{}' is archived, and {}", job.get_spec().name(),
+                missing_blobs.make_stall()->reason);
+  }
+  const auto& [blob_id, node] = copies[load.read_count++ % copies.size()];
+  NodeCommand command;
+  command.set_read_local_blob(blob_id);
+  load.is_reading = true;
+  const auto on_reply = [this, &job, &load, blob_id](const std::optional<Error>& error,
+                                                     const CommandReply& reply) {
+    load.is_reading = false;
+    load.error =
+        error ? error
+              : catch_error([&] { load.contents = parse_archived_job(job, blob_id, reply.contents()); });
+    load.request_time = context_.get_time_seconds();
+    load.retry_time = load.request_time + kRetrySeconds;
+    if (load.error) spdlog::warn("manifest_unreadable blob={} error=\"{}\"", blob_id, load.error->what());
+  };
+  context_.send_command(node, std::move(command), kLongCommandTimeoutSeconds,
+                        load.guard.wrap_callback(on_reply));
+}
+
+}  // namespace roundtrip

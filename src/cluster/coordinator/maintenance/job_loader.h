@@ -1,0 +1,53 @@
+// Reads what a new coordinator starts without, and has the nodes list the blobs of those jobs. The compacted
+// task commits come from the metadata store, in the background. An archived job comes from its manifest, on
+// demand, and leaves memory again. See "Job history" in docs/cluster.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/context.h"
+
+namespace roundtrip {
+
+// The memory and the time that loading an archived job takes, in task commits.
+uint64_t estimate_load_cost(const Job& job);
+
+class JobLoader {
+ public:
+  explicit JobLoader(CoordinatorContext& context) : context_(context) {}
+
+  void advance_loads();
+  // Returns Job::is_loaded. Repeat the call for as long as the job is needed. Throws if its manifest cannot
+  // be read.
+  bool request_job(Job& job);
+
+ private:
+  struct Load {
+    uint64_t job_generation = 0;
+    bool is_reading = false;
+    uint32_t batch_count = 0;  // that `contents` has
+    std::optional<Job> contents;
+    // Only for an archived job.
+    double request_time = 0;
+    size_t read_count = 0;
+    std::optional<Error> error;
+    double retry_time = 0;
+    CallbackGuard guard;
+  };
+
+  bool try_make_room(const Job& job);
+  Load& start_load(Job& job);
+  void unload_job(Job& job);
+  void advance_load(Job& job, Load& load);
+  void read_history(const Job& job, Load& load);
+  void read_manifest(const Job& job, Load& load);
+
+  CoordinatorContext& context_;
+  // The jobs that are being loaded, and the archived ones in memory.
+  std::map<std::string, Load> load_by_job_;
+  double scan_time_ = 0;
+};
+
+}  // namespace roundtrip
