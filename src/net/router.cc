@@ -27,6 +27,11 @@ constexpr double kIdleRouteSeconds = 10;
 
 }  // namespace
 
+std::string Router::Route::select_relay(TrafficClass traffic_class) {
+  if (relays.empty()) return {};
+  return relays[traffic_class == TrafficClass::kBulk ? bulk_call_count++ % relays.size() : 0];
+}
+
 template <class Decide>
 void Router::update_routes(Decide decide) {
   Actions actions;
@@ -56,7 +61,8 @@ void Router::start_calls(std::vector<OutgoingCall> calls) {
 void Router::send_call(const std::shared_ptr<Call>& call, Actions& actions) {
   const OutgoingCall& original = call->original;
   const auto route = routes_.find(original.peer);
-  const std::string relay = route == routes_.end() ? "" : route->second.relay;
+  const std::string relay =
+      route == routes_.end() ? "" : route->second.select_relay(original.method.traffic_class);
   OutgoingCall outgoing{original.peer, original.method, original.request, original.options};
   const double now = get_monotonic_seconds();
   if (call->send_count++ > 0)
@@ -84,11 +90,12 @@ void Router::handle_link_failure(const std::shared_ptr<Call>& call, const std::s
                                  Actions& actions) {
   const OutgoingCall& original = call->original;
   Route& route = routes_[original.peer];
-  if (route.relay == relay) route.relay.clear();
+  // If one relay cannot reach the peer, the others must be probed again too.
+  if (std::erase(route.relays, relay) > 0 && call->failure.is_peer_unreachable) route.relays.clear();
   const bool may_repeat =
       call->send_count < kSendCountMax && (original.method.delivery == Delivery::kRepeatable ||
                                            call->failure.link_failure == LinkFailure::kNotConnected);
-  if (!route.relay.empty())
+  if (!route.relays.empty())
     return may_repeat ? send_call(call, actions) : actions.failed_calls.push_back(call);
   if (has_failed_lately(original.peer)) {
     call->failure.is_peer_unreachable = route.is_failure_confirmed;
@@ -103,8 +110,12 @@ void Router::handle_link_failure(const std::shared_ptr<Call>& call, const std::s
 void Router::report_stall(const std::string& peer) {
   if (peer == own_address_ || peers_.get_link_status(peer).silent_seconds < kCutSilenceSeconds) return;
   update_routes([&](Actions& actions) {
+    // Heartbeats that waited for a silent relay would make this node count as down too.
+    for (auto& [other_peer, other_route] : routes_) {
+      if (std::erase(other_route.relays, peer) > 0) actions.interrupted_peer = peer;
+    }
     const Route& route = routes_[peer];
-    if (!route.relay.empty()) {
+    if (!route.relays.empty()) {
       actions.interrupted_peer = peer;
     } else if (!route.search && search_count_ < kStallSearchCountMax && !has_failed_lately(peer)) {
       start_search(peer, actions);
@@ -160,14 +171,16 @@ OutgoingCall Router::make_probe(const std::string& peer, const std::string& rela
 void Router::handle_probe_reply(const std::string& peer, const std::string& relay, Actions& actions) {
   Route& route = routes_[peer];
   if (relay.empty()) {
-    if (!std::exchange(route.relay, "").empty()) spdlog::info("link_restored peer={}", peer);
-  } else if (route.relay.empty()) {
+    if (!std::exchange(route.relays, {}).empty()) spdlog::info("link_restored peer={}", peer);
+  } else if (route.relays.empty()) {
     const bool is_silent = peers_.get_link_status(peer).silent_seconds >= kCutSilenceSeconds;
     if (is_silent) actions.interrupted_peer = peer;
     if (is_silent || (route.search && !route.search->waiting_calls.empty())) {
-      route.relay = relay;
+      route.relays.push_back(relay);
       spdlog::info("link_relayed peer={} relay={}", peer, relay);
     }
+  } else if (std::ranges::count(route.relays, relay) == 0) {
+    route.relays.push_back(relay);
   }
   end_search(peer, /*has_route=*/true, actions);
 }
@@ -186,7 +199,7 @@ void Router::handle_probe_failure(const std::string& peer, const std::string& re
 bool Router::is_relayed(const std::string& peer) const {
   const std::scoped_lock lock(mutex_);
   const auto route = routes_.find(peer);
-  return route != routes_.end() && !route->second.relay.empty();
+  return route != routes_.end() && !route->second.relays.empty();
 }
 
 std::vector<std::string> Router::list_cut_peers() const {
@@ -194,7 +207,7 @@ std::vector<std::string> Router::list_cut_peers() const {
   const double now = get_monotonic_seconds();
   const std::scoped_lock lock(mutex_);
   for (const auto& [peer, route] : routes_) {
-    if (!route.relay.empty() && route.has_probe_failed && now < route.use_time + kIdleRouteSeconds)
+    if (!route.relays.empty() && route.has_probe_failed && now < route.use_time + kIdleRouteSeconds)
       peers.push_back(peer);
   }
   std::ranges::sort(peers);

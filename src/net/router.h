@@ -49,15 +49,19 @@ class Router {
     bool has_direct_probe_failed = false;
   };
   struct Route {
-    std::string relay;  // empty for the direct link
+    // Empty for the direct link. Bulk calls take turns on them, so that no relay becomes the bottleneck.
+    std::vector<std::string> relays;
+    size_t bulk_call_count = 0;
     std::shared_ptr<Search> search;
     // Of the last search that found no route.
     double failure_time = -INFINITY;
     bool is_failure_confirmed = false;
-    // The probes of the direct link, while `relay` is in use. The time is infinite while one is in flight.
+    // The probes of the direct link, while `relays` are in use. The time is infinite while one is in flight.
     double next_probe_time = 0;
     double use_time = 0;
     bool has_probe_failed = false;
+
+    std::string select_relay(TrafficClass traffic_class);
   };
   // What a method decides under the mutex, and performs after releasing it.
   struct Actions {

@@ -4,7 +4,8 @@
  * One producer reads the input, and each of two consumers turns the producer's chunks into a blob. The input may
  * change once, so two executions of the producer may differ. The nodes may lose the chunks, an outcome or all
  * copies of an uncommitted blob. Two coordinators run in successive epochs; the first never learns of the second,
- * and nodes obey both. The committed blobs must come from one version of the input, and never be deleted.
+ * and nodes obey both until they have reported chunks to the second. Consumer 0 reads in two steps, between which the
+ * chunks may be lost and computed again. The committed blobs must come from one version of the input, and never be deleted.
  *
  * Each BUG_ macro removes one safeguard. check.sh requires an assertion to fail for each.
  */
@@ -23,7 +24,9 @@ byte run_count;
 
 /* The nodes. */
 byte chunks[RUN_COUNT];
+byte node_epoch = 1;
 byte outcomes[2 * RUN_COUNT];     /* of the consumers; the version is part of the stage ID */
+bool is_mixed[2 * RUN_COUNT];     /* the blob has chunks of another version than its stage ID */
 bool has_copy[2 * RUN_COUNT];
 bool is_condemned[2 * RUN_COUNT]; /* a deletion is in flight, and may arrive at any time */
 
@@ -31,12 +34,14 @@ bool is_condemned[2 * RUN_COUNT]; /* a deletion is in flight, and may arrive at 
 
 inline forget_results() {
   checksum = 0;
+  is_reading = false;
   results[0] = 0;
   results[1] = 0
 }
 
 /* The outcome of the producer, from a reply or a listing. */
 inline record_chunks() {
+  node_epoch = (epoch > node_epoch -> epoch : node_epoch);
   if
 #ifndef BUG_UNCOMPARED_CHECKSUM
   :: checksum != 0 && checksum != chunks[run_id] -> run_id = 0; forget_results()
@@ -45,10 +50,22 @@ inline record_chunks() {
   fi
 }
 
-inline run_consumer(consumer) {
-  run_id != 0 && checksum != 0 && chunks[run_id] == checksum &&
-      (results[consumer] == 0 || !has_copy[BLOB(run_id, consumer)]) ->
+inline run_producer() {
+  if
+#if !defined(BUG_PUBLISHED_DIFFERENT_CHUNKS) && !defined(BUG_UNCOMPARED_CHECKSUM)
+  :: checksum != 0 && checksum != input_version -> run_id = 0; forget_results()
+#endif
+  :: else -> chunks[run_id] = input_version
+  fi
+}
+
+#define CAN_START(consumer) (run_id != 0 && checksum != 0 && chunks[run_id] == checksum && \
+                             (results[consumer] == 0 || !has_copy[BLOB(run_id, consumer)]))
+
+inline finish_consumer(consumer) {
   outcomes[BLOB(run_id, consumer)] = checksum;
+  /* Every execution has its own blobs, so a deposed coordinator's cannot replace those of its successor. */
+  is_mixed[BLOB(run_id, consumer)] = (IS_CURRENT -> chunks[run_id] != checksum : is_mixed[BLOB(run_id, consumer)]);
   has_copy[BLOB(run_id, consumer)] = true;
   if
   :: results[consumer] = checksum
@@ -94,23 +111,25 @@ inline collect_run(other) {
 
 proctype Coordinator(byte epoch; byte loaded_run; bool is_committed) {
   byte run_id, checksum, results[2];
+  bool is_reading;
 end:
   do
   :: atomic { run_id == 0 && loaded_run != 0 -> run_id = loaded_run; loaded_run = 0 }
   /* Tasks start before the record of a new run is durable. */
   :: atomic { run_id == 0 && !is_committed && run_count + 1 < RUN_COUNT -> run_count++; run_id = run_count; loaded_run = 0 }
   :: atomic { run_id != 0 && IS_CURRENT -> stored_run = run_id }
-  :: atomic { run_id != 0 && chunks[run_id] == 0 -> chunks[run_id] = input_version }
+  :: atomic { run_id != 0 && chunks[run_id] == 0 && epoch >= node_epoch -> run_producer() }
   :: atomic { run_id != 0 && chunks[run_id] != 0 -> record_chunks() }
-  :: atomic { run_consumer(0) }
-  :: atomic { run_consumer(1) }
+  :: atomic { CAN_START(0) -> is_reading = true }
+  :: atomic { is_reading && chunks[run_id] != 0 -> is_reading = false; finish_consumer(0) }
+  :: atomic { CAN_START(1) -> finish_consumer(1) }
   :: atomic { adopt_consumer(0) }
   :: atomic { adopt_consumer(1) }
   :: atomic { collect_run(1) }
   :: atomic { collect_run(2) }
   :: atomic {
        results[0] != 0 && results[1] != 0 && HAS_BLOBS && IS_COMMIT_ACCEPTED ->
-       assert(results[0] == results[1]);
+       assert(results[0] == results[1] && !is_mixed[BLOB(run_id, 0)]);
        assert(has_copy[BLOB(run_id, 0)] && has_copy[BLOB(run_id, 1)]);
        assert(!is_condemned[BLOB(run_id, 0)] && !is_condemned[BLOB(run_id, 1)]);
        committed_run = run_id;

@@ -11,6 +11,24 @@ namespace {
 // A new coordinator waits this many heartbeat intervals for the known nodes before it plans without some.
 constexpr double kWarmUpIntervals = 4;
 constexpr double kDownNodePingSeconds = 1;
+constexpr double kShortageExclusionSeconds = 2;
+
+void record_reported_faults(const Heartbeat& heartbeat, NodeIndex node, Membership& membership) {
+  if (!heartbeat.cut_peers().empty()) {
+    membership.record_warning(node, fmt::format("it reaches {} only through a relay; check the network",
+                                                fmt::join(heartbeat.cut_peers(), ", ")));
+  }
+  if (heartbeat.lacks_descriptors()) {
+    constexpr std::string_view kCause = "it has no free file descriptor; raise its limit of open files";
+    membership.exclude_node(node, kShortageExclusionSeconds, kCause);
+    membership.record_warning(node, kCause);
+  }
+  if (!heartbeat.stuck_program().empty()) {
+    membership.record_warning(node,
+                              fmt::format("a cancelled task of {} hangs; check the node's disks and mounts",
+                                          heartbeat.stuck_program()));
+  }
+}
 
 }  // namespace
 
@@ -78,15 +96,7 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
                                        heartbeat.jobs_of_dropped_copies().end());
   membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
   member.link_load = heartbeat.link_load();
-  if (!heartbeat.cut_peers().empty()) {
-    membership.record_warning(node, fmt::format("it reaches {} only through a relay; check the network",
-                                                fmt::join(heartbeat.cut_peers(), ", ")));
-  }
-  if (!heartbeat.stuck_program().empty()) {
-    membership.record_warning(node,
-                              fmt::format("a cancelled task of {} hangs; check the node's disks and mounts",
-                                          heartbeat.stuck_program()));
-  }
+  record_reported_faults(heartbeat, node, membership);
   if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
   for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);

@@ -9,6 +9,7 @@
 #include "base/event_queue.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
+#include "cluster/node/process.h"
 
 namespace roundtrip {
 namespace {
@@ -90,6 +91,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   *heartbeat.mutable_link_load() =
       link_meter_.measure_load(services_.transport.get_traffic(), get_monotonic_seconds());
   for (std::string& peer : services_.transport.list_cut_peers()) heartbeat.add_cut_peers(std::move(peer));
+  heartbeat.set_lacks_descriptors(!has_free_descriptor());
   services_.tasks.describe_runs(heartbeat);
   *heartbeat.mutable_serving() = services_.partitions.get_state();
   heartbeat.set_membership_version(services_.link.get_membership_version(term.epoch()));

@@ -1,7 +1,9 @@
 #include "cluster/node/process.h"
 
 #include <malloc.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
@@ -58,6 +60,12 @@ void measure_process(NodeLoad& load) {
     if (line.starts_with("VmHWM:")) load.set_peak_resident_bytes(parse_bytes());
     if (line.starts_with("VmRSS:")) return load.set_resident_bytes(parse_bytes());
   }
+}
+
+bool has_free_descriptor() {
+  const int descriptor = eventfd(0, EFD_CLOEXEC);
+  if (descriptor >= 0) close(descriptor);
+  return descriptor >= 0 || (errno != EMFILE && errno != ENFILE);
 }
 
 }  // namespace roundtrip

@@ -16,4 +16,6 @@ void release_free_memory();
 // Sets the CPU time and the resident sizes.
 void measure_process(NodeLoad& load);
 
+bool has_free_descriptor();
+
 }  // namespace roundtrip

@@ -89,6 +89,15 @@ TEST_F(PlacementTest, GivesTheSeedsOfALargeClusterOnlyWorkersThatPreferThem) {
   EXPECT_THAT(placement.place_workers({{{0}, {1}}}), ElementsAre(0, 1));
 }
 
+TEST_F(PlacementTest, LosesNoWorkNodeWhenTheClusterGrows) {
+  add_nodes(std::string(99, 'a'));
+  for (const NodeIndex seed : {0, 1, 2}) membership[seed].record.mutable_info()->set_is_metadata_member(true);
+  for (const size_t expected_count : {99, 99, 99, 100}) {
+    add_nodes("a");
+    EXPECT_EQ(membership.list_work_nodes().size(), expected_count);
+  }
+}
+
 TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {
   add_nodes("abcdefghij");
   const Placement placement(membership, 2);

@@ -205,6 +205,16 @@ TEST(RecoveryTest, RestartsTheSccPhaseOfALargeClusterOnlyAfterALongerSilence) {
   EXPECT_EQ(count_attempts_after_silence(8), 2);
 }
 
+TEST(RecoveryTest, NewCoordinatorOfALargeClusterDoesNotWaitForAFewDeadNodes) {
+  SimulatedCluster cluster(400);
+  cluster.get_node(kFirstNode).is_dead = true;
+  cluster.replace_coordinator();
+  const double start_time = cluster.get_time_seconds();
+  JobClient(cluster).call_action(ACTION_LIST_JOBS);
+  // Simulated time. The full warm-up is 3.2 s.
+  EXPECT_LT(cluster.get_time_seconds() - start_time, 1.5);
+}
+
 TEST(RecoveryTest, DoesNotStallWhenOneNodeDiesWhileLoading) {
   SimulatedCluster cluster(16);
   cluster.load_delay_seconds = 10;

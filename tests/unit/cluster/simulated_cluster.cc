@@ -94,9 +94,9 @@ void SimulatedCluster::run_heartbeats() {
     // A slowed node is always busy and gets little CPU time; the others wait for it.
     const double seconds = kTickSeconds * kTicksPerHeartbeat;
     node.load.set_uptime_seconds(node.load.uptime_seconds() + seconds);
-    node.load.set_cpu_seconds(node.load.cpu_seconds() + seconds / 10);
+    node.load.set_cpu_seconds(node.load.cpu_seconds() + seconds * node.cpu_share);
     node.load.set_busy_slot_seconds(node.load.busy_slot_seconds() +
-                                    std::min(seconds * node.slowdown / 10, seconds));
+                                    std::min(seconds * node.slowdown * node.cpu_share, seconds));
     if (!node.is_responsive() || node.are_heartbeats_delayed) continue;
     for (auto& [attempt_id, cpu_seconds] : node.cpu_seconds_by_attempt)
       cpu_seconds += seconds / node.slowdown;

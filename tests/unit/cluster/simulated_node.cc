@@ -58,6 +58,7 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   *heartbeat.mutable_load() = node.load;
   heartbeat.mutable_load()->set_available_disk_bytes(node.is_disk_full ? 0 : available_disk_bytes);
   *heartbeat.mutable_link_load() = node.link_load;
+  heartbeat.set_lacks_descriptors(node.lacks_descriptors);
   *heartbeat.mutable_serving() = node.serving;
   for (const auto& [run_id, outcomes] : node.outcomes_by_run)
     (*heartbeat.mutable_progress_by_attempt())[run_id] = 0;

@@ -34,7 +34,9 @@ struct SimulatedNode {
   bool is_disk_full = false;
   bool dies_before_loading = false;
   std::optional<ErrorCode> worker_error_code;  // every worker on it fails
+  bool lacks_descriptors = false;
   double slowdown = 1;
+  double cpu_share = 0.1;  // of the time
   double task_delay_seconds = 0;
   std::vector<ChunkWait> chunk_waits;
   std::set<std::string> cut_peers;

@@ -217,6 +217,32 @@ TEST_P(TaskSchedulerTest, NodesKeepNoChunksOfACancelledJob) {
     EXPECT_THAT(node.outcomes_by_run, testing::IsEmpty());
 }
 
+TEST_P(TaskSchedulerTest, NamesANodeThatKeepsRestartingAndOneWithoutDescriptors) {
+  reach_last_stage();
+  cluster.get_node("node-002:1").lacks_descriptors = true;
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.restart_node(kFaultyNode);
+    cluster.run_for(1);
+  }
+  EXPECT_THAT(fetch_warnings(), testing::ElementsAre(testing::Pair(kFaultyNode, HasSubstr("restarting")),
+                                                     testing::Pair("node-002:1", HasSubstr("descriptor"))));
+  expect_completion_after_runs(1);
+}
+
+TEST(ThrottledNodeTest, GetsNoWorkForTheRestOfTheJob) {
+  SimulatedCluster cluster(kNodeCount);
+  for (auto& [address, node] : cluster.get_nodes()) node.cpu_share = 0.3;
+  cluster.get_node(kFaultyNode).slowdown = 3;
+  cluster.load_delay_seconds = 100;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  cluster.sent_commands.clear();
+  job.expect_exact_completion();
+  for (const auto& [node, command] : cluster.sent_commands)
+    EXPECT_FALSE(node == kFaultyNode && (command.has_run_task() || command.has_run_workers()));
+}
+
 // The parameter is the thread count of each node.
 class LargeClusterTest : public testing::TestWithParam<uint32_t> {};
 

@@ -122,6 +122,19 @@ TEST_F(RouterTest, ReplacesARelayThatFails) {
   EXPECT_EQ(get_error_code(result.get()), std::nullopt);
 }
 
+TEST_F(RouterTest, SpreadsBulkCallsOverTheRelays) {
+  ProxiedTransport second_relay("127.0.0.5");
+  EXPECT_THROW(client.transport.call(second_relay.transport.get_address(), kEcho, {}), Error);
+  client.cut_link(server);
+  std::set<bool> outcomes;
+  wait_until([&] {
+    const uint64_t start_bytes = count_relayed_bytes();
+    expect_echo(kRepeatableEcho);
+    outcomes.insert(count_relayed_bytes() > start_bytes + kBodyBytes);
+    return outcomes.size() == 2;
+  });
+}
+
 TEST_F(RouterTest, RelaysNothingToAPeerThatIsOnlyPaused) {
   expect_echo(kRepeatableEcho);
   const uint64_t start_bytes = count_relayed_bytes();

@@ -12,6 +12,9 @@ namespace {
 constexpr double kListingSecondsMax = 2;
 // Nodes that keep going down could lose chunks faster than they are recomputed.
 constexpr uint32_t kUnreliableOutageCount = 2;
+// Saving every output on every node costs more than recomputing after rarer restarts.
+constexpr size_t kFrequentRestartCount = 3;
+constexpr double kFrequentRestartSeconds = 15;
 constexpr double kStragglerCheckSeconds = 0.1;
 constexpr double kFaultyReaderExclusionSeconds = 10;
 // An execution names its node as slow if a later one finished in this fraction of its time.
@@ -61,7 +64,7 @@ void TaskScheduler::synchronize_nodes() {
     }
     state.session = session;
     state.up_time = context_.get_time_seconds();
-    if (session != 0 && state.outage_count > 0) ++restart_count_;
+    if (session != 0 && state.outage_count > 0) restart_times_.push_back(state.up_time);
     // The node still has its chunks if it was only silent, or has saved them.
     if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
   }
@@ -342,7 +345,11 @@ void TaskScheduler::handle_invalid_input(TaskRef task, const AttemptFailure& fai
   if (!options_.try_check_input(failure)) throw Error(failure.error);
 }
 
-bool TaskScheduler::expects_restarts() const { return restart_count_ >= kUnreliableOutageCount; }
+bool TaskScheduler::expects_restarts() const {
+  return restart_times_.size() >= kFrequentRestartCount &&
+         context_.get_time_seconds() <
+             restart_times_[restart_times_.size() - kFrequentRestartCount] + kFrequentRestartSeconds;
+}
 
 bool TaskScheduler::can_run_elsewhere(TaskRef task, NodeIndex node) {
   return std::ranges::any_of(placer_->list_eligible_nodes(task),

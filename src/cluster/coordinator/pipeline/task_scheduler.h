@@ -89,7 +89,7 @@ class TaskScheduler {
   uint64_t membership_version_ = 0;
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> unreliable_nodes_;
-  uint32_t restart_count_ = 0;
+  std::vector<double> restart_times_;
   std::map<TaskRef, TaskState> task_states_;  // only of tasks that have failed
   std::vector<std::function<void()>> reply_handlers_;
 

@@ -36,6 +36,7 @@ constexpr double kUnreportedShareMax = 0.1;
 constexpr double kExclusionSecondsMax = 30;
 // A failure within this time after an exclusion counts as a repetition.
 constexpr double kRepeatedFailureSeconds = 15;
+constexpr double kRepeatedRestartSeconds = 60;
 constexpr double kWarningSeconds = 300;
 
 }  // namespace
@@ -153,6 +154,10 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
     if (info.has_new_disk()) member.record.set_is_decommissioned(false);
     member.load.Clear();
     member.warning.clear();
+    if (member.session > 0 &&
+        member.heartbeat_time <
+            std::exchange(member.restart_time, member.heartbeat_time) + kRepeatedRestartSeconds)
+      record_warning(node, "its process keeps restarting; check its log");
     member.is_excluded = false;
     member.exclusion_seconds = 0;
   }

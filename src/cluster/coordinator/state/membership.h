@@ -1,6 +1,7 @@
 // The nodes that the coordinator knows, and its failure detector. A wrong suspicion costs only time.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <optional>
 #include <span>
@@ -36,6 +37,7 @@ struct Member {
   uint64_t session = 0;
   uint64_t inventory_sequence = 0;
   double heartbeat_time = 0;
+  double restart_time = -INFINITY;
   // An excluded node is up and serves its data, but gets no work.
   bool is_excluded = false;
   double exclusion_end_time = 0;
