@@ -83,3 +83,37 @@ Each partition now has a budget too.
 The last two rows alternated. Without early hedges, a paused or slow replica would cost each query a second, so they stay. A
 short dip remains in some runs. Hedges also cost about 2 GB of the search's bytes here; cancelling the losing query is the
 next thing to try.
+
+## Congestion was taken for faults
+
+With no fault on 12 machines of 8 cores, a seed was marked down, two nodes were excluded as slow senders, and blob holders were
+replaced in mid-write: 497 times in one job, beside 84 speculative tasks. Each response added bytes to the saturated links. Every
+detector had compared a wait with a constant, or with something local.
+
+| Detector | It compared with | Now |
+|---|---|---|
+| Node down | 2 s and two intervals | 10 s more while any bytes from the node arrive |
+| Slow sender | The tasks' durations. But all readers visit the sources in one order, so they all wait for the same healthy node | The node must also send under a fifth of the median node's peak receive rate. Socket buffers inflate a peak of the send rate |
+| Speculation | 1.75 times the median task | Four times that beside a busy link |
+| Blob holder | The local holder, which answers at once, and 8 MB/s for each of up to 16 streams | The bytes that the holder accepted from all streams count, plus four times the median call to the other peers |
+| Cut link | 0.2 to 0.75 s | See [relays](relays.md) |
+
+**Wrong guess: that a busy link may forbid speculation altogether.** With a hung mount no chunk had moved yet, so the peak rate was
+that of the heartbeats, every link counted as busy, and the job stalled. A client's stream would have done the same. There is now a
+floor of 2 MB/s, and a factor instead of a veto.
+
+## A throttled node
+
+A node at a third of its speed was above the limit of a quarter, so it kept its share of the SCC phase, and each of 20 short stages
+waited for it. Excluding it costs 3% of 32 machines. Below 45% for 2 s it is now excluded for the job. An exclusion of 30 s would
+let it return in the middle of the SCC phase. Its node-local files remain a floor: only it can hash and parse them, which takes 5.6 s
+at full speed on `regional-3b`, so 11 s more. On a machine where every node waits for a core, the rule does not fire.
+
+## The failover
+
+A crash of the coordinator took 1.4 to 1.9 s to repair when its etcd member led, since two elections then follow each other. Another
+member now takes the leadership from it. In four kills on 8 local nodes, 0.2 to 0.5 s passed between a worker's first failed heartbeat
+and the successor's start.
+
+Among 400 nodes, heartbeats are 0.8 s apart, and one dead node made the successor wait 3.2 s for it. The seeds now keep 0.2 s, the
+wait ends one interval after the last arrival if 90% have reported, and every node keeps its connections to the seeds open.

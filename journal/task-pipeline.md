@@ -64,3 +64,37 @@ times show only that no fault is catastrophic. Under that load the CPU detector 
 A stage of 128 tasks that do almost nothing takes 13 ms. A job of a few edges spends 10 to 20 ms in ingest, against 20 to
 50 ms before. Half of the CPU time on tmpfs is the kernel's, mostly page faults and the lock of the page lists; checksums of
 chunks and blobs are 2.4%.
+
+## Consumers wait after all
+
+The table of decisions lets a consumer fail when an input is lost. With 16 tasks per node that wastes little. On 400 machines a
+stage has about six per node, of which four run at once, so one loss would discard most of a stage. A consumer now waits and gets the
+new locations. The objection, that it holds the memory which the recomputation needs, is met by evicting a waiting task only then.
+
+This lets a reader outlast a recomputation, which permits a new mixture: a restarted node could serve the chunks of a
+rewritten file before the coordinator had compared their checksum (`BUG_PUBLISHED_DIFFERENT_CHUNKS`). The command now carries the expected one.
+
+`hub-50m` at k = 3 on 8 nodes with links of 150 Mbit/s, 8 tasks per node, one run each, beside other load:
+
+| Ingest, partition in seconds | No fault | A coordinator kill at 50% | A silent loss at 80% |
+|---|---|---|---|
+| Consumers fail (a57970d) | 11.9, 11.1 | 12.0, 13.6 | 11.7, 17.5 |
+| Consumers wait | 11.2, 10.5 | 10.7, 13.3 | 12.5, 16.8 |
+
+At this size the times are equal within the noise, and the faults added 6 to 11% fewer bytes. The gain at 400 machines is calculated, not measured.
+
+Saving outputs after two restarts in a run was a hazard at that size too: two of ten power losses would have made 400 machines write
+all their chunks. It now takes three within 15 s.
+
+## 400 machines, simulated
+
+Every command listed all producers of every input, about 9 KB per input on 400 nodes, and the scheduler sorted and scanned all runnable
+tasks after each reply. The locations now go to a node once per stage, and each node has a queue. Ingest of 1 TB:
+
+| Threads per node | Tasks of a shuffle | Commands of that stage | Calculated for the earlier commands |
+|--:|--:|--:|--:|
+| 2 | 2,400 | 4.2 to 5.0 MB | 23 to 27 MB |
+| 64 | 4,281 | 6.7 to 6.9 MB | 63 to 64 MB |
+
+Starting a task then took the coordinator about 40 us at -O1, nearly all of it for locating the inputs once per node; that is now cached too.
+The command that starts the SCC phase still lists every worker: 21 MB in all with 64 threads.
