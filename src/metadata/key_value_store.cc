@@ -11,6 +11,7 @@ namespace {
 // etcd's default limits are 128 operations and 1.5 MiB, which includes the encoding.
 constexpr size_t kEtcdOperationsMax = 128;
 constexpr size_t kEtcdPayloadBytesMax = kTransactionBytesMax + (size_t{64} << 10);
+constexpr size_t kConcatenatedBytesMax = size_t{32} << 10;
 
 using OperationKind = Transaction::Operation::Kind;
 
@@ -57,6 +58,19 @@ Transaction& Transaction::delete_key(std::string key) {
 Transaction& Transaction::delete_prefix(std::string prefix) {
   operations.push_back({OperationKind::kDeletePrefix, std::move(prefix), {}});
   return *this;
+}
+
+bool Transaction::try_concatenate(const Transaction& next) {
+  const auto get_directory = [](const Transaction& transaction) {
+    const std::string_view key = transaction.operations[0].key;
+    return key.substr(0, key.rfind('/'));
+  };
+  if (!is_concatenable || !next.is_concatenable || get_directory(*this) != get_directory(next) ||
+      get_size_bytes() + next.get_size_bytes() > kConcatenatedBytesMax) {
+    return false;
+  }
+  operations[0].value += next.operations[0].value;
+  return true;
 }
 
 size_t Transaction::get_size_bytes() const {

@@ -52,6 +52,10 @@ struct Transaction {
   Transaction& delete_key(std::string key);
   Transaction& delete_prefix(std::string prefix);
 
+  // If both are concatenable and their keys differ only after the last '/', appends the value of `next` to
+  // this one's, which then replaces it. The value stays small enough for a read of many keys.
+  bool try_concatenate(const Transaction& next);
+
   // The bytes that count toward kTransactionBytesMax.
   size_t get_size_bytes() const;
 
@@ -60,6 +64,8 @@ struct Transaction {
   std::vector<Operation> operations;
   // Read in the same atomic step if a condition fails.
   std::vector<std::string> keys_to_read_on_failure;
+  // It has one put, whose reader also accepts the value at the end of an earlier one.
+  bool is_concatenable = false;
 };
 
 // Throws kInvalidInput if `transaction` breaks a rule above or etcd's size limits.

@@ -10,6 +10,7 @@
  *   BUG_EPOCH_PROVES_OWNERSHIP an attempt counts as the coordinator's own by its epoch, which can recur
  *   BUG_IGNORES_DOWN_NODES     a complete job is cleaned while a node is down
  *   BUG_IGNORES_OTHER_MANIFEST a complete job is cleaned although another run's manifest is visible
+ *   BUG_COLLECTS_UNLOADED_JOB  blobs are collected while the coordinator lacks the job's compacted commits
  */
 #define TASK_COUNT 2
 #define ATTEMPT_COUNT 5
@@ -36,6 +37,7 @@ byte pending_deletions;
 byte open_attempts;
 byte own_attempts;
 bool is_imported;
+bool is_unloaded; /* after a failover, or once an archived job has left memory */
 
 /* History. */
 byte attempt_count;
@@ -71,11 +73,16 @@ byte last_result; /* the segments of the last run that a client could see as com
 #define IS_STORED(segments) ((stored & (segments)) == (segments))
 #define HAS_ONLY_RESULT \
   (IS_COMPLETE && IS_STORED(COMMITTED) && HAS_CURRENT_MANIFEST && ARE_ALL_NODES_UP && !HAS_OTHER_MANIFEST)
-#define UNREFERENCED (stored & ~COMMITTED & ~open_attempts)
+#ifdef BUG_COLLECTS_UNLOADED_JOB
+#define UNREFERENCED (stored & ~(is_unloaded -> 0 : COMMITTED) & ~open_attempts)
+#else
+#define UNREFERENCED (is_unloaded -> 0 : (stored & ~COMMITTED & ~open_attempts))
+#endif
 
 inline start_coordinator() {
   epoch++;
   coordinator_count++;
+  is_unloaded = true;
   open_attempts = 0;
   own_attempts = 0
 }
@@ -123,6 +130,8 @@ end:
        :: import_manifest(2)
        :: pending_deletions == 0 && !is_imported -> pending_deletions = UNREFERENCED & KNOWN_ATTEMPTS
        :: pending_deletions == 0 && HAS_ONLY_RESULT -> pending_deletions = UNREFERENCED
+       :: IS_COMPLETE && HAS_CURRENT_MANIFEST -> is_unloaded = true
+       :: is_unloaded -> is_unloaded = false
        :: pending_deletions != 0 ->
           stored = stored & ~pending_deletions;
           pending_deletions = 0

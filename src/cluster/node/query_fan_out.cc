@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/compute_pool.h"
 #include "cluster/control_methods.h"
+#include "net/peer_table.h"
 
 namespace roundtrip {
 namespace {
@@ -80,9 +81,9 @@ void QueryFanOut::report_latency_ratios(double now) {
     return (*median).*field;
   };
   const double median_seconds = find_median(&Sample::latency_seconds);
-  const double median_bytes = find_median(&Sample::query_bytes);
+  const double median_bytes = find_median(&Sample::byte_count);
   for (const Sample& sample : samples_) {
-    const double expected_seconds = median_seconds * std::max(sample.query_bytes / median_bytes, 1.0);
+    const double expected_seconds = median_seconds * std::max(sample.byte_count / median_bytes, 1.0);
     router_.record_latency_ratio(sample.node, sample.latency_seconds / expected_seconds, now);
   }
 }
@@ -110,10 +111,15 @@ double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds
     return query.call_time = now + kRoundDelaySeconds;
   }
   if (now < query.call_time + hedge_delay_seconds) return query.call_time + hedge_delay_seconds;
-  double silence_start_time = query.call_time;
-  for (const std::string& node : query.awaited_nodes)
-    silence_start_time = std::max(silence_start_time, router_.get_answer_time(node));
-  const bool is_forced = now >= silence_start_time + kForcedHedgeSeconds;
+  double answer_time = query.call_time;
+  double silent_seconds = INFINITY;
+  for (const std::string& node : query.awaited_nodes) {
+    answer_time = std::max(answer_time, router_.get_answer_time(node));
+    silent_seconds = std::min(silent_seconds, transport_.get_peers().get_link_status(node).silent_seconds);
+  }
+  const bool is_forced = now >= answer_time + kForcedHedgeSeconds;
+  // A small query may have a huge answer. A replica that still sends is left to finish it.
+  if (!is_forced && silent_seconds < hedge_delay_seconds) return now + hedge_delay_seconds - silent_seconds;
   // A replica that failed earlier may have recovered while the awaited ones stay silent.
   if (is_forced) query.tried_nodes = query.awaited_nodes;
   const auto node = router_.select_replica(query.partition_index, query.tried_nodes, is_forced, now);
@@ -160,8 +166,9 @@ void QueryFanOut::handle_completion(Completion& completion, double now) {
   const double latency_seconds =
       std::max(completion.latency_seconds - get_size_allowance_seconds(query.body), 0.0);
   router_.record_answer(query.partition_index, completion.node, latency_seconds, now);
-  samples_.push_back({std::move(completion.node), completion.latency_seconds,
-                      static_cast<double>(query.body.get_bytes().size())});
+  samples_.push_back(
+      {std::move(completion.node), completion.latency_seconds,
+       static_cast<double>(query.body.get_bytes().size() + completion.result.reply.body.size())});
   *query.answer = std::move(completion.result.reply.body);
   query.is_answered = true;
   query.body = {};

@@ -49,7 +49,7 @@ class QueryFanOut {
   struct Sample {
     std::string node;
     double latency_seconds;
-    double query_bytes;
+    double byte_count;  // of the query and its answer
   };
 
   // Outlives the fan-out while calls are in flight.

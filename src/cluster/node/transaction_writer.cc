@@ -17,6 +17,8 @@ constexpr std::chrono::seconds kIdleTimeout{60};
 // to its limit, which bounds the metadata store's CPU time and fsync rate.
 constexpr double kCommitIntervalSecondsPerItem = 0.003;
 constexpr double kCommitIntervalSecondsMax = 0.02;
+// etcd's time grows with the keys more than with the bytes, so a longer queue is written under fewer keys.
+constexpr size_t kSeparateKeyCountMax = 32;
 
 bool are_overlapping(const Transaction::Operation& left, const Transaction::Operation& right) {
   constexpr auto kDeletePrefix = Transaction::Operation::Kind::kDeletePrefix;
@@ -54,9 +56,10 @@ void TransactionWriter::run_writer() {
     while (!store_.is_deposed()) {
       std::vector<Item> items = items_.pop_events(kIdleTimeout);
       const double start_time = get_monotonic_seconds();
-      for (std::span<Item> rest = items; !rest.empty();) rest = rest.subspan(commit_group(rest));
       const double interval_seconds = std::min(
           kCommitIntervalSecondsPerItem * static_cast<double>(items.size()), kCommitIntervalSecondsMax);
+      if (items.size() > kSeparateKeyCountMax) concatenate_values(items);
+      for (std::span<Item> rest = items; !rest.empty();) rest = rest.subspan(commit_group(rest));
       std::this_thread::sleep_for(
           std::chrono::duration<double>(start_time + interval_seconds - get_monotonic_seconds()));
     }
@@ -66,6 +69,16 @@ void TransactionWriter::run_writer() {
   // The coordinator's state is ahead of the store, so only a new epoch may continue.
   store_.depose();
   items_.close();
+}
+
+void TransactionWriter::concatenate_values(std::vector<Item>& items) {
+  for (Item& item : std::exchange(items, {})) {
+    if (!items.empty() && items.back().transaction.try_concatenate(item.transaction)) {
+      --queued_count_;
+    } else {
+      items.push_back(std::move(item));
+    }
+  }
 }
 
 size_t TransactionWriter::commit_group(std::span<Item> items) {

@@ -33,6 +33,7 @@ class TransactionWriter {
   };
 
   void run_writer();
+  void concatenate_values(std::vector<Item>& items);
   // Commits as many of the first items as fit one transaction, and returns their number.
   size_t commit_group(std::span<Item> items);
   void commit_with_retries(const Transaction& transaction);

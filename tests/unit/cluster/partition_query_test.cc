@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "cluster/control_methods.h"
 #include "cluster/node/query_fan_out.h"
 #include "unit/support/error_code.h"
@@ -127,6 +128,16 @@ TEST_F(QueryFanOutTest, FailsOverAndHedgesUntilAReplicaAnswers) {
   start_replicas({Behavior::kNeverAnswer, Behavior::kRefuse, Behavior::kNeverAnswer, Behavior::kAnswer});
   EXPECT_EQ(run_query(), "rows");
   EXPECT_EQ(router.select_replica(0, {}, false, 0), replicas[3].get_address());
+}
+
+TEST_F(QueryFanOutTest, ExceedsTheHedgeBudgetOnlyOnceTheReplicaAnswersNoOtherQuery) {
+  start_replicas({Behavior::kNeverAnswer, Behavior::kAnswer});
+  while (router.try_spend_hedge(0)) {
+  }
+  const double last_answer_time = get_monotonic_seconds() + 0.5;
+  router.record_answer(0, replicas[0].get_address(), 0, last_answer_time);
+  EXPECT_EQ(run_query(), "rows");
+  EXPECT_GE(get_monotonic_seconds(), last_answer_time + 1);
 }
 
 TEST_F(QueryFanOutTest, FailsWhenEveryReplicaRefuses) {

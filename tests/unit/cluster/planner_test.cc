@@ -136,12 +136,13 @@ TEST(PlannerTest, ReservesMemoryOutsideTheSharesOfAJoinButKeepsItsWorkers) {
 }
 
 TEST(PlannerTest, QuantumsGrowWithTheClusterAndTheWorkAndShrinkAtTheEnd) {
-  const double usual_seconds = select_quantum_seconds(64, 8, 500, 20);
-  EXPECT_GT(select_quantum_seconds(2000, 8, 5000, 20), usual_seconds);
-  EXPECT_GT(select_quantum_seconds(64, 8, 500, 900), usual_seconds);
-  EXPECT_LT(select_quantum_seconds(64, 8, 10, 20), usual_seconds);
-  EXPECT_GT(select_quantum_seconds(64, 250, 500, 20), select_quantum_seconds(64, 250, 10, 20));
-  EXPECT_GT(select_quantum_seconds(64, 250, 10, 20), usual_seconds);
+  const double usual_seconds = select_quantum_seconds(64, 8, 500, 64, 20);
+  EXPECT_GT(select_quantum_seconds(2000, 8, 5000, 2000, 20), usual_seconds);
+  EXPECT_GT(select_quantum_seconds(64, 8, 500, 64, 900), usual_seconds);
+  EXPECT_LT(select_quantum_seconds(50000, 8, 10, 500, 20), usual_seconds) << "most workers are idle";
+  EXPECT_LT(select_quantum_seconds(64, 8, 10, 64, 20), usual_seconds);
+  EXPECT_GT(select_quantum_seconds(64, 250, 500, 64, 20), select_quantum_seconds(64, 250, 10, 64, 20));
+  EXPECT_GT(select_quantum_seconds(64, 250, 10, 64, 20), usual_seconds);
 }
 
 }  // namespace

@@ -132,6 +132,7 @@ void SimulatedCluster::commit_writes() {
 
 void SimulatedCluster::queue_transaction(Transaction transaction, std::string_view step) {
   validate_transaction(transaction);
+  if (!queued_writes_.empty() && queued_writes_.back().transaction.try_concatenate(transaction)) return;
   queued_writes_.push_back({std::move(transaction), std::string(step)});
 }
 

@@ -48,6 +48,26 @@ TEST_F(TransactionWriterTest, GroupsQueuedTransactionsAndKeepsTheirOrder) {
   EXPECT_EQ(writer.get_queued_count(), 0);
 }
 
+TEST_F(TransactionWriterTest, ConcatenatesALongQueueWithinEachDirectory) {
+  connection.set_connected(false);
+  std::map<std::string, std::string> expected;
+  for (int index = 0; index < 2000; ++index) {
+    const std::string directory = index % 1000 < 500 ? "key/a/" : "key/b/";
+    const std::string value = fmt::format("{:04}", index);
+    expected[directory] += value;
+    writer.queue_transaction(Transaction{.is_concatenable = true}.put_value(directory + value, value),
+                             "test");
+  }
+  connection.set_connected(true);
+  wait_for_confirmation();
+
+  std::map<std::string, std::string> stored;
+  for (const KeyValue& entry : read_keys()) stored[entry.key.substr(0, 6)] += entry.value;
+  EXPECT_EQ(stored, expected);
+  EXPECT_LT(read_keys().size(), 50);
+  EXPECT_EQ(writer.get_queued_count(), 0);
+}
+
 TEST_F(TransactionWriterTest, AFailedConditionEndsTheEpochAndEveryLaterWrite) {
   writer.queue_transaction(Transaction().put_value("key/task", "first"), "test");
   wait_for_confirmation();

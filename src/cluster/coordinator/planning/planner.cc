@@ -44,8 +44,7 @@ constexpr double kCpuSecondsPerRangeMin = 0.01;
 constexpr double kQuantumSeconds = 0.5;
 constexpr double kQuantumSecondsMin = 0.1;
 constexpr double kQuantumSecondsMax = 20;
-// The least that a task's queries take on a one-core machine, and how many times that a usual slice lasts.
-constexpr double kTaskSecondsPerPartition = 0.008;
+// A usual quantum lasts this many times a task's overhead.
 constexpr double kTaskOverheadDivisor = 4;
 constexpr double kCommitsPerSecond = 1500;
 constexpr double kCommitsPerSecondMax = 4000;
@@ -249,11 +248,13 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
 }
 
 double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
-                              double remaining_seconds) {
+                              uint64_t busy_worker_count, double remaining_seconds) {
   const auto workers = static_cast<double>(worker_count);
-  const double query_seconds = kTaskSecondsPerPartition * partition_count;
+  const double query_seconds = estimate_task_overhead_seconds(partition_count);
   if (pending_task_count < worker_count)
-    return std::max({kQuantumSecondsMin, query_seconds, workers / kCommitsPerSecondMax});
+    return std::max({kQuantumSecondsMin, query_seconds,
+                     static_cast<double>(std::min(busy_worker_count + pending_task_count, worker_count)) /
+                         kCommitsPerSecondMax});
   return std::max({kQuantumSeconds, kTaskOverheadDivisor * query_seconds, workers / kCommitsPerSecond,
                    std::min(remaining_seconds / kRemainingSlicesMin, kQuantumSecondsMax)});
 }

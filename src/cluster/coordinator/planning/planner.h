@@ -48,6 +48,6 @@ SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge
 
 // Long slices bound the commit rate and the number of segments; short ones split the last tasks.
 double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
-                              double remaining_seconds);
+                              uint64_t busy_worker_count, double remaining_seconds);
 
 }  // namespace roundtrip

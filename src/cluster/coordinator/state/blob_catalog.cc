@@ -207,11 +207,12 @@ void BlobCatalog::apply_inventory(NodeIndex node, const InventoryUpdate& update)
   for (const std::string& id : update.removed()) remove_copy(id, node);
   for (const std::string& id : update.added()) {
     if (!is_in_scope(scope_, id, update.scope_version())) continue;
-    auto& [key, entry] = *entries_.try_emplace(id).first;
+    const auto [position, is_new] = entries_.try_emplace(id);
+    auto& [key, entry] = *position;
     std::erase_if(entry.copies, [node](const CatalogEntry::Copy& copy) { return copy.node == node; });
     entry.copies.push_back({node, true});
     ids_by_node_[node].insert(key);
-    if (entry.kind == BlobKind::kUncommitted) uncommitted_ids_.insert(id);
+    if (is_new) uncommitted_ids_.insert(id);
   }
   // This update was taken after the previous one was applied, hence after the due copies were listed.
   for (const std::string& id : unconfirmed.due_ids) {

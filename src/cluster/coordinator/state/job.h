@@ -24,7 +24,7 @@ struct Job {
   JobRecord record;
   JobCheckpoint checkpoint;
   TaskLedger ledger;
-  CommitBatch recent_commits;  // those that have keys of their own
+  CommitBatch recent_commits;  // those after the last snapshot
 
   // If false, `ledger` lacks commits and the catalog lacks blobs. An archived job then has only its record
   // and its name. See JobLoader.

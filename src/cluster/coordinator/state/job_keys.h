@@ -4,7 +4,7 @@
 //   jobs/JOB_ID/record                       JobRecord
 //   jobs/JOB_ID/data/chunk/INDEX             a part of the JobCheckpoint; valid if the record counts it
 //   jobs/JOB_ID/data/ledger/BATCH_COUNT/PART the LedgerSnapshot after the batches that the record counts
-//   jobs/JOB_ID/data/task/ID                 a TaskCommit after that snapshot
+//   jobs/JOB_ID/data/task/ID                 a CommitBatch after that snapshot, which begins with task ID
 //   history/JOB_ID/BATCH/PART                a CommitBatch; valid if the record counts it
 //
 // An archived or deleted job has only its record.

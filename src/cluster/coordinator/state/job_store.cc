@@ -61,6 +61,21 @@ JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, const JobRecord
   return parse_record<JobCheckpoint>(get_data_prefix(record.job_id()), bytes);
 }
 
+// Ordered by task ID, which puts a task before its children.
+std::vector<TaskCommit> read_recent_commits(std::span<const KeyValue> entries, const std::string& job_id) {
+  std::vector<TaskCommit> commits;
+  const std::string prefix = get_task_prefix(job_id);
+  for (const KeyValue& entry : select_entries(entries, prefix)) {
+    auto batch = parse_record<CommitBatch>(entry.key, entry.value);
+    // Before format version 5, the value was one TaskCommit.
+    if (batch.commits().empty()) batch.add_commits(entry.value);
+    for (const std::string& bytes : batch.commits())
+      commits.push_back(parse_record<TaskCommit>(entry.key, bytes));
+  }
+  std::ranges::sort(commits, {}, &TaskCommit::task_id);
+  return commits;
+}
+
 }  // namespace
 
 bool has_known_format(const JobManifest& manifest) {
@@ -89,10 +104,7 @@ void JobStore::load_job(std::span<const KeyValue> entries, Job& job) {
     const std::string prefix = get_snapshot_prefix(job.get_id(), job.record.history_batch_count());
     job.ledger.restore_snapshot(parse_record<LedgerSnapshot>(prefix, concatenate_values(entries, prefix)));
   }
-  const std::string task_prefix = get_task_prefix(job.get_id());
-  for (const KeyValue& entry : select_entries(entries, task_prefix)) {
-    apply_task_commit(job, parse_record<TaskCommit>(entry.key, entry.value));
-  }
+  for (const TaskCommit& commit : read_recent_commits(entries, job.get_id())) apply_task_commit(job, commit);
 }
 
 void JobStore::load_archived_job(Job& job) {
@@ -295,8 +307,10 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
 TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results) {
   const TaskCommit commit = job.ledger.make_commit(std::move(task_ids), std::move(results));
   const std::string key = fmt::format("{}{:016x}", get_task_prefix(job.get_id()), commit.task_id());
-  Transaction transaction;
-  transaction.require_absent(key).put_value(key, commit.SerializeAsString());
+  CommitBatch batch;
+  batch.add_commits(commit.SerializeAsString());
+  Transaction transaction{.is_concatenable = true};
+  transaction.require_absent(key).put_value(key, batch.SerializeAsString());
   validate_transaction(transaction);
   if (job.record.format_version() < kFormatVersion) queue_record(job, "state_change");
   environment_.queue_transaction(std::move(transaction), "task_commit");

@@ -338,7 +338,7 @@ void SearchScheduler::start_group(std::vector<NodeIndex> nodes, std::vector<Task
   const double quantum_seconds =
       (nodes.size() > 1 ? kCellQuantumFactor : 1) *
       select_quantum_seconds(worker_count_, job_.get_layout().partition_count(),
-                             queue_.get_entries().size() * nodes.size(),
+                             queue_.get_entries().size() * nodes.size(), groups_.size() * nodes.size(),
                              job_.forecast.is_measured ? job_.forecast.seconds : 0);
   AttemptPlan plan{.job_id = job_.get_id(), .graph_id = get_graph_id(job_), .worker_share_bytes = UINT64_MAX};
   for (const NodeIndex node : nodes) {
