@@ -115,21 +115,26 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
   const auto append_short_paths = [=](Edge edge) HWY_ATTR {
     const simd::CappedTag<uint64_t, kPathLaneCountMax> tag;
     const auto pattern = simd::Set(tag, edge.pattern);
-    auto matches = simd::Zero(tag);
-    size_t i = 0;
-    do {
-      for (size_t step = 0; step < kPathLaneCountMax; step += simd::Lanes(tag), i += simd::Lanes(tag)) {
-        const auto lanes = simd::LoadU(tag, words + edge.first_path + i);
+    size_t count = 0;
+    for (size_t path = edge.first_path, end = path + edge.path_count; path < end; path += kPathLaneCountMax) {
+      auto matches = simd::Zero(tag);
+      for (size_t i = 0; i < kPathLaneCountMax; i += simd::Lanes(tag)) {
+        const auto lanes = simd::LoadU(tag, words + path + i);
         const auto difference = simd::Xor(lanes, pattern);  // PathCodec::match_pattern on every lane
         matches = simd::Or(
             matches, simd::AndNot(difference, simd::Sub(difference, simd::Set(tag, codec.get_low_bits()))));
-        simd::StoreU(simd::OrAnd(lanes, pattern, simd::Set(tag, field_mask)), tag, edge.target_words + i);
-        simd::StoreU(simd::Add(simd::LoadU(tag, sums + edge.first_path + i), simd::Set(tag, edge.digest)),
-                     tag, edge.target_sums + i);
+        simd::StoreU(simd::OrAnd(lanes, pattern, simd::Set(tag, field_mask)), tag,
+                     edge.target_words + count + i);
+        simd::StoreU(simd::Add(simd::LoadU(tag, sums + path + i), simd::Set(tag, edge.digest)), tag,
+                     edge.target_sums + count + i);
       }
-    } while (i < edge.path_count);
-    const bool is_simple = simd::AllBits0(tag, simd::And(matches, simd::Set(tag, codec.get_high_bits())));
-    return HWY_LIKELY(is_simple) ? edge.path_count : append_long_paths(edge);
+      const size_t step_count = std::min(end - path, kPathLaneCountMax);
+      count += HWY_LIKELY(simd::AllBits0(tag, simd::And(matches, simd::Set(tag, codec.get_high_bits()))))
+                   ? step_count
+                   : append_long_paths({path, step_count, edge.pattern, edge.digest, edge.target_sums + count,
+                                        edge.target_words + count});
+    }
+    return count;
   };
   const auto extend_side = [&](size_t word_count, bool has_single_paths, auto append_paths) HWY_ATTR
       __attribute__((always_inline)) {

@@ -170,7 +170,7 @@ void GraphBuilder::assign_side(Direction side, unsigned side_depth, bool removes
       } else if (const size_t stride = edges->size() / kSampleSize; depth > 2 && stride >= kSampleSize) {
         size_t count = 0;
         for (size_t i = 0; i < kSampleSize; ++i) count += is_removable((*edges)[i * stride]);
-        if (2 * count > kSampleSize) return assign_side(side, side_depth, /*removes_edges=*/true);
+        if (4 * count >= kSampleSize) return assign_side(side, side_depth, /*removes_edges=*/true);
       }
     }
     sort_by_high_half(meeting_edges);
