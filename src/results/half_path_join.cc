@@ -43,7 +43,7 @@ HWY_INLINE uint64_t join_pairing(const PathCodec& codec, const HalfPaths& inner,
     const JoinVector outer_sum = simd::Set(tag, outer.edge_sums[path]);
     const auto join_lanes = [&](size_t first, JoinVector matches) HWY_ATTR __attribute__((always_inline)) {
       JoinVector words[PathCodec::kWordCountMax];
-      load_paths(&inner.words[first * stride], stride, words);
+      if (outer_depth > 0) load_paths(&inner.words[first * stride], stride, words);
       for (unsigned i = 0; i < outer_depth; ++i) {
         for (size_t word = 0; word < stride; ++word) {  // PathCodec::match_pattern on every lane
           const JoinVector difference = simd::Xor(words[word], patterns[i]);
@@ -71,7 +71,8 @@ uint64_t join_by_lanes(const PathCodec& codec, const PairingBatch& batch,
     HalfPaths inner = batch.get_paths(deeper_side, i);
     HalfPaths outer = batch.get_paths(get_opposite(deeper_side), i);
     // Only where the unused lanes would cost more than a mispredicted branch.
-    if (outer.count > 2 + inner.count * inner.count) std::swap(inner, outer);
+    if (outer.count > (inner.word_count > 1 ? inner.count : 2 + inner.count * inner.count))
+      std::swap(inner, outer);
     cycle_counts[i] = inner.count == 0 ? 0
                       : inner.word_count > 1
                           ? join_pairing(codec, inner, inner.word_count, outer, outer.depth, digests)

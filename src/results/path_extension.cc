@@ -96,8 +96,8 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
     *edge.target_sums = sums[edge.first_path] + edge.digest;
     return codec.match_pattern(word, edge.pattern) == 0;
   };
-  const auto append_long_paths = [=, stride = rest.sources->word_count,
-                                  word_count = target.word_count](Edge edge) HWY_ATTR {
+  const auto filter_paths = [=, stride = rest.sources->word_count,
+                             word_count = target.word_count](Edge edge) HWY_ATTR {
     size_t count = 0;
     for (size_t path = edge.first_path; path < edge.first_path + edge.path_count; ++path) {
       uint64_t* const path_words = edge.target_words + count * word_count;
@@ -111,28 +111,30 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
     }
     return count;
   };
-  // For paths of one word. Few entries have more paths than one step copies, and few paths repeat a vertex.
-  const auto append_short_paths = [=](Edge edge) HWY_ATTR {
+  // For paths of one word, or that store no new account. Few entries have more paths than one step copies,
+  // and few paths repeat a vertex.
+  const auto copy_paths = [=](Edge edge, size_t stride) HWY_ATTR __attribute__((always_inline)) {
     const simd::CappedTag<uint64_t, kPathLaneCountMax> tag;
     const auto pattern = simd::Set(tag, edge.pattern);
     size_t count = 0;
     for (size_t path = edge.first_path, end = path + edge.path_count; path < end; path += kPathLaneCountMax) {
       auto matches = simd::Zero(tag);
-      for (size_t i = 0; i < kPathLaneCountMax; i += simd::Lanes(tag)) {
-        const auto lanes = simd::LoadU(tag, words + path + i);
+      for (size_t i = 0; i < kPathLaneCountMax * stride; i += simd::Lanes(tag)) {
+        const auto lanes = simd::LoadU(tag, words + path * stride + i);
         const auto difference = simd::Xor(lanes, pattern);  // PathCodec::match_pattern on every lane
         matches = simd::Or(
             matches, simd::AndNot(difference, simd::Sub(difference, simd::Set(tag, codec.get_low_bits()))));
         simd::StoreU(simd::OrAnd(lanes, pattern, simd::Set(tag, field_mask)), tag,
-                     edge.target_words + count + i);
+                     edge.target_words + count * stride + i);
+      }
+      for (size_t i = 0; i < kPathLaneCountMax; i += simd::Lanes(tag))
         simd::StoreU(simd::Add(simd::LoadU(tag, sums + path + i), simd::Set(tag, edge.digest)), tag,
                      edge.target_sums + count + i);
-      }
       const size_t step_count = std::min(end - path, kPathLaneCountMax);
       count += HWY_LIKELY(simd::AllBits0(tag, simd::And(matches, simd::Set(tag, codec.get_high_bits()))))
                    ? step_count
-                   : append_long_paths({path, step_count, edge.pattern, edge.digest, edge.target_sums + count,
-                                        edge.target_words + count});
+                   : filter_paths({path, step_count, edge.pattern, edge.digest, edge.target_sums + count,
+                                   edge.target_words + count * stride});
     }
     return count;
   };
@@ -143,9 +145,15 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
                               : extend_lists(codec, rest, kBackward, word_count, has_single_paths,
                                              path_count_target, path_count_max, target, append_paths);
       };
-  if (target.word_count > 1) return extend_side(target.word_count, false, append_long_paths);
-  rest.sources->depth <= 1 ? extend_side(1, true, append_only_path)
-                           : extend_side(1, false, append_short_paths);
+  if (const size_t stride = target.word_count; rest.sources->depth <= 1) {
+    extend_side(1, true, append_only_path);
+  } else if (stride == 1) {
+    extend_side(1, false, [=](Edge edge) HWY_ATTR { return copy_paths(edge, 1); });
+  } else {
+    extend_side(stride, false, [=](Edge edge) HWY_ATTR {
+      return field_mask == 0 ? copy_paths(edge, stride) : filter_paths(edge);
+    });
+  }
 }
 
 }  // namespace

@@ -133,17 +133,14 @@ void EdgeIndex::assign_edges(std::span<LayerEdge> unsorted_edges) {
   for (size_t i = edges.size(); i-- > 0;) first_edges[get_bucket(get_high_half(edges[i]))] = i;
 }
 
-bool EdgeIndex::can_precede(LayerEdge next) const {
-  const uint32_t key = get_class_key(get_source(next));
-  const LayerEdge* const end = std::to_address(edges.end());
-  const LayerEdge* edge = edges.data() + first_edges[get_bucket(key)];
-  constexpr ptrdiff_t kScanSizeMax = 16;  // The bucket may begin with the edges into a hub.
-  if (end - edge > kScanSizeMax && get_high_half(edge[kScanSizeMax]) < key)
-    edge = std::lower_bound(edge, end, pack_key(key, 0));
-  for (; edge != end && get_high_half(*edge) <= key; ++edge) {
-    if (get_high_half(*edge) == key && get_source(*edge) != get_target(next)) return true;
-  }
-  return false;
+std::span<const LayerEdge> EdgeIndex::find_two_edges(Vertex target) const {
+  const uint32_t key = get_class_key(target);
+  const std::span rest = edges.subspan(first_edges[get_bucket(key)]);
+  size_t size = 1;  // The bucket may begin with the edges into a hub.
+  while (size < rest.size() && get_high_half(rest[size]) < key) size *= 2;
+  const std::span found(std::ranges::lower_bound(rest.first(std::min(size, rest.size())), pack_key(key, 0)),
+                        rest.end());
+  return found.first(std::ranges::count(found.first(std::min<size_t>(found.size(), 2)), key, get_high_half));
 }
 
 std::span<const LayerEdge> GraphBuilder::find_meeting_edges(const Slice& part, Direction side,
@@ -155,14 +152,18 @@ std::span<const LayerEdge> GraphBuilder::find_meeting_edges(const Slice& part, D
           std::ranges::upper_bound(edges, pack_key(keys->last_key, UINT32_MAX))};
 }
 
-// Where a hub's neighbors pay it back, whole layers only lead back. Their parts would multiply, so if a
-// sample finds such a layer, those edges are removed from its side.
+// Where a hub's neighbors pay it back, much of a layer only returns to the sole predecessors of its sources.
+// The parts of such layers would multiply, so if a sample finds one, those edges are removed from its side.
 void GraphBuilder::assign_side(Direction side, unsigned side_depth, bool removes_edges) {
   constexpr size_t kSampleSize = 8;
   for (unsigned depth = 1; depth <= side_depth; ++depth) {
     auto& [meeting_edges, inner_edges] = (*edges_)[side][depth];
+    Vertex source = kNoVertex;
+    std::span<const LayerEdge> previous;  // into `source`
     const auto is_removable = [&](LayerEdge edge) {
-      return !inner_edges_[side][depth - 1].can_precede(edge);
+      if (get_source(edge) != source)
+        previous = inner_edges_[side][depth - 1].find_two_edges(source = get_source(edge));
+      return previous.empty() || (previous.size() == 1 && get_source(previous[0]) == get_target(edge));
     };
     for (Array<LayerEdge>* edges : {&meeting_edges, &inner_edges}) {
       if (depth > 2 && removes_edges) {

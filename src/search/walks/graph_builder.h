@@ -12,8 +12,8 @@ namespace roundtrip {
 // The sorted edges of one list, with a directory over the class keys of their targets.
 struct EdgeIndex {
   void assign_edges(std::span<LayerEdge> unsorted_edges);
-  // Whether an edge leads to the source of `next`, from another vertex than its target.
-  bool can_precede(LayerEdge next) const;
+  // At most two of the edges into `target`.
+  std::span<const LayerEdge> find_two_edges(Vertex target) const;
   size_t get_bucket(uint32_t key) const { return std::min(key - first_key, key_span) * scale >> 32; }
 
   std::span<const LayerEdge> edges;
