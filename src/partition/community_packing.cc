@@ -20,8 +20,8 @@ constexpr double kRoundingError = 1e-9;
 
 class CommunityPacker {
  public:
-  CommunityPacker(std::span<const CommunitySize> communities, uint32_t partition_count)
-      : partition_count_(partition_count), parts_(communities.size()) {
+  CommunityPacker(std::span<const CommunitySize> communities, uint32_t partition_count, double slack)
+      : partition_count_(partition_count), slack_(slack), parts_(communities.size()) {
     CommunitySize mean;
     for (const CommunitySize& size : communities) mean.add_share(size, 1.0 / partition_count);
     for (size_t index = 0; index < communities.size(); ++index) {
@@ -35,9 +35,11 @@ class CommunityPacker {
 
   std::vector<std::vector<CommunityPart>> fill_partitions() {
     for (; partition_ + 1 < partition_count_; ++partition_) {
-      vertex_end_ =
+      const double even_end =
           placed_.vertex_count + (partition_count_ - placed_.vertex_count) / (partition_count_ - partition_);
-      while (!remainders_.empty() && get_free_vertex_count() > kVertexTolerance) {
+      vertex_end_ =
+          slack_ > 0 ? std::max(even_end, placed_.vertex_count + 1 + slack_ - kVertexTolerance) : even_end;
+      while (!remainders_.empty() && even_end - placed_.vertex_count > kVertexTolerance) {
         place_community(*std::ranges::max_element(
             remainders_, {}, [&](const Remainder& remainder) { return get_preference(remainder); }));
         std::erase_if(remainders_, [](const Remainder& remainder) { return remainder.share == 0; });
@@ -112,6 +114,7 @@ class CommunityPacker {
   }
 
   uint32_t partition_count_;
+  double slack_;
   std::vector<std::vector<CommunityPart>> parts_;
   std::vector<Remainder> remainders_;
   uint32_t partition_ = 0;
@@ -122,8 +125,26 @@ class CommunityPacker {
 }  // namespace
 
 std::vector<std::vector<CommunityPart>> pack_communities(std::span<const CommunitySize> communities,
-                                                         uint32_t partition_count) {
-  return CommunityPacker(communities, partition_count).fill_partitions();
+                                                         uint32_t partition_count, double slack) {
+  return CommunityPacker(communities, partition_count, slack).fill_partitions();
+}
+
+PlacementEstimate estimate_placement(std::span<const CommunitySize> communities, uint32_t partition_count,
+                                     double slack, double internal_share) {
+  const std::vector<std::vector<CommunityPart>> parts = pack_communities(communities, partition_count, slack);
+  CommunitySize graph;
+  for (const CommunitySize& size : communities) graph.add_share(size, 1);
+  std::vector<double> edge_shares(partition_count);
+  double local_share = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    for (const auto [partition, share] : parts[index]) {
+      const double edge_share = communities[index].degree_sum / graph.degree_sum * share;
+      edge_shares[partition] += edge_share;
+      local_share += internal_share * edge_share * share;
+    }
+  }
+  for (const double edge_share : edge_shares) local_share += (1 - internal_share) * edge_share * edge_share;
+  return {partition_count, std::max(1 - local_share, 0.0), std::ranges::max(edge_shares) * partition_count};
 }
 
 }  // namespace roundtrip

@@ -29,8 +29,19 @@ struct CommunityPart {
 };
 
 // Returns the parts of each community. Their shares sum to 1, apart from rounding; an empty community has
-// none.
+// none. A partition may exceed the mean by the share `slack`, so that fewer communities are cut. The ranking
+// then evens out the vertex counts with the vertices of the lowest degrees, which have few edges.
 std::vector<std::vector<CommunityPart>> pack_communities(std::span<const CommunitySize> communities,
-                                                         uint32_t partition_count);
+                                                         uint32_t partition_count, double slack = 0);
+
+struct PlacementEstimate {
+  uint32_t partition_count = 1;
+  double cut_edge_share = 0;
+  double load_ratio = 1;  // the edges of the largest partition, relative to the mean
+};
+
+// Of that packing, if the share `internal_share` of the edges stays in a community and the rest is random.
+PlacementEstimate estimate_placement(std::span<const CommunitySize> communities, uint32_t partition_count,
+                                     double slack, double internal_share);
 
 }  // namespace roundtrip

@@ -19,18 +19,24 @@ struct LabelRecord {
 };
 
 std::vector<CommunitySize> make_label_sizes(const PartitionTask& task) {
+  const GraphLayout& layout = task.get_parameters().layout();
   return std::vector<CommunitySize>(
-      size_t{kLabelsPerPartition} * task.get_parameters().layout().partition_count() + 1);
+      size_t{kLabelsPerPartition} * std::max(layout.partition_count(), layout.label_partition_count()) + 1);
 }
 
-// By label.
-std::vector<std::vector<CommunityPart>> create_part_table(const PartitionTask& task) {
+std::vector<CommunitySize> receive_label_sizes(const PartitionTask& task) {
   std::vector<CommunitySize> sizes = make_label_sizes(task);
   task.read_records(PartitionChannel::kLabelSizes, [&](uint32_t, ByteReader& reader) {
     const auto record = reader.read_value<LabelRecord>();
     sizes.at(record.label).add_share({record.vertex_count, record.degree_sum, record.product_sum}, 1);
   });
-  return pack_communities(sizes, task.get_parameters().layout().partition_count());
+  return sizes;
+}
+
+// By label.
+std::vector<std::vector<CommunityPart>> create_part_table(const PartitionTask& task) {
+  const GraphLayout& layout = task.get_parameters().layout();
+  return pack_communities(receive_label_sizes(task), layout.partition_count(), layout.packing_slack());
 }
 
 }  // namespace
@@ -65,6 +71,16 @@ void send_label_sizes(const PartitionTask& task, const ShardDegrees& degrees, co
     writer.append_values<LabelRecord>(0, {&record, 1});
   }
   writer.finish();
+}
+
+PackingTrial evaluate_packing(const PartitionTask& task) {
+  auto trial = parse_task_message<PackingTrial>(task.get_context().arguments);
+  const PlacementEstimate estimate =
+      estimate_placement(*task.get_shared_table(receive_label_sizes), trial.partition_count(), trial.slack(),
+                         trial.internal_share());
+  trial.set_cut_edge_share(estimate.cut_edge_share);
+  trial.set_load_ratio(estimate.load_ratio);
+  return trial;
 }
 
 Array<uint32_t> assign_partitions(const PartitionTask& task, const Array<Label>& labels) {

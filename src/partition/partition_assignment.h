@@ -8,6 +8,7 @@
 namespace roundtrip {
 
 void send_label_sizes(const PartitionTask& task, const ShardDegrees& degrees, const Array<Label>& labels);
+PackingTrial evaluate_packing(const PartitionTask& task);
 Array<uint32_t> assign_partitions(const PartitionTask& task, const Array<Label>& labels);
 
 }  // namespace roundtrip

@@ -44,12 +44,12 @@ PartitionParameters make_parameters(const PartitionInput& input) {
       std::ranges::max_element(input.components, {}, get_largest_size)->largest_component_id());
   GraphLayout& layout = *parameters.mutable_layout();
   if (const std::optional<GraphLayout>& original = options.original_layout) {
-    layout.set_partition_count(original->partition_count());
+    layout.set_partition_count(original->label_partition_count() != 0 ? original->label_partition_count()
+                                                                      : original->partition_count());
     layout.set_groups_degrees(original->groups_degrees());
     parameters.set_seeks_communities(original->follows_communities());
   } else {
-    layout.set_partition_count(options.community_partition_count != 0 ? options.community_partition_count
-                                                                      : options.partition_count);
+    layout.set_partition_count(options.community_partition_counts.front());
     layout.set_groups_degrees(true);
     parameters.set_seeks_communities(layout.partition_count() > 1 &&
                                      sum_shard_sizes(input.shards).edge_count() >=

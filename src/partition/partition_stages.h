@@ -2,6 +2,7 @@
 // the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/partition.md.
 #pragma once
 
+#include "partition/community_packing.h"
 #include "partition/partition.pb.h"
 #include "pipeline/task.h"
 #include "scc/scc.pb.h"
@@ -10,8 +11,12 @@ namespace roundtrip {
 
 struct PartitionOptions {
   uint32_t partition_count = 1;
-  // Unless 0, it replaces partition_count if the graph has communities.
-  uint32_t community_partition_count = 0;
+  // If the graph has communities, one of these replaces partition_count: that of the placement with the
+  // lowest cost. The communities are sought for the first.
+  std::vector<uint32_t> community_partition_counts = {partition_count};
+  std::function<double(const PlacementEstimate&)> estimate_cost = [](const PlacementEstimate& placement) {
+    return (1 + placement.cut_edge_share) * placement.load_ratio;
+  };
   // For GraphLayout::fits_memory_once.
   bool fits_memory_once = false;
   // Of the graph whose pieces are to be recomputed. It overrides the options above.

@@ -33,6 +33,7 @@ class PieceAssembly {
                                edge_counts_[kBackward]));
     ContentChecksumWriter blob(
         task_.get_context().blobs.create_blob(fmt::format("piece-{}", task_.get_index())));
+    blob.defer_sync();
     PieceWriter writer(blob, layout_, accounts_, offsets_);
     for (const Direction direction : list_stored_directions(layout_)) {
       direction == kForward ? write_out_edges(writer) : write_in_edges(writer);

@@ -155,11 +155,12 @@ std::string run_task(TaskContext& context) {
 }
 
 constexpr TaskProgram kPrograms[] = {
-    {"partition.request", run_task<request_edges>},   {"partition.accept", run_task<accept_edges>},
-    {"partition.filter", run_task<filter_edges>},     {"partition.propagate", run_task<propagate_labels>},
-    {"partition.merge", run_task<merge_communities>}, {"partition.place", run_task<place_vertices>},
-    {"partition.rank", run_task<position_key_runs>},  {"partition.translate", run_task<translate_sources>},
-    {"partition.send", run_task<send_rows>},          {"partition.build", run_task<build_piece>},
+    {"partition.request", run_task<request_edges>},       {"partition.accept", run_task<accept_edges>},
+    {"partition.filter", run_task<filter_edges>},         {"partition.propagate", run_task<propagate_labels>},
+    {"partition.merge", run_task<merge_communities>},     {"partition.pack", run_task<evaluate_packing>},
+    {"partition.place", run_task<place_vertices>},        {"partition.rank", run_task<position_key_runs>},
+    {"partition.translate", run_task<translate_sources>}, {"partition.send", run_task<send_rows>},
+    {"partition.build", run_task<build_piece>},
 };
 
 }  // namespace

@@ -28,6 +28,7 @@ constexpr double kModularityMin = 0.1;
 // At this, further rounds on the sample gain nothing.
 constexpr double kSufficientModularity = 0.55;
 constexpr uint32_t kFullRoundCount = 3;
+constexpr double kPackingSlacks[] = {0, 0.05, 0.11};
 // More partitions that do not follow communities have too few local edges to pay for transposing them.
 constexpr uint32_t kTransposedPartitionCountMax = 2;
 
@@ -97,6 +98,7 @@ class StageSequence {
     parameters_.mutable_round()->set_is_sampled(true);
     parameters_.mutable_round()->set_label_share_max(kInitialLabelShareMax);
     double modularity = 0;
+    double internal_share = 0;
     for (uint32_t round = 0; round < kSampleRoundCountMax; ++round) {
       if (try_plan_round(round, 0.27)) return true;
       const auto [agreeing_share, chance_share] = sum_agreements(get_last_results());
@@ -111,26 +113,59 @@ class StageSequence {
       const auto [agreeing_share, chance_share] = sum_agreements(get_last_results());
       const double expected_modularity = std::min(modularity * kModularityGrowthMin, kSufficientModularity);
       modularity = agreeing_share - chance_share;
+      internal_share = modularity / (1 - chance_share);
       // The next stage sends the labels of the sources, which a backward round updates.
       if (round % 2 == kBackward && (modularity < expected_modularity || modularity >= kSufficientModularity))
         break;
     }
-    return modularity >= kModularityMin && plan_placement();
+    return modularity >= kModularityMin && plan_placement(internal_share);
   }
 
-  bool plan_placement() {
+  bool plan_placement(double internal_share) {
     parameters_.mutable_round()->set_is_sampled(false);
     if (try_plan_merge(0.29)) return true;
     for (uint32_t round = 0; round < kFullRoundCount; ++round) {
       parameters_.mutable_round()->set_is_last(round + 1 == kFullRoundCount);
       if (try_plan_round(round, 0.3 + 0.02 * round)) return true;
     }
+    if (plan_packing(internal_share)) return true;
     parameters_.mutable_layout()->set_follows_communities(true);
     parameters_.set_sequence_count(parameters_.layout().partition_count());
     return try_plan_shard_stage({"place",
                                  {kLabels, kLabelSizes, kOutDegrees, kInDegrees},
                                  {kKeyRuns, kVertexOrder, kRunLengths},
                                  0.35});
+  }
+
+  // Chooses the partition count and the slack that suit the sizes of the communities.
+  bool plan_packing(double internal_share) {
+    const PartitionOptions& options = input_.options;
+    PackingTrial trial;
+    if (options.original_layout) {
+      trial.set_partition_count(options.original_layout->partition_count());
+      trial.set_slack(options.original_layout->packing_slack());
+    } else if (try_plan_stage({"pack", {kLabelSizes}, {}, 0.345})) {
+      trial.set_internal_share(internal_share);
+      for (const uint32_t partition_count : options.community_partition_counts) {
+        trial.set_partition_count(partition_count);
+        for (const double slack : kPackingSlacks) {
+          trial.set_slack(slack);
+          plan_.tasks.push_back({.arguments = trial.SerializeAsString()});
+        }
+      }
+      return true;
+    } else {
+      trial = std::ranges::min(
+          parse_stage_results<PackingTrial>(get_last_results()), {}, [&](const PackingTrial& result) {
+            return options.estimate_cost(
+                {result.partition_count(), result.cut_edge_share(), result.load_ratio()});
+          });
+    }
+    GraphLayout& layout = *parameters_.mutable_layout();
+    layout.set_label_partition_count(layout.partition_count());
+    layout.set_partition_count(trial.partition_count());
+    layout.set_packing_slack(trial.slack());
+    return false;
   }
 
   bool try_plan_round(uint32_t round, double progress_end) {

@@ -14,6 +14,7 @@ class RecordingBlobWriter : public BlobWriter {
 
   void append(ByteSpan bytes) override { writer_->append(bytes); }
   void start_sync() override { writer_->start_sync(); }
+  void defer_sync() override { writer_->defer_sync(); }
   BlobRef finish() override {
     BlobRef blob = writer_->finish();
     *outcome_.add_blobs() = blob;

@@ -27,6 +27,8 @@ constexpr double kTaskSecondsPerPartition = 0.008;
 constexpr uint64_t kPreferredMemoryBytesMin = 56 << 20;
 // A round sends one query to each partition, so a large cell needs larger batches.
 constexpr uint64_t kPreferredMemoryBytesPerPartition = 1536 << 10;
+// So beyond this count the messages keep their size, and only the wait for the slowest partition grows.
+constexpr uint32_t kShrinkingPartitionCountMax = kPreferredMemoryBytesMin / kPreferredMemoryBytesPerPartition;
 
 double scale_edge_count(uint64_t edge_count, uint32_t max_length) {
   return static_cast<double>(edge_count) * std::pow(kGrowthPerHop, max_length - kReferenceLength);
@@ -35,9 +37,10 @@ double scale_edge_count(uint64_t edge_count, uint32_t max_length) {
 SearchCost estimate_cost(const SearchWorkload& workload, double local_cpu_seconds, double remote_share) {
   const double edge_count = scale_edge_count(workload.edge_count, workload.max_length);
   const double network_bytes = edge_count * kRemoteBytes * remote_share;
-  return {edge_count * (local_cpu_seconds + kCpuSecondsPerPartition * workload.partition_count) +
-              kCpuSecondsPerByte * network_bytes,
-          network_bytes};
+  const double partition_count = workload.partition_count;
+  const double partition_seconds =
+      kCpuSecondsPerPartition * std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax));
+  return {edge_count * (local_cpu_seconds + partition_seconds) + kCpuSecondsPerByte * network_bytes, network_bytes};
 }
 
 }  // namespace

@@ -20,6 +20,9 @@ struct SearchCost {
   double network_bytes = 0;
 };
 
+// The share of a partition's excess work under `join` that the nodes of other partitions cannot take over.
+inline constexpr double kJoinImmovableShare = 0.1;
+
 SearchCost estimate_join_cost(const SearchWorkload& workload);
 SearchCost estimate_dfs_cost(const SearchWorkload& workload);
 

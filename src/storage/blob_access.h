@@ -22,6 +22,9 @@ class BlobWriter {
   virtual void start_sync() {}
   // Returns when the required number of nodes have synced a copy. Throws kUnavailable or kDiskFull.
   virtual BlobRef finish() = 0;
+  // Before the first append: makes finish return as soon as those nodes can read their copy, and are syncing
+  // it. Before a commit may name the blob, each must confirm its copy through BlobStore::copy_blob.
+  virtual void defer_sync() {}
 };
 
 struct RangeRead {

@@ -1,5 +1,7 @@
 #include "storage/blob_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/hash.h"
@@ -31,6 +33,7 @@ BlobService::BlobService(Transport& transport, LocalStore& local_store, unsigned
                          CopyFunction copy_blob)
     : local_store_(local_store),
       copy_blob_(std::move(copy_blob)),
+      sync_pool_(disk_thread_count_max),
       write_pool_(disk_thread_count_max),
       read_pool_((disk_thread_count_max + 1) / 2),
       copy_pool_(kCopyThreadCountMax) {
@@ -76,8 +79,11 @@ void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes
   const std::shared_ptr<Upload> upload = open_upload(request);
   const std::lock_guard lock(upload->mutex);
   // The reply to the last part may have been lost.
+  if (request.defers_sync() && local_store_.has_unsynced_copy(request.blob_id())) return;
   if (request.is_last() && local_store_.has_copy(request.blob_id(), request.checksum())) return;
-  if (!upload->writer) upload->writer = local_store_.create_copy(request.blob_id());
+  if (!upload->writer)
+    upload->writer =
+        local_store_.create_copy(request.blob_id(), /*starts_write_back=*/!request.defers_sync());
   const uint64_t stored_size = upload->writer->get_size();
   if (request.offset() > stored_size) {
     throw Error(ErrorCode::kNotFound, "a part of blob {} starts at offset {}, but {} bytes were received",
@@ -85,8 +91,22 @@ void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes
   }
   if (request.offset() == stored_size) upload->writer->append(bytes);
   if (!request.is_last()) return;
-  upload->writer->finish(request.checksum());
+  if (request.defers_sync()) {
+    sync_in_background(std::move(upload->writer), request);
+  } else {
+    upload->writer->finish(request.checksum());
+  }
   hit_crash_point("storage.before_write_reply");
+}
+
+void BlobService::sync_in_background(std::shared_ptr<CopyWriter> writer,
+                                     const WriteBlobPartRequest& request) {
+  writer->seal(request.checksum());
+  sync_pool_.submit_job([writer = std::move(writer), request]() mutable {
+    if (const auto error = catch_error([&] { writer->finish(request.checksum()); }))
+      spdlog::warn("blob_sync_failed blob={} error={:?}", request.blob_id(), std::string_view(error->what()));
+    writer.reset();
+  });
 }
 
 std::shared_ptr<BlobService::Upload> BlobService::open_upload(const WriteBlobPartRequest& request) {

@@ -53,6 +53,7 @@ class BlobService {
   };
 
   void store_part(const WriteBlobPartRequest& request, ByteSpan bytes);
+  void sync_in_background(std::shared_ptr<CopyWriter> writer, const WriteBlobPartRequest& request);
   std::shared_ptr<Upload> open_upload(const WriteBlobPartRequest& request);
   void close_upload(const std::string& blob_id);
   OutgoingMessage read_part(const ReadBlobPartRequest& request);
@@ -63,6 +64,7 @@ class BlobService {
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Upload>> uploads_;
   // Separate pools, so that reads never wait for an fsync, nor writes for another node.
+  BlockingPool sync_pool_;
   BlockingPool write_pool_;
   BlockingPool read_pool_;
   BlockingPool copy_pool_;

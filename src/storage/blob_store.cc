@@ -59,6 +59,7 @@ struct BlobStore::State {
 
   void copy_blob(const BlobRef& blob) {
     const ComputePool::BlockingScope blocking;
+    local_store.wait_for_unsynced_copy(blob.id());
     if (local_store.has_copy(blob.id(), blob.checksum())) return;
     const std::unique_ptr<CopyWriter> writer = local_store.create_copy(blob.id());
     Buffer bytes;

@@ -54,8 +54,8 @@ class BlobStore : public BlobSource {
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override;
   void read_ranges(std::span<const RangeRead> reads) override;
 
-  // Repair: returns when this node has a synced copy of `blob`, fetched from `blob.replicas()` unless it had
-  // one. Throws kUnavailable, kDiskFull, or kAborted if the blob's attempt is fenced here.
+  // Returns when this node has a synced copy of `blob`, fetched from `blob.replicas()` unless it had one or
+  // was syncing one. Throws kUnavailable, kDiskFull, or kAborted if the blob's attempt is fenced here.
   void copy_blob(const BlobRef& blob);
 
   // LocalStore::fence_and_delete, and also frees the unfinished copies of writers that died.

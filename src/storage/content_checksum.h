@@ -16,6 +16,7 @@ class ContentChecksumWriter : public BlobWriter {
     writer_->append(bytes);
   }
   BlobRef finish() override { return writer_->finish(); }
+  void defer_sync() override { writer_->defer_sync(); }
   uint64_t get_checksum() const { return checksum_; }
 
  private:

@@ -68,18 +68,23 @@ class LocalStore::BlobClaim {
 
 class LocalStore::Writer : public CopyWriter {
  public:
-  Writer(LocalStore& store, const std::string& blob_id)
+  Writer(LocalStore& store, const std::string& blob_id, bool starts_write_back)
       : store_(store),
         blob_id_(blob_id),
         path_(store.options_.directory /
               fmt::format("{}{}", ++store.temporary_file_count_, kTemporaryExtension)),
-        checksummer_(blob_id) {
+        checksummer_(blob_id),
+        starts_write_back_(starts_write_back) {
     check_writable(1);
     file_ = store_.file_system_.create_file(path_);
   }
   ~Writer() override {
     store_.stored_bytes_ -= checksummer_.get_size();
     if (!is_published_) store_.remove_temporary_file(path_);
+    const std::lock_guard lock(store_.mutex_);
+    if (std::erase_if(store_.unsynced_copies_, [this](const auto& entry) { return entry.second == copy_; }) >
+        0)
+      store_.unsynced_copy_removed_.notify_all();
   }
 
   void append(ByteSpan bytes) override {
@@ -88,7 +93,8 @@ class LocalStore::Writer : public CopyWriter {
     store_.stored_bytes_ += bytes.size();
     checksummer_.append(bytes);
     file->append(bytes);
-    if (const uint64_t dirty_bytes = get_size() - write_back_offset_; dirty_bytes >= kWriteBackBytes) {
+    if (const uint64_t dirty_bytes = get_size() - write_back_offset_;
+        starts_write_back_ && dirty_bytes >= kWriteBackBytes) {
       file->start_write_back(write_back_offset_, dirty_bytes);
       write_back_offset_ += dirty_bytes;
     }
@@ -98,8 +104,25 @@ class LocalStore::Writer : public CopyWriter {
 
   uint64_t get_size() const override { return checksummer_.get_size(); }
 
+  void seal(uint64_t expected_checksum) override {
+    write_trailer(expected_checksum);
+    const std::lock_guard lock(store_.mutex_);
+    store_.unsynced_copies_[blob_id_] = copy_;
+    is_sealed_ = true;
+  }
+
   void finish(uint64_t expected_checksum) override {
-    const std::unique_ptr<File> file = take_file();
+    if (!std::exchange(is_sealed_, false)) write_trailer(expected_checksum);
+    hit_crash_point("storage.before_file_sync");
+    copy_->file->sync();
+    hit_crash_point("storage.before_rename");
+    store_.publish_copy(copy_->blob, path_);
+    is_published_ = true;
+  }
+
+ private:
+  void write_trailer(uint64_t expected_checksum) {
+    std::unique_ptr<File> file = take_file();
     const BlobRef blob = checksummer_.finish();
     if (blob.checksum() != expected_checksum) {
       throw Error(ErrorCode::kCorrupt,
@@ -107,14 +130,9 @@ class LocalStore::Writer : public CopyWriter {
                   blob_id_, blob.checksum(), expected_checksum);
     }
     file->append(checksummer_.encode_trailer(blob));
-    hit_crash_point("storage.before_file_sync");
-    file->sync();
-    hit_crash_point("storage.before_rename");
-    store_.publish_copy(blob, path_);
-    is_published_ = true;
+    copy_ = std::make_shared<UnsyncedCopy>(blob, std::move(file));
   }
 
- private:
   // A step returns the file only if it succeeds, so nothing continues after a failed write or sync.
   std::unique_ptr<File> take_file() {
     if (!file_)
@@ -135,8 +153,11 @@ class LocalStore::Writer : public CopyWriter {
   const std::string blob_id_;
   const std::filesystem::path path_;
   BlobChecksummer checksummer_;
+  const bool starts_write_back_;
   std::unique_ptr<File> file_;
   uint64_t write_back_offset_ = 0;
+  std::shared_ptr<const UnsyncedCopy> copy_;  // after the trailer
+  bool is_sealed_ = false;
   bool is_published_ = false;
 };
 
@@ -197,6 +218,22 @@ std::optional<LocalStore::Copy> LocalStore::find_copy(const std::string& blob_id
   return entry == copies_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::shared_ptr<const LocalStore::UnsyncedCopy> LocalStore::find_unsynced_copy(
+    const std::string& blob_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = unsynced_copies_.find(blob_id);
+  return entry == unsynced_copies_.end() ? nullptr : entry->second;
+}
+
+bool LocalStore::has_unsynced_copy(const std::string& blob_id) const {
+  return find_unsynced_copy(blob_id) != nullptr;
+}
+
+void LocalStore::wait_for_unsynced_copy(const std::string& blob_id) {
+  std::unique_lock lock(mutex_);
+  unsynced_copy_removed_.wait(lock, [&] { return !unsynced_copies_.contains(blob_id); });
+}
+
 std::optional<BlobRef> LocalStore::find_blob(const std::string& blob_id) const {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy) return std::nullopt;
@@ -233,9 +270,9 @@ void LocalStore::set_copy(const std::string& blob_id, std::optional<Copy> copy) 
   copies_.emplace(blob_id, *copy);
 }
 
-std::unique_ptr<CopyWriter> LocalStore::create_copy(const std::string& blob_id) {
+std::unique_ptr<CopyWriter> LocalStore::create_copy(const std::string& blob_id, bool starts_write_back) {
   validate_blob_id(blob_id);
-  return std::make_unique<Writer>(*this, blob_id);
+  return std::make_unique<Writer>(*this, blob_id, starts_write_back);
 }
 
 void LocalStore::publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path) {
@@ -267,6 +304,12 @@ void LocalStore::publish_copy(const BlobRef& blob, const std::filesystem::path& 
 
 bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) {
   check_blob_range(blob, offset, output.size());
+  // A copy is listed before it stops being unsynced, so this order cannot miss it.
+  if (const auto unsynced = find_unsynced_copy(blob.id());
+      unsynced && unsynced->blob.checksum() == blob.checksum() && unsynced->blob.size() == blob.size()) {
+    read_verified_range(*unsynced->file, blob, offset, output);
+    return true;
+  }
   const std::optional<Copy> copy = find_copy(blob.id());
   if (!copy || copy->size != blob.size() || copy->checksum != blob.checksum()) return false;
   read_file(blob.id(), *copy, [&](File& file) { read_verified_range(file, blob, offset, output); });

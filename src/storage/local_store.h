@@ -43,7 +43,10 @@ class CopyWriter {
   virtual ~CopyWriter() = default;
   virtual void append(ByteSpan bytes) = 0;
   virtual uint64_t get_size() const = 0;
-  // Makes the copy durable and lists it. Throws kCorrupt unless the bytes have the checksum of their BlobRef.
+  // Optional before finish: ends the copy, and lets it serve reads from now on.
+  virtual void seal(uint64_t expected_checksum) = 0;
+  // Makes the copy durable and lists it. Both throw kCorrupt unless the bytes have the checksum of their
+  // BlobRef.
   virtual void finish(uint64_t expected_checksum) = 0;
 };
 
@@ -52,13 +55,17 @@ class LocalStore {
   // Locks the directory, removes unfinished files and loads the inventory. Throws kConflict if it is locked.
   explicit LocalStore(LocalStoreOptions options, FileSystem& file_system = get_posix_file_system());
 
-  // The writer throws kAborted once the blob is fenced, and must not outlive the store.
-  std::unique_ptr<CopyWriter> create_copy(const std::string& blob_id);
+  // The writer throws kAborted once the blob is fenced, and must not outlive the store. With
+  // `starts_write_back` the sync is shorter, but an append waits while the queue of the device is full.
+  std::unique_ptr<CopyWriter> create_copy(const std::string& blob_id, bool starts_write_back = true);
   // Returns false if there is no copy with the blob's ID and checksum. Throws kCorrupt after dropping the
   // copy.
   bool try_read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output);
 
   bool has_copy(const std::string& blob_id, std::optional<uint64_t> checksum = {}) const;
+  // A sealed copy, until its writer is destroyed.
+  bool has_unsynced_copy(const std::string& blob_id) const;
+  void wait_for_unsynced_copy(const std::string& blob_id);
   // The identity of a copy, without replicas.
   std::optional<BlobRef> find_blob(const std::string& blob_id) const;
   // The IDs of the copies under `prefix` ("JOB_ID" or "JOB_ID/ATTEMPT_ID"; empty for all), sorted.
@@ -97,6 +104,12 @@ class LocalStore {
     bool is_listed = true;
   };
 
+  struct UnsyncedCopy {
+    BlobRef blob;
+    std::unique_ptr<File> file;
+  };
+
+  std::shared_ptr<const UnsyncedCopy> find_unsynced_copy(const std::string& blob_id) const;
   void load_file(const std::string& file_name);
   std::filesystem::path get_path(std::string blob_id, bool is_listed) const;
   uint64_t get_available_bytes() const;
@@ -127,6 +140,8 @@ class LocalStore {
   std::set<std::string, std::less<>> claimed_ids_;
   std::vector<std::filesystem::path> unremoved_paths_;
   std::condition_variable claim_released_;
+  std::map<std::string, std::shared_ptr<const UnsyncedCopy>> unsynced_copies_;
+  std::condition_variable unsynced_copy_removed_;
   LocalStoreStatus status_;
   uint64_t generation_count_ = 0;
 };

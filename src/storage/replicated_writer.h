@@ -34,6 +34,7 @@ class ReplicatedWriter : public BlobWriter {
   void append(ByteSpan bytes) override;
   void start_sync() override;
   BlobRef finish() override;
+  void defer_sync() override { request_.set_defers_sync(true); }
 
  private:
   struct Holder {

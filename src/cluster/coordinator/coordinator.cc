@@ -112,8 +112,10 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   const Job* job = context_.running_job;
   const std::string& graph_id = heartbeat.serving().graph_id();
-  reply.set_releases_partitions(has_warm_up_ended_ && !graph_id.empty() &&
-                                (job == nullptr || get_graph_id(*job) != graph_id));
+  // The nodes begin to load before the partition phase commits.
+  const bool may_need_graph =
+      job != nullptr && (job->record.phase() == PHASE_PARTITION || get_graph_id(*job) == graph_id);
+  reply.set_releases_partitions(has_warm_up_ended_ && !graph_id.empty() && !may_need_graph);
   reply.set_job_list_version(context_.job_list_version);
   // During the warm-up, nodes that have not reported yet are not known to be down.
   reply.set_membership_version(has_warm_up_ended_ ? membership.get_version()

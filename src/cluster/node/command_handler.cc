@@ -159,6 +159,7 @@ void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
 }
 
 void CommandHandler::copy_blob(const BlobRef& blob) {
+  services_.local_store.wait_for_unsynced_copy(blob.id());
   const auto write_piece = services_.partitions.find_piece_writer(blob.id());
   if (!write_piece || services_.local_store.has_copy(blob.id())) return services_.blobs.copy_blob(blob);
   RestoredCopyWriter writer(services_.local_store, blob);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <ranges>
 
 #include "base/clock.h"
 #include "cluster/control_methods.h"
@@ -72,7 +73,7 @@ PartitionServer::PartitionServer(Transport& transport, BlobSource& blobs, Comput
 }
 
 PartitionServer::PartitionMap PartitionServer::switch_graph(const std::string& graph_id) {
-  std::exchange(load_stop_source_, {}).request_stop();
+  std::exchange(load_, std::make_shared<Load>())->stop_source.request_stop();
   ++change_count_;
   return std::exchange(graph_id_, graph_id) == graph_id ? PartitionMap() : std::exchange(partitions_, {});
 }
@@ -83,20 +84,31 @@ void PartitionServer::load_partitions(const LoadPartitionsCommand& command, Comm
   for (const PieceRecord& piece : command.pieces()) {
     pieces_by_partition[piece.index() % layout.partition_count()].push_back(&piece);
   }
-  std::stop_token stop_token;
+  const auto indexes = std::views::keys(pieces_by_partition);
+  std::shared_ptr<Load> load;
   {
     const std::lock_guard lock(mutex_);
     if (order < load_order_) throw make_overridden_error();
     load_order_ = order;
-    switch_graph(command.routes().graph_id());
-    stop_token = load_stop_source_.get_token();
-    std::erase_if(partitions_,
-                  [&](const auto& entry) { return pieces_by_partition.erase(entry.first) == 0; });
+    if (graph_id_ != command.routes().graph_id() || !std::ranges::equal(indexes, load_->partition_indexes)) {
+      switch_graph(command.routes().graph_id());
+      load_->partition_indexes.assign(indexes.begin(), indexes.end());
+      std::erase_if(partitions_,
+                    [&](const auto& entry) { return !pieces_by_partition.contains(entry.first); });
+    }
+    ++change_count_;
+    load = load_;
   }
   update_routes(command.routes(), order);
+  const std::stop_token stop_token = load->stop_source.get_token();
+  const std::lock_guard load_lock(load->mutex);
   for (const auto& [index, pieces] : pieces_by_partition) {
+    std::unique_lock lock(mutex_);
+    if (stop_token.stop_requested()) throw make_overridden_error();
+    if (partitions_.contains(index)) continue;
+    lock.unlock();
     std::shared_ptr<const LoadedPartition> partition = read_partition(layout, index, pieces, stop_token);
-    const std::lock_guard lock(mutex_);
+    lock.lock();
     if (stop_token.stop_requested()) throw make_overridden_error();
     partitions_[index] = std::move(partition);
     ++change_count_;

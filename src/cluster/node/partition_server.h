@@ -22,7 +22,8 @@ class PartitionServer {
   PartitionServer(Transport& transport, BlobSource& blobs, ComputePool& pool, MemoryBudget& memory,
                   unsigned thread_count);
 
-  // Blocks. Throws kAborted if a later load or a release overrides it.
+  // Blocks. Throws kAborted if a later load or a release overrides it. A load of the same partitions
+  // continues the one in progress.
   void load_partitions(const LoadPartitionsCommand& command, CommandOrder order);
   void update_routes(const PartitionRoutes& routes, CommandOrder order);
   void release_partitions(CommandOrder order);
@@ -40,6 +41,11 @@ class PartitionServer {
     MemoryBudget::Lease lease;
     GraphPartition partition;
     std::vector<std::string> blob_ids;  // of its pieces
+  };
+  struct Load {
+    std::vector<uint32_t> partition_indexes;
+    std::stop_source stop_source;
+    std::mutex mutex;  // held by the command that reads
   };
   using PartitionMap = std::map<uint32_t, std::shared_ptr<const LoadedPartition>>;
   class Client;
@@ -66,7 +72,7 @@ class PartitionServer {
   CommandOrder load_order_;
   CommandOrder route_order_;
   std::string routed_graph_id_;
-  std::stop_source load_stop_source_;
+  std::shared_ptr<Load> load_ = std::make_shared<Load>();
 };
 
 }  // namespace roundtrip

@@ -80,8 +80,16 @@ TEST(PlannerTest, WeighsTheBytesOfLoadingAgainstThoseOfTheSearch) {
   };
   EXPECT_GE(plan_length(3).partition_count, 12);
   EXPECT_EQ(plan_length(6).partition_count, 1);
-  EXPECT_EQ(plan_length(8).community_partition_count, 1);
-  EXPECT_GT(plan_length(5).community_partition_count, 1);
+  EXPECT_EQ(plan_length(8).community_partition_counts.front(), 1);
+  EXPECT_GT(plan_length(5).community_partition_counts.front(), 1);
+}
+
+TEST(PlannerTest, PrefersThePartitionCountThatCutsNoCommunityUnlessItsLargestPartitionDoesNotFit) {
+  const SearchShape shape = plan_graph(make_cluster(33, 512), 3'000'000'000, 330'000'000);
+  EXPECT_THAT(shape.community_partition_counts, testing::IsSupersetOf({11, 16}));
+  EXPECT_LT(shape.estimate_seconds({11, 0.25}), shape.estimate_seconds({16, 0.55}));
+  EXPECT_GT(shape.estimate_seconds({11, 0.55}), shape.estimate_seconds({16, 0.25}));
+  EXPECT_EQ(shape.estimate_seconds({11, 0.25, /*load_ratio=*/1.3}), INFINITY);
 }
 
 TEST(PlannerTest, KeepsATinyGraphInOnePartitionAndRange) {

@@ -93,6 +93,7 @@ double SimulatedNodes::get_search_seconds(const SearchRequest& request) const {
 double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const NodeCommand& command) {
   if (command.has_run_task())
     return get_task_seconds(command.run_task()) * node.slowdown + node.task_delay_seconds;
+  if (command.has_copy_blob()) return kShortCommandSeconds + node.copy_delay_seconds;
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
   if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
   if (!command.has_run_workers()) return kShortCommandSeconds;

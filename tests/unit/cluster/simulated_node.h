@@ -38,6 +38,7 @@ struct SimulatedNode {
   double slowdown = 1;
   double cpu_share = 0.1;  // of the time
   double task_delay_seconds = 0;
+  double copy_delay_seconds = 0;
   std::vector<ChunkWait> chunk_waits;
   std::set<std::string> cut_peers;
 

@@ -21,6 +21,19 @@ TEST(CommunityPackingTest, CutsNoneOfNearlyEqualCommunities) {
     EXPECT_EQ(parts.size(), 1);
 }
 
+TEST(CommunityPackingTest, SlackKeepsCommunitiesWholeThatDoNotDivideEvenly) {
+  const std::vector<CommunitySize> communities(11, make_community(10'000, 18));
+  for (const uint32_t partition_count : {2, 3, 4, 6, 12}) {
+    const PlacementEstimate even = estimate_placement(communities, partition_count, 0, /*internal_share=*/1);
+    EXPECT_GT(even.cut_edge_share, 0.04);
+    EXPECT_LT(even.load_ratio, 1.03);
+    const PlacementEstimate whole =
+        estimate_placement(communities, partition_count, 0.1, /*internal_share=*/1);
+    EXPECT_NEAR(whole.cut_edge_share, 0, 1e-9);
+    EXPECT_NEAR(whole.load_ratio, 12.0 / 11, 1e-9);
+  }
+}
+
 TEST(CommunityPackingTest, BalancesZipfSizesAndUnequalDensities) {
   std::mt19937 random;
   for (int trial = 0; trial < 300; ++trial) {

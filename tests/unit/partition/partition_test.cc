@@ -224,11 +224,15 @@ TEST_F(PartitionTest, TakesThePartitionCountThatSuitsTheResultOfClustering) {
   for (const uint64_t community_count : {1, 5}) {
     const TestGraph graph = generate_test_graph(
         {.vertex_count = 20'000, .edge_count = 300'000, .community_count = community_count, .mixing = 0.2});
-    run_phases(graph, 2,
-               {.partition_count = 3, .community_partition_count = 4, .clustered_edge_count_min = 0});
+    run_phases(
+        graph, 2,
+        {.partition_count = 3, .community_partition_counts = {4, 5, 7}, .clustered_edge_count_min = 0});
     check_result(graph);
-    EXPECT_EQ(result.layout().partition_count(), community_count == 1 ? 3 : 4);
+    EXPECT_EQ(result.layout().partition_count(), community_count == 1 ? 3 : 5);
     EXPECT_EQ(result.layout().omits_local_out_edges(), community_count > 1);
+    const PartitionResult original = result;
+    run_phases(graph, 2, {.original_layout = original.layout()});
+    EXPECT_EQ(result.pieces(1).content_checksum(), original.pieces(1).content_checksum());
   }
 }
 

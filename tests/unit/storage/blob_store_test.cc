@@ -323,5 +323,37 @@ TEST_F(BlobStoreTest, ChunkThatIsCorruptEverywhereFailsTheReadAndTheRepair) {
   EXPECT_THAT(nodes[2].disk.list_directory("/blobs"), ElementsAre("lock"));
 }
 
+TEST_F(BlobStoreTest, AnUnsyncedCopyServesReadsButIsListedAndConfirmedOnlyAfterItsSync) {
+  nodes[1].disk.pause_at_sync();
+  const Buffer bytes(kLargeBytes, 7);
+  const auto attempt = nodes[0].store->open_attempt("job/attempt", get_addresses({0, 1}));
+  const auto writer = attempt->create_blob("piece");
+  writer->defer_sync();
+  writer->append(bytes);
+  BlobRef blob = writer->finish();
+  blob.set_replicas(0, nodes[1].address);
+  EXPECT_TRUE(std::ranges::equal(nodes[2].store->read_blob(blob), bytes));
+  EXPECT_THAT(nodes[1].local->list_blobs(), IsEmpty());
+
+  auto confirmation = std::async(std::launch::async, [&] { nodes[1].store->copy_blob(blob); });
+  EXPECT_EQ(confirmation.wait_for(50ms), std::future_status::timeout);
+  nodes[1].disk.set_paused(false);
+  confirmation.get();
+  restart(1);
+  EXPECT_TRUE(nodes[1].local->verify_copy(blob.id()));
+}
+
+TEST_F(BlobStoreTest, ConfirmingACopyWhoseSyncFailedFetchesItAgain) {
+  nodes[1].disk.fail_one_sync(0);
+  const auto attempt = nodes[0].store->open_attempt("job/attempt", get_addresses({0, 1}));
+  const auto writer = attempt->create_blob("piece");
+  writer->defer_sync();
+  writer->append(Buffer(kLargeBytes, 7));
+  const BlobRef blob = writer->finish();
+  nodes[1].store->copy_blob(blob);
+  restart(1);
+  EXPECT_TRUE(nodes[1].local->verify_copy(blob.id()));
+}
+
 }  // namespace
 }  // namespace roundtrip

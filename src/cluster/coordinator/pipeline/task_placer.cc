@@ -114,7 +114,8 @@ std::vector<NodeIndex> TaskPlacer::resolve_addresses(std::span<const std::string
 }
 
 std::vector<std::string> TaskPlacer::place_blobs(TaskRef task, NodeIndex node) const {
-  std::vector<std::string> addresses = placement_.place_copies(node);
+  std::vector<std::string> addresses =
+      placement_.place_copies(node, {}, task.task_index / std::max<size_t>(work_nodes_.size(), 1));
   std::vector<NodeIndex> preferred = resolve_addresses(graph_.get_plan(task).preferred_nodes);
   std::erase_if(preferred, [this](NodeIndex holder) { return !context_.membership[holder].is_usable(); });
   return preferred.size() >= context_.copy_count ? context_.membership.list_addresses(preferred) : addresses;

@@ -10,6 +10,7 @@ namespace {
 
 // Candidates beyond the required copies, for nodes that are dead, slow or full.
 constexpr size_t kSpareCandidateCount = 2;
+constexpr size_t kRotatedNodeCount = 4;
 constexpr uint64_t kFreeDiskBytesMin = kMebibyte;
 
 uint32_t get_slot_count(const Member& member) {
@@ -128,13 +129,16 @@ bool Placement::can_store_together(NodeIndex left, NodeIndex right) const {
                            membership_[left].get_info().machine() != membership_[right].get_info().machine());
 }
 
-std::vector<std::string> Placement::place_copies(
-    NodeIndex writer, std::span<const std::vector<uint32_t>> partitions_by_node) const {
+std::vector<std::string> Placement::place_copies(NodeIndex writer,
+                                                 std::span<const std::vector<uint32_t>> partitions_by_node,
+                                                 uint64_t blob_index) const {
   const size_t candidate_count = copy_count_ + kSpareCandidateCount;
   std::vector<NodeIndex> chosen;
   const auto add_candidates = [&](size_t count_max, const auto& is_acceptable) {
     for (size_t offset = 0; offset < nodes_.size() && chosen.size() < count_max; ++offset) {
-      const NodeIndex node = nodes_[(position_by_node_[writer] + offset) % nodes_.size()];
+      const size_t distance =
+          offset == 0 ? 0 : 1 + (offset - 1 + blob_index % kRotatedNodeCount) % (nodes_.size() - 1);
+      const NodeIndex node = nodes_[(position_by_node_[writer] + distance) % nodes_.size()];
       const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
       if (std::ranges::all_of(chosen, can_join) && is_acceptable(node)) chosen.push_back(node);
     }
@@ -169,11 +173,14 @@ std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t p
   const size_t partition = piece_index % partition_count;
   const size_t replica_count =
       std::max<size_t>((host_count + partition_count - 1 - partition) / partition_count, 1);
-  // With more hosts than pieces, the second copies go to hosts that have no first one.
+  // With more hosts than pieces, the second copies go to hosts that have no first one. Otherwise they
+  // rotate over the other hosts.
   const size_t pieces_per_partition = piece_count / partition_count;
   const size_t first_replica = piece_index / partition_count;
   const size_t second_replica =
-      first_replica + (pieces_per_partition < replica_count ? pieces_per_partition : 1);
+      first_replica + (pieces_per_partition < replica_count
+                           ? pieces_per_partition
+                           : 1 + first_replica / replica_count % std::max<size_t>(replica_count - 1, 1));
   bool needs_more = add_candidate(first_replica % replica_count * partition_count + partition);
   for (size_t offset = 0; needs_more && offset < replica_count; ++offset) {
     needs_more = add_candidate((second_replica + offset) % replica_count * partition_count + partition);

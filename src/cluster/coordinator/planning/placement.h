@@ -29,9 +29,11 @@ class Placement {
 
   // The candidates for the copies of a blob that `writer` creates: itself, then other nodes, all on different
   // machines if the cluster has several. Where possible no two of them share an element of
-  // partitions_by_node, so that the loss of one partition's replicas leaves a copy.
+  // partitions_by_node, so that the loss of one partition's replicas leaves a copy. `blob_index`
+  // rotates the second copy over a few nodes, because one pair of machines cannot fill a link.
   std::vector<std::string> place_copies(NodeIndex writer,
-                                        std::span<const std::vector<uint32_t>> partitions_by_node = {}) const;
+                                        std::span<const std::vector<uint32_t>> partitions_by_node = {},
+                                        uint64_t blob_index = 0) const;
 
   // The candidates for the copies of a piece. Of the first `host_count` nodes of the ring, node i is to serve
   // partition i % partition_count. A partition's pieces are spread over all of its hosts, starting with node
@@ -39,9 +41,9 @@ class Placement {
   std::vector<std::string> place_piece(uint32_t piece_index, uint32_t piece_count, uint32_t partition_count,
                                        uint32_t host_count) const;
 
- private:
   bool can_store_together(NodeIndex left, NodeIndex right) const;
 
+ private:
   const Membership& membership_;
   unsigned copy_count_;
   bool has_several_machines_;

@@ -32,11 +32,19 @@ constexpr double kSearchNodeCountMin = 32;
 constexpr double kLoadCpuSecondsPerByte = 3e-9;
 // The size of pieces that have each edge once, relative to the partitions in memory.
 constexpr double kStoredByteShare = 0.4;
-constexpr double kSecondsPerPartition = 0.002;
+// Even the shortest search runs this many tasks one after another.
+constexpr double kConsecutiveTaskCountMin = 2;
 // Placement by community is taken to leave this share of the edges that a random placement cuts.
 constexpr double kCommunityCutRatio = 0.35;
+// A partition count can gain this factor by suiting the sizes of the communities.
+constexpr double kCommunityGainMax = 1.5;
+constexpr size_t kCommunityCandidateCountMax = 24;
+// The headroom of a partition count also covers a partition that exceeds the mean by this factor.
+constexpr double kToleratedLoadRatio = 1.04;
 // A phase leaves the cores idle for about this share of the time even on an unlimited link.
 constexpr double kIdleShareMin = 0.05;
+
+constexpr uint32_t kPartitionsPerSpareReplica = 16;
 
 constexpr uint32_t kRangesPerWorker = 8;
 constexpr double kCpuSecondsPerRangeMin = 0.01;
@@ -55,10 +63,10 @@ enum class Headroom : uint8_t { kTakeover, kPreferredWorkers, kAllWorkers, kOneW
 struct SearchProblem {
   double estimate_cpu_seconds() const { return estimate_search_cpu_seconds(edge_count, spec.max_length()); }
 
-  const JobSpec& spec;
+  JobSpec spec;
   uint64_t graph_bytes;
   uint64_t edge_count;
-  const ClusterShape& cluster;
+  ClusterShape cluster;
   double link_bytes_per_second = INFINITY;
 };
 
@@ -84,12 +92,14 @@ class PartitionCandidate {
             select_search_node_count(problem.estimate_cpu_seconds(), partition_count, problem.cluster)),
         partitions_per_node_(divide_rounding_up(
             uint64_t{partition_count} * std::min(replica_count, node_count_), node_count_)),
+        replica_count_min_(std::max(std::min(replica_count, node_count_), node_count_ / partition_count)),
         // With more replicas than required, a node of another partition switches over instead of holding
         // both.
-        has_spare_replica_(node_count_ > (replica_count > 1 ? 3 * partition_count - 1 : partition_count)),
+        has_spare_replica_(node_count_ >
+                           replica_count * partition_count + partition_count / kPartitionsPerSpareReplica),
         partition_bytes_(static_cast<double>(problem.graph_bytes) / partition_count) {}
 
-  uint64_t get_required_work_memory_bytes(Headroom headroom) const {
+  uint64_t get_required_work_memory_bytes(Headroom headroom, double load_ratio = 1) const {
     const uint32_t group_size = problem_.spec.strategy() == STRATEGY_DFS ? partition_count_ : 1;
     uint64_t worker_count = group_size > 1 ? partitions_per_node_ : 1;
     if (headroom != Headroom::kOneWorker) {
@@ -100,7 +110,8 @@ class PartitionCandidate {
         partition_count_ == 1 ? 0
                               : std::min(static_cast<double>(problem_.graph_bytes) * kHubShare, kHubBytesMax);
     const auto get_bytes = [&](uint64_t partition_count, uint64_t program_bytes) {
-      return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ + hub_bytes) +
+      return static_cast<uint64_t>(static_cast<double>(partition_count) * partition_bytes_ * load_ratio +
+                                   hub_bytes) +
              worker_count * get_worker_share_bytes(program_bytes, group_size);
     };
     const uint64_t bytes =
@@ -112,15 +123,20 @@ class PartitionCandidate {
                           : bytes;
   }
 
-  double estimate_seconds(bool has_communities) const {
-    const double cut_edge_share = (has_communities ? kCommunityCutRatio : 1) * (1 - 1.0 / partition_count_);
+  double estimate_seconds(double cut_edge_share, double load_ratio = 1) const {
     const SearchWorkload workload{problem_.edge_count, problem_.spec.max_length(), partition_count_,
                                   cut_edge_share};
     const SearchStrategy strategy = problem_.spec.strategy();
-    const double search_seconds =
-        std::min(strategy == STRATEGY_DFS ? INFINITY : convert_to_seconds(estimate_join_cost(workload)),
-                 strategy == STRATEGY_JOIN ? INFINITY : convert_to_seconds(estimate_dfs_cost(workload)));
-    return estimate_load_seconds(cut_edge_share) + kSecondsPerPartition * partition_count_ + search_seconds;
+    // The work of the busiest node. With join, idle nodes take its tasks, but it still answers the queries.
+    const double imbalance = load_ratio * static_cast<double>(partitions_per_node_ * node_count_) /
+                             (partition_count_ * replica_count_min_);
+    const double join_seconds = convert_to_seconds(estimate_join_cost(workload),
+                                                   std::lerp(1, imbalance, kJoinImmovableShare), imbalance);
+    const double dfs_seconds = convert_to_seconds(estimate_dfs_cost(workload), imbalance, imbalance);
+    const double search_seconds = std::min(strategy == STRATEGY_DFS ? INFINITY : join_seconds,
+                                           strategy == STRATEGY_JOIN ? INFINITY : dfs_seconds);
+    return estimate_load_seconds(cut_edge_share) +
+           kConsecutiveTaskCountMin * estimate_task_overhead_seconds(partition_count_) + search_seconds;
   }
 
  private:
@@ -131,20 +147,18 @@ class PartitionCandidate {
             kStoredByteShare * (1 + cut_edge_share) / problem_.link_bytes_per_second);
   }
 
-  double convert_to_seconds(const SearchCost& cost) const {
-    // The partitions with the fewest replicas have the most work per node.
-    const double replica_count = static_cast<double>(node_count_) / partition_count_;
-    const double imbalance = partitions_per_node_ > 1 ? 1 : replica_count / std::floor(replica_count);
-    // Computing and sending overlap in part.
-    return imbalance / node_count_ *
-           std::hypot(cost.cpu_seconds / problem_.cluster.thread_count,
-                      cost.network_bytes / problem_.link_bytes_per_second);
+  // Computing and sending overlap in part.
+  double convert_to_seconds(const SearchCost& cost, double cpu_imbalance, double network_imbalance) const {
+    return std::hypot(cost.cpu_seconds * cpu_imbalance / problem_.cluster.thread_count,
+                      cost.network_bytes * network_imbalance / problem_.link_bytes_per_second) /
+           node_count_;
   }
 
   const SearchProblem& problem_;
   uint32_t partition_count_;
   uint32_t node_count_;
   uint64_t partitions_per_node_;
+  uint32_t replica_count_min_;
   bool has_spare_replica_;
   double partition_bytes_;
 };
@@ -157,6 +171,20 @@ auto list_partition_counts(const SearchProblem& problem) {
   return std::views::iota(std::max(fixed_count, 1U), last_count + 1);
 }
 
+// The fastest count, and evenly spaced ones among those that are almost as fast.
+std::vector<uint32_t> select_fast_counts(std::vector<uint32_t> counts,
+                                         const std::function<double(uint32_t)>& estimate_seconds) {
+  const uint32_t fastest_count = std::ranges::min(counts, {}, estimate_seconds);
+  std::erase_if(counts, [&](uint32_t count) {
+    return count == fastest_count ||
+           estimate_seconds(count) > kCommunityGainMax * estimate_seconds(fastest_count);
+  });
+  std::vector selected_counts = {fastest_count};
+  for (size_t i = 0; i < counts.size(); i += divide_rounding_up(counts.size(), kCommunityCandidateCountMax))
+    selected_counts.push_back(counts[i]);
+  return selected_counts;
+}
+
 // The result has no range count.
 SearchShape select_partition_counts(const SearchProblem& problem) {
   for (const auto [replica_count, headroom] : kMemoryTiers) {
@@ -166,13 +194,22 @@ SearchShape select_partition_counts(const SearchProblem& problem) {
                  problem.cluster.work_memory_bytes;
         });
     if (counts.empty()) continue;
-    const auto select_fastest = [&](bool has_communities) {
-      return std::ranges::min(counts, {}, [&](uint32_t count) {
-        return PartitionCandidate(problem, count, replica_count).estimate_seconds(has_communities);
-      });
+    const auto estimate_seconds = [&](double cut_ratio, uint32_t count) {
+      return PartitionCandidate(problem, count, replica_count)
+          .estimate_seconds(cut_ratio * (1 - 1.0 / count));
     };
-    return {.partition_count = select_fastest(false),
-            .community_partition_count = select_fastest(true),
+    const auto estimate_placed_seconds = [=](const PlacementEstimate& placement) -> double {
+      const PartitionCandidate candidate(problem, placement.partition_count, replica_count);
+      const bool fits_memory =
+          candidate.get_required_work_memory_bytes(headroom, placement.load_ratio / kToleratedLoadRatio) <=
+          problem.cluster.work_memory_bytes;
+      return fits_memory ? candidate.estimate_seconds(placement.cut_edge_share, placement.load_ratio)
+                         : INFINITY;
+    };
+    return {.partition_count = std::ranges::min(counts, {}, std::bind_front(estimate_seconds, 1)),
+            .community_partition_counts = select_fast_counts(
+                {counts.begin(), counts.end()}, std::bind_front(estimate_seconds, kCommunityCutRatio)),
+            .estimate_seconds = estimate_placed_seconds,
             .fits_memory_once = replica_count == 1};
   }
   const uint32_t fixed_count = problem.spec.partition_count();

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "cluster/status.pb.h"
+#include "partition/community_packing.h"
 #include "search/cost_model.h"
 
 namespace roundtrip {
@@ -35,7 +37,10 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
 
 struct SearchShape {
   uint32_t partition_count = 1;
-  uint32_t community_partition_count = 1;  // if the graph turns out to have communities
+  // The candidates if the graph turns out to have communities, the likeliest first.
+  std::vector<uint32_t> community_partition_counts;
+  // The time for loading and searching; infinite if the largest partition does not fit.
+  std::function<double(const PlacementEstimate&)> estimate_seconds;
   uint32_t range_count = 1;
   bool fits_memory_once = false;  // there is no room for two replicas of every partition
 };

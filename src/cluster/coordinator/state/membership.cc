@@ -88,6 +88,10 @@ std::vector<NodeIndex> Membership::list_usable_nodes() const {
 
 std::vector<NodeIndex> Membership::list_work_nodes() const {
   std::vector<NodeIndex> nodes = list_usable_nodes();
+  const auto is_small = [this](NodeIndex node) {
+    return members_[node].get_info().memory_bytes() < node_memory_bytes_min_;
+  };
+  if (2 * std::ranges::count_if(nodes, is_small) <= std::ssize(nodes)) std::erase_if(nodes, is_small);
   size_t surplus_count = nodes.size() - std::min(nodes.size(), kSharedSeedsNodeCountMax);
   std::erase_if(nodes, [&](NodeIndex node) {
     if (surplus_count == 0 || !members_[node].get_info().is_metadata_member()) return false;

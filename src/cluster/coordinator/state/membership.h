@@ -73,6 +73,10 @@ class Membership {
   std::vector<NodeIndex> list_usable_nodes() const;
   // The same, but in a large cluster without the seeds, whose cores the coordinator and etcd need.
   std::vector<NodeIndex> list_work_nodes() const;
+  // It also omits the nodes with less memory than this, unless they are most.
+  void set_node_memory_bytes_min(uint64_t bytes) {
+    version_ += std::exchange(node_memory_bytes_min_, bytes) != bytes;
+  }
   std::vector<std::string> list_addresses(std::span<const NodeIndex> nodes) const;
   std::vector<std::string> list_down_addresses() const;
   // Whether every node that is not decommissioned is usable.
@@ -108,6 +112,7 @@ class Membership {
   std::deque<Member> members_;
   std::unordered_map<std::string, NodeIndex> index_by_address_;
   uint64_t version_ = 1;
+  uint64_t node_memory_bytes_min_ = 0;
   double last_arrival_time_ = 0;  // of an awaited node
   double check_time_ = 0;
   double extra_silence_seconds_ = 0;

@@ -20,6 +20,31 @@
 namespace roundtrip {
 namespace {
 
+// The phases take every node to be as small as the smallest, so a cluster can hold more without its smallest
+// nodes. Returns false if this one cannot.
+bool try_omit_small_nodes(Membership& membership, unsigned copy_count) {
+  const auto get_memory_bytes = [&](NodeIndex node) { return membership[node].get_info().memory_bytes(); };
+  std::vector<NodeIndex> nodes = membership.list_work_nodes();
+  std::ranges::sort(nodes, std::greater(), get_memory_bytes);
+  const auto get_capacity = [&](size_t count) {
+    return count * get_work_memory_bytes(get_memory_bytes(nodes[count - 1]));
+  };
+  size_t kept_count = nodes.size();
+  for (size_t count = nodes.size(); count >= copy_count && 2 * count >= nodes.size(); --count) {
+    if (get_capacity(count) > get_capacity(kept_count)) kept_count = count;
+  }
+  if (kept_count == nodes.size()) return false;
+  membership.set_node_memory_bytes_min(get_memory_bytes(nodes[kept_count - 1]));
+  const Placement placement(membership, copy_count);
+  if (placement.get_nodes().size() >= nodes.size() || !placement.find_copy_shortage().empty()) {
+    membership.set_node_memory_bytes_min(get_memory_bytes(nodes.back()));
+    return false;
+  }
+  for (const NodeIndex node : std::span(nodes).subspan(kept_count))
+    membership.record_warning(node, "it has too little memory to take part in the running job");
+  return true;
+}
+
 // A coordinator failure loses the byte counts of at most this interval.
 constexpr double kCostCommitSeconds = 1;
 // Every stage and every round before the search waits for a throttled node. That costs more than its share of
@@ -78,6 +103,7 @@ void JobRunner::stop_job(Job& job) {
   context_.running_job = nullptr;
   job.is_running = false;
   job.stall.reset();
+  context_.membership.set_node_memory_bytes_min(0);
   job.needs_resharding = false;
   job.needs_large_workers = false;
   resharded_membership_version_ = 0;
@@ -137,6 +163,7 @@ void JobRunner::handle_error(Job& job, const Error& error) {
   if (error.get_code() != ErrorCode::kOutOfMemory || shape.node_count == 0) {
     return context_.jobs.change_state(job, JOB_FAILED, error);
   }
+  if (try_omit_small_nodes(context_.membership, context_.copy_count)) return step_.reset();
   const JobCheckpoint& checkpoint = job.checkpoint;
   const bool has_large_shards =
       checkpoint.has_ingest()

@@ -105,6 +105,17 @@ void PartitionAssigner::reset_changed_hosts() {
   }
 }
 
+// Before the commit, the catalog lacks the copies that are not yet synced.
+std::vector<NodeIndex> PartitionAssigner::list_live_holders(const BlobRef& piece) const {
+  if (job_.record.phase() == PHASE_SEARCH) return context_.catalog.list_live_holders(piece.id());
+  std::vector<NodeIndex> holders;
+  for (const std::string& address : piece.replicas()) {
+    const std::optional<NodeIndex> node = context_.membership.find_node(address);
+    if (node && context_.membership[*node].is_up) holders.push_back(*node);
+  }
+  return holders;
+}
+
 std::vector<PartitionDemand> PartitionAssigner::describe_partitions(std::span<const NodeIndex> nodes) const {
   std::vector<std::optional<size_t>> host_by_node(hosts_.size());
   for (size_t host = 0; host < nodes.size(); ++host) host_by_node[nodes[host]] = host;
@@ -112,7 +123,7 @@ std::vector<PartitionDemand> PartitionAssigner::describe_partitions(std::span<co
   for (const uint64_t bytes : partition_bytes_) partitions.push_back({bytes});
   for (const PieceRecord& piece : job_.checkpoint.partition().pieces()) {
     PartitionDemand& partition = partitions[job_.get_partition_index(piece)];
-    const std::vector<NodeIndex> holders = context_.catalog.list_live_holders(piece.blob().id());
+    const std::vector<NodeIndex> holders = list_live_holders(piece.blob());
     partition.is_loadable &= !holders.empty();
     for (const NodeIndex node : holders) {
       if (host_by_node[node]) partition.storing_hosts.push_back(*host_by_node[node]);
@@ -192,7 +203,8 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
   *load.mutable_routes() = routes;
   for (const PieceRecord& piece : job_.checkpoint.partition().pieces()) {
     if (!is_assigned(job_.get_partition_index(piece))) continue;
-    context_.catalog.refresh_replicas(*(*load.add_pieces() = piece).mutable_blob());
+    BlobRef& blob = *(*load.add_pieces() = piece).mutable_blob();
+    if (job_.record.phase() == PHASE_SEARCH) context_.catalog.refresh_replicas(blob);
   }
   Host& host = hosts_[node];
   host.has_command = true;

@@ -44,6 +44,7 @@ class PartitionAssigner {
   };
 
   void reset_changed_hosts();
+  std::vector<NodeIndex> list_live_holders(const BlobRef& piece) const;
   std::vector<PartitionDemand> describe_partitions(std::span<const NodeIndex> nodes) const;
   std::vector<bool> rebalance_partitions();
   SearchSlots plan_slots(NodeIndex node, uint64_t partition_bytes, uint32_t partition_count) const;

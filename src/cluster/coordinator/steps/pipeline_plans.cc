@@ -56,7 +56,8 @@ StagePlanner plan_partition_stages(const CoordinatorContext& context, const Job&
     const SearchShape search = plan_search(spec, estimate_ranked_graph_bytes(shards, totals),
                                            totals.cyclic_edge_count(), cluster, link_bytes_per_second);
     options.partition_count = search.partition_count;
-    options.community_partition_count = search.community_partition_count;
+    options.community_partition_counts = search.community_partition_counts;
+    options.estimate_cost = search.estimate_seconds;
     options.fits_memory_once = search.fits_memory_once;
     options.range_count = spec.range_count() != 0 ? spec.range_count() : search.range_count;
   }

@@ -1,0 +1,79 @@
+// From the last task of the partition phase to the search.
+#include <gmock/gmock.h>
+
+#include "cluster/memory_plan.h"
+#include "unit/cluster/job_client.h"
+
+namespace roundtrip {
+namespace {
+
+class PartitionPhaseTest : public testing::Test {
+ protected:
+  // Returns one of the pieces.
+  BlobRef run_until_pieces_sync() {
+    for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 3;
+    job.call_action(ACTION_SUBMIT);
+    const auto find_copy_command = [&] {
+      return std::ranges::find_if(cluster.sent_commands,
+                                  [](const auto& sent) { return sent.second.has_copy_blob(); });
+    };
+    EXPECT_TRUE(cluster.run_until([&] { return find_copy_command() != cluster.sent_commands.end(); }));
+    return find_copy_command()->second.copy_blob();
+  }
+
+  void expect_commit_without_node(const std::string& address) {
+    ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.phase() == PHASE_SEARCH; }, 30));
+    const ResultSnapshot results = job.fetch_results();
+    for (const BlobRef& piece : results.pieces())
+      EXPECT_GE(piece.replicas_size() - std::ranges::count(piece.replicas(), address), 2);
+    EXPECT_EQ(get_run_count(), 1);
+    job.expect_exact_completion();
+  }
+
+  uint32_t get_run_count() { return job.fetch_status().phase_costs(PHASE_PARTITION).attempt_count(); }
+
+  SimulatedCluster cluster{8};
+  JobClient job{cluster};
+};
+
+TEST_F(PartitionPhaseTest, LoadsThePartitionsButCommitsNothingWhileThePiecesSync) {
+  run_until_pieces_sync();
+  cluster.run_for(2);
+  EXPECT_EQ(job.fetch_status().phase(), PHASE_PARTITION);
+  for (const auto& [address, node] : cluster.get_nodes()) EXPECT_EQ(node.serving.partitions_size(), 1);
+  job.expect_exact_completion();
+}
+
+TEST_F(PartitionPhaseTest, ReplacesAHolderThatDiesBeforeItHasSynced) {
+  const std::string address = run_until_pieces_sync().replicas(0);
+  cluster.get_node(address).is_dead = true;
+  expect_commit_without_node(address);
+}
+
+TEST_F(PartitionPhaseTest, ReplacesAHolderWhoseSyncHangs) {
+  auto& [address, node] = *cluster.get_nodes().begin();
+  node.copy_delay_seconds = 1000;
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  expect_commit_without_node(address);
+}
+
+TEST_F(PartitionPhaseTest, RunsAgainIfBothUnsyncedCopiesAreLost) {
+  const BlobRef piece = run_until_pieces_sync();
+  for (const std::string& address : piece.replicas()) {
+    cluster.get_node(address).blobs.erase(piece.id());
+    cluster.restart_node(address);
+  }
+  job.expect_exact_completion();
+  EXPECT_EQ(get_run_count(), 2);
+}
+
+TEST_F(PartitionPhaseTest, LeavesOutANodeWhoseMemoryWouldFailTheJob) {
+  cluster.add_node("machine-0").info.set_memory_bytes(96 * kMebibyte);
+  cluster.run_for(1);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+}
+
+}  // namespace
+}  // namespace roundtrip
