@@ -44,12 +44,23 @@ void read_rows(PieceReader& reader, std::span<const uint32_t> offsets, Direction
   }
 }
 
-// Merges two descending rows from their ends. `row` has room for both.
+// Reads no byte of the next row, which another thread may write.
 template <size_t kWidth>
-void merge_row(uint8_t* row, size_t row_bytes, ByteSpan added) {
+Vertex load_unpadded_vertex(const uint8_t* source) {
+  Vertex vertex = 0;
+  std::memcpy(&vertex, source, kWidth == 3 ? 2 : kWidth);
+  return kWidth == 3 ? vertex | Vertex{source[2]} << 16 : vertex;
+}
+
+// Merges two descending rows from their ends. The padding of `padded_row` has room for `added`.
+template <size_t kWidth>
+void merge_row(std::span<uint8_t> padded_row, ByteSpan added) {
+  uint8_t* const row = padded_row.data();
+  size_t row_bytes = padded_row.size() - added.size();
+  while (row_bytes > 0 && load_unpadded_vertex<kWidth>(row + row_bytes - kWidth) == 0) row_bytes -= kWidth;
   size_t added_bytes = added.size();
   while (row_bytes > 0 && added_bytes > 0) {
-    const Vertex old_vertex = load_vertex<kWidth>(row + row_bytes - kWidth);
+    const Vertex old_vertex = load_unpadded_vertex<kWidth>(row + row_bytes - kWidth);
     const Vertex added_vertex = load_vertex<kWidth>(&added[added_bytes - kWidth]);
     const Vertex lower_vertex = std::min(old_vertex, added_vertex);
     std::memcpy(row + row_bytes + added_bytes - kWidth, &lower_vertex, kWidth);
@@ -66,8 +77,7 @@ void merge_cut_rows(PieceReader& reader, size_t piece_index, GraphPartition& par
   if (offsets.back() == 0) return;
   VertexCodec(partition.layout.vertex_count()).visit_width([&]<size_t kWidth> {
     read_rows(reader, offsets, kForward, piece_index, partition, [&](uint32_t key, ByteSpan targets) {
-      if (!targets.empty())
-        merge_row<kWidth>(table.get_row_bytes(key).data(), table.get_row_above_zero(key).size(), targets);
+      if (!targets.empty()) merge_row<kWidth>(table.get_row_bytes(key), targets);
     });
   });
 }

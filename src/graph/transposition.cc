@@ -17,7 +17,10 @@ namespace {
 
 constexpr int kBucketIndexBitCountMax = 11;
 constexpr int kBucketRowBitCountMin = 11;
-constexpr uint64_t kIntervalEdgeCount = 1 << 19;
+constexpr uint64_t kIntervalEdgeCount = 1 << 18;
+constexpr size_t kEntriesPerCacheLine = 16;
+constexpr size_t kPrefetchDistanceBytes = 1024;
+constexpr size_t kPrefetchedEntryCountMax = 512;
 
 // Maps a vertex of one partition to its key, and any other vertex to a value above all keys. It divides by
 // multiplying with the inverse modulo 2^32 (Granlund and Montgomery, 1994).
@@ -161,9 +164,12 @@ class Transposition {
     std::array<uint32_t*, (1 << kBucketIndexBitCountMax) + 1> positions{&discarded_entry};
     for (uint32_t bucket = first_bucket_; bucket < end_bucket_; ++bucket)
       positions[bucket + 1] = find_entries(interval, bucket);
+    // A sequential pass brings the lines into the cache faster than the scattered writes would.
+    std::fill(interval.entries, find_entries(interval, end_bucket_), 1);
     for (uint32_t target = interval.end_key; target-- > interval.first_key;) {
       const uint32_t target_index = target - interval.first_key;
       const ByteSpan sources = in_rows_.get_row_bytes(target);
+      __builtin_prefetch(sources.data() - kPrefetchDistanceBytes);
       for (size_t offset = 0; offset < sources.size(); offset += kWidth) {
         const uint32_t key = filter.load_key(&sources[offset]);
         const uint32_t is_accepted = filter.accepts_key(key);
@@ -184,10 +190,16 @@ class Transposition {
     const int target_bit_count = 32 - row_bit_count_;
     const uint32_t partition_count = partition_.layout.partition_count();
     uint8_t** const ends = row_ends.data();
-    for (const TargetInterval& interval : intervals_ | std::views::reverse) {
-      const Vertex first_target = interval.first_key * partition_count + partition_.index;
-      for (const uint32_t entry :
-           std::span(find_entries(interval, bucket), find_entries(interval, bucket + 1))) {
+    const auto list_entries = [&](size_t index) {
+      return std::span(find_entries(intervals_[index], bucket), find_entries(intervals_[index], bucket + 1));
+    };
+    for (size_t index = intervals_.size(); index-- > 0;) {
+      const std::span<const uint32_t> next_entries = list_entries(index - (index > 0));
+      for (size_t i = 0; i < std::min(next_entries.size(), kPrefetchedEntryCountMax);
+           i += kEntriesPerCacheLine)
+        __builtin_prefetch(&next_entries[i]);
+      const Vertex first_target = intervals_[index].first_key * partition_count + partition_.index;
+      for (const uint32_t entry : list_entries(index)) {
         const Vertex target = first_target + entry % (1U << target_bit_count) * partition_count;
         uint8_t*& end = ends[entry >> target_bit_count];
         std::memcpy(std::exchange(end, end + kWidth), &target, kWidth);

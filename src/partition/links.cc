@@ -87,29 +87,27 @@ LinkRequestWriter::LinkRequestWriter(const PartitionTask& task, const LinkChanne
       numbering_(task.get_shard_count()),
       requests_(task.open_writer(channels.requests, task.get_shard_count())),
       targets_(task.open_writer(channels.requested_targets)),
-      pending_links_(task.get_shard_count()) {}
-
-void LinkRequestWriter::request_links(std::span<const uint32_t> targets, std::span<const Vertex> sources) {
-  const VertexNumbering numbering = numbering_;
-  PendingLinks* const pending_links = pending_links_.data();
-  for (size_t i = 0; i < sources.size(); ++i) {
-    const Vertex source = sources[i];
-    const uint32_t shard = numbering.get_shard(source);
-    PendingLinks& links = pending_links[shard];
-    links.targets[links.sources.size()] = targets[i];
-    links.sources.push_back(numbering.get_local_index(source));
-    if (links.sources.is_full()) [[unlikely]]
-      flush_links(shard);
+      pending_links_(task.get_shard_count()) {
+  for (uint32_t index = 0; index < ids.size(); ++index) {
+    if (ids[index] != largest_id_ && ids[index] != kAcyclicComponent) other_targets_.push_back(index);
   }
+  other_targets_.push_back(kNoVertex);
 }
 
-void LinkRequestWriter::flush_links(uint32_t shard) {
-  auto& [sources, targets] = pending_links_[shard];
-  if (sources.empty()) return;
-  targets.resize(sources.size());
+void LinkRequestWriter::request_links(std::span<const uint32_t> targets, std::span<const Vertex> sources) {
+  const auto get_link = [=, numbering = numbering_](size_t i) {
+    return PairGroups::Pair{numbering.get_shard(sources[i]), numbering.get_local_index(sources[i]),
+                            targets[i]};
+  };
+  pending_links_.add_pairs(sources.size(), get_link, std::bind_front(&LinkRequestWriter::write_links, this));
+}
+
+void LinkRequestWriter::write_links(uint32_t shard, ValueGroup& sources, ValueGroup& targets) {
+  const bool has_other_targets =
+      *std::ranges::lower_bound(other_targets_, targets[0]) <= targets[targets.size() - 1];
   ValueGroup other_positions;
   ValueGroup other_ids;
-  for (uint32_t position = 0; position < targets.size(); ++position) {
+  for (uint32_t position = 0; has_other_targets && position < targets.size(); ++position) {
     if (ids_[targets[position]] == largest_id_) [[likely]]
       continue;
     other_positions.push_back(position);
@@ -122,7 +120,7 @@ void LinkRequestWriter::flush_links(uint32_t shard) {
 }
 
 void LinkRequestWriter::finish() {
-  for (uint32_t shard = 0; shard < pending_links_.size(); ++shard) flush_links(shard);
+  pending_links_.flush_all(std::bind_front(&LinkRequestWriter::write_links, this));
   requests_.finish();
   targets_.finish();
 }

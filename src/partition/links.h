@@ -11,6 +11,7 @@
 
 #include "graph/direction.h"
 #include "graph/shard.h"
+#include "partition/pair_groups.h"
 #include "partition/partition_task.h"
 
 namespace roundtrip {
@@ -39,19 +40,15 @@ class LinkRequestWriter {
   void finish();
 
  private:
-  struct PendingLinks {
-    ValueGroup sources;
-    ValueGroup targets;
-  };
-
-  void flush_links(uint32_t shard);
+  void write_links(uint32_t shard, ValueGroup& sources, ValueGroup& targets);
 
   const Array<ComponentId>& ids_;
   ComponentId largest_id_;
   VertexNumbering numbering_;
   ChunkWriter requests_;
   ChunkWriter targets_;
-  std::vector<PendingLinks> pending_links_;  // by the shard of the source
+  Array<uint32_t> other_targets_;  // on a cycle, but not in the largest component
+  PairGroups pending_links_;       // by the shard of the source
 };
 
 // Accepts the links whose source has the target's ID in `ids`. Returns their number by the source's local

@@ -3,13 +3,13 @@
 #include "base/sort.h"
 #include "graph/adjacency.h"
 #include "partition/links.h"
+#include "partition/pair_groups.h"
 #include "partition/row_sort.h"
 
 namespace roundtrip {
 namespace {
 
-// The rows between two checks for cancellation.
-constexpr uint32_t kCancellationRowCount = 1 << 12;
+constexpr size_t kSelectedEdgeCountMax = 512;
 constexpr size_t kPrefetchRowCount = 6;
 constexpr size_t kVerticesPerCacheLine = 16;
 
@@ -75,90 +75,81 @@ void send_vertices(const PartitionTask& task, const Array<uint64_t>& keys) {
   writer.finish();
 }
 
-class EdgeSender {
- public:
-  explicit EdgeSender(const PartitionTask& task)
-      : layout_(task.get_parameters().layout()),
-        pieces_(layout_.piece_count()),
-        out_edges_(task.open_writer(PartitionChannel::kOutEdges, layout_.piece_count())),
-        in_edges_(task.open_writer(PartitionChannel::kInEdges, layout_.piece_count())),
-        pending_edges_(layout_.piece_count()) {
-    for (uint32_t piece = 0; piece < pending_edges_.size(); ++piece)
-      pending_edges_[piece].partition = piece % layout_.partition_count();
-  }
-
-  // `target` rises from call to call. Returns the number of sources in other partitions.
-  uint32_t send_out_edges(Vertex target, std::span<const Vertex> sources) {
-    const Divider pieces = pieces_;
-    const uint32_t partition = pending_edges_[pieces.get_remainder(target)].partition;
-    PendingEdges* const pending_edges = pending_edges_.data();
-    const bool sends_local_edges = !layout_.omits_local_out_edges();
-    uint32_t cut_edge_count = 0;
-    for (const Vertex source : sources) {
-      const uint32_t piece = pieces.get_remainder(source);
-      PendingEdges& edges = pending_edges[piece];
-      const bool is_cut = edges.partition != partition;
-      cut_edge_count += is_cut;
-      const size_t position = edges.source_rows.size();
-      edges.targets[position] = target;
-      edges.source_rows[position] = pieces.get_quotient(source);
-      edges.source_rows.resize(position + (is_cut | sends_local_edges));
-      if (edges.source_rows.is_full()) [[unlikely]]
-        flush_out_edges(piece);
-    }
-    return cut_edge_count;
-  }
-
-  void send_in_edges(Vertex target, std::span<const Vertex> sources) {
-    sorted_row_.resize(sources.size());
-    sort_row(sources, sorted_row_.data());
-    const uint32_t piece = pieces_.get_remainder(target);
-    ValueGroup& group = pending_edges_[piece].sources;
-    for (std::span<const Vertex> rest = sorted_row_; !rest.empty();) {
-      rest = group.append_prefix(rest);
-      if (group.is_full()) flush_in_edges(piece);
-    }
-  }
-
-  void finish() {
-    for (uint32_t piece = 0; piece < pending_edges_.size(); ++piece) {
-      PendingEdges& edges = pending_edges_[piece];
-      if (!edges.source_rows.empty()) flush_out_edges(piece);
-      if (!edges.sources.empty()) flush_in_edges(piece);
-    }
-    out_edges_.finish();
-    in_edges_.finish();
-  }
-
- private:
-  struct PendingEdges {
-    uint32_t partition = 0;
-    ValueGroup source_rows;
-    ValueGroup targets;
-    ValueGroup sources;
-    Vertex last_source = 0;
+// Returns the number of edges that are cut.
+uint64_t send_out_edges(const PartitionTask& task, const Array<uint64_t>& keys, const Adjacency& edges) {
+  const GraphLayout& layout = task.get_parameters().layout();
+  if (layout.omits_local_out_edges() && layout.partition_count() == 1) return 0;
+  ChunkWriter writer = task.open_writer(PartitionChannel::kOutEdges, layout.piece_count());
+  const auto write_edges = [&](uint32_t piece, ValueGroup& source_rows, ValueGroup& targets) {
+    uint8_t* record = writer.reserve(piece, 2 * targets.get_encoded_bytes_max());
+    writer.commit(piece, targets.write_ascending(source_rows.write_values(record)));
   };
-
-  void flush_out_edges(uint32_t piece) {
-    PendingEdges& edges = pending_edges_[piece];
-    edges.targets.resize(edges.source_rows.size());
-    uint8_t* record = out_edges_.reserve(piece, 2 * edges.targets.get_encoded_bytes_max());
-    out_edges_.commit(piece, edges.targets.write_ascending(edges.source_rows.write_values(record)));
+  PairGroups pending_edges(layout.piece_count());
+  // Selecting the edges of many rows first leaves one loop that ends with each row, and no other branch.
+  std::array<uint64_t, kSelectedEdgeCountMax> selected_edges;  // (source, target)
+  size_t selected_count = 0;
+  const auto flush_selected_edges = [&](size_t count) {
+    task.get_context().throw_if_cancelled();
+    const auto get_edge = [&, pieces = Divider(layout.piece_count())](size_t i) {
+      const Vertex source = get_high_half(selected_edges[i]);
+      return PairGroups::Pair{pieces.get_remainder(source), pieces.get_quotient(source),
+                              get_low_half(selected_edges[i])};
+    };
+    pending_edges.add_pairs(count, get_edge, write_edges);
+  };
+  const Divider partitions(layout.partition_count());
+  const size_t local_edge_step = layout.omits_local_out_edges() ? 0 : 1;
+  uint64_t cut_edge_count = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const Vertex target = get_high_half(keys[i]);
+    const uint32_t partition = partitions.get_remainder(target);
+    for (const Vertex source : edges.get_row(i)) {
+      const size_t cut_edge_step = partitions.get_remainder(source) != partition;
+      cut_edge_count += cut_edge_step;
+      selected_edges[selected_count] = pack_key(source, target);
+      selected_count += cut_edge_step | local_edge_step;
+      if (selected_count == selected_edges.size()) [[unlikely]]
+        flush_selected_edges(std::exchange(selected_count, 0));
+    }
   }
+  flush_selected_edges(selected_count);
+  pending_edges.flush_all(write_edges);
+  writer.finish();
+  return cut_edge_count;
+}
 
-  void flush_in_edges(uint32_t piece) {
-    PendingEdges& edges = pending_edges_[piece];
-    uint8_t* record = in_edges_.reserve(piece, edges.sources.get_encoded_bytes_max());
-    in_edges_.commit(piece, edges.sources.write_rows(record, layout_.vertex_count(), edges.last_source));
+// Serves one piece after another, so that its open group stays in the cache.
+void send_in_edges(const PartitionTask& task, const Array<uint64_t>& keys, const Adjacency& edges) {
+  const GraphLayout& layout = task.get_parameters().layout();
+  const Divider pieces(layout.piece_count());
+  Array<uint64_t> rows(keys.size());  // (piece, index in `keys`)
+  for (uint32_t i = 0; i < keys.size(); ++i)
+    rows[i] = pack_key(pieces.get_remainder(get_high_half(keys[i])), i);
+  sort_keys(rows);
+
+  ChunkWriter writer = task.open_writer(PartitionChannel::kInEdges, layout.piece_count());
+  Array<Vertex> sources;
+  ValueGroup group;
+  for (size_t i = 0; i < rows.size();) {
+    task.get_context().throw_if_cancelled();
+    const uint32_t piece = get_high_half(rows[i]);
+    for (sources.clear(); i < rows.size() && get_high_half(rows[i]) == piece; ++i) {
+      const Vertex* later_row =
+          edges.get_row(get_low_half(rows[std::min(i + kPrefetchRowCount, rows.size() - 1)])).data();
+      __builtin_prefetch(later_row);
+      __builtin_prefetch(later_row + kVerticesPerCacheLine);
+      const std::span<const Vertex> row = edges.get_row(get_low_half(rows[i]));
+      sort_row(row, sources.extend(row.size()));
+    }
+    Vertex last_source = 0;
+    for (std::span<const Vertex> rest = sources; !rest.empty();) {
+      rest = group.append_prefix(rest);
+      uint8_t* record = writer.reserve(piece, group.get_encoded_bytes_max());
+      writer.commit(piece, group.write_rows(record, layout.vertex_count(), last_source));
+    }
   }
-
-  const GraphLayout& layout_;
-  Divider pieces_;
-  ChunkWriter out_edges_;
-  ChunkWriter in_edges_;
-  std::vector<PendingEdges> pending_edges_;  // by piece
-  Array<Vertex> sorted_row_;
-};
+  writer.finish();
+}
 
 }  // namespace
 
@@ -166,17 +157,10 @@ EdgeCounts send_rows(const PartitionTask& task) {
   const Array<uint64_t> keys = sort_by_rank(task.load_array(PartitionChannel::kRanks));
   send_vertices(task, keys);
   const Adjacency edges = receive_in_edges(task, keys);
-  EdgeSender sender(task);
-  uint64_t cut_edge_count = 0;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (i % kCancellationRowCount == 0) task.get_context().throw_if_cancelled();
-    cut_edge_count += sender.send_out_edges(get_high_half(keys[i]), edges.get_row(i));
-    sender.send_in_edges(get_high_half(keys[i]), edges.get_row(i));
-  }
-  sender.finish();
+  send_in_edges(task, keys, edges);
   EdgeCounts counts;
   counts.set_edge_count(edges.neighbors.size());
-  counts.set_cut_edge_count(cut_edge_count);
+  counts.set_cut_edge_count(send_out_edges(task, keys, edges));
   return counts;
 }
 

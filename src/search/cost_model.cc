@@ -39,8 +39,10 @@ SearchCost estimate_cost(const SearchWorkload& workload, double local_cpu_second
   const double network_bytes = edge_count * kRemoteBytes * remote_share;
   const double partition_count = workload.partition_count;
   const double partition_seconds =
-      kCpuSecondsPerPartition * std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax));
-  return {edge_count * (local_cpu_seconds + partition_seconds) + kCpuSecondsPerByte * network_bytes, network_bytes};
+      kCpuSecondsPerPartition *
+      std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax));
+  return {edge_count * (local_cpu_seconds + partition_seconds) + kCpuSecondsPerByte * network_bytes,
+          network_bytes};
 }
 
 }  // namespace

@@ -72,6 +72,9 @@ bool CommandHandler::try_execute_inline(const NodeCommand& command) {
     case NodeCommand::kCancelAttempt:
       services_.cancel_attempt(command.cancel_attempt());
       return true;
+    case NodeCommand::kReleaseChunks:
+      services_.tasks.release_chunks(command.release_chunks());
+      return true;
     case NodeCommand::kCancelExecution:
       services_.tasks.cancel_execution(command.cancel_execution(), command.term().epoch());
       return true;

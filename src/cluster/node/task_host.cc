@@ -192,22 +192,36 @@ void TaskHost::move_chunks(const ChunkMoves& moves) {
     execution->locations.add_moves(shared_moves);
 }
 
+void TaskHost::release_run_chunks(const std::string& run_id, Run& run) {
+  cancel_executions([&](const Execution& execution) { return execution.run_id == run_id; });
+  std::vector<std::map<uint32_t, TaskChunks>> chunks;
+  for (const auto& [stage_id, state] : run.state_by_stage) chunks.push_back(store_.extract_stage(stage_id));
+  for (auto& [key, output] : run.outputs) output.chunks.clear();
+  run.unsaved_keys.clear();
+  // A later command must run its task, and not get the reply of an earlier execution.
+  run.latest_executions.clear();
+  cleanup_pool_.submit_job([chunks = std::move(chunks)]() mutable {
+    chunks.clear();
+    release_free_memory();
+  });
+}
+
+void TaskHost::release_chunks(const std::string& run_id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = runs_.find(run_id); entry != runs_.end()) release_run_chunks(run_id, *entry->second);
+}
+
 void TaskHost::end_run(const std::string& run_id) {
   const std::lock_guard lock(mutex_);
   auto entry = runs_.extract(run_id);
   if (!entry) return;
-  cancel_executions([&](const Execution& execution) { return execution.run_id == run_id; });
-  std::vector<std::map<uint32_t, TaskChunks>> chunks;
-  for (const auto& [stage_id, state] : entry.mapped()->state_by_stage)
-    chunks.push_back(store_.extract_stage(stage_id));
-  cleanup_pool_.submit_job([chunks = std::move(chunks), directory = output_directory_ / run_id,
-                            run = std::move(entry.mapped())]() mutable {
-    chunks.clear();
-    run.reset();
-    release_free_memory();
-    std::error_code ignored;
-    if (std::filesystem::exists(directory, ignored)) std::filesystem::remove_all(directory, ignored);
-  });
+  release_run_chunks(run_id, *entry.mapped());
+  cleanup_pool_.submit_job(
+      [directory = output_directory_ / run_id, run = std::move(entry.mapped())]() mutable {
+        run.reset();
+        std::error_code ignored;
+        if (std::filesystem::exists(directory, ignored)) std::filesystem::remove_all(directory, ignored);
+      });
 }
 
 void TaskHost::end_all_runs() {

@@ -29,6 +29,8 @@ class TaskHost {
   // These do not block. A command that arrives later still runs; the next heartbeat then ends its run again.
   void cancel_execution(uint64_t execution_id, uint64_t epoch);
   void move_chunks(const ChunkMoves& moves);
+  // Keeps the outcomes, which a new coordinator needs until the phase commits.
+  void release_chunks(const std::string& run_id);
   void end_run(const std::string& run_id);
   void end_all_runs();
 
@@ -73,6 +75,7 @@ class TaskHost {
   // Cancels one execution that holds memory while it waits for chunks, which `starting` may have to compute.
   void evict_waiting_execution(const Execution& starting);
   // These require `mutex_`.
+  void release_run_chunks(const std::string& run_id, Run& run);
   void publish_output(Run& run, TaskOutput output);
   void cancel_executions(const std::function<bool(const Execution&)>& is_selected);
 

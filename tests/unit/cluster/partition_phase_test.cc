@@ -58,6 +58,15 @@ TEST_F(PartitionPhaseTest, ReplacesAHolderWhoseSyncHangs) {
   expect_commit_without_node(address);
 }
 
+TEST_F(PartitionPhaseTest, ANewCoordinatorRunsNoTaskAgainWhileThePiecesSync) {
+  run_until_pieces_sync();
+  cluster.run_for(1);
+  cluster.sent_commands.clear();
+  cluster.replace_coordinator();
+  job.expect_exact_completion();
+  for (const auto& [address, command] : cluster.sent_commands) ASSERT_FALSE(command.has_run_task());
+}
+
 TEST_F(PartitionPhaseTest, RunsAgainIfBothUnsyncedCopiesAreLost) {
   const BlobRef piece = run_until_pieces_sync();
   for (const std::string& address : piece.replicas()) {

@@ -358,7 +358,7 @@ bool TaskScheduler::can_run_elsewhere(TaskRef task, NodeIndex node) {
 
 void TaskScheduler::end_run() {
   NodeCommand command;
-  command.set_cancel_attempt(options_.run_id);
+  command.set_release_chunks(options_.run_id);
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (nodes_[node].has_tasks && context_.membership[node].is_up)
       context_.send_command(node, command, kCommandTimeoutSeconds);

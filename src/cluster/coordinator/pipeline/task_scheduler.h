@@ -28,7 +28,7 @@ class TaskScheduler {
   bool poll_completion();
   // Starts what can run, and treats stragglers. Call it after poll_completion.
   void start_tasks();
-  // Frees the nodes' chunks sooner than their heartbeats would.
+  // Frees the nodes' chunks. They keep the outcomes until a heartbeat's reply says that the run has ended.
   void end_run();
 
   const TaskGraph& get_graph() const { return graph_; }
