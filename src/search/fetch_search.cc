@@ -4,6 +4,7 @@
 
 #include "search/kernel.h"
 #include "search/path_joiner.h"
+#include "search/size_sampling.h"
 #include "search/task_splitting.h"
 
 namespace roundtrip {
@@ -18,31 +19,43 @@ class FetchSearch {
         is_slice_(request.task().has_slice()),
         slice_(is_slice_ ? Slice::from_task(request.task(), planner.get_search_depth()) : Slice()),
         starts_(StartRange::from_task(request.task())),
-        edges_per_start_(request.task().edges_per_start()),
+        sample_partition_(reader.find_sample_partition(starts_.first)),
         store_(request.layout().partition_count(), budget),
         filter_(request.layout().vertex_count()),
         fetcher_(reader, store_, filter_, planner, budget),
         kernel_(store_, fetcher_, filter_, request.layout(), planner.get_search_depth(), slice_),
         joiner_(request, planner, budget, blocks) {}
 
-  // Begins with a few start vertices, to learn how large their searches are.
+  // A round of queries has a cost per partition, so a batch is as large as the memory allows from the outset.
   void search_starts() {
-    constexpr uint64_t kProbeCount = 8;
-    constexpr uint64_t kGrowthFactor = 256;
-    uint64_t count_max = edges_per_start_ == 0 ? kProbeCount : UINT32_MAX;
     for (StartRange rest = starts_; rest.first < starts_.end;) {
-      const StartRange batch =
-          rest.take_prefix(std::min(count_max, 1 + planner_.select_batch_row_count(0, get_free_bytes())));
-      search_range(batch, edges_per_start_ == 0 ? 1 : planner_.select_start_count(edges_per_start_));
-      edges_per_start_ = (1 + std::exchange(layer_edge_count_, 0)) / batch.get_count();
-      count_max = batch.get_count() * kGrowthFactor;
+      std::vector<Search> searches;
+      StartRange batch = rest.take_prefix(1 + planner_.select_batch_row_count(0, get_free_bytes()));
+      while (!batch.is_empty()) {
+        const uint32_t count = select_start_count(batch.first);
+        // Start vertices are alike while their ranks differ by less than a quarter.
+        append_searches(batch.take_prefix(std::max(batch.first / 4 / batch.stride, count)), count, searches);
+      }
+      expand_searches(searches, 0);
     }
   }
 
  private:
-  void search_range(StartRange starts, uint32_t starts_per_search) {
-    std::vector<Search> searches;
+  uint32_t select_start_count(Vertex start) const {
+    if (is_slice_ || sample_partition_ == nullptr) return 1;
+    return planner_.select_start_count(
+        sample_search_size(*sample_partition_, start, planner_.get_search_depth()));
+  }
+
+  static void append_searches(StartRange starts, uint32_t starts_per_search, std::vector<Search>& searches) {
     while (!starts.is_empty()) searches.push_back({starts.take_prefix(starts_per_search)});
+  }
+
+  // For start vertices whose common search has turned out too large.
+  void search_in_parts(StartRange starts) {
+    constexpr uint32_t kPartCount = 16;
+    std::vector<Search> searches;
+    append_searches(starts, divide_rounding_up(starts.get_count(), kPartCount), searches);
     expand_searches(searches, 0);
   }
 
@@ -87,7 +100,8 @@ class FetchSearch {
     const size_t row_count = list_expansions(searches, hop);
     const size_t count = expansions_.size();
     const LayerStore::Mark mark = store_.get_mark();
-    const size_t bytes_max = count == 1 ? get_free_bytes() : get_free_bytes() * 2 / 3;
+    const size_t bytes_max =
+        count == 1 || hop + 1 == planner_.get_search_depth() ? get_free_bytes() : get_free_bytes() * 2 / 3;
     const size_t bytes = fetcher_.fetch_layers(expansions_, bytes_max);
     planner_.record_batch(hop, row_count, bytes);
     if (bytes > bytes_max && count == 1 && searches[0].starts.get_count() == 1) {
@@ -97,7 +111,7 @@ class FetchSearch {
     if (bytes > bytes_max) {
       store_.release_layers(mark);
       if (count > 1) return add_layers(searches.first(count / 2), hop, batch);
-      search_range(searches[0].starts, 1);
+      search_in_parts(searches[0].starts);
       return 1;
     }
     SearchPlanner::LayerSize total{};
@@ -107,7 +121,6 @@ class FetchSearch {
       if (kernel_.add_layer(search, expansions_[i].side, mark.layer_count + i)) batch.push_back(search);
       total = {total.row_count + layer.source_count, total.edge_count + layer.edge_count};
     }
-    layer_edge_count_ += total.edge_count;
     if (hop >= kDirections.size() && hop + 1 < planner_.get_search_depth())
       planner_.record_rows(total.row_count,
                            total.edge_count / expansions_[0].targets.vertex_class.get_fraction());
@@ -157,7 +170,7 @@ class FetchSearch {
       const std::vector<Slice> smaller =
           load > 1 && !is_shared ? split_by_edges(part, kernel_.pruned_edges, load) : std::vector<Slice>();
       if (load > kRetainedLoadMax) kernel_.pruned_edges = {};
-      if (load > 1 && is_shared) return search_range(search.starts, 1);
+      if (load > 1 && is_shared) return search_in_parts(search.starts);
       if (is_sample && !parts.empty())
         std::ranges::reverse(parts = planner_.split_like_sample(parts[0], part, load));
       if (load <= 1) {
@@ -184,7 +197,6 @@ class FetchSearch {
       const Vertex end = std::exchange(starts_.end, start);
       for (SearchTask& task :
            split_range(start, end, starts_.get_count(), budget_.get_elapsed_time(), starts_.stride)) {
-        task.set_edges_per_start(static_cast<float>(edges_per_start_));
         budget_.defer_task(std::move(task));
       }
     }
@@ -196,9 +208,8 @@ class FetchSearch {
   const bool is_slice_;
   Slice slice_;        // the task's, or else all cycles of the search at hand
   StartRange starts_;  // those of the task that are not deferred
+  const GraphPartition* const sample_partition_;
   bool has_progress_ = false;
-  double edges_per_start_;  // in the latest searches
-  double layer_edge_count_ = 0;
 
   LayerStore store_;
   FilterBuilder filter_;

@@ -77,7 +77,8 @@ Expansion Kernel::make_expansion(const Search& search, Direction side) const {
           .frontier_class = task_slice_.get_class(side, depth),
           .targets = {.min_vertex = search.starts.first + (depth == 0 ? 0 : 1),
                       .vertex_class = task_slice_.get_class(side, depth + 1)},
-          .opposite = is_last ? search.last_layers[get_opposite(side)] : kNoLayer};
+          .opposite = is_last ? search.last_layers[get_opposite(side)] : kNoLayer,
+          .is_empty = search.has_only_short_cycles};
 }
 
 bool Kernel::add_layer(Search& search, Direction side, LayerId layer) const {
@@ -86,6 +87,15 @@ bool Kernel::add_layer(Search& search, Direction side, LayerId layer) const {
   search.walk_counts[side] = walks_per_source * static_cast<float>(store_[layer].edge_count);
   search.last_layers[side] = layer;
   ++search.depths[side];
+  // A cycle of three or more edges leaves and enters s through different vertices, which are sources of layer
+  // 2. This stops a hub that has one two-way link to the rest of the graph from searching all of it.
+  if (search.depths[side] == 2 && search.depths[get_opposite(side)] >= 2 && task_slice_.depths[side] == 0 &&
+      search.starts.get_count() == 1) {
+    const Vertex source = store_.find_only_source(layer, search.starts.first + 1);
+    search.has_only_short_cycles =
+        source != kNoVertex &&
+        source == store_.find_only_source(find_layer(search, get_opposite(side), 2), search.starts.first + 1);
+  }
   return store_[layer].side_edge_count > 0;
 }
 

@@ -10,15 +10,10 @@ namespace roundtrip {
 namespace {
 
 // Accounts are spread over the partitions regardless of their length, so a local one is a fair sample.
-size_t estimate_account_bytes(PartitionClient& partitions, const GraphLayout& layout) {
+size_t estimate_account_bytes(const GraphPartition* partition) {
   constexpr size_t kAssumedBytes = 48;
-  for (uint32_t index = 0; index < layout.partition_count(); ++index) {
-    if (const GraphPartition* partition = partitions.find_local_partition(index)) {
-      const AccountList& accounts = partition->accounts;
-      return accounts.get_memory_bytes() / std::max<size_t>(accounts.size(), 1);
-    }
-  }
-  return kAssumedBytes;
+  if (partition == nullptr) return kAssumedBytes;
+  return partition->accounts.get_memory_bytes() / std::max<size_t>(partition->accounts.size(), 1);
 }
 
 void check_task(const SearchRequest& request, const SearchTask& task) {
@@ -51,7 +46,7 @@ SearchResult run_search(WorkerContext& context, PartitionClient& partitions, con
   const size_t memory_bytes = request.memory_limit() == 0
                                   ? context.memory_bytes
                                   : std::min(context.memory_bytes, request.memory_limit());
-  SearchPlanner planner(request, memory_bytes, estimate_account_bytes(partitions, request.layout()),
+  SearchPlanner planner(request, memory_bytes, estimate_account_bytes(reader.find_sample_partition(0)),
                         reader.count_remote_partitions());
 
   std::unique_ptr<BlobWriter> segment;

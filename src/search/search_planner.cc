@@ -12,22 +12,20 @@ constexpr double kSecondsPerRow = 30e-9;
 constexpr double kSecondsPerReadEdge = 1.2e-9;     // where the row is
 constexpr double kSecondsPerLayerEdge = 6e-9;      // transferred and scanned
 constexpr double kSecondsPerMeetingEdge = 100e-9;  // from its selection to the segment
-constexpr double kSecondsPerLayerByte = 8e-9;      // of a start vertex whose sides meet often
+constexpr double kSecondsPerSearch = 3e-6;
+constexpr double kSecondsPerSearchAndPartition = 200e-9;
+constexpr double kSecondsPerChanceMeeting = 250e-9;  // of two start vertices that share a search
+constexpr double kSecondsPerLayerByte = 8e-9;        // of a start vertex whose sides meet often
 
 // A fetch from local partitions should stay in the second-level cache. Each remote one gets a query per
 // fetch.
 constexpr size_t kLocalFetchBytes = size_t{384} << 10;
 constexpr size_t kFetchBytesPerRemotePartition = size_t{1} << 20;
-// While a fetch runs: the sort key, the key in the request and in the query, and the length.
-constexpr size_t kFetchBytesPerRow = 20;
+// While a fetch runs: the sort key or two copies of a filter, and the key in the query.
+constexpr size_t kFetchBytesPerRow = 14;
 constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 2;
 constexpr size_t kBytesPerPrunedEdge = 24;
 constexpr size_t kPrunedBytesMax = size_t{16} << 20;
-// Light start vertices share a search until it has this many edges, but few enough that their sides rarely
-// meet by chance.
-constexpr double kSearchEdgeCount = 16384;
-constexpr double kSearchEdgesPerRemotePartition = 2048;
-constexpr double kVerticesPerSearchEdge = 128;
 constexpr double kEdgesPerStartMin = 8;
 // What a filter costs each partition whatever its size, as bytes on the wire.
 constexpr double kFilterOverheadBytes = 24;
@@ -76,6 +74,9 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       edges_per_row_(graph_edge_count_ / vertex_count_) {
   vertex_bytes_ =
       std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
+  // With communities, both sides often stay in the start vertex's partition.
+  const double home_share = std::pow(1 - get_cut_edge_share(request.layout()), search_depth_);
+  reached_vertex_count_ = vertex_count_ / (1 + home_share * (partition_count_ - 1));
   bytes_per_row_.fill(estimate_bytes({1, edges_per_row_ + 1}));
 
   memory_bytes = std::min(memory_bytes, kSearchMemoryBytesMax);
@@ -99,15 +100,19 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
 
 // The layers of a batch stay in memory while it is divided into smaller batches for the next hop.
 size_t SearchPlanner::select_batch_row_count(unsigned hop, size_t free_bytes) const {
-  const size_t bytes = std::min(fetch_bytes_target_, free_bytes / (hop + 2 >= search_depth_ ? 3 : 12));
+  const size_t bytes = hop + 1 == search_depth_
+                           ? std::min(2 * fetch_bytes_target_, free_bytes * 2 / 3)
+                           : std::min(fetch_bytes_target_, free_bytes / (hop + 2 == search_depth_ ? 3 : 10));
   return std::min(static_cast<size_t>(static_cast<double>(bytes) / bytes_per_row_[hop]),
                   fetch_row_count_max_);
 }
 
+// A search of n edges has about n^2 / 2 chance meetings per vertex in reach. They should cost as much as the
+// search's overhead.
 uint32_t SearchPlanner::select_start_count(double edges_per_start) const {
+  const double overhead_seconds = kSecondsPerSearch + partition_count_ * kSecondsPerSearchAndPartition;
   const double edge_count =
-      std::min(kSearchEdgeCount + kSearchEdgesPerRemotePartition * remote_partition_count_,
-               vertex_count_ / kVerticesPerSearchEdge);
+      std::sqrt(2 * reached_vertex_count_ * overhead_seconds / kSecondsPerChanceMeeting);
   return static_cast<uint32_t>(std::max(
       std::min(edge_count, static_cast<double>(fetch_row_count_max_)) / (edges_per_start + kEdgesPerStartMin),
       1.0));

@@ -80,6 +80,7 @@ class SearchPlanner {
   uint32_t partition_count_;
   double graph_edge_count_;
   double vertex_count_;
+  double reached_vertex_count_;  // over which the targets of one search are spread
   double vertex_bytes_;
   double remote_partition_count_;
   double remote_share_;

@@ -136,6 +136,7 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
 
 bool LayerFetcher::try_request_layer(const Expansion& expansion) {
   const LayerId layer = store_.add_layer(expansion.frontier);
+  if (expansion.is_empty) return true;
   const Passes passes = plan_passes(expansion);
   prepare_filter(expansion);
   if (passes.get_count() == 1) {

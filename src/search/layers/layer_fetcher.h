@@ -20,6 +20,7 @@ struct Expansion {
   // If not kNoLayer, the last layer of the other side: the new layer may then omit the edges whose targets
   // are not on that side.
   LayerId opposite;
+  bool is_empty;  // if true, no row is read
 };
 
 class LayerFetcher {
@@ -30,6 +31,7 @@ class LayerFetcher {
 
   // Duplicates included.
   size_t count_rows(const Expansion& expansion) const {
+    if (expansion.is_empty) return 0;
     return expansion.frontier == kNoLayer ? expansion.starts.get_count()
                                           : store_[expansion.frontier].edge_count;
   }

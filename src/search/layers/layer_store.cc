@@ -63,6 +63,22 @@ size_t LayerStore::append_edges(LayerId id, Vertex min_target, const VertexSelec
   return count;
 }
 
+// The edges of one source are consecutive, so the first and the last such edge decide.
+Vertex LayerStore::find_only_source(LayerId id, Vertex min_target) {
+  std::array<LayerEdge, 2> ends = {UINT32_MAX, 0};
+  visit_targets(id, [&](uint32_t first_index, std::span<const Vertex> targets) {
+    const auto is_admitted = [&](Vertex target) { return target >= min_target; };
+    const auto first = std::ranges::find_if(targets, is_admitted);
+    if (first == targets.end()) return;
+    ends[0] = std::min<LayerEdge>(ends[0], first_index + (first - targets.begin()));
+    ends[1] =
+        first_index + (targets.rend() - std::find_if(targets.rbegin(), targets.rend(), is_admitted)) - 1;
+  });
+  if (ends[0] > ends[1]) return kNoVertex;
+  resolve_sources(id, ends);
+  return ends[0] == ends[1] ? get_source(ends[0]) : kNoVertex;
+}
+
 // The keys have left the cache, so those of a chunk are prefetched before any is read.
 void LayerStore::resolve_sources(LayerId id, std::span<LayerEdge> edges) const {
   if (edges.empty()) return;

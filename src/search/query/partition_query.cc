@@ -31,7 +31,7 @@ Buffer encode_row_query(const GraphLayout& layout, const PartitionRows& rows, co
 
 // `keys` and `filters` are by Direction.
 Buffer read_row_sets(const GraphPartition& partition, std::array<std::span<const uint32_t>, 2> keys,
-                     std::array<ByteSpan, 2> filters, const RowOptions& options, unsigned bit_count) {
+                     std::array<ByteSpan, 2> filters, RowOptions options, unsigned bit_count) {
   Buffer memory;
   memory.reserve(
       std::min((keys[kForward].size() + keys[kBackward].size()) * kReservedBytesPerRow, kHugePageBytes));
@@ -41,6 +41,7 @@ Buffer read_row_sets(const GraphPartition& partition, std::array<std::span<const
     const uint64_t neighbor_count =
         read_rows(partition, direction, keys[direction], filters[direction], options, bit_count, memory);
     store_unaligned(&memory[offset], neighbor_count);
+    options.neighbor_count_max -= std::min<uint64_t>(neighbor_count, options.neighbor_count_max);
   }
   memory.shrink_to_fit();
   return memory;
@@ -74,7 +75,9 @@ void locate_row_sets(uint32_t neighbor_count_max, unsigned bit_count, PartitionR
   for (const Direction direction : kDirections) {
     RowSet& answer = rows.answers[direction];
     answer.neighbor_count = reader.read_value<uint64_t>();
-    if (answer.neighbor_count > neighbor_count_max) continue;
+    const bool is_omitted = answer.neighbor_count > neighbor_count_max;
+    neighbor_count_max = is_omitted ? 0 : neighbor_count_max - answer.neighbor_count;
+    if (is_omitted) continue;
     const size_t row_count = rows.requests[direction].keys.size();
     answer.neighbors = read_fields(reader, answer.neighbor_count, bit_count);
     const ByteSpan row_ends = reader.read_bytes(get_packed_bytes(answer.neighbor_count + row_count, 1));
@@ -98,6 +101,14 @@ GraphReader::GraphReader(PartitionClient& client, const GraphLayout& layout)
     : client_(client), layout_(layout) {
   for (uint32_t index = 0; index < layout.partition_count(); ++index)
     local_partitions_.push_back(client.find_local_partition(index));
+}
+
+const GraphPartition* GraphReader::find_sample_partition(Vertex vertex) const {
+  for (size_t offset = 0; offset < local_partitions_.size(); ++offset) {
+    if (const GraphPartition* partition = local_partitions_[(vertex + offset) % local_partitions_.size()])
+      return partition;
+  }
+  return nullptr;
 }
 
 unsigned GraphReader::get_neighbor_bit_count(uint32_t partition) const {
@@ -134,12 +145,8 @@ void GraphReader::query_rows(std::span<PartitionRows> partitions, RowOptions opt
 // asked again if the others have left enough.
 size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max) {
   size_t key_count = 0;
-  bool has_both_directions = false;
-  for (const PartitionRows& rows : partitions) {
-    key_count += rows.count_keys();
-    has_both_directions |= !rows.requests[kForward].keys.empty() && !rows.requests[kBackward].keys.empty();
-  }
-  const size_t neighbor_count_max = bytes_max / sizeof(Vertex) / (has_both_directions ? 2 : 1);
+  for (const PartitionRows& rows : partitions) key_count += rows.count_keys();
+  const size_t neighbor_count_max = bytes_max / sizeof(Vertex);
   std::vector<uint32_t> limits;
   for (const PartitionRows& rows : partitions)
     limits.push_back(rows.count_keys() == 0 ? 0 : 1 + neighbor_count_max * rows.count_keys() / key_count);
@@ -151,7 +158,7 @@ size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions o
     const auto& [forward, backward] = partitions[index].answers;
     bytes += get_row_set_bytes(forward.neighbor_count + backward.neighbor_count,
                                partitions[index].count_keys(), get_neighbor_bit_count(index));
-    const uint64_t required_limit = std::max(forward.neighbor_count, backward.neighbor_count);
+    const uint64_t required_limit = forward.neighbor_count + backward.neighbor_count;
     limits[index] = required_limit > limits[index] ? static_cast<uint32_t>(required_limit) : 0;
   }
   if (bytes <= bytes_max && std::ranges::max(limits) > 0) query_rows(partitions, options, limits);

@@ -36,6 +36,8 @@ class GraphReader {
   const GraphLayout& get_layout() const { return layout_; }
   bool is_local(uint32_t partition) const { return local_partitions_[partition] != nullptr; }
   size_t count_remote_partitions() const { return std::ranges::count(local_partitions_, nullptr); }
+  // The partition of `vertex` if it is local, or else any local one, or null.
+  const GraphPartition* find_sample_partition(Vertex vertex) const;
 
   // Answers the requests of `partitions`, by partition index, and returns the bytes of all answers. If
   // that exceeds `bytes_max`, the answers are unusable.
@@ -43,7 +45,7 @@ class GraphReader {
 
  private:
   unsigned get_neighbor_bit_count(uint32_t partition) const;
-  // Asks partition p for at most limits[p] neighbors per direction, unless that is 0.
+  // Asks partition p for at most limits[p] neighbors, unless that is 0.
   void query_rows(std::span<PartitionRows> partitions, RowOptions options, std::span<const uint32_t> limits);
 
   PartitionClient& client_;

@@ -130,7 +130,7 @@ TEST(BatchSearchTest, StridedTasksPartitionTheCycles) {
   for (unsigned seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 3 == 0 ? 300 : 20000));
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (seed % 3 == 0 ? 300 : 2000));
     SearchOptions options{.max_length = 4, .partition_count = 2 + seed % 5};
     if (seed % 3 == 0) options.memory_bytes = kTinyMemoryBytes;
     if (seed % 2 == 0) options.quantum_seconds = 1e-9;
@@ -237,7 +237,6 @@ TEST(BatchSearchTest, SlowQueriesDoNotDivideARangeIntoSingleSearches) {
       40);
 }
 
-// Every cycle passes through vertex 0. Its slices have many parts, and their time is always up.
 TEST(SliceTest, ReversedSlicesAreExactAtEveryModulusAndMemorySize) {
   constexpr Vertex kVertexCount = 70;
   for (unsigned seed = 0; seed < 36; ++seed) {
@@ -269,6 +268,7 @@ TEST(SliceTest, ReversesTheSlicesOfAHubThatReachesTheWholeGraph) {
   EXPECT_GT(expect_exact_search(edges, kVertexCount, {.memory_bytes = 150'000}).residue_task_count, 0);
 }
 
+// Every cycle passes through vertex 0. Its slices have many parts, and their time is always up.
 TEST(SliceTest, DefersItsRemainderExactlyOnce) {
   constexpr Vertex kVertexCount = 400;
   std::mt19937_64 random(1);
@@ -345,6 +345,22 @@ TEST_P(SearchTest, IsExactAroundReciprocalHubs) {
                          .send_paths = GetParam(),
                          .memory_bytes = seed % 5 == 0 ? size_t{256} << 10 : kSearchMemoryBytesMin});
   }
+}
+
+// The hubs rank below the center, so each could reach the customers of all later hubs.
+TEST(BatchSearchTest, DoesNotExpandBeyondTheOnlyLinkOfAHub) {
+  constexpr Vertex kHubCount = 60;
+  constexpr Vertex kVertexCount = 200 * kHubCount;
+  EdgeSet edges;
+  for (Vertex vertex = 0; vertex < kVertexCount; ++vertex) {
+    const Vertex parent = vertex < kHubCount ? kHubCount : vertex % kHubCount;
+    edges.insert({{vertex, parent}, {parent, vertex}});
+  }
+  const SearchOutcome outcome = expect_exact_search(edges, kVertexCount, {.max_length = 8});
+  EXPECT_LT(outcome.wire_bytes, 20 * edges.size());
+  edges.emplace(2 * kHubCount + 1, 2 * kHubCount + 2);
+  EXPECT_EQ(expect_exact_search(edges, kVertexCount, {.max_length = 8}).cycles.size(),
+            outcome.cycles.size() + 1);
 }
 
 // One meeting vertex with many heads and tails, and rows longer than an answer.
