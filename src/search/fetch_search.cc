@@ -193,7 +193,8 @@ class FetchSearch {
   // Searches end in the order of their starts. If the budget is spent, defers those from `start` on.
   bool try_stop_at(Vertex start) {
     if (has_progress_) budget_.record_progress();
-    if (start < starts_.end && has_progress_ && budget_.is_spent()) {
+    const double rest_per_done = (starts_.end - start) / (start + 1.0 - starts_.first);
+    if (start < starts_.end && has_progress_ && budget_.is_spent(rest_per_done)) {
       const Vertex end = std::exchange(starts_.end, start);
       for (SearchTask& task :
            split_range(start, end, starts_.get_count(), budget_.get_elapsed_time(), starts_.stride)) {

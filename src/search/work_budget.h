@@ -40,10 +40,13 @@ class WorkBudget {
     return std::max(std::min(seconds, busy_seconds) / quantum_seconds_, seconds / extended_quantum_seconds);
   }
   // Deferred tasks reach idle workers only when the attempt ends, so a few of them end it.
-  bool is_spent() const {
+  // An attempt may overrun its quantum by half if it would then finish: `rest_per_done` times as much is
+  // left.
+  bool is_spent(double rest_per_done = 1) const {
+    if (deferred_tasks_.size() >= kDeferredCountMax) return true;
     // The CPU clock takes a system call, so the monotonic clock is tested first.
-    return deferred_tasks_.size() >= kDeferredCountMax ||
-           (get_elapsed_seconds() >= quantum_seconds_ && get_elapsed_time() >= 1);
+    if (get_elapsed_seconds() < quantum_seconds_) return false;
+    return get_elapsed_time() >= std::max(1.0, 1.5 / (1 + rest_per_done));
   }
 
   // For work that began at `start_time`, after a setup that a child task would repeat, and of which

@@ -34,6 +34,30 @@ void LayerStore::keep_rows(PartitionRows rows) {
   fetched_rows_.push_back(std::move(rows));
 }
 
+void LayerStore::TargetCursor::take_chunk(auto visit) {
+  uint32_t count = std::min(remaining_count, kChunkSize);
+  for (remaining_count -= count; count > 0;) {
+    if (targets.count == 0) targets = next_run++->targets;
+    const PackedSpan part = targets.take_prefix(std::min(targets.count, count));
+    count -= part.count;
+    visit(part);
+  }
+}
+
+void LayerStore::prefetch_chunk(TargetCursor& cursor) {
+  constexpr size_t kCacheLineBytes = 64;
+  cursor.take_chunk([](PackedSpan part) __attribute__((always_inline)) {
+    const size_t end = get_packed_bytes(part.count, part.bit_count) + 2 * kCacheLineBytes;
+    for (size_t offset = 0; offset < end; offset += kCacheLineBytes) __builtin_prefetch(part.bytes + offset);
+  });
+}
+
+std::span<Vertex> LayerStore::unpack_chunk(TargetCursor& cursor) {
+  Vertex* end = targets_.data();
+  cursor.take_chunk([&](PackedSpan part) { end = unpack_fields(part, end); });
+  return {targets_.data(), end};
+}
+
 std::span<Vertex> LayerStore::select_targets(const VertexSelection& selection, std::span<Vertex> targets) {
   return targets.first(select_vertices(selection, targets.data(), targets.size(), selected_bits_.data()));
 }

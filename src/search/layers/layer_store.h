@@ -60,18 +60,14 @@ class LayerStore {
   // which are padded.
   template <class Visitor>
   void visit_targets(LayerId id, Visitor visit) {
-    uint32_t chunk_index = 0;
-    uint32_t size = 0;
-    for (const Run& run : std::span(runs_.data() + layers_[id].first_run, layers_[id].run_count)) {
-      for (PackedSpan rest = run.targets; rest.count > 0;) {
-        size = unpack_fields(rest.take_prefix(std::min(rest.count, kChunkSize - size)), &targets_[size]) -
-               targets_.data();
-        if (size < kChunkSize) break;
-        visit(kChunkSize * chunk_index++, std::span(targets_.data(), std::exchange(size, 0)));
-        budget_.poll_node();
-      }
+    TargetCursor cursor{runs_.data() + layers_[id].first_run, layers_[id].edge_count};
+    TargetCursor prefetch_cursor = cursor;
+    prefetch_chunk(prefetch_cursor);
+    for (uint32_t first_index = 0; cursor.remaining_count > 0; first_index += kChunkSize) {
+      prefetch_chunk(prefetch_cursor);
+      visit(first_index, unpack_chunk(cursor));
+      budget_.poll_node();
     }
-    if (size > 0) visit(kChunkSize * chunk_index, std::span(targets_.data(), size));
   }
   // Moves the `targets` of a chunk that `selection` admits to its front, and returns them.
   std::span<Vertex> select_targets(const VertexSelection& selection, std::span<Vertex> targets);
@@ -103,6 +99,19 @@ class LayerStore {
     const uint32_t* keys;
     uint32_t partition;
   };
+
+  // The targets of a layer that have not been visited.
+  struct TargetCursor {
+    // Removes one chunk, and calls `visit` with its parts.
+    void take_chunk(auto visit);
+
+    const Run* next_run;
+    uint32_t remaining_count;
+    PackedSpan targets;  // what is left of the previous run
+  };
+
+  static void prefetch_chunk(TargetCursor& cursor);
+  std::span<Vertex> unpack_chunk(TargetCursor& cursor);
 
   const uint32_t partition_count_;
   const WorkBudget& budget_;

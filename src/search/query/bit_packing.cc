@@ -12,9 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
 namespace {
 
-// The spans of one answer are unpacked in order, but in turns with those of too many others for the hardware
-// to follow.
-constexpr size_t kStreamPrefetchBytes = 4096;
+constexpr size_t kWritePrefetchBytes = 2048;
 
 // A packed word is the union of the end of one field and of up to three fields that start in it.
 constexpr size_t kTermCount = 4;
@@ -54,7 +52,7 @@ void pack_by_lanes(std::span<const uint32_t> values, unsigned bit_count, uint8_t
       words = simd::Or(words,
                        simd::Shl(select_fields(fields, table, term), load_lanes(table.shifts[term].data())));
     const simd::Repartition<uint8_t, VertexTag> byte_tag;
-    __builtin_prefetch(target + kStreamPrefetchBytes, 1);
+    __builtin_prefetch(target + kWritePrefetchBytes, 1);
     simd::StoreU(simd::BitCast(byte_tag, words), byte_tag, target);
   }
 }
@@ -64,7 +62,6 @@ uint32_t* unpack_by_lanes(PackedSpan fields, uint32_t* target) {
   const uint8_t* source = fields.bytes;
   for (size_t i = 0; i < fields.count;
        i += kVertexLaneCount, source += kVertexLaneCount * fields.bit_count / 8) {
-    __builtin_prefetch(source + kStreamPrefetchBytes);
     store_lanes(unpacker.load_fields(source), target + i);
   }
   return target + fields.count;
