@@ -13,6 +13,10 @@ constexpr uint64_t kTasksPerSlotMax = 8;
 // More tasks than slots add no parallelism, so they and their pulls must stay large.
 constexpr uint64_t kRecordsPerTaskPreferred = 512 << 10;
 constexpr uint64_t kRecordsPerPullPreferred = 64 << 10;
+// With fewer tasks per slot, all start at once, and none is left to take from a slow node. That is worth
+// smaller pulls.
+constexpr uint64_t kBalancingTasksPerSlot = 4;
+constexpr uint64_t kRecordsPerPullMin = 16 << 10;
 // A shuffle among T tasks takes about records / T + C * T record times, where C is the cost of a chunk, or
 // that of a pull if the tasks are on different nodes.
 constexpr double kChunkCostRecords = 2500;
@@ -28,10 +32,13 @@ uint64_t select_fastest_task_count(const PipelineShape& shape, uint64_t record_c
   const uint64_t parallel_count = std::min<uint64_t>(get_optimum(kChunkCostRecords), shape.slot_count);
   const uint64_t node_count_max = std::max(get_optimum(kPullCostRecords), kUnlimitedNodeCountMax);
   if (shape.node_count > node_count_max) return std::min(parallel_count, node_count_max);
-  const uint64_t task_records_min =
-      std::max(kRecordsPerTaskPreferred, kRecordsPerPullPreferred * shape.node_count);
-  const uint64_t tasks_per_slot =
-      std::min(record_count / task_records_min / shape.slot_count, kTasksPerSlotMax);
+  const auto count_tasks_per_slot = [&](uint64_t pull_record_count, uint64_t count_max) {
+    const uint64_t task_records_min =
+        std::max(kRecordsPerTaskPreferred, pull_record_count * shape.node_count);
+    return std::min(record_count / task_records_min / shape.slot_count, count_max);
+  };
+  const uint64_t tasks_per_slot = std::max(count_tasks_per_slot(kRecordsPerPullPreferred, kTasksPerSlotMax),
+                                           count_tasks_per_slot(kRecordsPerPullMin, kBalancingTasksPerSlot));
   return std::max(parallel_count, tasks_per_slot * shape.slot_count);
 }
 

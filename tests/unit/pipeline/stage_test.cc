@@ -16,6 +16,7 @@ TEST(TaskCountTest, TinyInputHasOneTask) { EXPECT_EQ(select_task_count(make_shap
 TEST(TaskCountTest, LargeInputHasSeveralTasksOnEverySlot) {
   EXPECT_EQ(select_task_count(make_shape(32, 1), 300'000'000, 0), 4 * 32);
   EXPECT_EQ(select_task_count(make_shape(32, 2), 3'000'000'000, 0), 8 * 64);
+  EXPECT_EQ(select_task_count(make_shape(128, 2), 4'000'000'000, 0), 4 * 256);
 }
 
 TEST(TaskCountTest, MessagesLimitTheTasksOfALargeCluster) {
