@@ -55,9 +55,16 @@ void ComputePool::submit_job(std::function<void()> job, size_t cost) {
 }
 
 void ComputePool::run_pending_jobs() {
-  if (held_pool != nullptr && held_pool->pending_cost_.load(std::memory_order_relaxed) < cost_limit) {
-    held_pool->handle_pending_work();
-  }
+  if (held_pool == nullptr) return;
+  if (held_pool->is_polling_.load(std::memory_order_relaxed)) held_pool->poll_events();
+  if (held_pool->pending_cost_.load(std::memory_order_relaxed) < cost_limit) held_pool->handle_pending_work();
+}
+
+void ComputePool::poll_events() {
+  // A handler must behave as on the poller's own thread, which has no slot to lend or release.
+  held_pool = nullptr;
+  poller_->poll_events();
+  held_pool = this;
 }
 
 void ComputePool::handle_pending_work() {
@@ -137,6 +144,8 @@ void ComputePool::adjust_free_slot_count(int change) {
   busy_slot_seconds_ += (slot_count_ - free_slot_count_) * (now - std::exchange(change_time_, now));
   free_slot_count_ += change;
   update_pending_cost();
+  const bool is_saturated = free_slot_count_ <= waiting_count_;
+  if (poller_ != nullptr && is_polling_.exchange(is_saturated) && !is_saturated) poller_->end_polling();
 }
 
 double ComputePool::get_busy_slot_seconds() {
@@ -147,6 +156,7 @@ double ComputePool::get_busy_slot_seconds() {
 
 // Free slots are reserved for the preempting threads first.
 void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
+  ++waiting_count_;
   if (resumption == Resumption::kPreempting) {
     ++preempting_count_;
     update_pending_cost();
@@ -155,6 +165,7 @@ void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
   } else {
     slot_released_.wait(lock, [this] { return free_slot_count_ > preempting_count_; });
   }
+  --waiting_count_;
   adjust_free_slot_count(-1);
 }
 

@@ -16,6 +16,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/event_poller.h"
+
 namespace roundtrip {
 
 class ComputePool {
@@ -27,12 +29,16 @@ class ComputePool {
   // Discards the jobs that have not started.
   ~ComputePool();
 
+  // While no slot is idle, run_pending_jobs then also polls `poller`, whose handlers must therefore need no
+  // mutex that is locked around that call. For a pool with a slot per core. Call it before the first use.
+  void set_event_poller(EventPoller* poller) { poller_ = poller; }
+
   // `job` must neither block nor throw. `cost` is proportional to its expected run time, in any unit.
   void submit_job(std::function<void()> job, size_t cost);
 
   // Runs the queued jobs of the pool whose slot the calling thread holds, if any, and lends the slot to a
   // preempting thread. Inside a job, it runs only jobs of a much lower cost. Long-running work calls it about
-  // once a millisecond or more often; it costs one atomic load when nothing is due.
+  // once a millisecond or more often; it costs a few nanoseconds when nothing is due.
   static void run_pending_jobs();
 
   // The time for which slots have been held, summed over the slots.
@@ -90,6 +96,7 @@ class ComputePool {
   void serve_jobs();
   void acquire_slot(Resumption resumption);
   void release_slot();
+  void poll_events();
   void handle_pending_work();
 
   // The rest requires `mutex_`.
@@ -116,6 +123,9 @@ class ComputePool {
   std::atomic<size_t> pending_cost_;
   unsigned free_slot_count_;
   unsigned preempting_count_ = 0;
+  unsigned waiting_count_ = 0;  // including the preempting threads
+  EventPoller* poller_ = nullptr;
+  std::atomic<bool> is_polling_ = false;
   unsigned running_job_count_ = 0;
   bool are_jobs_overdue_ = false;  // until a slot holder looks at `jobs_` again
   double change_time_ = 0;

@@ -17,7 +17,10 @@ struct StreamState {
 // The end that opens a connection and sends requests and stream messages.
 class ClientConnection : public Connection {
  public:
-  ClientConnection(IoThread& thread, std::string peer) : Connection(thread, std::move(peer)) {}
+  ClientConnection(IoThread& thread, std::string peer, TrafficClass traffic_class)
+      : Connection(thread, std::move(peer)) {
+    set_traffic_class(traffic_class);
+  }
 
   // A failure is reported in a later turn of the event loop.
   void start_connecting();

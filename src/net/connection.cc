@@ -11,6 +11,8 @@ namespace {
 
 // After this many bytes in one direction, the thread's other connections get a turn.
 constexpr size_t kTurnBytesMax = size_t{1} << 20;
+// Requests and acknowledgments up to this size do not wait for the SendWindow.
+constexpr size_t kUnmeteredBytesMax = size_t{8} << 10;
 constexpr size_t kGatheredPartCountMax = 128;
 // The kernel's keep-alive removes an idle connection whose other end has vanished.
 constexpr int kKernelKeepAliveSeconds = 120;
@@ -67,6 +69,7 @@ void Connection::handle_tick() {
 
 void Connection::shut_down() {
   run_guarded([this] {
+    set_traffic_class(TrafficClass::kControl);
     if (is_established()) write_frames();
     close(Error(ErrorCode::kAborted, "the transport was stopped"));
   });
@@ -83,6 +86,7 @@ void Connection::close(const Error& error) {
   is_closed_ = true;
   const std::shared_ptr<Connection> self = shared_from_this();
   thread_.remove_connection(self);
+  thread_.get_send_window().remove_socket(socket_.native_handle());
   boost::system::error_code ignored;
   socket_.close(ignored);
   frames_.clear();
@@ -207,8 +211,18 @@ void Connection::write_frames() {
   std::array<iovec, kGatheredPartCountMax> parts;
   SocketStream::SendResult result;
   size_t turn_size = 0;
+  SendWindow& window = thread_.get_send_window();
+  const int descriptor = socket_.native_handle();
   do {
-    result = stream_->send_bytes(std::span(parts).first(gather_parts(parts)));
+    const std::span<const iovec> gathered_parts = std::span(parts).first(gather_parts(parts));
+    const bool is_metered =
+        traffic_class_ == TrafficClass::kBulk && sum_part_sizes(gathered_parts) > kUnmeteredBytesMax;
+    if (is_metered && !window.has_room(descriptor)) {
+      window.wait_for_room(descriptor, block_writes());
+      break;
+    }
+    result = stream_->send_bytes(gathered_parts);
+    if (is_metered && result.written_size > 0) window.record_write(descriptor, result.written_size);
     release_sent_bytes(result.consumed_size);
     turn_size += result.written_size;
   } while (result.written_size > 0 && !result.is_blocked && !frames_.empty() && turn_size < kTurnBytesMax);
@@ -216,17 +230,22 @@ void Connection::write_frames() {
   // A client that accepts a large reply is alive, although it sends nothing.
   if (!is_client() && is_established() && turn_size > 0) silent_tick_count_ = 0;
   if (result.is_blocked) {
-    is_write_blocked_ = true;
-    socket_.async_wait(asio::socket_base::wait_write, [self = shared_from_this()](boost::system::error_code) {
-      self->run_guarded([&] {
-        self->is_write_blocked_ = false;
-        self->write_frames();
-      });
-    });
+    socket_.async_wait(asio::socket_base::wait_write,
+                       [resume_writes = block_writes()](boost::system::error_code) { resume_writes(); });
   } else if (turn_size >= kTurnBytesMax) {
     schedule_write();
   }
   wait_until_readable();
+}
+
+std::function<void()> Connection::block_writes() {
+  is_write_blocked_ = true;
+  return [self = shared_from_this()] {
+    self->run_guarded([&] {
+      self->is_write_blocked_ = false;
+      self->write_frames();
+    });
+  };
 }
 
 size_t Connection::gather_parts(std::span<iovec> parts) const {

@@ -37,6 +37,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void handle_close(const Error& error) = 0;
   virtual bool is_client() const = 0;
 
+  // The large writes of a bulk connection wait for the thread's SendWindow.
+  void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
   // Begins the handshake on the connected socket_.
   void start_protocol(const Address& server_address);
   // The frame is sent after the handshake. Frames queued in one turn of the event loop share a system call.
@@ -90,6 +92,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void queue_frame(OutgoingFrame frame);
   void schedule_write();
   void write_frames();
+  // Suspends writing, and returns the callback that resumes it.
+  std::function<void()> block_writes();
   size_t gather_parts(std::span<iovec> parts) const;
   void release_sent_bytes(size_t size);
 
@@ -106,6 +110,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<OutgoingFrame> frames_;
   size_t front_sent_size_ = 0;
   size_t queued_call_bytes_ = 0;
+  TrafficClass traffic_class_ = TrafficClass::kControl;
   bool is_write_scheduled_ = false;
   bool is_write_blocked_ = false;
 

@@ -4,11 +4,20 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <bit>
+
+#include "base/clock.h"
 #include "net/client_connection.h"
 #include "net/server_connection.h"
 
 namespace roundtrip {
 namespace {
+
+// A poll that finds nothing costs about a microsecond.
+constexpr double kPollIntervalSeconds = 200e-6;
+constexpr unsigned kCallsPerClockReadMax = 32;
+// After this long without a poll, the loop's own thread takes over.
+constexpr double kPollGapSecondsMax = 0.004;
 
 // From Linux 6.12 on, a thread with a shorter time slice preempts a computing thread as soon as it wakes,
 // instead of some milliseconds later. Its share of the CPU stays the same. Older kernels ignore the request.
@@ -38,8 +47,38 @@ IoThread::IoThread(TransportState& transport) : transport_(transport) {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "net-io");
     request_short_time_slice();
-    context_.run();
+    run_loop();
   });
+}
+
+void IoThread::run_loop() {
+  while (!context_.stopped()) {
+    const double sleep_seconds = poll_time_ + kPollGapSecondsMax - get_monotonic_seconds();
+    if (sleep_seconds > 0) {
+      polling_end_signal_.wait_for_notification(std::chrono::duration<double>(sleep_seconds));
+    } else {
+      const std::scoped_lock lock(loop_mutex_);
+      context_.run_one();
+    }
+  }
+}
+
+void IoThread::poll_events() {
+  // Some loops call this every microsecond, so each early call doubles the calls until the next clock read.
+  thread_local unsigned call_count = 0;
+  ++call_count;
+  if (!std::has_single_bit(call_count) && call_count % kCallsPerClockReadMax != 0) return;
+  const double now = get_monotonic_seconds();
+  if (now < poll_time_.load(std::memory_order_relaxed) + kPollIntervalSeconds) return;
+  call_count = 0;
+  poll_time_ = now;
+  // The loop's own thread holds the mutex until its next event.
+  const std::unique_lock lock(loop_mutex_, std::try_to_lock);
+  if (lock) context_.poll();
+}
+
+void IoThread::end_polling() {
+  if (poll_time_.exchange(0) != 0) polling_end_signal_.notify_waiter();
 }
 
 void IoThread::stop() {
@@ -60,7 +99,7 @@ std::shared_ptr<ClientConnection> IoThread::get_client_connection(const std::str
   std::weak_ptr<ClientConnection>& entry = client_connections_[static_cast<size_t>(traffic_class)][peer];
   std::shared_ptr<ClientConnection> connection = entry.lock();
   if (connection == nullptr || connection->is_closed()) {
-    entry = connection = std::make_shared<ClientConnection>(*this, peer);
+    entry = connection = std::make_shared<ClientConnection>(*this, peer, traffic_class);
     connections_.insert(connection);
     connection->start_connecting();
   }

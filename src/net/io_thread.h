@@ -14,9 +14,12 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/event_poller.h"
+#include "base/wake_signal.h"
 #include "net/handshake.h"
 #include "net/method_table.h"
 #include "net/router.h"
+#include "net/send_window.h"
 #include "net/tls_context.h"
 
 namespace roundtrip {
@@ -42,14 +45,18 @@ struct TransportState {
 inline constexpr unsigned kTicksPerSilenceTimeout = 10;
 inline constexpr size_t kConnectionsPerSilentTick = 40;
 
-// An event loop and the connections that it owns. Only Connection::try_write_frame uses one from another
-// thread. Responders and streams keep the object alive after stop, when it refuses their tasks.
-class IoThread : public std::enable_shared_from_this<IoThread> {
+// An event loop and the connections that it owns. One thread at a time runs the loop: its own, or one in
+// poll_events. Only Connection::try_write_frame uses a connection outside of it. Responders and streams keep
+// the object alive after stop, when it refuses their tasks.
+class IoThread : public EventPoller, public std::enable_shared_from_this<IoThread> {
  public:
   // `transport` must stay valid until stop returns.
   explicit IoThread(TransportState& transport);
   // Closes the connections and joins the thread.
   void stop();
+
+  void poll_events() override;
+  void end_polling() override;
 
   // Thread-safe. Returns false, and leaves `task` intact, once stop has been called.
   template <class Task>
@@ -61,6 +68,7 @@ class IoThread : public std::enable_shared_from_this<IoThread> {
   }
   bool is_stopping() const { return is_stopping_; }
   asio::io_context& get_context() { return context_; }
+  SendWindow& get_send_window() { return send_window_; }
 
   // The rest is for the thread itself.
   TransportState& get_transport() { return transport_; }
@@ -78,6 +86,7 @@ class IoThread : public std::enable_shared_from_this<IoThread> {
   void remove_connection(const std::shared_ptr<Connection>& connection);
 
  private:
+  void run_loop();
   void schedule_tick();
   std::vector<std::shared_ptr<Connection>> copy_connections() const;
 
@@ -85,6 +94,10 @@ class IoThread : public std::enable_shared_from_this<IoThread> {
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
   asio::steady_timer tick_timer_{context_};
+  SendWindow send_window_{context_};
+  std::mutex loop_mutex_;              // held by the thread that runs the loop
+  std::atomic<double> poll_time_ = 0;  // 0 after end_polling
+  WakeSignal polling_end_signal_;
   std::mutex mutex_;
   std::atomic<bool> is_stopping_ = false;
   std::unordered_set<std::shared_ptr<Connection>> connections_;

@@ -7,6 +7,7 @@ void MethodTable::register_handler(const Method& method, RequestHandler handler)
   Entry& entry = entries_[method.id];
   check_invariant(!entry.is_claimed.exchange(true), "a method ID is registered once");
   entry.handler = std::move(handler);
+  entry.traffic_class = method.traffic_class;
   entry.has_handler = true;
 }
 

@@ -15,6 +15,8 @@ class MethodTable {
   void register_handler(const Method& method, RequestHandler handler);
   // Returns null if none is registered.
   const RequestHandler* find_handler(uint16_t method_id) const;
+  // Of a method with a handler.
+  TrafficClass get_traffic_class(uint16_t method_id) const { return entries_[method_id].traffic_class; }
 
   void record_name(const Method& method);
   // Returns null if the method was neither registered nor called.
@@ -30,6 +32,7 @@ class MethodTable {
     std::atomic<bool> is_claimed = false;
     std::atomic<bool> has_handler = false;
     RequestHandler handler;
+    TrafficClass traffic_class = TrafficClass::kControl;
     std::atomic<uint64_t> sent_bytes = 0;
     std::atomic<uint64_t> received_bytes = 0;
   };

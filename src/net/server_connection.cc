@@ -101,7 +101,9 @@ Responder ServerConnection::create_responder(const FrameHeader& header) {
 void ServerConnection::dispatch_request(const FrameHeader& header, Message message) {
   const Responder responder = create_responder(header);
   try {
-    get_handler(header.method_id)(std::move(message), responder);
+    const RequestHandler& handler = get_handler(header.method_id);
+    set_traffic_class(get_transport().methods.get_traffic_class(header.method_id));
+    handler(std::move(message), responder);
   } catch (const Error& error) {
     responder.send_error(error);
   } catch (const std::exception& exception) {

@@ -39,9 +39,11 @@ size_t read_socket(int descriptor, std::span<iovec> parts) {
   return get_transferred_size(result);
 }
 
-size_t write_socket(int descriptor, std::span<const iovec> parts) {
+// With `has_more`, the kernel holds back a last packet that is not full.
+size_t write_socket(int descriptor, std::span<const iovec> parts, bool has_more = false) {
   const msghdr header{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
-  return get_transferred_size(sendmsg(descriptor, &header, MSG_DONTWAIT | MSG_NOSIGNAL));
+  return get_transferred_size(
+      sendmsg(descriptor, &header, MSG_DONTWAIT | MSG_NOSIGNAL | (has_more ? MSG_MORE : 0)));
 }
 
 class PlainStream : public SocketStream {
@@ -62,10 +64,8 @@ class PlainStream : public SocketStream {
 
   SendResult send_bytes(std::span<const iovec> parts) override {
     if (parts.empty()) return {};
-    size_t total_size = 0;
-    for (const iovec& part : parts) total_size += part.iov_len;
     const size_t size = write_socket(descriptor_, parts);
-    return {size, size, size < total_size};
+    return {size, size, size < sum_part_sizes(parts)};
   }
 
  private:
@@ -112,7 +112,8 @@ class TlsStream : public SocketStream {
     size_t written_size = 0;
     if (!output_.empty()) {
       const iovec part{output_.data() + sent_size_, output_.size() - sent_size_};
-      written_size = write_socket(descriptor_, {&part, 1});
+      written_size =
+          write_socket(descriptor_, {&part, 1}, consumed_size > 0 && consumed_size < sum_part_sizes(parts));
       sent_size_ += written_size;
       if (sent_size_ < output_.size()) return {consumed_size, written_size, true};
     }
@@ -188,6 +189,12 @@ class TlsStream : public SocketStream {
 };
 
 }  // namespace
+
+size_t sum_part_sizes(std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  return size;
+}
 
 std::unique_ptr<SocketStream> create_plain_stream(int descriptor) {
   return std::make_unique<PlainStream>(descriptor);

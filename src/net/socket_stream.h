@@ -29,6 +29,8 @@ class SocketStream {
   virtual SendResult send_bytes(std::span<const iovec> parts) = 0;
 };
 
+size_t sum_part_sizes(std::span<const iovec> parts);
+
 // Neither takes ownership of `descriptor`.
 std::unique_ptr<SocketStream> create_plain_stream(int descriptor);
 std::unique_ptr<SocketStream> create_tls_stream(int descriptor, const TlsContext& context, bool is_client);

@@ -117,6 +117,8 @@ class Transport::Implementation {
     return threads_[key % threads_.size()];
   }
 
+  EventPoller* find_event_poller() { return threads_.size() == 1 ? threads_[0].get() : nullptr; }
+
   TransportState state;
   uint16_t listen_port = 0;
 
@@ -201,6 +203,8 @@ std::unique_ptr<MessageStream> Transport::open_stream(std::string_view peer, con
   return std::make_unique<PostingStream>(implementation_->select_thread(peer, method), peer, method,
                                          std::move(on_failure));
 }
+
+EventPoller* Transport::find_event_poller() { return implementation_->find_event_poller(); }
 
 std::vector<MethodTraffic> Transport::get_traffic() const {
   return implementation_->state.methods.get_traffic();

@@ -4,8 +4,9 @@
 // unless its method is Delivery::kRepeatable. Without TLS, a peer answers only under the address that it
 // advertises.
 //
-// Handlers and callbacks run on an I/O thread, possibly on several at once. They must not block or compute
-// for long, and never run inside the call that registered them. Every method here is thread-safe.
+// Handlers and callbacks run on an I/O thread, possibly on several at once, or inside
+// EventPoller::poll_events. They must not block or compute for long, and never run inside the call that
+// registered them. Every method here is thread-safe.
 #pragma once
 
 #include <chrono>
@@ -23,6 +24,7 @@
 
 namespace roundtrip {
 
+class EventPoller;
 class PeerTable;
 
 struct TransportOptions {
@@ -140,6 +142,9 @@ class Transport {
   // after the stream is destroyed.
   std::unique_ptr<MessageStream> open_stream(std::string_view peer, const Method& method,
                                              std::function<void(const Error&)> on_failure);
+
+  // Null if there are several I/O threads, which then have enough traffic to handle it in batches.
+  EventPoller* find_event_poller();
 
   // Totals since construction, for the methods with any traffic.
   std::vector<MethodTraffic> get_traffic() const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/core_binding.h"
 #include "base/random_id.h"
 #include "cluster/memory_plan.h"
 #include "cluster/node/advertised_address.h"
@@ -76,7 +77,10 @@ NodeServices::NodeServices(const NodeOptions& options)
       partitions(transport, blobs, *compute_pool, memory, options.thread_count),
       workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill"),
       tasks(transport, blobs, *compute_pool, memory, options.data_directory / "spill",
-            options.data_directory / "task-outputs") {}
+            options.data_directory / "task-outputs") {
+  if (options.thread_count >= list_allowed_cores().size())
+    compute_pool->set_event_poller(transport.find_event_poller());
+}
 
 NodeServices::~NodeServices() {
   transport.stop();
