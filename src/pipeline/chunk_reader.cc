@@ -50,13 +50,12 @@ class ChunkReader::StreamMerger {
     for (const TaskInput::Source& source : input.sources()) {
       Stream* stream = nullptr;
       if (source.node() != service_.get_transport().get_address()) {
-        stream = &streams_.emplace_back(source.node());
-        PullRequest request = common_request_;
-        *request.mutable_producers() = source.producers();
-        start_request(*stream, std::move(request));
+        stream = &streams_.emplace_back(source.node(), common_request_);
+        *stream->request->mutable_producers() = source.producers();
       }
       for (const uint32_t producer : source.producers()) producers_.emplace_back(producer, stream);
     }
+    start_first_requests();
     std::ranges::sort(producers_);
   }
 
@@ -67,6 +66,29 @@ class ChunkReader::StreamMerger {
   }
 
  private:
+  void start_first_requests() {
+    const RunTaskCommand& command = reader_.command_;
+    const uint32_t destination = common_request_.destination();
+    const bool is_colocated = destination == command.task_index() && streams_.size() > 1 &&
+                              std::ranges::binary_search(command.colocated_tasks(), destination);
+    std::vector<Pull> combined_pulls;
+    std::vector<OutgoingCall> calls;
+    for (Stream& stream : streams_) {
+      Pull pull = prepare_pull(stream);
+      // The failure of an earlier pull must not count against a chunk that has moved since.
+      if (is_colocated && stream.source.version == 0) {
+        combined_pulls.push_back(std::move(pull));
+      } else {
+        calls.push_back(make_pull_call(std::move(pull)));
+      }
+    }
+    waiting_count_ = streams_.size();
+    service_.get_transport().start_calls(std::move(calls));
+    if (!combined_pulls.empty())
+      service_.get_combiner(command.stage_id())
+          ->start_pulls(std::move(combined_pulls), command.colocated_tasks());
+  }
+
   void visit_local_chunk(uint32_t producer, const ChunkVisitor& visit) {
     std::optional<PullRequest> request = common_request_;
     request->add_producers(producer);
@@ -164,6 +186,10 @@ class ChunkReader::StreamMerger {
   }
 
   void send_request(Stream& stream) {
+    service_.get_transport().start_calls({make_pull_call(prepare_pull(stream))});
+  }
+
+  Pull prepare_pull(Stream& stream) {
     const ChunkLocations::Location original{stream.original_node};
     const auto locate_chunk = [&](uint32_t producer) {
       return reader_.locations_.find_newer_location(common_request_.stage_id(), producer, original)
@@ -179,8 +205,10 @@ class ChunkReader::StreamMerger {
     stream.failure = {};
     streams_by_tag_.erase(std::exchange(stream.call_tag, ++call_count_));
     streams_by_tag_[stream.call_tag] = &stream;
-    call_set_.start_call(stream.call_tag, stream.source.node, kPullMethod, encode_message(*stream.request),
-                         kPullTimeout);
+    return {stream.source.node,
+            *stream.request,
+            {kPullTimeout, call_set_.get_cancellation_token()},
+            call_set_.make_callback(stream.call_tag)};
   }
 
   void handle_completion(CallCompletion completion) {

@@ -9,19 +9,40 @@ namespace {
 
 constexpr unsigned kDiskThreadCountMax = 8;
 
-void send_blocks(const BlockSelection& selection, const Responder& responder) {
+// For the destination of `request`, and then for as many of its extra destinations as fit.
+std::vector<BlockSelection> select_replies(const ChunkStore& store, PullRequest request) {
+  std::vector<BlockSelection> selections;
+  uint64_t size_bytes = selections.emplace_back(store.select_blocks(request)).size_bytes;
+  const uint64_t bytes_max = get_combined_bytes_max(request);
+  for (const uint32_t destination : request.extra_destinations()) {
+    if (size_bytes >= bytes_max || selections[0].remainder) break;
+    request.set_destination(destination);
+    BlockSelection selection = store.select_blocks(request);
+    size_bytes += selection.size_bytes;
+    if (size_bytes < bytes_max) selections.push_back(std::move(selection));
+  }
+  return selections;
+}
+
+void send_blocks(std::span<const BlockSelection> selections, const Responder& responder) {
   PullReply reply;
   Buffer body;
   const std::optional<Error> error = catch_error([&] {
-    body.reserve(selection.size_bytes);
-    selection.visit_blocks([&](uint32_t producer, ByteSpan block) {
-      reply.add_block_producers(producer);
-      reply.add_block_sizes(block.size());
-      body.append(block);
-    });
+    for (const BlockSelection& selection : selections) {
+      PullReply& part = &selection == selections.data() ? reply : *reply.add_extra_replies();
+      body.reserve(body.size() + selection.size_bytes);
+      selection.visit_blocks([&](uint32_t producer, ByteSpan block) {
+        part.add_block_producers(producer);
+        part.add_block_sizes(block.size());
+        body.append(block);
+      });
+    }
   });
   if (error) return responder.send_error(Error(ErrorCode::kNotFound, "{}", error->what()));
-  if (selection.remainder) *reply.mutable_remainder() = *selection.remainder;
+  if (selections[0].remainder) {
+    *reply.mutable_remainder() = *selections[0].remainder;
+    reply.mutable_remainder()->clear_extra_destinations();
+  }
   responder.send_reply(encode_message(reply, std::move(body)));
 }
 
@@ -36,9 +57,23 @@ ChunkService::ChunkService(Transport& transport, ChunkStore& store)
 
 void ChunkService::handle_pull(const PullRequest& request, const Responder& responder) {
   hit_crash_point("pipeline.before_pull_reply");
-  BlockSelection selection = store_.select_blocks(request);
-  if (selection.is_in_memory()) return send_blocks(selection, responder);
-  disk_pool_.submit_job([selection = std::move(selection), responder] { send_blocks(selection, responder); });
+  std::vector<BlockSelection> selections = select_replies(store_, request);
+  if (std::ranges::all_of(selections, &BlockSelection::is_in_memory))
+    return send_blocks(selections, responder);
+  disk_pool_.submit_job(
+      [selections = std::move(selections), responder] { send_blocks(selections, responder); });
+}
+
+std::shared_ptr<PullCombiner> ChunkService::get_combiner(uint64_t stage_id) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(combined_stage_id_, stage_id) != stage_id || !combiner_)
+    combiner_ = std::make_shared<PullCombiner>(transport_);
+  return combiner_;
+}
+
+void ChunkService::release_combiner() {
+  const std::lock_guard lock(mutex_);
+  combiner_.reset();
 }
 
 }  // namespace roundtrip

@@ -1,15 +1,11 @@
-// Serves a node's chunks to its peers. Thread-safe.
+// Serves a node's chunks to its peers, and holds the PullCombiner of its own tasks. Thread-safe.
 #pragma once
 
 #include "base/blocking_pool.h"
-#include "net/transport.h"
 #include "pipeline/chunk_store.h"
+#include "pipeline/pull_combiner.h"
 
 namespace roundtrip {
-
-// From a PullRequest to a PullReply. kNotFound means that the receiver was reached, but has no access to the
-// chunks.
-inline constexpr Method kPullMethod{500, "pipeline.pull", TrafficClass::kBulk, Delivery::kRepeatable};
 
 class ChunkService {
  public:
@@ -19,11 +15,19 @@ class ChunkService {
   Transport& get_transport() { return transport_; }
   ChunkStore& get_store() { return store_; }
 
+  // Only the combiner of the latest stage is kept, because the replies for tasks that ran on other nodes stay
+  // in it.
+  std::shared_ptr<PullCombiner> get_combiner(uint64_t stage_id);
+  void release_combiner();
+
  private:
   void handle_pull(const PullRequest& request, const Responder& responder);
 
   Transport& transport_;
   ChunkStore& store_;
+  std::mutex mutex_;
+  uint64_t combined_stage_id_ = 0;
+  std::shared_ptr<PullCombiner> combiner_;
   BlockingPool disk_pool_;
 };
 

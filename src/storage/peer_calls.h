@@ -54,8 +54,9 @@ class CallSet {
 
   void start_call(uint64_t tag, const std::string& node, const Method& method, OutgoingMessage request,
                   BlobClock::duration timeout);
-  // For an operation that does not go through the transport.
+  // For an operation that does not go through start_call.
   CallCallback make_callback(uint64_t tag) const;
+  std::stop_token get_cancellation_token() const { return cancellation_.get_token(); }
   // Returns the calls completed since the last time, or none after a short interval, so that the caller can
   // check its deadlines. Throws kAborted after a stop request.
   std::vector<CallCompletion> poll_completions();

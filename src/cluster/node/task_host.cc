@@ -194,6 +194,7 @@ void TaskHost::move_chunks(const ChunkMoves& moves) {
 
 void TaskHost::release_run_chunks(const std::string& run_id, Run& run) {
   cancel_executions([&](const Execution& execution) { return execution.run_id == run_id; });
+  service_.release_combiner();
   std::vector<std::map<uint32_t, TaskChunks>> chunks;
   for (const auto& [stage_id, state] : run.state_by_stage) chunks.push_back(store_.extract_stage(stage_id));
   for (auto& [key, output] : run.outputs) output.chunks.clear();

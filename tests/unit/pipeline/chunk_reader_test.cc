@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <fstream>
+#include <thread>
 
 #include "pipeline/chunk_writer.h"
 #include "pipeline/saved_outputs.h"
@@ -74,7 +75,27 @@ class ChunkReaderTest : public testing::Test {
     }
   }
 
+  // As the task `destination` of a stage whose tasks all run on the first node.
+  void expect_values_of_colocated_task(uint32_t destination, const std::stop_token& stop_token = {}) {
+    RunTaskCommand task_command = command;
+    task_command.set_task_index(destination);
+    for (uint32_t index = 0; index < kDestinationCount; ++index) task_command.add_colocated_tasks(index);
+    ChunkReader task_reader(nodes[0].service, task_command, locations, stop_token);
+    expect_values(task_reader, destination, [] {});
+  }
+
+  uint64_t get_pulled_bytes() const {
+    uint64_t bytes = 0;
+    for (const MethodTraffic& traffic : nodes[0].transport.get_traffic()) bytes += traffic.received_bytes;
+    return bytes;
+  }
+
   void expect_values(uint32_t destination, const std::function<void()>& on_block = [] {}) {
+    expect_values(reader, destination, on_block);
+  }
+
+  static void expect_values(ChunkReader& reader, uint32_t destination,
+                            const std::function<void()>& on_block) {
     std::vector<uint32_t> values;
     reader.read_chunks(0, destination, [&](uint32_t producer, ByteSpan block) {
       for (ByteReader bytes(block); !bytes.is_at_end();) values.push_back(bytes.read_value<uint32_t>());
@@ -115,6 +136,45 @@ TEST_F(ChunkReaderTest, MergesLocalAndRemoteChunksByProducer) {
   produce_stage();
   for (uint32_t destination = 0; destination < kDestinationCount; ++destination) expect_values(destination);
   EXPECT_EQ(nodes[0].store.get_spilled_bytes(), 0);
+}
+
+TEST_F(ChunkReaderTest, APullFetchesTheChunksOfColocatedTasksThatFitItsReply) {
+  produce_stage();
+  // A remote node has 80,000 bytes per destination.
+  command.mutable_buffers()->set_reply_bytes(200'000);
+  expect_values_of_colocated_task(2);
+  const uint64_t pulled_bytes = get_pulled_bytes();
+  expect_values_of_colocated_task(0);
+  EXPECT_EQ(get_pulled_bytes(), pulled_bytes);
+  expect_values_of_colocated_task(1);
+  EXPECT_GT(get_pulled_bytes(), pulled_bytes);
+}
+
+TEST_F(ChunkReaderTest, ConcurrentColocatedTasksPullEachChunkOnce) {
+  nodes[2].free_bytes = 0;
+  produce_stage();
+  constexpr double kRemoteBytes = 4 * sizeof(uint32_t) * kValueCount;
+  for (const uint64_t reply_bytes : {20'000, 100'000, 200'000, 1'000'000}) {
+    command.set_stage_id(reply_bytes);
+    command.mutable_buffers()->set_reply_bytes(reply_bytes);
+    const uint64_t previous_bytes = get_pulled_bytes();
+    std::vector<std::jthread> tasks;
+    for (uint32_t destination = 0; destination < kDestinationCount; ++destination)
+      tasks.emplace_back([this, destination] { expect_values_of_colocated_task(destination); });
+    tasks.clear();
+    EXPECT_NEAR(get_pulled_bytes() - previous_bytes, kRemoteBytes, kRemoteBytes / 50);
+    expect_values_of_colocated_task(1);
+  }
+}
+
+TEST_F(ChunkReaderTest, ACancelledTaskDoesNotFailTheColocatedOnes) {
+  produce_stage();
+  command.mutable_buffers()->set_reply_bytes(1'000'000);
+  std::stop_source cancellation;
+  cancellation.request_stop();
+  EXPECT_EQ(catch_error_code([&] { expect_values_of_colocated_task(0, cancellation.get_token()); }),
+            ErrorCode::kAborted);
+  for (const uint32_t destination : {1, 0, 2}) expect_values_of_colocated_task(destination);
 }
 
 TEST_F(ChunkReaderTest, ReadsChunksThatExceedTheMemoryFromTheDisk) {

@@ -59,6 +59,18 @@ std::span<const NodeIndex> TaskPlacer::list_eligible_nodes(TaskRef task) {
   return affinity.required_nodes ? *affinity.required_nodes : work_nodes_;
 }
 
+std::vector<uint32_t> TaskPlacer::list_colocated_tasks(TaskRef task, NodeIndex node) {
+  const std::vector<TaskGraph::Task>& tasks = graph_.get_stages()[task.stage_index].tasks;
+  if (tasks[task.task_index].outcome || get_affinity(task).home != node) return {};
+  auto& indexes_by_home = task_indexes_[task.stage_index];
+  if (indexes_by_home.empty()) {
+    for (uint32_t index = 0; index < tasks.size(); ++index)
+      indexes_by_home[get_affinity({task.stage_index, index}).home].push_back(index);
+  }
+  std::erase_if(indexes_by_home[node], [&](uint32_t index) { return tasks[index].outcome.has_value(); });
+  return indexes_by_home[node];
+}
+
 const TaskPlacer::Affinity& TaskPlacer::get_affinity(TaskRef task) {
   const auto [entry, is_new] = affinities_.try_emplace(task);
   Affinity& affinity = entry->second;

@@ -32,6 +32,8 @@ class TaskPlacer {
   std::optional<NodeIndex> find_home(TaskRef task) { return get_affinity(task).home; }
   // The nodes that could run the task once they have room.
   std::span<const NodeIndex> list_eligible_nodes(TaskRef task);
+  // See RunTaskCommand::colocated_tasks.
+  std::vector<uint32_t> list_colocated_tasks(TaskRef task, NodeIndex node);
 
   std::vector<std::string> place_blobs(TaskRef task, NodeIndex node) const;
 
@@ -52,6 +54,8 @@ class TaskPlacer {
   std::vector<NodeIndex> work_nodes_ = placement_.get_nodes();
   std::vector<uint32_t> slot_counts_;  // by node; 0 if it is down
   std::map<TaskRef, Affinity> affinities_;
+  // By stage index, then by home.
+  std::map<uint32_t, std::map<std::optional<NodeIndex>, std::vector<uint32_t>>> task_indexes_;
 };
 
 }  // namespace roundtrip

@@ -240,6 +240,7 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   run.set_execution_id(context_.allocate_execution_id());
   for (BlobRef& blob : *run.mutable_input_blobs()) context_.catalog.refresh_replicas(blob);
   for (std::string& address : placer_->place_blobs(task, node)) run.add_placement(std::move(address));
+  for (const uint32_t index : placer_->list_colocated_tasks(task, node)) run.add_colocated_tasks(index);
   run.set_expects_restarts(expects_restarts());
   run.set_memory_bytes(get_memory_bytes(task));
   *run.mutable_buffers() = options_.buffers;

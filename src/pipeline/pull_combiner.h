@@ -1,0 +1,72 @@
+// Combines the pulls of the tasks that one node runs in one stage. Every task pulls from every producing
+// node, and most stages have chunks so small that a pull costs far more than its bytes. So a pull also asks
+// for the chunks of the node's other tasks, of which the source adds as many as fit the reply. Those tasks
+// then find their reply here, or wait for the pull that carries it. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "net/transport.h"
+#include "pipeline/pipeline.pb.h"
+
+namespace roundtrip {
+
+// From a PullRequest to a PullReply. kNotFound means that the receiver was reached, but has no access to the
+// chunks.
+inline constexpr Method kPullMethod{500, "pipeline.pull", TrafficClass::kBulk, Delivery::kRepeatable};
+
+struct Pull {
+  std::string source_node;
+  PullRequest request;
+  CallOptions options;
+  CallCallback on_result;
+};
+
+OutgoingCall make_pull_call(Pull pull);
+// The size up to which the reply to `request` is filled with the chunks of its extra destinations.
+uint64_t get_combined_bytes_max(const PullRequest& request);
+
+class PullCombiner : public std::enable_shared_from_this<PullCombiner> {
+ public:
+  explicit PullCombiner(Transport& transport) : transport_(transport) {}
+
+  // Starts the first pulls of one read. `destinations` are those that this node will probably read too. A
+  // callback may run before this returns.
+  void start_pulls(std::vector<Pull> pulls, std::span<const uint32_t> destinations);
+
+ private:
+  // A destination that has been requested.
+  struct Destination {
+    bool is_in_flight = false;  // as an extra one
+    std::vector<Pull> waiting_pulls;
+    std::optional<Message> reply;
+  };
+  // The chunks of one input on one node.
+  struct Source {
+    std::map<uint32_t, Destination> destinations;
+    uint64_t chunk_bytes = 0;  // of the last destination that was pulled
+  };
+  // What a method decides under the mutex, and performs after releasing it.
+  struct Actions {
+    std::vector<OutgoingCall> calls;
+    std::vector<std::pair<CallCallback, CallResult>> completions;
+  };
+
+  void perform_actions(Actions actions);
+  // These require `mutex_`.
+  void start_pull(Source& source, Pull pull, Actions& actions);
+  void handle_result(Source& source, std::span<const uint32_t> extra_destinations, CallResult& result,
+                     Actions& actions);
+  static void extract_extra_replies(Source& source, std::span<const uint32_t> extra_destinations,
+                                    Message& message);
+
+  Transport& transport_;
+  std::mutex mutex_;
+  std::vector<uint32_t> expected_destinations_;
+  // By node, and by the request without its destination.
+  std::map<std::pair<std::string, std::string>, Source> sources_;
+};
+
+}  // namespace roundtrip
