@@ -109,6 +109,22 @@ waited for it. Excluding it costs 3% of 32 machines. Below 45% for 2 s it is now
 let it return in the middle of the SCC phase. Its node-local files remain a floor: only it can hash and parse them, which takes 5.6 s
 at full speed on `regional-3b`, so 11 s more. On a machine where every node waits for a core, the rule does not fire.
 
+## The slowest machines of a large cluster
+
+Of 131 virtual machines, two to four had 25% steal and a link of 15 to 25 MB/s, against 100. `ingest.build` and `partition.build` each
+idled for 5 of 9.5 s on them. No detector fired: their CPU time looked usual, and their links were busy. Speculation began after 4 s and
+needed 5 s more, because the copies' pulls queued behind the slow node's own traffic.
+
+`BottleneckDetector` ignores the cause, and adds up the time that a node holds up the run. The node's tasks are then cancelled, not
+raced. In the partition phase it is not excluded, since the search was planned with it as a replica.
+
+| `hub-50m`, k = 3, 32 nodes with links of 60 Mbit/s; one run each | No fault | One link of 20 Mbit/s | Ingest, SCC, partition, search |
+|---|--:|--:|---|
+| Before | 22.7 s | 33.3 s | 9.5, 3.7, 14.9, 4.9 |
+| With the detector | 21.8 s | 24.7 s | 8.4, 2.5, 9.5, 4.2 |
+
+It named no node in the run without a fault, at a load average of 100.
+
 ## The failover
 
 A crash of the coordinator took 1.4 to 1.9 s to repair when its etcd member led, since two elections then follow each other. Another

@@ -65,16 +65,11 @@ class Network:
                     self._rules.remove(rule)
                 self._load_rules()
 
-    @contextlib.contextmanager
-    def limit_send_rate(self, index: int, megabits_per_second: float) -> Iterator[None]:
-        command = ["nsenter", f"--net=/run/netns/host{index}", "tc", "-batch"]
+    def limit_send_rate(self, index: int, megabits_per_second: float) -> None:
         run_script(
-            command, f"qdisc add dev eth0 root tbf rate {megabits_per_second}mbit burst 32kb latency 100ms\n"
+            ["nsenter", f"--net=/run/netns/host{index}", "tc", "-batch"],
+            f"qdisc replace dev eth0 root tbf rate {megabits_per_second}mbit burst 32kb latency 100ms\n",
         )
-        try:
-            yield
-        finally:
-            run_script(command, "qdisc del dev eth0 root\n")
 
     def _load_rules(self) -> None:
         chain = "\n".join(["type filter hook forward priority 0", *self._rules])

@@ -4,7 +4,6 @@ The first run is without a fault. Every later one must give the same counts and 
 """
 
 import argparse
-import contextlib
 import json
 import os
 import re
@@ -23,7 +22,7 @@ from tests.harness.program import JsonObject, Program, get_default_program_path
 ANSWER_FIELDS = ("state", "cycle_count", "cycle_digest", "component_digest")
 COUNTED_EVENTS = (
     *("node_down", "node_excluded", "link_relayed", "blob_holder_replaced"),
-    *("task_speculated", "task_failed", "chunks_discarded", "coordinator_started"),
+    *("task_speculated", "task_failed", "chunks_discarded", "bottleneck_relieved", "coordinator_started"),
 )
 
 
@@ -49,10 +48,9 @@ def measure_job(arguments: argparse.Namespace, directory: Path) -> JsonObject:
     program = Program(arguments.program, extra_environment={"LD_PRELOAD": str(compile_shim(directory))})
     cluster = MeasuredCluster(directory, program, arguments.input)
     cluster.start_machines(arguments.nodes, threads=arguments.threads, node_memory=arguments.node_memory)
-    with contextlib.ExitStack() as conditions:
-        for machine in cluster.machines if arguments.link_megabits else ():
-            conditions.enter_context(cluster.network.limit_send_rate(machine.index, arguments.link_megabits))
-        conditions.enter_context(FAULTS[directory.name.partition("-")[2]](cluster))
+    if arguments.link_megabits:
+        cluster.limit_links(arguments.link_megabits)
+    with FAULTS[directory.name.partition("-")[2]](cluster):
         start_time = time.monotonic()
         status = cluster.run_job(max_length=arguments.max_length, partitions=arguments.partitions)
         return status | {"seconds": time.monotonic() - start_time, "causes": cluster.list_causes()}

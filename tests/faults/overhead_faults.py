@@ -43,6 +43,7 @@ class MeasuredCluster:
         self.network = Network()
         self.machines: list[Machine] = []
         self.status: JsonObject = {}
+        self.link_megabits = 0.0
 
     def start_machines(self, count: int, **options: object) -> None:
         seeds = ",".join(f"{get_host(index)}:{PEER_PORT}" for index in range(SEED_COUNT))
@@ -51,6 +52,11 @@ class MeasuredCluster:
             self.machines.append(Machine(index, self.network, self._directory, self._program, arguments))
             self.machines[-1].start()
         wait_until(lambda: len(self._fetch_json("/v1/cluster")["nodes"]) == count, "every node is up")
+
+    def limit_links(self, megabits_per_second: float) -> None:
+        self.link_megabits = megabits_per_second
+        for machine in self.machines:
+            self.network.limit_send_rate(machine.index, megabits_per_second)
 
     def find_coordinator(self) -> Machine:
         node_id = (self.status or self._fetch_json("/v1/cluster"))["coordinator"]
@@ -107,6 +113,12 @@ def slow_down_node(cluster: MeasuredCluster) -> ActiveFault:
             time.sleep(2 * SLOW_NODE_RUNNING_SECONDS)
 
     return repeat_in_thread(pause_node, SLOW_NODE_RUNNING_SECONDS)
+
+
+def slow_down_link(cluster: MeasuredCluster, megabits_per_second: float) -> ActiveFault:
+    assert megabits_per_second > 0, "this fault needs --link-megabits"
+    cluster.network.limit_send_rate(cluster.machines[-1].index, megabits_per_second)
+    return contextlib.nullcontext()
 
 
 def keep_restarting_node(cluster: MeasuredCluster) -> ActiveFault:
@@ -166,9 +178,8 @@ FAULTS: dict[str, Callable[[MeasuredCluster], ActiveFault]] = {
     "none": contextlib.nullcontext,
     "cut-pairs": cut_five_pairs,
     "slow-cpu": slow_down_node,
-    "slow-link": lambda cluster: cluster.network.limit_send_rate(
-        cluster.machines[-1].index, SLOW_LINK_MEGABITS_PER_SECOND
-    ),
+    "slow-link": lambda cluster: slow_down_link(cluster, SLOW_LINK_MEGABITS_PER_SECOND),
+    "link-at-one-third": lambda cluster: slow_down_link(cluster, cluster.link_megabits / 3),
     "hung-disk": lambda cluster: break_disks(cluster.machines[-1:], DiskFault.HUNG),
     "hung-mount": lambda cluster: break_disks(cluster.machines[-1:], DiskFault.HUNG_INPUT),
     "missing-mount": lambda cluster: break_disks(cluster.machines[-1:], DiskFault.MISSING_INPUT),

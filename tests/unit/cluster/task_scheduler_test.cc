@@ -243,6 +243,28 @@ TEST(ThrottledNodeTest, GetsNoWorkForTheRestOfTheJob) {
     EXPECT_FALSE(node == kFaultyNode && (command.has_run_task() || command.has_run_workers()));
 }
 
+// The parameter is the phase in which one node's tasks begin to take several times as long.
+class BottleneckTest : public testing::TestWithParam<JobPhase> {};
+
+INSTANTIATE_TEST_SUITE_P(Phases, BottleneckTest, testing::Values(PHASE_INGEST, PHASE_PARTITION));
+
+TEST_P(BottleneckTest, GetsNoFurtherTasksAndServesOnlyIfTheSearchWasPlannedWithIt) {
+  SimulatedCluster cluster(32);
+  cluster.input_bytes *= 20;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(GetParam()));
+  cluster.get_node(kFaultyNode).task_delay_seconds = 3 * kSimulatedTaskSeconds;
+  job.expect_exact_completion();
+  bool serves_partition = false;
+  for (const auto& [node, command] : cluster.sent_commands) {
+    if (node != kFaultyNode) continue;
+    EXPECT_NE(command.run_task().program(), "partition.build");
+    serves_partition |= command.has_load_partitions();
+  }
+  EXPECT_EQ(serves_partition, GetParam() == PHASE_PARTITION);
+}
+
 // The parameter is the thread count of each node.
 class LargeClusterTest : public testing::TestWithParam<uint32_t> {};
 

@@ -31,7 +31,7 @@ std::map<NodeIndex, std::set<NodeIndex>> group_waiting_nodes(std::span<const Str
                                                              double lag_seconds_min) {
   std::map<NodeIndex, std::set<NodeIndex>> nodes_by_source;
   for (const StragglerDetector::Wait& wait : waits) {
-    if (wait.execution->is_suspended || !wait.report->failure().empty()) continue;
+    if (!wait.is_for_transfer()) continue;
     if (wait.report->lag_seconds() >= lag_seconds_min)
       nodes_by_source[wait.source].insert(wait.execution->node);
   }
@@ -43,6 +43,13 @@ std::map<NodeIndex, std::set<NodeIndex>> group_waiting_nodes(std::span<const Str
 void StragglerDetector::record_duration(uint32_t stage_index, double seconds) {
   std::vector<double>& durations = sorted_seconds_by_stage_[stage_index];
   durations.insert(std::ranges::upper_bound(durations, seconds), seconds);
+}
+
+bool StragglerDetector::is_late(const Execution& execution, double now) const {
+  const auto durations = sorted_seconds_by_stage_.find(execution.task.stage_index);
+  return !execution.is_cancelled && !execution.was_suspended() &&
+         durations != sorted_seconds_by_stage_.end() &&
+         now - execution.start_time > kOverdueFactor * get_median(durations->second);
 }
 
 std::vector<StragglerDetector::Wait> StragglerDetector::list_waits() const {

@@ -11,12 +11,17 @@ class StragglerDetector {
     const Execution* execution;
     NodeIndex source;
     const ChunkWait* report;
+
+    // Otherwise it is for a recomputation.
+    bool is_for_transfer() const { return !execution->is_suspended && report->failure().empty(); }
   };
 
   StragglerDetector(const Membership& membership, const ExecutionTable& executions)
       : membership_(membership), executions_(executions) {}
 
   void record_duration(uint32_t stage_index, double seconds);
+  // Whether it has run much longer than the finished tasks of its stage.
+  bool is_late(const Execution& execution, double now) const;
 
   // From the last heartbeats. The pointers are valid until the next one, or until an execution is extracted.
   std::vector<Wait> list_waits() const;

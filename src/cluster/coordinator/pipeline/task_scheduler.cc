@@ -23,6 +23,8 @@ constexpr double kSlowDurationRatio = 0.4;
 constexpr double kSlowSecondsMin = 3;
 // For this long after its stage begins, a task with preferred nodes waits for them.
 constexpr double kPreferenceSeconds = 1;
+// At most one node in this many is relieved as a bottleneck in a run.
+constexpr size_t kNodesPerBottleneck = 32;
 constexpr double kNoProgressSecondsMax = 60;
 
 std::optional<Error> check_blobs(const TaskOutcome& outcome, unsigned copy_count) {
@@ -206,12 +208,38 @@ void TaskScheduler::treat_stragglers() {
     context_.exclude_for_job(*source, "it sends much more slowly than the other nodes");
     discard_chunks(*source, "the node sends slowly", /*keeps_irreplaceable_chunks=*/true);
   }
+  if (const std::optional<NodeIndex> node = bottlenecks_.find_bottleneck(waits, now))
+    relieve_bottleneck(*node);
   for (const TaskRef task : stragglers_.list_overdue_tasks(waits, now)) {
     if (std::ranges::binary_search(graph_.list_runnable_tasks(), task) &&
         try_start_execution(task, TaskPlacer::Slot::kIdleAnywhere)) {
       spdlog::info("task_speculated run={} task=\"{}\"", options_.run_id, graph_.describe_task(task));
     }
   }
+}
+
+// The node keeps its chunks. Its tasks are cancelled instead of raced, because they compete with serving
+// those.
+void TaskScheduler::relieve_bottleneck(NodeIndex node) {
+  Membership& membership = context_.membership;
+  if (membership[node].is_usable()) {
+    if (++bottleneck_count_ > membership.size() / kNodesPerBottleneck) return;
+    const std::string cause = "the other nodes have waited for it; check its CPU and its link";
+    spdlog::warn("bottleneck_relieved run={} node={}", options_.run_id, membership[node].get_address());
+    if (context_.running_job->record.phase() == PHASE_INGEST) {
+      context_.exclude_for_job(node, cause);
+    } else {
+      // The plan of the search counts on the node.
+      membership.record_warning(node, cause);
+      unreliable_nodes_.push_back(node);
+      membership_version_ = 0;
+    }
+  }
+  for (const auto& [id, execution] : executions_.get_executions()) {
+    if (execution.node == node && !execution.is_cancelled && can_run_elsewhere(execution.task, node))
+      cancel_execution(execution);
+  }
+  queue_version_.reset();
 }
 
 bool TaskScheduler::try_start_execution(TaskRef task, TaskPlacer::Slot slot) {

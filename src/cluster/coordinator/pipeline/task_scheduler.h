@@ -1,7 +1,7 @@
 // Drives the tasks of one run to completion. See docs/pipeline.md.
 #pragma once
 
-#include "cluster/coordinator/pipeline/straggler_detector.h"
+#include "cluster/coordinator/pipeline/bottleneck_detector.h"
 #include "cluster/coordinator/pipeline/task_queue.h"
 #include "cluster/coordinator/steps/retry_policy.h"
 
@@ -62,6 +62,7 @@ class TaskScheduler {
   void send_moves(const std::set<NodeIndex>& nodes);
   void resolve_waits();
   void treat_stragglers();
+  void relieve_bottleneck(NodeIndex node);
   bool try_start_execution(TaskRef task, TaskPlacer::Slot slot);
   void start_execution(TaskRef task, NodeIndex node);
   uint64_t get_memory_bytes(TaskRef task) const;
@@ -99,6 +100,8 @@ class TaskScheduler {
   double straggler_check_time_ = start_time_;
   double progress_ = 0;
   double progress_time_ = start_time_;
+  BottleneckDetector bottlenecks_{context_.membership, executions_, stragglers_, start_time_};
+  size_t bottleneck_count_ = 0;
   bool has_unplaceable_task_ = false;
   CallbackGuard guard_;
 };
