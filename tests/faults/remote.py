@@ -14,7 +14,7 @@ from tests.faults.oracle import MAX_LENGTH, Oracle, generate_edges, solve_graph,
 from tests.faults.recorder import Recorder
 from tests.faults.summary import summarize_history
 from tests.faults.violation import format_violations
-from tests.faults.workload import Workload
+from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
 
 STRATEGIES = ("join", "dfs")
 JOB_COUNT_MAX = 10_000
@@ -31,6 +31,7 @@ def record_history(arguments: argparse.Namespace) -> None:
     clients = Clients(recorder, arguments.endpoints, accounts, arguments.seed, not arguments.accounts)
     clients.start_threads()
     workload = Workload(recorder, clients, arguments.endpoints, arguments.seed)
+    workload.timeout_seconds = arguments.job_timeout
     try:
         for index, strategy in zip(range(JOB_COUNT_MAX), itertools.cycle(STRATEGIES)):
             job = f"{arguments.job_prefix}-{index}"
@@ -68,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--credentials", type=Path, required=True, metavar="DIR")
     record.add_argument("--input", required=True, help="the absolute path of the input on the nodes")
     record.add_argument("--seconds", type=float, default=60, help="no job is submitted after this time")
+    record.add_argument("--job-timeout", type=float, default=RECOVERY_TIMEOUT_SECONDS, metavar="SECONDS")
     record.add_argument("--job-prefix", default=f"history-{int(time.time())}")
     record.add_argument(
         "--specification",

@@ -26,6 +26,7 @@ class Workload:
         self.recorder, self.clients, self.endpoints = recorder, clients, endpoints
         # Called once in each wait that lasts SLOW_WAIT_SECONDS. It may raise, to end a test that has failed.
         self.on_slow_wait: Callable[[], None] = lambda: None
+        self.timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS
         self._generator = random.Random(f"workload {seed}")
 
     def wait_until(
@@ -40,8 +41,8 @@ class Workload:
                 self.on_slow_wait()
                 # The callback can outlast the timeout, which must not be decided on an earlier probe.
                 continue
-            if time.monotonic() > start_time + RECOVERY_TIMEOUT_SECONDS:
-                raise TimeoutError(f"timeout after {RECOVERY_TIMEOUT_SECONDS} s waiting until {description}")
+            if time.monotonic() > start_time + self.timeout_seconds:
+                raise TimeoutError(f"timeout after {self.timeout_seconds} s waiting until {description}")
             time.sleep(interval_seconds)
         return value
 
