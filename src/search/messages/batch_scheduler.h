@@ -48,8 +48,10 @@ class BatchScheduler {
   // Throws kOutOfMemory if the batch can neither fit nor be divided.
   void retry_batch(Batch batch, Overflow overflow);
 
-  // Whether the remaining tasks differ from those of the request.
-  bool has_progress() const { return has_progress_; }
+  // Whether the remaining tasks differ from those of the request, and are worth attempts of their own.
+  bool can_defer_rest() const {
+    return has_progress_ && (!queue_.empty() || end_start_ - next_start_ > (next_start_ - first_start_) / 3);
+  }
   // Whether more slices wait than this cell can start at once. Other cells get them when the attempt ends.
   bool has_surplus_slices() const { return std::ranges::count_if(queue_, &Batch::is_slice) > worker_count_; }
   // All that has not been admitted, after `elapsed_time` quanta.

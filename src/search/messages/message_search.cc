@@ -146,7 +146,7 @@ class MessageSearch : BatchMemory {
 
   void run_supersteps() {
     for (bool is_spent = false;;) {
-      if (!is_spent || !scheduler_.has_progress()) {
+      if (!is_spent || !scheduler_.can_defer_rest()) {
         for (const Batch& batch : scheduler_.admit_batches()) start_batch(batch);
       }
       if (batches_.empty()) break;

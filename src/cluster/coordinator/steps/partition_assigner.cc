@@ -16,6 +16,10 @@ constexpr double kLoadFailureExclusionSeconds = 0.5;
 constexpr double kRecheckSeconds = 1;
 // Whatever its estimate was, a search gets twice the nodes after each such interval.
 constexpr double kHostDoublingSeconds = 2;
+// A cell advances at the speed of its slowest worker, so a node below this relative speed runs fewer.
+constexpr double kCellSpeedRatioMin = 0.6;
+// A search that is expected to end sooner gets no further replicas for its cells.
+constexpr double kCellReplicaSecondsMin = 3;
 
 }  // namespace
 
@@ -57,9 +61,21 @@ SearchSlots PartitionAssigner::plan_slots(NodeIndex node, uint64_t partition_byt
 
 SearchSlots PartitionAssigner::get_search_slots(NodeIndex node) const {
   if (node >= hosts_.size() || !hosts_[node].is_ready || !context_.membership[node].is_usable()) return {};
+  return plan_slots(node, partitions_by_node_[node]);
+}
+
+SearchSlots PartitionAssigner::plan_slots(NodeIndex node, std::span<const uint32_t> partitions) const {
   uint64_t bytes = 0;
-  for (const uint32_t partition : partitions_by_node_[node]) bytes += partition_bytes_[partition];
-  return plan_slots(node, bytes, partitions_by_node_[node].size());
+  for (const uint32_t partition : partitions) bytes += partition_bytes_[partition];
+  return plan_slots(node, bytes, partitions.size());
+}
+
+uint32_t PartitionAssigner::count_cell_workers(NodeIndex node, const SearchSlots& slots) const {
+  const double speed_ratio = std::ranges::max(hosts_[node].speed_ratios);
+  if (speed_ratio >= kCellSpeedRatioMin) return slots.worker_count;
+  return std::min<size_t>(
+      std::max<size_t>(std::lround(slots.worker_count * speed_ratio), partitions_by_node_[node].size()),
+      slots.worker_count);
 }
 
 void PartitionAssigner::update_assignment() {
@@ -67,6 +83,9 @@ void PartitionAssigner::update_assignment() {
   const double now = context_.get_time_seconds();
   if (membership_version != membership_version_ || now >= recheck_time_) {
     membership_version_ = membership_version;
+    for (NodeIndex node = 0; node < hosts_.size() && now >= recheck_time_; ++node)
+      hosts_[node].speed_ratios = {hosts_[node].speed_ratios[1],
+                                   context_.slow_node_detector.get_speed_ratio(node)};
     recheck_time_ = now + kRecheckSeconds;
     reset_changed_hosts();
     const std::vector<bool> needs_load = rebalance_partitions();
@@ -140,15 +159,23 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
   for (NodeIndex node = 0; node < hosts_.size(); ++node) {
     if (!context_.membership[node].is_usable() && !partitions_by_node_[node].empty()) nodes.push_back(node);
   }
-  std::vector<std::vector<uint32_t>> partitions_by_host;
-  for (const NodeIndex node : nodes) partitions_by_host.push_back(partitions_by_node_[node]);
   const std::vector<PartitionDemand> partitions = describe_partitions(nodes);
+  // The balancer would move or drop the cells' replicas, so it sees only those that could not be added again.
+  std::vector<std::vector<uint32_t>> partitions_by_host;
+  for (const NodeIndex node : nodes) {
+    std::vector<uint32_t>& held = partitions_by_host.emplace_back(partitions_by_node_[node]);
+    std::erase_if(hosts_[node].cell_replicas, [&](uint32_t partition) {
+      return !partitions[partition].is_loadable || !context_.membership[node].is_usable() ||
+             std::erase(held, partition) == 0;
+    });
+  }
   balance_replicas(
       partitions, select_host_count(placement.get_shape()),
       [&](size_t host, uint64_t bytes, uint32_t count) {
         return host < placement.get_nodes().size() && plan_slots(nodes[host], bytes, count).worker_count > 0;
       },
       partitions_by_host);
+  if (get_group_size() > 1) extend_replicas(placement.get_nodes(), partitions, partitions_by_host);
 
   std::vector<bool> needs_load(hosts_.size());
   for (size_t host = 0; host < nodes.size(); ++host) {
@@ -159,6 +186,36 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
   }
   check_memory_shortage(partitions);
   return needs_load;
+}
+
+// Keeps the earlier replicas for cells while they fit, so that a varying speed causes no repeated loads.
+void PartitionAssigner::extend_replicas(std::span<const NodeIndex> nodes,
+                                        std::span<const PartitionDemand> partitions,
+                                        std::vector<std::vector<uint32_t>>& partitions_by_host) {
+  const uint64_t share_bytes_min =
+      get_worker_share_bytes(get_preferred_search_memory_bytes(get_group_size()), get_group_size());
+  std::vector<CellHost> cell_hosts;
+  const auto has_room = [&](uint32_t host, uint32_t partition) {
+    std::vector<uint32_t> held = cell_hosts[host].partitions;
+    held.push_back(partition);
+    return partitions[partition].is_loadable && std::ranges::count(held, partition) == 1 &&
+           plan_slots(nodes[host], held).share_bytes >= share_bytes_min;
+  };
+  for (size_t host = 0; host < nodes.size(); ++host) {
+    std::vector<uint32_t>& held = cell_hosts.emplace_back(partitions_by_host[host]).partitions;
+    for (const uint32_t partition : hosts_[nodes[host]].cell_replicas) {
+      if (has_room(host, partition)) held.push_back(partition);
+    }
+    if (!held.empty())
+      cell_hosts[host].worker_count = count_cell_workers(nodes[host], plan_slots(nodes[host], held));
+  }
+  if (job_.forecast.seconds >= kCellReplicaSecondsMin)
+    add_cell_replicas(partitions.size(), cell_hosts, has_room);
+  for (size_t host = 0; host < nodes.size(); ++host) {
+    std::vector<uint32_t>& held = cell_hosts[host].partitions;
+    hosts_[nodes[host]].cell_replicas.assign(held.begin() + std::ssize(partitions_by_host[host]), held.end());
+    std::ranges::sort(partitions_by_host[host] = std::move(held));
+  }
 }
 
 void PartitionAssigner::check_memory_shortage(std::span<const PartitionDemand> partitions) {
@@ -208,8 +265,9 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
   }
   Host& host = hosts_[node];
   host.has_command = true;
-  host.is_ready = false;
-  std::erase_if(host.loaded_partitions, std::not_fn(is_assigned));
+  // All cells might wait for a node that stopped searching to load one more partition.
+  host.is_ready &=
+      std::erase_if(host.loaded_partitions, std::not_fn(is_assigned)) == 0 && get_group_size() > 1;
   const auto on_reply = [this, node, load_count = ++host.load_count](const std::optional<Error>& error,
                                                                      const CommandReply&) {
     Host& loader = hosts_[node];
@@ -240,6 +298,13 @@ void PartitionAssigner::update_coverage() {
   job_.serving_nodes = std::move(serving_nodes);
   are_all_served_ = std::ranges::none_of(job_.serving_nodes, &std::vector<NodeIndex>::empty);
   stall_.reset();
+  if (get_group_size() > 1) {
+    std::vector<CellHost> cell_hosts;
+    for (NodeIndex node = 0; node < hosts_.size(); ++node)
+      cell_hosts.push_back(
+          {hosts_[node].loaded_partitions, count_cell_workers(node, get_search_slots(node))});
+    cells_ = plan_cells(get_group_size(), cell_hosts);
+  }
   if (are_all_served_) return;
 
   MissingBlobs missing_blobs(context_.catalog);

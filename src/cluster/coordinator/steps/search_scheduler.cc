@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/coordinator/steps/disk_projection.h"
 #include "search/search.h"
@@ -14,9 +15,6 @@ namespace {
 constexpr size_t kQueuedTransactionCountMax = 8192;
 // The interval of the checks that visit every group or node.
 constexpr double kSweepSeconds = 0.1;
-// A cell advances at the speed of its slowest node, so a node below this relative speed costs more than it
-// adds.
-constexpr double kCellSlowSpeedRatioMax = 0.45;
 // A cell spends some supersteps of each attempt on filling and draining its pipeline.
 constexpr double kCellQuantumFactor = 3;
 // A task runs about this many times as fast in its home partition.
@@ -147,9 +145,8 @@ std::optional<Stall> SearchScheduler::find_stall() const {
 }
 
 void SearchScheduler::replace_slow_node() {
-  const std::optional<NodeIndex> node = context_.slow_node_detector.find_slow_node(
-      context_.get_time_seconds(), 0,
-      assigner_.get_group_size() > 1 ? kCellSlowSpeedRatioMax : SlowNodeDetector::kSlowSpeedRatioMax);
+  const std::optional<NodeIndex> node =
+      context_.slow_node_detector.find_slow_node(context_.get_time_seconds());
   if (!node) return;
   context_.membership.exclude_slow_node(*node);
   for (auto entry = groups_.begin(); entry != groups_.end();) {
@@ -236,19 +233,32 @@ std::optional<NodeIndex> SearchScheduler::select_fastest_node(std::span<const No
   return best;
 }
 
-std::vector<NodeIndex> SearchScheduler::reserve_workers(bool needs_idle_nodes) {
-  std::vector<NodeIndex> nodes;
-  for (uint32_t worker = 0; worker < assigner_.get_group_size(); ++worker) {
-    const std::optional<NodeIndex> node = select_fastest_node(
-        assigner_.get_group_size() == 1 ? placement_->get_nodes() : job_.serving_nodes[worker],
-        needs_idle_nodes);
-    if (!node) {
-      release_workers(nodes);
-      return {};
+// Of the planned cells that do not run, the one whose slowest worker is fastest.
+Cell SearchScheduler::reserve_cell() {
+  if (groups_.size() >= assigner_.get_cells().size()) return {};
+  std::multiset<Cell> running_cells;
+  for (const auto& [group_id, group] : groups_) running_cells.insert(group.attempt->get_worker_nodes());
+  std::pair<double, Cell> best;
+  for (const Cell& cell : assigner_.get_cells()) {
+    if (running_cells.extract(cell)) continue;
+    double speed = INFINITY;
+    for (const NodeIndex node : cell) {
+      speed = std::min(speed, get_free_worker_speed(node));
+      ++nodes_[node].busy_count;
     }
-    ++nodes_[nodes.emplace_back(*node)].busy_count;
+    release_workers(cell);
+    if (speed > best.first) best = {speed, cell};
   }
-  return nodes;
+  for (const NodeIndex node : best.second) ++nodes_[node].busy_count;
+  return best.second;
+}
+
+std::vector<NodeIndex> SearchScheduler::reserve_workers(bool needs_idle_node) {
+  if (assigner_.get_group_size() > 1) return reserve_cell();
+  const std::optional<NodeIndex> node = select_fastest_node(placement_->get_nodes(), needs_idle_node);
+  if (!node) return {};
+  ++nodes_[*node].busy_count;
+  return {*node};
 }
 
 void SearchScheduler::release_workers(std::span<const NodeIndex> nodes) {
@@ -324,8 +334,7 @@ void SearchScheduler::dispatch_stragglers() {
         groups_by_task_.at(group.task_ids[0]).size() > 1) {
       continue;
     }
-    // The other members of a straggling cell only wait, but are not idle.
-    std::vector<NodeIndex> nodes = reserve_workers(assigner_.get_group_size() == 1);
+    std::vector<NodeIndex> nodes = reserve_workers(/*needs_idle_node=*/true);
     if (nodes.empty()) return;
     spdlog::info("straggler_retried job={} attempt={}", job_.get_spec().name(), group.attempt->get_id());
     start_group(std::move(nodes), group.task_ids);
