@@ -14,8 +14,14 @@ constexpr double kGrowthPerHop = 4;
 constexpr double kTypicalCpuSeconds = 0.8e-6;
 // Without the network.
 constexpr double kJoinCpuSeconds = 0.5e-6;
-constexpr double kDfsCpuSeconds = 2e-6;
-// If every row, or every edge, were remote.
+// The time in which the workers of a cell wait for each other is included. See journal/message-search.md.
+constexpr double kDfsCpuSeconds = 1.3e-6;
+constexpr double kDfsCpuSecondsPerCutEdge = 0.7e-6;
+constexpr double kDfsCpuSecondsPerPartition = 0.008e-6;
+// A key takes one more bit if its sender has half the share of the receiver's keys.
+constexpr double kDfsBytesPerCutEdge = 125;
+constexpr double kDfsBytesPerKeyBit = 8;
+// If every row were remote.
 constexpr double kRemoteBytes = 170;
 constexpr double kCpuSecondsPerByte = 2e-9;
 // More partitions mean smaller messages. See journal/separate-machines.md.
@@ -34,28 +40,31 @@ double scale_edge_count(uint64_t edge_count, uint32_t max_length) {
   return static_cast<double>(edge_count) * std::pow(kGrowthPerHop, max_length - kReferenceLength);
 }
 
-SearchCost estimate_cost(const SearchWorkload& workload, double local_cpu_seconds, double remote_share) {
+SearchCost scale_cost(const SearchWorkload& workload, double local_cpu_seconds, double bytes) {
   const double edge_count = scale_edge_count(workload.edge_count, workload.max_length);
-  const double network_bytes = edge_count * kRemoteBytes * remote_share;
-  const double partition_count = workload.partition_count;
-  const double partition_seconds =
-      kCpuSecondsPerPartition *
-      std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax));
-  return {edge_count * (local_cpu_seconds + partition_seconds) + kCpuSecondsPerByte * network_bytes,
-          network_bytes};
+  return {edge_count * (local_cpu_seconds + kCpuSecondsPerByte * bytes), edge_count * bytes};
 }
 
 }  // namespace
 
-// A row is remote if one of about two edges before it is cut.
+// A row is remote if one of about three edges before it is cut.
 SearchCost estimate_join_cost(const SearchWorkload& workload) {
-  const double cut_share = workload.cut_edge_share;
-  return estimate_cost(workload, kJoinCpuSeconds,
-                       std::min(cut_share * (2 - cut_share), 1 - 1.0 / workload.partition_count));
+  const double partition_count = workload.partition_count;
+  return scale_cost(
+      workload,
+      kJoinCpuSeconds +
+          kCpuSecondsPerPartition *
+              std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax)),
+      kRemoteBytes * std::min(1 - std::pow(1 - workload.cut_edge_share, 3), 1 - 1 / partition_count));
 }
 
 SearchCost estimate_dfs_cost(const SearchWorkload& workload) {
-  return estimate_cost(workload, kDfsCpuSeconds, workload.cut_edge_share);
+  const double cut_share = workload.cut_edge_share;
+  const double key_bit_count = cut_share > 0 ? std::log2(workload.partition_count / cut_share) : 0;
+  return scale_cost(workload,
+                    kDfsCpuSeconds + kDfsCpuSecondsPerCutEdge * cut_share +
+                        kDfsCpuSecondsPerPartition * workload.partition_count,
+                    cut_share * (kDfsBytesPerCutEdge + kDfsBytesPerKeyBit * key_bit_count));
 }
 
 double estimate_search_cpu_seconds(uint64_t edge_count, uint32_t max_length) {

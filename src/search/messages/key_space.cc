@@ -12,6 +12,9 @@ HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
 namespace {
 
+// A layer has left the cache by its next step, and the hardware does not prefetch across pages.
+constexpr size_t kPrefetchedKeyCount = 1024;
+
 void convert_by_lanes(std::span<uint32_t> vertices, uint32_t partition_count, uint32_t owned_key_count,
                       uint32_t first_key) {
   for (size_t i = 0; i < vertices.size(); i += kVertexLaneCount) {
@@ -27,6 +30,7 @@ void convert_by_lanes(std::span<uint32_t> vertices, uint32_t partition_count, ui
 size_t copy_range_by_lanes(std::span<const uint32_t> keys, KeyRange range, uint32_t* selected) {
   size_t count = 0;
   for (size_t i = 0; i < keys.size(); i += kVertexLaneCount) {
+    __builtin_prefetch(&keys[i] + kPrefetchedKeyCount);
     const VertexVector lanes = load_lanes(&keys[i]);
     const auto is_selected = simd::And(
         select_first_lanes(keys.size() - i),

@@ -32,7 +32,8 @@ struct ChunkReader {
   }
 
   void read_chunk(std::span<const uint32_t> sources) const {
-    Array<uint32_t> indexes(sources.size());
+    Array<uint32_t>& indexes = worker.sources;
+    indexes.resize(sources.size());
     std::ranges::transform(sources, indexes.begin(),
                            [space = keys](uint32_t key) { return space.get_index(key); });
     check_keys(worker.partition.layout, worker.partition.index, indexes);

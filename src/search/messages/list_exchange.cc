@@ -4,6 +4,8 @@
 
 namespace roundtrip {
 
+constexpr size_t kReservedShareInverse = 256;
+
 void Arrivals::retain_keys(const VertexFilter& filter) {
   Array<uint64_t> bits(keys.size() / 64 + 1);
   bits.back() = 0;
@@ -55,8 +57,11 @@ void ListExchange::receive_records(uint32_t sender, ByteSpan records) {
     List& list = lists_[id - first_id_];
     list.key_count += key_count;
     used_bytes_ -= list.runs.capacity();
+    const ByteSpan run = rest.first(rest.size() - reader.get_remaining_size());
+    if (list.runs.empty())  // The other workers' runs follow.
+      list.runs.reserve(std::min(run.size() * sent_ids_.size(), memory_bytes_ / kReservedShareInverse));
     append_value(list.runs, static_cast<uint16_t>(sender));
-    list.runs.append(rest.first(rest.size() - reader.get_remaining_size()));
+    list.runs.append(run);
     used_bytes_ += list.runs.capacity();
     if (used_bytes_ <= memory_bytes_) continue;
     List& largest =
@@ -71,32 +76,25 @@ void ListExchange::spill_runs(List& list, ByteSpan runs) {
   list.spilled_runs->push_batch(runs);
 }
 
-void ListExchange::read_list(ListId id, bool is_kept, size_t chunk_size,
+void ListExchange::read_list(ListId id, Arrivals& arrivals, bool is_kept,
                              const std::function<void(Arrivals&)>& visit) {
+  arrivals.clear();
   List& list = lists_[id - first_id_];
-  if (list.key_count == 0) return;
   List taken = std::exchange(list, {});  // `visit` may receive records, which may spill any list
-  Arrivals arrivals;
-  arrivals.keys.reserve(std::min(taken.key_count, chunk_size));
-  const auto flush_arrivals = [&] {
-    if (!arrivals.keys.empty()) visit(arrivals);
-    arrivals.keys.clear();
-    arrivals.sources.clear();
-    arrivals.runs.clear();
-  };
   const auto read_runs = [&](ByteSpan runs) {
     for (ByteReader reader(runs); !reader.is_at_end();) {
       const auto sender = reader.read_value<uint16_t>();
       read_run(reader, &arrivals.keys, &arrivals.sources);
       arrivals.runs.push_back({sender, static_cast<uint32_t>(arrivals.keys.size())});
-      if (arrivals.keys.size() >= chunk_size) flush_arrivals();
+      if (!visit || arrivals.keys.size() < chunk_size_) continue;
+      visit(arrivals);
+      arrivals.clear();
     }
   };
   for (Buffer runs; taken.spilled_runs && taken.spilled_runs->try_pop_batch(runs); read_runs(runs)) {
     if (is_kept) spill_runs(list, runs);
   }
   read_runs(taken.runs);
-  flush_arrivals();
   if (is_kept) {
     list.runs.swap(taken.runs);
     list.key_count = taken.key_count;

@@ -20,6 +20,7 @@ struct Arrivals {
 
   // Removes the keys that do not pass `filter`, also those after the last run.
   void retain_keys(const VertexFilter& filter);
+  void clear() { keys.clear(), sources.clear(), runs.clear(); }
 
   Array<uint32_t> keys;
   Array<uint32_t> sources;
@@ -30,8 +31,8 @@ using ListId = uint64_t;
 
 class ListExchange {
  public:
-  ListExchange(WorkerContext& context, size_t memory_bytes)
-      : context_(context), memory_bytes_(memory_bytes) {}
+  ListExchange(WorkerContext& context, size_t memory_bytes, size_t chunk_size)
+      : context_(context), memory_bytes_(memory_bytes), chunk_size_(chunk_size) {}
 
   // All workers open the same lists, between two rounds. Returns the first.
   ListId open_lists(size_t count);
@@ -48,9 +49,15 @@ class ListExchange {
   uint64_t finish_round(uint64_t contribution) { return round_->finish(contribution); }
 
   size_t get_key_count(ListId id) const { return lists_[id - first_id_].key_count; }
-  // Passes the list to `visit`, in chunks of about `chunk_size` keys.
-  // Empties the list unless `is_kept`, in which case it must be complete. Throws kCorrupt.
-  void read_list(ListId id, bool is_kept, size_t chunk_size, const std::function<void(Arrivals&)>& visit);
+  // Decodes the list, and passes it to `visit` in chunks. Empties the list unless `is_kept`, in which case it
+  // must be complete. Throws kCorrupt.
+  void visit_list(ListId id, bool is_kept, const std::function<void(Arrivals&)>& visit) {
+    read_list(id, chunk_, is_kept, visit);
+    if (!chunk_.keys.empty()) visit(chunk_);
+  }
+  // Without `visit`, `arrivals` gets the whole list.
+  void read_list(ListId id, Arrivals& arrivals, bool is_kept = false,
+                 const std::function<void(Arrivals&)>& visit = {});
 
  private:
   struct List {
@@ -65,6 +72,7 @@ class ListExchange {
 
   WorkerContext& context_;
   const size_t memory_bytes_;
+  const size_t chunk_size_;  // in keys
   size_t used_bytes_ = 0;
   std::deque<List> lists_;
   ListId first_id_ = 0;
@@ -73,6 +81,7 @@ class ListExchange {
   std::vector<ListId> sent_ids_ = std::vector<ListId>(context_.exchange.get_worker_count());
   std::vector<ListId> received_ids_ = sent_ids_;
   Buffer record_;
+  Arrivals chunk_;
 };
 
 }  // namespace roundtrip

@@ -140,9 +140,11 @@ class MessageSearch : BatchMemory {
         sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
         scheduler_(request, search_depth_, memory_bytes_,
                    estimate_edges_per_start(exchange_, partition, request.task(), search_depth_)),
-        lists_(context, get_memory_share(planner, kListMemoryShare)),
-        joiner_(request, planner, budget, blocks),
-        worker_{partition, lists_, *this, joiner_, kChunkSizeMin + memory_bytes_ / kMemoryBytesPerChunkKey} {}
+        worker_{partition,
+                *this,
+                get_chunk_size(),
+                {context, get_memory_share(planner, kListMemoryShare), get_chunk_size()},
+                {request, planner, budget, blocks}} {}
 
   void run_supersteps() {
     for (bool is_spent = false;;) {
@@ -161,6 +163,7 @@ class MessageSearch : BatchMemory {
   }
 
  private:
+  size_t get_chunk_size() const { return kChunkSizeMin + memory_bytes_ / kMemoryBytesPerChunkKey; }
   size_t get_memory_share(const SearchPlanner& planner, double share) const {
     return std::max(
         static_cast<size_t>(share * static_cast<double>(planner.get_layer_bytes_max(/*is_slice=*/true))),
@@ -200,7 +203,7 @@ class MessageSearch : BatchMemory {
   // ---- One superstep ----
 
   RoundTotals run_round() {
-    lists_.start_round();
+    worker_.lists.start_round();
     RoundTotals totals{budget_.is_spent(), blocks_.get_load() > kFullBlockLoad, 0, 0};
     uint64_t sample_bytes = 0;
     for (RunningBatch& running : batches_) {
@@ -213,7 +216,7 @@ class MessageSearch : BatchMemory {
     totals.sample_unit_count =
         std::min<uint64_t>(divide_rounding_up(sample_bytes, sample_unit_bytes_),
                            (1U << RoundTotals::kSampleBitCount) / exchange_.get_worker_count() - 1);
-    return std::bit_cast<RoundTotals>(lists_.finish_round(std::bit_cast<uint64_t>(totals)));
+    return std::bit_cast<RoundTotals>(worker_.lists.finish_round(std::bit_cast<uint64_t>(totals)));
   }
 
   void run_step(RunningBatch& running) {
@@ -229,6 +232,10 @@ class MessageSearch : BatchMemory {
         break;
       }
       set_batch_bytes(running, other_bytes + search.get_memory_bytes());
+    }
+    for (Array<uint32_t>* scratch :
+         {&worker_.sides[0].keys, &worker_.sides[1].keys, &worker_.targets, &worker_.sources}) {
+      if (scratch->capacity() > 3 * worker_.chunk_size) *scratch = {};
     }
     ++running.step;
     budget_.poll_node();
@@ -309,8 +316,6 @@ class MessageSearch : BatchMemory {
   const size_t memory_bytes_;  // for all batches
   const size_t sample_unit_bytes_;
   BatchScheduler scheduler_;
-  ListExchange lists_;
-  PathJoiner joiner_;
   CellWorker worker_;
 
   std::list<RunningBatch> batches_;  // the oldest first; the same on every worker

@@ -7,9 +7,9 @@ namespace {
 constexpr size_t kSeparatedCopyCount = 2;
 
 // Both arguments ascend. The search is exponential, because the next edge is usually near the last one.
-Array<uint64_t> select_edges_into(std::span<const uint32_t> targets, std::span<const uint64_t> edges) {
-  Array<uint64_t> selected;
-  selected.reserve(std::min(targets.size(), edges.size()));
+void select_edges_into(std::span<const uint32_t> targets, std::span<const uint64_t> edges,
+                       Array<uint64_t>& selected) {
+  selected.clear();
   auto edge = edges.begin();
   for (const uint32_t target : targets) {
     const uint64_t first = pack_key(target, 0);
@@ -19,7 +19,6 @@ Array<uint64_t> select_edges_into(std::span<const uint32_t> targets, std::span<c
          edge != edges.end() && get_high_half(*edge) == target; ++edge)
       selected.push_back(*edge);
   }
-  return selected;
 }
 
 }  // namespace
@@ -40,8 +39,8 @@ bool PathStore::try_add_edges(Direction side, unsigned depth, std::span<const ui
 }
 
 void PathStore::receive_edges(ListKind kind, Direction side, unsigned depth, Array<KeyEdge>& edges) {
-  scope_.worker.lists.read_list(
-      scope_.get_list(kind, side, depth), /*is_kept=*/false, scope_.worker.chunk_size,
+  scope_.worker.lists.visit_list(
+      scope_.get_list(kind, side, depth), /*is_kept=*/false,
       [&](const Arrivals& arrivals) { try_add_edges(side, depth, arrivals.keys, arrivals.sources, edges); });
 }
 
@@ -60,17 +59,17 @@ void PathStore::receive_paths(Direction side, unsigned last_depth) {
 // Sends `edges`, which ascend, to a list of `kind`, and then the edges that precede them in any path.
 void PathStore::send_paths(uint32_t destination, ListKind kind, Direction side, unsigned depth,
                            std::span<const KeyEdge> edges) {
-  Array<uint32_t> targets(edges.size());
-  Array<uint32_t> sources(edges.size());
-  std::ranges::transform(edges, targets.begin(), get_high_half);
-  std::ranges::transform(edges, sources.begin(), get_low_half);
-  scope_.worker.lists.send_keys(destination, scope_.get_list(kind, side, depth), std::exchange(targets, {}),
-                                sources);
-  if (depth == 1 || scope_.is_implied(side, depth - 1)) return;
-  sort_distinct_keys(sources);
-  const Array<KeyEdge> earlier_edges =
-      select_edges_into(std::exchange(sources, {}), get_layer(side, depth - 1).path_edges);
-  send_paths(destination, ListKind::kPathEdges, side, depth - 1, earlier_edges);
+  CellWorker& worker = scope_.worker;
+  for (Array<KeyEdge> earlier_edges;; edges = earlier_edges, kind = ListKind::kPathEdges) {
+    worker.targets.resize(edges.size());
+    worker.sources.resize(edges.size());
+    std::ranges::transform(edges, worker.targets.begin(), get_high_half);
+    std::ranges::transform(edges, worker.sources.begin(), get_low_half);
+    worker.lists.send_keys(destination, scope_.get_list(kind, side, depth), worker.targets, worker.sources);
+    if (--depth == 0 || scope_.is_implied(side, depth)) return;
+    sort_distinct_keys(worker.sources);
+    select_edges_into(worker.sources, get_layer(side, depth).path_edges, earlier_edges);
+  }
 }
 
 void PathStore::extend_paths(Direction side, unsigned depth) {
@@ -104,7 +103,7 @@ void PathStore::collect_half_paths(std::span<const uint32_t> meetings) {
     if (depth == scope_.slice.depths[side]) {
       layer.meeting_edges = std::move(layer.path_edges);
     } else if (!layer.path_edges.empty()) {
-      layer.meeting_edges = select_edges_into(meetings, layer.path_edges);
+      select_edges_into(meetings, layer.path_edges, layer.meeting_edges);
       scope_.worker.memory.try_allocate(layer.meeting_edges.size_bytes(), Slice::kMeetingPosition);
     }
   });

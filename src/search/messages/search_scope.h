@@ -23,11 +23,15 @@ class BatchMemory {
 // What all searches of one worker use in turn.
 struct CellWorker {
   const GraphPartition& partition;
-  ListExchange& lists;
   BatchMemory& memory;
-  PathJoiner& joiner;
   size_t chunk_size;  // in keys; bounds the arrays that `memory` does not count
+  ListExchange lists;
+  PathJoiner joiner;
+
   FilterBuilder filter;
+  std::array<Arrivals, 2> sides;  // by Direction
+  Array<uint32_t> targets;
+  Array<uint32_t> sources;
 };
 
 // Each side of a search has one list of each kind for each depth.

@@ -9,6 +9,7 @@ namespace {
 
 // A meeting edge is stored by its sender and by its receiver, and brings inner edges.
 constexpr double kBytesPerMeetingEdge = 16;
+constexpr unsigned kDistinctDepthMax = 3;
 
 }  // namespace
 
@@ -60,17 +61,17 @@ void SearchShare::visit_frontier(Direction side, unsigned depth, const KeyVisito
   Array<uint32_t>& cached = cached_frontiers_[scope_.get_layer_index(side, depth)];
   if (!cached.empty()) return visit(cached);
   const size_t chunk_size = worker_.chunk_size;
+  const ListId list = scope_.get_list(ListKind::kFrontier, side, depth);
   for (KeyRange range = owned_keys_;; range = {range.last + 1, owned_keys_.last}) {
     Array<uint32_t> keys;
-    worker_.lists.read_list(scope_.get_list(ListKind::kFrontier, side, depth), /*is_kept=*/true, chunk_size,
-                            [&](const Arrivals& arrivals) {
-                              append_keys_in_range(arrivals.keys, range, keys);
-                              if (keys.size() < 4 * chunk_size) return;
-                              sort_distinct_keys(keys);
-                              if (keys.size() <= 3 * chunk_size) return;
-                              keys.resize(3 * chunk_size);
-                              range.last = keys.back();
-                            });
+    worker_.lists.visit_list(list, /*is_kept=*/true, [&](const Arrivals& arrivals) {
+      append_keys_in_range(arrivals.keys, range, keys);
+      if (keys.size() < 4 * chunk_size) return;
+      sort_distinct_keys(keys);
+      if (keys.size() <= 3 * chunk_size) return;
+      keys.resize(3 * chunk_size);
+      range.last = keys.back();
+    });
     if (keys.empty()) return;
     sort_distinct_keys(keys);
     visit(keys);
@@ -87,24 +88,32 @@ void SearchShare::read_layer(Direction side, unsigned depth, const std::function
   });
 }
 
-// Consumes `keys`.
-void SearchShare::send_frontier(Direction side, unsigned depth, Array<uint32_t>& keys) {
-  sort_distinct_keys(keys);
-  scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, std::span<const uint32_t> owned) {
-    worker_.lists.send_keys(owner, scope_.get_list(ListKind::kFrontier, side, depth), owned);
-  });
+// Sends the targets in `range` of the chunks that `produce` passes to its argument.
+void SearchShare::send_targets(Direction side, unsigned depth, KeyRange range, auto produce) {
+  Array<uint32_t>& keys = worker_.targets;
+  const auto flush_keys = [&] {
+    sort_distinct_keys(keys);
+    scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, std::span<const uint32_t> owned) {
+      worker_.lists.send_keys(owner, scope_.get_list(ListKind::kFrontier, side, depth), owned);
+    });
+    keys.clear();
+  };
   keys.clear();
+  produce([&](LayerChunk& chunk) {
+    append_keys_in_range(chunk.get_targets(), range, keys);
+    if (keys.size() >= worker_.chunk_size) flush_keys();
+  });
+  flush_keys();
 }
 
 // An inner layer is not stored. It is read again if an edge of it is unblocked.
 void SearchShare::expand_inner_layer(Direction side, unsigned depth) {
-  Array<uint32_t> keys;
-  read_layer(side, depth, [&](LayerChunk& chunk) {
-    if (!scope_.has_one_start && !worker_.memory.try_expect(chunk.edge_count * Batch::kBytesPerEdge)) return;
-    keys.append(chunk.get_targets());
-    if (keys.size() >= worker_.chunk_size) send_frontier(side, depth, keys);
+  send_targets(side, depth, {0, UINT32_MAX}, [&](auto send_chunk) {
+    read_layer(side, depth, [&](LayerChunk& chunk) {
+      if (scope_.has_one_start || worker_.memory.try_expect(chunk.edge_count * Batch::kBytesPerEdge))
+        send_chunk(chunk);
+    });
   });
-  send_frontier(side, depth, keys);
 }
 
 // Keeps the layers, which have most of the edges. Their local targets are neither sorted nor sent.
@@ -129,13 +138,9 @@ void SearchShare::expand_outer_layers() {
   if (!worker_.memory.try_expect(static_cast<size_t>(bytes)) ||
       worker_.partition.layout.partition_count() == 1)
     return;
-  Array<uint32_t> keys;
   visit_level(0, [&](Direction side, unsigned depth) {
-    for (LayerChunk& chunk : outer_layers_[side]) {
-      append_keys_in_range(chunk.get_targets(), {owned_keys_.last + 1, owned_keys_.first - 1}, keys);
-      if (keys.size() >= worker_.chunk_size) send_frontier(side, depth, keys);
-    }
-    send_frontier(side, depth, keys);
+    send_targets(side, depth, {owned_keys_.last + 1, owned_keys_.first - 1},
+                 [&](auto send_chunk) { std::ranges::for_each(outer_layers_[side], send_chunk); });
   });
 }
 
@@ -148,41 +153,47 @@ void SearchShare::reset_filter(size_t key_count, unsigned seed) {
 
 // This worker's vertices on one side that the slice admits as meeting vertices. Only those of other workers'
 // outermost layers are in runs.
-Arrivals SearchShare::collect_side(Direction side) {
-  const Slice& slice = scope_.slice;
-  const ListId list = scope_.get_list(ListKind::kFrontier, side, slice.depths[side]);
-  Arrivals all;
+void SearchShare::collect_side(Direction side, Arrivals& all) {
+  const ListId list = scope_.get_list(ListKind::kFrontier, side, scope_.slice.depths[side]);
   const auto try_add_keys = [&](size_t count) {
-    return worker_.memory.try_allocate(count * sizeof(uint32_t), Slice::kMeetingPosition);
+    if (worker_.memory.try_allocate(count * sizeof(uint32_t), Slice::kMeetingPosition)) return true;
+    all.clear();
+    return false;
   };
-  if (try_add_keys(worker_.lists.get_key_count(list)))
-    worker_.lists.read_list(list, /*is_kept=*/false, SIZE_MAX,
-                            [&](Arrivals& arrivals) { all = std::move(arrivals); });
+  if (try_add_keys(worker_.lists.get_key_count(list))) worker_.lists.read_list(list, all);
   for (LayerChunk& chunk : outer_layers_[side]) {
     const size_t size = all.keys.size();
     append_keys_in_range(chunk.get_targets(), owned_keys_, all.keys);
-    if (!try_add_keys(all.keys.size() - size)) all = {};
+    try_add_keys(all.keys.size() - size);
   }
-  for (unsigned depth = 1; depth < slice.depths[side]; ++depth) {
-    const std::optional<VertexClass> meeting_class = slice.find_meeting_class(side, depth);
-    if (!meeting_class) continue;
+  Array<uint32_t>& inner_keys = worker_.targets;
+  inner_keys.clear();
+  for (unsigned depth = 1; depth < scope_.slice.depths[side]; ++depth) {
+    const std::optional<VertexClass> admitted = scope_.slice.find_meeting_class(side, depth);
+    if (!admitted) continue;
     visit_frontier(side, depth, [&](std::span<const uint32_t> keys) {
-      const size_t size = all.keys.size();
-      if (meeting_class->contains_all()) {
-        all.keys.append(keys);
-      } else {
-        std::ranges::copy_if(keys, std::back_inserter(all.keys), [&](uint32_t key) {
-          return meeting_class->contains(scope_.keys.get_vertex(key));
-        });
-      }
-      if (!try_add_keys(all.keys.size() - size)) all = {};
+      const size_t size = inner_keys.size();
+      inner_keys.append(keys);
+      const auto is_excluded = [&](uint32_t key) { return !admitted->contains(scope_.keys.get_vertex(key)); };
+      if (!admitted->contains_all())
+        inner_keys.resize(std::remove_if(&inner_keys[size], inner_keys.end(), is_excluded) -
+                          inner_keys.begin());
+      // Many depths may have the same vertices.
+      if (depth > kDistinctDepthMax && inner_keys.size() > worker_.chunk_size) sort_distinct_keys(inner_keys);
+      if (!try_add_keys(inner_keys.size() - std::min(size, inner_keys.size())))
+        inner_keys.resize(std::min(size, inner_keys.size()));
     });
   }
-  return all;
+  all.keys.append(inner_keys);
 }
 
 void SearchShare::intersect_sides() {
-  std::array sides = {collect_side(kForward), collect_side(kBackward)};
+  const GraphPartition& partition = worker_.partition;
+  if (scope_.slice.meeting_modulus == partition.layout.partition_count() &&
+      !scope_.slice.has_meeting_residue(partition.index))
+    return;
+  std::array<Arrivals, 2>& sides = worker_.sides;
+  for (const Direction side : kDirections) collect_side(side, sides[side]);
   const Direction smaller = sides[kForward].keys.size() < sides[kBackward].keys.size() ? kForward : kBackward;
   if (!worker_.memory.try_allocate(sides[smaller].keys.size_bytes() / 2, Slice::kMeetingPosition)) return;
   Direction side = smaller;
@@ -221,8 +232,8 @@ Array<uint32_t> SearchShare::unblock_edges(Direction side, unsigned depth) {
     return sources;
   reset_filter(2 * key_count, 0);
   if (is_outermost) worker_.filter.insert_vertices(meetings_);
-  worker_.lists.read_list(list, /*is_kept=*/false, worker_.chunk_size,
-                          [&](const Arrivals& arrivals) { worker_.filter.insert_vertices(arrivals.keys); });
+  worker_.lists.visit_list(list, /*is_kept=*/false,
+                           [&](const Arrivals& arrivals) { worker_.filter.insert_vertices(arrivals.keys); });
   const auto select_edges = [&](LayerChunk& chunk) {
     chunk.select_edges(worker_.filter.get_filter());
     if (paths_.try_add_own_edges(side, depth, chunk.get_targets(), chunk.sources))
@@ -246,11 +257,11 @@ void SearchShare::unblock_frontier(Direction side, unsigned depth, std::span<con
     reset_filter(sources.size() + meetings_.size(), 1);
     worker_.filter.insert_vertices(sources);
     worker_.filter.insert_vertices(meetings_);
-    worker_.lists.read_list(scope_.get_list(ListKind::kFrontier, side, depth), /*is_kept=*/false,
-                            worker_.chunk_size, [&](Arrivals& arrivals) {
-                              arrivals.retain_keys(worker_.filter.get_filter());
-                              send_unblocked(side, depth, arrivals);
-                            });
+    const ListId list = scope_.get_list(ListKind::kFrontier, side, depth);
+    worker_.lists.visit_list(list, /*is_kept=*/false, [&](Arrivals& arrivals) {
+      arrivals.retain_keys(worker_.filter.get_filter());
+      send_unblocked(side, depth, arrivals);
+    });
   }
   cached_frontiers_[scope_.get_layer_index(side, depth)] = {};
 }

@@ -30,12 +30,12 @@ class SearchShare {
   void visit_level(unsigned level, auto visit) const;
   void visit_frontier(Direction side, unsigned depth, const KeyVisitor& visit);
   void read_layer(Direction side, unsigned depth, const std::function<void(LayerChunk&)>& visit);
-  void send_frontier(Direction side, unsigned depth, Array<uint32_t>& keys);
+  void send_targets(Direction side, unsigned depth, KeyRange range, auto produce);
   void expand_inner_layer(Direction side, unsigned depth);
   void expand_outer_layers();
 
   void reset_filter(size_t key_count, unsigned seed);
-  Arrivals collect_side(Direction side);
+  void collect_side(Direction side, Arrivals& all);
   void intersect_sides();
   void send_unblocked(Direction side, unsigned depth, const Arrivals& arrivals);
   Array<uint32_t> unblock_edges(Direction side, unsigned depth);

@@ -93,6 +93,7 @@ HWY_INLINE void test_chunks(const VertexSelection& selection, std::span<const Ve
     const Vertex* const chunk = &vertices[first];
     const size_t count = (std::min(kChunkSize, vertices.size() - first) + kStepSize - 1) & -kStepSize;
     for (size_t i = 0; kHasFilter && i < count; i += kVertexLaneCount) {
+      __builtin_prefetch(chunk + i + 2 * kChunkSize);
       const VertexVector lanes = load_lanes(chunk + i);
       const VertexVector indexes = hash.get_word_indexes(lanes);
       // A vertex outside the class need not miss the cache.

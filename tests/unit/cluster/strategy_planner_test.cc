@@ -26,6 +26,20 @@ TEST(StrategyPlannerTest, SendsPathsOnlyForALongSearchWithCommunitiesOnSlowLinks
   EXPECT_EQ(select(300'000, 0.25, {1, 40e6}).strategy(), STRATEGY_JOIN);
 }
 
+TEST(StrategyPlannerTest, ComparesTheStrategiesAtManyPartitionsToo) {
+  const auto select = [](uint64_t edge_count) {
+    JobSpec spec;
+    spec.set_max_length(6);
+    PartitionResult graph;
+    graph.mutable_layout()->set_edge_count(edge_count);
+    graph.mutable_layout()->set_partition_count(131);
+    graph.mutable_layout()->set_cut_edge_share(0.25);
+    return select_strategy(spec, graph, {400, 2, uint64_t{6} << 30}, {1, 80e6}).strategy();
+  };
+  EXPECT_EQ(select(40'000'000'000), STRATEGY_DFS);
+  EXPECT_EQ(select(300'000'000), STRATEGY_JOIN);
+}
+
 TEST(StrategyPlannerTest, KeepsItsChoiceThroughAFailover) {
   SimulatedCluster cluster(6);
   JobClient job(cluster);

@@ -426,6 +426,28 @@ TEST(MessageSearchTest, SearchesLayersOfTenTimesTheMemoryWithoutGatheringThem) {
   EXPECT_GT(outcome.slice_task_count, 1);
 }
 
+// Vertex 0 reaches the block of the edges a -> b at every depth from 2 on, through a chain and the hub 1.
+// Each of those layers exceeds the memory, and dividing one would not shrink the others.
+TEST(MessageSearchTest, DoesNotDivideLargeInnerLayers) {
+  constexpr Vertex kWidth = 8'000;
+  constexpr Vertex kFirst = 20;
+  EdgeSet edges = {{0, 1}, {0, 2}, {kFirst + kWidth, 0}};
+  for (Vertex link = 2; link < 14; ++link) edges.insert({{link, 1}, {link, link + 1}});
+  for (Vertex i = 0; i < kWidth; ++i) {
+    edges.insert({{0, kFirst + i}, {1, kFirst + i}});
+    for (Vertex j = 0; j < 3; ++j) edges.emplace(kFirst + i, kFirst + kWidth + (i + j) % kWidth);
+  }
+  const SearchOutcome outcome = expect_exact_search(edges, kFirst + 2 * kWidth,
+                                                    {.max_length = 16,
+                                                     .partition_count = 2,
+                                                     .send_paths = true,
+                                                     .memory_bytes = 64 << 10,
+                                                     .quantum_seconds = 1e-9,
+                                                     .tasks = {Slice{0, {15, 1}}.to_task()}});
+  EXPECT_GT(outcome.spilled_bytes, 0);
+  EXPECT_LT(outcome.slice_task_count, 100);
+}
+
 // 0 -> a -> b -> 0, where every worker owns one vertex a, and worker 0 all vertices b.
 TEST(MessageSearchTest, SpillsAFrontierThatConvergesOnOneOwner) {
   constexpr Vertex kPartitionCount = 8;

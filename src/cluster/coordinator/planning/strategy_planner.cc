@@ -12,23 +12,13 @@
 namespace roundtrip {
 namespace {
 
-// Per edge of the ranked graph, at length 6.
-struct StrategyCost {
-  double cpu_seconds;   // without the network
-  double remote_bytes;  // if every row or every edge were remote
-};
-constexpr StrategyCost kJoinCost{0.5e-6, 170};
-// The workers of a cell wait for each other.
-constexpr double kCellUtilization = 0.6;
-constexpr StrategyCost kDfsCost{1.2e-6 / kCellUtilization, 170};
-// The largest cell to which kDfsCost is assumed to apply.
-constexpr uint32_t kDfsPartitionCountMax = 16;
-constexpr double kLoopbackBytesPerSecond = 2e9;  // per thread
-constexpr double kCpuSecondsPerByte = 2e-9;
 constexpr double kReferenceSecondsPerSortedKey = 2e-9;
-// Below this, latency decides, and join has fewer round trips.
+// Below this time plus the overhead of this many tasks, latency decides, and join has fewer round trips.
 constexpr double kDfsSearchSecondsMin = 2;
-constexpr int kCellRangeCountMin = 32;
+constexpr double kDfsOverheadTaskCount = 8;
+constexpr int kMergedRangeCountMin = 32;
+// A cell fills and drains its pipeline once per attempt.
+constexpr int kRangesPerCellRange = 2;
 
 // Takes about a millisecond.
 double measure_core_speed() {
@@ -65,10 +55,11 @@ uint32_t count_workers(const PartitionResult& graph, const ClusterShape& cluster
 
 // The ranges were planned for single workers, but a cell has one per partition. So has a range of the
 // strategy join if the partitions follow communities.
-void merge_ranges(uint32_t partition_count, SearchPlan& plan) {
+void merge_ranges(uint32_t partition_count, SearchStrategy strategy, SearchPlan& plan) {
   auto& ends = *plan.mutable_range_ends();
   const int count =
-      std::max(ends.size() / static_cast<int>(partition_count), std::min(ends.size(), kCellRangeCountMin));
+      std::min(ends.size(), std::max(ends.size() / static_cast<int>(partition_count), kMergedRangeCountMin) /
+                                (strategy == STRATEGY_DFS ? kRangesPerCellRange : 1));
   for (int index = 0; index < count; ++index)
     ends[index] = ends[static_cast<int>(int64_t{ends.size()} * (index + 1) / count - 1)];
   ends.Truncate(count);
@@ -87,35 +78,40 @@ void align_ranges(const GraphLayout& layout, SearchPlan& plan) {
 StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph, const ClusterShape& cluster,
                                const ClusterSpeed& speed) {
   const GraphLayout& layout = graph.layout();
-  const double edges_per_node = estimate_search_cpu_seconds(layout.edge_count(), spec.max_length()) /
-                                estimate_search_cpu_seconds(1, 6) / cluster.node_count;
-  const auto estimate_seconds = [&](const StrategyCost& cost, double remote_share) {
-    const double bytes = cost.remote_bytes * remote_share;
-    const double cpu_seconds =
-        (cost.cpu_seconds + kCpuSecondsPerByte * bytes) / speed.core_speed / cluster.thread_count;
-    return edges_per_node *
-           std::hypot(cpu_seconds, bytes / speed.link_bytes_per_second);  // They overlap in part.
+  const uint32_t partition_count = layout.partition_count();
+  const SearchWorkload workload{layout.edge_count(), spec.max_length(), partition_count,
+                                get_cut_edge_share(layout)};
+  // The link speed counts only the time in which the cores wait, so the two times add up.
+  const auto estimate_seconds = [&](const SearchCost& cost, uint32_t node_count) {
+    return (cost.cpu_seconds / speed.core_speed / cluster.thread_count +
+            cost.network_bytes / speed.link_bytes_per_second) /
+           node_count;
   };
-  // dfs pays for the edges that are cut. join pays for a row if one of about two edges before it is.
-  const double cut_share = get_cut_edge_share(layout);
-  const double dfs_seconds = estimate_seconds(kDfsCost, cut_share);
-  const double join_seconds =
-      estimate_seconds(kJoinCost, std::min(cut_share * (2 - cut_share), 1 - 1.0 / layout.partition_count()));
+  const double join_seconds = estimate_seconds(estimate_join_cost(workload), cluster.node_count);
+  // Nodes that hold one partition each work only as whole cells.
+  const uint32_t idle_node_count =
+      cluster.node_count > 2 * partition_count ? cluster.node_count % partition_count : 0;
+  const double dfs_seconds =
+      estimate_seconds(estimate_dfs_cost(workload), cluster.node_count - idle_node_count);
 
   StrategyChoice choice;
-  if (edges_per_node * kDfsCost.cpu_seconds / cluster.thread_count < kDfsSearchSecondsMin) {
-    choice.set_reason("the search is short, and join needs fewer round trips");
-  } else if (layout.partition_count() > kDfsPartitionCountMax) {
-    choice.set_reason(fmt::format("the cost of dfs is unknown above {} partitions", kDfsPartitionCountMax));
-  } else if (count_workers(graph, cluster, layout.partition_count()) < count_workers(graph, cluster, 1)) {
-    choice.set_reason("the nodes have too little memory for the message buffers of dfs");
-  } else {
-    choice.set_strategy(dfs_seconds < join_seconds ? STRATEGY_DFS : STRATEGY_JOIN);
-    choice.set_reason(fmt::format(
-        "{:.0f}% of the edges cross partitions, links carry {:.0f} MB/s and cores have relative speed "
-        "{:.1f}, so join should take {:.0f} s and dfs {:.0f} s",
-        100 * cut_share, speed.link_bytes_per_second / 1e6, speed.core_speed, join_seconds, dfs_seconds));
+  std::string reason = fmt::format(
+      "{:.0f}% of the edges cross partitions, {} and cores have relative speed {:.1f}, so join should take "
+      "{:.0f} s and dfs {:.0f} s",
+      100 * workload.cut_edge_share,
+      std::isinf(speed.link_bytes_per_second)
+          ? "all nodes have one host"
+          : fmt::format("links carry {:.0f} MB/s", speed.link_bytes_per_second / 1e6),
+      speed.core_speed, join_seconds, dfs_seconds);
+  if (join_seconds <
+      kDfsSearchSecondsMin + kDfsOverheadTaskCount * estimate_task_overhead_seconds(partition_count)) {
+    reason += "; the search is short, and join needs fewer round trips";
+  } else if (count_workers(graph, cluster, partition_count) < count_workers(graph, cluster, 1)) {
+    reason += "; the nodes have too little memory for the message buffers of dfs";
+  } else if (dfs_seconds < join_seconds) {
+    choice.set_strategy(STRATEGY_DFS);
   }
+  choice.set_reason(reason);
   return choice;
 }
 
@@ -123,16 +119,17 @@ void plan_strategy(const Job& job, ClusterShape cluster, bool has_one_host, JobC
   SearchStrategy strategy = job.get_strategy();
   if (strategy == STRATEGY_AUTO) {
     cluster.node_count = std::max(cluster.node_count, 1U);
-    *part.mutable_strategy_choice() = select_strategy(
-        job.get_spec(), part.partition(), cluster,
-        {measure_core_speed(), has_one_host ? kLoopbackBytesPerSecond * cluster.thread_count
-                                            : estimate_link_bytes_per_second(job.record, cluster)});
+    *part.mutable_strategy_choice() =
+        select_strategy(job.get_spec(), part.partition(), cluster,
+                        {measure_core_speed(),
+                         has_one_host ? INFINITY : estimate_link_bytes_per_second(job.record, cluster)});
     strategy = part.strategy_choice().strategy();
   }
   if (job.get_spec().range_count() != 0) return;
   const GraphLayout& layout = part.partition().layout();
   SearchPlan& plan = *part.mutable_partition()->mutable_plan();
-  if (strategy == STRATEGY_DFS || layout.follows_communities()) merge_ranges(layout.partition_count(), plan);
+  if (strategy == STRATEGY_DFS || layout.follows_communities())
+    merge_ranges(layout.partition_count(), strategy, plan);
   if (layout.follows_communities()) align_ranges(layout, plan);
 }
 
