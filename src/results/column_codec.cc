@@ -74,8 +74,10 @@ uint8_t* write_chunks(std::span<const uint32_t> values, bool has_lists, uint8_t*
     bits.write_bits(width | unsigned{bias > 0} << kFieldWidthBits, kFieldWidthBits + 1);
     if (bias > 0)
       bits.write_bits(bias_width | uint64_t{bias} << kFieldWidthBits, kFieldWidthBits + bias_width);
-    for (const int32_t distance : std::span(distances).first(explicit_count))
-      bits.write_bits(distance + bias, width);
+    size_t i = width == 0 ? explicit_count : 0;
+    for (; i + 1 < explicit_count && 2 * width <= kBitFieldWidthMax; i += 2)
+      bits.write_bits((distances[i] + bias) | uint64_t{distances[i + 1] + bias} << width, 2 * width);
+    for (; i < explicit_count; ++i) bits.write_bits(distances[i] + bias, width);
   }
   return bits.get_end();
 }

@@ -14,7 +14,6 @@ PathExtension CycleEnumerator::make_extension(Direction side, unsigned source_de
                                               std::span<const Vertex> accounts,
                                               Array<uint64_t>& digests) const {
   digests.resize(accounts.size());
-  release_excess_capacity(digests);
   std::ranges::transform(accounts, digests.begin(),
                          [all = account_digests_.data()](Vertex account) { return all[account]; });
   return {side,
@@ -26,10 +25,9 @@ PathExtension CycleEnumerator::make_extension(Direction side, unsigned source_de
           digests.data()};
 }
 
-void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& accounts) {
-  graph_ = &graph;
+CycleEnumerator::CycleEnumerator(const CycleGraph& graph, const AccountList& accounts)
+    : graph_(graph), codec_(static_cast<uint32_t>(accounts.size())) {
   digest_accounts(accounts, account_digests_);
-  codec_ = PathCodec(static_cast<uint32_t>(accounts.size()));
   size_t path_count = 0;
   for (const Direction side : kDirections) {
     // Each start vertex has the empty path.
@@ -40,20 +38,17 @@ void CycleEnumerator::load_graph(const CycleGraph& graph, const AccountList& acc
     empty_paths.words.assign(graph.starts.size(), 0);
     entry_digests_[side][0].clear();
     for (const Vertex start : graph.starts) entry_digests_[side][0].push_back(account_digests_[start]);
-    for (unsigned depth = 1; depth <= kEntryDepthMax; ++depth) {
+    for (unsigned depth = 1; depth <= graph.get_depth(side); ++depth) {
       const CycleGraph::Layer& layer = graph.layers[side][depth];
       PathLists& paths = entry_paths_[side][depth];
-      if (layer.vertices.empty()) {
-        if (!paths.offsets.empty()) paths = {};
-        continue;
-      }
+      const PathLists& sources = entry_paths_[side][depth - 1];
+      const size_t estimate = layer.predecessors.size() * sources.offsets.back() / sources.offsets.size();
+      paths.reserve_paths(std::min(estimate, kBlockPathCountMax), kBlockPathCountMax);
       PathExtension extension =
           make_extension(side, depth - 1, layer.predecessors, layer.vertices, entry_digests_[side][depth]);
       extension.depth = depth;
       extend_paths(codec_, extension, SIZE_MAX, kBlockPathCountMax - path_count, paths);
       path_count += paths.offsets.back();
-      release_excess_capacity(paths.edge_sums);
-      release_excess_capacity(paths.words);
       ComputePool::run_pending_jobs();
     }
   }
@@ -86,12 +81,12 @@ void CycleEnumerator::visit_pairings(const CycleGraph::PairingSet& set,
 }
 
 Array<uint64_t> CycleEnumerator::count_cycles(CycleTotals& totals) {
-  for (const uint32_t start_index : graph_->self_loops) {
-    const uint64_t digest = account_digests_[graph_->starts[start_index]];
+  for (const uint32_t start_index : graph_.self_loops) {
+    const uint64_t digest = account_digests_[graph_.starts[start_index]];
     add_cycles(totals, 1, 1, mix_bits(digest_edge(digest, digest)));
   }
   Array<uint64_t> cycle_counts;
-  for (const CycleGraph::PairingSet& set : graph_->pairing_sets) {
+  for (const CycleGraph::PairingSet& set : graph_.pairing_sets) {
     uint64_t* const set_counts = cycle_counts.extend(set.meetings.size());
     uint64_t digest = 0;
     visit_pairings(set, [&](const PairingBatch& batch) {

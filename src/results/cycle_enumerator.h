@@ -12,7 +12,7 @@ class CycleEnumerator {
  public:
   // The vertices of `graph` are indexes into `accounts`, which are distinct. `graph` must outlive its use
   // here. Throws kCorrupt if the graph has more than kBlockPathCountMax paths.
-  void load_graph(const CycleGraph& graph, const AccountList& accounts);
+  CycleEnumerator(const CycleGraph& graph, const AccountList& accounts);
   const PathCodec& get_codec() const { return codec_; }
 
   // Visits the simple half paths of all pairings of `set`, in order.
@@ -27,8 +27,8 @@ class CycleEnumerator {
   PathExtension make_extension(Direction side, unsigned source_depth, std::span<const Reference> references,
                                std::span<const Vertex> accounts, Array<uint64_t>& digests) const;
 
-  const CycleGraph* graph_ = nullptr;
-  PathCodec codec_;
+  const CycleGraph& graph_;
+  const PathCodec codec_;
   Array<uint64_t> account_digests_;
   std::array<std::array<PathLists, kEntryDepthMax + 1>, 2> entry_paths_;  // by Direction and depth
   std::array<std::array<Array<uint64_t>, kEntryDepthMax + 1>, 2> entry_digests_;

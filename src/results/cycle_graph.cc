@@ -45,7 +45,11 @@ auto list_vertex_columns(auto& graph) {
   return columns;
 }
 
-void clear_columns(auto&... columns) { ((release_excess_capacity(columns), columns.clear()), ...); }
+// Only small columns keep their memory, because the large ones differ from graph to graph.
+void clear_columns(auto&... columns) {
+  constexpr size_t kKeptCapacityMax = 4096;
+  ((columns.clear(), columns.capacity() > kKeptCapacityMax ? columns.shrink_to_fit() : void()), ...);
+}
 
 }  // namespace
 

@@ -41,12 +41,6 @@ inline constexpr Reference kListEndFlag = Reference{1} << 31;
 constexpr uint32_t get_entry_index(Reference reference) { return reference & ~kListEndFlag; }
 constexpr bool is_list_end(Reference reference) { return reference >= kListEndFlag; }
 
-// Columns keep their memory from block to block, but not the sum of the peaks of different blocks.
-template <class T>
-void release_excess_capacity(Array<T>& column) {
-  if (column.capacity() > 2 * column.size() + 4096) column.shrink_to_fit();
-}
-
 struct CycleGraph {
   using Depths = std::array<unsigned, 2>;  // by Direction
 

@@ -22,7 +22,7 @@ class PathCodec {
     uint8_t shift;
   };
 
-  explicit PathCodec(uint32_t account_count = 0) : field_bits_(std::bit_width(account_count | 1)) {
+  explicit PathCodec(uint32_t account_count) : field_bits_(std::bit_width(account_count | 1)) {
     const unsigned fields_per_word = 64 / field_bits_;
     for (unsigned field = 0; field < fields_per_word; ++field)
       low_bits_ |= uint64_t{1} << field * field_bits_;

@@ -11,18 +11,19 @@ AccountList read_block_accounts(ByteSpan block) {
 }
 
 struct BlockReader::State {
+  State(ByteReader payload, ByteSpan block)
+      : accounts(AccountList::read_encoded(payload)),
+        graph(
+            decode_block_graph(load_unaligned<BlockHeader>(block.data()).version, payload, accounts.size())),
+        enumerator(graph, accounts) {}
+
   AccountList accounts;
   CycleGraph graph;
   CycleEnumerator enumerator;
 };
 
-BlockReader::BlockReader(ByteSpan block) : state_(std::make_unique<State>()) {
-  ByteReader payload = open_block_payload(block);
-  state_->accounts = AccountList::read_encoded(payload);
-  const uint8_t version = load_unaligned<BlockHeader>(block.data()).version;
-  state_->graph = decode_block_graph(version, payload, state_->accounts.size());
-  state_->enumerator.load_graph(state_->graph, state_->accounts);
-}
+BlockReader::BlockReader(ByteSpan block)
+    : state_(std::make_unique<State>(open_block_payload(block), block)) {}
 
 BlockReader::~BlockReader() = default;
 

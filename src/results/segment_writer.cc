@@ -11,18 +11,18 @@ constexpr size_t kHeaviestStartCount = 4;
 // cycle. Those are mostly the smallest.
 constexpr size_t kPairingsPerEmptyPairingMin = 64;
 
-}  // namespace
-
-void SegmentWriter::remove_empty_pairings(CycleGraph& graph, std::span<const uint64_t> cycle_counts) {
+void remove_empty_pairings(CycleGraph& graph, AccountList& accounts, std::span<const uint64_t> cycle_counts) {
   if (std::ranges::count(cycle_counts, 0U) * kPairingsPerEmptyPairingMin <= cycle_counts.size()) return;
   Array<uint32_t> is_kept(cycle_counts.size());
   std::ranges::transform(cycle_counts, is_kept.begin(), [](uint64_t count) { return count > 0; });
   graph.keep_pairings(is_kept);
   AccountList used_accounts;
-  used_accounts.append_selected(accounts_, graph.number_vertices());
-  accounts_ = std::move(used_accounts);
+  used_accounts.append_selected(accounts, graph.number_vertices());
+  accounts = std::move(used_accounts);
   ComputePool::run_pending_jobs();
 }
+
+}  // namespace
 
 void SegmentWriter::record_start(Vertex start, uint64_t cycle_count) {
   if (cycle_count == 0) return;
@@ -49,17 +49,19 @@ uint64_t SegmentWriter::record_starts(const CycleGraph& graph, std::span<const V
   return cycle_count;
 }
 
+// Each step frees its memory for the next, which allows larger blocks.
 uint64_t SegmentWriter::write_block(CycleGraph& graph) {
   if (graph.starts.empty()) return 0;
   const Array<Vertex> starts(graph.get_vertices(kForward, 0));
-  resolve_accounts_(graph.number_vertices(), accounts_);
-  enumerator_.load_graph(graph, accounts_);
-  const Array<uint64_t> cycle_counts = enumerator_.count_cycles(totals_);
+  AccountList accounts;
+  resolve_accounts_(graph.number_vertices(), accounts);
+  const Array<uint64_t> cycle_counts = CycleEnumerator(graph, accounts).count_cycles(totals_);
   const uint64_t cycle_count = record_starts(graph, starts, cycle_counts);
   if (cycle_count > 0 && consume_block_) {
-    remove_empty_pairings(graph, cycle_counts);
-    encode_block(graph, accounts_, block_);
-    consume_block_(block_);
+    remove_empty_pairings(graph, accounts, cycle_counts);
+    Buffer block;
+    encode_block(graph, accounts, block);
+    consume_block_(block);
   }
   return cycle_count;
 }

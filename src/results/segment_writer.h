@@ -27,16 +27,12 @@ class SegmentWriter {
   const std::map<Vertex, uint64_t>& get_heaviest_starts() const { return heaviest_starts_; }
 
  private:
-  void remove_empty_pairings(CycleGraph& graph, std::span<const uint64_t> cycle_counts);
   uint64_t record_starts(const CycleGraph& graph, std::span<const Vertex> starts,
                          std::span<const uint64_t> cycle_counts);
   void record_start(Vertex start, uint64_t cycle_count);
 
   AccountResolver resolve_accounts_;
   BlockConsumer consume_block_;
-  AccountList accounts_;
-  CycleEnumerator enumerator_;
-  Buffer block_;
   CycleTotals totals_;
   std::map<Vertex, uint64_t> heaviest_starts_;
 };

@@ -9,7 +9,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr double kReferenceBytes = 8;  // in the graph and in the encoded block
+constexpr double kReferenceBytes = 6;  // with its share of the ends of the lists
 constexpr double kPathBytesMin = 16;
 // A part with one vertex at every position must fit.
 constexpr size_t kReferenceCountMin = 4 * kCycleLengthMax;

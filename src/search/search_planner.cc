@@ -30,10 +30,10 @@ constexpr double kEdgesPerStartMin = 8;
 // What a filter costs each partition whatever its size, as bytes on the wire.
 constexpr double kFilterOverheadBytes = 24;
 
-// An entry of a block has a vertex, a key in a query, a digest and an offset. Its account is in an answer, in
-// that answer's list, in the block's list and in the encoded block, and arrays have spare capacity.
-constexpr size_t kBlockEntryBytes = 32;
-constexpr size_t kBlockAccountCopyCount = 5;
+// While a block is counted, an entry has a vertex, a walk count, two digests and an offset. Before that, its
+// account is in an answer and in two lists.
+constexpr size_t kBlockEntryBytes = 24;
+constexpr size_t kBlockAccountCopyCount = 3;
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
 constexpr size_t kBlockBytesMax = size_t{32} << 20;
