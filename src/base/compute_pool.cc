@@ -17,6 +17,7 @@ constexpr size_t kPreemptionPending = SIZE_MAX - 1;
 constexpr size_t kNestedClassGap = 1;
 
 thread_local ComputePool* held_pool = nullptr;
+thread_local bool is_thread_urgent = false;
 // The calling thread attends to pending work below this cost class.
 thread_local size_t cost_limit = kNothingPending;
 
@@ -157,7 +158,7 @@ double ComputePool::get_busy_slot_seconds() {
 // Free slots are reserved for the preempting threads first.
 void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
   ++waiting_count_;
-  if (resumption == Resumption::kPreempting) {
+  if (resumption == Resumption::kPreempting && (is_thread_urgent || urgent_thread_count_ < slot_count_)) {
     ++preempting_count_;
     update_pending_cost();
     slot_yielded_.wait(lock, [this] { return free_slot_count_ > 0; });
@@ -203,8 +204,16 @@ ComputePool::ExtraSlot::~ExtraSlot() {
   --pool_.slot_count_;
 }
 
-ComputePool::Slot::Slot(ComputePool& pool) { pool.acquire_slot(Resumption::kQueued); }
-ComputePool::Slot::~Slot() { held_pool->release_slot(); }
+ComputePool::Slot::Slot(ComputePool& pool, bool is_urgent) {
+  is_thread_urgent = is_urgent;
+  pool.urgent_thread_count_ += is_urgent;
+  pool.acquire_slot(Resumption::kQueued);
+}
+
+ComputePool::Slot::~Slot() {
+  held_pool->urgent_thread_count_ -= std::exchange(is_thread_urgent, false);
+  held_pool->release_slot();
+}
 
 ComputePool::BlockingScope::BlockingScope(Resumption resumption) : pool_(held_pool), resumption_(resumption) {
   if (pool_ != nullptr) pool_->release_slot();

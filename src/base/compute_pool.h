@@ -44,10 +44,11 @@ class ComputePool {
   // The time for which slots have been held, summed over the slots.
   double get_busy_slot_seconds();
 
-  // Holds a slot for the calling thread.
+  // Holds a slot for the calling thread. While there are as many urgent threads as slots, no other one
+  // preempts.
   class Slot {
    public:
-    explicit Slot(ComputePool& pool);
+    explicit Slot(ComputePool& pool, bool is_urgent = false);
     Slot(const Slot&) = delete;
     ~Slot();
   };
@@ -126,6 +127,7 @@ class ComputePool {
   unsigned waiting_count_ = 0;  // including the preempting threads
   EventPoller* poller_ = nullptr;
   std::atomic<bool> is_polling_ = false;
+  std::atomic<unsigned> urgent_thread_count_ = 0;
   unsigned running_job_count_ = 0;
   bool are_jobs_overdue_ = false;  // until a slot holder looks at `jobs_` again
   double change_time_ = 0;

@@ -29,13 +29,17 @@ class InventoryReporter {
     uint64_t digest = 0;
     std::array<uint64_t, 2> group_versions{};
     std::vector<std::string> listed_ids;
+    bool has_unlisted_ids = false;
   };
 
   std::array<uint64_t, 2> get_group_versions(const std::string& job_id) const;
+  void list_changes(std::vector<std::string> ids, bool lists_all, JobInventory& reported,
+                    InventoryUpdate& update) const;
   void report_job(const std::string& job_id, uint64_t digest, const BlobLister& list_blobs,
                   JobInventory& reported, InventoryUpdate& update) const;
 
   InventoryScope scope_;
+  uint64_t listed_version_ = 0;  // the latest scope whose IDs are all listed
   uint64_t scope_epoch_ = 0;
   uint64_t sequence_ = 0;
   std::map<std::string, JobInventory> inventory_by_job_;

@@ -20,6 +20,7 @@ constexpr unsigned kLoadThreadCountMin = 4;
 constexpr unsigned kLoadThreadCountMax = 16;
 // Loading may take this much of the process overhead.
 constexpr uint64_t kSpareBytesMin = 4 << 20;
+constexpr size_t kDominantQueryDivisor = 4;
 
 Error make_overridden_error() {
   return {ErrorCode::kAborted, "a later command replaced the partitions to load"};
@@ -44,8 +45,12 @@ class PartitionServer::Client : public PartitionClient {
                         const std::function<void()>& while_waiting) override {
     if (std::ranges::all_of(queries, &Buffer::empty)) return while_waiting();
     QueryFanOut fan_out(server_.transport_, server_.router_, graph_id_, stop_token_);
+    size_t total_bytes = 0;
+    for (const Buffer& query : queries) total_bytes += query.size();
     for (uint32_t index = 0; index < queries.size(); ++index) {
-      if (!queries[index].empty()) fan_out.add_query(index, std::move(queries[index]), answers[index]);
+      const bool is_dominant = queries[index].size() > total_bytes / kDominantQueryDivisor;
+      if (!queries[index].empty())
+        fan_out.add_query(index, std::move(queries[index]), answers[index], is_dominant);
     }
     fan_out.send_queries();
     while_waiting();

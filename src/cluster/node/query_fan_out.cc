@@ -42,8 +42,8 @@ QueryFanOut::~QueryFanOut() {
   for (const auto& [node, byte_count] : called_nodes_) router_.add_outstanding_bytes(node, -byte_count);
 }
 
-void QueryFanOut::add_query(uint32_t partition_index, Buffer query, Buffer& answer) {
-  queries_.push_back({partition_index, std::move(query), &answer});
+void QueryFanOut::add_query(uint32_t partition_index, Buffer query, Buffer& answer, bool is_dominant) {
+  queries_.push_back({partition_index, std::move(query), &answer, is_dominant});
   ++inbox_->missing_answer_count;
   advance_query(queries_.size() - 1, 0, get_monotonic_seconds());
 }
@@ -99,7 +99,8 @@ double QueryFanOut::advance_query(size_t query_index, double hedge_delay_seconds
   hedge_delay_seconds += get_size_allowance_seconds(query.body);
   if (query.awaited_nodes.empty()) {
     if (now < query.call_time) return query.call_time;
-    if (const auto node = router_.select_replica(query.partition_index, query.tried_nodes, true, now)) {
+    if (const auto node =
+            router_.select_replica(query.partition_index, query.tried_nodes, true, now, query.is_dominant)) {
       call_replica(query_index, *node, now);
       return now + hedge_delay_seconds;
     }

@@ -19,8 +19,9 @@ class QueryFanOut {
   // Cancels the calls that lost.
   ~QueryFanOut();
 
-  // `answer` must stay valid until wait_for_answers ends.
-  void add_query(uint32_t partition_index, Buffer query, Buffer& answer);
+  // `answer` must stay valid until wait_for_answers ends. A dominant query has much of the fan-out's bytes,
+  // as in a stolen task. Its partition probably has many such readers, so it is spread over all replicas.
+  void add_query(uint32_t partition_index, Buffer query, Buffer& answer, bool is_dominant = false);
   // Sends the queries that were added, if wait_for_answers will not follow at once.
   void send_queries();
   // Releases the compute slot while it waits. Throws kUnavailable, kAborted, or kCorrupt if a replica says
@@ -32,6 +33,7 @@ class QueryFanOut {
     uint32_t partition_index;
     Payload body;
     Buffer* answer;
+    bool is_dominant;
     bool is_answered = false;
     std::vector<std::string> tried_nodes;
     std::vector<std::string> awaited_nodes;  // in the order of the calls

@@ -53,13 +53,14 @@ void ReplicaRouter::set_routes(const PartitionRoutes& routes) {
 
 std::optional<std::string> ReplicaRouter::select_replica(uint32_t partition_index,
                                                          std::span<const std::string> tried_nodes,
-                                                         bool accepts_avoided, double now) {
+                                                         bool accepts_avoided, double now,
+                                                         bool uses_all_replicas) {
   const std::lock_guard lock(mutex_);
   if (partition_index >= replicas_by_partition_.size()) return std::nullopt;
-  const auto get_penalty = [now](Replica replica) {
+  const auto get_penalty = [&](Replica replica) {
     const Health& health = replica->second;
     return std::tuple(std::max(health.avoid_end_time, now), now < health.slow_end_time,
-                      health.outstanding_bytes);
+                      health.outstanding_bytes, uses_all_replicas ? health.answer_time : 0);
   };
   Replica best = nullptr;
   size_t peer_count = 0;
@@ -68,7 +69,7 @@ std::optional<std::string> ReplicaRouter::select_replica(uint32_t partition_inde
     if (best == nullptr || get_penalty(replica) < get_penalty(best)) best = replica;
     if (now >= std::max(replica->second.avoid_end_time, replica->second.slow_end_time))
       peer_count += replicas_by_partition_.size() - 1;
-    if (peer_count >= kPeerCountPreferred) break;
+    if (peer_count >= kPeerCountPreferred && !uses_all_replicas) break;
   }
   if (best == nullptr || (!accepts_avoided && now < best->second.avoid_end_time)) return std::nullopt;
   return best->first;

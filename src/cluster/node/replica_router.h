@@ -24,9 +24,10 @@ class ReplicaRouter {
   void set_routes(const PartitionRoutes& routes);
 
   // The best replica that is not in `tried_nodes`. An avoided one is the last resort if `accepts_avoided`.
+  // With `uses_all_replicas`, equally loaded replicas take turns, whatever their cell.
   std::optional<std::string> select_replica(uint32_t partition_index,
                                             std::span<const std::string> tried_nodes, bool accepts_avoided,
-                                            double now);
+                                            double now, bool uses_all_replicas = false);
   // `byte_count` is negative once the query has ended.
   void add_outstanding_bytes(const std::string& node, ptrdiff_t byte_count);
   void record_answer(uint32_t partition_index, const std::string& node, double latency_seconds, double now);

@@ -101,7 +101,11 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, const Work
   WorkerResult result;
   const std::stop_token stop_token = attempt.stop_source.get_token();
   exchange_service_.run_worker(membership, stop_token, [&](Exchange& exchange) {
-    const ComputePool::Slot slot(pool_);
+    // A heavy start vertex goes ahead of the ranges on its node, which can be divided to fill the search's
+    // tail.
+    const SearchTask& task = request.search().task();
+    const ComputePool::Slot slot(
+        pool_, !request.search().send_paths() && task.end_start() == task.first_start() + 1);
     WorkerContext context{
         {blobs, share.program_bytes, spill_directory, stop_token, attempt.counters[local_index]}, exchange};
     const auto measure_cpu_seconds = start_thread_cpu_timer();

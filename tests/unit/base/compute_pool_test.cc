@@ -68,24 +68,42 @@ TEST(ComputePoolTest, RunsOverdueJobsWhileTheSlotHolderDoesNotYield) {
   pending_jobs.wait();
 }
 
+void block_and_preempt(ComputePool& pool, std::latch& has_released, std::latch& is_slot_taken,
+                       std::atomic<bool>& has_resumed) {
+  const ComputePool::Slot slot(pool);
+  {
+    const ComputePool::BlockingScope blocking(ComputePool::Resumption::kPreempting);
+    has_released.count_down();
+    is_slot_taken.wait();
+  }
+  has_resumed = true;
+}
+
 TEST(ComputePoolTest, LendsTheSlotToAPreemptingThread) {
   ComputePool pool(1);
   std::latch has_released(1);
   std::latch is_slot_taken(1);
   std::atomic<bool> has_resumed = false;
-  const std::jthread preempting_thread([&] {
-    const ComputePool::Slot slot(pool);
-    {
-      const ComputePool::BlockingScope blocking(ComputePool::Resumption::kPreempting);
-      has_released.count_down();
-      is_slot_taken.wait();
-    }
-    has_resumed = true;
-  });
+  const std::jthread preempting_thread(
+      [&] { block_and_preempt(pool, has_released, is_slot_taken, has_resumed); });
   has_released.wait();
   const ComputePool::Slot slot(pool);
   is_slot_taken.count_down();
   while (!has_resumed) ComputePool::run_pending_jobs();
+}
+
+TEST(ComputePoolTest, DoesNotLendTheSlotOfAnUrgentThreadToAnotherKind) {
+  ComputePool pool(1);
+  std::latch has_released(1);
+  std::latch is_slot_taken(1);
+  std::atomic<bool> has_resumed = false;
+  const std::jthread other_thread([&] { block_and_preempt(pool, has_released, is_slot_taken, has_resumed); });
+  has_released.wait();
+  const ComputePool::Slot slot(pool, /*is_urgent=*/true);
+  is_slot_taken.count_down();
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  ComputePool::run_pending_jobs();
+  EXPECT_FALSE(has_resumed);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ TEST_F(SearchSchedulerTest, RunsTasksInTheirHomePartitionsAndFinishesRangesInOrd
     return status.state() == JOB_COMPLETE;
   }));
   job.expect_exact_results();
-  EXPECT_LT(compute_stolen_share(), 0.1);
+  EXPECT_LT(compute_stolen_share(), 0.2) << "a random choice gives 0.75";
 }
 
 TEST_F(SearchSchedulerTest, StealsFromAPartitionWhoseNodesAreSlow) {

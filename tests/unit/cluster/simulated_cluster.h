@@ -37,7 +37,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   // Stalls the store after `count` transactions, counted from the next one of `step`.
   void stall_metadata_at(std::string step, size_t count) { planned_stall_ = {std::move(step), count}; }
 
-  const CoordinatorEnvironment& get_environment() const { return *this; }
+  CoordinatorEnvironment& get_environment() { return *this; }
   double get_time_seconds() const override { return now_; }
   void run_for(double seconds);
   // Returns false if `condition` is still false after `timeout_seconds`.

@@ -206,7 +206,7 @@ void BlobCatalog::apply_inventory(NodeIndex node, const InventoryUpdate& update)
   }
   for (const std::string& id : update.removed()) remove_copy(id, node);
   for (const std::string& id : update.added()) {
-    if (!is_in_scope(scope_, id, update.scope_version())) continue;
+    if (!is_in_scope(scope_, id)) continue;
     const auto [position, is_new] = entries_.try_emplace(id);
     auto& [key, entry] = *position;
     std::erase_if(entry.copies, [node](const CatalogEntry::Copy& copy) { return copy.node == node; });

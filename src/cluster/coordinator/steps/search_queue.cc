@@ -5,14 +5,14 @@
 namespace roundtrip {
 namespace {
 
-// A partition may lag by this part of the ranges. If all stealing were left to the end, the replicas of the
-// last partition would have to answer most queries of the whole cluster.
-constexpr size_t kLagDivisor = 4;
+// A partition may lag by this part of its remaining ranges. If all stealing were left to the end, the
+// replicas of the last partition would have to answer most queries of the whole cluster.
+constexpr size_t kLagDivisor = 8;
 
 }  // namespace
 
 SearchQueue::SearchQueue(uint32_t partition_count, size_t range_count)
-    : position_lag_max_(1 + range_count / kLagDivisor), entries_by_home_partition_(partition_count) {}
+    : range_count_(range_count), entries_by_home_partition_(partition_count) {}
 
 std::set<SearchQueue::Entry>& SearchQueue::get_home_entries(const Entry& entry) {
   return entry.home_partition ? entries_by_home_partition_.at(*entry.home_partition) : entries_without_home_;
@@ -42,7 +42,9 @@ std::optional<SearchQueue::Entry> SearchQueue::select_entry(std::span<const uint
     const std::optional<Entry> entry = find_first(entries_by_home_partition_[partition]);
     if (entry && (!local || entry < local)) local = entry;
   }
-  return first && local && local->position <= first->position + position_lag_max_ ? local : first;
+  if (!first || !local) return first;
+  const size_t lag_max = 1 + (range_count_ - first->position) / kLagDivisor;
+  return local->position <= first->position + lag_max ? local : first;
 }
 
 }  // namespace roundtrip

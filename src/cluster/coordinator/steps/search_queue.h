@@ -38,7 +38,7 @@ class SearchQueue {
  private:
   std::set<Entry>& get_home_entries(const Entry& entry);
 
-  const size_t position_lag_max_;
+  const size_t range_count_;
   size_t slice_count_ = 0;
   std::set<Entry> entries_;
   std::vector<std::set<Entry>> entries_by_home_partition_;
