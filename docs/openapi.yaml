@@ -705,6 +705,7 @@ components:
           properties:
             finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
             partitions:
+              description: Empty for an archived job, as is `node_usage`.
               type: array
               items:
                 type: object
