@@ -47,7 +47,8 @@ SearchResult run_search(WorkerContext& context, PartitionClient& partitions, con
                                   ? context.memory_bytes
                                   : std::min(context.memory_bytes, request.memory_limit());
   SearchPlanner planner(request, memory_bytes, estimate_account_bytes(reader.find_sample_partition(0)),
-                        reader.count_remote_partitions());
+                        reader.count_remote_partitions(),
+                        reader.is_local(request.task().first_start() % request.layout().partition_count()));
 
   std::unique_ptr<BlobWriter> segment;
   const BlockConsumer store_block = [&](ByteSpan block) {

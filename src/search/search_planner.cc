@@ -61,7 +61,7 @@ constexpr std::array<FilterOption, 6> kFilterOptions = {
 }  // namespace
 
 SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, size_t account_bytes,
-                             size_t remote_partition_count)
+                             size_t remote_partition_count, bool is_start_local)
     : search_depth_(std::max(request.max_length(), 2U)),
       quantum_seconds_(request.quantum_seconds()),
       concurrent_task_count_(request.concurrent_task_count()),
@@ -70,6 +70,8 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
       remote_partition_count_(static_cast<double>(remote_partition_count)),
       remote_share_(remote_partition_count_ / request.layout().partition_count()),
+      cut_edge_share_(get_cut_edge_share(request.layout())),
+      is_start_local_(is_start_local),
       fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
       edges_per_row_(graph_edge_count_ / vertex_count_) {
   vertex_bytes_ =
@@ -129,21 +131,34 @@ void SearchPlanner::record_rows(double row_count, double edge_count) {
 
 FilterShape SearchPlanner::select_filter(size_t row_count, size_t opposite_size,
                                          double class_fraction) const {
-  const double row_bytes =
-      static_cast<double>(row_count) * edges_per_row_ * class_fraction * vertex_bytes_ * remote_share_;
-  if (row_bytes <= remote_partition_count_ * kFilterOverheadBytes) return {};
-  const double vertex_count = static_cast<double>(opposite_size);
+  // The share of the walks of `length` edges that end outside the start vertex's partition, and are remote.
+  const auto get_departed_share = [this](double length) {
+    return std::min(1 - std::pow(1 - cut_edge_share_, length), remote_share_);
+  };
+  const double row_bytes = static_cast<double>(row_count) * edges_per_row_ * class_fraction * vertex_bytes_;
+  const double overhead_bytes = remote_partition_count_ * kFilterOverheadBytes;
+  if (row_bytes * remote_share_ <= overhead_bytes) return {};
+  const auto vertex_count = static_cast<double>(opposite_size);
   const double removable_bytes =
       row_bytes * std::max(1 - vertex_count / (vertex_count_ * class_fraction), 0.0);
+  const double departed_row_share = get_departed_share(std::max(search_depth_ / 2.0 - 1, 1.0));
   FilterShape best;
-  double best_saving = 0;
-  for (const FilterOption& option : kFilterOptions) {
-    const double filter_bytes = vertex_count * option.bits_per_vertex / 8;
-    const double saving = removable_bytes * (1 - option.false_positive_rate) -
-                          remote_partition_count_ * (filter_bytes + kFilterOverheadBytes);
-    if (saving <= best_saving) continue;
-    best_saving = saving;
-    best = {static_cast<size_t>(filter_bytes) / VertexFilter::kWordBytes + 1, option.probe_count};
+  double best_saving = overhead_bytes;
+  for (const bool is_per_partition : {false, true}) {
+    const double tested_share = is_per_partition  ? departed_row_share * (1 - cut_edge_share_)
+                                : is_start_local_ ? departed_row_share
+                                                  : remote_share_;
+    const double inserted_share =
+        is_per_partition ? get_departed_share(search_depth_ / 2.0) / remote_partition_count_ : 1;
+    for (const FilterOption& option : kFilterOptions) {
+      const double filter_bytes = vertex_count * inserted_share * option.bits_per_vertex / 8;
+      const double saving = removable_bytes * tested_share * (1 - option.false_positive_rate) -
+                            remote_partition_count_ * filter_bytes;
+      if (saving <= best_saving) continue;
+      best_saving = saving;
+      best = {static_cast<size_t>(filter_bytes) / VertexFilter::kWordBytes + 1, option.probe_count,
+              is_per_partition};
+    }
   }
   return best;
 }

@@ -17,6 +17,7 @@ struct BlockLimits {
 struct FilterShape {
   size_t word_count = 0;  // 0 for no filter
   unsigned probe_count = 0;
+  bool is_per_partition = false;
 };
 
 class SearchPlanner {
@@ -30,7 +31,7 @@ class SearchPlanner {
 
   // `account_bytes` is the mean memory of an account in an AccountList.
   SearchPlanner(const SearchRequest& request, size_t memory_bytes, size_t account_bytes,
-                size_t remote_partition_count);
+                size_t remote_partition_count, bool is_start_local);
 
   // The sum of the two sides' depths.
   unsigned get_search_depth() const { return search_depth_; }
@@ -54,7 +55,8 @@ class SearchPlanner {
   void record_rows(double row_count, double edge_count);
 
   // The filter of the other side's `opposite_size` targets that minimizes the bytes of reading `row_count`
-  // rows, of whose neighbors `class_fraction` are selected. Every remote partition gets all of it.
+  // rows, of whose neighbors `class_fraction` are selected. Every remote partition gets all of it or,
+  // because a community's rows mostly lead into the same partition, only a filter of its own vertices.
   FilterShape select_filter(size_t row_count, size_t opposite_size, double class_fraction) const;
 
   // Divides `slice`, whose first layers have `sizes` and whose next ones would have `next_sizes`, into slices
@@ -84,6 +86,8 @@ class SearchPlanner {
   double vertex_bytes_;
   double remote_partition_count_;
   double remote_share_;
+  double cut_edge_share_;
+  bool is_start_local_;
 
   size_t layer_bytes_max_;
   size_t edge_bytes_min_;

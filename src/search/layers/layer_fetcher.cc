@@ -42,7 +42,8 @@ void LayerFetcher::prepare_filter(const Expansion& expansion) {
                                    store_.estimate_side_size(expansion.opposite, options_.vertex_class),
                                    options_.vertex_class.get_fraction());
   }
-  filter_.reset(shape.word_count, shape.probe_count, /*seed=*/0);
+  filter_.reset(shape.word_count, shape.probe_count, /*seed=*/0,
+                shape.is_per_partition ? partitions_.size() : 1);
   if (shape.word_count > 0) store_.insert_side_targets(expansion.opposite, options_.vertex_class, filter_);
 }
 
@@ -167,7 +168,7 @@ bool LayerFetcher::try_request_rows(LayerId layer, Direction side, bool filters_
     frontier_keys_.take_keys(sort_keys, partition, request.keys);
     if (filter_.get_filter().word_count > 0 && (filters_local_rows || !reader_.is_local(partition))) {
       request.filters.reserve(kExpectedFilterBytesPerKey * expected_key_count_);
-      request.add_filter(first_key, filter_.get_filter());
+      request.add_filter(first_key, filter_.get_partition_filter(partition));
     }
     runs_.push_back(
         {layer, partition, first_key, static_cast<uint32_t>(request.keys.size() - first_key), side});

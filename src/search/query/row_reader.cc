@@ -44,7 +44,8 @@ class StripLister {
  public:
   StripLister(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
               ByteSpan filters)
-      : table_(partition.rows[direction]),
+      : partition_(partition),
+        table_(partition.rows[direction]),
         neighbor_step_(VertexCodec(partition.layout.vertex_count()).get_width() << 8),
         keys_(keys),
         filters_(filters) {}
@@ -130,8 +131,12 @@ class StripLister {
       key_count = std::min(key_count, filters_.read_varint());
       if (std::exchange(is_filter_next_, !is_filter_next_)) {
         const uint64_t shape = filters_.read_varint();
-        const ByteSpan words = filters_.read_bytes(shape / 4 * VertexFilter::kWordBytes);
-        filter_ = {words.data(), static_cast<uint32_t>(shape / 4), static_cast<uint8_t>(shape % 4)};
+        const ByteSpan words = filters_.read_bytes(shape / 8 * VertexFilter::kWordBytes);
+        filter_ = {words.data(), static_cast<uint32_t>(shape / 8), static_cast<uint8_t>(shape % 4)};
+        if ((shape & 4) != 0) {
+          filter_.partition_count = partition_.layout.partition_count();
+          filter_.partition = partition_.index;
+        }
         for (size_t i = 0; i < std::min(words.size() + kCacheLineBytes, kPrefetchedFilterBytesMax);
              i += kCacheLineBytes)
           __builtin_prefetch(words.data() + i);
@@ -140,6 +145,7 @@ class StripLister {
     filter_end_ += key_count;
   }
 
+  const GraphPartition& partition_;
   const RowTable& table_;
   uint64_t neighbor_step_;  // advances a Strip by one neighbor
   std::span<const uint32_t> keys_;
@@ -305,7 +311,8 @@ HWY_EXPORT(read_by_lanes);
 void RowRequest::add_filter(size_t first_key, const VertexFilter& filter) {
   append_varint(filters, first_key - std::exchange(filtered_key_end, keys.size()));
   append_varint(filters, keys.size() - first_key);
-  append_varint(filters, 4 * uint64_t{filter.word_count} + filter.probe_count);
+  append_varint(filters,
+                8 * uint64_t{filter.word_count} + (filter.partition_count > 1 ? 4 : 0) + filter.probe_count);
   filters.append({filter.words, filter.word_count * VertexFilter::kWordBytes});
 }
 

@@ -15,7 +15,7 @@ struct RowRequest {
 
   Array<uint32_t> keys;
   // For each filter: the varint count of unfiltered keys before it, its varint key count, the varint
-  // 4 * word_count + probe_count, and its words.
+  // 8 * word_count + probe_count, plus 4 if it covers only this partition's vertices, and its words.
   Buffer filters;
   size_t filtered_key_end = 0;
 };

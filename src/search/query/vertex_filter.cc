@@ -43,7 +43,13 @@ class FilterHash {
   VertexVector word_count_, word_multiplier_, bit_multiplier_, second_bit_, third_bit_;
 };
 
-void insert_by_lanes(const VertexFilter& filter, std::span<const Vertex> vertices, uint8_t* words) {
+HWY_INLINE VertexVector get_partitions(VertexVector vertices, const VertexFilter& filter) {
+  VertexVector partitions;
+  divide_lanes(vertices, filter.partition_count, partitions);
+  return partitions;
+}
+
+void insert_by_lanes(const VertexFilter filter, std::span<const Vertex> vertices, uint8_t* words) {
   const FilterHash hash(filter);
   HWY_ALIGN std::array<uint32_t, kChunkSize> word_indexes;
   HWY_ALIGN std::array<uint32_t, kChunkSize> patterns;
@@ -51,7 +57,10 @@ void insert_by_lanes(const VertexFilter& filter, std::span<const Vertex> vertice
     const size_t count = std::min(kChunkSize, vertices.size() - first);
     for (size_t i = 0; i < count; i += kVertexLaneCount) {
       const VertexVector lanes = load_lanes(&vertices[first + i]);
-      store_lanes(hash.get_word_indexes(lanes), &word_indexes[i]);
+      VertexVector indexes = hash.get_word_indexes(lanes);
+      if (filter.partition_count > 1)
+        indexes = simd::MulAdd(get_partitions(lanes, filter), broadcast_value(filter.word_count), indexes);
+      store_lanes(indexes, &word_indexes[i]);
       store_lanes(simd::IfThenElseZero(select_first_lanes(count - i), hash.get_patterns(lanes)),
                   &patterns[i]);
     }
@@ -82,7 +91,8 @@ constexpr size_t kStepSize = std::max<size_t>(kVertexLaneCount, 8);
 template <bool kHasClass, bool kHasFilter>
 HWY_INLINE void test_chunks(const VertexSelection& selection, std::span<const Vertex> vertices,
                             uint8_t* bits) {
-  const FilterHash hash(selection.filter);
+  const VertexFilter filter = selection.filter;
+  const FilterHash hash(filter);
   const VertexVector first_key = broadcast_value(selection.vertex_class.first_key);
   const VertexVector key_range = broadcast_value(selection.vertex_class.get_key_count() - 1);
   const auto test_class = [&](VertexVector lanes) HWY_ATTR {
@@ -106,7 +116,11 @@ HWY_INLINE void test_chunks(const VertexSelection& selection, std::span<const Ve
         const VertexVector lanes = load_lanes(chunk + step + i);
         auto selected = kHasClass ? test_class(lanes) : select_first_lanes(kVertexLaneCount);
         if (kHasFilter) {
-          const VertexVector missing = simd::AndNot(load_lanes(&words[step + i]), hash.get_patterns(lanes));
+          VertexVector missing = simd::AndNot(load_lanes(&words[step + i]), hash.get_patterns(lanes));
+          if (filter.partition_count > 1) {
+            missing = simd::IfThenElseZero(
+                simd::Eq(get_partitions(lanes, filter), broadcast_value(filter.partition)), missing);
+          }
           selected = simd::And(selected, simd::Eq(missing, simd::Zero(kVertexTag)));
         }
         step_bits |= simd::BitsFromMask(kVertexTag, selected) << i;
@@ -164,10 +178,19 @@ void FilterBuilder::reset(size_t expected_vertex_count, unsigned seed) {
                                       : reset_as_bitmap();
 }
 
-void FilterBuilder::reset(size_t word_count, unsigned probe_count, unsigned seed) {
-  words_.assign(word_count * VertexFilter::kWordBytes, 0);
+void FilterBuilder::reset(size_t word_count, unsigned probe_count, unsigned seed, uint32_t partition_count) {
+  words_.assign(partition_count * word_count * VertexFilter::kWordBytes, 0);
   filter_ = {words_.data(), static_cast<uint32_t>(word_count), static_cast<uint8_t>(probe_count),
-             static_cast<uint8_t>(seed)};
+             static_cast<uint8_t>(seed), partition_count};
+}
+
+VertexFilter FilterBuilder::get_partition_filter(uint32_t partition) const {
+  VertexFilter filter = filter_;
+  if (filter.partition_count > 1) {
+    filter.partition = partition;
+    filter.words += VertexFilter::kWordBytes * filter.word_count * partition;
+  }
+  return filter;
 }
 
 void FilterBuilder::insert_vertices(std::span<const Vertex> vertices) {

@@ -17,6 +17,9 @@ struct VertexFilter {
   uint32_t word_count = 0;               // 0 if the filter admits every vertex
   uint8_t probe_count = kProbeCountMax;  // 0 for a bitmap
   uint8_t seed = 0;                      // filters with different seeds err independently
+  // The filter admits every vertex of the other partitions.
+  uint32_t partition_count = 1;
+  uint32_t partition = 0;
 };
 
 // Calls `visit(first_index, vertices)` with `get_vertex` of consecutive chunks of `values`.
@@ -39,7 +42,8 @@ class FilterBuilder {
 
   // These empty the filter. The first suits a filter that stays in this process.
   void reset(size_t expected_vertex_count, unsigned seed);
-  void reset(size_t word_count, unsigned probe_count, unsigned seed);
+  // With a `partition_count`, the vertices of each partition get a filter of `word_count` words.
+  void reset(size_t word_count, unsigned probe_count, unsigned seed, uint32_t partition_count = 1);
   void reset_as_bitmap() { reset(bitmap_word_count_, /*probe_count=*/0, /*seed=*/0); }
   // `vertices` must be padded, as the memory of an Array is.
   void insert_vertices(std::span<const Vertex> vertices);
@@ -47,6 +51,7 @@ class FilterBuilder {
     visit_vertex_chunks(values, get_vertex, [this](size_t, auto vertices) { insert_vertices(vertices); });
   }
   const VertexFilter& get_filter() const { return filter_; }
+  VertexFilter get_partition_filter(uint32_t partition) const;
 
  private:
   size_t bitmap_word_count_ = SIZE_MAX;

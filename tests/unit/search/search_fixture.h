@@ -127,6 +127,7 @@ struct SearchOptions {
   double quantum_seconds = 3600;
   std::chrono::milliseconds query_latency{0};
   Vertex first_rank = 0;
+  std::optional<double> cut_edge_share;
   std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
 
@@ -163,6 +164,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   partitions.query_latency = options.query_latency;
   SearchRequest base_request;
   *base_request.mutable_layout() = partitions.layout;
+  if (options.cut_edge_share) base_request.mutable_layout()->set_cut_edge_share(*options.cut_edge_share);
   base_request.set_min_length(options.min_length);
   base_request.set_max_length(options.max_length);
   base_request.set_send_paths(options.send_paths);

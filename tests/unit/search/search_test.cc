@@ -126,6 +126,23 @@ TEST_P(SearchTest, SlicesPartitionTheCycles) {
   EXPECT_GT(slice_task_count, GetParam() ? 25 : 100);
 }
 
+TEST(BatchSearchTest, FiltersPerPartitionKeepEveryCycleAndSaveBytesWithCommunities) {
+  constexpr Vertex kPartitionCount = 7;
+  constexpr Vertex kCommunitySize = 1500;
+  constexpr Vertex kVertexCount = kPartitionCount * kCommunitySize;
+  std::mt19937_64 random(1);
+  EdgeSet edges;
+  for (Vertex index = 0; index < 8 * kVertexCount; ++index) {
+    const Vertex source = index % kVertexCount;
+    const Vertex partition = (random() % 4 == 0 ? random() : source) % kPartitionCount;
+    edges.emplace(source, random() % kCommunitySize * kPartitionCount + partition);
+  }
+  SearchOptions options{.max_length = 4, .partition_count = kPartitionCount};
+  const size_t plain_bytes = search_graph(edges, kVertexCount, options).wire_bytes;
+  options.cut_edge_share = 0.25;
+  EXPECT_LT(expect_exact_search(edges, kVertexCount, options).wire_bytes, plain_bytes * 0.95);
+}
+
 TEST(BatchSearchTest, StridedTasksPartitionTheCycles) {
   for (unsigned seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
