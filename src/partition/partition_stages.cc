@@ -12,6 +12,9 @@ namespace {
 // A piece may exceed the mean by one part in this many without running again.
 constexpr uint64_t kPieceSlackDivisor = 4;
 
+// Weak ties join communities only up to this share of a partition, so that they can still be packed whole.
+constexpr double kWeakPartitionShareMax = 0.5;
+
 // Two row offsets and an account key.
 constexpr uint64_t kPieceBytesPerVertex = 16;
 // Of a shard's task: the open groups of all destinations, and the rounding of large arrays to huge pages.
@@ -55,6 +58,9 @@ PartitionParameters make_parameters(const PartitionInput& input) {
                                      sum_shard_sizes(input.shards).edge_count() >=
                                          options.clustered_edge_count_min);
   }
+  // A layout without GraphLayout::label_partition_count is older than this limit.
+  const bool limits_weak_ties = !options.original_layout || options.original_layout->label_partition_count() != 0;
+  parameters.set_weak_share_max(limits_weak_ties ? kWeakPartitionShareMax / layout.partition_count() : 1);
   return parameters;
 }
 
