@@ -13,6 +13,8 @@ namespace {
 // The limits of the imbalance. One partition can deviate by twice as much.
 constexpr double kDegreeTolerance = 0.02;
 constexpr double kProductTolerance = 0.06;
+// This slack doubles both.
+constexpr double kDoublingSlack = 0.075;
 // No community is cut for this many vertices. The ranking evens them out with those of the lowest degrees.
 constexpr double kVertexTolerance = 0.015;
 constexpr double kStepSize = 1.0 / 128;
@@ -70,7 +72,9 @@ class CommunityPacker {
     sum.add_share(remainder.size, share);
     const double degree_error = (sum.degree_sum - sum.vertex_count) / kDegreeTolerance;
     const double product_error = (sum.product_sum - sum.vertex_count) / kProductTolerance;
-    return degree_error * degree_error + product_error * product_error;
+    const double tolerance_factor = 1 + slack_ / kDoublingSlack;
+    return (degree_error * degree_error + product_error * product_error) /
+           (tolerance_factor * tolerance_factor);
   }
 
   double get_step_share(const Remainder& remainder) const {
@@ -135,16 +139,23 @@ PlacementEstimate estimate_placement(std::span<const CommunitySize> communities,
   CommunitySize graph;
   for (const CommunitySize& size : communities) graph.add_share(size, 1);
   std::vector<double> edge_shares(partition_count);
+  std::vector<double> product_shares(partition_count);
   double local_share = 0;
   for (size_t index = 0; index < parts.size(); ++index) {
     for (const auto [partition, share] : parts[index]) {
       const double edge_share = communities[index].degree_sum / graph.degree_sum * share;
       edge_shares[partition] += edge_share;
+      product_shares[partition] += communities[index].product_sum / graph.product_sum * share;
       local_share += internal_share * edge_share * share;
     }
   }
-  for (const double edge_share : edge_shares) local_share += (1 - internal_share) * edge_share * edge_share;
-  return {partition_count, std::max(1 - local_share, 0.0), std::ranges::max(edge_shares) * partition_count};
+  double load_share = 0;
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    const double edge_share = edge_shares[partition];
+    local_share += (1 - internal_share) * edge_share * edge_share;
+    load_share = std::max({load_share, edge_share, (edge_share + product_shares[partition]) / 2});
+  }
+  return {partition_count, std::max(1 - local_share, 0.0), load_share * partition_count};
 }
 
 }  // namespace roundtrip

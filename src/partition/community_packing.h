@@ -37,7 +37,7 @@ std::vector<std::vector<CommunityPart>> pack_communities(std::span<const Communi
 struct PlacementEstimate {
   uint32_t partition_count = 1;
   double cut_edge_share = 0;
-  double load_ratio = 1;  // the edges of the largest partition, relative to the mean
+  double load_ratio = 1;  // the memory or the work of the largest partition, relative to the mean
 };
 
 // Of that packing, if the share `internal_share` of the edges stays in a community and the rest is random.

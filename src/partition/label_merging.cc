@@ -38,7 +38,8 @@ MergeTable create_merge_table(const PartitionTask& task) {
     edges.push_back(pack_key(first_node, intern_label(reader.read_value<Label>())));
   });
   task.check_memory(edges.size() * kBytesPerPair + nodes.size() * kBytesPerLabel);
-  const Array<uint32_t> communities = cluster_by_modularity(edges, nodes.size(), task.get_parameters().weak_share_max());
+  const Array<uint32_t> communities =
+      cluster_by_modularity(edges, nodes.size(), task.get_parameters().weak_share_max());
 
   Array<uint32_t> edge_counts(nodes.size(), 0);  // by community
   for (const uint64_t edge : edges) ++edge_counts[communities[get_low_half(edge)]];

@@ -106,7 +106,7 @@ Array<uint64_t> update_sample_labels(const PartitionTask& task, Array<Label>& la
 
 // A weighted Boyer-Moore vote: a label stays while it has a lead, which one with over a third of the votes
 // tends to keep. Unlike a list of votes, the state of all vertices fits the cache.
-void update_all_labels(const PartitionTask& task, Array<Label>& labels) {
+LabelChanges update_all_labels(const PartitionTask& task, const ShardDegrees& degrees, Array<Label>& labels) {
   Array<uint64_t> states(labels.size());  // (label, lead)
   Array<uint32_t> leads = task.load_array(PartitionChannel::kLeads);
   if (leads.empty()) {
@@ -129,10 +129,18 @@ void update_all_labels(const PartitionTask& task, Array<Label>& labels) {
   };
   receive_link_values(task, kAllLinks, static_cast<Direction>(task.get_parameters().round().direction()),
                       add_votes);
-  std::ranges::transform(states, labels.begin(), get_high_half);
+  LabelChanges changes;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    const uint64_t degree = uint64_t{degrees[kForward][index]} + degrees[kBackward][index];
+    const Label label = get_high_half(states[index]);
+    changes.set_degree_sum(changes.degree_sum() + degree);
+    changes.set_changed_degree_sum(changes.changed_degree_sum() +
+                                   degree * (std::exchange(labels[index], label) != label));
+  }
   std::ranges::transform(states, leads.begin(),
                          [](uint64_t state) { return std::min(get_low_half(state), kCarriedLeadMax); });
   task.save_array(PartitionChannel::kLeads, leads);
+  return changes;
 }
 
 LabelAgreement measure_agreement(const Array<uint64_t>& pairs) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "partition/links.h"
+#include "partition/vertex_order.h"
 
 namespace roundtrip {
 
@@ -22,7 +23,7 @@ Array<Label> make_initial_labels(const PartitionTask& task, const Array<uint32_t
 // Some links of the sample never vote. The result has the labels of their two ends as packed keys.
 Array<uint64_t> update_sample_labels(const PartitionTask& task, Array<Label>& labels);
 // Only extends the sample's communities, so it has no size limit, and approximates the most frequent label.
-void update_all_labels(const PartitionTask& task, Array<Label>& labels);
+LabelChanges update_all_labels(const PartitionTask& task, const ShardDegrees& degrees, Array<Label>& labels);
 
 // Unlike agreement over voting links, this exceeds chance only if the graph has communities.
 LabelAgreement measure_agreement(const Array<uint64_t>& pairs);

@@ -106,7 +106,8 @@ class Level {
 
 }  // namespace
 
-Array<uint32_t> cluster_by_modularity(std::span<const uint64_t> edges, uint32_t node_count, double weak_share_max) {
+Array<uint32_t> cluster_by_modularity(std::span<const uint64_t> edges, uint32_t node_count,
+                                      double weak_share_max) {
   Array<uint32_t> clusters = make_singletons(node_count);
   for (int level_count = 0; level_count < kLevelCountMax; ++level_count) {
     Level level(edges, clusters, weak_share_max);

@@ -58,9 +58,8 @@ PartitionParameters make_parameters(const PartitionInput& input) {
                                      sum_shard_sizes(input.shards).edge_count() >=
                                          options.clustered_edge_count_min);
   }
-  // A layout without GraphLayout::label_partition_count is older than this limit.
-  const bool limits_weak_ties = !options.original_layout || options.original_layout->label_partition_count() != 0;
-  parameters.set_weak_share_max(limits_weak_ties ? kWeakPartitionShareMax / layout.partition_count() : 1);
+  parameters.set_weak_share_max(
+      input.has_first_clustering_version ? 1 : kWeakPartitionShareMax / layout.partition_count());
   return parameters;
 }
 
@@ -85,6 +84,8 @@ StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<
                                                   estimate_cyclic_account_bytes(shards, totals));
   memory_bytes += memory_bytes / kPieceSlackDivisor;
   PartitionInput input{std::move(shards), std::move(components), std::move(options)};
+  const std::optional<GraphLayout>& original = input.options.original_layout;
+  input.has_first_clustering_version = original && original->label_partition_count() == 0;
   input.parameters = make_parameters(input);
   input.piece_count_min = select_task_count(input.options.shape, totals.cyclic_edge_count(), memory_bytes);
   input.assembly_bytes = memory_bytes;

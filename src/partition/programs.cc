@@ -92,26 +92,36 @@ void filter_edges(const PartitionTask& task) {
   send_link_values(task, kSampleLinks, kForward, make_initial_labels(task, degrees[kForward]));
 }
 
-LabelAgreement propagate_labels(const PartitionTask& task) {
+void send_updated_labels(const PartitionTask& task, const Array<Label>& labels) {
   const PropagationRound& round = task.get_parameters().round();
+  send_link_values(task, get_round_links(round), get_opposite(static_cast<Direction>(round.direction())),
+                   labels);
+}
+
+LabelAgreement propagate_labels(const PartitionTask& task) {
   Array<Label> labels = task.load_array(kLabels);
   if (labels.empty()) labels.assign(task.get_shard().account_count(), kNoLabel);
-  Array<uint64_t> pairs;
-  if (round.is_sampled()) {
-    pairs = update_sample_labels(task, labels);
-  } else {
-    update_all_labels(task, labels);
-  }
+  const Array<uint64_t> pairs = update_sample_labels(task, labels);
   task.save_array(kLabels, labels);
-  if (round.is_last()) {
-    send_label_sizes(task, load_degrees(task), labels);
-  } else {
-    send_link_values(task, get_round_links(round), get_opposite(static_cast<Direction>(round.direction())),
-                     labels);
-  }
+  send_updated_labels(task, labels);
   send_label_pairs(task, pairs);
   return measure_agreement(pairs);
 }
+
+LabelChanges extend_labels(const PartitionTask& task) {
+  Array<Label> labels = task.load_array(kLabels);
+  const ShardDegrees degrees = load_degrees(task);
+  const LabelChanges changes = update_all_labels(task, degrees, labels);
+  task.save_array(kLabels, labels);
+  if (task.get_parameters().round().is_last()) {
+    send_label_sizes(task, degrees, labels);
+  } else {
+    send_updated_labels(task, labels);
+  }
+  return changes;
+}
+
+void resume_extension(const PartitionTask& task) { send_updated_labels(task, task.load_array(kLabels)); }
 
 void merge_communities(const PartitionTask& task) {
   Array<Label> labels = task.load_array(kLabels);
@@ -157,7 +167,8 @@ std::string run_task(TaskContext& context) {
 constexpr TaskProgram kPrograms[] = {
     {"partition.request", run_task<request_edges>},       {"partition.accept", run_task<accept_edges>},
     {"partition.filter", run_task<filter_edges>},         {"partition.propagate", run_task<propagate_labels>},
-    {"partition.merge", run_task<merge_communities>},     {"partition.pack", run_task<evaluate_packing>},
+    {"partition.merge", run_task<merge_communities>},     {"partition.extend", run_task<extend_labels>},
+    {"partition.resume", run_task<resume_extension>},     {"partition.pack", run_task<evaluate_packing>},
     {"partition.place", run_task<place_vertices>},        {"partition.rank", run_task<position_key_runs>},
     {"partition.translate", run_task<translate_sources>}, {"partition.send", run_task<send_rows>},
     {"partition.build", run_task<build_piece>},

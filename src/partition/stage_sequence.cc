@@ -27,7 +27,10 @@ constexpr double kModularityGrowthMin = 1.05;
 constexpr double kModularityMin = 0.1;
 // At this, further rounds on the sample gain nothing.
 constexpr double kSufficientModularity = 0.55;
-constexpr uint32_t kFullRoundCount = 3;
+// The rounds on all edges end with the first that changes less than this share of the edges' ends.
+constexpr double kChangedShareMin = 0.03;
+constexpr uint32_t kFullRoundCountMin = 3;
+constexpr uint32_t kFullRoundCountMax = 10;
 constexpr double kPackingSlacks[] = {0, 0.05, 0.11};
 // More partitions that do not follow communities have too few local edges to pay for transposing them.
 constexpr uint32_t kTransposedPartitionCountMax = 2;
@@ -43,6 +46,17 @@ std::pair<double, double> sum_agreements(const StageResults& results) {
     chance_count += static_cast<double>(agreement.chance_count());
   }
   return {agreeing_count / link_count, chance_count / link_count};
+}
+
+// Returns the share of LabelChanges::changed_degree_sum.
+double sum_changes(const StageResults& results) {
+  uint64_t degree_sum = 1;
+  uint64_t changed_degree_sum = 0;
+  for (const LabelChanges& changes : parse_stage_results<LabelChanges>(results)) {
+    degree_sum += changes.degree_sum();
+    changed_degree_sum += changes.changed_degree_sum();
+  }
+  return static_cast<double>(changed_degree_sum) / static_cast<double>(degree_sum);
 }
 
 struct Stage {
@@ -124,9 +138,18 @@ class StageSequence {
   bool plan_placement(double internal_share) {
     parameters_.mutable_round()->set_is_sampled(false);
     if (try_plan_merge(0.29)) return true;
-    for (uint32_t round = 0; round < kFullRoundCount; ++round) {
-      parameters_.mutable_round()->set_is_last(round + 1 == kFullRoundCount);
-      if (try_plan_round(round, 0.3 + 0.02 * round)) return true;
+    const uint32_t round_count_max =
+        input_.has_first_clustering_version ? kFullRoundCountMin : kFullRoundCountMax;
+    for (uint32_t round = 0; round < round_count_max; ++round) {
+      const double progress_end = 0.34 - 0.04 / (round + 1);
+      if (parameters_.round().is_last()) {
+        if (sum_changes(get_last_results()) < kChangedShareMin) break;
+        if (try_plan_shard_stage(
+                {"resume", {kLinkSources, kLinkTargets, kLabels}, {kLinkValues}, progress_end}))
+          return true;
+      }
+      parameters_.mutable_round()->set_is_last(round + 1 >= kFullRoundCountMin);
+      if (try_plan_round(round, progress_end)) return true;
     }
     if (plan_packing(internal_share)) return true;
     parameters_.mutable_layout()->set_follows_communities(true);
@@ -171,7 +194,7 @@ class StageSequence {
   bool try_plan_round(uint32_t round, double progress_end) {
     parameters_.mutable_round()->set_direction(kDirections[round % 2]);
     const auto [sources, targets] = get_round_links(parameters_.round()).senders;
-    return try_plan_shard_stage({"propagate",
+    return try_plan_shard_stage({parameters_.round().is_sampled() ? "propagate" : "extend",
                                  {sources, targets, kLabels, kLeads, kLinkValues, kOutDegrees, kInDegrees},
                                  {kLabels, kLeads, kLinkValues, kLabelSizes, kLabelPairs},
                                  progress_end});

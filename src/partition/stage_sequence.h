@@ -12,6 +12,9 @@ struct PartitionInput {
   std::vector<SccResult> components;
   PartitionOptions options;
   PartitionParameters parameters;  // of the first stage
+  // To recompute a graph without GraphLayout::label_partition_count: no limit on weak ties, and a fixed
+  // number of rounds on all edges.
+  bool has_first_clustering_version = false;
   uint32_t piece_count_min = 0;
   uint64_t assembly_bytes = 0;  // of all pieces together
 };

@@ -5,6 +5,7 @@
 #include <future>
 #include <random>
 #include <set>
+#include <unordered_map>
 
 #include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
@@ -12,22 +13,33 @@
 namespace roundtrip {
 namespace {
 
-using Rows = std::array<std::vector<std::set<Vertex, std::greater<>>>, 2>;  // by Direction and vertex
+class Rows {
+ public:
+  using Row = std::set<Vertex, std::greater<>>;
+
+  void add_edge(Vertex source, Vertex target) {
+    rows_[source][kForward].insert(target);
+    rows_[target][kBackward].insert(source);
+  }
+  const Row& get_row(Direction direction, Vertex vertex) const {
+    const auto entry = rows_.find(vertex);
+    return entry == rows_.end() ? empty_row_ : entry->second[direction];
+  }
+
+ private:
+  std::unordered_map<Vertex, std::array<Row, 2>> rows_;
+  Row empty_row_;
+};
 
 // Regular degrees give padded rows. Vertex 0, which the padding also is, is a hub with a self-loop.
 Rows make_rows(uint32_t vertex_count, uint32_t degree, bool is_regular) {
   Rows rows;
-  for (auto& direction_rows : rows) direction_rows.resize(vertex_count);
-  const auto add_edge = [&](Vertex source, Vertex target) {
-    rows[kForward][source].insert(target);
-    rows[kBackward][target].insert(source);
-  };
   std::mt19937 random(vertex_count);
   for (Vertex vertex = 0; vertex < vertex_count && degree > 0; ++vertex) {
     for (uint32_t i = is_regular ? degree + random() % 2 : random() % (2 * degree); i > 0; --i)
-      add_edge(vertex, (is_regular ? vertex + i * i * 977 : random()) % vertex_count);
-    if (vertex % 7 == 0) add_edge(vertex, 0);
-    if (vertex % 5 == 0) add_edge(0, vertex);
+      rows.add_edge(vertex, (is_regular ? vertex + i * i * 977 : random()) % vertex_count);
+    if (vertex % 7 == 0) rows.add_edge(vertex, 0);
+    if (vertex % 5 == 0) rows.add_edge(0, vertex);
   }
   return rows;
 }
@@ -37,10 +49,11 @@ void check_partition(const GraphLayout& layout, uint32_t index, const Rows& rows
   std::vector<BlobRef> pieces;
   for (uint32_t piece = index; piece < layout.piece_count(); piece += layout.partition_count()) {
     AccountList accounts;
-    for (Vertex vertex = piece; vertex < layout.vertex_count(); vertex += layout.piece_count())
+    for (uint64_t vertex = piece; vertex < layout.vertex_count(); vertex += layout.piece_count())
       accounts.push_back(AccountView::from_integer(vertex));
     const auto read_row = [&](Direction direction, uint32_t row, Array<Vertex>& neighbors) {
-      std::ranges::copy(rows[direction][row * layout.piece_count() + piece], std::back_inserter(neighbors));
+      std::ranges::copy(rows.get_row(direction, row * layout.piece_count() + piece),
+                        std::back_inserter(neighbors));
     };
     const auto writer = blobs.create_blob(fmt::format("piece-{}", piece));
     write_piece(layout, index, accounts, read_row, *writer);
@@ -60,7 +73,7 @@ void check_partition(const GraphLayout& layout, uint32_t index, const Rows& rows
       for (const Direction direction : kDirections) {
         Array<Vertex> neighbors;
         append_loaded_row(partition, piece, direction, row, neighbors);
-        ASSERT_TRUE(std::ranges::equal(neighbors, rows[direction][vertex])) << "vertex " << vertex;
+        ASSERT_TRUE(std::ranges::equal(neighbors, rows.get_row(direction, vertex))) << "vertex " << vertex;
       }
     }
     const auto writer = blobs.create_blob(fmt::format("copy-{}", piece));
@@ -82,7 +95,7 @@ TEST_P(GraphPartitionTest, LoadsEveryRowAndWritesThePiecesThatItLoaded) {
                                                          {256, 30, false},
                                                          {9000, 1, false},
                                                          {9000, 20, false},
-                                                         {140'000, 4, true}}) {
+                                                         {70'000, 3, true}}) {
     const Rows rows = make_rows(vertex_count, degree, is_regular);
     for (const uint32_t partition_count : {1, 2, 3, 6}) {
       SCOPED_TRACE(
@@ -93,6 +106,26 @@ TEST_P(GraphPartitionTest, LoadsEveryRowAndWritesThePiecesThatItLoaded) {
       check_partition(layout, 0, rows, /*spare_bytes=*/0);
       check_partition(layout, partition_count - 1, rows, /*spare_bytes=*/1 << 30);
     }
+  }
+}
+
+TEST_P(GraphPartitionTest, LoadsAPieceWithRanksAbove2To31) {
+  constexpr uint32_t kPartitionCount = 3 << 20;
+  GraphLayout layout;
+  layout.set_groups_degrees(GetParam() >= 2);
+  layout.set_omits_local_out_edges(GetParam() >= 3);
+  layout.set_vertex_count(UINT32_MAX);
+  layout.set_partition_count(kPartitionCount);
+  layout.set_piece_count(kPartitionCount);
+  std::mt19937 random;
+  for (const uint32_t index : {0U, (UINT32_MAX - 1) % kPartitionCount}) {
+    const uint32_t key_count = count_interleaved_vertices(layout, index, kPartitionCount);
+    const auto draw_vertex = [&]() -> Vertex {
+      return random() % 4 == 0 ? random() % UINT32_MAX : random() % key_count * kPartitionCount + index;
+    };
+    Rows rows;
+    for (int count = 0; count < 30'000; ++count) rows.add_edge(draw_vertex(), draw_vertex());
+    check_partition(layout, index, rows, /*spare_bytes=*/0);
   }
 }
 

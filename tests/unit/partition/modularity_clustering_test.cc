@@ -28,7 +28,8 @@ TEST(ModularityClusteringTest, FindsPlantedClustersWithHalfOfTheEdgesAtRandom) {
 TEST(ModularityClusteringTest, JoinsWeaklyTiedNodesOnlyUpToTheLimit) {
   constexpr uint32_t kNodeCount = 100;
   Array<uint64_t> edges(5, pack_key(0, 1));
-  for (uint32_t node = 0; node < kNodeCount; ++node) std::fill_n(edges.extend(100), 100, pack_key(node, node));
+  for (uint32_t node = 0; node < kNodeCount; ++node)
+    std::fill_n(edges.extend(100), 100, pack_key(node, node));
   const auto are_joined = [&](double weak_share_max) {
     const Array<uint32_t> clusters = cluster_by_modularity(edges, kNodeCount, weak_share_max);
     return clusters[0] == clusters[1];

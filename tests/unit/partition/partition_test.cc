@@ -220,6 +220,20 @@ TEST_F(PartitionTest, ReproducesPiecesOfVersion2WithAndWithoutCommunities) {
   EXPECT_EQ(result.pieces(5).content_checksum(), 0x2b49a39d9932751d);
 }
 
+// A change of these ranks needs a field in GraphLayout, so that stored jobs keep theirs.
+TEST_F(PartitionTest, ReproducesTheRanksOfTheCurrentClustering) {
+  GraphLayout layout = make_layout(6, 6);
+  layout.set_groups_degrees(true);
+  layout.set_follows_communities(true);
+  layout.set_omits_local_out_edges(true);
+  layout.set_label_partition_count(8);
+  layout.set_packing_slack(0.11);
+  run_phases(generate_test_graph({.vertex_count = 50'000, .edge_count = 300'000, .community_count = 11}), 3,
+             {.original_layout = layout});
+  EXPECT_TRUE(result.layout().follows_communities());
+  EXPECT_EQ(result.pieces(5).content_checksum(), 0xd433bec15e0d4e5f);
+}
+
 TEST_F(PartitionTest, TakesThePartitionCountThatSuitsTheResultOfClustering) {
   for (const uint64_t community_count : {1, 5}) {
     const TestGraph graph = generate_test_graph(
@@ -285,6 +299,16 @@ TEST_F(PartitionTest, PlacesEachCommunityInOnePartitionWithItsHubsFirst) {
   layout.set_piece_count(15);
   run_phases(graph, 3, {.original_layout = layout}, true);
   EXPECT_TRUE(ranked.accounts == accounts);
+}
+
+TEST_F(PartitionTest, ExtendsTheLabelsOfASparseGraphUntilTheyConverge) {
+  const TestGraph graph = generate_test_graph(
+      {.vertex_count = 100'000, .edge_count = 400'000, .community_count = 4, .mixing = 0.25});
+  run_phases(graph, 2, {.partition_count = 4, .clustered_edge_count_min = 0});
+  GraphLayout layout = result.layout();
+  layout.clear_label_partition_count();
+  run_phases(graph, 2, {.original_layout = layout});
+  EXPECT_LT(layout.cut_edge_share(), result.layout().cut_edge_share() - 0.01);
 }
 
 TEST_F(PartitionTest, BalancesUnequalCommunitiesOfWhichOneIsHalfTheGraph) {
