@@ -31,6 +31,15 @@ void keep_lists(Array<Reference>& references, std::span<const uint32_t> is_kept,
   for (const Reference reference : references) is_used[get_entry_index(reference)] = 1;
 }
 
+// Marks each list that has a marked entry.
+void mark_lists(std::span<const Reference> references, std::span<const uint32_t> entry_marks,
+                uint32_t* list_marks) {
+  for (const Reference reference : references) {
+    if (entry_marks[get_entry_index(reference)] != 0) *list_marks = 1;
+    list_marks += is_list_end(reference);
+  }
+}
+
 void renumber_references(std::span<Reference> references, std::span<const uint32_t> new_indexes) {
   for (Reference& reference : references)
     reference = new_indexes[get_entry_index(reference)] | (reference & kListEndFlag);
@@ -121,6 +130,29 @@ void CycleGraph::keep_pairings(std::span<const uint32_t> is_kept) {
   }
   for (PairingSet& set : pairing_sets) renumber_references(set.start_indexes, start_marks);
   renumber_references(self_loops, start_marks);
+}
+
+void CycleGraph::keep_pairings_through(Vertex vertex) {
+  // By Direction, depth and entry: whether one of its walks has `vertex`.
+  std::array<std::array<Array<uint32_t>, kEntryDepthMax + 1>, 2> marks;
+  const auto append_marks = [&](std::span<const Vertex> vertices, Array<uint32_t>& column) {
+    uint32_t* const first = column.extend(vertices.size());
+    std::ranges::transform(vertices, first, [&](Vertex other) { return other == vertex; });
+    return first;
+  };
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 0; depth <= get_depth(side); ++depth) {
+      uint32_t* const list_marks = append_marks(get_vertices(side, depth), marks[side][depth]);
+      if (depth > 0) mark_lists(layers[side][depth].predecessors, marks[side][depth - 1], list_marks);
+    }
+  }
+  Array<uint32_t> is_kept;
+  for (const PairingSet& set : pairing_sets) {
+    uint32_t* const list_marks = append_marks(set.meetings, is_kept);
+    for (const Direction side : kDirections)
+      mark_lists(set.entries[side], marks[side][set.depths[side]], list_marks);
+  }
+  keep_pairings(is_kept);
 }
 
 void CycleGraph::append_graph(const CycleGraph& graph) {

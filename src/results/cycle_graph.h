@@ -84,6 +84,8 @@ struct CycleGraph {
   // Removes each pairing whose element of `is_kept` is 0, in the order of the sets, and then the entries that
   // are no longer used.
   void keep_pairings(std::span<const uint32_t> is_kept);
+  // Keeps the pairings that have a walk through `vertex`.
+  void keep_pairings_through(Vertex vertex);
   // `graph` has one start vertex.
   void append_graph(const CycleGraph& graph);
   size_t count_pairings() const;

@@ -5,7 +5,7 @@
 
 namespace roundtrip {
 
-// `enumerator` has loaded `graph` and `accounts`. If `required_account` is not kNoVertex, only the cycles
+// `enumerator` is that of `graph` and `accounts`. If `required_account` is not kNoVertex, only the cycles
 // through the account with that index are visited.
 void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnumerator& enumerator,
                  uint32_t required_account, const CycleBatchVisitor& visit);

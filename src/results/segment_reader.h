@@ -18,15 +18,15 @@ AccountList read_block_accounts(ByteSpan block);
 
 class BlockReader {
  public:
-  explicit BlockReader(ByteSpan block);
+  // With `required_account`, an index into read_block_accounts, only the cycles through it are visited, and
+  // only the pairings and accounts that those need are expanded.
+  explicit BlockReader(ByteSpan block, uint32_t required_account = kNoVertex);
   ~BlockReader();
 
   const AccountList& get_accounts() const;
-  // Counts and digests the individual cycles, without rotating them.
+  // Counts and digests the individual cycles, without rotating them. Not for a `required_account`.
   CycleTotals compute_totals();
   void visit_cycles(const CycleBatchVisitor& visit);
-  // Visits only the cycles through the account at `account_index`.
-  void visit_cycles_through(uint32_t account_index, const CycleBatchVisitor& visit);
 
  private:
   struct State;

@@ -89,7 +89,7 @@ class CycleFormatter::Implementation {
   void append_block(ByteSpan block, Text& text, const TextSink& sink) {
     std::optional<uint32_t> account_index;
     if (options_.account && !(account_index = find_block_account(block, *options_.account))) return;
-    BlockReader reader(block);
+    BlockReader reader(block, account_index.value_or(kNoVertex));
     const LineRenderer renderer(options_, reader.get_accounts());
     const auto append_batch = [&](unsigned length, std::span<const uint32_t> indexes) {
       const uint64_t count = indexes.size() / length;
@@ -98,8 +98,7 @@ class CycleFormatter::Implementation {
       renderer.append_lines(length, indexes.first(std::min(count, allowed_count) * length), text, sink);
       if (allowed_count <= count || is_stopped_) throw FormattingStopped();
     };
-    account_index ? reader.visit_cycles_through(*account_index, append_batch)
-                  : reader.visit_cycles(append_batch);
+    reader.visit_cycles(append_batch);
   }
 
   // The sink is never called again after it has thrown.

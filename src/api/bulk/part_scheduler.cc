@@ -151,7 +151,7 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
         request.set_block_run_count(run_count);
         continue;
       }
-      if (open_part_weights[node_index] >= part_weight) {
+      if (open_part_weights[node_index] + compute_weight(input) / 2 >= part_weight) {
         open_part_weights[node_index] = 0;
         open_part_indexes[node_index] = parts.size();
         parts.push_back({prototype, node_index});

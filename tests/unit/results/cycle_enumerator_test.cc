@@ -6,6 +6,7 @@
 
 #include "graph/digest.h"
 #include "results/account_digests.h"
+#include "results/block_stream.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
 #include "unit/support/instruction_sets.h"
@@ -160,14 +161,10 @@ class RandomBlock {
 
 // Without `required_id`, lists all cycles.
 std::multiset<Cycle> list_block_cycles(ByteSpan block, const std::string& required_id = {}) {
-  BlockReader reader(block);
+  BlockReader reader(block, required_id.empty() ? kNoVertex : find_block_account(block, required_id).value());
   const AccountList& accounts = reader.get_accounts();
-  uint32_t required_index = kNoVertex;
-  for (uint32_t i = 0; i < accounts.size(); ++i) {
-    if (accounts[i].to_string() == required_id) required_index = i;
-  }
   std::multiset<Cycle> cycles;
-  reader.visit_cycles_through(required_index, [&](unsigned length, std::span<const uint32_t> indexes) {
+  reader.visit_cycles([&](unsigned length, std::span<const uint32_t> indexes) {
     for (; !indexes.empty(); indexes = indexes.subspan(length)) {
       Cycle cycle;
       for (const uint32_t index : indexes.first(length)) cycle.push_back(accounts[index].to_string());

@@ -6,6 +6,7 @@
 
 #include "results/block_codec.h"
 #include "results/block_format.h"
+#include "results/block_stream.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
 #include "unit/support/error_code.h"
@@ -39,13 +40,10 @@ Buffer write_sample_block() {
 }
 
 std::multiset<std::string> list_cycles(ByteSpan block, std::string_view required_account = {}) {
-  BlockReader reader(block);
-  uint32_t required_index = kNoVertex;
-  for (uint32_t i = 0; i < reader.get_accounts().size(); ++i) {
-    if (reader.get_accounts()[i].to_string() == required_account) required_index = i;
-  }
+  BlockReader reader(
+      block, required_account.empty() ? kNoVertex : find_block_account(block, required_account).value());
   std::multiset<std::string> cycles;
-  reader.visit_cycles_through(required_index, [&](unsigned length, std::span<const uint32_t> indexes) {
+  reader.visit_cycles([&](unsigned length, std::span<const uint32_t> indexes) {
     for (; !indexes.empty(); indexes = indexes.subspan(length)) {
       std::string cycle;
       for (const uint32_t index : indexes.first(length)) cycle += reader.get_accounts()[index].to_string();
