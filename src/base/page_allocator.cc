@@ -1,5 +1,6 @@
 #include "base/page_allocator.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <new>
 
 #include "base/array.h"
+#include "base/catch_error.h"
 #include "base/divider.h"
 #include "base/error.h"
 #include "base/sleep.h"
@@ -110,8 +112,9 @@ void* PageAllocator::resize_mapping(void* memory, size_t size_bytes) {
 // The new mapping consists of the old one's huge pages, then cached ones, then fresh pages. Fresh pages end
 // at `size_bytes`, because a last huge page would be resident in full, beyond what the memory budgets count.
 void PageAllocator::grow_mapping(Extents& extents, size_t size_bytes) {
-  const Extent mapping = map_pages(round_up(size_bytes, kHugePageBytes));
   const size_t old_bytes = sum_sizes(extents);
+  trim_heap_if_due(size_bytes - old_bytes);
+  const Extent mapping = map_pages(round_up(size_bytes, kHugePageBytes));
   const size_t kept_bytes = round_down_to_huge_pages(old_bytes);
   Extent old_tail;
   if (kept_bytes < old_bytes) {
@@ -170,15 +173,33 @@ void PageAllocator::cache_or_unmap(Extent extent) {
   std::unique_lock lock(mutex_);
   cache_.emplace(size_bytes, CachedExtent{extent.data(), Clock::now() + retention_time_});
   cached_bytes_ += size_bytes;
-  try {
-    if (resident_bytes_max_ > 0 && !is_monitor_running_) {
-      monitor_ = std::jthread([this](const std::stop_token& stop_token) { monitor_cache(stop_token); });
-      is_monitor_running_ = true;
-    }
-  } catch (const std::system_error&) {
-    return evict_extents(lock, Clock::time_point::max());
-  }
-  evict_extents(lock);
+  evict_extents(lock, try_start_monitor() ? Clock::time_point::min() : Clock::time_point::max());
+}
+
+bool PageAllocator::try_start_monitor() {
+  if (is_monitor_running_ || resident_bytes_max_ == 0) return is_monitor_running_;
+  is_monitor_running_ = !catch_error([this] {
+    monitor_ = std::jthread([this](const std::stop_token& stop_token) { monitor_cache(stop_token); });
+  });
+  return is_monitor_running_;
+}
+
+void PageAllocator::schedule_heap_trim() {
+  std::unique_lock lock(mutex_);
+  heap_trim_time_ = try_start_monitor() ? Clock::now() + retention_time_ : Clock::time_point::min();
+  lock.unlock();
+  trim_heap_if_due(0);
+}
+
+void PageAllocator::trim_heap_if_due(size_t added_bytes) {
+  std::unique_lock lock(mutex_);
+  if (!heap_trim_time_) return;
+  if (Clock::now() < *heap_trim_time_ &&
+      read_resident_bytes() + added_bytes <= resident_bytes_max_ + cached_bytes_)
+    return;
+  heap_trim_time_.reset();
+  lock.unlock();
+  malloc_trim(0);
 }
 
 void PageAllocator::evict_extents(std::unique_lock<std::mutex>& lock, Clock::time_point time) {
@@ -200,10 +221,11 @@ void PageAllocator::evict_extents(std::unique_lock<std::mutex>& lock, Clock::tim
 
 void PageAllocator::monitor_cache(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(kMonitorInterval, stop_token)) {
+    trim_heap_if_due(0);
     const size_t resident_bytes = read_resident_bytes();
     std::unique_lock lock(mutex_);
     other_bytes_ = resident_bytes - std::min(resident_bytes, mapped_bytes_ + cached_bytes_);
-    if (cache_.empty()) {
+    if (cache_.empty() && !heap_trim_time_) {
       is_monitor_running_ = false;
       return;
     }

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 #include <unordered_map>
@@ -23,6 +24,9 @@ class PageAllocator {
   // within `resident_bytes_max` with all mappings resident in full. Until this is called, none is cached.
   void configure_cache(size_t resident_bytes_max, std::chrono::milliseconds retention_time);
   size_t get_cached_bytes() const;
+  // Treats the free memory of the heap like cached pages: it is released after the retention time, or once
+  // the resident size nears its limit. Releasing it at once would make the next user fault it in again.
+  void schedule_heap_trim();
 
   // `memory` is null or an earlier result, whose contents are kept. Added bytes have arbitrary values. Zero
   // `size_bytes` frees the mapping. Throws std::bad_alloc.
@@ -44,8 +48,11 @@ class PageAllocator {
   void cache_or_unmap(Extent extent);
   // Unmaps the extents that expire by `time`, and those above the limit. Unlocks `lock`.
   void evict_extents(std::unique_lock<std::mutex>& lock, Clock::time_point time = Clock::time_point::min());
-  // Returns once the cache is empty.
+  // Requires `mutex_`.
+  bool try_start_monitor();
+  // Returns once the cache is empty and no trim is scheduled.
   void monitor_cache(const std::stop_token& stop_token);
+  void trim_heap_if_due(size_t added_bytes);
   // Requires `mutex_`. Returns whole huge pages, at most `size_bytes` in total.
   Extents take_cached_extents(size_t size_bytes);
 
@@ -57,6 +64,7 @@ class PageAllocator {
   size_t mapped_bytes_ = 0;
   size_t cached_bytes_ = 0;
   size_t other_bytes_ = 0;  // by which the resident size exceeded those two when it was last read
+  std::optional<Clock::time_point> heap_trim_time_;
   bool is_monitor_running_ = false;
   std::jthread monitor_;
 };

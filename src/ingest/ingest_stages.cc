@@ -204,8 +204,11 @@ class IngestPlanner {
   StagePlan plan_shard_stage(const TaskProgram& program, const IngestParameters& parameters,
                              std::vector<StageInput> inputs, double progress_end) const {
     const TransferTotals& totals = parameters.transfers();
-    const TaskPlan task{.memory_bytes = limit_memory_bytes(
-                            estimate_shard_memory_bytes(totals.count(), totals.target_bytes()))};
+    // A task of `build` also stores each source of its shard.
+    const double factor =
+        1 + uint64_t{parameters.ordinal_stride()} * options_.shard_count / (totals.count() + 1.0);
+    const TaskPlan task{.memory_bytes = limit_memory_bytes(estimate_shard_memory_bytes(
+                            factor * totals.count(), factor * totals.target_bytes()))};
     return {std::string(program.name), parameters.SerializeAsString(), std::move(inputs),
             std::vector(options_.shard_count, task), progress_end};
   }

@@ -28,8 +28,8 @@ constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
 constexpr double kPageCacheMemoryShare = 0.8;
 // Each reused huge page may become a memory area, of which Linux allows 65,530 by default.
 constexpr uint64_t kPageCacheResidentBytesMax = 32'768 * kHugePageBytes;
-// Bridges the pause between two tasks. Cached pages are of no use to the heap or to files.
-constexpr std::chrono::milliseconds kPageRetentionTime{250};
+// Bridges the pause between the peaks of two phases.
+constexpr std::chrono::seconds kPageRetentionTime{3};
 
 }  // namespace
 
@@ -50,6 +50,8 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
 }
 
 void release_free_memory() { malloc_trim(0); }
+
+void schedule_memory_release() { PageAllocator::get_global_allocator().schedule_heap_trim(); }
 
 void measure_process(NodeLoad& load) {
   load.set_cpu_seconds(read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID));

@@ -12,6 +12,8 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes);
 
 // Returns the heap's free memory to the operating system.
 void release_free_memory();
+// The same, but not before the next phase can reuse it, unless the node is short of memory.
+void schedule_memory_release();
 
 // Sets the CPU time and the resident sizes.
 void measure_process(NodeLoad& load);

@@ -203,7 +203,7 @@ void TaskHost::release_run_chunks(const std::string& run_id, Run& run) {
   run.latest_executions.clear();
   cleanup_pool_.submit_job([chunks = std::move(chunks)]() mutable {
     chunks.clear();
-    release_free_memory();
+    schedule_memory_release();
   });
 }
 

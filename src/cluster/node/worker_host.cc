@@ -52,7 +52,7 @@ std::vector<WorkerResult> WorkerHost::run_workers(const RunWorkersCommand& comma
   const MemoryBudget::Lease lease =
       memory_.acquire_bytes(command.worker_share_bytes() * command.workers_size(), stop_token);
   const ScopeExit trim([is_search] {
-    if (!is_search) release_free_memory();
+    if (!is_search) schedule_memory_release();
   });
   const std::unique_ptr<AttemptBlobs> blobs =
       blobs_.open_attempt(command.job_id() + "/" + command.attempt_id(),

@@ -64,6 +64,22 @@ TEST_F(PageAllocatorTest, EvictsPagesWhenTheHeapGrows) {
   EXPECT_EQ(std::ranges::count(heap_bytes, 1), heap_bytes.size());
 }
 
+TEST_F(PageAllocatorTest, TrimsTheHeapBeforeAMappingExceedsTheLimit) {
+  constexpr size_t kHeapBytes = 32 * kHugePageBytes;
+  constexpr size_t kBlockBytes = 32 << 10;
+  std::vector blocks(kHeapBytes / kBlockBytes, std::vector<uint8_t>(kBlockBytes, 1));
+  // The remaining blocks keep the heap from shrinking.
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (index % 64 != 63) blocks[index] = std::vector<uint8_t>();
+  }
+  const size_t resident_bytes = read_resident_bytes();
+  allocator_.configure_cache(resident_bytes + kHeapBytes, kLongRetentionTime);
+  allocator_.schedule_heap_trim();
+  EXPECT_GT(read_resident_bytes(), resident_bytes - kHeapBytes / 2);
+  resize_mapping(resize_mapping({}, 2 * kHeapBytes), 0);
+  EXPECT_LT(read_resident_bytes(), resident_bytes - kHeapBytes / 2);
+}
+
 TEST_F(PageAllocatorTest, KeepsContentsThroughConcurrentResizes) {
   std::vector<std::jthread> threads;
   for (uint8_t value = 1; value <= 4; ++value) {
