@@ -55,6 +55,9 @@ class BasicAccountKey {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a key of one word halves the arrays of a segment
     return {reinterpret_cast<const uint8_t*>(bits_ << 2 >> (kSizeBits + 2)), bits_ % (1 << kSizeBits)};
   }
+  void prefetch_text() const {
+    if (!is_integer()) __builtin_prefetch(get_packed_text().data());
+  }
   // Returns the end of the copy.
   uint8_t* copy_packed_text(uint8_t* output) const {
     const ByteSpan text = get_packed_text();

@@ -54,15 +54,14 @@ class TransferWriter::SpanWriter {
     const int cell_bits = std::max<int>(std::bit_width(rows_.size()), BucketStore::kBucketBits);
     cell_offsets_.assign(size_t{1} << cell_bits, 0);
     Row* row = rows_.data();
-    const auto read_row = [&row, cell_bits, codec = writer_.codec_, shard_count = writer_.shard_count_,
-                           cell_sizes = cell_offsets_.data()](const uint8_t*& input) {
+    const auto read_row = [&row, cell_bits, codec = writer_.codec_,
+                           shard_count = writer_.shard_count_](const uint8_t*& input) {
       const auto source = codec.template read_key<Key>(input);
       const auto target = codec.template read_key<Key>(input);
       const uint32_t target_shard =
           target.is_integer() ? select_shard(target.get_integer_account(), shard_count)
                               : load_unaligned<uint32_t>(std::exchange(input, input + sizeof(uint32_t)));
       const uint32_t cell = source.compute_order_hash() >> (64 - cell_bits);
-      ++cell_sizes[cell];
       *row++ = {source, target, target_shard, cell};
     };
     const std::span<const ByteSpan> pages = writer_.runs_.list_pages(shard);
@@ -71,6 +70,7 @@ class TransferWriter::SpanWriter {
   }
 
   void sort_run() {
+    for (const Row& row : rows_) ++cell_offsets_[row.cell];
     std::exclusive_scan(cell_offsets_.begin(), cell_offsets_.end(), cell_offsets_.begin(), uint32_t{0});
     order_.resize(rows_.size());
     for (uint32_t index = 0; const Row& row : rows_) order_[cell_offsets_[row.cell]++] = index++;
@@ -88,12 +88,21 @@ class TransferWriter::SpanWriter {
     for (std::span<const uint32_t> indexes = order_; !indexes.empty();) {
       const bool is_first_group = indexes.size() == order_.size();
       indexes = group.append_prefix(indexes);
-      for (uint32_t& value : group) {
-        const Row row = rows[value];
+      // The cache misses overlap only in a loop without dependent stores.
+      std::array<Row, ValueGroup::kSizeMax> sorted_rows;
+      for (Row* row = sorted_rows.data(); const uint32_t index : group) {
+        *row = rows[index];
+        row->source.prefetch_text();
+        (row++)->target.prefetch_text();
+      }
+      uint32_t* route = group.begin();
+      for (const Row& row : std::span(sorted_rows).first(group.size())) {
         const bool has_next_source = row.source != std::exchange(previous_source, row.source);
         last_source += has_next_source;
         *last_source = row.source;
-        value = 2 * row.target_shard + has_next_source;
+        *route++ = 2 * row.target_shard + has_next_source;
+      }
+      for (const Row row : std::span(sorted_rows).first(group.size())) {
         uint8_t* output = targets.reserve(row.target_shard, codec.get_encoded_size(row.target));
         targets.commit(row.target_shard, codec.write_key(output, row.target));
       }
