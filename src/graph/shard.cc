@@ -9,12 +9,18 @@ namespace {
 constexpr std::string_view kAccountMagic = "RTSHACC1";
 constexpr std::string_view kEdgeMagic = "RTSHEDG2";
 
+std::unique_ptr<BlobWriter> create_deferred_blob(BlobAccess& blobs, std::string_view name) {
+  std::unique_ptr<BlobWriter> writer = blobs.create_blob(name);
+  writer->defer_sync();
+  return writer;
+}
+
 }  // namespace
 
 ShardWriter::ShardWriter(BlobAccess& blobs, uint32_t shard_index, OrdinalLayout layout)
     : layout_(layout),
-      account_blob_(blobs.create_blob(fmt::format("accounts-{}", shard_index))),
-      edge_blob_(blobs.create_blob(fmt::format("in-edges-{}", shard_index))),
+      account_blob_(create_deferred_blob(blobs, fmt::format("accounts-{}", shard_index))),
+      edge_blob_(create_deferred_blob(blobs, fmt::format("in-edges-{}", shard_index))),
       account_writer_(FrameWriter(*account_blob_, kAccountMagic)),
       edge_writer_(*edge_blob_, kEdgeMagic) {}
 
@@ -57,7 +63,6 @@ GraphShard ShardWriter::finish() {
   flush_edges();
   check_invariant(shard_.edge_count() == 0 || last_target_ < shard_.account_count(),
                   "every target has an account");
-  edge_blob_->start_sync();
   *shard_.mutable_accounts() = account_blob_->finish();
   *shard_.mutable_in_edges() = edge_blob_->finish();
   return shard_;

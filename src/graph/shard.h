@@ -47,6 +47,7 @@ class ShardWriter {
   // The keys are from make_in_edge_key, and their targets never decrease. The sources of one target are
   // distinct, and take the least space if they ascend; a self-loop is an ordinary edge.
   void append_in_edges(std::span<const uint64_t> keys);
+  // The blobs may still be syncing: see BlobWriter::defer_sync.
   GraphShard finish();
 
  private:

@@ -13,7 +13,6 @@ class RecordingBlobWriter : public BlobWriter {
       : writer_(std::move(writer)), outcome_(outcome) {}
 
   void append(ByteSpan bytes) override { writer_->append(bytes); }
-  void start_sync() override { writer_->start_sync(); }
   void defer_sync() override { writer_->defer_sync(); }
   BlobRef finish() override {
     BlobRef blob = writer_->finish();

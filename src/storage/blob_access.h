@@ -18,8 +18,6 @@ class BlobWriter {
   virtual ~BlobWriter() = default;
   // Starts replication and write-back at once, and buffers a bounded number of bytes.
   virtual void append(ByteSpan bytes) = 0;
-  // Optional after the last append: lets the copies sync while the caller finishes another blob.
-  virtual void start_sync() {}
   // Returns when the required number of nodes have synced a copy. Throws kUnavailable or kDiskFull.
   virtual BlobRef finish() = 0;
   // Before the first append: makes finish return as soon as those nodes can read their copy, and are syncing

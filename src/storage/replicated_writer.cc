@@ -53,17 +53,12 @@ void ReplicatedWriter::append(ByteSpan bytes) {
   }
 }
 
-void ReplicatedWriter::start_sync() {
+BlobRef ReplicatedWriter::finish() {
   check_not_stopped(stop_token_);
   const ComputePool::BlockingScope blocking;
   wait_for_part();
   hit_crash_point("storage.before_last_part");
   send_part(true);
-}
-
-BlobRef ReplicatedWriter::finish() {
-  if (!request_.is_last()) start_sync();
-  const ComputePool::BlockingScope blocking;
   wait_for_part();
   hit_crash_point("storage.after_replication");
   BlobRef blob = get_blob();

@@ -32,7 +32,6 @@ class ReplicatedWriter : public BlobWriter {
   ~ReplicatedWriter() override;
 
   void append(ByteSpan bytes) override;
-  void start_sync() override;
   BlobRef finish() override;
   void defer_sync() override { request_.set_defers_sync(true); }
 

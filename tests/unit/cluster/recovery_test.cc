@@ -431,8 +431,11 @@ TEST(RepairTest, TopsUpToThreeMachinesOnlyAfterTheJob) {
   job.call_action(ACTION_SUBMIT);
   job.expect_exact_completion();
   const auto& commands = cluster.sent_commands;
-  const auto first_copy =
-      std::ranges::find_if(commands, [](const auto& sent) { return sent.second.has_copy_blob(); });
+  // The command to a holder only confirms its sync.
+  const auto first_copy = std::ranges::find_if(commands, [](const auto& sent) {
+    return sent.second.has_copy_blob() &&
+           std::ranges::count(sent.second.copy_blob().replicas(), sent.first) == 0;
+  });
   EXPECT_TRUE(
       std::none_of(first_copy, commands.end(), [](const auto& sent) { return sent.second.has_run_task(); }));
   cluster.run_for(20);

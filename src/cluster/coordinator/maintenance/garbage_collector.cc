@@ -58,7 +58,7 @@ GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job)
       evidence.consumed_ids.insert(blob.id());
     });
   }
-  if (job.record.phase() == PHASE_SCC) {
+  if (job.record.phase() <= PHASE_SCC) {
     const std::vector<SccManifest> manifests = list_scc_manifests(context_.catalog, job);
     evidence.first_scc_sequence = manifests.size() < 2 ? 0 : manifests[1].sequence;
   }

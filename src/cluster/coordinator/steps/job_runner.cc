@@ -197,7 +197,7 @@ void JobRunner::advance_steps(Job& job) {
   while (!is_terminal_state(job.record.state())) {
     if (!step_) step_ = create_step(job);
     if (!step_->advance_step()) return;
-    step_.reset();
+    step_ = step_->release_next_step();
     is_recomputing_ = false;
     if (job.checkpoint.has_ingest()) job.needs_resharding = false;
     job.stall.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "cluster/coordinator/state/job.h"
@@ -15,6 +16,8 @@ class JobStep {
   // Reacts to everything that happened since the last call. Returns true once the step has changed the
   // job's record. Otherwise it sets Job::stall. An exception fails the job.
   virtual bool advance_step() = 0;
+  // After that: the next step, if this one has already started it.
+  virtual std::unique_ptr<JobStep> release_next_step() { return nullptr; }
 };
 
 }  // namespace roundtrip

@@ -1,8 +1,8 @@
 #include "cluster/coordinator/steps/phase.h"
 
 #include "cluster/coordinator/planning/strategy_planner.h"
-#include "cluster/coordinator/steps/partition_phase.h"
 #include "cluster/coordinator/steps/scc_phase.h"
+#include "cluster/coordinator/steps/syncing_phase.h"
 
 namespace roundtrip {
 
@@ -18,8 +18,7 @@ bool Phase::advance_step() {
 
 std::unique_ptr<Phase> create_phase(CoordinatorContext& context, Job& job) {
   if (job.record.phase() == PHASE_SCC) return std::make_unique<SccPhase>(context, job);
-  if (job.record.phase() == PHASE_PARTITION) return std::make_unique<PartitionPhase>(context, job);
-  return std::make_unique<PipelinePhase>(context, job);
+  return std::make_unique<SyncingPhase>(context, job);
 }
 
 }  // namespace roundtrip

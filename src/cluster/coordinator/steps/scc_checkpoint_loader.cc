@@ -15,10 +15,11 @@ constexpr double kRetryCheckpointIntervalSeconds = 0.25;
 
 }  // namespace
 
-SccCheckpointLoader::SccCheckpointLoader(CoordinatorContext& context, const Job& job)
+SccCheckpointLoader::SccCheckpointLoader(CoordinatorContext& context, const Job& job,
+                                         const IngestSummary& graph)
     : context_(context), job_(job) {
   // Shards that were computed again may number the accounts differently, and have other IDs.
-  for (const GraphShard& shard : job.checkpoint.ingest().shards()) {
+  for (const GraphShard& shard : graph.shards()) {
     graph_fingerprint_ = mix_bits(graph_fingerprint_ + compute_checksum(as_bytes(shard.in_edges().id())));
   }
 }

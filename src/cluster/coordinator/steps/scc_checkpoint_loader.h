@@ -13,7 +13,7 @@ namespace roundtrip {
 // One object serves one attempt.
 class SccCheckpointLoader {
  public:
-  SccCheckpointLoader(CoordinatorContext& context, const Job& job);
+  SccCheckpointLoader(CoordinatorContext& context, const Job& job, const IngestSummary& graph);
 
   // Reads manifests, newest first. Returns true once one is usable or none is left.
   bool advance_search();

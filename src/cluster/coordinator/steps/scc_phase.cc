@@ -26,6 +26,7 @@ constexpr unsigned kLossesBeforeAvoidance = 2;
 }  // namespace
 
 std::optional<JobCheckpoint> SccPhase::advance_phase() {
+  if (attempt_ && !is_attempt_counted_) count_attempt();
   if (attempt_ && attempt_->poll_completion()) {
     if (!attempt_->get_failure()) return merge_scc_attempt(attempt_->get_results());
     handle_failure();
@@ -66,12 +67,20 @@ Placement SccPhase::select_placement() {
   return {context_.membership, context_.copy_count};
 }
 
+void SccPhase::start_early_attempt(const IngestSummary& graph) {
+  const Placement placement = select_placement();
+  if (!placement.find_copy_shortage().empty()) return;
+  AttemptPlan plan = plan_scc_attempt(context_, job_, graph, placement);
+  SccCheckpointLoader(context_, job_, graph).complete_requests(plan, /*is_retry=*/false);
+  attempt_ = std::make_unique<Attempt>(context_, std::move(plan));
+}
+
 void SccPhase::start_attempt() {
   MissingBlobs missing_blobs(context_.catalog);
   visit_checkpoint_blobs(job_.checkpoint, std::ref(missing_blobs));
   job_.stall = missing_blobs.make_stall();
   if (job_.stall) return;
-  if (!checkpoint_loader_) checkpoint_loader_.emplace(context_, job_);
+  if (!checkpoint_loader_) checkpoint_loader_.emplace(context_, job_, job_.checkpoint.ingest());
   job_.stall = retries_.make_stall();
   if (!checkpoint_loader_->advance_search()) return;
 
@@ -80,7 +89,12 @@ void SccPhase::start_attempt() {
     if (const std::string shortage = placement.find_copy_shortage(); !shortage.empty()) {
       throw Error(ErrorCode::kUnavailable, "{}", shortage);
     }
-    AttemptPlan plan = plan_scc_attempt(context_, job_, placement);
+    IngestSummary graph = job_.checkpoint.ingest();
+    for (GraphShard& shard : *graph.mutable_shards()) {
+      context_.catalog.refresh_replicas(*shard.mutable_accounts());
+      context_.catalog.refresh_replicas(*shard.mutable_in_edges());
+    }
+    AttemptPlan plan = plan_scc_attempt(context_, job_, graph, placement);
     checkpoint_loader_->complete_requests(plan, job_.get_phase_cost().attempt_count() > 0);
     attempt_ = std::make_unique<Attempt>(context_, std::move(plan));
   } catch (const Error& error) {
@@ -93,7 +107,11 @@ void SccPhase::start_attempt() {
   }
   if (!checkpoint_loader_->has_checkpoint()) job_.phase_progress = 0;
   checkpoint_loader_.reset();
+  count_attempt();
+}
 
+void SccPhase::count_attempt() {
+  is_attempt_counted_ = true;
   PhaseCost& cost = job_.get_phase_cost();
   cost.set_attempt_count(cost.attempt_count() + 1);
   cost.set_worker_count(attempt_->get_worker_nodes().size());

@@ -18,16 +18,20 @@ class SccPhase : public Phase {
   using Phase::Phase;
 
   std::optional<JobCheckpoint> advance_phase() override;
+  // Optional, before ingest commits `graph`, whose replicas are readable.
+  void start_early_attempt(const IngestSummary& graph);
 
  private:
   bool avoids_lost_nodes() const;
   Placement select_placement();
   void start_attempt();
+  void count_attempt();
   void handle_failure();
   void replace_slow_node();
 
   RetryPolicy retries_{context_};
   std::unique_ptr<Attempt> attempt_;
+  bool is_attempt_counted_ = false;
   std::optional<SccCheckpointLoader> checkpoint_loader_;  // for the next attempt
   std::set<NodeIndex> lost_nodes_;
   unsigned loss_count_ = 0;

@@ -43,20 +43,18 @@ uint32_t select_worker_count(const IngestSummary& graph, const ClusterShape& sha
              : shard_count;
 }
 
-// The node that wrote the shard comes first, which repeats the even spread of ingest.
 std::vector<NodeIndex> list_shard_holders(const CoordinatorContext& context, const GraphShard& shard) {
-  std::vector<NodeIndex> holders = context.catalog.list_live_holders(shard.in_edges().id());
-  std::ranges::stable_partition(holders, [&](NodeIndex node) {
-    const auto& replicas = shard.in_edges().replicas();
-    return !replicas.empty() && context.membership[node].get_address() == replicas[0];
-  });
+  std::vector<NodeIndex> holders;
+  for (const std::string& address : shard.in_edges().replicas()) {
+    if (const std::optional<NodeIndex> node = context.membership.find_node(address)) holders.push_back(*node);
+  }
   return holders;
 }
 
 }  // namespace
 
-AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement) {
-  const IngestSummary& graph = job.checkpoint.ingest();
+AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const IngestSummary& graph,
+                             const Placement& placement) {
   std::vector<std::vector<NodeIndex>> holders_by_shard;
   for (const GraphShard& shard : graph.shards())
     holders_by_shard.push_back(list_shard_holders(context, shard));
@@ -75,11 +73,8 @@ AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, 
   const auto shards_by_worker = assign_shards(holders_by_shard, plan.worker_nodes);
   for (size_t worker = 0; worker < shards_by_worker.size(); ++worker) {
     SccRequest& request = *plan.requests[worker].mutable_scc();
-    for (const uint32_t index : shards_by_worker[worker]) {
-      GraphShard& shard = (*request.mutable_shards())[index] = graph.shards(static_cast<int>(index));
-      context.catalog.refresh_replicas(*shard.mutable_accounts());
-      context.catalog.refresh_replicas(*shard.mutable_in_edges());
-    }
+    for (const uint32_t index : shards_by_worker[worker])
+      (*request.mutable_shards())[index] = graph.shards(static_cast<int>(index));
     if (job.get_spec().has_scc_gather_limit())
       request.set_gather_edge_limit(job.get_spec().scc_gather_limit());
   }

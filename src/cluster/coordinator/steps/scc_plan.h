@@ -8,8 +8,9 @@
 
 namespace roundtrip {
 
-// `placement` must outlive the plan.
-AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const Placement& placement);
+// `graph` lists the current replicas. `placement` must outlive the plan.
+AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const IngestSummary& graph,
+                             const Placement& placement);
 
 // More shards only even out the nodes' shares. That cannot help if they are even, or if an even one is too
 // large.

@@ -1,0 +1,119 @@
+#include "cluster/coordinator/steps/blob_sync.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+constexpr double kCheckSeconds = 0.1;
+// A copy is overdue after this many seconds plus this multiple of the median.
+constexpr double kOverdueSeconds = 2;
+constexpr double kOverdueMedianCount = 3;
+constexpr double kFailureExclusionSeconds = 1;
+// After more failed copies, the source is taken to be at fault.
+constexpr unsigned kFailureCountMax = 3;
+// Each request blocks a thread of its node.
+constexpr unsigned kRequestsPerNodeMax = 4;
+
+}  // namespace
+
+BlobSync::BlobSync(CoordinatorContext& context, const std::vector<BlobRef*>& blobs) : context_(context) {
+  for (BlobRef* blob : blobs) entries_.push_back({blob});
+  for (Entry& entry : entries_) {
+    for (const std::string& address : entry.blob->replicas()) {
+      const NodeIndex node = context.membership.find_or_add_node(address);
+      if (context.membership[node].is_up) request_copy(entry, node);
+    }
+  }
+}
+
+void BlobSync::request_copy(Entry& entry, NodeIndex node) {
+  entry.copies.push_back({node, context_.get_time_seconds()});
+  ++pending_count_;
+  queues_[node].entries.push_back(&entry);
+  send_requests(node);
+}
+
+// A node that is syncing its copy answers when that has ended. Any other fetches the blob.
+void BlobSync::send_requests(NodeIndex node) {
+  for (RequestQueue& queue = queues_[node];
+       !queue.entries.empty() && queue.in_flight_count < kRequestsPerNodeMax;) {
+    Entry& entry = *queue.entries.front();
+    queue.entries.pop_front();
+    ++queue.in_flight_count;
+    NodeCommand command;
+    *command.mutable_copy_blob() = *entry.blob;
+    context_.send_command(
+        node, std::move(command), kLongCommandTimeoutSeconds,
+        guard_.wrap_callback([this, &entry, node](const std::optional<Error>& error, const CommandReply&) {
+          --queues_[node].in_flight_count;
+          handle_reply(entry, node, error);
+          send_requests(node);
+        }));
+  }
+}
+
+void BlobSync::handle_reply(Entry& entry, NodeIndex node, const std::optional<Error>& error) {
+  --pending_count_;
+  const auto copy = std::ranges::find(entry.copies, node, &Copy::node);
+  if (error) {
+    spdlog::warn("blob_sync_failed blob={} node={} error=\"{}\"", entry.blob->id(),
+                 context_.membership[node].get_address(), error->what());
+    context_.membership.exclude_node(node, kFailureExclusionSeconds, error->what());
+    entry.copies.erase(copy);
+    ++entry.failure_count;
+    return;
+  }
+  copy->is_synced = true;
+  if (2 * ++synced_count_ <= entries_.size() * context_.copy_count)
+    typical_sync_seconds_ = context_.get_time_seconds() - start_time_;
+}
+
+BlobSync::State BlobSync::poll_state() {
+  const double now = context_.get_time_seconds();
+  if (pending_count_ > 0 && now < check_time_ + kCheckSeconds) return State::kPending;
+  check_time_ = now;
+  const Placement placement(context_.membership, context_.copy_count);
+  bool is_pending = false;
+  for (Entry& entry : entries_) {
+    const State state = advance_entry(entry, placement);
+    if (state == State::kBlobLost) return state;
+    is_pending |= state == State::kPending;
+  }
+  return is_pending ? State::kPending : State::kSynced;
+}
+
+BlobSync::State BlobSync::advance_entry(Entry& entry, const Placement& placement) {
+  const Membership& membership = context_.membership;
+  const double overdue_start_time =
+      context_.get_time_seconds() - kOverdueSeconds - kOverdueMedianCount * typical_sync_seconds_;
+  std::vector<NodeIndex> synced_nodes;
+  size_t pending_count = 0;
+  size_t timely_count = 0;
+  for (const Copy& copy : entry.copies) {
+    if (!membership[copy.node].is_up) continue;
+    if (copy.is_synced) synced_nodes.push_back(copy.node);
+    pending_count += !copy.is_synced;
+    timely_count += copy.is_synced || copy.start_time > overdue_start_time;
+  }
+  if (synced_nodes.empty()) return pending_count > 0 ? State::kPending : State::kBlobLost;
+  const std::vector<std::string> addresses = membership.list_addresses(synced_nodes);
+  entry.blob->mutable_replicas()->Assign(addresses.begin(), addresses.end());
+  if (synced_nodes.size() >= context_.copy_count) return State::kSynced;
+  if (entry.failure_count > kFailureCountMax) return State::kBlobLost;
+  if (timely_count >= context_.copy_count) return State::kPending;
+  for (const std::string& address : placement.place_copies(synced_nodes.front())) {
+    const NodeIndex node = *membership.find_node(address);
+    if (std::ranges::count(entry.copies, node, &Copy::node) > 0 ||
+        !placement.can_store_together(node, synced_nodes.front())) {
+      continue;
+    }
+    request_copy(entry, node);
+    break;
+  }
+  return State::kPending;
+}
+
+}  // namespace roundtrip
