@@ -1,5 +1,6 @@
 #include "scc/scc.h"
 
+#include <deque>
 #include <future>
 
 #include "base/compute_pool.h"
@@ -56,20 +57,25 @@ Array<ComponentId> make_component_ids(const SccWorker& worker, const LocalShard&
   return ids;
 }
 
-// Finishes the blobs of one shard in the background, while the worker computes the next.
+// Finishes blobs in the background, so that their syncs overlap each other and the work on the next shards.
 class PendingBlobs {
  public:
   void start_finishing(std::unique_ptr<BlobWriter> writer, BlobRef& blob) {
+    wait_for_blobs(kCountMax - 1);
     futures_.push_back(
         std::async(std::launch::async, [writer = std::move(writer), &blob] { blob = writer->finish(); }));
   }
-  void wait_for_blobs() {
-    const ComputePool::BlockingScope blocking_scope;
-    for (std::future<void>& future : std::exchange(futures_, {})) future.get();
+  void wait_for_blobs(size_t remaining_count = 0) {
+    for (; futures_.size() > remaining_count; futures_.pop_front()) {
+      const ComputePool::BlockingScope blocking_scope;
+      futures_.front().get();
+    }
   }
 
  private:
-  std::vector<std::future<void>> futures_;
+  static constexpr size_t kCountMax = 8;
+
+  std::deque<std::future<void>> futures_;
 };
 
 void write_shard_result(const SccWorker& worker, const LocalShard& local, const AccountList& accounts,
@@ -85,7 +91,6 @@ void write_shard_result(const SccWorker& worker, const LocalShard& local, const 
                         *table_writer);
   totals.set_account_count(accounts.size());
   totals.set_component_digest(compute_component_digest(accounts, components));
-  pending_blobs.wait_for_blobs();
   pending_blobs.start_finishing(std::move(id_writer), *result.mutable_component_ids());
   pending_blobs.start_finishing(std::move(table_writer), *result.mutable_component_table());
 }
