@@ -12,6 +12,7 @@ void sort_keys(std::span<uint32_t> keys);
 void sort_keys(std::span<uint64_t> keys);
 
 // Also removes duplicates.
+void sort_unique_keys(Array<uint32_t>& keys);
 template <class Key>
 void sort_unique_keys(Array<Key>& keys) {
   sort_keys(keys);

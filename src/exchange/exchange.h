@@ -100,8 +100,10 @@ class Round {
   // Handles the batches that have arrived, without blocking.
   void poll();
   // Returns when this worker has handled every record that any worker sent to it in this round. The result is
-  // the sum of `contribution` over all workers, which saves a separate reduction.
-  uint64_t finish(uint64_t contribution = 0);
+  // the sum of `contribution` over all workers, which saves a separate reduction. `is_dense`, the same on all
+  // workers, means that most pairs of them have a large batch, so that the round should end without relays.
+  // It must be false after select_routes.
+  uint64_t finish(uint64_t contribution = 0, bool is_dense = false);
 
  private:
   static constexpr size_t kPrefetchDistanceBytes = 256;

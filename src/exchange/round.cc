@@ -77,10 +77,10 @@ void Round::flush_destination(uint32_t destination, std::optional<uint64_t> cont
   if (used_count == 0 && contribution) exchange_.endpoint_.send_batch(destination, 0, {}, contribution);
 }
 
-uint64_t Round::finish(uint64_t contribution) {
+uint64_t Round::finish(uint64_t contribution, bool is_dense) {
   check_invariant(is_open_, "a round is finished once");
-  const uint64_t sum = worker_count_ <= kDirectWorkerCountMax ? finish_directly(contribution)
-                                                              : finish_through_grid(contribution);
+  const uint64_t sum = is_dense || worker_count_ <= kDirectWorkerCountMax ? finish_directly(contribution)
+                                                                          : finish_through_grid(contribution);
   is_open_ = false;
   exchange_.endpoint_.close_round();
   return sum;

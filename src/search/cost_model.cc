@@ -47,7 +47,7 @@ SearchCost scale_cost(const SearchWorkload& workload, double local_cpu_seconds, 
 
 }  // namespace
 
-// A row is remote if one of about three edges before it is cut.
+// A row is remote if one of the two or three edges before it is cut.
 SearchCost estimate_join_cost(const SearchWorkload& workload) {
   const double partition_count = workload.partition_count;
   return scale_cost(
@@ -55,7 +55,7 @@ SearchCost estimate_join_cost(const SearchWorkload& workload) {
       kJoinCpuSeconds +
           kCpuSecondsPerPartition *
               std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax)),
-      kRemoteBytes * std::min(1 - std::pow(1 - workload.cut_edge_share, 3), 1 - 1 / partition_count));
+      kRemoteBytes * std::min(1 - std::pow(1 - workload.cut_edge_share, 2.5), 1 - 1 / partition_count));
 }
 
 SearchCost estimate_dfs_cost(const SearchWorkload& workload) {

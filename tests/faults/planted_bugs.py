@@ -86,7 +86,7 @@ PLANTED_BUGS = {
         "P1",
         [
             (
-                "search/messages/list_exchange.cc",
+                "exchange/list_exchange.cc",
                 "list.key_count += key_count;",
                 f"if ({EVERY_TENTH_CALL}) continue; list.key_count += key_count;",
             )

@@ -23,6 +23,7 @@ constexpr double kBytesPerStartMin = 64;
 // What a batch takes whatever its size, relative to a group.
 constexpr double kBatchOverheadShare = 1.0 / 8;
 
+constexpr double kMessageBytesPerKey = 2.5;
 constexpr double kPlannedFill = 0.75;
 constexpr double kPartCountMax = 32;
 constexpr size_t kChildCountMax = 1024;
@@ -38,6 +39,8 @@ BatchScheduler::BatchScheduler(const SearchRequest& request, unsigned search_dep
                                 kSuperstepBytesBase + kSuperstepBytesPerWorker * worker_count_)),
       group_bytes_(std::min(kGroupBytesMax, superstep_bytes_ / kGroupsPerSuperstepMin)),
       local_share_(std::max(1 - get_cut_edge_share(request.layout()) - 1.0 / worker_count_, 0.0)),
+      // With communities, every worker should have the credit for one slice of its own start vertex.
+      slice_bytes_(memory_bytes_ * std::min(kPlannedFill, has_communities() ? local_share_ : 1)),
       bytes_per_start_(edges_per_start * Batch::kBytesPerEdge),
       credit_bytes_(worker_count_) {
   const auto add_task = [&](const SearchTask& task) {
@@ -59,6 +62,11 @@ BatchScheduler::BatchScheduler(const SearchRequest& request, unsigned search_dep
 double BatchScheduler::get_owner_factor(uint64_t start_count) const {
   return std::lerp(1.0, worker_count_ / static_cast<double>(std::min<uint64_t>(start_count, worker_count_)),
                    local_share_);
+}
+
+double BatchScheduler::estimate_message_bytes(const Batch& batch) const {
+  const double edge_count = batch.bytes / get_owner_factor(batch.get_start_count()) / Batch::kBytesPerEdge;
+  return kMessageBytesPerKey * edge_count * (1 - local_share_) / worker_count_;
 }
 
 // Takes the batch's credit if `sign` is 1, and releases it if that is -1. Returns the most that a worker
@@ -95,19 +103,12 @@ std::vector<Batch> BatchScheduler::admit_batches() {
   while (queue_.empty() && next_start_ < end_start_) {
     const auto count =
         static_cast<uint32_t>(std::clamp<double>(group_bytes_ / start_bytes, 1, end_start_ - next_start_));
-    const double bytes =
-        std::min(start_bytes * count * get_owner_factor(count), kPlannedFill * memory_bytes_);
+    const double bytes = std::min(start_bytes * count * get_owner_factor(count), slice_bytes_);
     if (!try_admit_batch({Slice{next_start_}, next_start_ + count, bytes, /*is_sample=*/true}, admitted))
       break;
     next_start_ += count;
   }
   return admitted;
-}
-
-void BatchScheduler::record_samples(uint64_t start_count, uint64_t bytes, bool is_lower_bound) {
-  if (start_count == 0) return;
-  bytes_per_start_ = std::max(static_cast<double>(bytes) / static_cast<double>(start_count),
-                              is_lower_bound ? bytes_per_start_ : 0);
 }
 
 void BatchScheduler::finish_batch(const Batch& batch) {
@@ -123,7 +124,7 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
     return queue_.push_back(
         {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, memory_bytes_))});
   has_progress_ = true;
-  const double part_bytes = start_count == 1 ? kPlannedFill * memory_bytes_ : group_bytes_;
+  const double part_bytes = start_count == 1 ? slice_bytes_ : group_bytes_;
   const auto count = static_cast<uint64_t>(std::clamp(std::ceil(bytes / part_bytes), 2.0, kPartCountMax));
   if (start_count > 1) {
     const uint64_t range_count = std::min(count, start_count);
@@ -171,7 +172,12 @@ std::vector<SearchTask> BatchScheduler::list_remaining_tasks(double elapsed_time
       task.set_edges_per_start(
           static_cast<float>(batch.bytes / get_owner_factor(1) * worker_count_ / Batch::kBytesPerEdge));
   }
-  for (SearchTask& task : split_range(next_start_, end_start_, next_start_ - first_start_, elapsed_time)) {
+  // With communities, a task keeps all workers busy only if each has a start vertex.
+  const uint64_t unit = has_communities() ? worker_count_ : 1;
+  for (SearchTask& task : split_range(0, divide_rounding_up(end_start_ - next_start_, unit),
+                                      divide_rounding_up(next_start_ - first_start_, unit), elapsed_time)) {
+    task.set_first_start(next_start_ + unit * task.first_start());
+    task.set_end_start(std::min<uint64_t>(next_start_ + unit * task.end_start(), end_start_));
     task.set_edges_per_start(static_cast<float>(bytes_per_start_ / Batch::kBytesPerEdge));
     tasks.push_back(std::move(task));
   }

@@ -43,11 +43,15 @@ class BatchScheduler {
   // retry_batch.
   std::vector<Batch> admit_batches();
   // The samples of one superstep had `start_count` start vertices, and took `bytes` at all workers together.
-  void record_samples(uint64_t start_count, uint64_t bytes, bool is_lower_bound);
+  void record_samples(uint64_t start_count, uint64_t bytes) {
+    if (start_count > 0) bytes_per_start_ = static_cast<double>(bytes) / static_cast<double>(start_count);
+  }
   void finish_batch(const Batch& batch);
   // Throws kOutOfMemory if the batch can neither fit nor be divided.
   void retry_batch(Batch batch, Overflow overflow);
 
+  // What one worker sends to one other for the outermost layers.
+  double estimate_message_bytes(const Batch& batch) const;
   // Whether the remaining tasks differ from those of the request, and are worth attempts of their own.
   bool can_defer_rest() const {
     return has_progress_ && (!queue_.empty() || end_start_ - next_start_ > (next_start_ - first_start_) / 3);
@@ -58,6 +62,7 @@ class BatchScheduler {
   std::vector<SearchTask> list_remaining_tasks(double elapsed_time);
 
  private:
+  bool has_communities() const { return local_share_ > 0.5; }
   double get_owner_factor(uint64_t start_count) const;
   double add_credit(const Batch& batch, int sign);
   bool try_admit_batch(const Batch& batch, std::vector<Batch>& admitted);
@@ -68,6 +73,7 @@ class BatchScheduler {
   const double superstep_bytes_;
   const double group_bytes_;
   const double local_share_;  // of a search's memory, at the owner of its start vertex beyond an even share
+  const double slice_bytes_;
 
   std::vector<Batch> queue_;
   // The request's range. Only the part from `next_start_` on has not been admitted.

@@ -1,12 +1,10 @@
 #include "search/messages/key_space.h"
 
-#include "base/sort.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/messages/key_space.cc"
 #include <hwy/foreach_target.h>
 
-#include "search/query/vertex_lanes.h"
+#include "graph/vertex_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
@@ -41,20 +39,6 @@ size_t copy_range_by_lanes(std::span<const uint32_t> keys, KeyRange range, uint3
   return count;
 }
 
-// Loads each vector before the previous store can overwrite the key before it.
-size_t remove_repeats_by_lanes(std::span<uint32_t> keys) {
-  size_t count = 1;
-  VertexVector previous = load_lanes(keys.data());
-  for (size_t i = 1; i < keys.size(); i += kVertexLaneCount) {
-    const VertexVector lanes = load_lanes(&keys[i]);
-    const auto is_new = simd::And(select_first_lanes(keys.size() - i), simd::Ne(lanes, previous));
-    previous = load_lanes(keys.data() + std::min(i + kVertexLaneCount - 1, keys.size()));
-    store_lanes(simd::Compress(lanes, is_new), &keys[count]);
-    count += simd::CountTrue(kVertexTag, is_new);
-  }
-  return count;
-}
-
 }  // namespace
 }  // namespace roundtrip::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -64,13 +48,6 @@ namespace roundtrip {
 
 HWY_EXPORT(convert_by_lanes);
 HWY_EXPORT(copy_range_by_lanes);
-HWY_EXPORT(remove_repeats_by_lanes);
-
-void sort_distinct_keys(Array<uint32_t>& keys) {
-  if (keys.size() < 2) return;
-  sort_keys(keys);
-  keys.resize(HWY_DYNAMIC_DISPATCH(remove_repeats_by_lanes)(keys));
-}
 
 void append_keys_in_range(std::span<const uint32_t> keys, KeyRange range, Array<uint32_t>& selected) {
   const size_t size = selected.size();
@@ -78,14 +55,17 @@ void append_keys_in_range(std::span<const uint32_t> keys, KeyRange range, Array<
                   HWY_DYNAMIC_DISPATCH(copy_range_by_lanes)(keys, range, selected.extend(keys.size())));
 }
 
-KeySpace::KeySpace(const GraphLayout& layout, uint64_t copy_count_max)
+KeySpace::KeySpace(const GraphLayout& layout, uint32_t start_count)
     : partition_count_(layout.partition_count()),
       copies_(divide_rounding_up(layout.vertex_count(), partition_count_)) {
-  const uint64_t copy_count = UINT32_MAX / partition_count_ / copies_.get_divisor();
+  const uint32_t copy_count = UINT32_MAX / partition_count_ / copies_.get_divisor();
   if (copy_count == 0)
     throw Error(ErrorCode::kInvalidInput, "the strategy dfs has no keys for {} partitions of {} vertices",
                 partition_count_, copies_.get_divisor());
-  owners_ = Divider(std::min(copy_count, copy_count_max) * copies_.get_divisor());
+  // Doubling a worker's keys halves the meetings by chance, and costs one bit per key sent.
+  constexpr uint32_t kOwnedKeyCount = 1 << 26;
+  owners_ = Divider(std::min({copy_count, start_count, kOwnedKeyCount / copies_.get_divisor() + 1}) *
+                    copies_.get_divisor());
 }
 
 void KeySpace::convert_vertices(std::span<uint32_t> vertices, uint32_t copy) const {

@@ -21,15 +21,12 @@ struct KeyRange {
   uint32_t last;
 };
 
-// Like sort_unique_keys, with vector instructions throughout.
-void sort_distinct_keys(Array<uint32_t>& keys);
 // `keys` must be padded, as the memory of an Array is.
 void append_keys_in_range(std::span<const uint32_t> keys, KeyRange range, Array<uint32_t>& selected);
 
 class KeySpace {
  public:
-  // Has fewer than `copy_count_max` copies if their keys would not fit.
-  KeySpace(const GraphLayout& layout, uint64_t copy_count_max);
+  KeySpace(const GraphLayout& layout, uint32_t start_count);
 
   uint32_t get_copy_count() const { return copies_.get_quotient(owners_.get_divisor()); }
   uint32_t get_owner(uint32_t key) const { return owners_.get_quotient(key); }
@@ -38,6 +35,9 @@ class KeySpace {
   Vertex get_vertex(uint32_t key) const { return get_index(key) * partition_count_ + get_owner(key); }
   uint32_t make_key(uint32_t owner, uint32_t copy, uint32_t index) const {
     return owner * owners_.get_divisor() + copy * copies_.get_divisor() + index;
+  }
+  uint32_t get_key(Vertex vertex, uint32_t copy) const {
+    return make_key(vertex % partition_count_, copy, vertex / partition_count_);
   }
   KeyRange get_owned_keys(uint32_t owner) const {
     return {make_key(owner, 0, 0), make_key(owner + 1, 0, 0) - 1};

@@ -37,9 +37,8 @@
 namespace roundtrip {
 namespace {
 
-// Of the layers' memory.
-constexpr double kBatchMemoryShare = 0.72;
-constexpr double kListMemoryShare = 0.24;
+constexpr size_t kBatchMemoryPercent = 72;  // of the layers' memory
+constexpr size_t kListMemoryPercent = 24;
 constexpr size_t kMemoryBytesPerChunkKey = 256;
 constexpr size_t kChunkSizeMin = 64;
 // With less, a slice of one vertex at every position might not fit.
@@ -48,57 +47,46 @@ constexpr size_t kBytesPerHopAndWorkerMin = 128;
 // A batch of several start vertices needs one search for each depth.
 constexpr unsigned kDepthExcessMax = 2;
 constexpr unsigned kSharedDepthExcessMax = 1;
-// The keys that a worker owns, per byte of a batch. Doubling them halves the meetings by chance, and costs
-// one bit per key sent.
-constexpr double kKeysPerByte = 16;
 // When one worker's block is this full, all write theirs, because each would otherwise delay one superstep.
 constexpr double kFullBlockLoad = 0.75;
 // Relaying saves a packet but doubles the bytes, and the strategy is chosen where those limit the search.
 constexpr size_t kRelayedBytesMax = 6 << 10;
 
-struct StartPlan {
-  unsigned forward_depth = 0;  // 0 if a side has no edge
-  double edge_count = 0;
-};
-
-// Gives each hop to the side with fewer walks, as if every row after the first had the mean length.
-StartPlan plan_start(const GraphPartition& partition, uint32_t index, unsigned search_depth) {
-  const GraphLayout& layout = partition.layout;
-  const auto edge_count = static_cast<double>(layout.edge_count());
-  const double growth = std::max(edge_count / static_cast<double>(layout.vertex_count()), 2.0);
-  std::array<double, 2> walk_counts{};
-  for (const Direction side : kDirections) {
-    walk_counts[side] =
-        count_neighbors(partition, side, index, index * layout.partition_count() + partition.index);
-    if (walk_counts[side] == 0) return {};
-  }
-  std::array<unsigned, 2> depths = {1, 1};
-  while (depths[kForward] + depths[kBackward] < search_depth) {
-    const Direction side = walk_counts[kForward] <= walk_counts[kBackward] ? kForward : kBackward;
-    walk_counts[side] *= growth;
-    ++depths[side];
-  }
-  return {depths[kForward], std::min(walk_counts[kForward] + walk_counts[kBackward], edge_count)};
-}
-
-// The indexes in the partition of its vertices in [first, end).
-auto list_own_indexes(const GraphPartition& partition, uint64_t first, uint64_t end) {
+// Calls `visit(start, forward_depth, expected_edge_count)` for the partition's vertices in [first, end) that
+// have edges on both sides. Gives each hop to the side with fewer walks, as if all later rows had the mean
+// length.
+void plan_starts(const GraphPartition& partition, uint64_t first, uint64_t end, unsigned search_depth,
+                 auto visit) {
   const uint32_t count = partition.layout.partition_count();
-  return std::views::iota(static_cast<uint32_t>((first + count - 1 - partition.index) / count),
-                          static_cast<uint32_t>((end + count - 1 - partition.index) / count));
+  const auto edge_count = static_cast<double>(partition.layout.edge_count());
+  const double growth = std::max(edge_count / static_cast<double>(partition.layout.vertex_count()), 2.0);
+  for (uint64_t index = (first + count - 1 - partition.index) / count; index * count + partition.index < end;
+       ++index) {
+    const Vertex start = index * count + partition.index;
+    std::array<double, 2> walk_counts{};
+    for (const Direction side : kDirections)
+      walk_counts[side] = count_neighbors(partition, side, index, start);
+    if (std::ranges::min(walk_counts) == 0) continue;
+    std::array<unsigned, 2> depths = {1, 1};
+    while (depths[kForward] + depths[kBackward] < search_depth) {
+      const Direction side = walk_counts[kForward] <= walk_counts[kBackward] ? kForward : kBackward;
+      walk_counts[side] *= growth;
+      ++depths[side];
+    }
+    visit(start, depths[kForward], std::min(walk_counts[kForward] + walk_counts[kBackward], edge_count));
+  }
 }
 
 // Collective. The mean of the first few start vertices of `task`; fewer at low ranks, where it falls fast.
 double estimate_edges_per_start(Exchange& exchange, const GraphPartition& partition, const SearchTask& task,
                                 unsigned search_depth) {
+  const uint64_t first = task.first_start();
   const uint64_t worker_count = exchange.get_worker_count();
   const uint64_t start_count =
-      std::min<uint64_t>(std::clamp<uint64_t>(task.first_start() / 8, worker_count, 256 * worker_count),
-                         task.end_start() - task.first_start());
+      std::min(std::clamp(first / 8, worker_count, 256 * worker_count), task.end_start() - first);
   double edge_count = 0;
-  for (const uint32_t index :
-       list_own_indexes(partition, task.first_start(), task.first_start() + start_count))
-    edge_count += plan_start(partition, index, search_depth).edge_count;
+  plan_starts(partition, first, first + start_count, search_depth,
+              [&](Vertex, unsigned, double count) { edge_count += count; });
   return static_cast<double>(exchange.reduce_all(static_cast<uint64_t>(edge_count), Reduction::kSum)) /
          static_cast<double>(start_count);
 }
@@ -136,14 +124,14 @@ class MessageSearch : BatchMemory {
         budget_(budget),
         blocks_(blocks),
         search_depth_(planner.get_search_depth()),
-        memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryShare), Reduction::kMin)),
+        memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryPercent), Reduction::kMin)),
         sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
         scheduler_(request, search_depth_, memory_bytes_,
                    estimate_edges_per_start(exchange_, partition, request.task(), search_depth_)),
         worker_{partition,
                 *this,
                 get_chunk_size(),
-                {context, get_memory_share(planner, kListMemoryShare), get_chunk_size()},
+                {context, get_memory_share(planner, kListMemoryPercent), get_chunk_size()},
                 {request, planner, budget, blocks}} {}
 
   void run_supersteps() {
@@ -164,32 +152,25 @@ class MessageSearch : BatchMemory {
 
  private:
   size_t get_chunk_size() const { return kChunkSizeMin + memory_bytes_ / kMemoryBytesPerChunkKey; }
-  size_t get_memory_share(const SearchPlanner& planner, double share) const {
-    return std::max(
-        static_cast<size_t>(share * static_cast<double>(planner.get_layer_bytes_max(/*is_slice=*/true))),
-        kBytesPerHopAndWorkerMin * search_depth_ * (1 + exchange_.get_worker_count()));
+  size_t get_memory_share(const SearchPlanner& planner, size_t percent) const {
+    const size_t bytes_min = kBytesPerHopAndWorkerMin * search_depth_ * (1 + exchange_.get_worker_count());
+    return std::max(planner.get_layer_bytes_max(/*is_slice=*/true) * percent / 100, bytes_min);
   }
 
   void start_batch(const Batch& batch) {
-    const GraphPartition& partition = worker_.partition;
-    const GraphLayout& layout = partition.layout;
-    const uint64_t start_count = batch.get_start_count();
+    const uint32_t start_count = batch.get_start_count();
     const unsigned depth_max = std::min(
         search_depth_ - 1, search_depth_ / 2 + (start_count == 1 ? kDepthExcessMax : kSharedDepthExcessMax));
     const unsigned first_depth = batch.is_slice() ? batch.slice.depths[kForward] : search_depth_ - depth_max;
     const unsigned last_depth = batch.is_slice() ? first_depth : depth_max;
-    const KeySpace keys(layout, std::clamp<uint64_t>(static_cast<uint64_t>(kKeysPerByte * batch.bytes) *
-                                                         layout.partition_count() / layout.vertex_count(),
-                                                     1, start_count));
+    const KeySpace keys(worker_.partition.layout, start_count);
     std::array<Array<uint32_t>, kCycleLengthMax> start_keys;  // by forward depth
     const Divider copies(divide_rounding_up(start_count, keys.get_copy_count()));
-    for (const uint32_t index : list_own_indexes(partition, batch.slice.start, batch.end_start)) {
-      const uint32_t copy =
-          copies.get_quotient(index * layout.partition_count() + partition.index - batch.slice.start);
-      if (const unsigned depth = plan_start(partition, index, search_depth_).forward_depth; depth > 0)
-        start_keys[std::clamp(depth, first_depth, last_depth)].push_back(
-            keys.make_key(partition.index, copy, index));
-    }
+    plan_starts(worker_.partition, batch.slice.start, batch.end_start, search_depth_,
+                [&](Vertex start, unsigned depth, double) {
+                  const uint32_t copy = copies.get_quotient(start - batch.slice.start);
+                  start_keys[std::clamp(depth, first_depth, last_depth)].push_back(keys.get_key(start, copy));
+                });
     RunningBatch& running = batches_.emplace_back(batch, std::max(last_depth, search_depth_ - first_depth));
     Slice slice = batch.slice;
     for (unsigned depth = first_depth; depth <= last_depth; ++depth) {
@@ -206,8 +187,11 @@ class MessageSearch : BatchMemory {
     worker_.lists.start_round();
     RoundTotals totals{budget_.is_spent(), blocks_.get_load() > kFullBlockLoad, 0, 0};
     uint64_t sample_bytes = 0;
+    double sent_bytes = 0;  // to each worker; the usual depths send their outermost layers in two steps
     for (RunningBatch& running : batches_) {
       run_step(running);
+      if (running.step - search_depth_ / 2 < 2)
+        sent_bytes += scheduler_.estimate_message_bytes(running.batch) / 2;
       const bool has_overflowed = running.overflow.bytes > 0;
       totals.overflowed_worker_count |= has_overflowed;
       if (running.batch.is_sample && (has_overflowed || running.step == running.level_count))
@@ -216,7 +200,8 @@ class MessageSearch : BatchMemory {
     totals.sample_unit_count =
         std::min<uint64_t>(divide_rounding_up(sample_bytes, sample_unit_bytes_),
                            (1U << RoundTotals::kSampleBitCount) / exchange_.get_worker_count() - 1);
-    return std::bit_cast<RoundTotals>(worker_.lists.finish_round(std::bit_cast<uint64_t>(totals)));
+    return std::bit_cast<RoundTotals>(
+        worker_.lists.finish_round(std::bit_cast<uint64_t>(totals), sent_bytes > 2 * kRelayedBytesMax));
   }
 
   void run_step(RunningBatch& running) {
@@ -264,8 +249,7 @@ class MessageSearch : BatchMemory {
       set_batch_bytes(*running, 0);
       batches_.erase(running);
     }
-    scheduler_.record_samples(sample_start_count, totals.sample_unit_count * sample_unit_bytes_,
-                              /*is_lower_bound=*/totals.overflowed_worker_count > 0);
+    scheduler_.record_samples(sample_start_count, totals.sample_unit_count * sample_unit_bytes_);
   }
 
   // ---- Memory ----

@@ -67,7 +67,7 @@ void PathStore::send_paths(uint32_t destination, ListKind kind, Direction side, 
     std::ranges::transform(edges, worker.sources.begin(), get_low_half);
     worker.lists.send_keys(destination, scope_.get_list(kind, side, depth), worker.targets, worker.sources);
     if (--depth == 0 || scope_.is_implied(side, depth)) return;
-    sort_distinct_keys(worker.sources);
+    sort_unique_keys(worker.sources);
     select_edges_into(worker.sources, get_layer(side, depth).path_edges, earlier_edges);
   }
 }
@@ -77,23 +77,12 @@ void PathStore::extend_paths(Direction side, unsigned depth) {
   Array<KeyEdge> own_edges = std::move(layer.own_edges);
   if (own_edges.empty()) return;
   receive_paths(side, depth - 1);
-  const KeyRange owned = scope_.keys.get_owned_keys(scope_.worker.partition.index);
-  const auto is_local = [owned](KeyEdge edge) { return owned.contains(get_high_half(edge)); };
-  const size_t local_count = std::ranges::count_if(own_edges, is_local);
-  if (!scope_.worker.memory.try_allocate(local_count * sizeof(KeyEdge),
-                                         scope_.slice.get_position(side, depth)))
-    return;
-  KeyEdge* local_end = layer.path_edges.extend(local_count + 1);
-  for (KeyEdge* remote_end = own_edges.data(); const KeyEdge edge : own_edges) {  // has no branch
-    *local_end = *remote_end = edge;
-    local_end += is_local(edge);
-    remote_end += !is_local(edge);
-  }
-  layer.path_edges.pop_back();
-  own_edges.resize(own_edges.size() - local_count);
   sort_keys(own_edges);
   scope_.keys.visit_owners(own_edges, get_high_half, [&](uint32_t owner, std::span<const KeyEdge> edges) {
-    send_paths(owner, ListKind::kPathEdges, side, depth, edges);
+    if (owner != scope_.worker.partition.index)
+      return send_paths(owner, ListKind::kPathEdges, side, depth, edges);
+    if (scope_.worker.memory.try_allocate(edges.size_bytes(), scope_.slice.get_position(side, depth)))
+      layer.path_edges.append(edges);
   });
 }
 
@@ -113,13 +102,11 @@ void PathStore::collect_half_paths(std::span<const uint32_t> meetings) {
 
 // By meeting vertex, or if that is one hub, by the vertex at the least divided position.
 std::vector<Slice> PathStore::divide_among_workers() const {
-  const Slice& slice = scope_.slice;
-  const std::span classes = std::span(slice.classes).first(slice.get_position_count());
-  const auto position =
-      classes[Slice::kMeetingPosition].get_key_count() > 1
-          ? Slice::kMeetingPosition
-          : std::ranges::max_element(classes, {}, &VertexClass::get_key_count) - classes.begin();
-  return slice.split_evenly(position, scope_.worker.partition.layout.partition_count());
+  const std::span classes = std::span(scope_.slice.classes).first(scope_.slice.get_position_count());
+  const auto widest = std::ranges::max_element(classes, {}, &VertexClass::get_key_count) - classes.begin();
+  const bool is_one_hub = classes[Slice::kMeetingPosition].get_key_count() == 1;
+  return scope_.slice.split_evenly(is_one_hub ? widest : Slice::kMeetingPosition,
+                                   scope_.worker.partition.layout.partition_count());
 }
 
 void PathStore::share_half_paths() {

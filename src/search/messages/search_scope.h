@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/sort.h"
+#include "exchange/list_exchange.h"
 #include "search/messages/key_space.h"
-#include "search/messages/list_exchange.h"
 #include "search/path_joiner.h"
 
 namespace roundtrip {

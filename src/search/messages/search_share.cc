@@ -11,14 +11,26 @@ namespace {
 constexpr double kBytesPerMeetingEdge = 16;
 constexpr unsigned kDistinctDepthMax = 3;
 
+// Removes the keys that do not pass `filter`, also those after the last run.
+void retain_keys(const VertexFilter& filter, Arrivals& arrivals) {
+  Array<uint32_t>& keys = arrivals.keys;
+  Array<uint64_t> bits(keys.size() / 64 + 1);
+  bits.back() = 0;
+  keys.resize(test_vertices({.filter = filter}, keys, bits.data()));
+  visit_set_bits(bits.data(), keys.size(), [&, end = keys.data()](uint32_t i) mutable { *end++ = keys[i]; });
+  for (uint32_t word = 0, count = 0; Arrivals::Run& run : arrivals.runs) {
+    for (; word < run.end / 64; ++word) count += std::popcount(bits[word]);
+    run.end = count + std::popcount(bits[word] & ((uint64_t{1} << run.end % 64) - 1));
+  }
+}
+
 }  // namespace
 
 SearchShare::SearchShare(const SearchScope& scope, Array<uint32_t> start_keys)
     : scope_(scope),
       worker_(scope.worker),
       owned_keys_(scope.keys.get_owned_keys(worker_.partition.index)),
-      start_key_(scope.keys.make_key(scope.slice.start % worker_.partition.layout.partition_count(), 0,
-                                     scope.slice.start / worker_.partition.layout.partition_count())),
+      start_key_(scope.keys.get_key(scope.slice.start, 0)),
       level_count_(std::ranges::max(scope.slice.depths)),
       path_level_count_(scope.has_one_start ? std::max(level_count_ - 1, 1U) : level_count_),
       start_keys_(std::move(start_keys)),
@@ -67,13 +79,13 @@ void SearchShare::visit_frontier(Direction side, unsigned depth, const KeyVisito
     worker_.lists.visit_list(list, /*is_kept=*/true, [&](const Arrivals& arrivals) {
       append_keys_in_range(arrivals.keys, range, keys);
       if (keys.size() < 4 * chunk_size) return;
-      sort_distinct_keys(keys);
+      sort_unique_keys(keys);
       if (keys.size() <= 3 * chunk_size) return;
       keys.resize(3 * chunk_size);
       range.last = keys.back();
     });
     if (keys.empty()) return;
-    sort_distinct_keys(keys);
+    sort_unique_keys(keys);
     visit(keys);
     if (range.last != owned_keys_.last) continue;
     if (range.first == owned_keys_.first && keys.size() <= chunk_size) cached.append(keys);
@@ -92,7 +104,7 @@ void SearchShare::read_layer(Direction side, unsigned depth, const std::function
 void SearchShare::send_targets(Direction side, unsigned depth, KeyRange range, auto produce) {
   Array<uint32_t>& keys = worker_.targets;
   const auto flush_keys = [&] {
-    sort_distinct_keys(keys);
+    sort_unique_keys(keys);
     scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, std::span<const uint32_t> owned) {
       worker_.lists.send_keys(owner, scope_.get_list(ListKind::kFrontier, side, depth), owned);
     });
@@ -179,7 +191,7 @@ void SearchShare::collect_side(Direction side, Arrivals& all) {
         inner_keys.resize(std::remove_if(&inner_keys[size], inner_keys.end(), is_excluded) -
                           inner_keys.begin());
       // Many depths may have the same vertices.
-      if (depth > kDistinctDepthMax && inner_keys.size() > worker_.chunk_size) sort_distinct_keys(inner_keys);
+      if (depth > kDistinctDepthMax && inner_keys.size() > worker_.chunk_size) sort_unique_keys(inner_keys);
       if (!try_add_keys(inner_keys.size() - std::min(size, inner_keys.size())))
         inner_keys.resize(std::min(size, inner_keys.size()));
     });
@@ -188,9 +200,8 @@ void SearchShare::collect_side(Direction side, Arrivals& all) {
 }
 
 void SearchShare::intersect_sides() {
-  const GraphPartition& partition = worker_.partition;
-  if (scope_.slice.meeting_modulus == partition.layout.partition_count() &&
-      !scope_.slice.has_meeting_residue(partition.index))
+  if (scope_.slice.meeting_modulus == worker_.partition.layout.partition_count() &&
+      !scope_.slice.has_meeting_residue(worker_.partition.index))
     return;
   std::array<Arrivals, 2>& sides = worker_.sides;
   for (const Direction side : kDirections) collect_side(side, sides[side]);
@@ -201,12 +212,11 @@ void SearchShare::intersect_sides() {
     if (sides[side].keys.empty()) return;
     reset_filter(sides[side].keys.size(), seed);
     worker_.filter.insert_vertices(sides[side].keys);
-    sides[get_opposite(side)].retain_keys(worker_.filter.get_filter());
+    retain_keys(worker_.filter.get_filter(), sides[get_opposite(side)]);
     worker_.lists.poll_round();
   }
-  visit_level(
-      0, [&](Direction direction, unsigned depth) { send_unblocked(direction, depth, sides[direction]); });
-  sort_distinct_keys(sides[smaller].keys);
+  for (const Direction each : kDirections) send_unblocked(each, scope_.slice.depths[each], sides[each]);
+  sort_unique_keys(sides[smaller].keys);
   meetings_.append(sides[smaller].keys);
 }
 
@@ -259,7 +269,7 @@ void SearchShare::unblock_frontier(Direction side, unsigned depth, std::span<con
     worker_.filter.insert_vertices(meetings_);
     const ListId list = scope_.get_list(ListKind::kFrontier, side, depth);
     worker_.lists.visit_list(list, /*is_kept=*/false, [&](Arrivals& arrivals) {
-      arrivals.retain_keys(worker_.filter.get_filter());
+      retain_keys(worker_.filter.get_filter(), arrivals);
       send_unblocked(side, depth, arrivals);
     });
   }

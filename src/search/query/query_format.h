@@ -2,8 +2,8 @@
 // is its index in its partition.
 #pragma once
 
+#include "graph/bit_packing.h"
 #include "graph/graph_partition.h"
-#include "search/query/bit_packing.h"
 
 namespace roundtrip {
 

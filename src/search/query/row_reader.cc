@@ -9,7 +9,7 @@
 #define HWY_TARGET_INCLUDE "search/query/row_reader.cc"
 #include <hwy/foreach_target.h>
 
-#include "search/query/vertex_lanes.h"
+#include "graph/vertex_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {

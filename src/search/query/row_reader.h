@@ -2,8 +2,8 @@
 // calls it for its node's partitions, and search/query/partition_query.h for the queries of other nodes.
 #pragma once
 
+#include "graph/bit_packing.h"
 #include "graph/graph_partition.h"
-#include "search/query/bit_packing.h"
 #include "search/query/vertex_filter.h"
 
 namespace roundtrip {

@@ -6,7 +6,7 @@
 #define HWY_TARGET_INCLUDE "search/query/vertex_filter.cc"
 #include <hwy/foreach_target.h>
 
-#include "search/query/vertex_lanes.h"
+#include "graph/vertex_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {

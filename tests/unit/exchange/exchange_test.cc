@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "exchange/list_exchange.h"
 #include "unit/support/error_code.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/worker_group.h"
@@ -64,6 +65,36 @@ TEST_P(GroupSizeTest, RoundsDeliverEveryRecordOnceInOrder) {
       }
     }
   });
+}
+
+TEST_P(GroupSizeTest, ListsKeepEveryRunThroughSpillsAndBothEndsOfARound) {
+  const uint32_t worker_count = GetParam();
+  constexpr uint32_t kRoundCount = 5;
+  MemoryBlobs blobs;
+  const auto run_worker = [&](WorkerContext& context) {
+    const uint32_t self = context.exchange.get_worker_index();
+    ListExchange lists(context, /*memory_bytes=*/8 * worker_count, /*chunk_size=*/7);
+    const ListId list = lists.open_lists(2) + 1;
+    lists.close_lists(list - 1, 1);
+    for (uint32_t round_index = 0; round_index < kRoundCount; ++round_index) {
+      lists.start_round();
+      const Array<uint32_t> keys(3, self * kRoundCount + round_index);
+      for (uint32_t slot = 0; slot < 2 * worker_count; ++slot)
+        lists.send_keys(slot / 2, list - slot % 2, keys);
+      EXPECT_EQ(lists.finish_round(1, /*is_dense=*/round_index % 3 > 0), worker_count);
+    }
+    for (const bool is_kept : {true, false}) {
+      std::vector<uint32_t> counts(worker_count * kRoundCount);
+      lists.visit_list(list, is_kept, [&](const Arrivals& arrivals) {
+        for (const uint32_t key : arrivals.keys) ++counts.at(key);
+        for (const auto& [sender, end] : arrivals.runs)
+          EXPECT_EQ(arrivals.keys[end - 1] / kRoundCount, sender);
+      });
+      EXPECT_EQ(counts, std::vector<uint32_t>(counts.size(), 3));
+    }
+    EXPECT_EQ(lists.get_key_count(list), 0);
+  };
+  EXPECT_GT(run_worker_group({.worker_count = worker_count}, blobs, run_worker).spilled_bytes, 0);
 }
 
 TEST_P(GroupSizeTest, ReducesShortAndLongVectors) {

@@ -294,7 +294,7 @@ std::vector<TaskId> SearchScheduler::take_task(NodeIndex& node) {
 }
 
 // With communities, most of a slice's work is at the owner of its start vertex. So a cell that takes one also
-// takes a slice for each other owner, as far as the other cells have enough tasks.
+// takes a slice for each other owner; without communities, only as far as the other cells have enough tasks.
 std::vector<TaskId> SearchScheduler::take_cell_tasks() {
   const std::set<SearchQueue::Entry>& entries = queue_.get_entries();
   std::vector<TaskId> task_ids = {entries.begin()->task_id};
@@ -302,7 +302,10 @@ std::vector<TaskId> SearchScheduler::take_cell_tasks() {
   const auto& [range_index, first_task] = job_.ledger.get_open_tasks().at(task_ids[0]);
   const uint32_t group_size = assigner_.get_group_size();
   if (!first_task.has_slice()) return task_ids;
-  const size_t count_max = std::min<size_t>(group_size, 1 + entries.size() * group_size / worker_count_);
+  const size_t count_max =
+      job_.get_layout().follows_communities()
+          ? group_size
+          : std::min<size_t>(group_size, 1 + entries.size() * group_size / worker_count_);
   std::set<uint32_t> owners = {first_task.first_start() % group_size};
   auto entry = entries.lower_bound({range_index + 1, 0});
   while (task_ids.size() < count_max && entry != entries.end() && entry->position == range_index + 1) {

@@ -1,12 +1,12 @@
-#include "search/messages/key_run.h"
+#include "exchange/key_run.h"
 
-#include "search/query/query_format.h"
+#include "graph/bit_packing.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "search/messages/key_run.cc"
+#define HWY_TARGET_INCLUDE "exchange/key_run.cc"
 #include <hwy/foreach_target.h>
 
-#include "search/query/vertex_lanes.h"
+#include "graph/vertex_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {
@@ -94,7 +94,8 @@ size_t read_run(ByteReader& input, Array<uint32_t>* keys, Array<uint32_t>* sourc
   uint32_t* const added = keys != nullptr ? keys->extend(count) : nullptr;
   if (count > 2) {
     const RunShape shape(first_key, key_span, count);
-    const PackedSpan low_bits = read_fields(input, count - 2, shape.low_bit_count);
+    const PackedSpan low_bits{input.read_bytes(get_packed_bytes(count - 2, shape.low_bit_count)).data(),
+                              static_cast<uint32_t>(count - 2), static_cast<uint8_t>(shape.low_bit_count)};
     const ByteSpan high_bits = input.read_bytes(shape.high_bytes);
     if (added != nullptr)
       HWY_DYNAMIC_DISPATCH(add_high_bits)({added + 1, unpack_fields(low_bits, added + 1)},

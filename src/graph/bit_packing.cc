@@ -1,12 +1,12 @@
-#include "search/query/bit_packing.h"
+#include "graph/bit_packing.h"
 
 #include <array>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "search/query/bit_packing.cc"
+#define HWY_TARGET_INCLUDE "graph/bit_packing.cc"
 #include <hwy/foreach_target.h>
 
-#include "search/query/vertex_lanes.h"
+#include "graph/vertex_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace roundtrip::HWY_NAMESPACE {

@@ -1,12 +1,11 @@
-#include "search/messages/key_run.h"
+#include "exchange/key_run.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
 #include <random>
-#include <set>
 
-#include "search/messages/key_space.h"
+#include "base/sort.h"
 
 namespace roundtrip {
 namespace {
@@ -25,7 +24,7 @@ void expect_same_run(std::span<const uint32_t> keys, std::span<const uint32_t> s
   EXPECT_THROW(read_run(truncated, nullptr, nullptr), Error);
 }
 
-TEST(KeyRunTest, SortsAndEncodesKeysOfEveryDensityOnEveryInstructionSet) {
+TEST(KeyRunTest, EncodesKeysOfEveryDensityOnEveryInstructionSet) {
   std::mt19937 random(1);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
@@ -36,8 +35,8 @@ TEST(KeyRunTest, SortsAndEncodesKeysOfEveryDensityOnEveryInstructionSet) {
       Array<uint32_t> unsorted{std::span<const uint32_t>(keys)};
       std::ranges::sort(keys);
       expect_same_run(keys, unsorted);
-      sort_distinct_keys(unsorted);
-      EXPECT_TRUE(std::ranges::equal(unsorted, std::set(keys.begin(), keys.end())));
+      sort_unique_keys(unsorted);
+      EXPECT_TRUE(std::ranges::equal(unsorted, std::span(keys.begin(), std::ranges::unique(keys).begin())));
       expect_same_run(unsorted, {});
     }
   }

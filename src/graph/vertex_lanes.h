@@ -1,10 +1,10 @@
 // Vectors of vertices, and their conversion from and to bit fields of an even width. Highway includes this
 // file once for each instruction set, hence the include guard that toggles.
-#if defined(ROUNDTRIP_SEARCH_VERTEX_LANES_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef ROUNDTRIP_SEARCH_VERTEX_LANES_H
-#undef ROUNDTRIP_SEARCH_VERTEX_LANES_H
+#if defined(ROUNDTRIP_GRAPH_VERTEX_LANES_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef ROUNDTRIP_GRAPH_VERTEX_LANES_H
+#undef ROUNDTRIP_GRAPH_VERTEX_LANES_H
 #else
-#define ROUNDTRIP_SEARCH_VERTEX_LANES_H
+#define ROUNDTRIP_GRAPH_VERTEX_LANES_H
 #endif
 
 #include <hwy/highway.h>

@@ -1,22 +1,10 @@
-#include "search/messages/list_exchange.h"
+#include "exchange/list_exchange.h"
 
-#include "search/messages/key_run.h"
+#include "exchange/key_run.h"
 
 namespace roundtrip {
 
 constexpr size_t kReservedShareInverse = 256;
-
-void Arrivals::retain_keys(const VertexFilter& filter) {
-  Array<uint64_t> bits(keys.size() / 64 + 1);
-  bits.back() = 0;
-  keys.resize(test_vertices({.filter = filter}, keys, bits.data()));
-  visit_set_bits(bits.data(), keys.size(),
-                 [this, key = keys.data()](uint32_t index) mutable { *key++ = keys[index]; });
-  for (uint32_t word = 0, count = 0; Run& run : runs) {
-    for (; word < run.end / 64; ++word) count += std::popcount(bits[word]);
-    run.end = count + std::popcount(bits[word] & ((uint64_t{1} << run.end % 64) - 1));
-  }
-}
 
 ListId ListExchange::open_lists(size_t count) {
   lists_.resize(lists_.size() + count);

@@ -1,13 +1,13 @@
-// The messages of the strategy dfs. Every worker has the same numbered lists, and appends runs of ascending
-// keys to those of any worker. Lists stay encoded until they are read, and the largest spill to disk.
+// Rounds whose records need not be handled on arrival. Every worker has the same numbered lists, and appends
+// runs of ascending keys to those of any worker. Lists stay encoded until they are read, and the largest
+// spill.
 //
-//   record = list:varint run     see search/messages/key_run.h
+//   record = list:varint run     see exchange/key_run.h
 //
 // A list is named by its zigzag-coded difference from that of the sender's previous record.
 #pragma once
 
 #include "exchange/spill_queue.h"
-#include "search/query/vertex_filter.h"
 
 namespace roundtrip {
 
@@ -18,9 +18,11 @@ struct Arrivals {
     uint32_t end;  // in `keys`
   };
 
-  // Removes the keys that do not pass `filter`, also those after the last run.
-  void retain_keys(const VertexFilter& filter);
-  void clear() { keys.clear(), sources.clear(), runs.clear(); }
+  void clear() {
+    keys.clear();
+    sources.clear();
+    runs.clear();
+  }
 
   Array<uint32_t> keys;
   Array<uint32_t> sources;
@@ -46,7 +48,9 @@ class ListExchange {
   // Receives what has arrived, so that its senders regain their credit.
   void poll_round() { round_->poll(); }
   // See Round::finish.
-  uint64_t finish_round(uint64_t contribution) { return round_->finish(contribution); }
+  uint64_t finish_round(uint64_t contribution, bool is_dense) {
+    return round_->finish(contribution, is_dense);
+  }
 
   size_t get_key_count(ListId id) const { return lists_[id - first_id_].key_count; }
   // Decodes the list, and passes it to `visit` in chunks. Empties the list unless `is_kept`, in which case it
