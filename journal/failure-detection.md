@@ -132,4 +132,5 @@ member now takes the leadership from it. In four kills on 8 local nodes, 0.2 to 
 and the successor's start.
 
 Among 400 nodes, heartbeats are 0.8 s apart, and one dead node made the successor wait 3.2 s for it. The seeds now keep 0.2 s, the
-wait ends one interval after the last arrival if 90% have reported, and every node keeps its connections to the seeds open.
+wait ends one interval after the last arrival if 90% have reported, and every node keeps its connections to the seeds open. On
+104 local nodes, the job continued 0.8 to 1.1 s after the first node had lost the coordinator (three kills).

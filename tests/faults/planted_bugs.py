@@ -118,7 +118,12 @@ PLANTED_BUGS = {
                 "cluster/coordinator/pipeline/task_graph.cc",
                 "task.chunk_node.reset();",
                 'if (stages_[stage_index].plan.program == "ingest.read") task.outcome->clear_channels();'
-                "task.chunk_node.reset();",
+                "task.chunk_node.reset(); ++stages_[stage_index].move_version;",
+            ),
+            (
+                "cluster/coordinator/pipeline/task_graph.cc",
+                "command.set_expected_chunk_checksum(outcome->chunk_checksum());",
+                ";",
             ),
             (
                 "cluster/coordinator/pipeline/task_graph.cc",
@@ -129,7 +134,7 @@ PLANTED_BUGS = {
     ),
     "wrong_scc_checkpoint": PlantedBug(
         "resume_scc_from_checkpoints-join",
-        "P1",
+        "P5",
         [
             (
                 "scc/checkpoint.cc",
