@@ -15,6 +15,7 @@ constexpr double kPathBytesMin = 16;
 constexpr size_t kReferenceCountMin = 4 * kCycleLengthMax;
 // Parts differ in size, and one that is too large is built again.
 constexpr double kPartFill = 0.9;
+constexpr double kLoadMin = 0.01;
 constexpr double kPartCountMax = 256;
 // In favor of dividing the meeting vertices, which stores no half path twice.
 constexpr size_t kMeetingWeight = 4;
@@ -79,30 +80,21 @@ PathJoiner::PathJoiner(const SearchRequest& request, const SearchPlanner& planne
                                (2 * (limits_.entry_bytes + kReferenceBytes + kPathBytesMin))),
       builder_(request, reference_count_max_) {}
 
-double PathJoiner::count_meeting_edges(const Slice& part) const {
-  size_t count = 0;
+// Returns the blocks that the part's meeting edges should fill, and a class key between two middle ones.
+std::pair<double, uint32_t> PathJoiner::estimate_blocks(const Slice& part) const {
+  double count = 0;
+  std::span<const LayerEdge> longest;
   for (const Direction side : kDirections) {
-    for (unsigned depth = 1; depth <= part.depths[side]; ++depth)
-      count += builder_.find_meeting_edges(part, side, depth).size();
-  }
-  return static_cast<double>(count);
-}
-
-// Returns a part with about one block's meeting edges, and then what is left of `rest`, if anything is.
-std::vector<Slice> PathJoiner::split_off_block(const Slice& rest) const {
-  const double block_count = std::ceil(count_meeting_edges(rest) / meeting_edges_per_block_);
-  if (block_count <= 1) return {rest};
-  uint32_t key = UINT32_MAX;
-  for (const Direction side : kDirections) {
-    for (unsigned depth = 1; depth <= rest.depths[side]; ++depth) {
-      const std::span edges = builder_.find_meeting_edges(rest, side, depth);
-      const auto count = static_cast<size_t>(std::max(static_cast<double>(edges.size()) / block_count,
-                                                      meeting_edges_per_block_ / kCycleLengthMax));
-      if (count < edges.size()) key = std::min(key, get_high_half(edges[count]));
+    for (unsigned depth = 1; depth <= part.depths[side]; ++depth) {
+      const std::span edges = builder_.find_meeting_edges(part, side, depth);
+      count += static_cast<double>(edges.size()) / meeting_edges_per_block_;
+      if (edges.size() > longest.size()) longest = edges;
     }
   }
-  return rest.split_at_keys(Slice::kMeetingPosition,
-                            std::array{std::max(key, rest.classes[Slice::kMeetingPosition].first_key + 1)});
+  if (count <= 1) return {count, 0};
+  const auto whole_count = static_cast<size_t>(std::ceil(count));
+  return {count, std::max(get_high_half(longest[longest.size() * (whole_count / 2) / whole_count]),
+                          part.get_meeting_class().first_key + 1)};
 }
 
 // Returns the size of the part's graph relative to the limits of a block.
@@ -124,41 +116,41 @@ double PathJoiner::build_part(const Slice& part) {
   return 0;
 }
 
+// Returns smaller parts instead if the graph exceeds a block.
+std::vector<Slice> PathJoiner::write_part(const Slice& part, double block_count) {
+  const double load = build_part(part);
+  std::vector<Slice> parts = load > 1 ? split_part(part, graph_, counts_, load) : std::vector<Slice>();
+  // The inner layers may fill a block by themselves, so the estimate falls only if meeting vertices were too
+  // many.
+  const double factor = block_count * kPartFill / std::max(load, kLoadMin);
+  if (parts.empty() ? block_count > 0.5 && factor > 1
+                    : parts[0].get_meeting_class() != part.get_meeting_class())
+    meeting_edges_per_block_ =
+        std::clamp(meeting_edges_per_block_ * factor, 2.0, static_cast<double>(reference_count_max_) / 2);
+  if (load > 0 && parts.empty()) blocks_.add_graph(graph_, load);
+  return parts;
+}
+
 // The parts of a slice need no new layers. As tasks they would, so only long remaining work is deferred.
 void PathJoiner::write_cycles(const Slice& slice, PrunedEdges& edges) {
   builder_.assign_edges(slice, edges);
+  const double start_time = budget_.get_elapsed_time();
   std::vector<Slice> pending = {slice};  // in descending order
-  bool has_rest = true;                  // whether pending[0] has all meeting vertices after the latest block
-  double start_time = 0;
-  for (double done_count = 0;; ++done_count) {
-    const bool is_rest = has_rest && pending.size() == 1;
-    if (is_rest) {
-      std::ranges::reverse(pending = split_off_block(pending[0]));
-      has_rest = pending.size() > 1;
-    }
+  for (double done_count = 0; !pending.empty();) {
     const Slice part = pending.back();
     pending.pop_back();
-    const double load = build_part(part);
-    if (is_rest && has_rest && load > 0)
-      meeting_edges_per_block_ = std::min(kPartFill * count_meeting_edges(part) / load,
-                                          static_cast<double>(reference_count_max_) / 2);
-    const std::vector<Slice> parts =
-        load > 1 ? split_part(part, graph_, counts_, load) : std::vector<Slice>();
+    const auto [block_count, middle_key] = estimate_blocks(part);
+    std::vector<Slice> parts = part.split_at_keys(Slice::kMeetingPosition, std::array{middle_key});
+    if (parts.size() == 1) parts = write_part(part, block_count);
     pending.insert(pending.end(), parts.rbegin(), parts.rend());
-    if (load > 0 && parts.empty()) blocks_.add_graph(graph_, load);
-    if (pending.empty()) return;
-
     budget_.poll_node();
-    if (done_count == 0) start_time = budget_.get_elapsed_time();
-    const double rest_count = has_rest ? count_meeting_edges(pending[0]) / meeting_edges_per_block_ : 0;
+    if (!parts.empty() || pending.empty()) continue;
+    double rest_count = 0;
+    for (const Slice& other : pending) rest_count += std::max(estimate_blocks(other).first, 1.0);
     // A pending part may turn out to be many.
-    const double task_count = budget_.count_tasks_for_rest(
-        start_time, std::max((rest_count + static_cast<double>(pending.size())) / (done_count + 1), 1.0));
-    if (task_count == 0) continue;
-    const std::vector<Slice> rest = pending[0].split_evenly(
-        Slice::kMeetingPosition, 1 + static_cast<size_t>(std::min(rest_count, kPartCountMax)));
-    pending.insert(pending.erase(pending.begin()), rest.rbegin(), rest.rend());
-    return budget_.defer_slices(merge_slices(pending, task_count));
+    const double task_count =
+        budget_.count_tasks_for_rest(start_time, std::max(rest_count / ++done_count, 1.0));
+    if (task_count > 0) return budget_.defer_slices(merge_slices(pending, task_count));
   }
 }
 

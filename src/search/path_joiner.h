@@ -23,8 +23,8 @@ class PathJoiner {
   void write_starts(const Slice& slice, const PrunedEdges& edges);
 
  private:
-  double count_meeting_edges(const Slice& part) const;
-  std::vector<Slice> split_off_block(const Slice& rest) const;
+  std::pair<double, uint32_t> estimate_blocks(const Slice& part) const;
+  std::vector<Slice> write_part(const Slice& part, double block_count);
   double build_part(const Slice& part);
 
   const BlockLimits limits_;

@@ -137,6 +137,7 @@ struct SearchOutcome {
   CycleTotals stored_totals;
   size_t attempt_count = 0;
   size_t slice_task_count = 0;
+  uint64_t segment_bytes = 0;
   uint64_t spilled_bytes = 0;
   uint64_t received_bytes_max = 0;  // by one worker of a cell, in one attempt
   uint64_t wire_bytes = 0;          // of queries and answers
@@ -145,6 +146,7 @@ struct SearchOutcome {
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
+  outcome.segment_bytes += segment.size();
   while (!segment.empty()) {
     const size_t block_size = get_block_size(segment);
     BlockReader reader(segment.first(block_size));

@@ -380,6 +380,20 @@ TEST(BatchSearchTest, DoesNotExpandBeyondTheOnlyLinkOfAHub) {
             outcome.cycles.size() + 1);
 }
 
+// 0 -> a -> 1 -> m -> 0. The vertices a fill several blocks, and every meeting vertex m needs all of them.
+TEST(PathJoinerTest, StoresALargeSharedLayerOnce) {
+  constexpr Vertex kWidth = 6000;
+  constexpr Vertex kMeetingCount = 12;
+  EdgeSet edges;
+  for (Vertex i = 2; i < 2 + kWidth; ++i) edges.insert({{0, i}, {i, 1}});
+  for (Vertex i = 2 + kWidth; i < 2 + kWidth + kMeetingCount; ++i) edges.insert({{1, i}, {i, 0}});
+  const SearchOptions options{
+      .max_length = 4, .memory_bytes = 1 << 20, .tasks = {Slice{0, {3, 1}}.to_task()}};
+  constexpr size_t kAccountBytes = 10;
+  EXPECT_LT(expect_exact_search(edges, 2 + kWidth + kMeetingCount, options).segment_bytes,
+            kWidth * kAccountBytes);
+}
+
 // One meeting vertex with many heads and tails, and rows longer than an answer.
 TEST_P(SearchTest, SplitsOneHeavyMeetingVertex) {
   constexpr Vertex kWidth = 150;
