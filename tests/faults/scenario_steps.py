@@ -31,7 +31,7 @@ def restart_machine(testbed: Testbed, machine: Machine, crash_point: str = "") -
     """Return the new process ID once the coordinator counts the node as up."""
     machine.kill()
     machine.start(crash_point)
-    pid = machine.list_processes()[0].pid
+    pid: int = machine.list_processes()[0].pid
     testbed.wait_for_cluster(
         f"{machine.id} has restarted",
         lambda cluster: any(node["pid"] == pid and node["state"] == "up" for node in cluster["nodes"]),

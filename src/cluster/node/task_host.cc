@@ -177,9 +177,8 @@ void TaskHost::evict_waiting_execution(const Execution& starting) {
     if (!execution->memory_lease) continue;
     if (execution->cancel_time) return;  // its memory is about to become free
     const std::optional<ChunkWait> wait = execution->task->get_reader().find_wait();
-    // No coordinator may know of an execution of an earlier epoch.
-    if (wait && (execution->stage_index > starting.stage_index ||
-                 (execution->epoch < starting.epoch && !wait->failure().empty())))
+    // Nothing may ever recompute a failed input: the execution may be redundant, or of an earlier epoch.
+    if (wait && (execution->stage_index > starting.stage_index || !wait->failure().empty()))
       evicted = execution.get();
   }
   cancel_executions([evicted](const Execution& execution) { return &execution == evicted; });
