@@ -17,8 +17,12 @@ constexpr size_t kMappedBytesMin = 2 * kHugePageBytes;
 
 // `memory` is null or an allocation of the same kind, heap or mapping, as `new_bytes` calls for.
 void* resize_allocation(void* memory, size_t new_bytes) {
-  if (new_bytes >= kMappedBytesMin)
-    return PageAllocator::get_global_allocator().resize_mapping(memory, new_bytes + kArrayPaddingBytes);
+  if (new_bytes >= kMappedBytesMin) {
+    // Array::reserve_for_random_access gives this size to arrays that may fill only one huge page.
+    const bool is_enlarged = new_bytes > kMappedBytesMin && new_bytes - kMappedBytesMin <= kArrayPaddingBytes;
+    return PageAllocator::get_global_allocator().resize_mapping(memory, new_bytes + kArrayPaddingBytes,
+                                                                is_enlarged ? kHugePageBytes : new_bytes);
+  }
   void* result = std::realloc(memory, new_bytes + kArrayPaddingBytes);
   if (result == nullptr) throw std::bad_alloc();
   return result;

@@ -42,11 +42,14 @@ void unmap_pages(std::span<std::byte> pages) {
 
 // The result starts at a huge page.
 std::span<std::byte> map_pages(size_t size_bytes) {
-  const size_t padded_bytes = size_bytes + kHugePageBytes;
+  const size_t padded_bytes = size_bytes + kHugePageBytes - get_page_bytes();
   void* address = mmap(nullptr, padded_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
   const std::span padded(static_cast<std::byte*>(address), padded_bytes);
   const size_t offset = -reinterpret_cast<uintptr_t>(address) % kHugePageBytes;
+  // The first fault in a memory area may lock the whole address space. This one, in the padding, is short;
+  // that of a huge page would stall every thread that maps memory, and then those that fault behind it.
+  *static_cast<volatile std::byte*>(offset > 0 ? &padded.front() : &padded.back()) = {};
   unmap_pages(padded.first(offset));
   unmap_pages(padded.subspan(offset + size_bytes));
   madvise(&padded[offset], size_bytes, MADV_HUGEPAGE);
@@ -82,7 +85,7 @@ size_t PageAllocator::get_cached_bytes() const {
   return cached_bytes_;
 }
 
-void* PageAllocator::resize_mapping(void* memory, size_t size_bytes) {
+void* PageAllocator::resize_mapping(void* memory, size_t size_bytes, size_t filled_bytes) {
   Extents extents;
   if (memory != nullptr) {
     const std::lock_guard lock(mutex_);
@@ -98,7 +101,7 @@ void* PageAllocator::resize_mapping(void* memory, size_t size_bytes) {
   size_bytes = round_up(size_bytes, get_page_bytes());
   try {
     if (size_bytes > sum_sizes(extents)) {
-      grow_mapping(extents, size_bytes);
+      grow_mapping(extents, size_bytes, filled_bytes);
     } else {
       shrink_mapping(extents, size_bytes);
     }
@@ -111,7 +114,7 @@ void* PageAllocator::resize_mapping(void* memory, size_t size_bytes) {
 
 // The new mapping consists of the old one's huge pages, then cached ones, then fresh pages. Fresh pages end
 // at `size_bytes`, because a last huge page would be resident in full, beyond what the memory budgets count.
-void PageAllocator::grow_mapping(Extents& extents, size_t size_bytes) {
+void PageAllocator::grow_mapping(Extents& extents, size_t size_bytes, size_t filled_bytes) {
   const size_t old_bytes = sum_sizes(extents);
   trim_heap_if_due(size_bytes - old_bytes);
   const Extent mapping = map_pages(round_up(size_bytes, kHugePageBytes));
@@ -128,7 +131,9 @@ void PageAllocator::grow_mapping(Extents& extents, size_t size_bytes) {
   // Above the limit, the mapping may be a reservation that is never filled and that no budget counts.
   if (is_within_limit)
     std::ranges::copy(
-        take_cached_extents(round_down_to_huge_pages(size_bytes + kHugePageBytes / 2) - kept_bytes),
+        take_cached_extents(
+            round_down_to_huge_pages(std::clamp(filled_bytes, old_bytes, size_bytes) + kHugePageBytes / 2) -
+            kept_bytes),
         std::back_inserter(extents));
   size_bytes = std::max(size_bytes, sum_sizes(extents));
   mapped_bytes_ += size_bytes - old_bytes;

@@ -29,8 +29,8 @@ class PageAllocator {
   void schedule_heap_trim();
 
   // `memory` is null or an earlier result, whose contents are kept. Added bytes have arbitrary values. Zero
-  // `size_bytes` frees the mapping. Throws std::bad_alloc.
-  void* resize_mapping(void* memory, size_t size_bytes);
+  // `size_bytes` frees the mapping. Only its first `filled_bytes` get cached pages. Throws std::bad_alloc.
+  void* resize_mapping(void* memory, size_t size_bytes, size_t filled_bytes = SIZE_MAX);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -43,7 +43,7 @@ class PageAllocator {
     Clock::time_point expiry_time;
   };
 
-  void grow_mapping(Extents& extents, size_t size_bytes);
+  void grow_mapping(Extents& extents, size_t size_bytes, size_t filled_bytes);
   void shrink_mapping(Extents& extents, size_t size_bytes);
   void cache_or_unmap(Extent extent);
   // Unmaps the extents that expire by `time`, and those above the limit. Unlocks `lock`.
