@@ -16,8 +16,9 @@ namespace {
 // Each worker of a cell has one query here at a time, and the peers have about as many threads as this node.
 constexpr size_t kQueuedQueriesPerThreadMax = 8192;
 // Each reader waits for one node at a time, and some nodes are slow.
+constexpr unsigned kLoadThreadsPerSlot = 2;
 constexpr unsigned kLoadThreadCountMin = 4;
-constexpr unsigned kLoadThreadCountMax = 16;
+constexpr unsigned kLoadThreadCountMax = 64;
 // Loading may take this much of the process overhead.
 constexpr uint64_t kSpareBytesMin = 4 << 20;
 constexpr size_t kDominantQueryDivisor = 4;
@@ -141,7 +142,7 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
       }
     };
     std::vector<std::future<void>> readers(
-        std::min<size_t>(std::clamp(thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()) -
+        std::min<size_t>(std::clamp(kLoadThreadsPerSlot * thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()) -
         1);
     for (std::future<void>& reader : readers) reader = std::async(std::launch::async, visit_pieces);
     visit_pieces();
