@@ -67,6 +67,42 @@ largest partition's memory was 1.00 to 1.02 times the mean on `regional-13m`, an
 the graph and density ratios of 4 and 16 (G = 8 and 32). Without placement, hubs alone give 1.02. The price is the cut: 0.66 to 0.70
 on those graphs at G = 8, because the largest community has to share its partitions with those of other densities.
 
+## Lowering the cut
+
+The search sends about 170 bytes per edge of the graph if every row is remote, and the whole partition phase 16 to 20. So a hundredth of
+the edges cut is worth about 2 bytes, more than any remaining change of an encoding. Single runs of whole jobs, whose shard counts differ
+from those above:
+
+| Change | Graph | G | Cut before | After |
+|---|---|--:|--:|--:|
+| Partitions may be 11% larger, so that communities stay whole | `regional-330m` | 6 | 0.357 | 0.260 |
+| Weakly tied labels join only up to half a partition | 131 communities, 100M transfers | 131 | 0.515 | 0.251 |
+| Rounds on all edges until under 3% of the edges' ends change | Mean degree 4; 9 rounds | 8 | 0.314 | 0.247 |
+| The same | Mixing 0.5; 6 rounds | 8 | 0.487 | 0.446 |
+| The limits on degrees and products widen with the slack | Exponent 2.1 | 8 | 0.465 | 0.333 |
+| The last three together | Zipf sizes, density ratio 4, 60M transfers | 8 | 0.651 | 0.635 |
+
+**Slack.** Ranks still need equal vertex counts, but the ranking already fills short partitions with the vertices of the lowest degrees.
+Moving a twelfth of the vertices that way costs about 0.03; cutting regions at random cost 0.13.
+
+**The partition count** is chosen after the communities' sizes are known. A stage packs them for each candidate and predicts the cut: 0.616
+for a measured 0.614, and 0.533 for 0.515. The planner had also demanded three replicas of every partition, or room for two partitions on a
+node, and so took G = 16 for the 11 regions on 32 nodes of 512 MiB. It now takes 11: the partition phase and `join` with `--count-only` sent
+5.6 + 34.6 GB.
+
+**The Louvain method joined 43 pairs of the 131 communities.** Two of 131 equal communities gain modularity from a tie of 0.8% of their
+degree, which a few wrongly labelled vertices supply. A fixed resolution parameter would also keep the labels of one large community apart.
+The rule now compares a tie with the label's edges to itself, which is independent of the scale.
+
+**Wrong first rule for the rounds:** to end one round after the changes fell below 3%. Easy graphs change 13 to 15% in the second round and
+1% in the third, so all of them paid for a fourth. Now the third and every later round sends nothing, and a short stage sends its labels if
+another round follows.
+
+With Zipf sizes on 32 nodes at G = 8, the busiest node had 1.12 times the mean search CPU time with `join` and 1.39 with `dfs`; on 8 nodes at
+G = 4, 1.07 and 1.11.
+
+A layout records the label count and the slack, and one without them is recomputed by the first rules. Tests pin the checksums of both.
+
 ## Not built
 
 - Unequal vertex counts per partition. They would keep more of such graphs together, but need gaps in the ranks or a second owner function.

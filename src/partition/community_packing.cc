@@ -83,9 +83,11 @@ class CommunityPacker {
                      kStepSize / std::max({vertex_count, degree_sum, product_sum})});
   }
 
-  // Whole communities keep the most edges local, and a cut costs the least in the largest.
-  std::tuple<bool, bool, double> get_preference(const Remainder& remainder) const {
+  // Whole communities keep the most edges local. A cut costs the least in one that is already cut, and
+  // otherwise in the largest.
+  std::tuple<bool, bool, bool, double> get_preference(const Remainder& remainder) const {
     return {can_fit(remainder) && predict_imbalance(remainder, remainder.share) <= 1, can_fit(remainder),
+            slack_ > 0 && remainder.share < 1 && !can_fit(remainder),
             remainder.size.degree_sum * remainder.share};
   }
 

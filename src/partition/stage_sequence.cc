@@ -31,7 +31,7 @@ constexpr double kSufficientModularity = 0.55;
 constexpr double kChangedShareMin = 0.03;
 constexpr uint32_t kFullRoundCountMin = 3;
 constexpr uint32_t kFullRoundCountMax = 10;
-constexpr double kPackingSlacks[] = {0, 0.05, 0.11};
+constexpr double kPackingSlacks[] = {0, 0.02, 0.05, 0.11};
 // More partitions that do not follow communities have too few local edges to pay for transposing them.
 constexpr uint32_t kTransposedPartitionCountMax = 2;
 

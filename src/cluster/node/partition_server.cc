@@ -142,7 +142,9 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
       }
     };
     std::vector<std::future<void>> readers(
-        std::min<size_t>(std::clamp(kLoadThreadsPerSlot * thread_count_, kLoadThreadCountMin, kLoadThreadCountMax), pieces.size()) -
+        std::min<size_t>(
+            std::clamp(kLoadThreadsPerSlot * thread_count_, kLoadThreadCountMin, kLoadThreadCountMax),
+            pieces.size()) -
         1);
     for (std::future<void>& reader : readers) reader = std::async(std::launch::async, visit_pieces);
     visit_pieces();

@@ -34,6 +34,14 @@ TEST(CommunityPackingTest, SlackKeepsCommunitiesWholeThatDoNotDivideEvenly) {
   }
 }
 
+TEST(CommunityPackingTest, SpreadsFewCommunitiesInsteadOfCuttingMany) {
+  const std::vector<CommunitySize> communities(131, make_community(10'000, 18));
+  for (const uint32_t partition_count : {43, 120, 130}) {
+    EXPECT_LT(estimate_placement(communities, partition_count, 0.02, /*internal_share=*/1).cut_edge_share,
+              (131 % partition_count + 0.5) / 131);
+  }
+}
+
 TEST(CommunityPackingTest, BalancesZipfSizesAndUnequalDensities) {
   std::mt19937 random;
   for (int trial = 0; trial < 300; ++trial) {

@@ -38,7 +38,7 @@ constexpr double kConsecutiveTaskCountMin = 2;
 constexpr double kCommunityCutRatio = 0.35;
 // A partition count can gain this factor by suiting the sizes of the communities.
 constexpr double kCommunityGainMax = 1.5;
-constexpr size_t kCommunityCandidateCountMax = 24;
+constexpr size_t kSpacedCandidateCount = 24;
 // The headroom of a partition count also covers a partition that exceeds the mean by this factor.
 constexpr double kToleratedLoadRatio = 1.04;
 // A phase leaves the cores idle for about this share of the time even on an unlimited link.
@@ -171,8 +171,9 @@ auto list_partition_counts(const SearchProblem& problem) {
   return std::views::iota(std::max(fixed_count, 1U), last_count + 1);
 }
 
-// The fastest count, and evenly spaced ones among those that are almost as fast.
-std::vector<uint32_t> select_fast_counts(std::vector<uint32_t> counts,
+// The fastest count, and of those that are almost as fast, evenly spaced ones and those that divide the nodes
+// best.
+std::vector<uint32_t> select_fast_counts(std::vector<uint32_t> counts, uint32_t node_count,
                                          const std::function<double(uint32_t)>& estimate_seconds) {
   const uint32_t fastest_count = std::ranges::min(counts, {}, estimate_seconds);
   std::erase_if(counts, [&](uint32_t count) {
@@ -180,8 +181,11 @@ std::vector<uint32_t> select_fast_counts(std::vector<uint32_t> counts,
            estimate_seconds(count) > kCommunityGainMax * estimate_seconds(fastest_count);
   });
   std::vector selected_counts = {fastest_count};
-  for (size_t i = 0; i < counts.size(); i += divide_rounding_up(counts.size(), kCommunityCandidateCountMax))
-    selected_counts.push_back(counts[i]);
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (i % divide_rounding_up(counts.size(), kSpacedCandidateCount) == 0 ||
+        node_count / counts[i] > node_count / (counts[i] + 1))
+      selected_counts.push_back(counts[i]);
+  }
   return selected_counts;
 }
 
@@ -207,8 +211,9 @@ SearchShape select_partition_counts(const SearchProblem& problem) {
                          : INFINITY;
     };
     return {.partition_count = std::ranges::min(counts, {}, std::bind_front(estimate_seconds, 1)),
-            .community_partition_counts = select_fast_counts(
-                {counts.begin(), counts.end()}, std::bind_front(estimate_seconds, kCommunityCutRatio)),
+            .community_partition_counts =
+                select_fast_counts({counts.begin(), counts.end()}, problem.cluster.node_count,
+                                   std::bind_front(estimate_seconds, kCommunityCutRatio)),
             .estimate_seconds = estimate_placed_seconds,
             .fits_memory_once = replica_count == 1};
   }
