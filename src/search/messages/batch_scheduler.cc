@@ -122,7 +122,7 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
   const uint64_t start_count = batch.get_start_count();
   if (bytes <= (start_count == 1 ? memory_bytes_ : superstep_bytes_))  // It has yielded to older batches.
     return queue_.push_back(
-        {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, memory_bytes_))});
+        {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, slice_bytes_))});
   has_progress_ = true;
   const double part_bytes = start_count == 1 ? slice_bytes_ : group_bytes_;
   const auto count = static_cast<uint64_t>(std::clamp(std::ceil(bytes / part_bytes), 2.0, kPartCountMax));

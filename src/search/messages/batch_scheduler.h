@@ -57,7 +57,9 @@ class BatchScheduler {
     return has_progress_ && (!queue_.empty() || end_start_ - next_start_ > (next_start_ - first_start_) / 3);
   }
   // Whether more slices wait than this cell can start at once. Other cells get them when the attempt ends.
-  bool has_surplus_slices() const { return std::ranges::count_if(queue_, &Batch::is_slice) > worker_count_; }
+  bool has_surplus_slices() const {
+    return queue_.size() > worker_count_ && std::ranges::all_of(queue_, &Batch::is_slice);
+  }
   // All that has not been admitted, after `elapsed_time` quanta.
   std::vector<SearchTask> list_remaining_tasks(double elapsed_time);
 

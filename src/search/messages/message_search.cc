@@ -49,6 +49,7 @@ constexpr unsigned kDepthExcessMax = 2;
 constexpr unsigned kSharedDepthExcessMax = 1;
 // When one worker's block is this full, all write theirs, because each would otherwise delay one superstep.
 constexpr double kFullBlockLoad = 0.75;
+constexpr double kQuantaPerChild = 2;  // of the start vertices so far, which are the heaviest
 // Relaying saves a packet but doubles the bytes, and the strategy is chosen where those limit the search.
 constexpr size_t kRelayedBytesMax = 6 << 10;
 
@@ -146,7 +147,7 @@ class MessageSearch : BatchMemory {
       release_batches(totals);
     }
     if (worker_.partition.index > 0) return;
-    for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_elapsed_time()))
+    for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_elapsed_time() / kQuantaPerChild))
       budget_.defer_task(std::move(task));
   }
 

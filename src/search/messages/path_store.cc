@@ -3,9 +3,6 @@
 namespace roundtrip {
 namespace {
 
-// The joiner copies the edges of several start vertices.
-constexpr size_t kSeparatedCopyCount = 2;
-
 // Both arguments ascend. The search is exponential, because the next edge is usually near the last one.
 void select_edges_into(std::span<const uint32_t> targets, std::span<const uint64_t> edges,
                        Array<uint64_t>& selected) {
@@ -96,8 +93,8 @@ void PathStore::collect_half_paths(std::span<const uint32_t> meetings) {
       scope_.worker.memory.try_allocate(layer.meeting_edges.size_bytes(), Slice::kMeetingPosition);
     }
   });
-  if (!scope_.has_one_start)
-    scope_.worker.memory.try_allocate(kSeparatedCopyCount * get_memory_bytes(), Slice::kMeetingPosition);
+  if (!scope_.has_one_start)  // The joiner copies the edges twice to separate the start vertices.
+    scope_.worker.memory.try_allocate(2 * get_memory_bytes(), Slice::kMeetingPosition);
 }
 
 // By meeting vertex, or if that is one hub, by the vertex at the least divided position.

@@ -57,6 +57,24 @@ TEST_F(SearchSchedulerTest, StealsFromAPartitionWhoseNodesAreSlow) {
   EXPECT_LT(job.fetch_status().phase_costs(PHASE_SEARCH).seconds(), 1.2 * ideal_seconds);
 }
 
+TEST_F(SearchSchedulerTest, MovesCellsOffASlowNodeAndLoadsItsPartitionElsewhere) {
+  job.spec.set_strategy(STRATEGY_DFS);
+  job.call_action(ACTION_SUBMIT);
+  const auto wait_for_replicas = [&](int count) {
+    return job.wait_until([&](const JobStatus& status) {
+      return status.partitions_size() > 0 && status.partitions(0).serving_nodes_size() >= count;
+    });
+  };
+  ASSERT_TRUE(wait_for_replicas(2));
+  const std::string slow_node = job.fetch_status().partitions(0).serving_nodes(0);
+  cluster.get_node(slow_node).slowdown = 3;
+  ASSERT_TRUE(wait_for_replicas(3));
+  cluster.sent_commands.clear();
+  job.expect_exact_completion();
+  EXPECT_GT(count_attempts([](auto&&...) { return true; }), 0);
+  EXPECT_EQ(count_attempts([&](const std::string& node, const SearchTask&) { return node == slow_node; }), 0);
+}
+
 TEST_F(SearchSchedulerTest, GivesEachThreadOneSliceBeforeAnyGetsTwo) {
   cluster.first_start_seconds = 5;
   cluster.first_start_slice_count = 8;

@@ -16,8 +16,9 @@ constexpr double kLoadFailureExclusionSeconds = 0.5;
 constexpr double kRecheckSeconds = 1;
 // Whatever its estimate was, a search gets twice the nodes after each such interval.
 constexpr double kHostDoublingSeconds = 2;
-// A cell advances at the speed of its slowest worker, so a node below this relative speed runs fewer.
-constexpr double kCellSpeedRatioMin = 0.6;
+// A cell advances at the speed of its slowest worker. So a node below this relative speed runs fewer workers,
+// and none unless that adds a cell.
+constexpr double kCellSpeedRatioMin = 0.5;
 // A search that is expected to end sooner gets no further replicas for its cells.
 constexpr double kCellReplicaSecondsMin = 3;
 
@@ -70,9 +71,11 @@ SearchSlots PartitionAssigner::plan_slots(NodeIndex node, std::span<const uint32
   return plan_slots(node, bytes, partitions.size());
 }
 
-uint32_t PartitionAssigner::count_cell_workers(NodeIndex node, const SearchSlots& slots) const {
+uint32_t PartitionAssigner::count_cell_workers(NodeIndex node, const SearchSlots& slots,
+                                               bool uses_slow_nodes) const {
   const double speed_ratio = std::ranges::max(hosts_[node].speed_ratios);
   if (speed_ratio >= kCellSpeedRatioMin) return slots.worker_count;
+  if (!uses_slow_nodes) return 0;
   return std::min<size_t>(
       std::max<size_t>(std::lround(slots.worker_count * speed_ratio), partitions_by_node_[node].size()),
       slots.worker_count);
@@ -207,7 +210,8 @@ void PartitionAssigner::extend_replicas(std::span<const NodeIndex> nodes,
       if (has_room(host, partition)) held.push_back(partition);
     }
     if (!held.empty())
-      cell_hosts[host].worker_count = count_cell_workers(nodes[host], plan_slots(nodes[host], held));
+      cell_hosts[host].worker_count =
+          count_cell_workers(nodes[host], plan_slots(nodes[host], held), /*uses_slow_nodes=*/false);
   }
   if (job_.forecast.seconds >= kCellReplicaSecondsMin)
     add_cell_replicas(partitions.size(), cell_hosts, has_room);
@@ -289,6 +293,18 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
   context_.send_command(node, std::move(command), kLongCommandTimeoutSeconds, guard_.wrap_callback(on_reply));
 }
 
+void PartitionAssigner::update_cells() {
+  cells_.clear();
+  for (const bool uses_slow_nodes : {false, true}) {
+    std::vector<CellHost> cell_hosts;
+    for (NodeIndex node = 0; node < hosts_.size(); ++node)
+      cell_hosts.push_back({hosts_[node].loaded_partitions,
+                            count_cell_workers(node, get_search_slots(node), uses_slow_nodes)});
+    if (std::vector<Cell> cells = plan_cells(get_group_size(), cell_hosts); cells.size() > cells_.size())
+      cells_ = std::move(cells);
+  }
+}
+
 void PartitionAssigner::update_coverage() {
   ++version_;
   std::vector<std::vector<NodeIndex>> serving_nodes(partition_bytes_.size());
@@ -298,13 +314,7 @@ void PartitionAssigner::update_coverage() {
   job_.serving_nodes = std::move(serving_nodes);
   are_all_served_ = std::ranges::none_of(job_.serving_nodes, &std::vector<NodeIndex>::empty);
   stall_.reset();
-  if (get_group_size() > 1) {
-    std::vector<CellHost> cell_hosts;
-    for (NodeIndex node = 0; node < hosts_.size(); ++node)
-      cell_hosts.push_back(
-          {hosts_[node].loaded_partitions, count_cell_workers(node, get_search_slots(node))});
-    cells_ = plan_cells(get_group_size(), cell_hosts);
-  }
+  if (get_group_size() > 1) update_cells();
   if (are_all_served_) return;
 
   MissingBlobs missing_blobs(context_.catalog);

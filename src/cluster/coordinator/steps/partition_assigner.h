@@ -55,11 +55,12 @@ class PartitionAssigner {
   std::vector<bool> rebalance_partitions();
   SearchSlots plan_slots(NodeIndex node, uint64_t partition_bytes, uint32_t partition_count) const;
   SearchSlots plan_slots(NodeIndex node, std::span<const uint32_t> partitions) const;
-  uint32_t count_cell_workers(NodeIndex node, const SearchSlots& slots) const;
+  uint32_t count_cell_workers(NodeIndex node, const SearchSlots& slots, bool uses_slow_nodes) const;
   void extend_replicas(std::span<const NodeIndex> nodes, std::span<const PartitionDemand> partitions,
                        std::vector<std::vector<uint32_t>>& partitions_by_host);
   PartitionRoutes make_routes() const;
   void send_load_command(NodeIndex node, const PartitionRoutes& routes);
+  void update_cells();
   void update_coverage();
   void check_memory_shortage(std::span<const PartitionDemand> partitions);
 
