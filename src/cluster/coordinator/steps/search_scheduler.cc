@@ -17,6 +17,9 @@ constexpr size_t kQueuedTransactionCountMax = 8192;
 constexpr double kSweepSeconds = 0.1;
 // A cell spends some supersteps of each attempt on filling and draining its pipeline.
 constexpr double kCellQuantumFactor = 3;
+// A slower node gets none of the last slices or the last tasks, which it would finish after all others. Its
+// attempts are repeated as soon as a node is idle.
+constexpr double kLastTaskSpeedRatioMin = 0.55;
 // A task runs about this many times as fast in its home partition.
 constexpr double kHomeSpeedFactor = 1.3;
 
@@ -212,6 +215,10 @@ void SearchScheduler::remove_group(GroupId group_id) {
   }
 }
 
+bool SearchScheduler::is_node_slow(NodeIndex node) const {
+  return context_.slow_node_detector.get_speed_ratio(node) < kLastTaskSpeedRatioMin;
+}
+
 double SearchScheduler::get_free_worker_speed(NodeIndex node) const {
   const NodeSlots& state = nodes_[node];
   if (state.busy_count >= state.slots.worker_count) return 0;
@@ -223,9 +230,13 @@ std::optional<NodeIndex> SearchScheduler::select_fastest_node(std::span<const No
                                                               bool needs_idle_node) const {
   std::optional<NodeIndex> best;
   std::pair<bool, double> best_score;
+  const size_t next_task_count =
+      queue_.get_slice_count() > 0 ? queue_.get_slice_count() : queue_.get_entries().size();
+  const bool skips_slow_nodes = next_task_count < worker_count_ && !groups_.empty();
   for (const NodeIndex node : candidates) {
     const NodeSlots& state = nodes_[node];
     if (state.busy_count >= state.slots.worker_count || (needs_idle_node && state.busy_count > 0)) continue;
+    if (skips_slow_nodes && is_node_slow(node)) continue;
     const std::pair score(queue_.get_slice_count() > 0 && state.count_threads_without_slice() > 0,
                           get_free_worker_speed(node));
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(node, score);
@@ -333,10 +344,11 @@ void SearchScheduler::dispatch_stragglers() {
   const GroupId end_id = next_group_id_;
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first < end_id; ++entry) {
     Group& group = entry->second;
-    if (!stragglers_.detect_straggler(*group.attempt, group.quantum_seconds, group.straggler_window) ||
-        groups_by_task_.at(group.task_ids[0]).size() > 1) {
-      continue;
-    }
+    const bool is_straggler =
+        std::ranges::all_of(group.attempt->get_worker_nodes(),
+                            std::bind_front(&SearchScheduler::is_node_slow, this)) ||
+        stragglers_.detect_straggler(*group.attempt, group.quantum_seconds, group.straggler_window);
+    if (!is_straggler || groups_by_task_.at(group.task_ids[0]).size() > 1) continue;
     std::vector<NodeIndex> nodes = reserve_workers(/*needs_idle_node=*/true);
     if (nodes.empty()) return;
     spdlog::info("straggler_retried job={} attempt={}", job_.get_spec().name(), group.attempt->get_id());

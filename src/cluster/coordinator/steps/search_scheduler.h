@@ -56,6 +56,7 @@ class SearchScheduler : public JobStep {
   void update_forecast();
   std::optional<Stall> find_stall() const;
 
+  bool is_node_slow(NodeIndex node) const;
   // The relative speed of one more worker on `node`; 0 if it has no free worker.
   double get_free_worker_speed(NodeIndex node) const;
   std::optional<NodeIndex> select_fastest_node(std::span<const NodeIndex> candidates,

@@ -5,10 +5,8 @@
 namespace roundtrip {
 namespace {
 
-// An attempt is overdue after this many quanta, or mean attempt times if those are longer, plus this many
-// seconds.
+// An attempt is overdue after this many quanta, or mean attempt times if those are longer.
 constexpr double kOverdueQuantumCount = 2;
-constexpr double kOverdueSeconds = 0.5;
 // The reported CPU time is up to one heartbeat interval old, so a window sees at least half of it.
 constexpr double kWindowIntervals = 2;
 constexpr double kCpuShareRatioMax = 0.4;
@@ -28,8 +26,7 @@ bool SearchStragglerDetector::detect_straggler(const Attempt& attempt, double qu
                                                Window& window) const {
   const double elapsed_seconds = attempt.get_elapsed_seconds();
   const double window_seconds = elapsed_seconds - window.start_seconds;
-  if (elapsed_seconds <
-          kOverdueQuantumCount * std::max(quantum_seconds, mean_elapsed_seconds_) + kOverdueSeconds ||
+  if (elapsed_seconds < kOverdueQuantumCount * std::max(quantum_seconds, mean_elapsed_seconds_) ||
       window_seconds < kWindowIntervals * membership_.get_heartbeat_interval_seconds()) {
     return false;
   }
