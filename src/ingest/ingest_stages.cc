@@ -89,6 +89,14 @@ uint64_t select_span_bytes(std::span<const ReadArguments> read_tasks, const Pipe
   return std::min(kSpanBytesMin + row_count * kShardMemoryBytesPerRow, shape.task_memory_bytes * 2 / 3);
 }
 
+// See IngestParameters::second_destinations.
+std::vector<uint32_t> list_second_destinations(const StageResults& read_results) {
+  std::vector<uint32_t> destinations(1, read_results.size());
+  for (const auto& result : parse_stage_results<IngestTaskResult>(read_results))
+    destinations.push_back(destinations.back() + std::max(result.transfers().span_count(), 1U) - 1);
+  return destinations;
+}
+
 class IngestPlanner {
  public:
   IngestPlanner(InputSpec spec, std::span<const ReadArguments> read_tasks, IngestOptions options)
@@ -217,10 +225,9 @@ class IngestPlanner {
                         const StageResults& read_results) const {
     uint64_t memory_bytes = estimate_shard_memory_bytes(parameters.transfers().source_count(),
                                                         parameters.transfers().source_bytes());
-    for (const auto& result : parse_stage_results<IngestTaskResult>(read_results)) {
-      parameters.add_span_counts(result.transfers().span_count());
-      memory_bytes += result.transfers().span_count() * IndexChunkWriter::kBytesPerDestination;
-    }
+    const std::vector<uint32_t> destinations = list_second_destinations(read_results);
+    parameters.mutable_second_destinations()->Assign(destinations.begin(), destinations.end());
+    memory_bytes += destinations.back() * IndexChunkWriter::kBytesPerDestination;
     StagePlan stage = plan_shard_stage(kNumber, parameters, {{read_index, kSourceChannel}}, 0.52);
     for (TaskPlan& task : stage.tasks) task.memory_bytes = limit_memory_bytes(memory_bytes);
     return stage;
@@ -229,9 +236,10 @@ class IngestPlanner {
   StagePlan plan_translate(const IngestParameters& parameters, std::vector<StageInput> inputs,
                            const StageResults& read_results) const {
     StagePlan stage{std::string(kTranslate.name), parameters.SerializeAsString(), std::move(inputs), {}, 0.6};
-    TranslateArguments arguments;
+    const std::vector<uint32_t> destinations = list_second_destinations(read_results);
     for (const auto& result : parse_stage_results<IngestTaskResult>(read_results)) {
-      arguments.set_first_span(arguments.first_span() + arguments.span_count());
+      TranslateArguments arguments;
+      arguments.set_second_destination(destinations[stage.tasks.size()]);
       arguments.set_span_count(result.transfers().span_count());
       arguments.set_span_row_count_max(result.transfers().span_row_count_max());
       stage.tasks.push_back({.arguments = arguments.SerializeAsString(),

@@ -12,20 +12,18 @@ namespace {
 
 template <class Key>
 IngestTaskResult number_keys(TaskContext& context, const IngestParameters& parameters) {
-  // The spans of all tasks are numbered consecutively.
-  std::vector<uint32_t> first_spans{0};
-  std::inclusive_scan(parameters.span_counts().begin(), parameters.span_counts().end(),
-                      std::back_inserter(first_spans));
   BucketStore buckets(context, KeyCodec(parameters.transfers().token_width()),
                       parameters.transfers().source_count() / parameters.shard_count());
   read_key_records<Key>(
       context.runtime, 0, context.task_index,
-      [store_record = buckets.get_appender(), spans = first_spans.data()](Key source, RecordTail& tail) {
-        store_record(source, spans[tail.producer] + tail.section);
+      [store_record = buckets.get_appender(), second_destinations = parameters.second_destinations().data()](
+          Key source, RecordTail& tail) {
+        store_record(source,
+                     get_span_destination(tail.producer, tail.section, second_destinations[tail.producer]));
       });
 
   KeyDictionary<Key> dictionary(BucketStore::get_unused_memory_bytes(context));
-  IndexChunkWriter index_writer(context.runtime, kSourceChannel, first_spans.back());
+  IndexChunkWriter index_writer(context.runtime, kSourceChannel, *parameters.second_destinations().rbegin());
   KeyChunkWriter account_writer(context.runtime, kAccountChannel, 1);
   Array<uint32_t> local_indices;  // by index in `dictionary`
   uint64_t source_count = 0;
@@ -37,9 +35,9 @@ IngestTaskResult number_keys(TaskContext& context, const IngestParameters& param
       local_indices[index] = source_count++;
     }
   };
-  const auto write_indices = [&](std::span<const uint32_t> indices, std::span<const uint32_t> spans) {
+  const auto write_indices = [&](std::span<const uint32_t> indices, std::span<const uint32_t> destinations) {
     for (size_t i = 0; i < indices.size(); ++i)
-      index_writer.append_index(spans[i], local_indices[indices[i]]);
+      index_writer.append_index(destinations[i], local_indices[indices[i]]);
   };
   for (size_t bucket = 0; bucket < buckets.get_bucket_count(); ++bucket)
     buckets.process_bucket(bucket, dictionary, number_accounts, write_indices);

@@ -14,6 +14,12 @@ inline constexpr uint32_t kTargetChannel = 1;
 inline constexpr uint32_t kRouteChannel = 2;
 inline constexpr uint32_t kAccountChannel = 3;  // one destination: the keys of the shard, by local index
 
+// Where the local indices of a span's sources go. Only pulls for the task's own index are combined, so that
+// is the destination of the first span, which is usually the only one.
+inline uint32_t get_span_destination(uint32_t task_index, uint32_t span, uint32_t second_destination) {
+  return span == 0 ? task_index : second_destination + span - 1;
+}
+
 // Throws kInvalidInput unless `account_count` accounts of one shard all have a vertex.
 void check_account_count(uint64_t account_count, uint32_t shard_count);
 

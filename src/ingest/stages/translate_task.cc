@@ -18,14 +18,15 @@ IngestTaskResult translate_sources(TaskContext& context, const IngestParameters&
   ValueGroup group;
   for (uint32_t span = 0; span < arguments.span_count(); ++span) {
     ordinals.clear();
-    context.runtime.read_chunks(
-        kIndexInput, arguments.first_span() + span, [&](uint32_t shard, ByteSpan block) {
-          for (ByteReader reader(block); !reader.is_at_end();) {
-            read_index_group(reader, group);
-            std::ranges::transform(group, ordinals.extend(group.size()),
-                                   std::bind_front(std::plus(), shard * parameters.ordinal_stride()));
-          }
-        });
+    const uint32_t destination =
+        get_span_destination(context.task_index, span, arguments.second_destination());
+    context.runtime.read_chunks(kIndexInput, destination, [&](uint32_t shard, ByteSpan block) {
+      for (ByteReader reader(block); !reader.is_at_end();) {
+        read_index_group(reader, group);
+        std::ranges::transform(group, ordinals.extend(group.size()),
+                               std::bind_front(std::plus(), shard * parameters.ordinal_stride()));
+      }
+    });
     size_t source_count = 0;
     context.runtime.read_chunks(kRouteInput, span, [&](uint32_t, ByteSpan block) {
       ComputePool::run_pending_jobs();

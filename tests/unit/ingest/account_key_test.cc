@@ -3,15 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <set>
 #include <vector>
-
-#include "unit/support/instruction_sets.h"
 
 namespace roundtrip {
 namespace {
 
-void check_texts_of_every_size(uint64_t& hash_sum) {
+TEST(AccountKeyTest, PacksTextOfEverySizeReversibly) {
+  uint64_t hash_sum = 0;
   std::mt19937_64 random(1);
   for (const std::string_view alphabet : {"0123456789", "09/:A\x7F", "ab", "0123456789\xC3\xFF"}) {
     for (size_t size = 1; size <= kAccountIdBytesMax; ++size) {
@@ -34,16 +32,8 @@ void check_texts_of_every_size(uint64_t& hash_sum) {
       ASSERT_FALSE(key == pack_text(buffers[2]));
     }
   }
-}
-
-TEST(AccountKeyTest, PacksTextReversiblyAndEquallyWithEachInstructionSet) {
-  std::set<uint64_t> hash_sums;
-  run_with_each_instruction_set([&] {
-    uint64_t hash_sum = 0;
-    check_texts_of_every_size(hash_sum);
-    hash_sums.insert(hash_sum);
-  });
-  EXPECT_EQ(hash_sums.size(), 1);
+  // The numbering of stored jobs depends on these hashes.
+  EXPECT_EQ(hash_sum, 13754779396609103183U);
 }
 
 }  // namespace

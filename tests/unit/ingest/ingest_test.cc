@@ -75,6 +75,24 @@ TEST_F(IngestTest, KeepsTheVerticesAndFramesOfStoredJobs) {
   EXPECT_EQ(ingest_path("input.csv").vertex_digest, 8067447967204234963);
 }
 
+// Each wider ID starts a span. The first task has no span, and text begins in the middle of one.
+TEST_F(IngestTest, MatchesSourcesAndTargetsOverSeveralSpans) {
+  EdgeSet expected;
+  write_file("parts/0.csv", "src,dst\n");
+  for (const uint64_t part : {1, 2}) {
+    std::string text = "src,dst\n";
+    for (uint64_t row = 0; row < 120'000; ++row) {
+      const auto make_id = [row](uint64_t seed) {
+        return fmt::format("{}{}", row > 115'000 ? "x" : "", mix_bits(seed % 5000) >> (60 - row / 2100));
+      };
+      const auto& [source, target] = *expected.emplace(make_id(row), make_id(mix_bits(row * part))).first;
+      text += fmt::format("{},{}\n", source, target);
+    }
+    write_file(fmt::format("parts/{}.csv", part), text);
+  }
+  EXPECT_TRUE(ingest_path("parts").edges == expected);
+}
+
 TEST_F(IngestTest, GivesMoreMemoryToTheShardOfAHub) {
   shard_count = 8;
   write_random_rows(20'000, 3000);

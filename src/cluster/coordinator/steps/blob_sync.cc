@@ -8,9 +8,11 @@ namespace roundtrip {
 namespace {
 
 constexpr double kCheckSeconds = 0.1;
-// A copy is overdue after this many seconds plus this multiple of the median.
+// A copy is overdue after this many seconds plus this multiple of the typical time. That is a high
+// quantile, because most copies were synced before the last task ended.
+constexpr double kTypicalQuantile = 0.875;
 constexpr double kOverdueSeconds = 2;
-constexpr double kOverdueMedianCount = 3;
+constexpr double kOverdueFactor = 3;
 constexpr double kFailureExclusionSeconds = 1;
 // After more failed copies, the source is taken to be at fault.
 constexpr unsigned kFailureCountMax = 3;
@@ -67,7 +69,7 @@ void BlobSync::handle_reply(Entry& entry, NodeIndex node, const std::optional<Er
     return;
   }
   copy->is_synced = true;
-  if (2 * ++synced_count_ <= entries_.size() * context_.copy_count)
+  if (++synced_count_ <= kTypicalQuantile * entries_.size() * context_.copy_count)
     typical_sync_seconds_ = context_.get_time_seconds() - start_time_;
 }
 
@@ -88,7 +90,7 @@ BlobSync::State BlobSync::poll_state() {
 BlobSync::State BlobSync::advance_entry(Entry& entry, const Placement& placement) {
   const Membership& membership = context_.membership;
   const double overdue_start_time =
-      context_.get_time_seconds() - kOverdueSeconds - kOverdueMedianCount * typical_sync_seconds_;
+      context_.get_time_seconds() - kOverdueSeconds - kOverdueFactor * typical_sync_seconds_;
   std::vector<NodeIndex> synced_nodes;
   size_t pending_count = 0;
   size_t timely_count = 0;
