@@ -133,12 +133,16 @@ class FetchSearch {
       std::vector<Slice> slices = split_fan_in(slice_, store_, partial_layer, side, search.depths[side] + 1);
       if (!slices.empty()) return slices;
     }
+    return plan_slices(search);
+  }
+
+  std::vector<Slice> plan_slices(const Search& search) {
     SearchPlanner::SideSizes sizes;
     std::array<SearchPlanner::LayerSize, 2> next_sizes{};
     for (const Direction side : kDirections) {
       for (LayerId id = search.last_layers[side]; id != kNoLayer; id = store_[id].previous)
         sizes[side].insert(sizes[side].begin(), {1.0 * store_[id].source_count, 1.0 * store_[id].edge_count});
-      if (!is_slice_ || search.depths[side] < slice_.depths[side])
+      if (is_slice_ ? search.depths[side] < slice_.depths[side] : kernel_.select_side(search).has_value())
         next_sizes[side] = fetcher_.estimate_size(kernel_.make_expansion(search, side));
     }
     return planner_.plan_slices(is_slice_ ? slice_ : Slice{search.starts.first}, sizes, next_sizes);
@@ -158,6 +162,10 @@ class FetchSearch {
   void finish_search(const Search& search) {
     constexpr double kRetainedLoadMax = 0.05;
     if (!is_slice_) slice_ = {search.starts.first, {search.depths[kForward], search.depths[kBackward]}};
+    if (!is_slice_ && search.starts.get_count() == 1 &&
+        planner_.should_divide_search(store_[search.last_layers[kForward]].edge_count,
+                                      store_[search.last_layers[kBackward]].edge_count))
+      return budget_.defer_slices(plan_slices(search));
     const double start_time = budget_.get_elapsed_time();
     std::vector<Slice> parts = {slice_};  // in descending order
     bool is_sample = slice_.is_reversed;

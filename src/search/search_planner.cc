@@ -11,7 +11,7 @@ namespace {
 constexpr double kSecondsPerRow = 30e-9;
 constexpr double kSecondsPerReadEdge = 1.2e-9;     // where the row is
 constexpr double kSecondsPerLayerEdge = 6e-9;      // transferred and scanned
-constexpr double kSecondsPerMeetingEdge = 100e-9;  // from its selection to the segment
+constexpr double kSecondsPerMeetingEdge = 150e-9;  // from its selection to the segment
 constexpr double kSecondsPerSearch = 3e-6;
 constexpr double kSecondsPerSearchAndPartition = 200e-9;
 constexpr double kSecondsPerChanceMeeting = 250e-9;  // of two start vertices that share a search
@@ -57,6 +57,12 @@ struct FilterOption {
 };
 constexpr std::array<FilterOption, 6> kFilterOptions = {
     {{2, 1, 0.39}, {3, 2, 0.25}, {4, 2, 0.17}, {6, 3, 0.085}, {8, 3, 0.05}, {12, 3, 0.024}}};
+
+// If the targets of the two sides were drawn at random from `vertex_count` vertices.
+double estimate_meeting_edges(double forward_count, double backward_count, double vertex_count) {
+  return -forward_count * std::expm1(-backward_count / vertex_count) -
+         backward_count * std::expm1(-forward_count / vertex_count);
+}
 
 }  // namespace
 
@@ -209,6 +215,12 @@ size_t SearchPlanner::count_parallel_slices(double meeting_edge_count, double re
   return static_cast<size_t>(std::clamp(worker_share, count, 16 * count));
 }
 
+bool SearchPlanner::should_divide_search(double forward_edge_count, double backward_edge_count) const {
+  return count_parallel_slices(
+             estimate_meeting_edges(forward_edge_count, backward_edge_count, reached_vertex_count_),
+             (forward_edge_count + backward_edge_count) * kSecondsPerLayerEdge) > 2;
+}
+
 // `outer` has the sizes of the two outermost layers, and `inner` the sum of the others. Returns nothing if
 // the keys of the outermost layers, or the bitmaps, leave too little memory.
 std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
@@ -216,9 +228,8 @@ std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std
   const auto [forward, backward] = outer;
   const LayerSize both{forward.row_count + backward.row_count, forward.edge_count + backward.edge_count};
   const double fraction = slice.get_meeting_class().get_fraction();
-  const double class_size = vertex_count_ * fraction;
-  const double meeting_edge_count = -forward.edge_count * std::expm1(-backward.edge_count / class_size) -
-                                    backward.edge_count * std::expm1(-forward.edge_count / class_size);
+  const double meeting_edge_count =
+      estimate_meeting_edges(forward.edge_count, backward.edge_count, reached_vertex_count_ * fraction);
   const double inner_seconds = inner.row_count * kSecondsPerRow + inner.edge_count * kSecondsPerLayerEdge;
   const double outer_seconds =
       both.row_count * kSecondsPerRow + both.edge_count / fraction * kSecondsPerReadEdge;
@@ -229,9 +240,9 @@ std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std
                static_cast<double>(std::max(
                    count_parallel_slices(meeting_edge_count, inner_seconds + outer_seconds), count_min)));
 
-  const size_t class_count = std::clamp<size_t>(
-      divide_rounding_up(count_parallel_slices(meeting_edge_count, inner_seconds), partition_count_), 1,
-      divide_rounding_up(kSliceCountMax, partition_count_));
+  const size_t class_count =
+      std::clamp<size_t>(count_parallel_slices(meeting_edge_count, inner_seconds) / partition_count_, 1,
+                         divide_rounding_up(kSliceCountMax, partition_count_));
   const double reversed_seconds =
       partition_count_ * inner_seconds +
       2 * fraction * (vertex_count_ * kSecondsPerRow + graph_edge_count_ * kSecondsPerReadEdge);

@@ -59,6 +59,8 @@ class SearchPlanner {
   // because a community's rows mostly lead into the same partition, only a filter of its own vertices.
   FilterShape select_filter(size_t row_count, size_t opposite_size, double class_fraction) const;
 
+  // Whether joining two complete sides would take too long for one task.
+  bool should_divide_search(double forward_edge_count, double backward_edge_count) const;
   // Divides `slice`, whose first layers have `sizes` and whose next ones would have `next_sizes`, into slices
   // that are expected to fit. Chooses the depths if they are 0. Otherwise, the result has two slices or more.
   std::vector<Slice> plan_slices(Slice slice, SideSizes sizes, std::array<LayerSize, 2> next_sizes) const;
