@@ -64,3 +64,70 @@ had different load.
   went from 1.40 to 1.25 times the search time of c945caa. Every slice repeats the expansion, so slices must share it.
 
 [roofline.md](roofline.md) has the figures on a cluster, and what to try next.
+
+## Reversed slices
+
+**The problem.** A profile by rank showed that 80% of the time for the hub of `hub-50m` went into reading the same rows
+again. Each of its 329 slices read all rows of the outermost layers and kept a three-hundredth of the edges.
+
+| Option | Estimate for that hub | Chosen |
+|---|--:|---|
+| Spill the outermost layers once, by class | 24 s: slices are still needed to occupy the cores, and each reads everything | no |
+| Keep only vertex sets, and find every edge in reverse rows | 55 ns and 25 bytes per inner edge, against 30 ns from a stored layer | no |
+| Read the reverse rows of a slice's own meeting vertices, against a bitmap of the last inner layer | 10 s: all slices together read the graph once | yes |
+
+A reversed slice has the meeting vertices of one partition and runs there, so its outermost edges cross no link. It
+replaced the compaction of sparse layers. It pays only if a start vertex covers much of the graph, and needs two bitmaps
+of all vertices, so the planner compares it with ordinary slices and never requires it.
+
+CPU seconds in one process, 8 partitions, single runs on a busy machine. The second figure includes the new pairing
+(`output-path.md`), which landed at the same time; the reading alone is from the profile.
+
+| Start vertex | Worker's memory | All steps | Reading and selecting rows | Row bytes |
+|---|--:|---|---|---|
+| Rank 1 of `powerlaw-300m` | 62 MB | 21.0 to 18.1 | 10.5 to 4.4 | 1.01 to 0.27 GB |
+| The hub of `hub-50m` | 62, then 180 MB | 111 to 30 | | 6.7 to 1.05 GB |
+| A hub that pays 4M accounts | 62, then 180 MB | 41 to 9.4 | | 2.4 to 1.05 GB |
+
+The first version did not count its bitmaps, and nodes of 256 MiB peaked at 286. Counted, they peak at 238, but the inner
+layers are divided more often: 445 became 574 core-seconds, and the segments grew from 2.8 to 3.5 GB.
+
+## Light start vertices, again
+
+CPU seconds for the ranks from 4,096 on. The two figures of a row ran side by side in one process, unless stated.
+
+| Change | Without | With | Kept |
+|---|--:|--:|---|
+| One word per block of short rows, and the offsets of the others in a loop of their own | 50, 46 | 43, 42 | yes |
+| The same with the offsets read in the listing loop | 53 | 60 | no |
+| Padding by neighbors per row instead of by share | | no change | yes, it is simpler |
+| A third filter pass before sources are looked up, and tests that only write bits | 22.5 | 16.6, not side by side | yes |
+| Answers of 1 MB instead of 256 KB; 32 nodes, the whole search | 330 | 299 | yes |
+| Prefetching a layer across its runs instead of within each answer; 128 partitions | 34 | 20 | yes |
+| The size of shared searches from a local sample instead of probing rounds | | no change at 8 partitions | yes |
+
+The last change is for large clusters, where a round costs three packets per partition whatever its size, and a task began
+with 12 to 18 small ones. Shared searches are now also smaller with communities, whose sides meet by chance far more often.
+
+Seven ways to prefetch rows ran in one job on 32 nodes, each on a seventh of the queries. Relative time of the reader:
+
+| Bursts of 128 | 64 | 32 | Interleaved | First line in a burst, second interleaved | Both ways | Into the second-level cache |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 0.95 | 0.92 | 0.99 | 0.97 | 0.99 | 1.48 |
+
+**Wrong guesses.** That interleaving would hide the misses: it does in a microbenchmark on 250 MB (11 ns a row instead of
+16), loses on 2 GB (24 instead of 19), and changes nothing with 32 busy cores. That loads waited for the addresses of
+earlier stores: a microbenchmark showed no such stall. That the rows with offsets were rare: they have 5% of the neighbors,
+but a quarter of the reads.
+
+**Considered and calculated, not built.** Sharing two-hop neighborhoods among start vertices saves a factor of only 1.6,
+because the rank order has already removed most repetition. Partitioning rows by target sends no edge, but reads each row G
+times. Sorted fingerprints would take 11 bits an edge instead of 20, but need a second round with state at the replica.
+
+## A hub with one link
+
+In a two-way tree every hub searched the whole tree through its parent, so the time grew as hubs times edges: 7 CPU seconds
+for 100,000 vertices and 70 for 400,000. A cycle of three or more edges leaves and enters its start vertex through
+different neighbors. So if layer 2 of both sides has the same single source, no further row is read. The search phase on 6
+nodes then took 0.32 and 1.13 s. Hubs with two links
+each still cost hubs times edges.
