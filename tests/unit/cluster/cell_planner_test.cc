@@ -9,16 +9,23 @@
 namespace roundtrip {
 namespace {
 
-size_t count_valid_cells(uint32_t partition_count, std::span<const CellHost> hosts) {
-  const std::vector<Cell> cells = plan_cells(partition_count, hosts);
-  std::vector<uint32_t> worker_counts(hosts.size());
-  for (const Cell& cell : cells) {
-    for (uint32_t partition = 0; partition < partition_count; ++partition) {
-      EXPECT_THAT(hosts[cell.at(partition)].partitions, testing::Contains(partition));
-      EXPECT_LE(++worker_counts[cell[partition]], hosts[cell[partition]].worker_count);
+// Checks the plan, and returns the workers by host.
+std::vector<uint32_t> count_planned_workers(uint32_t partition_count, std::span<const CellHost> hosts) {
+  const CellPlan plan = plan_cells(partition_count, hosts);
+  std::vector<uint32_t> counts(hosts.size());
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    EXPECT_EQ(plan.hosts.at(partition).size(), plan.cell_count);
+    for (const uint32_t host : plan.hosts[partition]) {
+      EXPECT_THAT(hosts[host].partitions, testing::Contains(partition));
+      EXPECT_LE(++counts[host], hosts[host].worker_count + hosts[host].spare_worker_count);
     }
   }
-  return cells.size();
+  return counts;
+}
+
+size_t count_valid_cells(uint32_t partition_count, std::span<const CellHost> hosts) {
+  const std::vector<uint32_t> counts = count_planned_workers(partition_count, hosts);
+  return std::reduce(counts.begin(), counts.end()) / partition_count;
 }
 
 std::vector<CellHost> make_hosts(uint32_t host_count, uint32_t partition_count) {
@@ -45,6 +52,19 @@ TEST(CellPlannerTest, UsesEveryWorkerOfHostsThatHaveTwoPartitions) {
 
 TEST(CellPlannerTest, PlansNoCellIfAPartitionHasNoReplica) {
   EXPECT_EQ(count_valid_cells(3, make_hosts(2, 3)), 0);
+}
+
+TEST(CellPlannerTest, DividesWorkersBySpeedWithinAndAcrossPartitions) {
+  std::vector<CellHost> hosts = make_hosts(6, 3);
+  for (CellHost& host : hosts) host.spare_worker_count = 2;
+  hosts[0].speed = 0.5;
+  hosts[3].speed = 1.5;
+  EXPECT_THAT(count_planned_workers(3, hosts), testing::ElementsAre(2, 4, 4, 6, 4, 4));
+
+  hosts[1].speed = hosts[4].speed = 0.75;
+  hosts[2].speed = hosts[5].speed = 1.25;
+  add_cell_replicas(3, hosts, [&](uint32_t host, uint32_t) { return hosts[host].partitions.size() == 1; });
+  EXPECT_THAT(count_planned_workers(3, hosts), testing::ElementsAre(2, 3, 5, 6, 3, 5));
 }
 
 TEST(CellPlannerTest, GivesThePartitionOfASlowHostToHostsWithIdleWorkers) {

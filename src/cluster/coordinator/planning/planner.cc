@@ -17,6 +17,8 @@ constexpr uint64_t kPhaseShareBytesMin = 48 * kMebibyte;
 
 // One worker computes while the other waits for answers or for fsync.
 constexpr uint32_t kSearchWorkersPerThread = 2;
+// Cells get a spare worker per thread if that leaves each this much memory.
+constexpr uint64_t kSpareWorkerMemoryBytesMin = 128 * kMebibyte;
 // Answers to peers and heap fragmentation grow with the shares of the strategy join, and exceed the process
 // overhead of a small node. See journal/roofline.md.
 constexpr uint64_t kJoinReserveDivisor = 4;
@@ -251,11 +253,19 @@ SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes,
   const uint64_t worker_count = std::min<uint64_t>(
       std::max(thread_count * kSearchWorkersPerThread, worker_count_min), free_bytes / share_bytes_min);
   if (worker_count < worker_count_min) return {};
+  const uint64_t preferred_count =
+      free_bytes /
+      get_worker_share_bytes(
+          std::max(get_preferred_search_memory_bytes(group_size), kSpareWorkerMemoryBytesMin), group_size);
+  const uint64_t spare_count =
+      group_size > 1 ? std::clamp(preferred_count, worker_count, worker_count + thread_count) - worker_count
+                     : 0;
   const uint64_t reserved_bytes =
       group_size > 1 ? 0 : std::min(free_bytes / kJoinReserveDivisor, kJoinReserveBytesMax);
-  return {static_cast<uint32_t>(worker_count),
-          std::clamp((free_bytes - reserved_bytes) / worker_count, share_bytes_min,
-                     get_worker_share_bytes(kSearchMemoryBytesMax, group_size))};
+  return {static_cast<uint32_t>(worker_count + spare_count),
+          std::clamp((free_bytes - reserved_bytes) / (worker_count + spare_count), share_bytes_min,
+                     get_worker_share_bytes(kSearchMemoryBytesMax, group_size)),
+          static_cast<uint32_t>(spare_count)};
 }
 
 uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,

@@ -30,6 +30,8 @@ uint32_t select_search_node_count(double cpu_seconds, uint32_t partition_count, 
 struct SearchSlots {
   uint32_t worker_count = 0;  // 0 if the partitions leave too little memory
   uint64_t share_bytes = 0;
+  // Of `worker_count`. The cells of the strategy dfs use them only to relieve slower nodes.
+  uint32_t spare_worker_count = 0;
 };
 // `group_size` is 1 for the strategy join, and the graph's partition count for dfs.
 SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes, uint64_t partition_bytes,

@@ -16,11 +16,10 @@ constexpr double kLoadFailureExclusionSeconds = 0.5;
 constexpr double kRecheckSeconds = 1;
 // Whatever its estimate was, a search gets twice the nodes after each such interval.
 constexpr double kHostDoublingSeconds = 2;
-// A cell advances at the speed of its slowest worker. So a node below this relative speed runs fewer workers,
-// and none unless that adds a cell.
-constexpr double kCellSpeedRatioMin = 0.5;
-// A search that is expected to end sooner gets no further replicas for its cells.
+// The cells get no further replica if the search is expected to end within this time, plus that for its
+// bytes.
 constexpr double kCellReplicaSecondsMin = 3;
+constexpr double kCellReplicaSecondsPerByte = 20e-9;
 
 }  // namespace
 
@@ -71,24 +70,13 @@ SearchSlots PartitionAssigner::plan_slots(NodeIndex node, std::span<const uint32
   return plan_slots(node, bytes, partitions.size());
 }
 
-uint32_t PartitionAssigner::count_cell_workers(NodeIndex node, const SearchSlots& slots,
-                                               bool uses_slow_nodes) const {
-  const double speed_ratio = std::ranges::max(hosts_[node].speed_ratios);
-  if (speed_ratio >= kCellSpeedRatioMin) return slots.worker_count;
-  if (!uses_slow_nodes) return 0;
-  return std::min<size_t>(
-      std::max<size_t>(std::lround(slots.worker_count * speed_ratio), partitions_by_node_[node].size()),
-      slots.worker_count);
-}
-
 void PartitionAssigner::update_assignment() {
   const uint64_t membership_version = context_.membership.get_version();
   const double now = context_.get_time_seconds();
   if (membership_version != membership_version_ || now >= recheck_time_) {
     membership_version_ = membership_version;
-    for (NodeIndex node = 0; node < hosts_.size() && now >= recheck_time_; ++node)
-      hosts_[node].speed_ratios = {hosts_[node].speed_ratios[1],
-                                   context_.slow_node_detector.get_speed_ratio(node)};
+    if (now >= recheck_time_)
+      cells_.record_cpu_shares(context_.slow_node_detector, context_.membership.size());
     recheck_time_ = now + kRecheckSeconds;
     reset_changed_hosts();
     const std::vector<bool> needs_load = rebalance_partitions();
@@ -191,7 +179,8 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
   return needs_load;
 }
 
-// Keeps the earlier replicas for cells while they fit, so that a varying speed causes no repeated loads.
+// Gives a node at most one replica for cells, and keeps that while it fits, so that a varying speed causes no
+// repeated loads.
 void PartitionAssigner::extend_replicas(std::span<const NodeIndex> nodes,
                                         std::span<const PartitionDemand> partitions,
                                         std::vector<std::vector<uint32_t>>& partitions_by_host) {
@@ -201,7 +190,8 @@ void PartitionAssigner::extend_replicas(std::span<const NodeIndex> nodes,
   const auto has_room = [&](uint32_t host, uint32_t partition) {
     std::vector<uint32_t> held = cell_hosts[host].partitions;
     held.push_back(partition);
-    return partitions[partition].is_loadable && std::ranges::count(held, partition) == 1 &&
+    return partitions[partition].is_loadable && held.size() == partitions_by_host[host].size() + 1 &&
+           std::ranges::count(held, partition) == 1 &&
            plan_slots(nodes[host], held).share_bytes >= share_bytes_min;
   };
   for (size_t host = 0; host < nodes.size(); ++host) {
@@ -209,11 +199,11 @@ void PartitionAssigner::extend_replicas(std::span<const NodeIndex> nodes,
     for (const uint32_t partition : hosts_[nodes[host]].cell_replicas) {
       if (has_room(host, partition)) held.push_back(partition);
     }
-    if (!held.empty())
-      cell_hosts[host].worker_count =
-          count_cell_workers(nodes[host], plan_slots(nodes[host], held), /*uses_slow_nodes=*/false);
+    cell_hosts[host] =
+        cells_.make_host(nodes[host], held, plan_slots(nodes[host], held), /*uses_slow_node=*/false);
   }
-  if (job_.forecast.seconds >= kCellReplicaSecondsMin)
+  if (job_.forecast.seconds >=
+      kCellReplicaSecondsMin + kCellReplicaSecondsPerByte * static_cast<double>(partition_bytes_[0]))
     add_cell_replicas(partitions.size(), cell_hosts, has_room);
   for (size_t host = 0; host < nodes.size(); ++host) {
     std::vector<uint32_t>& held = cell_hosts[host].partitions;
@@ -293,18 +283,6 @@ void PartitionAssigner::send_load_command(NodeIndex node, const PartitionRoutes&
   context_.send_command(node, std::move(command), kLongCommandTimeoutSeconds, guard_.wrap_callback(on_reply));
 }
 
-void PartitionAssigner::update_cells() {
-  cells_.clear();
-  for (const bool uses_slow_nodes : {false, true}) {
-    std::vector<CellHost> cell_hosts;
-    for (NodeIndex node = 0; node < hosts_.size(); ++node)
-      cell_hosts.push_back({hosts_[node].loaded_partitions,
-                            count_cell_workers(node, get_search_slots(node), uses_slow_nodes)});
-    if (std::vector<Cell> cells = plan_cells(get_group_size(), cell_hosts); cells.size() > cells_.size())
-      cells_ = std::move(cells);
-  }
-}
-
 void PartitionAssigner::update_coverage() {
   ++version_;
   std::vector<std::vector<NodeIndex>> serving_nodes(partition_bytes_.size());
@@ -314,7 +292,11 @@ void PartitionAssigner::update_coverage() {
   job_.serving_nodes = std::move(serving_nodes);
   are_all_served_ = std::ranges::none_of(job_.serving_nodes, &std::vector<NodeIndex>::empty);
   stall_.reset();
-  if (get_group_size() > 1) update_cells();
+  if (get_group_size() > 1) {
+    cells_.update_plan(get_group_size(), hosts_.size(), [this](NodeIndex node, bool uses_slow_node) {
+      return cells_.make_host(node, hosts_[node].loaded_partitions, get_search_slots(node), uses_slow_node);
+    });
+  }
   if (are_all_served_) return;
 
   MissingBlobs missing_blobs(context_.catalog);

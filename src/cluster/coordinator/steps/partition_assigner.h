@@ -2,13 +2,12 @@
 // are. The assignment is soft state: a new coordinator adopts what the nodes report.
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "cluster/coordinator/context.h"
-#include "cluster/coordinator/planning/cell_planner.h"
 #include "cluster/coordinator/planning/placement.h"
 #include "cluster/coordinator/planning/replica_balancer.h"
+#include "cluster/coordinator/steps/cell_assigner.h"
 
 namespace roundtrip {
 
@@ -35,8 +34,8 @@ class PartitionAssigner {
   uint32_t select_host_count(const ClusterShape& cluster) const;
   // The workers of one attempt.
   uint32_t get_group_size() const;
-  // If that is above 1: the nodes of each group that can run now.
-  const std::vector<Cell>& get_cells() const { return cells_; }
+  // Used if that is above 1.
+  CellAssigner& get_cells() { return cells_; }
 
  private:
   struct Host {
@@ -45,8 +44,7 @@ class PartitionAssigner {
     uint64_t load_count = 0;   // identifies the latest command
     bool has_command = false;  // an adopted node still needs the routes of this epoch
     bool is_ready = false;
-    std::vector<uint32_t> cell_replicas;          // the partitions that add_cell_replicas has given it
-    std::array<double, 2> speed_ratios = {1, 1};  // at the last two checks
+    std::vector<uint32_t> cell_replicas;  // the partitions that add_cell_replicas has given it
   };
 
   void reset_changed_hosts();
@@ -55,12 +53,10 @@ class PartitionAssigner {
   std::vector<bool> rebalance_partitions();
   SearchSlots plan_slots(NodeIndex node, uint64_t partition_bytes, uint32_t partition_count) const;
   SearchSlots plan_slots(NodeIndex node, std::span<const uint32_t> partitions) const;
-  uint32_t count_cell_workers(NodeIndex node, const SearchSlots& slots, bool uses_slow_nodes) const;
   void extend_replicas(std::span<const NodeIndex> nodes, std::span<const PartitionDemand> partitions,
                        std::vector<std::vector<uint32_t>>& partitions_by_host);
   PartitionRoutes make_routes() const;
   void send_load_command(NodeIndex node, const PartitionRoutes& routes);
-  void update_cells();
   void update_coverage();
   void check_memory_shortage(std::span<const PartitionDemand> partitions);
 
@@ -70,7 +66,7 @@ class PartitionAssigner {
   std::vector<uint64_t> partition_bytes_;
   std::vector<Host> hosts_;
   std::vector<std::vector<uint32_t>> partitions_by_node_;
-  std::vector<Cell> cells_;
+  CellAssigner cells_;
   std::string serialized_routes_;
   uint64_t membership_version_ = 0;
   double recheck_time_ = 0;

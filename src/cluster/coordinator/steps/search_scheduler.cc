@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "cluster/coordinator/steps/disk_projection.h"
 #include "search/search.h"
@@ -123,7 +122,7 @@ void SearchScheduler::refresh_slots() {
     state.thread_count =
         std::min(context_.membership[node].get_info().thread_count(), state.slots.worker_count);
     state.placement.clear();
-    worker_count_ += state.slots.worker_count;
+    worker_count_ += state.slots.worker_count - state.slots.spare_worker_count;
     threads_without_slice_count_ += state.count_threads_without_slice();
   }
   PhaseCost& cost = job_.get_phase_cost();
@@ -178,6 +177,8 @@ void SearchScheduler::finish_group(GroupId group_id) {
     return remove_group(group_id);
   }
   retries_.record_success(attempt.get_worker_nodes());
+  if (assigner_.get_group_size() > 1 && !group.is_slice)
+    assigner_.get_cells().record_results(attempt.get_worker_nodes(), attempt.get_results());
   stragglers_.record_success(attempt.get_results(), attempt.get_elapsed_seconds());
   const auto& [range_index, task] = job_.ledger.get_open_tasks().at(group.task_ids[0]);
   spdlog::debug(
@@ -244,24 +245,24 @@ std::optional<NodeIndex> SearchScheduler::select_fastest_node(std::span<const No
   return best;
 }
 
-// Of the planned cells that do not run, the one whose slowest worker is fastest.
-Cell SearchScheduler::reserve_cell() {
-  if (groups_.size() >= assigner_.get_cells().size()) return {};
-  std::multiset<Cell> running_cells;
-  for (const auto& [group_id, group] : groups_) running_cells.insert(group.attempt->get_worker_nodes());
-  std::pair<double, Cell> best;
-  for (const Cell& cell : assigner_.get_cells()) {
-    if (running_cells.extract(cell)) continue;
-    double speed = INFINITY;
-    for (const NodeIndex node : cell) {
-      speed = std::min(speed, get_free_worker_speed(node));
-      ++nodes_[node].busy_count;
+// For each partition, takes the fastest of its planned workers that no running cell has.
+std::vector<NodeIndex> SearchScheduler::reserve_cell() {
+  const CellPlan& plan = assigner_.get_cells().get_plan();
+  if (groups_.size() >= plan.cell_count) return {};
+  std::vector<NodeIndex> cell;
+  for (std::vector<NodeIndex> candidates : plan.hosts) {
+    for (const auto& [group_id, group] : groups_) {
+      const auto used = std::ranges::find(candidates, group.attempt->get_worker_nodes()[cell.size()]);
+      if (used != candidates.end()) candidates.erase(used);
     }
-    release_workers(cell);
-    if (speed > best.first) best = {speed, cell};
+    const std::optional<NodeIndex> node = select_fastest_node(candidates, /*needs_idle_node=*/false);
+    if (!node) {  // The running cells follow an earlier plan.
+      release_workers(cell);
+      return {};
+    }
+    ++nodes_[cell.emplace_back(*node)].busy_count;
   }
-  for (const NodeIndex node : best.second) ++nodes_[node].busy_count;
-  return best.second;
+  return cell;
 }
 
 std::vector<NodeIndex> SearchScheduler::reserve_workers(bool needs_idle_node) {

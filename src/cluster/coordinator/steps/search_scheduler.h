@@ -64,7 +64,7 @@ class SearchScheduler : public JobStep {
   // Both take a worker on each node of a new group, or none. With `needs_idle_node`, a group of one worker
   // gets a node that runs none.
   std::vector<NodeIndex> reserve_workers(bool needs_idle_node);
-  Cell reserve_cell();
+  std::vector<NodeIndex> reserve_cell();
   void release_workers(std::span<const NodeIndex> nodes);
   // Moves the reservation to a node of the task's home partition if one is about as fast as `node`.
   std::vector<TaskId> take_task(NodeIndex& node);
