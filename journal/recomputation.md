@@ -51,3 +51,10 @@ It takes as long as the phases that it repeats.
 On a graph of 30 million edges and 8 local nodes of 256 MiB, both holders of a partition were wiped after 3 of 128 ranges.
 The three phases ran again from 2.3 to 4.9 s after the nodes' restart began, and the job completed with the digest of an
 undisturbed run (one run, at a load average over 100).
+
+## The ranks of version 0.1.0
+
+Deleting both copies of a piece of a real 0.1.0 job left it stalled: the recomputed pieces differed. Ranks broke ties by local index, and the
+rewritten ingest numbers a shard's accounts in another order. The unit test had pinned only the partition phase, on shards of its own. For such
+a job, ties now follow the account's hash, as that version's numbering did. A job of 60M transfers from each of c945caa and a57970d, cancelled
+in the search and resumed without a piece, then ended with the same ranks and the expected digest.

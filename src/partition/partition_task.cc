@@ -1,5 +1,7 @@
 #include "partition/partition_task.h"
 
+#include "graph/shard.h"
+
 namespace roundtrip {
 
 PartitionTask::PartitionTask(TaskContext& context)
@@ -16,6 +18,12 @@ void PartitionTask::read_blocks(PartitionChannel channel, const ChunkVisitor& vi
   const auto input = std::ranges::find(channels, static_cast<uint32_t>(channel));
   check_invariant(input != channels.end(), "the channel is an input of the stage");
   context_.runtime.read_chunks(input - channels.begin(), is_shuffled(channel) ? get_index() : 0, visit);
+}
+
+AccountList PartitionTask::load_shard_accounts() const {
+  GraphShard shard = get_shard();
+  *shard.mutable_accounts() = context_.input_blobs.front();
+  return load_accounts(context_.blobs, shard);
 }
 
 Array<ComponentId> PartitionTask::load_component_ids() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/hash.h"
+#include "graph/account.h"
 #include "graph/component_ids.h"
 #include "graph/packed_key.h"
 #include "graph/value_group.h"
@@ -47,7 +48,9 @@ class PartitionTask {
   uint64_t hash_vertex(uint32_t local_index) const {
     return mix_bits(pack_key(get_index() + 1, local_index));
   }
-  // From the task's last input blob.
+  // From the task's first input blob.
+  AccountList load_shard_accounts() const;
+  // From its last.
   Array<ComponentId> load_component_ids() const;
   void save_array(PartitionChannel channel, std::span<const uint32_t> values) const;
   Array<uint32_t> load_array(PartitionChannel channel) const;

@@ -51,9 +51,7 @@ Array<uint64_t> sort_by_rank(const Array<Vertex>& ranks) {
 }
 
 void send_vertices(const PartitionTask& task, const Array<uint64_t>& keys) {
-  GraphShard shard = task.get_shard();
-  *shard.mutable_accounts() = task.get_context().input_blobs.front();
-  const AccountList accounts = load_accounts(task.get_context().blobs, shard);
+  const AccountList accounts = task.load_shard_accounts();
   const Array<uint32_t> out_degrees = task.load_array(PartitionChannel::kOutDegrees);
   const Array<uint32_t> in_degrees = task.load_array(PartitionChannel::kInDegrees);
   const Divider pieces(task.get_parameters().layout().piece_count());

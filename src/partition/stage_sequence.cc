@@ -98,12 +98,16 @@ class StageSequence {
       add_input_blobs(input_.components, &SccResult::component_ids);
       return true;
     }
-    return try_plan_shard_stage({"filter",
-                                 {kRequestedTargets, kLinkRejections, kOutDegrees, kInDegrees,
-                                  kRequestedSampleTargets, kSampleRejections, kSampleSources},
-                                 {kLinkTargets, kInDegrees, kKeyRuns, kVertexOrder, kRunLengths,
-                                  kSampleTargets, kLabels, kLeads, kLinkValues},
-                                 0.26});
+    if (!try_plan_shard_stage({"filter",
+                               {kRequestedTargets, kLinkRejections, kOutDegrees, kInDegrees,
+                                kRequestedSampleTargets, kSampleRejections, kSampleSources},
+                               {kLinkTargets, kInDegrees, kKeyRuns, kVertexOrder, kRunLengths, kSampleTargets,
+                                kLabels, kLeads, kLinkValues},
+                               0.26})) {
+      return false;
+    }
+    if (!parameters_.layout().groups_degrees()) add_input_blobs(input_.shards, &GraphShard::accounts);
+    return true;
   }
 
   bool plan_clustering() {

@@ -2,8 +2,10 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <numeric>
+
 #include "base/sort.h"
-#include "graph/packed_key.h"
+#include "graph/shard.h"
 #include "partition/rank_mapping.h"
 
 namespace roundtrip {
@@ -44,8 +46,20 @@ double get_largest_product(uint32_t bucket) {
   return std::bit_cast<float>(kProductBitsMax - (bucket << kBucketShift));
 }
 
+// The local indexes, in the order that breaks ties.
+Array<uint32_t> list_tie_order(const PartitionTask& task) {
+  Array<uint32_t> indexes(task.get_shard().account_count());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (task.get_parameters().layout().groups_degrees()) return indexes;
+  const AccountList accounts = task.load_shard_accounts();
+  std::ranges::sort(indexes, {}, [&](uint32_t index) {
+    return std::pair(get_low_half(accounts[index].compute_hash()), accounts[index]);
+  });
+  return indexes;
+}
+
 // A run is the vertices of one shard and sequence that have one order key. A record has the keys and the
-// lengths of a group of runs. `keys` are (order key, local index), ascending.
+// lengths of a group of runs. `keys` are (order key, position in the order of ties), ascending.
 void write_key_runs(std::span<const uint64_t> keys, uint32_t sequence, ChunkWriter& writer,
                     Array<uint32_t>& run_lengths) {
   ValueGroup order_keys;
@@ -83,13 +97,15 @@ void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
   const uint32_t sequence_count = task.get_parameters().sequence_count();
   const bool groups_degrees = task.get_parameters().layout().groups_degrees();
   std::vector<Array<uint64_t>> keys(sequence_count);
-  for (uint32_t index = 0; index < degrees[kForward].size(); ++index) {
+  const Array<uint32_t> tie_order = list_tie_order(task);
+  for (uint32_t position = 0; position < tie_order.size(); ++position) {
+    const uint32_t index = tie_order[position];
     if (degrees[kForward][index] == 0) continue;
     const uint32_t order_key =
         make_order_key(degrees[kForward][index], degrees[kBackward][index], groups_degrees);
     const uint32_t sequence =
         partitions.empty() ? select_sequence(order_key, sequence_count) : partitions[index];
-    keys[sequence].push_back(pack_key(order_key, index));
+    keys[sequence].push_back(pack_key(order_key, position));
   }
   Array<uint32_t> order;
   Array<uint32_t> run_lengths;
@@ -97,7 +113,8 @@ void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
   for (uint32_t sequence = 0; sequence < sequence_count; ++sequence) {
     sort_keys(keys[sequence]);
     write_key_runs(keys[sequence], sequence, writer, run_lengths);
-    std::ranges::transform(keys[sequence], order.extend(keys[sequence].size()), get_low_half);
+    std::ranges::transform(keys[sequence], order.extend(keys[sequence].size()),
+                           [&](uint64_t key) { return tie_order[get_low_half(key)]; });
   }
   writer.finish();
   task.save_array(PartitionChannel::kVertexOrder, order);

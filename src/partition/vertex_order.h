@@ -1,7 +1,7 @@
 // Ranks vertices by descending in-degree times out-degree. Within a bucket of similar small products they are
 // ordered by their degrees, so that consecutive rows have similar lengths (graph/row_table.h). Ties go by
 // shard and then by local index. Without GraphLayout::groups_degrees the order is that of version 0.1.0: by
-// the product alone, rounded to 24 significant bits.
+// the product alone, rounded to 24 significant bits, and within a shard by the hash of the account.
 //
 // The vertices are divided into sequences, each of which one task orders: the partitions with
 // GraphLayout::follows_communities, and otherwise intervals of products. Only counts travel, never vertices:
@@ -22,7 +22,7 @@ using ShardDegrees = std::array<Array<uint32_t>, 2>;
 uint32_t select_sequence_count(uint32_t shard_count);
 
 // The three steps, in consecutive stages. The second is a sequence's task. `partitions` is by local index, or
-// empty without communities.
+// empty without communities. The order of version 0.1.0 needs the accounts as the input blob.
 void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
                    std::span<const uint32_t> partitions = {});
 KeyHistogram position_key_runs(const PartitionTask& task);

@@ -202,10 +202,20 @@ TEST_F(PartitionTest, RanksDoNotDependOnThePartitionCount) {
   EXPECT_EQ(ranked.accounts, accounts);
 }
 
+// The expected order is what `roundtrip ranks` of version 0.1.0 prints.
+TEST_F(PartitionTest, BreaksTiesAsTheFirstReleaseDidWhateverTheOrderOfTheShard) {
+  const TestGraph graph = make_clique(12);
+  run_phases(graph, 1, {.original_layout = make_layout(1, 1)});
+  std::vector<std::string> expected_accounts;
+  for (const uint32_t vertex : {0, 8, 3, 5, 1, 6, 2, 7, 9, 11, 10, 4})
+    expected_accounts.push_back(graph.make_account_id(vertex));
+  EXPECT_EQ(ranked.accounts, expected_accounts);
+}
+
 TEST_F(PartitionTest, ReproducesThePiecesOfTheFirstRelease) {
   run_phases(make_random_graph(3000, 30000, 5, true), 13, {.original_layout = make_layout(1, 2)});
-  EXPECT_EQ(result.pieces(0).content_checksum(), 0x14a5abe8a29dcee1);
-  EXPECT_EQ(result.pieces(1).content_checksum(), 0x168a75a2be0ca5d1);
+  EXPECT_EQ(result.pieces(0).content_checksum(), 0xe65241367348866);
+  EXPECT_EQ(result.pieces(1).content_checksum(), 0xf0de7923e7fc9795);
 }
 
 TEST_F(PartitionTest, ReproducesPiecesOfVersion2WithAndWithoutCommunities) {
