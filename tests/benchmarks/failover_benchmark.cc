@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/catch_error.h"
-#include "base/clock.h"
+#include "base/cpu_clock.h"
 #include "base/hash.h"
 #include "base/random_id.h"
 #include "cluster/coordinator/coordinator.h"
@@ -179,9 +179,9 @@ void run_benchmark(uint64_t task_count, uint64_t archived_job_count) {
                RangePage{environment.read_entries(kHistoryKeyPrefix)}.get_size_bytes());
 
   const double start_megabytes = measure_heap_megabytes();
-  double seconds = -get_monotonic_seconds();
+  double seconds = -measure_thread_cpu_seconds();
   Coordinator coordinator(environment, {}, {}, kCopyCount, environment.read_entries(kNodeKeyPrefix), entries);
-  seconds += get_monotonic_seconds();
+  seconds += measure_thread_cpu_seconds();
   for (const ClientAction action : {ACTION_GET_STATUS, ACTION_GET_RANGES}) {
     const auto send_heartbeat = [&](const std::string& bytes) {
       return coordinator.handle_heartbeat(parse_record<Heartbeat>("a heartbeat", bytes));
@@ -192,7 +192,7 @@ void run_benchmark(uint64_t task_count, uint64_t archived_job_count) {
     for (NodeIndex node = 0; node < kNodeCount; ++node)
       heartbeat_bytes += heartbeats.emplace_back(cluster.make_full_heartbeat(node, scope)).size();
 
-    seconds -= get_monotonic_seconds();
+    seconds -= measure_thread_cpu_seconds();
     std::ranges::for_each(heartbeats, send_heartbeat);
     ClientRequest request;
     request.set_action(action);
@@ -203,9 +203,9 @@ void run_benchmark(uint64_t task_count, uint64_t archived_job_count) {
       is_answered = true;
     });
     for (; !is_answered; environment.run_callbacks()) coordinator.advance_state();
-    seconds += get_monotonic_seconds();
+    seconds += measure_thread_cpu_seconds();
     heartbeats.clear();
-    fmt::println("{} answered after {:.2f} s, with {} bytes of heartbeats and a heap of {:.0f} MB",
+    fmt::println("{} answered after {:.2f} CPU s, with {} bytes of heartbeats and a heap of {:.0f} MB",
                  ClientAction_Name(action), seconds, heartbeat_bytes,
                  measure_heap_megabytes() - start_megabytes);
   }
