@@ -109,6 +109,9 @@ waited for it. Excluding it costs 3% of 32 machines. Below 45% for 2 s it is now
 let it return in the middle of the SCC phase. Its node-local files remain a floor: only it can hash and parse them, which takes 5.6 s
 at full speed on `regional-3b`, so 11 s more. On a machine where every node waits for a core, the rule does not fire.
 
+On 22 machines with `regional-330m`, where no stage lasts 3 s, it did not fire either: one window in which the node waited erased the
+evidence. The job took 42.6 s instead of 36.5 with `join`. An idle window now takes back only a quarter; that was not run on those machines.
+
 ## The slowest machines of a large cluster
 
 Of 131 virtual machines, two to four had 25% steal and a link of 15 to 25 MB/s, against 100. `ingest.build` and `partition.build` each

@@ -49,3 +49,6 @@ coordinator, one of those to a seed. One run each, on a machine with other load 
 No node went down and no task failed. The cost is the detection, once per direction, and does not grow with the job; the bytes grew
 by 13%. That run still used one relay per pair. Taking turns on four was added for pairs with much traffic, such as a writer and
 the holder of its second copies, and was not timed by itself.
+
+With that, the same graph on 32 nodes with links of 50 Mbit/s took 60.1 s with five pairs cut, and 53.1 and 68.9 s without. On 32 separate
+machines with node-local files, `regional-3b` completed exactly with six pairs cut; no node went down and no task failed.

@@ -86,6 +86,20 @@ At this size the times are equal within the noise, and the faults added 6 to 11%
 Saving outputs after two restarts in a run was a hazard at that size too: two of ten power losses would have made 400 machines write
 all their chunks. It now takes three within 15 s.
 
+## What a coordinator kill still costs
+
+`regional-3b` at k = 6 on 32 machines of 2 cores with node-local files, at 3b84099, one run with a kill in each phase. The status
+answered again after 0.6 to 1.2 s. The rest is the loss of a worker:
+
+| Phase | Added | Cause |
+|---|--:|---|
+| Ingest | 6.4 s | The restart, and reading the node's own files again. Only a second copy of the parsed input would avoid it |
+| SCC | 8 s | The kill came at 5 s, before the first checkpoint, and the second attempt took 11 s instead of 8 |
+| Partition | 2 s | The stages that were recomputed |
+
+The SCC phase could survive if the coordinator ran no worker and its successor adopted the group. That needs the attempt in the job's
+record, and workers that outlive their epoch; it was not built.
+
 ## 400 machines, simulated
 
 Every command listed all producers of every input, about 9 KB per input on 400 nodes, and the scheduler sorted and scanned all runnable

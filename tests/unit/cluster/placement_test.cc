@@ -5,6 +5,8 @@
 #include "cluster/coordinator/planning/replica_balancer.h"
 #include "cluster/coordinator/state/blob_catalog.h"
 
+#include "cluster/coordinator/state/slow_node_detector.h"
+
 namespace roundtrip {
 namespace {
 
@@ -96,6 +98,22 @@ TEST_F(PlacementTest, LosesNoWorkNodeWhenTheClusterGrows) {
     add_nodes("a");
     EXPECT_EQ(membership.list_work_nodes().size(), expected_count);
   }
+}
+
+TEST_F(PlacementTest, FindsASlowNodeThatIsIdleInEveryOtherWindow) {
+  add_nodes("abcd");
+  SlowNodeDetector detector(membership);
+  std::optional<NodeIndex> slow_node;
+  for (int window = 1; window < 20 && !slow_node; ++window) {
+    for (NodeIndex node = 0; node < membership.size(); ++node) {
+      NodeLoad& load = membership[node].load;
+      load.set_uptime_seconds(window);
+      load.set_cpu_seconds(0.3 * window);
+      load.set_busy_slot_seconds(load.busy_slot_seconds() + (node == 2 && window % 2 == 0 ? 0.9 : 0.3));
+    }
+    slow_node = detector.find_slow_node(window, 2, 0.45);
+  }
+  EXPECT_EQ(slow_node, 2);
 }
 
 TEST_F(PlacementTest, SpreadsThePiecesOfAPartitionOverItsHosts) {

@@ -10,6 +10,8 @@ constexpr double kWindowIntervals = 2.5;
 // One window may show a single stall, so more than one must be slow.
 constexpr double kSlowWindowCountMin = 1.9;
 constexpr double kSlowBusyShareMin = 0.6;
+// Even a slow node waits between short stages, which does not refute the earlier windows.
+constexpr double kIdleWindowWeight = 0.25;
 
 struct Sample {
   NodeIndex node;
@@ -45,8 +47,11 @@ std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double sec
     hosts_[sample.node].speed_ratio = sample.speed < median_speed ? sample.speed / median_speed : 1;
   for (const Sample& sample : samples) {
     double& slow_seconds = hosts_[sample.node].slow_seconds;
-    const bool is_slow = sample.busy_share >= kSlowBusyShareMin && sample.speed <= slow_speed_max;
-    slow_seconds = is_slow ? slow_seconds + window_seconds : 0;
+    if (sample.busy_share < kSlowBusyShareMin) {
+      slow_seconds = std::max(slow_seconds - kIdleWindowWeight * window_seconds, 0.0);
+    } else {
+      slow_seconds = sample.speed <= slow_speed_max ? slow_seconds + window_seconds : 0;
+    }
     if (slow_seconds >= std::max(kSlowWindowCountMin * window_seconds, seconds_min)) {
       slow_seconds = 0;
       return sample.node;

@@ -51,7 +51,8 @@ constexpr double kCostCommitSeconds = 1;
 // the work, as long as few nodes are excluded.
 constexpr double kThrottledSpeedRatioMax = 0.45;
 constexpr double kThrottledSecondsMin = 2;
-constexpr size_t kNodesPerThrottledNode = 8;
+constexpr size_t kThrottledClusterSizeMin = 8;
+constexpr size_t kNodesPerThrottledNode = 16;
 
 }  // namespace
 
@@ -131,7 +132,7 @@ void JobRunner::exclude_slow_nodes(Job& job) {
       context_.membership.exclude_slow_node(node, finding.second);
   }
   if (job.record.phase() >= PHASE_SEARCH ||
-      job.slow_nodes.size() >= context_.membership.size() / kNodesPerThrottledNode)
+      context_.membership.size() < kThrottledClusterSizeMin + kNodesPerThrottledNode * job.slow_nodes.size())
     return;
   if (const auto node = throttled_nodes_.find_slow_node(context_.get_time_seconds(), kThrottledSecondsMin,
                                                         kThrottledSpeedRatioMax))
