@@ -8,6 +8,8 @@ from tests.harness.oracle import check_answer, check_fields, solve_by_brute_forc
 from tests.harness.program import format_options
 
 STRATEGIES = ("dfs", "join")
+# HistoryLimits::unarchived_job_count_max
+UNARCHIVED_JOB_COUNT = 4
 
 
 def create_job_name():

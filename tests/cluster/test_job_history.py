@@ -3,14 +3,13 @@
 import random
 import shutil
 
-from tests.cluster.jobs import JobRunner
+from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, JobRunner
 from tests.harness.graphs import write_edges
 from tests.harness.oracle import solve_by_brute_force
 from tests.harness.waiting import wait_until
 
 # More than two batches of commits.
 RANGE_COUNT = 1500
-UNARCHIVED_JOB_COUNT = 4
 
 
 def test_job_stays_exact_when_it_is_compacted_archived_and_repaired(private_cluster, tmp_path):

@@ -7,11 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.jobs import check_complete
+from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, check_complete
 from tests.cluster.release_fixture import ID_KINDS, MAX_LENGTH, describe_job, lock_ports
 from tests.harness.client import parse_components, parse_csv, parse_cycles
 from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import write_edges
 from tests.harness.oracle import check_answer, check_fields, check_same_items
+from tests.harness.waiting import wait_until
 
 ARCHIVE_PATHS = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 STORED_KEYS = (
@@ -63,6 +65,18 @@ def check_resumed_job(cluster, job, recorded, expected):
         assert set(actual["segment_ids"]) >= set(recorded["segment_ids"])
 
 
+def archive_jobs(cluster, jobs, directory):
+    """Afterwards the coordinator has to read each of the complete `jobs` from its manifest."""
+    path = write_edges(directory / "later.csv", [("a", "b"), ("b", "a")])
+    for index in range(UNARCHIVED_JOB_COUNT):
+        cluster.client.submit_job(f"later-{index}", path, wait=True)
+    wait_until(
+        lambda: not any(cluster.client.get_status(job)["partitions"] for job in jobs), "the jobs are archived"
+    )
+    cluster.stop()
+    cluster.start()
+
+
 @pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
 def test_jobs_of_a_release_are_readable_and_resume_exactly(program, tmp_path, archive_path):
     subprocess.run(
@@ -80,3 +94,6 @@ def test_jobs_of_a_release_are_readable_and_resume_exactly(program, tmp_path, ar
             for job, recorded in jobs.items():
                 print(check_job.__name__, job)
                 check_job(cluster, job, recorded, answers[recorded["id_kind"]])
+        archive_jobs(cluster, jobs, tmp_path)
+        for job, recorded in jobs.items():
+            check_answer(cluster.client.read_answer(job), answers[recorded["id_kind"]])
