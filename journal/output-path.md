@@ -157,3 +157,76 @@ Shares of this path's samples, before the last change:
 expansion 26%, account fetch and account lists 26%, builder 16%, numbering 10%, encoding 7%,
 digests 6%, join 6%. Cache misses lead the first four: a block of 93,000 accounts takes 10 MB, and the second-level cache
 has 1 MB. Sorted account keys were again not built.
+
+## Third design: blocks from sorted edges
+
+The goal was a quarter of the CPU time. **It is 0.51 to 0.58 of it.**
+
+A surviving edge was sorted up to four times as a 64-bit key, linked into a graph of walks, and copied from there into a
+block; each part of a slice was pruned again. Now a slice's lists are radix-sorted once, a block's columns are gathered
+from them, and one mechanism, dividing a slice, keeps every limit. The block format is unchanged.
+
+CPU seconds from `perf`, in one process with G = 8 and AVX2 only. a57970d and the new code ran at the same time, once, on
+a machine with a load average of 60. All digests were equal. Workers have 62 MiB, or 100 MiB for `hub-50m`.
+
+| Step | Floor | `powerlaw-300m`, ranks 0 to 4,095 | `hub-50m`, rank 0 | `explosive-300m`, ranks 1 to 63 |
+|---|--:|---|---|---|
+| Sort | 1.5 | 15.0, now 3.2 | 8.2, 1.3 | 26.3, 5.2 |
+| Pair, look up predecessors, count walks | 2.5 | 12.9, 5.3 | 6.2, 2.4 | 20.8, 10.8 |
+| Number the vertices; now also the entries | 2.5 | 2.8, 5.0 | 1.5, 2.3 | 4.4, 9.0 |
+| Fetch the accounts | 2.9 | 8.1, 4.1 | 2.9, 1.7 | 13.5, 6.4 |
+| Digest the accounts | 2.9 | 4.8, 3.4 | 2.2, 1.5 | 7.7, 5.2 |
+| Extend the paths | 3.5 | 6.0, 6.0 | 2.8, 2.4 | 10.6, 10.2 |
+| Join | 1.6 | 3.1, 2.1 | 1.1, 0.8 | 5.1, 3.5 |
+| Encode | 0.8 | 1.8, 1.5 | 0.8, 0.6 | 2.9, 2.4 |
+| Sum | 18 | 54.4, 30.6 | 25.7, 13.1 | 91.2, 52.7 |
+| Segment, MB | | 2,007, 1,954 | 886, 896 | 3,253, 3,179 |
+| Account fetch, MB | | 1,969, 1,900 | 883, 867 | 3,080, 2,986 |
+
+The floors are estimates for `powerlaw-300m`, for a thread that retires 6 instructions per nanosecond and gets a random
+cache line in 6 ns. Its 2.2e8 meeting edges become about 2.9e8 block accounts and 5.3e8 references. An account needs
+one cache line and 80 instructions to fetch and digest, a reference about 40 to extend, a numbered element 20, a
+predecessor list two lines, and each of 1.18e9 pairs 8 instructions. **So a quarter, 14 s, is below the floor for blocks of this
+size.** A block repeats the inner entries and their accounts: 1.8 accounts per meeting edge for the second start vertex,
+against an estimated 0.6 if its whole slice were one block, which would take 120 MB.
+
+### Single changes
+
+Samples in the functions concerned; the two figures of a row are comparable, different rows are not.
+
+| Change | Without | With | Kept |
+|---|--:|--:|---|
+| Prefetch the source paths | 1,278 | 781 | yes |
+| Prefetch the directory of the inner edges | 388 | 268 | yes |
+| Interleave the digests of two integers | 220 | 190 | yes |
+| Free each step's memory, for blocks 1.4 times as large: all steps; segment MB | 23,000; 1,479 | 22,200; 1,417 | yes |
+| Encode two explicit indexes at a time, and none of width 0; timed with the row above | 1,204 | 1,044 | yes |
+| Twice the memory for a block, at no cost to the layers: all steps; segment MB | 1,890; 105 | 1,400; 87 | up to 32 MiB |
+| A quarter or a third of a worker's memory for a block, instead of a sixth: whole search, seconds | 40.2 | 41.1, 40.2 | no |
+| Extension in chunks with a vector digest, copying 1, 2, 4 or 8 paths at a time | 2,900 | 2,900 | no |
+| Numbering in buckets of eight, probed as a vector, against linear probing | 717 | 783 | no |
+| Numbering in passes with the rest of the hash in the slot, against linear probing | 717 | 689 | yes |
+
+- **Wrong guess:** that small blocks would win through the cache. Halving a block costs a fifth more, because the number
+  of accounts and references counts for more than where they are.
+- **Wrong guess:** that the old numbering in passes was slow. Nine hash tables, replayed in turn, took 5 to 11 ns per element,
+  and the passes were the fastest or nearly so.
+- Copying a whole list and filtering it again if any path repeats the new vertex made `shared_hubs` 3.5 times as slow,
+  since every list there has one such path. The test now covers eight paths.
+- FNV-1a of the digits as a dot product in 16-bit lanes would take 67 instructions per account against 64. Not built.
+- A format whose blocks share the layers of depth 1 and 2 would save an estimated quarter of the time and a fifth of the
+  bytes, but a block would no longer decode by itself. Not built.
+
+### Reading
+
+`powerlaw-30m` on 8 nodes, three alternating runs at a load average of 100. CPU seconds of the nodes and the client:
+
+| Command | c945caa | Now |
+|---|---|---|
+| `verify` | 4.9, 5.5, 5.0 | 2.9, 2.9, 2.9 |
+| `cycles` | 12.7, 12.2, 11.2 | 12.6, 11.3, 11.8 |
+| `cycles --account`, 47 cycles | 0.46, 0.61, 0.57 | 0.47, 0.43, 0.38 |
+| `cycles --account`, 44,963 cycles | 3.7, 4.1, 3.6 | 1.3, 1.4, 1.3 |
+| `export` | 20.4, 16.3, 17.8 | 20.0, 16.8, 19.4 |
+
+`--account` used to expand every block that has the account. It now drops the pairings without a walk through it first.

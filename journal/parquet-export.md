@@ -89,3 +89,11 @@ MiB, and the rest comes from the sixteenth of the node's memory that is set asid
 | 4 x 1 thread x 256 MiB | 224 to 230 MiB | 257 MiB | 248 MiB |
 
 An S3 upload buffers 10 MiB more, which was not measured and may not fit at 256 MiB.
+
+## Large segments
+
+Once search tasks became longer, the export of `powerlaw-300m` took 9.0 s instead of 5.8 at the same CPU time. A part was
+at least one segment, and a segment can have tens of millions of cycles. A segment above a part's weight is now divided
+into equal byte intervals, and a part exports the blocks that begin in its interval. It finds them by reading the block
+headers, so no index is stored. On `powerlaw-30m` with 8 nodes the largest of 38 parts has 12.8M of 122M cycles; c945caa
+had 10.8M in 32. Verification is not divided: it takes a sixth of the CPU time, and its totals are recorded per segment.
