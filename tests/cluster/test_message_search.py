@@ -47,7 +47,7 @@ def test_start_whose_layers_are_ten_times_the_memory_of_a_worker(program, tmp_pa
     layer_bytes = (MAX_LENGTH - 2) * BLOCK_WIDTH * BLOCK_DEGREE * 4
     assert layer_bytes >= max(10 * WORKER_MEMORY_BYTES, NODE_MEMORY_BYTES)
     forward, backward = 1_000_000, 2_000_000
-    # A path that is too long for any cycle joins the sinks, and keeps both blocks in the component of vertex 0.
+    # A path too long for any cycle joins the sinks, and keeps both blocks in the component of vertex 0.
     long_path = [forward + 2 * BLOCK_WIDTH + 1, *range(1, MAX_LENGTH), backward + 2 * BLOCK_WIDTH + 1]
     edges = itertools.chain(
         list_side_edges(forward),

@@ -25,7 +25,7 @@ void convert_by_lanes(std::span<uint32_t> vertices, uint32_t partition_count, ui
   }
 }
 
-size_t copy_range_by_lanes(std::span<const uint32_t> keys, KeyRange range, uint32_t* selected) {
+size_t copy_range_by_lanes(KeySpan keys, KeyRange range, uint32_t* selected) {
   size_t count = 0;
   for (size_t i = 0; i < keys.size(); i += kVertexLaneCount) {
     __builtin_prefetch(&keys[i] + kPrefetchedKeyCount);
@@ -49,7 +49,7 @@ namespace roundtrip {
 HWY_EXPORT(convert_by_lanes);
 HWY_EXPORT(copy_range_by_lanes);
 
-void append_keys_in_range(std::span<const uint32_t> keys, KeyRange range, Array<uint32_t>& selected) {
+void append_keys_in_range(KeySpan keys, KeyRange range, Array<uint32_t>& selected) {
   const size_t size = selected.size();
   selected.resize(size +
                   HWY_DYNAMIC_DISPATCH(copy_range_by_lanes)(keys, range, selected.extend(keys.size())));

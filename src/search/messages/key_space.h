@@ -13,6 +13,9 @@
 
 namespace roundtrip {
 
+// Padded, as the memory of an Array is.
+using KeySpan = std::span<const uint32_t>;
+
 // The keys from `first` to `last`. It wraps around if `last` is lower.
 struct KeyRange {
   bool contains(uint32_t key) const { return key - first <= last - first; }
@@ -21,8 +24,7 @@ struct KeyRange {
   uint32_t last;
 };
 
-// `keys` must be padded, as the memory of an Array is.
-void append_keys_in_range(std::span<const uint32_t> keys, KeyRange range, Array<uint32_t>& selected);
+void append_keys_in_range(KeySpan keys, KeyRange range, Array<uint32_t>& selected);
 
 class KeySpace {
  public:

@@ -26,12 +26,12 @@ auto view_row(const GraphPartition& partition, Direction side, uint32_t index, V
 }
 
 struct ChunkReader {
-  void read_parts(std::span<const uint32_t> sources, size_t part_size) const {
+  void read_parts(KeySpan sources, size_t part_size) const {
     for (size_t first = 0; first < sources.size(); first += part_size)
       read_chunk(sources.subspan(first, std::min(part_size, sources.size() - first)));
   }
 
-  void read_chunk(std::span<const uint32_t> sources) const {
+  void read_chunk(KeySpan sources) const {
     Array<uint32_t>& indexes = worker.sources;
     indexes.resize(sources.size());
     std::ranges::transform(sources, indexes.begin(),
@@ -99,8 +99,8 @@ void LayerChunk::select_edges(const VertexFilter& filter) {
   });
 }
 
-void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth,
-                       std::span<const uint32_t> sources, const std::function<void(LayerChunk&)>& visit) {
+void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth, KeySpan sources,
+                       const std::function<void(LayerChunk&)>& visit) {
   const RowOptions options{.min_vertex = scope.slice.start + (depth == 1 ? 0 : 1),
                            .vertex_class = scope.slice.get_class(side, depth),
                            .neighbor_count_max = static_cast<uint32_t>(scope.worker.chunk_size)};

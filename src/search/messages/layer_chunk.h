@@ -20,7 +20,7 @@ struct LayerChunk {
 };
 
 // Passes to `visit` the edges at `depth` out of `sources`, which ascend. No chunk is empty.
-void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth,
-                       std::span<const uint32_t> sources, const std::function<void(LayerChunk&)>& visit);
+void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth, KeySpan sources,
+                       const std::function<void(LayerChunk&)>& visit);
 
 }  // namespace roundtrip

@@ -53,40 +53,36 @@ constexpr double kQuantaPerChild = 2;  // of the start vertices so far, which ar
 // Relaying saves a packet but doubles the bytes, and the strategy is chosen where those limit the search.
 constexpr size_t kRelayedBytesMax = 6 << 10;
 
-// Calls `visit(start, forward_depth, expected_edge_count)` for the partition's vertices in [first, end) that
-// have edges on both sides. Gives each hop to the side with fewer walks, as if all later rows had the mean
+// Calls `visit(start, forward_depth, expected_edge_count)` for the worker's vertices in [first, end) that
+// have edges on both sides. Gives each hop to the side with fewer walks, if all later rows have the usual
 // length.
-void plan_starts(const GraphPartition& partition, uint64_t first, uint64_t end, unsigned search_depth,
-                 auto visit) {
+void plan_starts(const CellWorker& worker, uint64_t first, uint64_t end, unsigned search_depth, auto visit) {
+  const GraphPartition& partition = worker.partition;
   const uint32_t count = partition.layout.partition_count();
-  const auto edge_count = static_cast<double>(partition.layout.edge_count());
-  const double growth = std::max(edge_count / static_cast<double>(partition.layout.vertex_count()), 2.0);
-  for (uint64_t index = (first + count - 1 - partition.index) / count; index * count + partition.index < end;
-       ++index) {
-    const Vertex start = index * count + partition.index;
-    std::array<double, 2> walk_counts{};
-    for (const Direction side : kDirections)
-      walk_counts[side] = count_neighbors(partition, side, index, start);
-    if (std::ranges::min(walk_counts) == 0) continue;
+  uint64_t index = (first + count - 1 - partition.index) / count;
+  for (uint64_t start = index * count + partition.index; start < end; start += count, ++index) {
+    std::array<double, 2> sizes{};
+    for (const Direction side : kDirections) sizes[side] = count_neighbors(partition, side, index, start);
+    if (std::ranges::min(sizes) == 0) continue;
     std::array<unsigned, 2> depths = {1, 1};
     while (depths[kForward] + depths[kBackward] < search_depth) {
-      const Direction side = walk_counts[kForward] <= walk_counts[kBackward] ? kForward : kBackward;
-      walk_counts[side] *= growth;
+      const Direction side = sizes[kForward] <= sizes[kBackward] ? kForward : kBackward;
+      sizes[side] *= std::max(worker.edges_per_row, 2.0);
       ++depths[side];
     }
-    visit(start, depths[kForward], std::min(walk_counts[kForward] + walk_counts[kBackward], edge_count));
+    visit(start, depths[kForward], std::fmin(sizes[0] + sizes[1], partition.layout.edge_count()));
   }
 }
 
 // Collective. The mean of the first few start vertices of `task`; fewer at low ranks, where it falls fast.
-double estimate_edges_per_start(Exchange& exchange, const GraphPartition& partition, const SearchTask& task,
+double estimate_edges_per_start(Exchange& exchange, const CellWorker& worker, const SearchTask& task,
                                 unsigned search_depth) {
   const uint64_t first = task.first_start();
   const uint64_t worker_count = exchange.get_worker_count();
   const uint64_t start_count =
       std::min(std::clamp(first / 8, worker_count, 256 * worker_count), task.end_start() - first);
   double edge_count = 0;
-  plan_starts(partition, first, first + start_count, search_depth,
+  plan_starts(worker, first, first + start_count, search_depth,
               [&](Vertex, unsigned, double count) { edge_count += count; });
   return static_cast<double>(exchange.reduce_all(static_cast<uint64_t>(edge_count), Reduction::kSum)) /
          static_cast<double>(start_count);
@@ -127,13 +123,13 @@ class MessageSearch : BatchMemory {
         search_depth_(planner.get_search_depth()),
         memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryPercent), Reduction::kMin)),
         sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
-        scheduler_(request, search_depth_, memory_bytes_,
-                   estimate_edges_per_start(exchange_, partition, request.task(), search_depth_)),
         worker_{partition,
                 *this,
                 get_chunk_size(),
                 {context, get_memory_share(planner, kListMemoryPercent), get_chunk_size()},
-                {request, planner, budget, blocks}} {}
+                {request, planner, budget, blocks}},
+        scheduler_(request, search_depth_, memory_bytes_,
+                   estimate_edges_per_start(exchange_, worker_, request.task(), search_depth_)) {}
 
   void run_supersteps() {
     for (bool is_spent = false;;) {
@@ -167,7 +163,7 @@ class MessageSearch : BatchMemory {
     const KeySpace keys(worker_.partition.layout, start_count);
     std::array<Array<uint32_t>, kCycleLengthMax> start_keys;  // by forward depth
     const Divider copies(divide_rounding_up(start_count, keys.get_copy_count()));
-    plan_starts(worker_.partition, batch.slice.start, batch.end_start, search_depth_,
+    plan_starts(worker_, batch.slice.start, batch.end_start, search_depth_,
                 [&](Vertex start, unsigned depth, double) {
                   const uint32_t copy = copies.get_quotient(start - batch.slice.start);
                   start_keys[std::clamp(depth, first_depth, last_depth)].push_back(keys.get_key(start, copy));
@@ -300,8 +296,8 @@ class MessageSearch : BatchMemory {
   const unsigned search_depth_;
   const size_t memory_bytes_;  // for all batches
   const size_t sample_unit_bytes_;
-  BatchScheduler scheduler_;
   CellWorker worker_;
+  BatchScheduler scheduler_;
 
   std::list<RunningBatch> batches_;  // the oldest first; the same on every worker
   RunningBatch* current_batch_ = nullptr;

@@ -4,8 +4,7 @@ namespace roundtrip {
 namespace {
 
 // Both arguments ascend. The search is exponential, because the next edge is usually near the last one.
-void select_edges_into(std::span<const uint32_t> targets, std::span<const uint64_t> edges,
-                       Array<uint64_t>& selected) {
+void select_edges_into(KeySpan targets, std::span<const uint64_t> edges, Array<uint64_t>& selected) {
   selected.clear();
   auto edge = edges.begin();
   for (const uint32_t target : targets) {
@@ -28,8 +27,8 @@ void PathStore::visit_layers(auto visit) {
   }
 }
 
-bool PathStore::try_add_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
-                              std::span<const uint32_t> sources, Array<KeyEdge>& edges) {
+bool PathStore::try_add_edges(Direction side, unsigned depth, KeySpan targets, KeySpan sources,
+                              Array<KeyEdge>& edges) {
   if (!scope_.try_allocate_edges(side, depth, targets, sizeof(KeyEdge))) return false;
   std::ranges::transform(targets, sources, edges.extend(targets.size()), pack_key);
   return true;
@@ -83,7 +82,7 @@ void PathStore::extend_paths(Direction side, unsigned depth) {
   });
 }
 
-void PathStore::collect_half_paths(std::span<const uint32_t> meetings) {
+void PathStore::collect_half_paths(KeySpan meetings) {
   for (const Direction side : kDirections) receive_paths(side, scope_.slice.depths[side]);
   visit_layers([&](Direction side, unsigned depth, Layer& layer) {
     if (depth == scope_.slice.depths[side]) {

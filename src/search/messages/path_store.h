@@ -14,20 +14,18 @@ class PathStore {
   explicit PathStore(const SearchScope& scope) : scope_(scope), layers_(scope.get_depth_sum()) {}
 
   // Unblocked edges out of this worker's vertices.
-  bool try_add_own_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
-                         std::span<const uint32_t> sources) {
+  bool try_add_own_edges(Direction side, unsigned depth, KeySpan targets, KeySpan sources) {
     return try_add_edges(side, depth, targets, sources, get_layer(side, depth).own_edges);
   }
   // Edges that are implied, into this worker's meeting vertices.
-  void add_first_edges(Direction side, std::span<const uint32_t> targets, uint32_t start_key) {
-    try_add_edges(side, 1, targets, Array<uint32_t>(targets.size(), start_key),
-                  get_layer(side, 1).meeting_edges);
+  void add_first_edges(Direction side, KeySpan keys, uint32_t start_key) {
+    try_add_edges(side, 1, keys, Array<uint32_t>(keys.size(), start_key), get_layer(side, 1).meeting_edges);
   }
 
   // Extends the paths of depth - 1 edges, and sends each to the owner of its last vertex.
   void extend_paths(Direction side, unsigned depth);
   // After the last extension: finds the paths that end in `meetings`, which ascend.
-  void collect_half_paths(std::span<const uint32_t> meetings);
+  void collect_half_paths(KeySpan meetings);
   // A slice with a meeting residue is what one owner could not join in time, so the whole cell shares it.
   // That takes one more step.
   bool is_join_shared() const { return scope_.slice.meeting_modulus > 1; }
@@ -51,8 +49,7 @@ class PathStore {
 
   Layer& get_layer(Direction side, unsigned depth) { return layers_[scope_.get_layer_index(side, depth)]; }
   void visit_layers(auto visit);
-  bool try_add_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
-                     std::span<const uint32_t> sources, Array<KeyEdge>& edges);
+  bool try_add_edges(Direction side, unsigned depth, KeySpan targets, KeySpan sources, Array<KeyEdge>& edges);
   void receive_edges(ListKind kind, Direction side, unsigned depth, Array<KeyEdge>& edges);
   void receive_paths(Direction side, unsigned last_depth);
   void send_paths(uint32_t destination, ListKind kind, Direction side, unsigned depth,

@@ -27,6 +27,9 @@ struct CellWorker {
   size_t chunk_size;  // in keys; bounds the arrays that `memory` does not count
   ListExchange lists;
   PathJoiner joiner;
+  double edges_per_row =  // a moving mean
+      static_cast<double>(partition.layout.edge_count()) /
+      static_cast<double>(partition.layout.vertex_count());
 
   FilterBuilder filter;
   std::array<Arrivals, 2> sides;  // by Direction
@@ -60,8 +63,7 @@ struct SearchScope {
   }
 
   // For edges at `depth`. If they have few `targets`, only dividing their sources would make them fewer.
-  bool try_allocate_edges(Direction side, unsigned depth, std::span<const uint32_t> targets,
-                          size_t edge_bytes) const {
+  bool try_allocate_edges(Direction side, unsigned depth, KeySpan targets, size_t edge_bytes) const {
     constexpr size_t kSampleSize = 32;
     if (has_one_start && depth > 1 && targets.size() >= kSampleSize) {
       Array<uint32_t> sample(kSampleSize);

@@ -9,6 +9,7 @@ namespace {
 
 // A meeting edge is stored by its sender and by its receiver, and brings inner edges.
 constexpr double kBytesPerMeetingEdge = 16;
+constexpr double kPriorRowCount = 1 << 16;
 constexpr unsigned kDistinctDepthMax = 3;
 
 // Removes the keys that do not pass `filter`, also those after the last run.
@@ -68,7 +69,7 @@ void SearchShare::run_step(unsigned step) {
 
 // Passes this worker's distinct vertices at `depth` to `visit`, in ascending order. Each chunk takes one pass
 // over the list.
-void SearchShare::visit_frontier(Direction side, unsigned depth, const KeyVisitor& visit) {
+void SearchShare::visit_frontier(Direction side, unsigned depth, const std::function<void(KeySpan)>& visit) {
   if (depth == 0) return visit(start_keys_);
   Array<uint32_t>& cached = cached_frontiers_[scope_.get_layer_index(side, depth)];
   if (!cached.empty()) return visit(cached);
@@ -94,7 +95,7 @@ void SearchShare::visit_frontier(Direction side, unsigned depth, const KeyVisito
 }
 
 void SearchShare::read_layer(Direction side, unsigned depth, const std::function<void(LayerChunk&)>& visit) {
-  visit_frontier(side, depth - 1, [&](std::span<const uint32_t> sources) {
+  visit_frontier(side, depth - 1, [&](KeySpan sources) {
     const bool has_self_loop = depth == 2 && sources[0] == start_key_;  // which is not extended
     read_layer_chunks(scope_, side, depth, sources.subspan(has_self_loop ? 1 : 0), visit);
   });
@@ -105,7 +106,7 @@ void SearchShare::send_targets(Direction side, unsigned depth, KeyRange range, a
   Array<uint32_t>& keys = worker_.targets;
   const auto flush_keys = [&] {
     sort_unique_keys(keys);
-    scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, std::span<const uint32_t> owned) {
+    scope_.keys.visit_owners(keys, std::identity(), [&](uint32_t owner, KeySpan owned) {
       worker_.lists.send_keys(owner, scope_.get_list(ListKind::kFrontier, side, depth), owned);
     });
     keys.clear();
@@ -133,7 +134,11 @@ void SearchShare::expand_outer_layers() {
   std::array<double, 2> edge_counts{};
   visit_level(0, [&](Direction side, unsigned depth) {
     read_layer(side, depth, [&](LayerChunk& chunk) {
-      edge_counts[side] += static_cast<double>(chunk.edge_count);
+      const auto edge_count = static_cast<double>(chunk.edge_count);
+      edge_counts[side] += edge_count;
+      if (!scope_.has_one_start)
+        worker_.edges_per_row = (kPriorRowCount * worker_.edges_per_row + edge_count) /
+                                (kPriorRowCount + static_cast<double>(chunk.sources.size()));
       worker_.memory.try_allocate(chunk.sources.size_bytes(),
                                   scope_.slice.get_position(side, std::max(depth - 1, 1U)));
       if (scope_.try_allocate_edges(side, depth, chunk.get_targets(), sizeof(uint32_t)))
@@ -183,7 +188,7 @@ void SearchShare::collect_side(Direction side, Arrivals& all) {
   for (unsigned depth = 1; depth < scope_.slice.depths[side]; ++depth) {
     const std::optional<VertexClass> admitted = scope_.slice.find_meeting_class(side, depth);
     if (!admitted) continue;
-    visit_frontier(side, depth, [&](std::span<const uint32_t> keys) {
+    visit_frontier(side, depth, [&](KeySpan keys) {
       const size_t size = inner_keys.size();
       inner_keys.append(keys);
       const auto is_excluded = [&](uint32_t key) { return !admitted->contains(scope_.keys.get_vertex(key)); };
@@ -256,9 +261,9 @@ Array<uint32_t> SearchShare::unblock_edges(Direction side, unsigned depth) {
 }
 
 // Returns this worker's vertices at `depth` that are meeting vertices or among `sources` to their senders.
-void SearchShare::unblock_frontier(Direction side, unsigned depth, std::span<const uint32_t> sources) {
+void SearchShare::unblock_frontier(Direction side, unsigned depth, KeySpan sources) {
   if (scope_.is_implied(side, depth)) {
-    visit_frontier(side, depth, [&](std::span<const uint32_t> keys) {
+    visit_frontier(side, depth, [&](KeySpan keys) {
       Array<uint32_t> meetings;
       std::ranges::set_intersection(keys, meetings_, std::back_inserter(meetings));
       paths_.add_first_edges(side, meetings, start_key_);

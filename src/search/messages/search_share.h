@@ -25,10 +25,8 @@ class SearchShare {
   size_t get_memory_bytes() const;
 
  private:
-  using KeyVisitor = std::function<void(std::span<const uint32_t>)>;
-
   void visit_level(unsigned level, auto visit) const;
-  void visit_frontier(Direction side, unsigned depth, const KeyVisitor& visit);
+  void visit_frontier(Direction side, unsigned depth, const std::function<void(KeySpan)>& visit);
   void read_layer(Direction side, unsigned depth, const std::function<void(LayerChunk&)>& visit);
   void send_targets(Direction side, unsigned depth, KeyRange range, auto produce);
   void expand_inner_layer(Direction side, unsigned depth);
@@ -39,7 +37,7 @@ class SearchShare {
   void intersect_sides();
   void send_unblocked(Direction side, unsigned depth, const Arrivals& arrivals);
   Array<uint32_t> unblock_edges(Direction side, unsigned depth);
-  void unblock_frontier(Direction side, unsigned depth, std::span<const uint32_t> sources);
+  void unblock_frontier(Direction side, unsigned depth, KeySpan sources);
 
   const SearchScope scope_;
   CellWorker& worker_;
