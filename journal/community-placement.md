@@ -88,7 +88,7 @@ Moving a twelfth of the vertices that way costs about 0.03; cutting regions at r
 **The partition count** is chosen after the communities' sizes are known. A stage packs them for each candidate and predicts the cut: 0.616
 for a measured 0.614, and 0.533 for 0.515. The planner had also demanded three replicas of every partition, or room for two partitions on a
 node, and so took G = 16 for the 11 regions on 32 nodes of 512 MiB. It now takes 11: the partition phase and `join` with `--count-only` sent
-5.6 + 34.6 GB.
+5.6 + 34.6 GB. With the later changes to the search, and stored output, they sent 5.7 + 28.1.
 
 **The Louvain method joined 43 pairs of the 131 communities.** Two of 131 equal communities gain modularity from a tie of 0.8% of their
 degree, which a few wrongly labelled vertices supply. A fixed resolution parameter would also keep the labels of one large community apart.
@@ -97,6 +97,9 @@ The rule now compares a tie with the label's edges to itself, which is independe
 **Wrong first rule for the rounds:** to end one round after the changes fell below 3%. Easy graphs change 13 to 15% in the second round and
 1% in the third, so all of them paid for a fourth. Now the third and every later round sends nothing, and a short stage sends its labels if
 another round follows.
+
+**Clustering did not pay on `chains-20m`.** Its paths agree more often than by chance, but the cut fell only from 0.750 to 0.742, and the phase
+took 1.9 s instead of 0.6. Graphs with fewer than 2.5 edges per vertex are no longer clustered.
 
 With Zipf sizes on 32 nodes at G = 8, the busiest node had 1.12 times the mean search CPU time with `join` and 1.39 with `dfs`; on 8 nodes at
 G = 4, 1.07 and 1.11.

@@ -65,6 +65,13 @@ Committing before the sync, and keeping the shards until it ends, would let the 
 disk. It was not built: the inventories would have to list copies that a crash loses, the first segments would wait for the same disk, and
 machines with their own disks gain nothing.
 
+## On separate machines
+
+One run of `regional-3b` on 12 machines of 8 cores, at G = 4 and with the other changes of that day to the transport and the fault detectors:
+the phase took 37 s and 58 GB, and loading 18 s and 18 GB. Loading fetched for 6 to 8 s with the cores 30% busy, and then transposed for 5 to 8 s,
+much of it in first touches of pages. Two changes followed, neither measured there. The planner charges 7 instead of 3 ns of CPU time per loaded
+byte. And if memory allows, the pages of the transposition are touched during the fetch.
+
 ## Smaller changes
 
 | Change | Gain |

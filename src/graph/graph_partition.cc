@@ -107,20 +107,27 @@ GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, B
     for (size_t row = 0; row < accounts[piece].size(); ++row)
       partition.accounts.push_back(accounts[piece][row]);
   }
-  for (const Direction direction : kDirections) {
-    RowTable& table = partition.rows[direction] = RowTable(offsets, codec);
-    for_each_piece([&](size_t piece) {
-      if (direction == kBackward || !layout.omits_local_out_edges()) {
-        read_rows(*readers[piece], std::exchange(offsets[piece], {}), direction, piece, partition,
-                  [&](uint32_t key, ByteSpan neighbors) { table.store_row(key, neighbors); });
-      }
-      if (direction == kForward) offsets[piece] = readers[piece]->read_offsets(kBackward, codec);
-    });
+  const auto store_rows = [&](Direction direction, size_t piece) {
+    read_rows(*readers[piece], std::exchange(offsets[piece], {}), direction, piece, partition,
+              [&](uint32_t key, ByteSpan neighbors) { partition.rows[direction].store_row(key, neighbors); });
+  };
+  partition.rows[kForward] = RowTable(offsets, codec);
+  for_each_piece([&](size_t piece) {
+    if (!layout.omits_local_out_edges()) store_rows(kForward, piece);
+    offsets[piece] = readers[piece]->read_offsets(kBackward, codec);
+  });
+  partition.rows[kBackward] = RowTable(offsets, codec);
+  if (!layout.omits_local_out_edges()) {
+    for_each_piece(std::bind_front(store_rows, kBackward));
+    return partition;
   }
-  if (layout.omits_local_out_edges()) {
-    transpose_local_edges(partition, spare_bytes, for_each_piece);
-    for_each_piece([&](size_t piece) { merge_cut_rows(*readers[piece], piece, partition); });
-  }
+  TranspositionMemory memory(partition, spare_bytes);
+  for_each_piece([&](size_t piece) {
+    memory.prefault_part(piece, pieces.size());
+    store_rows(kBackward, piece);
+  });
+  transpose_local_edges(partition, std::move(memory), for_each_piece);
+  for_each_piece([&](size_t piece) { merge_cut_rows(*readers[piece], piece, partition); });
   return partition;
 }
 

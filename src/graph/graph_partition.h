@@ -28,8 +28,8 @@ struct GraphPartition {
 // calls have.
 using PieceLoop = std::function<void(const std::function<void(size_t)>&)>;
 
-// Needs little more memory than the result and `spare_bytes`, which save time up to half of the result's
-// size. Throws kCorrupt.
+// Needs little more memory than the result and `spare_bytes`, which save time up to two thirds of the
+// result's size. Throws kCorrupt.
 GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, BlobSource& blobs,
                                     std::span<const BlobRef> pieces, const PieceLoop& for_each_piece,
                                     uint64_t spare_bytes = 0);

@@ -18,6 +18,7 @@ namespace {
 constexpr int kBucketIndexBitCountMax = 11;
 constexpr int kBucketRowBitCountMin = 11;
 constexpr uint64_t kIntervalEdgeCount = 1 << 18;
+constexpr size_t kPageBytes = 4096;
 constexpr size_t kEntriesPerCacheLine = 16;
 constexpr size_t kPrefetchDistanceBytes = 1024;
 constexpr size_t kPrefetchedEntryCountMax = 512;
@@ -63,14 +64,13 @@ class Transposition {
             std::max<int>(std::bit_width(key_count_) - kBucketIndexBitCountMax, kBucketRowBitCountMin)),
         bucket_count_(divide_rounding_up(key_count_, uint64_t{1} << row_bit_count_)) {}
 
-  void transpose_edges(uint64_t spare_bytes) {
+  void transpose_edges(uint64_t spare_bytes, Array<uint32_t>& entries) {
     divide_targets();
     run_in_parallel(intervals_.size(), [&](size_t index) { count_edges(intervals_[index]); });
     std::vector<uint64_t> edge_offsets(bucket_count_ + 1);  // by bucket
     for (const TargetInterval& interval : intervals_)
       std::ranges::transform(edge_offsets, interval.bucket_offsets, edge_offsets.begin(), std::plus());
 
-    Array<uint32_t> entries;
     while (end_bucket_ < bucket_count_) {
       first_bucket_ = end_bucket_++;
       const auto count_entries = [&](uint32_t end) {
@@ -249,9 +249,31 @@ void transpose_edges_of_vertex_zero(GraphPartition& partition) {
 
 }  // namespace
 
-void transpose_local_edges(GraphPartition& partition, uint64_t spare_bytes, const PieceLoop& for_each_piece) {
+TranspositionMemory::TranspositionMemory(GraphPartition& partition, uint64_t spare_bytes)
+    : spare_bytes(spare_bytes) {
+  const GraphLayout& layout = partition.layout;
+  const std::span<uint8_t> rows = partition.rows[kForward].get_row_bytes(
+      0, count_interleaved_vertices(layout, partition.index, layout.partition_count()));
+  const size_t entry_count_max = rows.size() / VertexCodec(layout.vertex_count()).get_width();
+  if (entry_count_max * sizeof(uint32_t) > spare_bytes) return;
+  prefaulted_rows = rows;
+  entries.resize(static_cast<size_t>(static_cast<double>(entry_count_max) * (1 - layout.cut_edge_share())));
+}
+
+void TranspositionMemory::prefault_part(size_t part_index, size_t part_count) {
+  const auto write_pages = [&](auto values) {
+    const size_t end = values.size() * (part_index + 1) / part_count;
+    for (size_t i = values.size() * part_index / part_count; i < end; i += kPageBytes / sizeof(values[0]))
+      values[i] = 0;
+  };
+  write_pages(prefaulted_rows);
+  write_pages(std::span(entries));
+}
+
+void transpose_local_edges(GraphPartition& partition, TranspositionMemory memory,
+                           const PieceLoop& for_each_piece) {
   VertexCodec(partition.layout.vertex_count()).visit_width([&]<size_t kWidth> {
-    Transposition<kWidth>(partition, for_each_piece).transpose_edges(spare_bytes);
+    Transposition<kWidth>(partition, for_each_piece).transpose_edges(memory.spare_bytes, memory.entries);
   });
   if (partition.index == 0 && partition.layout.vertex_count() > 0) transpose_edges_of_vertex_zero(partition);
 }

@@ -15,6 +15,9 @@ constexpr uint64_t kPieceSlackDivisor = 4;
 // Weak ties join communities only up to this share of a partition, so that they can still be packed whole.
 constexpr double kWeakPartitionShareMax = 0.5;
 
+// The search of a sparser graph reads too few rows to repay the clustering.
+constexpr double kClusteredMeanDegreeMin = 2.5;
+
 // Two row offsets and an account key.
 constexpr uint64_t kPieceBytesPerVertex = 16;
 // Of a shard's task: the open groups of all destinations, and the rounding of large arrays to huge pages.
@@ -35,7 +38,7 @@ uint64_t estimate_cyclic_account_bytes(std::span<const GraphShard> shards, const
                                                            std::max<uint64_t>(totals.account_count(), 1));
 }
 
-PartitionParameters make_parameters(const PartitionInput& input) {
+PartitionParameters make_parameters(const PartitionInput& input, const ComponentTotals& totals) {
   const PartitionOptions& options = input.options;
   PartitionParameters parameters;
   parameters.set_shard_count(input.shards.size());
@@ -54,9 +57,11 @@ PartitionParameters make_parameters(const PartitionInput& input) {
   } else {
     layout.set_partition_count(options.community_partition_counts.front());
     layout.set_groups_degrees(true);
-    parameters.set_seeks_communities(layout.partition_count() > 1 &&
-                                     sum_shard_sizes(input.shards).edge_count() >=
-                                         options.clustered_edge_count_min);
+    parameters.set_seeks_communities(
+        layout.partition_count() > 1 &&
+        static_cast<double>(totals.cyclic_edge_count()) >=
+            kClusteredMeanDegreeMin * static_cast<double>(totals.cyclic_vertex_count()) &&
+        sum_shard_sizes(input.shards).edge_count() >= options.clustered_edge_count_min);
   }
   parameters.set_weak_share_max(
       input.has_first_clustering_version ? 1 : kWeakPartitionShareMax / layout.partition_count());
@@ -86,7 +91,7 @@ StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<
   PartitionInput input{std::move(shards), std::move(components), std::move(options)};
   const std::optional<GraphLayout>& original = input.options.original_layout;
   input.has_first_clustering_version = original && original->label_partition_count() == 0;
-  input.parameters = make_parameters(input);
+  input.parameters = make_parameters(input, totals);
   input.piece_count_min = select_task_count(input.options.shape, totals.cyclic_edge_count(), memory_bytes);
   input.assembly_bytes = memory_bytes;
   return std::bind_front(plan_partition_stage, std::move(input));

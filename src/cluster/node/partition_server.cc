@@ -150,7 +150,7 @@ std::shared_ptr<const PartitionServer::LoadedPartition> PartitionServer::read_pa
     visit_pieces();
     for (std::future<void>& reader : readers) reader.get();
   };
-  uint64_t spare_bytes = memory_bytes;
+  uint64_t spare_bytes = 2 * memory_bytes;
   MemoryBudget::Lease spare_lease;
   while (!spare_lease && spare_bytes > kSpareBytesMin)
     spare_lease = memory_.try_acquire_bytes(spare_bytes /= 2);

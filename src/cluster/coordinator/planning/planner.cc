@@ -30,8 +30,8 @@ constexpr double kHubBytesMax = 64.0 * kMebibyte;
 constexpr double kCpuSecondsPerNodeMin = 0.05;
 // A small, dense graph can take a thousand times its estimate, and is cheap to copy.
 constexpr double kSearchNodeCountMin = 32;
-// Per byte of a partition in memory.
-constexpr double kLoadCpuSecondsPerByte = 3e-9;
+// Per byte of a partition in memory, on virtual machines. See journal/partition-loading.md.
+constexpr double kLoadCpuSecondsPerByte = 7e-9;
 // The size of pieces that have each edge once, relative to the partitions in memory.
 constexpr double kStoredByteShare = 0.4;
 // Even the shortest search runs this many tasks one after another.
