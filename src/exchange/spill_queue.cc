@@ -74,6 +74,7 @@ void SpillQueue::spill_batch(ByteSpan batch) {
   if (files_.empty() || files_.back()->size >= kFileBytesMax) {
     static std::atomic<uint64_t> file_count = 0;
     flush_write_buffer();
+    std::filesystem::create_directories(spill_directory_);
     files_.push_back(std::make_unique<SpillFile>(spill_directory_ / fmt::format("queue-{}", file_count++)));
     write_buffer_.reserve(write_buffer_bytes_);
   }

@@ -22,7 +22,7 @@ struct WorkResources {
   // What the work may allocate. The buffers of the exchange, of chunks and of `blobs` are budgeted
   // separately.
   size_t memory_bytes;
-  // Private to the work, and removed when it ends.
+  // Private to the work, which creates it when it first spills. Removed when the work ends.
   std::filesystem::path spill_directory;
   std::stop_token stop_token;
   WorkerCounters& counters;

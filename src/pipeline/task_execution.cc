@@ -38,7 +38,6 @@ TaskExecution::TaskExecution(const RunTaskCommand& command, std::string name, Se
 TaskOutcome TaskExecution::run_program(const TaskProgram& program) {
   const std::stop_callback abort_blobs(services_.stop_token, [this] { blobs_->abort(); });
   const std::filesystem::path spill_directory = services_.spill_directory / (command_.run_id() + "-" + name_);
-  std::filesystem::create_directories(spill_directory);
   const ScopeExit remove_spill_directory([&] {
     std::error_code ignored;
     std::filesystem::remove_all(spill_directory, ignored);

@@ -92,7 +92,6 @@ WorkerResult WorkerHost::run_worker(const RunWorkersCommand& command, const Work
                                    share.exchange_bytes};
   const std::filesystem::path spill_directory =
       spill_directory_ / fmt::format("{}-{}", command.attempt_id(), request.worker_index());
-  std::filesystem::create_directories(spill_directory);
   const ScopeExit remove_spill_directory([&] {
     std::error_code ignored;
     std::filesystem::remove_all(spill_directory, ignored);
