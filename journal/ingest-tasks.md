@@ -1,5 +1,7 @@
 # Ingest as tasks: buckets in the cache, and fewer bytes
 
+The two shuffles were later [replaced](ingest-one-shuffle.md), and freed memory is now [reused](page-reuse.md).
+
 ## Problem
 
 In the release any one node or link restarted all of ingest, and a worker needed a dictionary of all its accounts. On

@@ -30,3 +30,9 @@ two new accounts per row: `hub-50m` on 6 nodes of 128 or 176 MiB is told 3822 Mi
 Extrapolating the failed worker's dictionary would be closer, but is no bound, because accounts without an out-edge arrive last.
 
 Still not monotone: a node with less memory than the others lowers every share, and the hundredth node takes the seeds out of work.
+
+## When it cannot help
+
+An SCC worker takes any number of shards, so more shards only even out the nodes' shares. `regional-3b` on 14 machines repeated ingest
+for 124 s to no effect. A job in that phase is now resharded only if its shard count is no multiple of the node count, and
+an even share meets the phase's minimum.

@@ -91,3 +91,31 @@ seconds before).
 Four planted bugs each failed the unit tests: keeping unexpanded vertices in the core (8 tests), trusting hubs
 that do not reach each other (13), finishing the core from traversals that had not converged (1), and
 eliminating adjacent vertices of equal priority (12).
+
+## Sorted sets, and half the memory
+
+`regional-3b` sent 4.0 bytes per edge in this phase on 32 machines and 4.3 on 12, and did not fit 14 machines of 3400 MiB. The
+shared bitmap of reached vertices also grew with the whole graph, so the largest jobs went without it.
+
+| Part | Before, bytes per edge | Now | Floor | Change |
+|---|--:|--:|--:|---|
+| Labels of both traversals | 2.2 | 1.0 | 0.7 | Sorted, distinct and packed as differences. They name no pivot once all pivots reach each other |
+| The sample | 1.2 | 0.6 | 0.55 | Its targets ascend |
+| Second copy of the table | 0.35 | 0.35 | 0.3 | |
+| Second copy of the component IDs | 0.2 | 0 | 0 | Runs |
+
+The parts are calculated. Measured totals: 2.0 and 2.1 on those machines, where the phase went from 11.1 and 14.1 s to 8.2 s in
+single runs (the transport changed too), and 3.2 to 1.75 for `powerlaw-300m` on 32 local nodes. **The local time hardly changed:** 0.92 and 0.94 s
+against 0.75 and 0.89 on a loaded machine, where the aim was 0.4. Its user time is 25 ns an edge, or 0.24 s: 5 to load, 5
+for the sample, 11 to traverse and 4 for the table. The rest is the kernel, and waits at the rounds' ends.
+On two nodes of 16 threads it takes 0.7 to 1.3 s, against 1.2 for c945caa.
+
+Not built: a filter of the vertices that are still unreached, once they are few. It would save an estimated 0.05 s locally, and nothing
+at the full size.
+
+The minimum memory had assumed that every edge reaches the order refinement, which holds it twice. Now only the edges
+outside the core must fit twice, and that is checked after the core. For `regional-3b` on 14 machines the minimum falls from 3.39 to 2.2 GB,
+of 3.26. `regional-330m` passed the phase on 14 local nodes with a tenth of that work memory (394 MiB), at a peak RSS of 330 MiB.
+
+`chains-20m` was slower than in c945caa, but mostly not in this phase. In two alternating runs on 32 nodes the phase took 1.86 and 2.35 s
+against 1.68 and 2.06, with 27 CPU seconds against 29; the partition phase took 0.8 s against 0.3.

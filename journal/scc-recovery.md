@@ -45,3 +45,13 @@ dozen attempts. The logs showed two causes:
 | A random one of 5 every 3 s; the last attempt ran on the other 3 nodes | 45.7 | 6 |
 
 All had the same component digest. If every node is killed in turn, faster than one step and its loading, the phase cannot end.
+
+## Reloading
+
+On separate machines a new attempt took 6 to 7 s to reload. Keeping the survivors' edges was again not built: decoding a local
+shard now takes 3 ns an edge, or 0.16 s for a worker of `regional-3b`, and a new worker count renumbers the edges anyway.
+The greedy assignment was the suspect, because it gave workers shards of other nodes. A matching now reads every shard locally after a loss.
+
+**That did not make a loss cheap.** A coordinator killed 5 s into a phase of 8.2 s on 32 machines added 8 s, against 8.8 before; one run each.
+Nothing is saved before the core is found, which is most of the phase on such a graph. Next: a checkpoint of the sample and of
+the traversal's labels.

@@ -1,6 +1,6 @@
 // A growable array for bulk data. Unlike std::vector it leaves new elements uninitialized, and a large
 // one lives in its own huge-page mapping: growth remaps instead of copying, so the peak resident size is
-// the size in use, and release returns the memory to the operating system at once.
+// the size in use, and release returns the pages to base/page_allocator.h.
 #pragma once
 
 #include <algorithm>

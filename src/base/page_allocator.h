@@ -1,5 +1,5 @@
 // Allocates huge-page mappings, and reuses the pages of freed ones. The kernel clears every page that it
-// supplies, which can cost more than the pass that fills it. A cached page is instead moved into the next
+// supplies, which can cost as much as the pass that fills it. A cached page is instead moved into the next
 // mapping with mremap, which copies nothing. Thread-safe.
 #pragma once
 
