@@ -91,16 +91,14 @@ std::map<uint32_t, TaskChunks> ChunkStore::extract_stage(uint64_t stage_id) {
   return entry ? std::move(entry.mapped()) : std::map<uint32_t, TaskChunks>();
 }
 
-std::span<const std::shared_ptr<StoredBatch>> ChunkStore::find_batches(const PullRequest& request,
-                                                                       uint32_t producer) const {
+std::optional<std::span<const std::shared_ptr<StoredBatch>>> ChunkStore::find_batches(
+    const PullRequest& request, uint32_t producer) const {
   const auto stage = chunks_by_stage_.find(request.stage_id());
-  if (stage == chunks_by_stage_.end() || !stage->second.contains(producer)) {
-    throw Error(ErrorCode::kNotFound, "it has no chunks of task {} of stage {:016x}", producer,
-                request.stage_id());
-  }
-  const TaskChunks& chunks = stage->second.at(producer);
-  const auto channel = chunks.find(request.channel());
-  if (channel == chunks.end()) return {};
+  if (stage == chunks_by_stage_.end()) return std::nullopt;
+  const auto task = stage->second.find(producer);
+  if (task == stage->second.end()) return std::nullopt;
+  const auto channel = task->second.find(request.channel());
+  if (channel == task->second.end()) return std::span<const std::shared_ptr<StoredBatch>>();
   return channel->second;
 }
 
@@ -118,9 +116,17 @@ BlockSelection ChunkStore::select_blocks(const PullRequest& request) const {
   const auto end_producer = request.producers().end() -
                             std::min<int64_t>(request.deferred_producer_count(), request.producers_size());
   for (auto producer = request.producers().begin(); producer != end_producer; ++producer) {
-    const std::span<const std::shared_ptr<StoredBatch>> batches = find_batches(request, *producer);
-    for (; batch_index < batches.size(); ++batch_index, block = 0) {
-      const std::shared_ptr<StoredBatch>& batch = batches[batch_index];
+    const auto batches = find_batches(request, *producer);
+    if (!batches) {
+      if (producer == request.producers().begin()) {
+        throw Error(ErrorCode::kNotFound, "it has no chunks of task {} of stage {:016x}", *producer,
+                    request.stage_id());
+      }
+      set_remainder(producer);
+      return selection;
+    }
+    for (; batch_index < batches->size(); ++batch_index, block = 0) {
+      const std::shared_ptr<StoredBatch>& batch = (*batches)[batch_index];
       const std::span<const uint32_t> offsets = batch->get_index().get_offsets(request.destination());
       const uint32_t first_block = block;
       for (; block + size_t{1} < offsets.size() && selection.size_bytes < request.bytes_max(); ++block) {

@@ -53,7 +53,9 @@ class ChunkStore {
   // Returns the chunks by task index, so that the caller chooses the thread that frees them.
   std::map<uint32_t, TaskChunks> extract_stage(uint64_t stage_id);
 
-  // Does not block. Throws kNotFound if a producer's chunks are not here.
+  // Does not block. Throws kNotFound if the first producer's chunks are not here. A later one that is missing
+  // begins the remainder: a failure counts against the first, which a restarted node may already have
+  // computed again.
   BlockSelection select_blocks(const PullRequest& request) const;
 
   // Since construction.
@@ -61,9 +63,9 @@ class ChunkStore {
 
  private:
   void spill_batch(StoredBatch& batch);
-  // Requires `mutex_`.
-  std::span<const std::shared_ptr<StoredBatch>> find_batches(const PullRequest& request,
-                                                             uint32_t producer) const;
+  // Requires `mutex_`. Nothing if the producer's chunks are not here.
+  std::optional<std::span<const std::shared_ptr<StoredBatch>>> find_batches(const PullRequest& request,
+                                                                            uint32_t producer) const;
 
   const std::filesystem::path spill_directory_;
   const MemoryAllocator try_acquire_memory_;

@@ -228,6 +228,20 @@ TEST_F(ChunkReaderTest, NamesASourceThatHasLostItsChunks) {
   expect_failed_source(2);
 }
 
+TEST_F(ChunkReaderTest, ReportsOnlyTheChunksThatARestartedSourceHasNotComputedAgain) {
+  produce_stage();
+  command.mutable_buffers()->set_reply_bytes(1'000'000);
+  nodes[1].store.extract_stage(kStageId);
+  nodes[1].produce_chunks(1);
+  const std::jthread thread([&] { expect_values(0); });
+  wait_until([&] { return !reader.find_wait().value_or(ChunkWait()).failure().empty(); });
+  EXPECT_EQ(reader.find_wait().value().producer(), 4);
+  nodes[1].produce_chunks(4);
+  const auto moves = std::make_shared<ChunkMoves>();
+  *moves->add_stages() = command.inputs(0);
+  locations.add_moves(moves);
+}
+
 TEST_F(ChunkReaderTest, ContinuesWithinAChunkOnAnotherNode) {
   produce_stage();
   command.mutable_buffers()->set_reply_bytes(1);
