@@ -54,9 +54,12 @@ audits had restored all copies of the dead node after 18 s.
 
 - A hash index beside the catalog's tree gave 2.8 and 4.9 s against 2.9 and 5.3 s until loaded, and was removed.
 - Listing a group in one heartbeat put all of its IDs ahead of the clients' requests: the 3.7 s above.
+- The loader first took a job's ranges when the load began. An imported job that committed its partition phase meanwhile got an
+  empty ledger, and could complete without cycles. A review by another model found this.
 
 ## Left
 
 - Cancelled and failed jobs are compacted but never archived, because a resumption changes them.
 - Loading, and each scan by repair, still visit all of a job's blobs on the coordinator's thread.
+- The fault campaign's jobs have too few tasks to be compacted; the simulation and one test on real nodes cover that.
 - Each node keeps an index entry for each of its own blobs.

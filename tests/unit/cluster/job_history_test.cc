@@ -198,6 +198,23 @@ TEST_P(JobHistoryTest, RebuildsArchivedJobsWhenTheMetadataIsLost) {
   for (JobClient& job : jobs) job.expect_exact_completion();
 }
 
+TEST_P(JobHistoryTest, ImportedJobKeepsTheRangesThatItPlansBeforeItIsLoaded) {
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  job.call_action(ACTION_CANCEL);
+  cluster.run_for(2);
+  cluster.lose_metadata();
+  cluster.run_for(4.5);
+  // The node stays up, but does not list the job's blobs.
+  SimulatedNode& node = cluster.get_nodes().begin()->second;
+  node.are_heartbeats_delayed = true;
+  job.call_action(ACTION_RESUME);
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.phase() == PHASE_SEARCH; }));
+  node.are_heartbeats_delayed = false;
+  job.expect_exact_completion();
+}
+
 TEST_P(JobHistoryTest, OpensAnArchivedJobWhoseManifestOlderMetadataHasReplaced) {
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);

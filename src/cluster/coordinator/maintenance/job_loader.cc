@@ -100,7 +100,7 @@ void JobLoader::advance_loads() {
     scan_time_ = now + kScanSeconds;
     for (Job* job : context_.jobs.list_jobs()) {
       if (job->is_loaded || job->record.has_archive() || load_by_job_.contains(job->get_id())) continue;
-      start_load(*job).contents.emplace().ledger = make_initial_ledger(job->checkpoint);
+      start_load(*job).contents.emplace();
     }
   }
   for (auto entry = load_by_job_.begin(); entry != load_by_job_.end();) {
@@ -117,6 +117,8 @@ void JobLoader::advance_loads() {
 }
 
 void JobLoader::advance_load(Job& job, Load& load) {
+  // An imported job may commit its partition phase while it is being loaded.
+  if (load.contents->ledger.get_ranges().empty()) load.contents->ledger = make_initial_ledger(job.checkpoint);
   if (load.batch_count < job.record.history_batch_count()) return read_history(job, load);
   if (!context_.catalog.have_nodes_listed_job(job.get_id())) return;
   context_.jobs.finish_load(job, *std::exchange(load.contents, std::nullopt));

@@ -123,6 +123,8 @@ void JobStore::finish_load(Job& job, Job contents) {
     throw Error(ErrorCode::kCorrupt, "the history of job {} has {} commits; expected {}", job.get_id(),
                 contents.ledger.get_commit_count(), expected_count);
   }
+  check_invariant(contents.ledger.get_open_tasks().size() == job.ledger.get_open_tasks().size(),
+                  "loading a job keeps its open tasks");
   job.ledger = std::move(contents.ledger);
   if (job.record.has_archive()) {
     contents.checkpoint.mutable_spec()->set_name(job.get_spec().name());
