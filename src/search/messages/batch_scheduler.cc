@@ -123,7 +123,6 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
   if (bytes <= (start_count == 1 ? memory_bytes_ : superstep_bytes_))  // It has yielded to older batches.
     return queue_.push_back(
         {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, slice_bytes_))});
-  has_progress_ = true;
   const double part_bytes = start_count == 1 ? slice_bytes_ : group_bytes_;
   const auto count = static_cast<uint64_t>(std::clamp(std::ceil(bytes / part_bytes), 2.0, kPartCountMax));
   if (start_count > 1) {
@@ -135,6 +134,7 @@ void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
       queue_.push_back({Slice{get_start(i)}, get_start(i + 1), bytes / static_cast<double>(range_count)});
     return;
   }
+  has_progress_ = true;  // Unlike ranges, slices are not merged again into what was divided.
   const unsigned forward_depth = overflow.forward_depth;
   batch.slice.depths = {forward_depth, search_depth_ - forward_depth};
   const std::vector<Slice> parts = batch.slice.split_evenly(overflow.position, count);
@@ -149,7 +149,7 @@ std::vector<SearchTask> BatchScheduler::list_remaining_tasks(double elapsed_time
   std::ranges::stable_sort(queue_, {}, [](const Batch& batch) { return batch.slice.start; });
   std::vector<Batch> merged;
   // One record of the metadata store has all children of a task.
-  const size_t run_length_max = 1 + queue_.size() / kChildCountMax;
+  const size_t run_length_max = 1 + queue_.size() / (kChildCountMax + size_t{2} * worker_count_);
   for (size_t run_length = 0; const Batch& batch : queue_) {
     Batch* const last =
         merged.empty() || merged.back().is_slice() != batch.is_slice() ? nullptr : &merged.back();

@@ -479,6 +479,24 @@ TEST(MessageSearchTest, DoesNotDivideLargeInnerLayers) {
   EXPECT_LT(outcome.slice_task_count, 100);
 }
 
+// The start vertices have one edge on each side, so they share a batch, which the row of the hub overflows.
+TEST(MessageSearchTest, MakesProgressWhenItsFirstBatchOverflowsAfterTheQuantum) {
+  constexpr Vertex kHub = 6;
+  constexpr Vertex kVertexCount = 5'000;
+  EdgeSet edges;
+  for (Vertex vertex = 0; vertex < kVertexCount; ++vertex) {
+    edges.emplace(kHub, vertex);
+    if (vertex < kHub) edges.emplace(vertex, kHub);
+  }
+  SearchOptions options{.max_length = 4,
+                        .partition_count = 2,
+                        .send_paths = true,
+                        .memory_bytes = 30'000,
+                        .quantum_seconds = 1e-9};
+  options.tasks.emplace_back().set_end_start(kHub);
+  EXPECT_EQ(search_graph(edges, kVertexCount, options).cycles.size(), kHub);
+}
+
 // 0 -> a -> b -> 0, where every worker owns one vertex a, and worker 0 all vertices b.
 TEST(MessageSearchTest, SpillsAFrontierThatConvergesOnOneOwner) {
   constexpr Vertex kPartitionCount = 8;
