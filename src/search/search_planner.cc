@@ -46,7 +46,7 @@ constexpr size_t kPrunedEdgeCountMin = 96;
 // The shares of the layers' memory that the inner layers may take, and that a planned slice should fill.
 constexpr double kInnerShareMax = 0.85;
 constexpr double kPlannedFill = 0.9;
-constexpr double kBitmapShareMax = 0.35;
+constexpr double kBitmapShareMax = 0.25;
 constexpr size_t kInnerSliceCountMax = 16;
 constexpr size_t kSliceCountMax = 512;
 
@@ -222,7 +222,7 @@ bool SearchPlanner::should_divide_search(double forward_edge_count, double backw
 }
 
 // `outer` has the sizes of the two outermost layers, and `inner` the sum of the others. Returns nothing if
-// the keys of the outermost layers, or the bitmaps, leave too little memory.
+// the keys of the outermost layers, or the bitmap, leave too little memory.
 std::vector<Slice> SearchPlanner::split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
                                                          LayerSize inner, size_t count_min) const {
   const auto [forward, backward] = outer;

@@ -70,8 +70,8 @@ class SearchPlanner {
   std::vector<Slice> split_like_sample(const Slice& rest, const Slice& sample, double load) const;
 
  private:
-  // Of a reversed slice: one in the worker, and one in a request.
-  double get_bitmap_bytes() const { return vertex_count_ / 4; }
+  // Of a reversed slice. The copy in a request exists only while no block is being written.
+  double get_bitmap_bytes() const { return vertex_count_ / 8; }
   double estimate_bytes(LayerSize size) const;
   void extrapolate_sizes(Slice& slice, SideSizes& sizes, std::array<LayerSize, 2> next_sizes) const;
   size_t count_parallel_slices(double meeting_edge_count, double repeated_seconds) const;
