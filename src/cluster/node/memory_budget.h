@@ -22,6 +22,7 @@ class MemoryBudget {
                         std::chrono::milliseconds idle_time = std::chrono::seconds(1))
       : capacity_bytes_(capacity_bytes), idle_time_(idle_time) {}
 
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // Blocks. Throws kOutOfMemory if `bytes` exceed the capacity, kAborted after a stop request, or
   // kUnavailable after a timeout, which breaks any cycle of waiting attempts. It waits only if `try_reclaim`
   // frees nothing.

@@ -84,6 +84,7 @@ NodeServices::NodeServices(const NodeOptions& options)
 
 NodeServices::~NodeServices() {
   transport.stop();
+  partitions.stop();
   compute_pool.reset();
 }
 

@@ -23,6 +23,9 @@ constexpr unsigned kLoadThreadCountMax = 64;
 constexpr uint64_t kSpareBytesMin = 4 << 20;
 constexpr size_t kDominantQueryDivisor = 4;
 
+constexpr size_t kBacklogMemoryDivisor = 20;
+constexpr std::chrono::milliseconds kBacklogForcingInterval{50};
+
 Error make_overridden_error() {
   return {ErrorCode::kAborted, "a later command replaced the partitions to load"};
 }
@@ -72,7 +75,8 @@ PartitionServer::PartitionServer(Transport& transport, BlobSource& blobs, Comput
       pool_(pool),
       memory_(memory),
       thread_count_(thread_count),
-      router_(transport.get_address()) {
+      router_(transport.get_address()),
+      backlog_(memory.get_capacity_bytes() / kBacklogMemoryDivisor, kBacklogForcingInterval) {
   transport.register_handler(kPartitionQueryMethod, [this](Message request, const Responder& responder) {
     handle_query(std::move(request), responder);
   });
@@ -230,16 +234,22 @@ void PartitionServer::handle_query(Message request, const Responder& responder) 
     throw Error(ErrorCode::kUnavailable, "{} queries are waiting", queued_query_count_.load());
   }
   ++queued_query_count_;
-  const size_t cost = request.body.size();
-  auto answer_query = [this, loaded, query = Payload(std::move(request.body)), responder] {
+  submit_query({std::move(loaded), Payload(std::move(request.body)), responder}, /*is_forced=*/false);
+}
+
+void PartitionServer::submit_query(const Query& query, bool is_forced) {
+  auto answer_query = [this, query, is_forced] {
+    if (!is_forced && backlog_.is_full())
+      return backlog_.postpone_query(std::bind_front(&PartitionServer::submit_query, this, query));
     --queued_query_count_;
     try {
-      responder.write_reply({.body = answer_partition_query(loaded->partition, query.get_bytes())});
+      query.responder.write_reply({.body = backlog_.add_answer(answer_partition_query(
+                                       query.loaded->partition, query.body.get_bytes()))});
     } catch (const Error& error) {
-      responder.send_error(error);
+      query.responder.send_error(error);
     }
   };
-  pool_.submit_job(std::move(answer_query), cost);
+  pool_.submit_job(std::move(answer_query), query.body.get_bytes().size());
 }
 
 }  // namespace roundtrip

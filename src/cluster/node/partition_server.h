@@ -8,6 +8,7 @@
 #include <stop_token>
 
 #include "base/compute_pool.h"
+#include "cluster/node/answer_backlog.h"
 #include "cluster/node/command_table.h"
 #include "cluster/node/memory_budget.h"
 #include "cluster/node/replica_router.h"
@@ -35,12 +36,19 @@ class PartitionServer {
 
   // The client keeps the partitions that are in memory now. Throws kUnavailable if they are of another graph.
   std::unique_ptr<PartitionClient> create_client(const std::string& graph_id, std::stop_token stop_token);
+  // Must precede the destruction of the pool.
+  void stop() { backlog_.stop(); }
 
  private:
   struct LoadedPartition {
     MemoryBudget::Lease lease;
     GraphPartition partition;
     std::vector<std::string> blob_ids;  // of its pieces
+  };
+  struct Query {
+    std::shared_ptr<const LoadedPartition> loaded;
+    Payload body;
+    Responder responder;
   };
   struct Load {
     std::vector<uint32_t> partition_indexes;
@@ -56,6 +64,7 @@ class PartitionServer {
                                                         const std::vector<const PieceRecord*>& pieces,
                                                         const std::stop_token& stop_token);
   void handle_query(Message request, const Responder& responder);
+  void submit_query(const Query& query, bool is_forced);
 
   Transport& transport_;
   BlobSource& blobs_;
@@ -73,6 +82,8 @@ class PartitionServer {
   CommandOrder route_order_;
   std::string routed_graph_id_;
   std::shared_ptr<Load> load_ = std::make_shared<Load>();
+
+  AnswerBacklog backlog_;
 };
 
 }  // namespace roundtrip
