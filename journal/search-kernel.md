@@ -77,7 +77,7 @@ again. Each of its 329 slices read all rows of the outermost layers and kept a t
 | Read the reverse rows of a slice's own meeting vertices, against a bitmap of the last inner layer | 10 s: all slices together read the graph once | yes |
 
 A reversed slice has the meeting vertices of one partition and runs there, so its outermost edges cross no link. It
-replaced the compaction of sparse layers. It pays only if a start vertex covers much of the graph, and needs two bitmaps
+replaced the compaction of sparse layers. It pays only if a start vertex covers much of the graph, and needs a bitmap
 of all vertices, so the planner compares it with ordinary slices and never requires it.
 
 CPU seconds in one process, 8 partitions, single runs on a busy machine. The second figure includes the new pairing
@@ -89,8 +89,10 @@ CPU seconds in one process, 8 partitions, single runs on a busy machine. The sec
 | The hub of `hub-50m` | 62, then 180 MB | 111 to 30 | | 6.7 to 1.05 GB |
 | A hub that pays 4M accounts | 62, then 180 MB | 41 to 9.4 | | 2.4 to 1.05 GB |
 
-The first version did not count its bitmaps, and nodes of 256 MiB peaked at 286. Counted, they peak at 238, but the inner
-layers are divided more often: 445 became 574 core-seconds, and the segments grew from 2.8 to 3.5 GB.
+Two nodes of 256 MiB, the replicas of one partition, peaked at 286 to 319 MiB. Two guesses were wrong. Counting two bitmaps
+per worker hid it, at 238 MiB, but only by dividing the inner layers more often: 445 became 574 core-seconds, and the segments
+grew from 2.8 to 3.5 GB. A bound on unsent answers changed nothing. Idle nodes had stolen that partition's slices, and each of
+their queries carried a bitmap of 2 MB. A stolen slice now filters the rows itself, and the bound covers its larger answers.
 
 ## Light start vertices, again
 

@@ -109,7 +109,9 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
   expected_key_count_ = 0;
   edges.clear();
   const LayerStore::Mark mark = store_.get_mark();
-  size_t batch_size = planner_.get_fetch_row_count_max();
+  const GraphLayout& layout = reader_.get_layout();
+  size_t batch_size = std::min(planner_.get_fetch_row_count_max(),
+                               1 + count_max / (1 + layout.edge_count() / layout.vertex_count()));
   for (size_t done_count = 0; done_count < targets.size(); store_.release_layers(mark)) {
     if (edges.size() > count_max) return edges.size() * targets.size() / done_count;
     batch_size = std::min(batch_size, targets.size() - done_count);
@@ -120,13 +122,14 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
     store_bytes_max_ =
         store_.get_memory_bytes() + (batch_size == 1 ? UINT32_MAX : count_max * sizeof(Vertex));
     const LayerId layer = store_.add_layer(kNoLayer);
-    if (!try_request_rows(layer, get_opposite(expansion.side), /*filters_local_rows=*/true) ||
-        !try_fetch_rows()) {
+    // The bitmaps of many workers would fill a replica's memory.
+    const FilterScope scope{.is_local = true, .is_remote = batch_size == 1};
+    if (!try_request_rows(layer, get_opposite(expansion.side), scope) || !try_fetch_rows()) {
       batch_size = std::max<size_t>(batch_size / 2, 1);
       continue;
     }
     const size_t old_count = edges.size();
-    store_.append_edges(layer, 0, {}, count_max - old_count, edges);
+    store_.append_edges(layer, 0, {.filter = filter_.get_filter()}, count_max - old_count, edges);
     const std::span added = std::span(edges).subspan(old_count);
     store_.resolve_sources(layer, added);
     for (LayerEdge& edge : added) edge = make_layer_edge(get_target(edge), get_source(edge));
@@ -159,14 +162,15 @@ bool LayerFetcher::try_request_layer(const Expansion& expansion) {
   return true;
 }
 
-bool LayerFetcher::try_request_rows(LayerId layer, Direction side, bool filters_local_rows) {
+bool LayerFetcher::try_request_rows(LayerId layer, Direction side, FilterScope scope) {
   for (std::span<const uint32_t> sort_keys = sort_keys_; !sort_keys.empty();) {
     const uint32_t partition = frontier_keys_.find_partition(sort_keys[0]);
     RowRequest& request = partitions_[partition].requests[side];
     const auto first_key = static_cast<uint32_t>(request.keys.size());
     request.keys.reserve(expected_key_count_);
     frontier_keys_.take_keys(sort_keys, partition, request.keys);
-    if (filter_.get_filter().word_count > 0 && (filters_local_rows || !reader_.is_local(partition))) {
+    if (filter_.get_filter().word_count > 0 &&
+        (reader_.is_local(partition) ? scope.is_local : scope.is_remote)) {
       request.filters.reserve(kExpectedFilterBytesPerKey * expected_key_count_);
       request.add_filter(first_key, filter_.get_partition_filter(partition));
     }

@@ -66,12 +66,19 @@ class LayerFetcher {
     uint32_t class_count = 1;
   };
 
+  // The partitions that apply `filter_` while they read.
+  struct FilterScope {
+    bool is_local;
+    bool is_remote;
+  };
+
   Passes plan_passes(const Expansion& expansion) const;
   void list_sort_keys(const Expansion& expansion, Passes passes, uint32_t pass);
   void prepare_filter(const Expansion& expansion);
   // These return false once the layers exceed their memory.
   bool try_request_layer(const Expansion& expansion);
-  bool try_request_rows(LayerId layer, Direction side, bool filters_local_rows = false);
+  bool try_request_rows(LayerId layer, Direction side,
+                        FilterScope scope = {.is_local = false, .is_remote = true});
   bool try_fetch_rows();
 
   GraphReader& reader_;
