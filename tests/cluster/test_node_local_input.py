@@ -1,9 +1,15 @@
 """With --node-local, a relative input path starts at each node's data directory."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.cluster.jobs import create_job_name, draw_sample_edges
+from tests.harness import processes
+from tests.harness.generated import find_recorded_answer, generate_graph
 from tests.harness.graphs import write_edges
+from tests.harness.node_cluster import NodeCluster
+from tests.harness.oracle import check_fields
 from tests.harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitized
@@ -36,3 +42,29 @@ def test_job_waits_for_a_missing_file(jobs, cluster, tmp_path):
     finally:
         write_edges(tmp_path / name, edges[1::2]).rename(third.data_directory / name)
     jobs.check_result(jobs.client.wait_for_job(job), edges)
+
+
+@pytest.mark.parametrize("crash_point", ["pipeline.before_pull_reply", "pipeline.after_blob_sync"])
+def test_readers_wait_while_a_restarted_node_reads_its_files_again(program, tmp_path, crash_point):
+    """The node has more lost tasks than slots, and recomputes them under its old address."""
+    name = "generated-1m" if program.is_sanitized() else "generated-10m"
+    paths = sorted(generate_graph(program, name, tmp_path / name).glob("*.csv"))
+    with NodeCluster(program, tmp_path / "cluster", 4) as cluster:
+        worker_index = 3
+        for index, path in enumerate(paths):
+            path.rename(cluster.get_data_directory(min(index % 8, worker_index)) / path.name)
+        cluster.kill_nodes(worker_index)
+        cluster.program = replace(program, extra_environment={"ROUNDTRIP_CRASH_POINT": crash_point})
+        cluster.start_nodes(worker_index)
+        cluster.program = program
+        client = cluster.get_client(0)
+        client.submit_job("night", "part-*.csv", node_local=True, expect_files=len(paths), max_length=4)
+        wait_until(
+            lambda: not processes.is_pid_running(cluster.get_pid(worker_index)),
+            f"the worker hits {crash_point}",
+        )
+        cluster.kill_nodes(worker_index)
+        cluster.start_nodes(worker_index)
+        check_fields(client.wait_for_job("night"), find_recorded_answer(name, 4))
+        logs = "".join(path.read_text() for path in cluster.directory.glob("*/node.log"))
+    assert logs.count("chunks_discarded") == 1

@@ -189,7 +189,8 @@ void TaskScheduler::resolve_waits() {
       continue;
     if (report->move_version() < producer->move_version) {
       uninformed_nodes.insert(execution->node);
-    } else if (producer->chunk_node == source) {
+    } else if (producer->chunk_node == source && !execution->is_suspended) {
+      // The pull of a suspended execution may have failed for a chunk that is known to be lost.
       discard_chunks(source, report->failure());
       retries_.record_failure(
           {Error(ErrorCode::kUnavailable, "its chunks cannot be read: {}", report->failure()), source},
@@ -274,7 +275,7 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   *run.mutable_buffers() = options_.buffers;
 
   const uint64_t id = run.execution_id();
-  progress_time_ = context_.get_time_seconds();
+  record_progress(task);
   nodes_[node].has_tasks = true;
   executions_.add_execution({id, task, node, nodes_[node].session,
                              run.memory_bytes() + options_.buffers.total_bytes(),
@@ -296,6 +297,11 @@ void TaskScheduler::handle_reply(uint64_t execution_id, std::optional<Error> err
   // A node evicts a suspended execution if it needs the memory.
   const bool is_evicted = error->get_code() == ErrorCode::kAborted && execution->was_suspended();
   if (!is_evicted) handle_failure(*execution, *error, reply);
+}
+
+// A run that keeps recomputing the same tasks must show as stalled.
+void TaskScheduler::record_progress(TaskRef task) {
+  if (graph_.get_task(task).move_version == 0) progress_time_ = context_.get_time_seconds();
 }
 
 uint64_t TaskScheduler::get_memory_bytes(TaskRef task) const {
@@ -325,10 +331,10 @@ void TaskScheduler::discard_chunks(NodeIndex node, std::string_view cause, bool 
 void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outcome) {
   const double now = context_.get_time_seconds();
   const double seconds = now - execution.start_time;
+  record_progress(execution.task);
   graph_.record_outcome(execution.task, execution.node, std::move(outcome), execution.start_time);
   if (!execution.was_suspended()) stragglers_.record_duration(execution.task.stage_index, seconds);
   retries_.record_success({execution.node});
-  progress_time_ = now;
   for (const Execution& other : executions_.list_executions(execution.task)) {
     cancel_execution(other);
     if (other.was_suspended() || now - other.start_time < kSlowSecondsMin ||

@@ -65,6 +65,7 @@ class TaskScheduler {
   void relieve_bottleneck(NodeIndex node);
   bool try_start_execution(TaskRef task, TaskPlacer::Slot slot);
   void start_execution(TaskRef task, NodeIndex node);
+  void record_progress(TaskRef task);
   uint64_t get_memory_bytes(TaskRef task) const;
   void cancel_execution(const Execution& execution);
   void discard_chunks(NodeIndex node, std::string_view cause, bool keeps_irreplaceable_chunks = false);
