@@ -83,6 +83,11 @@ rewritten file before the coordinator had compared their checksum (`BUG_PUBLISHE
 
 At this size the times are equal within the noise, and the faults added 6 to 11% fewer bytes. The gain at 400 machines is calculated, not measured.
 
+**The first version had a livelock**, which only separate machines showed. A restarted node reads its node-local files again, under its old
+address. A pull for its first recomputed chunk also named later ones, failed for those, and was reported against the first, so the coordinator
+discarded the new chunks: 639 times in 400 s. Every local test had shared input, with which the other nodes recompute. A failure now counts
+only if the reader is not suspended and knows every move, and repeated recomputation no longer counts as progress.
+
 Saving outputs after two restarts in a run was a hazard at that size too: two of ten power losses would have made 400 machines write
 all their chunks. It now takes three within 15 s.
 

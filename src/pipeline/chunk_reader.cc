@@ -144,7 +144,7 @@ class ChunkReader::StreamMerger {
     for (CallCompletion& completion : call_set_.take_completions()) handle_completion(std::move(completion));
     if (stream.next_reply) return;
     const ComputePool::BlockingScope blocking;
-    const ScopeExit clear_wait([this] { reader_.set_wait(std::nullopt); });
+    const ScopeExit clear_wait([this] { reader_.set_wait(std::nullopt, {}); });
     for (double time = get_monotonic_seconds(); !stream.next_reply;) {
       const bool is_lagging =
           streams_.size() > 1 && waiting_count_ <= 1 + streams_.size() / kLaggingStreamDivisor;
@@ -176,7 +176,7 @@ class ChunkReader::StreamMerger {
     wait.set_producer(producer);
     wait.set_move_version(stream.source.version);
     if (error) wait.set_failure(error->what());
-    reader_.set_wait(std::move(wait));
+    reader_.set_wait(std::move(wait), stream.source);
   }
 
   void start_request(Stream& stream, PullRequest request) {
@@ -251,12 +251,17 @@ void ChunkReader::read_chunks(uint32_t input_index, uint32_t destination, const 
 
 std::optional<ChunkWait> ChunkReader::find_wait() const {
   const std::lock_guard lock(mutex_);
+  // The reader is about to repeat that pull.
+  if (wait_ && !wait_->failure().empty() &&
+      locations_.find_newer_location(wait_->stage_id(), wait_->producer(), wait_source_))
+    return std::nullopt;
   return wait_;
 }
 
-void ChunkReader::set_wait(std::optional<ChunkWait> wait) {
+void ChunkReader::set_wait(std::optional<ChunkWait> wait, ChunkLocations::Location source) {
   const std::lock_guard lock(mutex_);
   wait_ = std::move(wait);
+  wait_source_ = std::move(source);
 }
 
 }  // namespace roundtrip

@@ -25,7 +25,7 @@ class ChunkReader {
  private:
   class StreamMerger;
 
-  void set_wait(std::optional<ChunkWait> wait);
+  void set_wait(std::optional<ChunkWait> wait, ChunkLocations::Location source);
 
   ChunkService& service_;
   const RunTaskCommand& command_;
@@ -34,6 +34,7 @@ class ChunkReader {
   std::string failed_source_;
   mutable std::mutex mutex_;
   std::optional<ChunkWait> wait_;
+  ChunkLocations::Location wait_source_;
 };
 
 }  // namespace roundtrip

@@ -82,6 +82,7 @@ class TaskGraph {
   RunTaskCommand make_command(TaskRef task, const Membership& membership, bool omits_common_part);
   // Changes whenever the common part of the stage's commands does.
   uint64_t get_common_part_hash(uint32_t stage_index) const;
+  uint64_t get_move_version() const { return move_version_; }
   ChunkMoves list_moves(const Membership& membership) const;
   std::optional<NodeIndex> extract_inherited_node(TaskRef task) {
     return std::exchange(stages_[task.stage_index].tasks[task.task_index].inherited_node, std::nullopt);

@@ -187,7 +187,7 @@ void TaskScheduler::resolve_waits() {
     if (producer == nullptr || !producer->chunk_node ||
         (producer->chunk_node == source && report->failure().empty()))
       continue;
-    if (report->move_version() < producer->move_version) {
+    if (producer->move_version > 0 && report->move_version() < graph_.get_move_version()) {
       uninformed_nodes.insert(execution->node);
     } else if (producer->chunk_node == source && !execution->is_suspended) {
       // The pull of a suspended execution may have failed for a chunk that is known to be lost.
