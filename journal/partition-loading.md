@@ -65,6 +65,18 @@ Committing before the sync, and keeping the shards until it ends, would let the 
 disk. It was not built: the inventories would have to list copies that a crash loses, the first segments would wait for the same disk, and
 machines with their own disks gain nothing.
 
+## The local target is missed
+
+`powerlaw-300m` on 32 nodes at G = 8, from the first stage to the last loaded partition, in alternating runs at a load average of 150:
+
+| | Seconds | User, core-seconds | System, core-seconds | The rounds that find no communities, s |
+|---|---|---|---|---|
+| a57970d | 5.2, 5.5, 5.7 | 35, 33, 35 | 37, 44, 39 | 0.12, 0.23, 0.19 |
+| Now | 4.5, 4.7, 4.6 | 33, 33, 32 | 40, 37, 43 | 0.10, 0.19, 0.12 |
+
+The aim was 1.2 s. User time alone takes 1.0 s of 32 cores, and syncing the 3.5 GB takes 2.1 s at 1.7 GB/s. In one profile, 39% of the CPU time
+cleared fresh pages, about half of them for the page cache. Runs on two nodes of 16 threads gave no usable time at that load.
+
 ## On separate machines
 
 One run of `regional-3b` on 12 machines of 8 cores, at G = 4 and with the other changes of that day to the transport and the fault detectors:
