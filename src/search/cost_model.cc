@@ -15,7 +15,7 @@ constexpr double kTypicalCpuSeconds = 0.8e-6;
 // Without the network.
 constexpr double kJoinCpuSeconds = 0.5e-6;
 // The time in which the workers of a cell wait for each other is included. See journal/message-search.md.
-constexpr double kDfsCpuSeconds = 1.3e-6;
+constexpr double kDfsCpuSeconds = 1.55e-6;
 constexpr double kDfsCpuSecondsPerCutEdge = 0.7e-6;
 constexpr double kDfsCpuSecondsPerPartition = 0.008e-6;
 // A key takes one more bit if its sender has half the share of the receiver's keys.
