@@ -93,7 +93,20 @@ An S3 upload buffers 10 MiB more, which was not measured and may not fit at 256 
 ## Large segments
 
 Once search tasks became longer, the export of `powerlaw-300m` took 9.0 s instead of 5.8 at the same CPU time. A part was
-at least one segment, and a segment can have tens of millions of cycles. A segment above a part's weight is now divided
-into equal byte intervals, and a part exports the blocks that begin in its interval. It finds them by reading the block
-headers, so no index is stored. On `powerlaw-30m` with 8 nodes the largest of 38 parts has 12.8M of 122M cycles; c945caa
-had 10.8M in 32. Verification is not divided: it takes a sixth of the CPU time, and its totals are recorded per segment.
+at least one segment, and the largest segments have about 90M cycles, which one thread exports in 6 s.
+
+**Wrong guess:** that dividing a segment into byte intervals would do. One block of 580 KB had 82M of those cycles, and
+three neighbors in another segment 25M each, probably around meeting vertices that are hubs. So a block now has at most 2^25
+pairs instead of 2^27, and a part takes every n-th block of a large segment. It finds them by reading the block headers,
+so no index is stored. Verification is not divided: it takes a sixth of the CPU time, and its totals are recorded per
+segment.
+
+Smaller blocks repeat the inner layers of a dense graph. CPU seconds of the job, and segment MB; single runs:
+
+| Pairs per block | `Wiki-Vote.txt`, k = 6 | k = 7 | `bank_hubs 50000` |
+|---|---|---|---|
+| 2^27 | 1.3, 9.1 | 15.2, 37 | 2.0, 3.3 |
+| 2^25 (chosen) | 1.2, 9.8 | 16.8, 61 | 1.7, 3.7 |
+| 2^24 | 1.0, 10.6 | 19.0, 78 | 2.2, 3.9 |
+
+`powerlaw-30m` on 32 nodes of a loaded machine exports in 1.6, 1.3 and 1.5 s, and in 1.7, 1.7 and 1.4 s with c945caa.

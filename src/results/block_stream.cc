@@ -39,13 +39,12 @@ void BlockSplitter::finish() const {
               get_expected_size(pending_));
 }
 
-bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit, uint64_t begin_offset,
-                  uint64_t end_offset) {
-  end_offset = std::min(end_offset, segment.size());
+bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit,
+                  uint64_t begin_offset) {
   BlockSplitter splitter;
   Buffer bytes;
-  for (uint64_t offset = begin_offset; offset < end_offset; offset += bytes.size()) {
-    bytes.resize(std::min<uint64_t>(kReadBytes, end_offset - offset));
+  for (uint64_t offset = begin_offset; offset < segment.size(); offset += bytes.size()) {
+    bytes.resize(std::min<uint64_t>(kReadBytes, segment.size() - offset));
     blobs.read_range(segment, offset, bytes);
     if (!splitter.append(bytes, visit)) return false;
   }
@@ -53,17 +52,19 @@ bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor&
   return true;
 }
 
-void visit_block_run(BlobSource& blobs, const BlobRef& segment, BlockRun run, const BlockVisitor& visit) {
-  uint64_t offset = 0;
-  const auto skip_to_run = [&](uint64_t index) {
-    if (index == run.count) return segment.size();
-    for (std::array<uint8_t, sizeof(BlockHeader)> header; offset < segment.size() * index / run.count;
-         offset += get_block_size(header))
-      blobs.read_range(segment, offset, header);
-    return offset;
-  };
-  const uint64_t begin_offset = skip_to_run(run.index);
-  visit_blocks(blobs, segment, visit, begin_offset, skip_to_run(run.index + 1));
+bool visit_block_subset(BlobSource& blobs, const BlobRef& segment, BlockSubset subset,
+                        const BlockVisitor& visit) {
+  if (subset.stride == 1) return visit_blocks(blobs, segment, visit);
+  Buffer block;
+  for (uint64_t index = 0, offset = 0; offset < segment.size(); ++index, offset += block.size()) {
+    block.resize(sizeof(BlockHeader));
+    blobs.read_range(segment, offset, block);
+    block.resize(get_block_size(block));
+    if (index % subset.stride != subset.first) continue;
+    blobs.read_range(segment, offset, block);
+    if (!visit(block)) return false;
+  }
+  return true;
 }
 
 std::optional<uint32_t> find_block_account(ByteSpan block, std::string_view account) {

@@ -26,17 +26,19 @@ class BlockSplitter {
 };
 
 // Visits the blocks of `segment` in order, holding about one block and 2 MiB. Returns false if `visit` did.
-// Each offset is that of a block, or at least the segment's size.
+// A block starts at `begin_offset`.
 bool visit_blocks(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit,
-                  uint64_t begin_offset = 0, uint64_t end_offset = UINT64_MAX);
+                  uint64_t begin_offset = 0);
 
-// Of `count` about equal runs of a segment's blocks, the one at `index`. It may be empty.
-struct BlockRun {
-  uint32_t index = 0;
-  uint32_t count = 1;
+// Every `stride`-th block of a segment, from block `first` on. Blocks with very many cycles are neighbors, so
+// this divides a segment more evenly than intervals do.
+struct BlockSubset {
+  uint32_t first = 0;
+  uint32_t stride = 1;
 };
-// Reads only the headers of the blocks before the run.
-void visit_block_run(BlobSource& blobs, const BlobRef& segment, BlockRun run, const BlockVisitor& visit);
+// Reads only the headers of the other blocks.
+bool visit_block_subset(BlobSource& blobs, const BlobRef& segment, BlockSubset subset,
+                        const BlockVisitor& visit);
 
 // The index of `account` among the accounts of `block`. If it has none, no cycle of the block passes through
 // it. Decodes no cycles, so a node can filter its own segments and send only the matching blocks.

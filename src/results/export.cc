@@ -60,11 +60,11 @@ uint64_t write_parquet(ExportFile& file, auto write_rows) {
   }
 }
 
-uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, BlockRun run,
+uint64_t write_cycle_parquet(BlobSource& blobs, std::span<const BlobRef> segments, BlockSubset subset,
                              unsigned max_length, const StreamPointer& stream) {
   CycleParquetWriter writer(stream, max_length);
   for (const BlobRef& segment : segments) {
-    visit_block_run(blobs, segment, run, [&](ByteSpan block) {
+    visit_block_subset(blobs, segment, subset, [&](ByteSpan block) {
       writer.add_block(block);
       return true;
     });
@@ -120,13 +120,13 @@ uint64_t write_component_parquet(BlobSource& blobs, std::span<const BlobRef> sha
   return row_count;
 }
 
-uint64_t write_cycle_csv(BlobSource& blobs, std::span<const BlobRef> segments, BlockRun run,
+uint64_t write_cycle_csv(BlobSource& blobs, std::span<const BlobRef> segments, BlockSubset subset,
                          unsigned max_length, ExportFile& file) {
   const CycleTextOptions options{.max_length = max_length};
   file.append(format_cycle_header(options));
   CycleFormatter formatter(options, [&](std::string_view lines) { file.append(lines); });
   for (const BlobRef& segment : segments) {
-    visit_block_run(blobs, segment, run, [&](ByteSpan block) { return formatter.add_block(block); });
+    visit_block_subset(blobs, segment, subset, [&](ByteSpan block) { return formatter.add_block(block); });
   }
   return formatter.finish();
 }
@@ -148,11 +148,11 @@ ExportedFile finish_file(ExportFile& file, uint64_t row_count) {
 }  // namespace
 
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                           ExportFormat format, ExportFile& file, BlockRun run) {
+                           ExportFormat format, ExportFile& file, BlockSubset subset) {
   if (format == ExportFormat::kCsv)
-    return finish_file(file, write_cycle_csv(blobs, segments, run, max_length, file));
+    return finish_file(file, write_cycle_csv(blobs, segments, subset, max_length, file));
   const auto write_rows = [&](const StreamPointer& stream) {
-    return write_cycle_parquet(blobs, segments, run, max_length, stream);
+    return write_cycle_parquet(blobs, segments, subset, max_length, stream);
   };
   return finish_file(file, write_parquet(file, write_rows));
 }

@@ -17,9 +17,9 @@ struct ExportedFile {
 };
 
 // Columns: `length` (int32), then `account_1` to `account_K` for K = `max_length` (strings; null past the
-// cycle's length). Only `run` of each segment is exported.
+// cycle's length). Only `subset` of each segment is exported.
 ExportedFile export_cycles(BlobSource& blobs, std::span<const BlobRef> segments, unsigned max_length,
-                           ExportFormat format, ExportFile& file, BlockRun run = {});
+                           ExportFormat format, ExportFile& file, BlockSubset subset = {});
 
 // Columns: `account`, `component` (strings) and `component_size` (int64).
 ExportedFile export_components(BlobSource& blobs, std::span<const BlobRef> shards, ExportFormat format,

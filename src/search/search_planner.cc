@@ -103,7 +103,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
 
   block_limits_.entry_bytes = static_cast<double>(kBlockEntryBytes + kBlockAccountCopyCount * account_bytes);
   block_limits_.size_max = static_cast<double>(std::min(block_bytes, kBlockBytesMax));
-  block_limits_.pair_count_max = 0x1p27;
+  block_limits_.pair_count_max = 0x1p25;  // One thread exports a block, in up to two seconds.
 }
 
 // The layers of a batch stay in memory while it is divided into smaller batches for the next hop.

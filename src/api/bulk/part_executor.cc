@@ -43,10 +43,11 @@ void export_file(BlobSource& blobs, const PartRequest& request, PartResult& resu
   const std::unique_ptr<ExportStore> store = open_export_store(request.directory());
   hit_crash_point("export.before_part_open");
   const std::unique_ptr<ExportFile> file = store->stage_part(request.claim(), request.file_name());
-  const BlockRun run{request.block_run_index(), std::max(request.block_run_count(), 1U)};
-  const ExportedFile exported = request.kind() == PART_EXPORT_CYCLES
-                                    ? export_cycles(blobs, inputs, request.max_length(), format, *file, run)
-                                    : export_components(blobs, inputs, format, *file);
+  const BlockSubset subset{request.first_block(), std::max(request.block_stride(), 1U)};
+  const ExportedFile exported =
+      request.kind() == PART_EXPORT_CYCLES
+          ? export_cycles(blobs, inputs, request.max_length(), format, *file, subset)
+          : export_components(blobs, inputs, format, *file);
   result.set_row_count(exported.row_count);
   result.set_file_name(exported.staged.name);
   result.set_file_bytes(exported.staged.size);

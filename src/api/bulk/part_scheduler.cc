@@ -23,10 +23,10 @@ uint64_t compute_weight(const RangeSegment& input) {
 }
 
 // A segment of few bytes may be one block, however many cycles it has.
-uint64_t count_block_runs(const PartRequest& prototype, const RangeSegment& input, uint64_t part_weight) {
-  constexpr uint64_t kRunBytesMin = 1 << 20;
+uint64_t count_block_subsets(const PartRequest& prototype, const RangeSegment& input, uint64_t part_weight) {
+  constexpr uint64_t kSubsetBytesMin = 128 << 10;
   if (prototype.kind() != PART_EXPORT_CYCLES) return 1;
-  return 1 + std::min(compute_weight(input) / part_weight, input.blob().size() / kRunBytesMin);
+  return 1 + std::min(compute_weight(input) / part_weight, input.blob().size() / kSubsetBytesMin);
 }
 
 // Whether another node may succeed. An export's destination may be read-only or full for one node alone.
@@ -140,15 +140,15 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
     return lightest ? *lightest : std::ranges::min_element(node_weights) - node_weights.begin();
   };
   for (const RangeSegment& input : sorted_inputs) {
-    const uint64_t run_count = count_block_runs(prototype, input, part_weight);
-    for (uint64_t run = 0; run < run_count; ++run) {
+    const uint64_t subset_count = count_block_subsets(prototype, input, part_weight);
+    for (uint64_t subset = 0; subset < subset_count; ++subset) {
       const size_t node_index = select_node(input.blob());
-      node_weights[node_index] += compute_weight(input) / run_count;
-      if (run_count > 1) {
+      node_weights[node_index] += compute_weight(input) / subset_count;
+      if (subset_count > 1) {
         PartRequest& request = parts.emplace_back(prototype, node_index).request;
         *request.add_inputs() = input;
-        request.set_block_run_index(run);
-        request.set_block_run_count(run_count);
+        request.set_first_block(subset);
+        request.set_block_stride(subset_count);
         continue;
       }
       if (open_part_weights[node_index] + compute_weight(input) / 2 >= part_weight) {

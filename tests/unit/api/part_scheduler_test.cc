@@ -67,10 +67,10 @@ TEST_F(PartSchedulerTest, DividesTheExportOfALargeSegmentAmongItsReplicas) {
   constexpr PartWeightLimits kLimits = {10 << 20, 10 << 20};
   EXPECT_EQ(plan_parts(cluster, prototype, inputs, kLimits).size(), 1);
   prototype.set_kind(PART_EXPORT_CYCLES);
-  std::vector<std::tuple<size_t, uint32_t, uint32_t>> runs;
+  std::vector<std::tuple<size_t, uint32_t, uint32_t>> subsets;
   for (const auto& [request, node_index] : plan_parts(cluster, prototype, inputs, kLimits))
-    runs.emplace_back(node_index, request.block_run_index(), request.block_run_count());
-  EXPECT_THAT(runs, ElementsAre(std::tuple(0, 0, 3), std::tuple(2, 1, 3), std::tuple(0, 2, 3)));
+    subsets.emplace_back(node_index, request.first_block(), request.block_stride());
+  EXPECT_THAT(subsets, ElementsAre(std::tuple(0, 0, 3), std::tuple(2, 1, 3), std::tuple(0, 2, 3)));
 }
 
 TEST_F(PartSchedulerTest, IdleNodesTakeOverParts) {

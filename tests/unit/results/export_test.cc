@@ -9,6 +9,7 @@
 
 #include <fstream>
 #include <ranges>
+#include <set>
 #include <unordered_set>
 
 #include "storage/file_system.h"
@@ -95,22 +96,26 @@ TEST_F(ExportTest, WritesCycles) {
   EXPECT_EQ(read_text(), "length,account_1,account_2\n1,007,\n2,7,\"a,\"\"b\"\"\"\n");
 }
 
-TEST_F(ExportTest, BlockRunsPartitionASegment) {
+TEST_F(ExportTest, BlockSubsetsPartitionASegment) {
   SegmentBuilder segment;
   for (const size_t size : {1, 300, 2, 2, 90, 1}) segment.add_block({{"x"}, make_numbered_names(size, size)});
-  const std::array blob{blobs.write_blob("runs", segment.get_bytes())};
+  const std::array blob{blobs.write_blob("subsets", segment.get_bytes())};
   stage_cycles(blob, 2, ExportFormat::kCsv);
-  const auto read_rows = [&] { return read_text().substr(read_text().find('\n') + 1); };
-  const std::string expected = read_rows();
-  for (const uint32_t count : {2, 3, 40}) {
-    std::string rows;
-    for (uint32_t index = 0; index < count; ++index) {
+  const auto read_rows = [&] {
+    std::ifstream stream(path);
+    return std::multiset<std::string>(++std::istream_iterator<std::string>(stream), {});
+  };
+  const std::multiset<std::string> expected = read_rows();
+  ASSERT_EQ(expected.size(), 396);
+  for (const uint32_t stride : {2, 3, 40}) {
+    std::multiset<std::string> rows;
+    for (uint32_t first = 0; first < stride; ++first) {
       record_path(export_cycles(blobs, blob, 2, ExportFormat::kCsv, *store->stage_part(claim, "part"),
-                                {index, count}));
+                                {first, stride}));
       EXPECT_LT(read_rows().size(), expected.size());
-      rows += read_rows();
+      rows.merge(read_rows());
     }
-    EXPECT_EQ(rows, expected) << count;
+    EXPECT_EQ(rows, expected) << stride;
   }
 }
 
