@@ -300,3 +300,47 @@ links, which probably explains the difference; no run had them switched off. On 
 early in `ingest.number`, in both jobs with faults.
 
 Not run: a machine at a third of its speed, and the two strategies on 22 machines.
+
+## Both strategies, slow links and faults (3b84099 and b904fd1)
+
+Each row is one run, with every count and digest checked. The control plane was compiled at -O1. Sets A to E ran at the same time.
+The slow machine runs two busy loops per core.
+
+| Set | Graph | Condition | Strategy, G | Seconds | Ingest, SCC, partition, search | Search GB |
+|---|---|---|---|--:|---|--:|
+| A, 22 x 2 | `regional-330m`, count only | None | `dfs` (chosen), 11 | 33.0 | 4.3, 1.6, 6.1, 20.8 | 11.7 |
+| | | None | `dfs` | 35.0 | 3.5, 1.8, 6.5, 23.0 | 11.7 |
+| | | None | `join` | 36.5 | 3.4, 1.6, 6.8, 24.4 | 38.6 |
+| | | Slow machine | `dfs` (chosen) | 41.9 | 4.2, 2.3, 7.6, 27.2 | 12.7 |
+| | | Slow machine | `dfs` | 46.4 | 4.9, 3.0, 8.4, 29.5 | 12.6 |
+| | | Slow machine | `join` | 42.6 | 5.1, 3.1, 8.3, 25.1 | 37.6 |
+| | | 320 Mbit/s | `dfs` (chosen) | 71.2 | 11.6, 2.8, 17.5, 38.9 | 12.4 |
+| | | 320 Mbit/s | `dfs` | 60.9 | 10.9, 3.0, 15.3, 31.4 | 12.1 |
+| | | 320 Mbit/s | `join` | 92.1 | 10.1, 3.3, 16.6, 61.8 | 37.5 |
+| B, 12 x 8 | `regional-3b` | None | `dfs` (chosen), 4 | 172.7 | 28.6, 8.2, 37.4, 98.2 | 122 |
+| C, 14 x 2 | `regional-3b` | 3400 MiB | `dfs` (chosen), 11 | 564.7 | 45.6, 16.2, 67.3, 435.2 | 129 |
+| D, 32 x 2 | `regional-3b` | Six pairs cut | `dfs` (chosen), 10 | 276.4 | 28.7, 8.2, 38.2, 200.9 | 197 |
+| | | None | | 303.5 | 36.7, 9.5, 44.1, 212.8 | 196 |
+| | | Slow machine | | 311.6 | 38.6, 9.5, 41.9, 220.6 | 194 |
+| E, 32 x 2, slow disks | `regional-3b` | A coordinator kill in each phase | `dfs` (chosen), 10 | 325.2 | 34.9, 16.2, 45.0, 228.5 | 201 |
+| | | None | | 316.3 | 33.9, 9.6, 43.2, 228.6 | 196 |
+| | | Silent losses | | never ended | | |
+| F, 22 x 2, b904fd1 | `regional-330m`, count only | None | `dfs` (chosen), 11 | 34.3 | 4.1, 1.2, 5.7, 22.8 | 12.2 |
+| | | None | `dfs` | 32.8 | 3.9, 1.4, 5.8, 21.5 | 12.2 |
+| | | None | `join` | 31.4 | 3.7, 1.2, 6.1, 20.0 | 27.7 |
+| | | Slow machine | `dfs` | 37.9 | 4.8, 2.7, 6.3, 23.4 | 12.2 |
+| | | Slow machine | `join` | 33.9 | 4.6, 1.1, 6.3, 21.2 | 29.1 |
+| G, 12 x 8, b904fd1 | `regional-3b` | None | `dfs` (chosen), 4 | 164.4 | 28.5, 8.6, 35.5, 91.5 | 125 |
+
+On sets D and E only the first job found its input in the page cache. The others spent 5 to 9 s more on listing it.
+
+- **A restarted holder of node-local files caused a livelock.** Only that node can compute its read tasks again, so its chunks return
+  under the same address, a few at a time. A pull for a recomputed producer also named later ones, failed as a whole, and was reported
+  against the first. The coordinator discarded the new chunks 639 times, and showed no stall, because tasks kept succeeding. A reply now
+  ends before a missing producer. Locally, three nodes showed one wrong discard before that change and none after it.
+- **`dfs` leaves the cores 33 to 40% idle, and `join` 10 to 16%.** A cell runs at the pace of its slowest member.
+- **Loading is the largest stage before the search:** 18 to 23 s on 12 x 8, and 22 to 34 s on 32 x 2.
+- **G = 10 splits 11 communities:** 37% of the edges were cut, against 23% at G = 4.
+- **At G = 131, `join` is bound by packets.** `regional-4b` on 131 x 2 took 127.2 s at 09bc133 (20.1, 7.8, 22.9 and 75.8). The search sent
+  556 GB in packets of 15 KB on average, and the tunnel took 53% of the cores. In its last quarter, all nodes stole tasks of the same few
+  partitions, whose holders sent 220 MB/s and the others 15.
