@@ -48,6 +48,7 @@ Local runs are from a 32-vCPU virtual machine at a load average of 60 to 140. Th
 | `regional-3b`, 12 machines of 8 cores; one run, before the overlap below | | 65.8 GB, 29.8 s | 47.7 GB, 28.6 s |
 | `powerlaw-300m`, 32 nodes: bytes per edge | 20.9 | 18.7 | 13.9 |
 | The same on a disk: seconds of ingest and SCC | 5.5, 4.4, 4.4 | | 4.2, 3.4, 4.1 |
+| The same without idle spill directories, at a load of 190 | 4.0, 4.5, 4.3 | | 3.5, 3.3, 3.0 |
 | The same in another series | | 4.7, 3.8 | 3.0, 2.9 |
 | 30M IBANs, CSV, 8 nodes, AVX2 only: bytes per edge | 67.6 | 38.7 | 25.2 |
 | CPU seconds | 11.1, 9.5, 11.0 | 13.5, 14.8, 10.6 | 5.6, 6.9, 6.9 |
@@ -73,6 +74,7 @@ together with a node's task results, all of ingest runs again.
 
 ## Left
 
+- On two nodes of 16 threads ingest took 4.6 and 4.7 s; a57970d took 7.8, but c945caa 3.1 to 3.8 in other series. Its nodes touch 2.0 GiB, and these 3.4.
 - Pulling chunks while `read` still runs. The targets are a third of the bytes, and depend on no other stage.
 - `ChunkWriter` copies every byte, and rounds each batch up to huge pages: a calculated fifth of the chunks' memory.
 - Zstandard takes about half of `read` for Parquet integers.

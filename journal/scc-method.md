@@ -116,6 +116,7 @@ at the full size.
 The minimum memory had assumed that every edge reaches the order refinement, which holds it twice. Now only the edges
 outside the core must fit twice, and that is checked after the core. For `regional-3b` on 14 machines the minimum falls from 3.39 to 2.2 GB,
 of 3.26. `regional-330m` passed the phase on 14 local nodes with a tenth of that work memory (394 MiB), at a peak RSS of 330 MiB.
+The whole job at k = 3 completed there too, at 364 MiB.
 
 `chains-20m` was slower than in c945caa, but mostly not in this phase. In two alternating runs on 32 nodes the phase took 1.86 and 2.35 s
 against 1.68 and 2.06, with 27 CPU seconds against 29; the partition phase took 0.8 s against 0.3.
