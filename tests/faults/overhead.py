@@ -1,4 +1,4 @@
-"""Measures what one fault adds to a job. Each run has a new cluster of simulated machines with shared input.
+"""Measures what one fault adds to a job. Each run has a new cluster of simulated machines.
 
 The first run is without a fault. Every later one must give the same counts and digests.
 """
@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--threads", type=int, default=1)
     add("--node-memory", default="1GiB")
     add("--link-megabits", type=float, help="limits the send rate of every machine")
+    add("--node-local", action="store_true", help="divides the files among the machines")
     add("--max-length", type=int, default=6)
     add("--partitions", type=int)
     add("--program", type=Path, default=get_default_program_path())
@@ -48,6 +49,8 @@ def measure_job(arguments: argparse.Namespace, directory: Path) -> JsonObject:
     program = Program(arguments.program, extra_environment={"LD_PRELOAD": str(compile_shim(directory))})
     cluster = MeasuredCluster(directory, program, arguments.input)
     cluster.start_machines(arguments.nodes, threads=arguments.threads, node_memory=arguments.node_memory)
+    if arguments.node_local:
+        cluster.divide_input()
     if arguments.link_megabits:
         cluster.limit_links(arguments.link_megabits)
     with FAULTS[directory.name.partition("-")[2]](cluster):

@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import shutil
 import ssl
 import subprocess
 import time
@@ -25,6 +26,7 @@ RESTART_INTERVAL_SECONDS = 3
 SLOW_LINK_MEGABITS_PER_SECOND = 10
 SLOW_NODE_RUNNING_SECONDS = 0.01
 DESCRIPTOR_LIMIT = 8
+OUTAGE_SECONDS = 4
 
 ActiveFault = contextlib.AbstractContextManager[object]
 
@@ -44,6 +46,7 @@ class MeasuredCluster:
         self.machines: list[Machine] = []
         self.status: JsonObject = {}
         self.link_megabits = 0.0
+        self._input_options: JsonObject = {}
 
     def start_machines(self, count: int, **options: object) -> None:
         seeds = ",".join(f"{get_host(index)}:{PEER_PORT}" for index in range(SEED_COUNT))
@@ -52,6 +55,15 @@ class MeasuredCluster:
             self.machines.append(Machine(index, self.network, self._directory, self._program, arguments))
             self.machines[-1].start()
         wait_until(lambda: len(self._fetch_json("/v1/cluster")["nodes"]) == count, "every node is up")
+
+    def divide_input(self) -> None:
+        paths = sorted(self._input_directory.iterdir())
+        self._input_directory = Path("input")
+        self._input_options = {"node_local": True, "expect_files": len(paths)}
+        for machine in self.machines:
+            (directory := machine.disk.directory / self._input_directory).mkdir()
+            for path in paths[machine.index :: len(self.machines)]:
+                shutil.copy(path, directory)
 
     def limit_links(self, megabits_per_second: float) -> None:
         self.link_megabits = megabits_per_second
@@ -65,7 +77,9 @@ class MeasuredCluster:
     def run_job(self, **options: object) -> JsonObject:
         """Return the final status. Meanwhile `status` has the latest."""
         target = ["--endpoint", self.machines[SEED_COUNT].endpoint, "--credentials", str(self._credentials)]
-        Client(Program(self._program.path), target).submit_job(JOB, self._input_directory, **options)
+        Client(Program(self._program.path), target).submit_job(
+            JOB, self._input_directory, **self._input_options, **options
+        )
         while self.status.get("state") not in ("complete", "failed"):
             self.status = self._fetch_json(f"/v1/jobs/{JOB}", wait_seconds=POLL_SECONDS)
         return self.status
@@ -174,6 +188,20 @@ def lose_workers_silently(cluster: MeasuredCluster) -> Iterator[None]:
             yield
 
 
+def interrupt_power(cluster: MeasuredCluster) -> ActiveFault:
+    """Another worker at 80% of each phase. It falls silent, and restarts after it has been marked down."""
+    workers = cluster.machines[SEED_COUNT + 1 :]
+
+    def restart_worker() -> None:
+        worker = workers.pop()
+        with cluster.cut_links(worker, cluster.machines):
+            worker.kill()
+            time.sleep(OUTAGE_SECONDS)
+        worker.start()
+
+    return run_in_each_phase(cluster, 0.8, restart_worker)
+
+
 FAULTS: dict[str, Callable[[MeasuredCluster], ActiveFault]] = {
     "none": contextlib.nullcontext,
     "cut-pairs": cut_five_pairs,
@@ -186,5 +214,6 @@ FAULTS: dict[str, Callable[[MeasuredCluster], ActiveFault]] = {
     "descriptor-shortage": limit_descriptors,
     "restarts": keep_restarting_node,
     "coordinator-kills": kill_coordinators,
+    "power-losses": interrupt_power,
     "silent-losses": lose_workers_silently,
 }

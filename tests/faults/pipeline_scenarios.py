@@ -1,21 +1,21 @@
 """Faults that must cost ingest and partition some tasks, but not their run."""
 
 import contextlib
-import itertools
 import os
 import random
 import re
+import shutil
 from pathlib import Path
 from typing import Any
 
 from tests.faults.disk import flip_bit
 from tests.faults.disk_faults import DiskFault, break_disks
-from tests.faults.history import PHASES
 from tests.faults.network import RESET
 from tests.faults.scenario_steps import HELD_SYNC_MICROSECONDS, restart_machine, set_sync_delay
 from tests.faults.testbed import SEED_COUNT, Testbed
 
 PIPELINE_PHASES = ("ingest", "partition")
+FIRST_TASK_CRASH_POINT = "pipeline.after_chunks_written:1"
 
 
 def read_logs(testbed: Testbed) -> str:
@@ -49,31 +49,32 @@ def lose_unsynced_chunks(testbed: Testbed) -> None:
 
 
 def damage_saved_outputs(testbed: Testbed) -> None:
-    """Restarts make the nodes save their outputs. A power loss then truncates or damages those files."""
+    """The only holder of the input restarts until it saves its outputs, which a power loss then damages."""
     generator = random.Random(testbed.setup.seed)
-    *restarted, damaged = testbed.machines[SEED_COUNT:]
-    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
-    job = testbed.submit_job()
-    wait_for_log(testbed, "stage=ingest.build")
+    holder = testbed.machines[-1]
+    input_directory = shutil.copytree(testbed.directory / "disks" / "input", holder.disk.directory / "input")
+    file_count = len(os.listdir(input_directory))
+
+    def truncate_file(path: Path, generator: random.Random) -> None:
+        os.truncate(path, generator.randrange(path.stat().st_size + 1))
 
     def list_saved_outputs() -> list[Path]:
-        return list(damaged.disk.directory.glob("task-outputs/*/*"))
+        return list(holder.disk.directory.glob("task-outputs/*/*"))
 
-    for machine in itertools.cycle([*restarted, damaged]):
-        if list_saved_outputs():
-            break
-        assert testbed.workload.get_job_progress(job) < PHASES.index("search"), "no output was saved"
-        restart_machine(testbed, machine)
-    with damaged.lock:
-        damaged.kill()
-        for path in list_saved_outputs():
-            if generator.random() < 0.5:
-                os.truncate(path, generator.randrange(path.stat().st_size + 1))
-            else:
-                flip_bit(path, generator)
-        damaged.start()
-    set_sync_delay(testbed, 0)
-    require_one_run_per_phase(testbed, job)
+    def crash_after_one_task() -> list[Path]:
+        holder.start(FIRST_TASK_CRASH_POINT)
+        testbed.workload.wait_until(holder.take_exit, f"{holder.id} hits {FIRST_TASK_CRASH_POINT}")
+        return list_saved_outputs()
+
+    for damage_file in (truncate_file, flip_bit):
+        testbed.workload.wait_until(lambda: not list_saved_outputs(), "the earlier outputs are removed")
+        with holder.lock:
+            restart_machine(testbed, holder, FIRST_TASK_CRASH_POINT)
+            job = testbed.submit_job(inputs=["input"], node_local=True, expect_files=file_count)
+            for path in testbed.workload.wait_until(crash_after_one_task, f"{holder.id} has saved an output"):
+                damage_file(path, generator)
+            holder.start()
+        require_one_run_per_phase(testbed, job)
 
 
 def replace_coordinator_during_runs(testbed: Testbed) -> None:

@@ -12,6 +12,10 @@ constexpr double kSlowWindowCountMin = 1.9;
 constexpr double kSlowBusyShareMin = 0.6;
 // Even a slow node waits between short stages, which does not refute the earlier windows.
 constexpr double kIdleWindowWeight = 0.25;
+// If more nodes seem slow, they share an overloaded host, and further exclusions would only unbalance the
+// work.
+constexpr size_t kExcludedCountMax = 2;
+constexpr size_t kExcludedNodeDivisor = 8;
 
 struct Sample {
   NodeIndex node;
@@ -28,8 +32,10 @@ std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double sec
   window_start_time_ = now;
   hosts_.resize(membership_.size());
   std::vector<Sample> samples;
+  size_t excluded_count = 0;
   for (NodeIndex node = 0; node < hosts_.size(); ++node) {
     const Member& member = membership_[node];
+    excluded_count += member.is_excluded ? 1 : 0;
     const NodeLoad previous = std::exchange(hosts_[node].load, member.load);
     const double seconds = member.load.uptime_seconds() - previous.uptime_seconds();
     const double busy_seconds = member.load.busy_slot_seconds() - previous.busy_slot_seconds();
@@ -45,6 +51,8 @@ std::optional<NodeIndex> SlowNodeDetector::find_slow_node(double now, double sec
   const double slow_speed_max = speed_ratio_max * median_speed;
   for (const Sample& sample : samples)
     hosts_[sample.node].speed_ratio = sample.speed < median_speed ? sample.speed / median_speed : 1;
+  if (excluded_count >= std::max(kExcludedCountMax, hosts_.size() / kExcludedNodeDivisor))
+    return std::nullopt;
   for (const Sample& sample : samples) {
     double& slow_seconds = hosts_[sample.node].slow_seconds;
     if (sample.busy_share < kSlowBusyShareMin) {
