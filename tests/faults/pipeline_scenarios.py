@@ -53,7 +53,7 @@ def damage_saved_outputs(testbed: Testbed) -> None:
     generator = random.Random(testbed.setup.seed)
     holder = testbed.machines[-1]
     input_directory = shutil.copytree(testbed.directory / "disks" / "input", holder.disk.directory / "input")
-    file_count = len(os.listdir(input_directory))
+    file_count = len(list(input_directory.iterdir()))
 
     def truncate_file(path: Path, generator: random.Random) -> None:
         os.truncate(path, generator.randrange(path.stat().st_size + 1))
