@@ -91,20 +91,23 @@ PartitionServer::PartitionMap PartitionServer::switch_graph(const std::string& g
 void PartitionServer::load_partitions(const LoadPartitionsCommand& command, CommandOrder order) {
   const GraphLayout& layout = command.layout();
   std::map<uint32_t, std::vector<const PieceRecord*>> pieces_by_partition;
+  std::set<std::string> blob_ids;
   for (const PieceRecord& piece : command.pieces()) {
+    blob_ids.insert(piece.blob().id());
     pieces_by_partition[piece.index() % layout.partition_count()].push_back(&piece);
   }
-  const auto indexes = std::views::keys(pieces_by_partition);
+  const auto is_assigned = [&](const std::string& blob_id) { return blob_ids.contains(blob_id); };
   std::shared_ptr<Load> load;
   {
     const std::lock_guard lock(mutex_);
     if (order < load_order_) throw make_overridden_error();
     load_order_ = order;
-    if (graph_id_ != command.routes().graph_id() || !std::ranges::equal(indexes, load_->partition_indexes)) {
+    if (graph_id_ != command.routes().graph_id() || blob_ids != load_->blob_ids) {
       switch_graph(command.routes().graph_id());
-      load_->partition_indexes.assign(indexes.begin(), indexes.end());
-      std::erase_if(partitions_,
-                    [&](const auto& entry) { return !pieces_by_partition.contains(entry.first); });
+      load_->blob_ids = blob_ids;
+      std::erase_if(partitions_, [&](const auto& entry) {
+        return !std::ranges::all_of(entry.second->blob_ids, is_assigned);
+      });
     }
     ++change_count_;
     load = load_;

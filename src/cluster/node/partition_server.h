@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 
 #include "base/compute_pool.h"
@@ -23,7 +24,7 @@ class PartitionServer {
   PartitionServer(Transport& transport, BlobSource& blobs, ComputePool& pool, MemoryBudget& memory,
                   unsigned thread_count);
 
-  // Blocks. Throws kAborted if a later load or a release overrides it. A load of the same partitions
+  // Blocks. Throws kAborted if a later load or a release overrides it. A load of the same pieces
   // continues the one in progress.
   void load_partitions(const LoadPartitionsCommand& command, CommandOrder order);
   void update_routes(const PartitionRoutes& routes, CommandOrder order);
@@ -51,7 +52,7 @@ class PartitionServer {
     Responder responder;
   };
   struct Load {
-    std::vector<uint32_t> partition_indexes;
+    std::set<std::string> blob_ids;  // of the pieces
     std::stop_source stop_source;
     std::mutex mutex;  // held by the command that reads
   };

@@ -27,8 +27,9 @@ uint32_t count_searched_starts(const SearchRequest& request) {
 
 }  // namespace
 
-SimulatedNode& SimulatedNodes::add_node(const std::string& machine) {
-  const std::string address = fmt::format("node-{:03}:1", nodes_.size());
+SimulatedNode& SimulatedNodes::add_node(const std::string& machine, const std::string& host) {
+  const std::string address =
+      host.empty() ? fmt::format("node-{:03}:1", nodes_.size()) : fmt::format("{}:{}", host, nodes_.size());
   NodeInfo& info = nodes_[address].info;
   info.set_address(address);
   info.set_incarnation(1);

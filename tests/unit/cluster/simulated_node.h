@@ -67,7 +67,8 @@ struct SimulatedNode {
 
 class SimulatedNodes {
  public:
-  SimulatedNode& add_node(const std::string& machine);
+  // Without a `host`, the node's address has one of its own.
+  SimulatedNode& add_node(const std::string& machine, const std::string& host = {});
   SimulatedNode& get_node(const std::string& address) { return nodes_.at(address); }
   std::map<std::string, SimulatedNode>& get_nodes() { return nodes_; }
   // With an empty disk if `is_wiped`.

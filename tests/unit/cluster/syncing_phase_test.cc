@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/memory_plan.h"
+#include "storage/blob_id.h"
 #include "unit/cluster/job_client.h"
 
 namespace roundtrip {
@@ -118,6 +119,25 @@ TEST_F(SyncingPhaseTest, LeavesOutANodeWhoseMemoryWouldFailTheJob) {
   cluster.run_for(1);
   job.call_action(ACTION_SUBMIT);
   job.expect_exact_completion();
+}
+
+// The partition count depends on the hosts, and the nodes have loaded the first run's partitions under its
+// ID.
+TEST(InheritedRunTest, IsReplacedIfANodeOnASecondHostHasJoined) {
+  SimulatedCluster cluster(0);
+  for (size_t index = 0; index < 4; ++index) cluster.add_node("machine-0", "host").copy_delay_seconds = 1;
+  cluster.run_for(1);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  const ServingState& serving = cluster.get_nodes().begin()->second.serving;
+  ASSERT_TRUE(cluster.run_until([&] { return serving.partitions_size() > 0; }));
+  const std::string first_graph_id = serving.graph_id();
+  cluster.add_node("machine-0");
+  cluster.run_for(0.3);
+  ASSERT_EQ(job.fetch_status().phase(), PHASE_PARTITION);
+  cluster.replace_coordinator();
+  job.expect_exact_completion();
+  EXPECT_NE(get_attempt_prefix(job.fetch_results().pieces(0).id()), first_graph_id);
 }
 
 }  // namespace

@@ -98,15 +98,19 @@ std::optional<Stall> PipelinePhase::find_storage_stall() {
 }
 
 void PipelinePhase::start_run() {
-  const ClusterShape cluster = Placement(context_.membership, context_.copy_count).get_shape();
+  const Placement placement(context_.membership, context_.copy_count);
+  const ClusterShape cluster = placement.get_shape();
   // The copy of a job that is being recomputed has no stored record.
   const bool is_stored = job_.original_checkpoint == nullptr;
   PipelineRun run = job_.record.pipeline_run();
-  const bool is_inherited = is_stored && run.work_memory_bytes() == cluster.work_memory_bytes;
+  // A run must keep its plan, because nodes load its pieces before the commit and identify them by its ID.
+  const bool is_inherited = is_stored && run.work_memory_bytes() == cluster.work_memory_bytes &&
+                            run.has_one_host() == placement.has_one_host();
   if (!is_inherited) {
     run.set_node_count(cluster.node_count);
     run.set_thread_count(cluster.thread_count);
     run.set_work_memory_bytes(cluster.work_memory_bytes);
+    run.set_has_one_host(placement.has_one_host());
   }
   TaskScheduler::Options options =
       plan_pipeline(context_, job_, input_, {run.node_count(), run.thread_count(), run.work_memory_bytes()});
