@@ -1,9 +1,10 @@
-# add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...])
+# add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...] [TEST_SHARD_COUNT count])
 #
 # Builds the .cc and .proto files below src/NAME as the library roundtrip::NAME, and the files of
 # tests/unit/NAME as the program NAME_tests, which also links the TEST libraries.
+# CTest runs that program in TEST_SHARD_COUNT processes.
 function(add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "PUBLIC;PRIVATE;TEST")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARD_COUNT" "PUBLIC;PRIVATE;TEST")
   set(target roundtrip_${name})
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
@@ -36,6 +37,15 @@ function(add_module name)
     add_executable(${name}_tests ${test_sources})
     target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_tests PRIVATE ${target} ${module_TEST} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_tests)
+    if(NOT module_TEST_SHARD_COUNT)
+      add_test(NAME ${name} COMMAND ${name}_tests)
+      return()
+    endif()
+    math(EXPR last_shard "${module_TEST_SHARD_COUNT} - 1")
+    foreach(shard RANGE ${last_shard})
+      add_test(NAME ${name}-${shard} COMMAND ${name}_tests)
+      set_property(TEST ${name}-${shard} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${module_TEST_SHARD_COUNT}
+                                                  GTEST_SHARD_INDEX=${shard})
+    endforeach()
   endif()
 endfunction()

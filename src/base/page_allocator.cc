@@ -184,7 +184,9 @@ void PageAllocator::cache_or_unmap(Extent extent) {
 bool PageAllocator::try_start_monitor() {
   if (is_monitor_running_ || resident_bytes_max_ == 0) return is_monitor_running_;
   is_monitor_running_ = !catch_error([this] {
-    monitor_ = std::jthread([this](const std::stop_token& stop_token) { monitor_cache(stop_token); });
+    monitor_resumed_.notify_one();
+    if (!monitor_.joinable())
+      monitor_ = std::jthread([this](const std::stop_token& stop_token) { monitor_cache(stop_token); });
   });
   return is_monitor_running_;
 }
@@ -232,7 +234,7 @@ void PageAllocator::monitor_cache(const std::stop_token& stop_token) {
     other_bytes_ = resident_bytes - std::min(resident_bytes, mapped_bytes_ + cached_bytes_);
     if (cache_.empty() && !heap_trim_time_) {
       is_monitor_running_ = false;
-      return;
+      monitor_resumed_.wait(lock, stop_token, [this] { return is_monitor_running_; });
     }
     evict_extents(lock, Clock::now());
   }

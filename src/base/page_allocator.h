@@ -4,6 +4,7 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <cstddef>
 #include <map>
 #include <mutex>
@@ -66,6 +67,7 @@ class PageAllocator {
   size_t other_bytes_ = 0;  // by which the resident size exceeded those two when it was last read
   std::optional<Clock::time_point> heap_trim_time_;
   bool is_monitor_running_ = false;
+  std::condition_variable_any monitor_resumed_;
   std::jthread monitor_;
 };
 

@@ -2,4 +2,5 @@ add_module(cluster PUBLIC roundtrip::ingest roundtrip::metadata roundtrip::net r
                           roundtrip::pipeline roundtrip::results roundtrip::scc roundtrip::search)
 
 add_executable(failover_benchmark ${PROJECT_SOURCE_DIR}/tests/benchmarks/failover_benchmark.cc)
-target_link_libraries(failover_benchmark PRIVATE roundtrip::cluster)
+target_link_libraries(failover_benchmark PRIVATE roundtrip::cluster
+           TEST_SHARD_COUNT 8)

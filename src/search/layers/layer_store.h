@@ -19,8 +19,11 @@ using LayerEdge = uint64_t;
 inline LayerEdge make_layer_edge(Vertex source, Vertex target) {
   return pack_key(get_class_key(target), source);
 }
+// Function objects, so that a template that takes one inlines it.
+// NOLINTBEGIN(readability-identifier-naming)
 inline constexpr auto get_source = [](LayerEdge edge) { return get_low_half(edge); };
 inline constexpr auto get_target = [](LayerEdge edge) { return get_class_vertex(get_high_half(edge)); };
+// NOLINTEND(readability-identifier-naming)
 
 using LayerId = uint32_t;
 // Stands for the start vertex, which precedes a side's first layer.

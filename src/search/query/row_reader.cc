@@ -31,6 +31,11 @@ constexpr size_t kPrefetchedFilterBytesMax = 16 << 10;
 // The byte offset of its first neighbor, above one byte with the neighbors from there to the end of the step.
 using Strip = uint64_t;
 
+HWY_INLINE void prefetch_strip(const uint8_t* table, Strip strip) {
+  __builtin_prefetch(table + (strip >> 8));
+  __builtin_prefetch(table + (strip >> 8) + kCacheLineBytes - 1);
+}
+
 // Strips of consecutive rows that have the same filter.
 struct Burst {
   std::array<Strip, kBurstCapacity> strips;
@@ -76,10 +81,7 @@ class StripLister {
       strip_end = static_cast<uint8_t>(strip_count);
     }
     const uint8_t* const neighbors = table_.get_neighbors();
-    for (size_t i = 0; i < strip_count; ++i) {
-      __builtin_prefetch(neighbors + (burst.strips[i] >> 8));
-      __builtin_prefetch(neighbors + (burst.strips[i] >> 8) + kCacheLineBytes - 1);
-    }
+    for (size_t i = 0; i < strip_count; ++i) prefetch_strip(neighbors, burst.strips[i]);
     burst.strip_count = strip_count;
     burst.row_count = row;
     burst.filter = filter_;
@@ -181,10 +183,10 @@ class BurstReader {
 
   uint64_t get_neighbor_count() const { return packed_count_ + pending_count_; }
 
-  void read_burst(const Burst& burst, bool is_last) {
+  void read_burst(const Burst& burst, const Burst& next, bool is_last) {
     const VertexSelection selection{options_.vertex_class, burst.filter};
     Vertex* const vertices = &vertices_[pending_count_];
-    size_t count = unpack_strips(burst, vertices);
+    size_t count = unpack_strips(burst, next, vertices);
     if (selection.selects_all()) {
       append_row_ends(burst, count, [](size_t end) { return end; });
     } else {
@@ -205,7 +207,7 @@ class BurstReader {
  private:
   // Writes the neighbors from min_vertex on. A word shuffle moves four of them into each 16-byte block of a
   // vector, and a byte shuffle moves each into its lane.
-  HWY_INLINE size_t unpack_strips(const Burst& burst, Vertex* HWY_RESTRICT vertices) {
+  HWY_INLINE size_t unpack_strips(const Burst& burst, const Burst& next, Vertex* HWY_RESTRICT vertices) {
     const simd::Repartition<uint8_t, VertexTag> byte_tag;
     const auto word_indexes = simd::SetTableIndices(kVertexTag, word_indexes_.data());
     const auto byte_indexes = simd::LoadU(byte_tag, byte_indexes_.data());
@@ -216,6 +218,7 @@ class BurstReader {
     size_t count = 0;
     for (size_t index = 0; index < strip_count; ++index) {
       const Strip strip = burst.strips[index];
+      prefetch_strip(table, next.strips[index]);  // again, in case the processor dropped the first request
       uint64_t lower_bits = uint64_t{1} << kStripSize;
       for (size_t i = 0; i < kStripSize; i += kVertexLaneCount) {
         const VertexVector words =
@@ -289,12 +292,12 @@ uint64_t read_by_lanes(const GraphPartition& partition, Direction direction, std
   BurstReader reader(partition.rows[direction].get_neighbors(),
                      VertexCodec(partition.layout.vertex_count()).get_width(), options, bit_count, neighbors,
                      row_ends);
-  std::array<Burst, 2> bursts;
+  std::array<Burst, 2> bursts{};
   lister.list_burst(bursts[0]);
   for (size_t current = 0;; current = 1 - current) {
     const bool is_last = lister.is_at_end();
     if (!is_last) lister.list_burst(bursts[1 - current]);
-    reader.read_burst(bursts[current], is_last);
+    reader.read_burst(bursts[current], bursts[1 - current], is_last);
     if (is_last) return reader.get_neighbor_count();
   }
 }
