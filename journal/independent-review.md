@@ -1,6 +1,6 @@
 # Independent reviews of the promises
 
-Five reviews, each by a model that wrote none of the reviewed code.
+Six reviews, each by a model that wrote none of the reviewed code.
 
 ## First review
 
@@ -328,3 +328,69 @@ remedy was run.
 ### Not verified
 
 The export's commit was read, but not run. S3 over HTTPS, resharding, etcd 3.5, the status page and the search were not examined.
+
+## Sixth review
+
+A model that wrote none of the code read the changes from `a57970d` to `70b3376` against P1 to P9 and the failure model of
+[guarantees.md](../docs/guarantees.md), and against the rule that an upgraded job keeps its ranks and finished ranges. It did not
+read the new tasks of ingest, the enumeration of blocks in `src/results`, or most of the planners; only the runs below cover those.
+It wrote the fixes for findings 3 and 5, which therefore had no second reader.
+
+### Findings
+
+| # | Finding | How it was found | Fix |
+|---|---|---|---|
+| 1 | A `dfs` search never ended. A batch of several start vertices overflowed and was divided, which counted as progress. The quantum then ended, and the parts were merged into one child that equalled its parent | Random searches: 2 of the first 98. In the first, one task was repeated over 3,000 times | `5de257e` |
+| 2 | P1: an imported job that committed its partition phase while it was being loaded got an empty ledger, and could complete without cycles | Reading | `52777cd` |
+| 3 | Nodes load pieces before the commit, and identify them by the run's ID. A successor could inherit that run and commit other blobs, which the nodes then could not restore from memory. If the hosts had changed it could even plan another G, against P1 | Reading. Two unit tests failed; no wrong answer was produced | `3c1c56e` |
+| 4 | A job of version 0.1.0 with a destroyed piece stalled, and blamed its input. The recomputed ranks differed, also with `a57970d`; the checksums rejected them | The upgrade runs below. The author had found it too | `54b2954` |
+| 5 | `DeliversEachRecordOnceWhileALinkIsCutAndHealed` now drops packets instead of delaying them, and so no longer forces a late duplicate | Reading | `packet_sequencer_test.cc` |
+
+No other fault test or planted bug became less strict. `start_slow_search` now blocks segments until its delay is set, which removes
+a race. The rewritten `damage_saved_outputs` applies both kinds of damage instead of a random one. `lost_chunks_skipped` has to
+disable one more safeguard, and still expects P1.
+
+Wrong guesses:
+
+- An archived job's lookups fail with `corrupt` if one copy of its manifest is damaged. With four of five damaged none failed. With one
+  node paused, the first lookup took 2.3 s.
+- `BlobSync` counts nodes, not machines. Two counted copies share a machine only after a third, on another machine, was synced and went down.
+- Saved task outputs of an older program are adopted. Their checksum covers the executable's size and time.
+
+Reading found no handler that takes a mutex held around `run_pending_jobs`, no repeatable method that is not idempotent, and no path on
+which garbage collection sees a job that is not loaded.
+
+### Runs
+
+The *stress build* filled every new byte of an `Array` with 0xA5, compacted after 4 commits instead of 512, archived all but the newest
+complete job, and unloaded an archived job after 1 s. The schedules' 43 ranges are far below the usual limit for compaction.
+
+| Run | Program | Result |
+|---|---|---|
+| Schedules 1000 to 1059, 30 per strategy | `70b3376` | 60 passed. The reviewer's time limit for the whole campaign ended the last five within their first 40 s, so those ran again |
+| All scenarios | `3c1c56e` | 41 passed |
+| Schedules 2000 to 2039 | Stress builds of `d249f0f`, with the fix of finding 1, and of `6e1e5f0` | 40 passed |
+| 6M edges with communities on 7 nodes of 160 MiB; kills and pauses of up to three nodes, half of the jobs hit at the start of a stage or of a sync | Stress build of `6e1e5f0` | 143 jobs had the digests of version 0.1.0, and their progress never fell |
+| Random searches against brute force: seven graph shapes, k up to 16, 6 KB to 16 MiB, strided tasks, reversed slices | The same | 5,798 exact, none wrong. Another 167 were abandoned after 600 attempts; in none did a child equal its parent |
+| Data directories of `a57970d` and of `c945caa`, 2M edges. Each had six complete jobs, one killed in the search, three cancelled in it, two more that then lost every copy of a piece, and one cancelled in each of SCC and partition | `70b3376` | All 28 opened unchanged and ended exact, with their ranks, finished ranges and segments. Six were read again as archived jobs |
+
+Remaining gaps: no schedule sets the crash points of `history_write`, `compaction` or `archive`, which only the simulated coordinator's
+tests interrupt. `tests/cluster/releases` has no data directory of `a57970d`.
+
+### The kernel, read alone
+
+The reviewer read `src/search/kernel.cc` before any other file of `src/search`, and wrote this summary later.
+
+Each cycle is found from its lowest vertex, by growing layers of edges forward and backward until their depths add up to k. Vertices
+that both sides reach are meeting vertices, and Bloom filters keep only the edges that lead to one. A cycle is a head and a tail that
+meet, and cutting it after min(f, L - 1) edges makes that pair unique. Nothing that is kept depends on a path, so repeated vertices are
+dropped only when the pairs are expanded. Light start vertices share their layers, and a heavy one is divided by hash classes per
+position, where the outermost layers may be read backward from the meeting vertices.
+
+Unclear from that file alone:
+
+- "Entry" is used in the proof before anything defines it, and step 4 has no code there apart from `cut_cycle`.
+- The proof does not mention `has_only_short_cycles`, which empties later layers and so is an exception to "Found".
+- `slice.depths` and `search.depths` differ only for a reversed slice, and `depths[side] == 0` means "no slice"; neither is said.
+- `candidates_`, `side_edge_count` and the filters' seeds are unexplained, and `== slice.is_reversed ? ... :` hides which side goes first.
+- `select_edges` returns a load, of which 0 means no cycle and above 1 an overflow.
