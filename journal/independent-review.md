@@ -371,8 +371,8 @@ complete job, and unloaded an archived job after 1 s. The schedules' 43 ranges a
 | All scenarios | `3c1c56e` | 41 passed |
 | Schedules 2000 to 2039 | Stress builds of `d249f0f`, with the fix of finding 1, and of `6e1e5f0` | 40 passed |
 | 6M edges with communities on 7 nodes of 160 MiB; kills and pauses of up to three nodes, half of the jobs hit at the start of a stage or of a sync | Stress build of `6e1e5f0` | 143 jobs had the digests of version 0.1.0, and their progress never fell |
-| Random searches against brute force: seven graph shapes, k up to 16, 6 KB to 16 MiB, strided tasks, reversed slices | The same | 5,798 exact, none wrong. Another 167 were abandoned after 600 attempts; in none did a child equal its parent |
-| Data directories of `a57970d` and of `c945caa`, 2M edges. Each had six complete jobs, one killed in the search, three cancelled in it, two more that then lost every copy of a piece, and one cancelled in each of SCC and partition | `70b3376` | All 28 opened unchanged and ended exact, with their ranks, finished ranges and segments. Six were read again as archived jobs |
+| Random searches against brute force: seven graph shapes, k up to 16, 6 KB to 16 MiB, strided tasks, reversed slices | The same | None of 5,225 was wrong, and in none did a child equal its parent. At most 167 of them were abandoned after 600 attempts |
+| Data directories of `a57970d` and of `c945caa`, 2M edges. Each had six complete jobs, one killed in the search, three cancelled in it, two more that then lost every copy of a piece, and one cancelled in each of SCC and partition | `70b3376` | All 28 opened and ended exact with their finished ranges. Ranks and segments, compared for all but the killed jobs, were kept. Six were read again as archived jobs |
 
 Remaining gaps: no schedule sets the crash points of `history_write`, `compaction` or `archive`, which only the simulated coordinator's
 tests interrupt. `tests/cluster/releases` has no data directory of `a57970d`.
