@@ -141,3 +141,10 @@ two times instead of overlapping them.
 
 **Wrong choice.** On the busy local machine the planner first chose `dfs` for `regional-330m`: waits for a core looked like
 waits for a link. Nodes on one host now count as having no link.
+
+## `auto` overrated `dfs`
+
+On 131 machines, `regional-4b` was searched in 58 s by `join` and in 81 s by `dfs`, one run each. The planner had predicted 143 and
+104 s. Its cost per partition came from workers of 56 MiB, whose queries shrink as partitions are added, and these workers had
+512 MiB. That cost is now divided by the worker's memory, which by calculation gives 83 and 104 s. The full size has less free
+memory, and has not run with `join`.

@@ -50,11 +50,14 @@ SearchCost scale_cost(const SearchWorkload& workload, double local_cpu_seconds, 
 // A row is remote if one of the two or three edges before it is cut.
 SearchCost estimate_join_cost(const SearchWorkload& workload) {
   const double partition_count = workload.partition_count;
+  // The size of a message is the worker's memory over the partition count.
+  const double equivalent_partition_count =
+      workload.worker_memory_bytes == 0
+          ? std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax))
+          : partition_count * kPreferredMemoryBytesMin /
+                static_cast<double>(std::max(workload.worker_memory_bytes, kPreferredMemoryBytesMin));
   return scale_cost(
-      workload,
-      kJoinCpuSeconds +
-          kCpuSecondsPerPartition *
-              std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax)),
+      workload, kJoinCpuSeconds + kCpuSecondsPerPartition * equivalent_partition_count,
       kRemoteBytes * std::min(1 - std::pow(1 - workload.cut_edge_share, 2.5), 1 - 1 / partition_count));
 }
 

@@ -12,6 +12,8 @@ struct SearchWorkload {
   uint32_t partition_count = 1;
   // The share of the edges whose ends are in different partitions.
   double cut_edge_share = 0;
+  // Of a worker of the strategy join, or 0 if it is not known yet.
+  uint64_t worker_memory_bytes = 0;
 };
 
 // Of all nodes together.

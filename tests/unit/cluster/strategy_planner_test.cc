@@ -27,17 +27,20 @@ TEST(StrategyPlannerTest, SendsPathsOnlyForALongSearchWithCommunitiesOnSlowLinks
 }
 
 TEST(StrategyPlannerTest, ComparesTheStrategiesAtManyPartitionsToo) {
-  const auto select = [](uint64_t edge_count) {
+  const auto select = [](uint64_t edge_count, uint64_t work_memory_bytes, double link_bytes_per_second) {
     JobSpec spec;
     spec.set_max_length(6);
     PartitionResult graph;
     graph.mutable_layout()->set_edge_count(edge_count);
     graph.mutable_layout()->set_partition_count(131);
     graph.mutable_layout()->set_cut_edge_share(0.25);
-    return select_strategy(spec, graph, {400, 2, uint64_t{6} << 30}, {1, 80e6}).strategy();
+    return select_strategy(spec, graph, {400, 2, work_memory_bytes}, {1, link_bytes_per_second}).strategy();
   };
-  EXPECT_EQ(select(40'000'000'000), STRATEGY_DFS);
-  EXPECT_EQ(select(300'000'000), STRATEGY_JOIN);
+  EXPECT_EQ(select(40'000'000'000, uint64_t{6} << 30, 25e6), STRATEGY_DFS);
+  EXPECT_EQ(select(300'000'000, uint64_t{6} << 30, 25e6), STRATEGY_JOIN);
+  // With little memory, the queries of join are small.
+  EXPECT_EQ(select(40'000'000'000, uint64_t{6} << 30, 50e6), STRATEGY_JOIN);
+  EXPECT_EQ(select(40'000'000'000, uint64_t{500} << 20, 50e6), STRATEGY_DFS);
 }
 
 TEST(StrategyPlannerTest, KeepsItsChoiceThroughAFailover) {

@@ -41,7 +41,7 @@ double estimate_link_bytes_per_second(const JobRecord& record, const ClusterShap
 }
 
 // The workers that a node can host in groups of `group_size`.
-uint32_t count_workers(const PartitionResult& graph, const ClusterShape& cluster, uint32_t group_size) {
+SearchSlots plan_workers(const PartitionResult& graph, const ClusterShape& cluster, uint32_t group_size) {
   const uint32_t partition_count = graph.layout().partition_count();
   std::vector<uint64_t> partition_bytes(partition_count);
   for (const PieceRecord& piece : graph.pieces())
@@ -49,8 +49,7 @@ uint32_t count_workers(const PartitionResult& graph, const ClusterShape& cluster
   const auto held_count = static_cast<uint32_t>(
       divide_rounding_up(uint64_t{partition_count} * std::min(2U, cluster.node_count), cluster.node_count));
   return plan_search_slots(cluster.thread_count, cluster.work_memory_bytes,
-                           held_count * std::ranges::max(partition_bytes), held_count, group_size)
-      .worker_count;
+                           held_count * std::ranges::max(partition_bytes), held_count, group_size);
 }
 
 // The ranges were planned for single workers, but a cell has one per partition. So has a range of the
@@ -79,8 +78,9 @@ StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph
                                const ClusterSpeed& speed) {
   const GraphLayout& layout = graph.layout();
   const uint32_t partition_count = layout.partition_count();
+  const SearchSlots join_slots = plan_workers(graph, cluster, 1);
   const SearchWorkload workload{layout.edge_count(), spec.max_length(), partition_count,
-                                get_cut_edge_share(layout)};
+                                get_cut_edge_share(layout), join_slots.share_bytes};
   // The link speed counts only the time in which the cores wait, so the two times add up.
   const auto estimate_seconds = [&](const SearchCost& cost, uint32_t node_count) {
     return (cost.cpu_seconds / speed.core_speed / cluster.thread_count +
@@ -106,7 +106,7 @@ StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph
   if (join_seconds <
       kDfsSearchSecondsMin + kDfsOverheadTaskCount * estimate_task_overhead_seconds(partition_count)) {
     reason += "; the search is short, and join needs fewer round trips";
-  } else if (count_workers(graph, cluster, partition_count) < count_workers(graph, cluster, 1)) {
+  } else if (plan_workers(graph, cluster, partition_count).worker_count < join_slots.worker_count) {
     reason += "; the nodes have too little memory for the message buffers of dfs";
   } else if (dfs_seconds < join_seconds) {
     choice.set_strategy(STRATEGY_DFS);
