@@ -24,9 +24,11 @@
 //  - Found. By induction on d, edge d of a walk from s is in layer d: only duplicate targets are removed, and
 //    layers of different depths are never merged, so a shorter route to a vertex hides nothing. The vertex at
 //    the cut is thus a target on both sides, step 2 keeps the two edges into it, and step 3 the rest of C.
-//    Both use Bloom filters, which can only keep too much; step 4 compares vertices exactly.
-//  - Once. A row has each neighbor once, and a layer reads each row once. Step 4 gives a vertex one entry per
-//    side and depth, which lists its predecessors, so a walk is exactly one sequence of entries.
+//    Both use Bloom filters, which can only keep too much; step 4 compares vertices exactly. Layers past the
+//    second are left empty only if add_layer has proved that L <= 2, which needs layer 1 alone.
+//  - Once. A row has each neighbor once, and a layer reads each row once. Step 4 stores walks as entries. An
+//    entry is a vertex at one depth of one side, with a list of its predecessors' entries. A vertex has one
+//    per side and depth, so a walk is exactly one sequence of entries.
 //  - Only cycles. A pair is a closed walk over edges of the graph. Whoever expands the entries, to count the
 //    cycles or to list them, drops the pairs that repeat a vertex. Where those would be nearly all,
 //    search/walks/repeat_removal.h removes them beforehand.
@@ -48,7 +50,8 @@
 //
 // search/fetch_search.cc calls the steps in order. If one exceeds its `count_max`, nothing is written, and
 // the search is repeated in smaller slices. In steps 3 and 4, a meeting edge is one that step 2 has kept, and
-// an inner edge one that step 3 has.
+// an inner edge one that step 3 has. `search.depths` counts the layers so far, and `slice.depths` is f and b.
+// Those of `task_slice_` are 0 if the task is a range of start vertices.
 #include "search/kernel.h"
 
 namespace roundtrip {
@@ -135,13 +138,14 @@ void Kernel::reset_filter_to_side(const Slice& slice, Direction side, size_t ver
 
 // Tests one side against a filter of the other, the other against a filter of what passed, and the first
 // again. The first filter is of the smaller side, or of all meeting vertices that a reversed slice admits.
+// Each filter has its own seed, so that their false positives differ.
 size_t Kernel::intersect_sides(const Search& search, const Slice& slice, size_t count_max) {
   const VertexClass meeting_class = slice.classes[Slice::kMeetingPosition];
   const auto get_size = [&](Direction side) {
     return store_.estimate_side_size(search.last_layers[side], meeting_class);
   };
-  const Direction first =
-      (get_size(kForward) < get_size(kBackward)) == slice.is_reversed ? kForward : kBackward;
+  const Direction smaller = get_size(kForward) < get_size(kBackward) ? kForward : kBackward;
+  const Direction first = slice.is_reversed ? smaller : get_opposite(smaller);
   const Direction second = get_opposite(first);
   if (slice.is_reversed) {
     candidates_ = slice.list_meeting_vertices(vertex_count_);
