@@ -132,7 +132,7 @@ late or `unavailable`; one lookup in the final run failed so.
 
 ## The climb to 1,000 machines
 
-The sections above describe an earlier build. `docs/scaling.md` has the current figures. Each node sampled `/proc` once a
+The sections above describe an earlier build. `first-release-scaling.md` has the figures of this one. Each node sampled `/proc` once a
 second. Shares of a core are means over all workers up to 80 machines, and over 16 to 23 of them beyond.
 
 ### 1,000 processes on one machine
@@ -344,3 +344,59 @@ On sets D and E only the first job found its input in the page cache. The others
 - **At G = 131, `join` is bound by packets.** `regional-4b` on 131 x 2 took 127.2 s at 09bc133 (20.1, 7.8, 22.9 and 75.8). The search sent
   556 GB in packets of 15 KB on average, and the tunnel took 53% of the cores. In its last quarter, all nodes stole tasks of the same few
   partitions, whose holders sent 220 MB/s and the others 15.
+
+## The full size on 400 machines (408d6fe)
+
+One run of `regional-40b` on 400 x 2 with default options: exact in 488.8 s, with `dfs` at G = 131 and 25% of the edges cut.
+Bytes are those of the interfaces. The last three columns are percent of all cores; the rest is the tunnel and steal.
+
+| Stage | Seconds | GB | User | System | Idle |
+|---|--:|--:|--:|--:|--:|
+| Listing | 2.7 | | 5 | 6 | 88 |
+| `ingest.read` | 9.7 | | 19 | 26 | 53 |
+| `ingest.number` | 15.0 | 180 | 11 | 14 | 36 |
+| `ingest.translate` | 5.6 | 53 | 13 | 7 | 52 |
+| `ingest.build` | 25.8 | 487 | 11 | 15 | 33 |
+| SCC | 17.2 | 182 | 12 | 5 | 58 |
+| `partition.request`, `accept`, `filter` | 3.8, 5.9, 2.8 | 133 | 11 to 20 | 8 to 11 | 32 to 59 |
+| Five `propagate` and two `merge` | 10.9 | 24 | 6 to 14 | 3 to 7 | 54 to 77 |
+| Three `extend` | 6.3, 14.7, 4.0 | 174 | 13 to 17 | 3 to 5 | 48 to 68 |
+| `pack`, `place`, `rank`, `translate` | 0.2, 0.9, 1.0, 6.0 | 20 | 5 to 13 | 3 to 11 | 63 to 80 |
+| `partition.send` | 12.4 | 181 | 19 | 14 | 31 |
+| `partition.build` | 23.3 | 462 | 8 | 15 | 37 |
+| Loading | 22.8 | 194 | 19 | 13 | 47 |
+| Search | 296 | 1,891 | 20 to 27 | 4 to 6 | 40 to 49 |
+
+The same load per machine takes 75 to 90 s before the search on 32 machines, and 169 s here. A stage with almost no data takes 1 s, the
+second `extend` has a long tail, and `dfs` sends packets of 6 to 9 KB on average. No node was marked down and no phase was repeated;
+the bottleneck detector acted 15 times. The run with power losses was skipped.
+
+## Both strategies on 12 to 131 machines (70b3376)
+
+`docs/scaling.md` has the jobs. The four sets ran at the same time. The planner rated the cores of 12 x 8 at 0.4, against 0.7 on set B.
+
+| `regional-4b` on 131 x 2, `join` | Seconds | GB | Idle | Coordinator's cores |
+|---|--:|--:|--:|--:|
+| Listing, from the disk | 2.5 | | 78% | 0.7 |
+| `ingest.read` | 2.8 | | 63% | 1.2, with its own files |
+| `ingest.number`, `translate`, `build` | 1.8, 1.1, 5.9 | 15, 4, 44 | 31, 57, 30% | 0.3 to 0.5 |
+| SCC | 5.2 | 13 | 65% | 0.1 |
+| Partition, up to `translate` | 11.6 | | | |
+| `partition.send`, `build` | 2.6, 5.9 | 16, 38 | 26, 40% | 0.2 |
+| Search, by quarters | 58.0 | 77, 111, 107, 58 | 15, 16, 20, 36% | 0.25 to 0.3 |
+| The same with `dfs` | 81.3 | 40, 51, 48, 46 | 48 to 53% | 0.15 |
+
+**The planner's choice was wrong on uncapped links.** It rated the links of two-core machines at 40 to 80 MB/s, and overestimated `join`
+more than `dfs`, whose cores stay a third to half idle.
+
+| Search seconds: predicted, measured | `join` | `dfs` | Chosen |
+|---|---|---|---|
+| 22 x 2 | 38, 22.0 | 34, 24.5 | `dfs` |
+| 22 x 2 at 320 Mbit/s | 63, 41.6 | 41, 33.5 | `dfs` |
+| 32 x 2 | 205, 151 | 204, 187 | `dfs` |
+| 131 x 2 | 143, 58.0 | 104, 75.6 | `dfs` |
+| 400 x 2 | 580, not run | 399, 319 | `dfs` |
+
+With the livelock fixed, `regional-3b` on 32 x 2 completed exactly under four silent losses, in 321.8 s (46.1, 14.2, 51.7 and 209.3). The next job on those
+machines took 271.9 s (37.6, 7.5, 39.4 and 186.9), with 7.4 s more of listing. Of the search's additional 22 s, 7 were in loading; one seed was also
+excluded as a bottleneck in that job. `join` then took 226.6 s (28.5, 7.1, 39.6 and 150.8), and its search sent 332 GB against 172.
