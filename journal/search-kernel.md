@@ -94,6 +94,9 @@ per worker hid it, at 238 MiB, but only by dividing the inner layers more often:
 grew from 2.8 to 3.5 GB. A bound on unsent answers changed nothing. Idle nodes had stolen that partition's slices, and each of
 their queries carried a bitmap of 2 MB. A stolen slice now filters the rows itself, and the bound covers its larger answers.
 
+That fix had a fault, which one timed run of three showed: 90 s and 380 GB. A hub's unfiltered row halves the batch down to one
+row, which carries the bitmap, and the batch never grew again. A unit test reproduces that; batches now double after a success.
+
 ## Light start vertices, again
 
 CPU seconds for the ranks from 4,096 on. The two figures of a row ran side by side in one process, unless stated.

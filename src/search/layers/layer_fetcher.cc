@@ -99,7 +99,8 @@ SearchPlanner::LayerSize LayerFetcher::estimate_size(const Expansion& expansion)
   return {counted_size_.row_count * factor, counted_size_.edge_count * factor};
 }
 
-// A batch whose rows do not fit is halved. One row always may: it has no more edges than the frontier.
+// A batch whose rows do not fit is halved, and the next one doubled. One row always may: filtered, it has no
+// more edges than the frontier.
 size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Expansion& expansion,
                                       size_t count_max, Array<LayerEdge>& edges) {
   filter_.reset_as_bitmap();
@@ -110,8 +111,9 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
   edges.clear();
   const LayerStore::Mark mark = store_.get_mark();
   const GraphLayout& layout = reader_.get_layout();
-  size_t batch_size = std::min(planner_.get_fetch_row_count_max(),
-                               1 + count_max / (1 + layout.edge_count() / layout.vertex_count()));
+  const size_t batch_size_max = std::min(planner_.get_fetch_row_count_max(),
+                                         1 + count_max / (1 + layout.edge_count() / layout.vertex_count()));
+  size_t batch_size = batch_size_max;
   for (size_t done_count = 0; done_count < targets.size(); store_.release_layers(mark)) {
     if (edges.size() > count_max) return edges.size() * targets.size() / done_count;
     batch_size = std::min(batch_size, targets.size() - done_count);
@@ -134,6 +136,7 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
     store_.resolve_sources(layer, added);
     for (LayerEdge& edge : added) edge = make_layer_edge(get_target(edge), get_source(edge));
     done_count += batch_size;
+    batch_size = std::min(2 * batch_size, batch_size_max);
   }
   return edges.size();
 }

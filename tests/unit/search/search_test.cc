@@ -273,6 +273,20 @@ TEST(SliceTest, ReversedSlicesAreExactAtEveryModulusAndMemorySize) {
   }
 }
 
+// The slice's partition is remote, and the row of its first meeting vertex exceeds the memory for rows.
+TEST(SliceTest, OneLongRowDoesNotShrinkTheLaterBatchesOfAReversedSlice) {
+  constexpr Vertex kVertexCount = 30'000;
+  EdgeSet edges = {{0, 2}, {1, 3}, {3, 0}};
+  for (Vertex vertex = 4; vertex < kVertexCount; ++vertex) edges.emplace(vertex, 1);
+  edges.emplace(2, 1);
+  const Slice slice{.depths = {2, 2}, .meeting_modulus = 3, .meeting_residue = 1, .is_reversed = true};
+  for (Vertex vertex = 5; vertex < 9; ++vertex) edges.emplace(vertex, 0);  // The forward side is read first.
+  const SearchOutcome outcome = expect_exact_search(
+      edges, kVertexCount, {.max_length = 4, .memory_bytes = 200'000, .tasks = {slice.to_task()}});
+  EXPECT_EQ(outcome.cycles.size(), 1);
+  EXPECT_LT(outcome.row_query_count, 200);
+}
+
 TEST(SliceTest, ReversesTheSlicesOfAHubThatReachesTheWholeGraph) {
   constexpr Vertex kVertexCount = 4000;
   std::mt19937_64 random(1);
