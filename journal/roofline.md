@@ -114,3 +114,25 @@ threads and takes 387. Memory bandwidth is the suspect, since every row costs tw
 | Each start vertex reads its rows in its own order | Sort the keys of a whole batch, so that a row is read once for all its searches |
 | The Parquet export takes 9.0 s instead of 5.8 at the same CPU time | Probably fewer, larger segments: divide the parts by block |
 | On two nodes the partition phase takes 4.1 s instead of 2.6 | Not profiled |
+
+## After reversed slices and the new pairing
+
+70b3376 against c945caa, medians of three alternating runs. The search takes 14.4 s instead of 24.1 on a machine with AVX2. On one
+with AVX-512, 52d6fb8 takes 10.8 s instead of 18.5. A profile of the second, at 49709a3 and beside other work, in core-seconds:
+
+| Part | Measured | Estimated floor | Limit |
+|---|--:|--:|---|
+| Locating, prefetching and reading 1.9e9 rows | 66 | 35 | Cache misses; ten ways to prefetch gained at most 8% |
+| Filters, unpacking and sources | 55 | 25 | One scalar load per probe, and three passes |
+| The operating system | 83 | 15 | Two copies of 50 GB, and wake-ups between cores |
+| Pairing, accounts and blocks | about 40 | 18 | Every block repeats its inner accounts |
+| Keys, packing, copies, allocation and loading | about 58 | 25 | Flat |
+| All | 302 | 118 | Three times the release would be 176 |
+
+The row reader takes a far larger share on the AVX2 machine. Dropped prefetches are the suspect, so each row is now prefetched
+twice. That gained 7% in a microbenchmark on 400 machines with AVX-512; its gain on the other processor was not isolated.
+Plain loads instead of prefetches took 1.8 times as long, and skipping the second line of a short row 1.1 times.
+
+Next, in order of expected gain: fewer wake-ups per answer; sorted fingerprints for the side that is sent whole; a rank order by
+residual degrees; and, for the phases before the search, not syncing recomputable pieces, which alone takes 2.1 s.
+The Parquet export grew from 6.7 to 8.1 GB, and the cause was not looked for.
