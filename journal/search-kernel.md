@@ -96,6 +96,7 @@ their queries carried a bitmap of 2 MB. A stolen slice now filters the rows itse
 
 That fix had a fault, which one timed run of three showed: 90 s and 380 GB. A hub's unfiltered row halves the batch down to one
 row, which carries the bitmap, and the batch never grew again. A unit test reproduces that; batches now double after a success.
+The jobs had taken 27.0, 95.2 and 24.0 s. Afterwards, on a slower machine, they took 29.0, 27.9 and 28.6 s.
 
 ## Light start vertices, again
 
