@@ -19,4 +19,6 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
+# In the version that libparquet requires.
+pkg_check_modules(thrift REQUIRED IMPORTED_TARGET thrift)
 pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)

@@ -1,5 +1,6 @@
 add_module(ingest
   PUBLIC roundtrip::graph roundtrip::pipeline
   PRIVATE roundtrip::results hwy::hwy Arrow::arrow_shared Parquet::parquet_shared PkgConfig::utf8proc
-          PkgConfig::xxhash ${AWS_S3_LIBRARY} ${AWS_CORE_LIBRARY} nlohmann_json::nlohmann_json
+          PkgConfig::thrift PkgConfig::xxhash PkgConfig::zstd
+          ${AWS_S3_LIBRARY} ${AWS_CORE_LIBRARY} nlohmann_json::nlohmann_json
   TEST hwy::hwy Arrow::arrow_shared Parquet::parquet_shared)

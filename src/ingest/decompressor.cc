@@ -1,5 +1,8 @@
 #include "ingest/decompressor.h"
 
+#define ZSTD_STATIC_LINKING_ONLY  // for ZSTD_getFrameHeader
+#include <zstd.h>
+
 #include "base/bytes.h"
 #include "base/error.h"
 #include "ingest/file_signature.h"
@@ -13,12 +16,13 @@ constexpr size_t kInputBufferBytes = 64 << 10;
 }  // namespace
 
 Decompressor::Decompressor(arrow::Compression::type type, std::shared_ptr<arrow::io::InputStream> source,
-                           std::string path)
+                           std::string path, ReaderBudget& budget)
     : path_(std::move(path)),
       source_(std::move(source)),
       codec_(get_read_result(arrow::util::Codec::Create(type), path_)),
       decoder_(get_read_result(codec_->MakeDecompressor(), path_)),
-      buffer_(kInputBufferBytes, '\0') {}
+      buffer_(kInputBufferBytes, '\0'),
+      window_(budget) {}
 
 size_t Decompressor::read_bytes(size_t size, uint8_t* output) {
   while (true) {
@@ -29,9 +33,13 @@ size_t Decompressor::read_bytes(size_t size, uint8_t* output) {
         return 0;
       }
       check_read_status(decoder_->Reset(), path_);
+      frame_header_.clear();
+      frame_output_size_ = 0;
     }
     const auto result = decoder_->Decompress(input_.size(), as_bytes(input_).data(), size, output);
     if (!result.ok()) throw_decoding_error(result.status());
+    if (codec_->compression_type() == arrow::Compression::ZSTD)
+      reserve_window(input_.substr(0, result->bytes_read), result->bytes_written);
     input_.remove_prefix(result->bytes_read);
     is_between_streams_ = decoder_->IsFinished();
     has_finished_stream_ |= is_between_streams_;
@@ -57,6 +65,25 @@ void Decompressor::skip_padding() {
     throw Error(ErrorCode::kInvalidInput,
                 "{}: the {} file is corrupt: trailing data follows its zero padding", path_, codec_->name());
   }
+}
+
+// The decoder allocates the whole window, but only the output makes it resident. The frame of a piped file
+// has the largest window of its level, however short it is.
+void Decompressor::reserve_window(std::string_view consumed_input, size_t output_size) {
+  frame_header_ += consumed_input.substr(0, ZSTD_FRAMEHEADERSIZE_MAX - frame_header_.size());
+  frame_output_size_ += output_size;
+  ZSTD_frameHeader header{};
+  if (ZSTD_getFrameHeader(&header, frame_header_.data(), frame_header_.size()) != 0 ||
+      header.frameType != ZSTD_frame)
+    return;
+  const uint64_t size = std::min<uint64_t>(
+      header.windowSize,
+      header.frameContentSize == ZSTD_CONTENTSIZE_UNKNOWN ? frame_output_size_ : header.frameContentSize);
+  if (!window_.can_resize(size)) {
+    window_.throw_shortage(size, header.windowSize, path_, "with its zstd window",
+                           "compress the file without --long and --ultra");
+  }
+  window_.set_size(std::max(size, window_.get_size()));
 }
 
 void Decompressor::throw_decoding_error(const arrow::Status& status) const {

@@ -15,6 +15,7 @@
 
 #include "base/protected_paths.h"
 #include "ingest/ingest.pb.h"
+#include "ingest/reader_budget.h"
 
 namespace roundtrip {
 
@@ -56,6 +57,9 @@ class InputFileSystem {
   explicit InputFileSystem(std::function<void(const std::string&)> on_access = {});
   ~InputFileSystem();
 
+  // Shared by the readers of all open files.
+  ReaderBudget& get_reader_budget() { return reader_budget_; }
+
   void report_access(const std::string& path) const;
   // Follows symbolic links. If an S3 key is both an object and a prefix, it is the prefix if the object is
   // empty. A `path` that ends with a slash is never a file.
@@ -75,6 +79,7 @@ class InputFileSystem {
   S3InputClient& get_s3_client(const std::string& path);
 
   std::function<void(const std::string&)> on_access_;
+  ReaderBudget reader_budget_;
   ProtectedPathCheck protected_path_check_;
   std::shared_ptr<arrow::fs::FileSystem> local_file_system_;
   std::map<std::string, std::unique_ptr<S3InputClient>> s3_clients_;  // by "s3://BUCKET"

@@ -14,7 +14,7 @@
 namespace roundtrip {
 
 InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path,
-                         uint64_t begin, uint64_t end)
+                         uint64_t begin, uint64_t end, ReaderBudget* budget)
     : path_(std::move(path)), range_bytes_(end - begin) {
   arrow::MemoryPool* pool = arrow::system_memory_pool();
   stream_ = range_ =
@@ -28,7 +28,7 @@ InputStream::InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& fil
   if (range_bytes_ == 0) throw Error(ErrorCode::kInvalidInput, "{}: the compressed file has 0 bytes", path_);
   const auto compression =
       format == FileFormat::kGzipText ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
-  decompressor_.emplace(compression, stream_, path_);
+  decompressor_.emplace(compression, stream_, path_, budget != nullptr ? *budget : unlimited_budget_);
 }
 
 bool InputStream::try_append(Buffer& buffer, size_t size) {

@@ -15,13 +15,14 @@ namespace roundtrip {
 class InputStream {
  public:
   InputStream(const std::shared_ptr<arrow::io::RandomAccessFile>& file, std::string path, uint64_t begin,
-              uint64_t end);
+              uint64_t end, ReaderBudget* budget = nullptr);
 
   // Appends `size` bytes to `buffer`, or appends the rest and returns false.
   bool try_append(Buffer& buffer, size_t size);
   double get_fraction_read() const;
 
  private:
+  ReaderBudget unlimited_budget_;  // unless the constructor has got one
   std::string path_;
   uint64_t range_bytes_;
   std::shared_ptr<arrow::io::InputStream> range_;

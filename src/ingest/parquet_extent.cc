@@ -17,9 +17,9 @@ constexpr int64_t kTrailerBytes = sizeof(uint32_t) + kMagic.size();
 constexpr uint32_t kFooterBytesMin = 16;
 constexpr int64_t kScanBytes = 1 << 20;
 
-// The bytes before the first structure that `metadata` locates, and those between the last and the footer.
-int64_t count_unaccounted_bytes(const parquet::FileMetaData& metadata, int64_t file_size) {
-  const int64_t footer_offset = file_size - kTrailerBytes - metadata.size();
+// The bytes before the first structure that `footer` locates, and those between the last and the footer.
+int64_t count_unaccounted_bytes(const ParquetFooter& footer, int64_t file_size) {
+  const int64_t footer_offset = file_size - kTrailerBytes - footer.get_size();
   int64_t begin = footer_offset;
   int64_t end = 0;
   const auto add_range = [&](int64_t offset, int64_t size) {
@@ -27,10 +27,9 @@ int64_t count_unaccounted_bytes(const parquet::FileMetaData& metadata, int64_t f
     begin = std::min(begin, offset);
     end = std::max(end, offset + size);
   };
-  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
-    const auto group = metadata.RowGroup(group_index);
-    for (int column = 0; column < group->num_columns(); ++column) {
-      const auto chunk = group->ColumnChunk(column);
+  footer.visit_row_groups([&](const parquet::RowGroupMetaData& group) {
+    for (int column = 0; column < group.num_columns(); ++column) {
+      const auto chunk = group.ColumnChunk(column);
       add_range(
           chunk->dictionary_page_offset() > 0 ? chunk->dictionary_page_offset() : chunk->data_page_offset(),
           chunk->total_compressed_size());
@@ -39,7 +38,7 @@ int64_t count_unaccounted_bytes(const parquet::FileMetaData& metadata, int64_t f
         if (index) add_range(index->offset, index->length);
       }
     }
-  }
+  });
   return footer_offset - std::ssize(kMagic) - std::max<int64_t>(end - begin, 0);
 }
 
@@ -58,11 +57,11 @@ bool is_file_boundary(std::string_view text, size_t index, int64_t offset) {
 // Valid files also have unaccounted bytes: padding, copies of column metadata, and Bloom filters of unstated
 // size. A preceding file adds its whole size to them, so it ends within that many bytes of the start.
 void check_single_parquet_file(arrow::io::RandomAccessFile& input, const ListedFile& file,
-                               const parquet::FileMetaData& metadata) {
+                               const ParquetFooter& footer) {
   const int64_t file_size = file.size();
   int64_t unaccounted_bytes = 0;
   try {
-    unaccounted_bytes = count_unaccounted_bytes(metadata, file_size);
+    unaccounted_bytes = count_unaccounted_bytes(footer, file_size);
   } catch (const parquet::ParquetException& error) {
     throw Error(ErrorCode::kInvalidInput, "{}: cannot read the file: {}", file.path(), error.what());
   }

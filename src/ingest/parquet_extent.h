@@ -2,14 +2,14 @@
 #pragma once
 
 #include <arrow/io/interfaces.h>
-#include <parquet/metadata.h>
 
 #include "ingest/ingest.pb.h"
+#include "ingest/parquet_footer.h"
 
 namespace roundtrip {
 
-// Throws kInvalidInput if the bytes of `file` that `metadata` does not account for hold another Parquet file.
+// Throws kInvalidInput if the bytes of `file` that `footer` does not account for hold another Parquet file.
 void check_single_parquet_file(arrow::io::RandomAccessFile& input, const ListedFile& file,
-                               const parquet::FileMetaData& metadata);
+                               const ParquetFooter& footer);
 
 }  // namespace roundtrip

@@ -9,7 +9,9 @@
 #include <parquet/arrow/schema.h>
 #include <parquet/statistics.h>
 
+#include <deque>
 #include <functional>
+#include <numeric>
 #include <set>
 
 #include "base/compute_pool.h"
@@ -22,6 +24,7 @@
 #include "ingest/input_file.h"
 #include "ingest/parquet_extent.h"
 #include "ingest/parquet_ids.h"
+#include "ingest/parquet_memory_pool.h"
 #include "ingest/partition_path.h"
 #include "ingest/row_reader.h"
 #include "ingest/time_filter.h"
@@ -32,6 +35,12 @@ namespace {
 constexpr int64_t kBatchRowCount = 4096;
 // Column chunks are streamed, whatever the size of the row group. Pages larger than this buffer bypass it.
 constexpr int64_t kColumnBufferBytes = 32 << 10;
+// Upper bounds on the memory of one column. A page is decompressed and then copied; a dictionary also has a
+// pointer and an offset for each value. A page has at most 2 GiB.
+constexpr double kPageMemoryFactor = 2;
+constexpr double kDictionaryMemoryFactor = 5;
+constexpr double kColumnMemoryBytesMax = (kDictionaryMemoryFactor + 1) * INT32_MAX;
+constexpr double kColumnBatchBytesMax = 16 << 20;
 
 using parquet::arrow::SchemaField;
 
@@ -131,52 +140,31 @@ void check_no_partition_endpoint(const InputSpec& spec, const std::string& path,
 class ParquetReader : public RowReader {
  public:
   ParquetReader(InputFileSystem& file_system, const InputSpec& spec, const InputSplit& split)
-      : path_(split.file().path()) {
-    parquet::ReaderProperties properties(arrow::system_memory_pool());
-    properties.enable_buffered_stream();
-    properties.set_buffer_size(is_s3_uri(path_) ? kS3ReadBytes : kColumnBufferBytes);
-    properties.set_page_checksum_verification(true);
-    parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
-    arrow_properties.set_pre_buffer(false);
-    arrow_properties.set_batch_size(kBatchRowCount);
-    // In the default unit, nanoseconds, an INT96 time outside the years 1677 to 2262 overflows silently.
-    arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
-    parquet::arrow::FileReaderBuilder builder;
-    const auto input = file_system.open_file(split.file());
-    check_read_status(builder.Open(input, properties), path_);
-    file_ = get_read_result(
-        builder.memory_pool(arrow::system_memory_pool())->properties(arrow_properties)->Build(), path_);
-    check_read_status(ignore_stored_schema(*file_), path_);
-    if (split.begin() == 0)
-      check_single_parquet_file(*input, split.file(), *file_->parquet_reader()->metadata());
+      : path_(split.file().path()),
+        input_(file_system.open_file(split.file())),
+        footer_(input_, path_, split.file().size(), file_system.get_reader_budget()),
+        pool_(file_system.get_reader_budget()) {
+    if (split.begin() == 0) check_single_parquet_file(*input_, split.file(), footer_);
 
     // The schema of a file without rows is arbitrary: pandas gives each column of an empty frame the type
     // double.
     if (count_file_rows() == 0) return;
-    std::vector<int> leaf_columns;
+    open_footer_part();
     try {
-      leaf_columns = select_leaf_columns(spec);
+      leaf_columns_ = select_leaf_columns(spec);
     } catch (const Error& error) {
       throw Error(error.get_code(), "{}: {}", path_, error.what());
     }
-    batches_ = get_read_result(file_->GetRecordBatchReader(select_row_groups(split), leaf_columns), path_);
+    select_row_groups(split);
   }
 
   RowBatch* read_batch() override {
-    row_index_ += batch_.size;
-    batch_.size = 0;
-    const auto records = read_records();
-    if (records == nullptr) {
-      if (row_index_ == row_count_) return nullptr;
-      throw Error(ErrorCode::kInvalidInput, "{}: the row groups hold {} rows, but the footer states {}",
-                  path_, row_index_, row_count_);
+    try {
+      return decode_batch();
+    } catch (const std::exception&) {
+      if (pool_.get_refused_size() == 0) throw;
+      throw_memory_shortage();
     }
-    batch_.size = records->num_rows();
-    id_text_.release();
-    arrow::ArrayVector leaves;
-    append_leaf_arrays(records->columns(), leaves);
-    for (SelectedColumn& column : columns_) convert_column(column, leaves[column.leaf_index]);
-    return &batch_;
   }
 
   uint64_t find_line_index(size_t index) const override { return row_index_ + index; }
@@ -195,6 +183,77 @@ class ParquetReader : public RowReader {
     size_t leaf_index = 0;                          // among the leaves that are read
     std::shared_ptr<arrow::Array> array = nullptr;  // owns `values`
   };
+
+  // Sets `file_` for the row groups of `part_index_`.
+  void open_footer_part() {
+    file_.reset();
+    parquet::ReaderProperties properties(&pool_);
+    properties.enable_buffered_stream();
+    properties.set_buffer_size(is_s3_uri(path_) ? kS3ReadBytes : kColumnBufferBytes);
+    properties.set_page_checksum_verification(true);
+    parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
+    arrow_properties.set_pre_buffer(false);
+    arrow_properties.set_batch_size(kBatchRowCount);
+    // In the default unit, nanoseconds, an INT96 time outside the years 1677 to 2262 overflows silently.
+    arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
+    parquet::arrow::FileReaderBuilder builder;
+    check_read_status(builder.Open(input_, properties, footer_.load_part(part_index_)), path_);
+    file_ = get_read_result(builder.memory_pool(&pool_)->properties(arrow_properties)->Build(), path_);
+    check_read_status(ignore_stored_schema(*file_), path_);
+  }
+
+  // Sets `batches_` for the next unread row groups that share a part of the footer.
+  void open_next_row_groups() {
+    batches_.reset();
+    const size_t previous_part_index = part_index_;
+    while (unread_groups_.front() >= footer_.get_first_group(part_index_ + 1)) ++part_index_;
+    if (part_index_ != previous_part_index) open_footer_part();
+    std::vector<int> groups;
+    for (; !unread_groups_.empty() && unread_groups_.front() < footer_.get_first_group(part_index_ + 1);
+         unread_groups_.pop_front())
+      groups.push_back(unread_groups_.front() - footer_.get_first_group(part_index_));
+    batches_ = get_read_result(file_->GetRecordBatchReader(groups, leaf_columns_), path_);
+  }
+
+  RowBatch* decode_batch() {
+    row_index_ += batch_.size;
+    batch_.size = 0;
+    const auto records = read_records();
+    if (records == nullptr) {
+      if (row_index_ == row_count_) return nullptr;
+      throw Error(ErrorCode::kInvalidInput, "{}: the row groups hold {} rows, but the footer states {}",
+                  path_, row_index_, row_count_);
+    }
+    batch_.size = records->num_rows();
+    id_text_.release();
+    arrow::ArrayVector leaves;
+    append_leaf_arrays(records->columns(), leaves);
+    for (SelectedColumn& column : columns_) convert_column(column, leaves[column.leaf_index]);
+    return &batch_;
+  }
+
+  // The footer does not state the sizes of pages, so the upper bound takes each column chunk as one page.
+  [[noreturn]] void throw_memory_shortage() {
+    batches_.reset();
+    file_.reset();
+    double bytes_max = 0;
+    footer_.visit_row_groups([&](const parquet::RowGroupMetaData& group) {
+      double bytes = 0;
+      for (const int column : leaf_columns_) {
+        const auto chunk = group.ColumnChunk(column);
+        const double factor = chunk->has_dictionary_page() ? kDictionaryMemoryFactor : kPageMemoryFactor;
+        bytes += factor * chunk->total_uncompressed_size() + chunk->total_compressed_size();
+      }
+      bytes_max = std::max(bytes_max, bytes);
+    });
+    const uint64_t refused_size = pool_.get_refused_size();
+    pool_.get_reservation().throw_shortage(
+        refused_size,
+        std::clamp<double>(bytes_max, refused_size,
+                           kColumnMemoryBytesMax * leaf_columns_.size() + refused_size) +
+            leaf_columns_.size() * kColumnBatchBytesMax,
+        path_, "its Parquet pages and dictionaries", "write the file with smaller pages or row groups");
+  }
 
   // Returns the Parquet column indices to read, in ascending order, and sets `columns_`.
   std::vector<int> select_leaf_columns(const InputSpec& spec) {
@@ -243,49 +302,46 @@ class ParquetReader : public RowReader {
     const arrow::Type::type type = field.field->type()->id();
     if (type == arrow::Type::TIMESTAMP || type == arrow::Type::DATE32) return true;
     if (!arrow::is_base_binary_like(type)) return false;
-    const auto metadata = file_->parquet_reader()->metadata();
-    for (int group = 0; group < metadata->num_row_groups(); ++group) {
-      const auto statistics =
-          metadata->RowGroup(group)->ColumnChunk(field.column_index)->encoded_statistics();
-      if (statistics != nullptr && statistics->has_max && has_date_form(statistics->max())) return true;
-    }
-    return false;
+    bool has_date = false;
+    footer_.visit_row_groups([&](const parquet::RowGroupMetaData& group) {
+      if (has_date) return;
+      const auto statistics = group.ColumnChunk(field.column_index)->encoded_statistics();
+      has_date = statistics != nullptr && statistics->has_max && has_date_form(statistics->max());
+    });
+    return has_date;
   }
 
   uint64_t count_file_rows() const {
-    const auto metadata = file_->parquet_reader()->metadata();
-    uint64_t row_count = 0;
-    for (int group = 0; group < metadata->num_row_groups(); ++group)
-      row_count += metadata->RowGroup(group)->num_rows();
-    return row_count;
+    return std::accumulate(footer_.get_row_counts().begin(), footer_.get_row_counts().end(), uint64_t{0});
   }
 
   // A row group belongs to the split that contains its middle row, with the rows spread evenly over the
   // bytes.
-  std::vector<int> select_row_groups(const InputSplit& split) {
-    const auto metadata = file_->parquet_reader()->metadata();
+  void select_row_groups(const InputSplit& split) {
     const uint64_t total_row_count = count_file_rows();
-    std::vector<int> groups;
     uint64_t first_row = 0;
-    for (int group = 0; group < metadata->num_row_groups(); ++group) {
-      const uint64_t row_count = metadata->RowGroup(group)->num_rows();
+    for (int group = 0; group < std::ssize(footer_.get_row_counts()); ++group) {
+      const uint64_t row_count = footer_.get_row_counts()[group];
       if (row_count == 0) continue;
       const auto offset =
           static_cast<__uint128_t>(first_row + row_count / 2) * split.file().size() / total_row_count;
       if (offset >= split.begin() && offset < split.end()) {
-        groups.push_back(group);
+        unread_groups_.push_back(group);
         row_count_ += row_count;
       }
       first_row += row_count;
     }
-    return groups;
   }
 
   std::shared_ptr<arrow::RecordBatch> read_records() {
-    if (batches_ == nullptr) return nullptr;
+    if (file_ == nullptr) return nullptr;
     std::optional<ComputePool::BlockingScope> blocking;
     if (is_s3_uri(path_)) blocking.emplace();
-    return get_read_result(batches_->Next(), path_);
+    while (true) {
+      auto records = batches_ ? get_read_result(batches_->Next(), path_) : nullptr;
+      if (records != nullptr || unread_groups_.empty()) return records;
+      open_next_row_groups();
+    }
   }
 
   std::shared_ptr<arrow::Array> cast_array(const arrow::Array& array,
@@ -335,9 +391,15 @@ class ParquetReader : public RowReader {
   }
 
   std::string path_;
+  std::shared_ptr<arrow::io::RandomAccessFile> input_;
+  ParquetFooter footer_;
+  ParquetMemoryPool pool_;
   arrow::compute::ExecContext cast_context_{arrow::system_memory_pool()};
+  size_t part_index_ = 0;  // of `footer_`
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::unique_ptr<arrow::RecordBatchReader> batches_;
+  std::deque<int> unread_groups_;  // of the split, beyond those of `batches_`
+  std::vector<int> leaf_columns_;
   std::optional<ColumnChoice> column_choice_;
   std::vector<SelectedColumn> columns_;
   std::pmr::monotonic_buffer_resource id_text_;  // of the current batch

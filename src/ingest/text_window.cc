@@ -5,10 +5,10 @@
 namespace roundtrip {
 
 TextWindow::TextWindow(InputFileSystem& file_system, const ListedFile& file)
-    : listed_(file), file_(file_system.open_file(file)) {}
+    : budget_(file_system.get_reader_budget()), listed_(file), file_(file_system.open_file(file)) {}
 
 void TextWindow::open_range(uint64_t begin, uint64_t end) {
-  stream_.emplace(file_, listed_.path(), begin, end);
+  stream_.emplace(file_, listed_.path(), begin, end, &budget_);
   buffer_.clear();
   position_ = 0;
   is_range_buffered_ = false;

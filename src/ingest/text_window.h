@@ -42,6 +42,7 @@ class TextWindow {
   double get_fraction_read() const { return stream_->get_fraction_read(); }
 
  private:
+  ReaderBudget& budget_;
   ListedFile listed_;
   std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::optional<InputStream> stream_;

@@ -1,0 +1,40 @@
+#include "ingest/parquet_memory_pool.h"
+
+namespace roundtrip {
+namespace {
+
+// Arrow aborts if some of its small allocations fail.
+constexpr int64_t kRefusableBytesMin = 16 << 10;
+
+}  // namespace
+
+arrow::Status ParquetMemoryPool::Allocate(int64_t size, int64_t alignment, uint8_t** output) {
+  ARROW_RETURN_NOT_OK(check_allocation(size));
+  ARROW_RETURN_NOT_OK(ProxyMemoryPool::Allocate(size, alignment, output));
+  reservation_.set_size(bytes_allocated());
+  return arrow::Status::OK();
+}
+
+// The system pool copies, so both buffers exist for a moment. Only the copied part of the new one is
+// resident.
+arrow::Status ParquetMemoryPool::Reallocate(int64_t old_size, int64_t new_size, int64_t alignment,
+                                            uint8_t** buffer) {
+  ARROW_RETURN_NOT_OK(check_allocation(std::max(std::min(old_size, new_size), new_size - old_size)));
+  ARROW_RETURN_NOT_OK(ProxyMemoryPool::Reallocate(old_size, new_size, alignment, buffer));
+  reservation_.set_size(bytes_allocated());
+  return arrow::Status::OK();
+}
+
+void ParquetMemoryPool::Free(uint8_t* buffer, int64_t size, int64_t alignment) {
+  ProxyMemoryPool::Free(buffer, size, alignment);
+  reservation_.set_size(bytes_allocated());
+}
+
+arrow::Status ParquetMemoryPool::check_allocation(int64_t size) {
+  if (size < kRefusableBytesMin || reservation_.can_resize(reservation_.get_size() + size))
+    return arrow::Status::OK();
+  refused_size_ = reservation_.get_size() + size;
+  return arrow::Status::OutOfMemory("an allocation of ", size, " bytes exceeds the reader's budget");
+}
+
+}  // namespace roundtrip
