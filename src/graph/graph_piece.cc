@@ -187,8 +187,4 @@ void write_piece(const GraphLayout& layout, uint32_t partition_index, const Acco
   }
 }
 
-AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob) {
-  return PieceReader(blobs, blob).read_accounts();
-}
-
 }  // namespace roundtrip

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/divider.h"
-#include "graph/account.h"
+#include "graph/account_frames.h"
 #include "graph/direction.h"
 #include "graph/frame_stream.h"
 #include "graph/graph.pb.h"
@@ -62,6 +62,8 @@ class PieceReader {
   PieceReader(BlobSource& blobs, const BlobRef& blob);
   int get_version() const { return frames_.get_version(); }
   AccountList read_accounts();
+  // In place of read_accounts; holds one frame at a time.
+  void scan_accounts(const AccountRunVisitor& visit) { scan_account_frames(frames_, row_count_, visit); }
   Array<uint32_t> read_offsets(Direction direction, VertexCodec codec);
   // Those of the forward rows of version 3.
   Array<uint32_t> read_cut_offsets() { return read_degrees_as_offsets(); }
@@ -84,8 +86,5 @@ using PieceRowReader = std::function<void(Direction direction, uint32_t row, Arr
 // Writes a piece whose rows can be read in any order.
 void write_piece(const GraphLayout& layout, uint32_t partition_index, const AccountList& accounts,
                  const PieceRowReader& read_row, BlobWriter& blob);
-
-// Reads no edges.
-AccountList read_graph_piece_accounts(BlobSource& blobs, const BlobRef& blob);
 
 }  // namespace roundtrip

@@ -27,17 +27,19 @@ uint64_t format_component_csv(BlobSource& blobs, const BlobRef& shard, const Tex
 
 uint64_t format_rank_csv(BlobSource& blobs, const BlobRef& piece, uint32_t piece_index, uint32_t piece_count,
                          const TextSink& sink) {
-  const AccountList accounts = read_graph_piece_accounts(blobs, piece);
   Text text;
-  for (uint64_t entry = 0; entry < accounts.size(); ++entry) {
-    append_csv_field(text, accounts[entry]);
-    text.push_back(',');
-    append_decimal(text, entry * piece_count + piece_index);
-    text.push_back('\n');
-    flush_text(text, sink, kTextFlushBytes);
-  }
+  uint64_t entry = 0;
+  PieceReader(blobs, piece).scan_accounts([&](uint32_t, const AccountList& accounts) {
+    for (size_t index = 0; index < accounts.size(); ++index, ++entry) {
+      append_csv_field(text, accounts[index]);
+      text.push_back(',');
+      append_decimal(text, entry * piece_count + piece_index);
+      text.push_back('\n');
+      flush_text(text, sink, kTextFlushBytes);
+    }
+  });
   flush_text(text, sink);
-  return accounts.size();
+  return entry;
 }
 
 }  // namespace roundtrip

@@ -149,5 +149,28 @@ TEST(AccountCsvTest, FormatsComponentsAndRanks) {
   EXPECT_EQ(text, "\"a,b\",3\n12,11\n");
 }
 
+TEST(AccountCsvTest, FormatsRanksWithoutHoldingAPiece) {
+  constexpr int kAccountCount = 100'000;
+  MemoryBlobs blobs;
+  AccountList accounts;
+  std::string expected_text;
+  for (int index = 0; index < kAccountCount; ++index) {
+    const std::string account = fmt::format("{:x>100}", index);
+    accounts.push_back(AccountView::parse_text(account));
+    expected_text += fmt::format("{},{}\n", account, 8 * index + 3);
+  }
+  const auto writer = blobs.create_blob("piece");
+  write_piece(GraphLayout(), 0, accounts, [](Direction, uint32_t, Array<Vertex>&) {}, *writer);
+  std::string text;
+  uint64_t first_read_count = 0;  // before the first text
+  const TextSink sink = [&](std::string_view lines) {
+    if (text.empty()) first_read_count = blobs.get_read_count();
+    text += lines;
+  };
+  EXPECT_EQ(format_rank_csv(blobs, writer->finish(), 3, 8, sink), kAccountCount);
+  EXPECT_TRUE(text == expected_text);
+  EXPECT_LT(2 * first_read_count, blobs.get_read_count());
+}
+
 }  // namespace
 }  // namespace roundtrip
