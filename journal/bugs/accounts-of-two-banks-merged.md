@@ -11,10 +11,14 @@ as `bank_from`. In exports that protect IDs with a tab or `="..."`, all missing 
 `compare_banks` examines all of them, in several passes if they exceed its memory. The tests for an empty ID, a missing-value marker
 and a rounded number apply to the ID without its protection.
 
-**Left.** Without a bank column for each endpoint, the input does not say which account a row means. Banks in directories
-such as `from_bank=A` are not compared (`test_known_table_issues.py`).
+A model that reviewed the fix found that banks in directories such as `from_bank=A` still merged accounts. `open_split_reader` now
+restores such a directory as a bank column, and as a part of a composite ID, since the refusal would otherwise have no remedy that keeps
+the accounts apart. Equal or linked files below two banks are no longer copies of one.
+
+**Left.** Without a bank column for each endpoint, the input does not say which account a row means.
 
 **Cost.** With bank columns and without endpoint options: two more columns are read, up to two more records per row are shuffled,
-and one stage is added. IDs with protection take the slower path of the parser.
+and one stage is added. Below a bank directory each batch's views are copied once. IDs with protection take the slower path of the parser.
 
-**Test.** `account_identity_test.cc`, whose first test varies the rows, files, formats, splits and shards by seed.
+**Test.** `account_identity_test.cc`, whose first test varies the rows, files, formats, splits and shards by seed, and
+`test_table_directories.py`.

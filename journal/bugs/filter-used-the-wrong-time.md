@@ -14,10 +14,12 @@ own time column stays valid. The listing keeps a linked file once per time. A bo
 finds two files in different units, and with the range of all rows.
 
 **Failed tries.** A model that reviewed the fix found sort codes, versions and birth dates taken for the time, `T23:59:59` refused on a
-date column, and `date=2026-01-05 00:00:00` read as an instant.
+date column, and `date=2026-01-05 00:00:00` read as an instant. Reading that as a day then refused hourly directories, whose first is at midnight, and
+left the other hours instants. One path cannot decide, so the planner now derives the period from all directories of a table
+(`DirectoryPeriods`). The fields of Parquet structs, such as `event.time`, were no candidates; they are now, unless the struct describes a party.
 
 **Left.** A column is a candidate by its name, its Parquet type or statistics, or the first rows of text. Numbers that are
-neither Unix times nor dates show no unit. A time inside a Parquet struct is not compared (`test_known_table_issues.py`).
+neither Unix times nor dates show no unit. Directories of six hours each cannot be told from sparse hourly ones, and are read as hours.
 
 **Cost.** A file with a candidate column is read even if its directory is excluded, unless `--time-column` names the directory.
 

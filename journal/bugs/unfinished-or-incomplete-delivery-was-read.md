@@ -15,17 +15,30 @@ The form of `_committed_ID` follows the tester's description, not a public sampl
 
 **Failed tries.** A model that reviewed the fix found that a manifest accepted the outdated `day.csv` beside `day.csv.part`; the job now
 stalls. The first rules also refused complete unpadded part sets, `day-01-of-31.csv`, hidden checksums and empty logs, and were narrowed.
-A `.crc` file without its part is no evidence, since removing a part by hand leaves one. The same review found that complete part
+The same review found that complete part
 sets of two counts under one name were both read; they are refused now.
 
 A second review found that the narrowing went too far. A file in transit was ignored in an excluded directory although its time column would
 have kept its rows, and rsync's names without a capital passed as checksums. Both are refused again. A third review showed that the first file
 must not decide whether there is a time column, and that `partition-1-of-4` and `ordersPart1-of-4` announce parts too.
 
-**Open.** `day.csv.6ef5b5da`, in one letter case, may be a temporary name or a hash, and is read. So are parts of two counts whose names differ after the count.
+Four more traces were then still ignored, because each has a valid twin. Two readings are a reason to refuse, so each now fails unless the
+other files settle it:
+
+| Trace | Twin | What settles it |
+|---|---|---|
+| `.b.csv.crc` without `b.csv` | The part was renamed, compressed or removed on purpose | A file with its size and first CRC-32, or `b.csv.gz`. Otherwise the user removes the checksum file |
+| `b.csv.6ef5b5da` | A name with a hash | Several such files and no plain `.csv`, or the file's own path |
+| `train-00000-of-00001-ab12` beside other hashes | Two deliveries | A hash that several parts share names a delivery |
+| `transfers-1-of-3` and `3-of-3` | `day-1-of-31` | A calendar word or count. Before, only words such as `part` announced files |
+
+The scan for markers ended at the first inaccessible hidden entry, and now skips it. A node judged from its own files alone whether an excluded directory
+has a time column. For node-local input that no longer excuses an empty or an outdated file; the stated files already reveal a missing one.
 
 **No fix is possible** for text that was cut between two rows, or a file that has not arrived and that nothing announces: the
 remaining bytes are exactly those of a smaller, complete delivery. A gap in part numbers is no evidence, since writers omit empty parts.
+Nor do names tell 29 of 30 parts `transfers-N-of-30` from a month with a holiday, a leftover set `-77aa` from an earlier delivery that is meant
+to stay, or two downloads with lower-case suffixes from two files named by their hashes; the tests have these twins.
 The manual's nightly job therefore uses `--manifest` with sizes.
 
 **Cost.** The directory of a file that is named alone is listed, which is slow for an S3 prefix with very many keys. Each listing reads

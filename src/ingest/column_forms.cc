@@ -4,6 +4,7 @@
 #include <map>
 
 #include "ingest/account_spelling.h"
+#include "ingest/id_labels.h"
 
 namespace roundtrip {
 namespace {
@@ -15,7 +16,9 @@ constexpr std::string_view kOtherPunctuation = "!$%&()*;<>?@[]^`|~\"";
 constexpr int kPaddingIndex = kPunctuation.size();
 constexpr uint32_t kPaddingFeature = 1 << kPaddingIndex;  // the first digits start with a zero
 constexpr std::array<std::string_view, 2> kHexPrefixes{"0x", "\\x"};
-constexpr int kFeatureCount = kPaddingIndex + 1 + kHexPrefixes.size();
+constexpr int kLabelIndex = kPaddingIndex + 1 + kHexPrefixes.size();
+constexpr uint32_t kLabelFeature = 1 << kLabelIndex;  // see id_labels.h
+constexpr int kFeatureCount = kLabelIndex + 1;
 
 // A column has a feature as a whole, or lacks it, if at most one of this many IDs differs.
 constexpr uint64_t kIdsPerException = 10;
@@ -50,7 +53,8 @@ std::pair<size_t, size_t> find_padding(std::string_view id) {
 }
 
 uint32_t find_id_features(std::string_view id) {
-  uint32_t features = take_hex_prefix(id);
+  uint32_t features = remove_id_label(id).size() < id.size() ? kLabelFeature : 0;
+  features |= take_hex_prefix(id);
   for (const uint8_t byte : id.substr(count_sign_bytes(id))) features |= kFeaturesByByte[byte];
   return features | (find_padding(id).second > 0 ? kPaddingFeature : 0);
 }
@@ -113,6 +117,47 @@ void summarize_column(const ColumnFormCounts& counts, ColumnForms& forms) {
   }
 }
 
+// The two columns are those of one part of the IDs of a whole file.
+void summarize_endpoints(const ColumnFormCounts& sources, const ColumnFormCounts& targets,
+                         ColumnForms& forms) {
+  const auto has_label = [](const ColumnFormCounts& counts) {
+    return 2 * counts.feature_counts(kLabelIndex) > counts.id_count();
+  };
+  summarize_column(sources, forms);
+  summarize_column(targets, forms);
+  if (sources.id_count() > 0 && targets.id_count() > 0 && has_label(sources) != has_label(targets))
+    get_summary(forms, sources.column() / 2).set_has_label_on_one_endpoint(true);
+}
+
+// With the columns of the files that have several splits. `forms` is the sum over all splits.
+ColumnForms summarize_all_columns(const ColumnForms& forms) {
+  std::map<std::pair<uint32_t, uint32_t>, ColumnFormCounts> columns;  // by file and column
+  for (const ColumnFormCounts& counts : forms.split_counts()) {
+    const auto [entry, is_new] = columns.try_emplace({counts.file_index(), counts.column()}, counts);
+    if (is_new) continue;
+    ColumnFormCounts& sum = entry->second;
+    sum.set_id_count(sum.id_count() + counts.id_count());
+    sum.set_sizes(sum.sizes() | counts.sizes());
+    for (int index = 0; index < kFeatureCount; ++index)
+      sum.set_feature_counts(index, sum.feature_counts(index) + counts.feature_counts(index));
+  }
+  ColumnForms total;
+  *total.mutable_summaries() = forms.summaries();
+  for (const auto& [key, counts] : columns) {
+    const auto [file_index, column] = key;
+    if (column % 2 == kTargetColumn) summarize_endpoints(columns.at({file_index, column - 1}), counts, total);
+  }
+  return total;
+}
+
+uint32_t find_part_conflicts(const FormSummary& summary) {
+  const uint32_t width_feature = std::popcount(summary.padded_sizes()) > 1 ? kPaddingFeature : 0;
+  // A small file may by chance have only those IDs that are exceptions in a larger one.
+  const uint32_t whole_features =
+      summary.large_column_features() | (summary.common_features() & ~summary.exceptional_features());
+  return whole_features & (summary.rare_features() | width_feature) & ~summary.mixed_features();
+}
+
 }  // namespace
 
 bool has_form_check(const InputSpec& spec) { return spec.ids().empty() || spec.ids() == kNormalizedIds; }
@@ -134,10 +179,10 @@ void ColumnFormCounter::finish_split(const InputSplit& split, ColumnForms& forms
     ColumnFormCounts& counts = columns_[column];
     counts.set_file_index(split.file_index());
     counts.set_column(column);
-    if (split.end() - split.begin() == split.file().size()) {
-      summarize_column(counts, forms);
-    } else {
+    if (split.end() - split.begin() < split.file().size()) {
       *forms.add_split_counts() = counts;
+    } else if (column % 2 == kTargetColumn) {
+      summarize_endpoints(columns_[column - 1], counts, forms);
     }
   }
   columns_.clear();
@@ -154,32 +199,26 @@ void add_column_forms(ColumnForms& sum, const ColumnForms& part) {
     summary.set_padded_sizes(summary.padded_sizes() | added.padded_sizes());
     summary.set_large_column_features(summary.large_column_features() | added.large_column_features());
     summary.set_exceptional_features(summary.exceptional_features() | added.exceptional_features());
+    if (added.has_label_on_one_endpoint()) summary.set_has_label_on_one_endpoint(true);
   }
 }
 
 uint32_t find_conflicting_features(const ColumnForms& forms) {
-  std::map<std::pair<uint32_t, uint32_t>, ColumnFormCounts> columns;  // by file and column
-  for (const ColumnFormCounts& counts : forms.split_counts()) {
-    const auto [entry, is_new] = columns.try_emplace({counts.file_index(), counts.column()}, counts);
-    if (is_new) continue;
-    ColumnFormCounts& sum = entry->second;
-    sum.set_id_count(sum.id_count() + counts.id_count());
-    sum.set_sizes(sum.sizes() | counts.sizes());
-    for (int index = 0; index < kFeatureCount; ++index)
-      sum.set_feature_counts(index, sum.feature_counts(index) + counts.feature_counts(index));
-  }
-  ColumnForms total;
-  *total.mutable_summaries() = forms.summaries();
-  for (const auto& [key, counts] : columns) summarize_column(counts, total);
+  const ColumnForms total = summarize_all_columns(forms);
   uint32_t features = 0;
-  for (const FormSummary& summary : total.summaries()) {
-    const uint32_t width_feature = std::popcount(summary.padded_sizes()) > 1 ? kPaddingFeature : 0;
-    // A small file may by chance have only those IDs that are exceptions in a larger one.
-    const uint32_t whole_features =
-        summary.large_column_features() | (summary.common_features() & ~summary.exceptional_features());
-    features |= whole_features & (summary.rare_features() | width_feature) & ~summary.mixed_features();
+  for (const FormSummary& summary : total.summaries()) features |= find_part_conflicts(summary);
+  return features & ~kLabelFeature;
+}
+
+std::vector<LabelledPart> list_labelled_parts(const ColumnForms& forms) {
+  const ColumnForms total = summarize_all_columns(forms);
+  std::vector<LabelledPart> parts;
+  for (int index = 0; index < total.summaries_size(); ++index) {
+    const FormSummary& summary = total.summaries(index);
+    if ((find_part_conflicts(summary) & kLabelFeature) != 0)
+      parts.push_back({static_cast<uint32_t>(index), summary.has_label_on_one_endpoint()});
   }
-  return features;
+  return parts;
 }
 
 std::string remove_id_features(std::string_view id, uint32_t features, const InputSpec& spec) {

@@ -31,6 +31,13 @@ void add_column_forms(ColumnForms& sum, const ColumnForms& part);
 // mixes. `forms` is the sum over all splits.
 uint32_t find_conflicting_features(const ColumnForms& forms);
 
+struct LabelledPart {
+  uint32_t index;
+  bool is_on_one_endpoint;  // of some file, as the label of customers who pay merchants would be
+};
+// Likewise, the parts of the IDs that have a label of id_labels.h in one column and none in another.
+std::vector<LabelledPart> list_labelled_parts(const ColumnForms& forms);
+
 // The normalized form of an ID of the input `spec`, without the set `features`.
 std::string remove_id_features(std::string_view id, uint32_t features, const InputSpec& spec);
 

@@ -6,14 +6,20 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
 #include "ingest/directory_check.h"
+#include "ingest/directory_columns.h"
 #include "ingest/field_text.h"
+#include "ingest/file_format.h"
 #include "ingest/glob_pattern.h"
+#include "ingest/part_names.h"
 #include "ingest/partition_path.h"
 #include "ingest/row_reader.h"
 
@@ -54,19 +60,26 @@ bool is_sidecar_name(const std::string& name) {
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return word.starts_with(prefix); });
 }
 
-// "day-01-of-31" and "week-03-of-2026" announce no files.
-bool is_part_count(std::string_view name_prefix, std::string_view count) {
-  constexpr std::string_view kWords[] = {"part", "shard", "chunk", "split", "piece", "partition"};
-  const std::string prefix = boost::to_lower_copy(std::string(name_prefix), std::locale::classic());
-  std::vector<std::string> words;
-  boost::split(words, prefix, [](char character) { return character < 'a' || character > 'z'; });
-  const auto is_part_word = [&](std::string_view word) {
-    if (word.ends_with('s')) word.remove_suffix(1);
-    return std::ranges::any_of(kWords, [&](std::string_view ending) { return word.ends_with(ending); });
-  };
-  // A longer count is a date.
-  return (count.size() > 2 && count.starts_with('0')) || count.size() == 5 ||
-         std::ranges::any_of(words, is_part_word);
+// As in "day.csv.6ef5b5da". A random suffix is in one letter case by chance, and a hash always.
+bool has_hash_suffix(std::string name) {
+  const std::string suffix = name.substr(name.rfind('.') + 1);
+  return try_remove_random_suffix(name) &&
+         (suffix.find_first_of("abcdef") == suffix.npos) != (suffix.find_first_of("ABCDEF") == suffix.npos);
+}
+
+// The extensions, such as ".csv", of which several files have a hash suffix and none has its final name.
+std::set<std::string> list_hashed_extensions(const std::map<std::string, ListedFile>& files) {
+  std::map<std::string, size_t> counts;
+  for (const auto& [path, file] : files) {
+    if (has_hash_suffix(get_file_name(path))) ++counts[std::filesystem::path(path).stem().extension()];
+  }
+  if (counts.empty()) return {};
+  for (const auto& [path, file] : files) counts.erase(std::filesystem::path(path).extension());
+  std::set<std::string> extensions;
+  for (const auto& [extension, count] : counts) {
+    if (count > 1) extensions.insert(extension);
+  }
+  return extensions;
 }
 
 // Whether the first of `files` that has rows may state their times itself. Absent if none has rows.
@@ -78,8 +91,7 @@ std::optional<bool> find_time_column(InputFileSystem& file_system, InputSpec spe
     *split.mutable_file() = file;
     split.set_end(file.size());
     try {
-      const auto reader = is_parquet_file(file_system, file) ? open_parquet_reader(file_system, spec, split)
-                                                             : open_text_reader(file_system, spec, split);
+      const auto reader = open_split_reader(file_system, spec, split);
       const RowBatch* batch = reader->read_batch();
       if (batch == nullptr || batch->size == 0) continue;
       return !batch->columns[kTimeColumn].texts.empty() ||
@@ -92,9 +104,62 @@ std::optional<bool> find_time_column(InputFileSystem& file_system, InputSpec spe
   return std::nullopt;
 }
 
-// Hadoop keeps one checksum file beside each part.
-bool is_marker_name(const std::string& name) {
-  return (is_hidden_name(name) && !name.ends_with(".crc")) || find_final_name(name);
+// Hadoop keeps the checksums of each part in .NAME.crc.
+std::optional<std::string> find_checksummed_name(const std::string& name) {
+  constexpr std::string_view kSuffix = ".crc";
+  if (!name.starts_with('.') || !name.ends_with(kSuffix) || name.size() <= kSuffix.size() + 1)
+    return std::nullopt;
+  return name.substr(1, name.size() - kSuffix.size() - 1);
+}
+
+// `names` are those of the directory.
+bool is_marker_name(const std::string& name, const std::set<std::string>& names) {
+  if (const auto part_name = find_checksummed_name(name)) return !names.contains(*part_name);
+  return is_hidden_name(name) || find_final_name(name);
+}
+
+// The size of a checksum file and its first CRC-32, which identify a part that was renamed.
+using PartSignature = std::pair<uint64_t, uint32_t>;
+constexpr uint64_t kChecksumHeaderBytes = 8;
+constexpr uint64_t kChecksumChunkBytes = 512;
+
+std::string read_first_chunk(InputFileSystem& file_system, const ListedFile& file) {
+  if (file.size() == 0) return "";
+  return get_read_result(file_system.open_file(file)->ReadAt(0, kChecksumChunkBytes), file.path())
+      ->ToString();
+}
+
+// Absent if `file` is no checksum file of Hadoop.
+std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_system, const ListedFile& file) {
+  std::string bytes;
+  try {
+    bytes = read_first_chunk(file_system, file);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+  }
+  if (!bytes.starts_with(std::string_view("crc\0", 4))) return std::nullopt;
+  bytes.resize(kChecksumHeaderBytes + sizeof(uint32_t));
+  return PartSignature(file.size(),
+                       boost::endian::load_big_u32(as_bytes(bytes).data() + kChecksumHeaderBytes));
+}
+
+PartSignature compute_part_signature(InputFileSystem& file_system, const ListedFile& file) {
+  const std::string chunk = read_first_chunk(file_system, file);
+  boost::crc_32_type checksum;
+  checksum.process_bytes(chunk.data(), chunk.size());
+  const uint64_t chunk_count = (file.size() + kChecksumChunkBytes - 1) / kChecksumChunkBytes;
+  return {kChecksumHeaderBytes + chunk_count * sizeof(uint32_t), checksum.checksum()};
+}
+
+// Whether `files` has the part at `path` after gzip, gunzip or their like.
+bool has_recompressed_file(const std::map<std::string, ListedFile>& files, const std::string& path) {
+  const auto is_compressed = [](const std::string& other) {
+    return is_compressed_text(get_file_format(other));
+  };
+  const std::string plain_path = is_compressed(path) ? path.substr(0, path.rfind('.')) : path;
+  const auto next = files.lower_bound(plain_path + '.');
+  return files.contains(plain_path) ||
+         (next != files.end() && next->first.starts_with(plain_path + '.') && is_compressed(next->first));
 }
 
 std::vector<std::string> split_path(const std::string& path) {
@@ -158,14 +223,12 @@ std::optional<std::string> find_final_name(const std::string& name) {
     return final_name.substr(final_name.starts_with('.') ? 1 : 0);
   }
   if (!name.starts_with('.')) {
-    // A date or a hash has no capital among small letters.
+    // Eight digits are a date, and "part.7.6ef5b5da" has no extension in front of its hash.
     std::string final_name = name;
-    const auto has_any = [&](const char* letters) {
-      return name.find_first_of(letters, final_name.size()) != name.npos;
-    };
-    return try_remove_random_suffix(final_name) && has_any("ABCDEF") && has_any("abcdef")
-               ? std::optional(final_name)
-               : std::nullopt;
+    if (!try_remove_random_suffix(final_name) || try_parse_unsigned(name.substr(final_name.size() + 1)) ||
+        (has_hash_suffix(name) && has_digit(final_name.substr(final_name.rfind('.')))))
+      return std::nullopt;
+    return final_name;
   }
   if (is_sidecar_name(name) && name.find(".inprogress.") == name.npos) return std::nullopt;
   // Flink writes .NAME.inprogress.UUID.
@@ -190,9 +253,11 @@ void DeliveryCheck::add_pattern(const std::string& pattern, size_t literal_size)
 
 void DeliveryCheck::add_entries(const std::string& directory, std::span<const PathInfo> entries) {
   std::map<std::string, PathInfo>& markers = markers_[directory];
+  std::set<std::string> names;
+  for (const PathInfo& entry : entries) names.insert(get_file_name(entry.file.path()));
   for (const PathInfo& entry : entries) {
     const std::string name = get_file_name(entry.file.path());
-    if (is_marker_name(name)) markers.emplace(name, entry);
+    if (is_marker_name(name, names)) markers.emplace(name, entry);
   }
 }
 
@@ -205,8 +270,16 @@ const std::map<std::string, PathInfo>& DeliveryCheck::list_markers(const std::st
     } else {
       // The other entries are no input, and may be inaccessible or hung mounts.
       file_system_.report_access(directory);
-      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-        if (is_marker_name(entry.path().filename())) entries.push_back(file_system_.get_info(entry.path()));
+      std::set<std::string> names;
+      for (const auto& entry : std::filesystem::directory_iterator(directory))
+        names.insert(entry.path().filename());
+      for (const std::string& name : names) {
+        if (!is_marker_name(name, names)) continue;
+        try {
+          entries.push_back(file_system_.get_info(directory + '/' + name));
+        } catch (const Error& error) {
+          if (error.get_code() != ErrorCode::kInvalidInput) throw;
+        }
       }
     }
   } catch (const std::filesystem::filesystem_error& error) {
@@ -248,11 +321,18 @@ bool DeliveryCheck::is_in_excluded_partition(const Files& files, const std::stri
   return entry->second;
 }
 
+bool DeliveryCheck::is_certainly_excluded(const Files& files, const std::string& path) const {
+  return (!spec_.node_local() || !spec_.time_column().empty()) && is_in_excluded_partition(files, path);
+}
+
+bool DeliveryCheck::is_missing(const Files& files, const std::string& path) const {
+  return spec_.manifest().empty() && spec_.expect_files() == 0 && !files.contains(path) &&
+         is_selected(path) && !is_in_excluded_partition(files, path);
+}
+
 void DeliveryCheck::check_not_missing(const Files& files, const std::string& path,
                                       const std::string& evidence) const {
-  if (!spec_.manifest().empty() || spec_.expect_files() > 0 || files.contains(path) || !is_selected(path) ||
-      is_in_excluded_partition(files, path))
-    return;
+  if (!is_missing(files, path)) return;
   throw Error(
       ErrorCode::kInvalidInput,
       "{}: the file is missing, although {}; complete the delivery, or state its files with --manifest", path,
@@ -261,12 +341,12 @@ void DeliveryCheck::check_not_missing(const Files& files, const std::string& pat
 
 // A writer that runs again with another part count leaves its earlier parts.
 void DeliveryCheck::check_not_mixed(const Files& files, const std::string& first_path,
-                                    const std::string& path) const {
+                                    const std::string& path, std::string_view difference) const {
   if (!spec_.manifest().empty() || spec_.expect_files() > 0 || is_in_excluded_partition(files, path)) return;
   throw Error(ErrorCode::kInvalidInput,
-              "{}: the name states another part count than {}, so one of them may be left from an earlier "
+              "{}: the name states {} {}, so one of them may be left from an earlier "
               "delivery; remove the earlier parts, or state the files with --manifest",
-              path, first_path);
+              path, difference, first_path);
 }
 
 void DeliveryCheck::check_files(Files& files) {
@@ -277,12 +357,15 @@ void DeliveryCheck::check_files(Files& files) {
       }
     }
   }
-  for (const auto& [directory, markers] : markers_) check_files_in_transit(directory, files);
+  const std::set<std::string> hashed_extensions = list_hashed_extensions(files);
+  for (const auto& [directory, markers] : markers_)
+    check_files_in_transit(directory, hashed_extensions, files);
   for (const auto& [directory, markers] : markers_) {
     check_commit_markers(directory, files);
     check_parquet_summary(directory, files);
   }
   check_part_counts(files);
+  for (const auto& [directory, markers] : markers_) check_checksum_files(directory, files);
 }
 
 bool DeliveryCheck::has_success_marker(const std::string& path) {
@@ -294,7 +377,8 @@ bool DeliveryCheck::has_success_marker(const std::string& path) {
   return false;
 }
 
-void DeliveryCheck::check_files_in_transit(const std::string& directory, Files& files) {
+void DeliveryCheck::check_files_in_transit(const std::string& directory,
+                                           const std::set<std::string>& hashed_extensions, Files& files) {
   for (const auto& [name, entry] : markers_.at(directory)) {
     const std::optional<std::string> final_name = find_final_name(name);
     if (!final_name || entry.type != FileType::File ||
@@ -303,9 +387,15 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory, Files& 
     const std::string path = directory + '/' + name;
     // A script may pass a temporary file of its own.
     if (literal_paths_.contains(path) && (name.ends_with(".tmp") || name.ends_with(".temp"))) continue;
+    const bool may_be_hash = has_hash_suffix(name);
+    if (may_be_hash && (literal_paths_.contains(path) ||
+                        hashed_extensions.contains(std::filesystem::path(*final_name).extension())))
+      continue;
     const std::string final_path = directory + '/' + *final_name;
     if (!files.contains(path) && !is_selected(final_path)) continue;
-    if (is_in_excluded_partition(files, path) || (!spec_.manifest().empty() && !files.contains(final_path))) {
+    // The stated files reveal a missing one, but not an outdated one.
+    if (files.contains(final_path) ? is_certainly_excluded(files, path)
+                                   : !spec_.manifest().empty() || is_in_excluded_partition(files, path)) {
       files.erase(path);
       continue;
     }
@@ -315,8 +405,10 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory, Files& 
     throw Error(
         is_waiting ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
         "{}: the name shows that {} is still being written, or that its transfer has failed; let it finish, "
-        "rename the file if it is complete, or remove it if it is a leftover",
-        path, *final_name);
+        "rename the file if it is complete, or remove it if it is a leftover{}",
+        path, *final_name,
+        may_be_hash ? "; if the suffix is a hash, pass the file's own path, or state it with --manifest"
+                    : "");
   }
 }
 
@@ -381,40 +473,74 @@ void DeliveryCheck::check_parquet_summary(const std::string& directory, const Fi
   for (const std::string& path : part_paths) check_not_missing(files, path, prefix + "_metadata lists it");
 }
 
+void DeliveryCheck::check_checksum_files(const std::string& directory, const Files& files) {
+  const std::string prefix = directory + '/';
+  // Of the selected files in and below the directory, to which a part may have been renamed.
+  std::optional<std::multiset<PartSignature>> signatures;
+  for (const auto& [name, entry] : markers_.at(directory)) {
+    const std::optional<std::string> part_name = find_checksummed_name(name);
+    if (!part_name || entry.type != FileType::File) continue;
+    const std::string path = prefix + *part_name;
+    if (!is_missing(files, path) || has_recompressed_file(files, path)) continue;
+    const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
+    if (!signature) continue;
+    if (!signatures) {
+      signatures.emplace();
+      for (auto file = files.lower_bound(prefix); file != files.end() && file->first.starts_with(prefix);
+           ++file) {
+        // Parts of one table may start alike.
+        const std::string checksum_path =
+            fmt::format("{}/.{}.crc", get_parent_path(file->first), get_file_name(file->first));
+        if (file_system_.get_info(checksum_path).type == FileType::NotFound)
+          signatures->insert(compute_part_signature(file_system_, file->second));
+      }
+    }
+    if (signatures->extract(*signature)) continue;
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{}: the file is missing, although its checksum file {} exists; complete the delivery, remove "
+        "the checksum file if the part was removed on purpose, or state the files with --manifest",
+        path, name);
+  }
+}
+
 // Beam and others name a part PREFIX-00002-of-00004SUFFIX, and count from 0 or from 1.
 void DeliveryCheck::check_part_counts(const Files& files) const {
-  constexpr std::string_view kInfix = "-of-";
-  constexpr const char* kDigits = "0123456789";
   struct PartSet {
     size_t width = SIZE_MAX;
-    std::string suffix;  // of the first part, from kInfix on
+    std::string suffix;  // of the first part, after its number
     std::set<uint64_t> numbers;
   };
   using SetKey = std::pair<std::string, uint64_t>;  // the text before the number, and the count
   std::map<SetKey, PartSet> part_sets;
   // Without the directory, since each writer may have its own.
   std::map<SetKey, std::multiset<uint64_t>> numbers_by_name;
-  // The count and path of the first part, by the text before the number and after the count.
-  std::map<std::pair<std::string, std::string>, std::pair<uint64_t, std::string>> first_parts;
+  std::map<std::pair<std::string_view, std::string_view>, size_t> hash_counts;  // by prefix and hash
   for (const auto& [path, file] : files) {
-    const size_t end = path.rfind(kInfix);
-    if (end == path.npos || end < path.rfind('/')) continue;
-    const size_t begin = path.find_last_not_of(kDigits, end - 1) + 1;
-    const std::string prefix = path.substr(0, begin);
-    const std::string_view rest = std::string_view(path).substr(end + kInfix.size());
-    const auto number = try_parse_unsigned(std::string_view(path).substr(begin, end - begin));
-    const std::string_view count_text = rest.substr(0, rest.find_first_not_of(kDigits));
-    const auto count = try_parse_unsigned(count_text);
-    if (!number || !count || *number > *count || !is_part_count(get_file_name(prefix), count_text)) continue;
-    const auto& [first_count, first_path] =
-        first_parts.try_emplace({prefix, std::string(rest.substr(count_text.size()))}, *count, path)
-            .first->second;
-    if (first_count != *count) check_not_mixed(files, first_path, path);
-    PartSet& parts =
-        part_sets.try_emplace({prefix, *count}, PartSet{.suffix = path.substr(end)}).first->second;
-    parts.width = std::min(parts.width, end - begin);
-    parts.numbers.insert(*number);
-    numbers_by_name[{get_file_name(prefix), *count}].insert(*number);
+    if (const auto part = try_parse_part_name(path); part && !part->hash.empty())
+      ++hash_counts[{part->prefix, part->hash}];
+  }
+  // The count of each delivery, and the paths of its parts by number. A hash that several parts share names
+  // a delivery, as a date does. Any other is that of one part's content.
+  using DeliveryKey = std::tuple<std::string_view, std::string_view, std::string_view>;
+  std::map<DeliveryKey, std::pair<uint64_t, std::map<uint64_t, const std::string*>>> deliveries;
+  for (const auto& [path, file] : files) {
+    const std::optional<PartName> part = try_parse_part_name(path);
+    if (!part) continue;
+    const bool is_hash_shared = !part->hash.empty() && hash_counts.at({part->prefix, part->hash}) > 1;
+    auto& [count, paths] = deliveries[{part->prefix, is_hash_shared ? part->hash : "", part->suffix}];
+    if (paths.empty()) count = part->count;
+    if (count != part->count) check_not_mixed(files, *paths.begin()->second, path, "another part count than");
+    if (const auto [first, is_new] = paths.emplace(part->number, &path); !is_new)
+      check_not_mixed(files, *first->second, path, "the same part as");
+    const std::string prefix(part->prefix);
+    PartSet& parts = part_sets
+                         .try_emplace({prefix, part->count},
+                                      PartSet{.suffix = path.substr(prefix.size() + part->number_width)})
+                         .first->second;
+    parts.width = std::min(parts.width, part->number_width);
+    parts.numbers.insert(part->number);
+    numbers_by_name[{get_file_name(prefix), part->count}].insert(part->number);
   }
   for (const auto& [key, parts] : part_sets) {
     const auto& [prefix, count] = key;

@@ -1,5 +1,5 @@
 // Compares the selected files with what their directories say about the delivery: the names of files in
-// transit, commit markers, Parquet's _metadata, and part counts.
+// transit, commit markers, Parquet's _metadata, part counts and checksum files.
 #pragma once
 
 #include <map>
@@ -39,20 +39,26 @@ class DeliveryCheck {
   // the directories, unless --time-column names a directory.
   bool is_in_excluded_partition(const std::map<std::string, ListedFile>& files,
                                 const std::string& path) const;
+  // The nearest files of node-local input may be on another node, so that needs --time-column.
+  bool is_certainly_excluded(const std::map<std::string, ListedFile>& files, const std::string& path) const;
 
  private:
   using Files = std::map<std::string, ListedFile>;
 
-  // The entries that are hidden or in transit.
+  // The entries that are hidden or in transit, without the checksum files of existing parts.
   const std::map<std::string, PathInfo>& list_markers(const std::string& directory);
   // Whether the patterns would select a file at `path`.
   bool is_selected(const std::string& path) const;
+  bool is_missing(const Files& files, const std::string& path) const;
   void check_not_missing(const Files& files, const std::string& path, const std::string& evidence) const;
 
-  void check_files_in_transit(const std::string& directory, Files& files);
+  void check_files_in_transit(const std::string& directory, const std::set<std::string>& hashed_extensions,
+                              Files& files);
   void check_commit_markers(const std::string& directory, const Files& files);
   void check_parquet_summary(const std::string& directory, const Files& files);
-  void check_not_mixed(const Files& files, const std::string& first_path, const std::string& path) const;
+  void check_not_mixed(const Files& files, const std::string& first_path, const std::string& path,
+                       std::string_view difference) const;
+  void check_checksum_files(const std::string& directory, const Files& files);
   void check_part_counts(const Files& files) const;
 
   InputFileSystem& file_system_;

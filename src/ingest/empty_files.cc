@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "ingest/delivery_check.h"
+#include "ingest/directory_columns.h"
 #include "ingest/field_text.h"
 #include "ingest/file_format.h"
 #include "ingest/input_stream.h"
@@ -60,8 +61,7 @@ bool has_no_rows(InputFileSystem& file_system, const InputSpec& spec, const List
   *split.mutable_file() = file;
   split.set_end(file.size());
   return evaluate_for_valid_file([&] {
-    const auto reader = is_parquet_file(file_system, file) ? open_parquet_reader(file_system, spec, split)
-                                                           : open_text_reader(file_system, spec, split);
+    const auto reader = open_split_reader(file_system, spec, split);
     while (const RowBatch* batch = reader->read_batch()) {
       if (batch->size > batch->ignored_rows.size() || !batch->malformed_rows.empty()) return false;
     }
@@ -112,7 +112,7 @@ void mark_empty_files(InputFileSystem& file_system, const InputSpec& spec, Deliv
       file.set_has_no_rows(has_no_rows(file_system, unfiltered_spec, file));
     if (!has_no_content(file_system, file) || !is_data_file_name(get_file_name(path), data_extensions))
       continue;
-    file.set_is_unconfirmed_empty(!delivery.is_in_excluded_partition(files, path) &&
+    file.set_is_unconfirmed_empty(!delivery.is_certainly_excluded(files, path) &&
                                   !delivery.has_success_marker(path));
   }
 }

@@ -8,23 +8,14 @@
 namespace roundtrip {
 namespace {
 
-// Adds pairs of a source's and a target's column.
-void add_bank_columns(std::span<const std::string> names, std::vector<EvidenceColumn>& evidence) {
-  std::array<std::map<uint8_t, uint32_t>, 2> indices;  // by role and scheme
+// A directory may complete a pair.
+std::vector<EvidenceColumn> list_bank_columns(std::span<const std::string> names) {
+  std::vector<EvidenceColumn> evidence;
   for (uint32_t index = 0; index < names.size(); ++index) {
     if (const auto bank = parse_bank_column_name(names[index]))
-      indices[bank->role].emplace(bank->scheme, index);
+      evidence.push_back({bank->role, index, names[index], bank->scheme});
   }
-  const auto add_pair = [&](uint8_t scheme, uint32_t source_index, uint32_t target_index) {
-    evidence.push_back({kSourceColumn, source_index, names[source_index], scheme});
-    evidence.push_back({kTargetColumn, target_index, names[target_index], scheme});
-  };
-  const auto& [sources, targets] = indices;
-  for (const auto& [scheme, index] : sources) {
-    if (targets.contains(scheme)) add_pair(scheme, index, targets.at(scheme));
-  }
-  if (evidence.empty() && !sources.empty() && !targets.empty())
-    add_pair(sources.begin()->first, sources.begin()->second, targets.begin()->second);
+  return evidence;
 }
 
 // The time of a party, an account or a later copy of the row, which is not that of the transfer.
@@ -45,11 +36,32 @@ bool is_selected_column(const ColumnIndices& columns, uint32_t index) {
 
 }  // namespace
 
+std::vector<EvidenceColumn> select_bank_pairs(std::span<const std::string> names) {
+  std::vector<EvidenceColumn> evidence;
+  std::array<std::map<uint8_t, uint32_t>, 2> indices;  // by role and scheme
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    if (const auto bank = parse_bank_column_name(names[index]))
+      indices[bank->role].emplace(bank->scheme, index);
+  }
+  const auto add_pair = [&](uint8_t scheme, uint32_t source_index, uint32_t target_index) {
+    evidence.push_back({kSourceColumn, source_index, names[source_index], scheme});
+    evidence.push_back({kTargetColumn, target_index, names[target_index], scheme});
+  };
+  const auto& [sources, targets] = indices;
+  for (const auto& [scheme, index] : sources) {
+    if (targets.contains(scheme)) add_pair(scheme, index, targets.at(scheme));
+  }
+  if (evidence.empty() && !sources.empty() && !targets.empty())
+    add_pair(sources.begin()->first, sources.begin()->second, targets.begin()->second);
+  return evidence;
+}
+
 std::vector<EvidenceColumn> select_evidence_columns(const InputSpec& spec, std::span<const std::string> names,
                                                     size_t column_count, const ColumnIndices& columns,
                                                     const std::function<bool(uint32_t)>& has_dates) {
   std::vector<EvidenceColumn> evidence;
-  if (!has_endpoint_options(spec)) add_bank_columns(names, evidence);
+  if (!has_endpoint_options(spec))
+    evidence = spec.has_directory_banks() ? list_bank_columns(names) : select_bank_pairs(names);
   if (!spec.has_partition_time() || !spec.time_column().empty() || columns[kTimeColumn]) return evidence;
   for (uint32_t index = 0; index < column_count; ++index) {
     const std::string name = index < names.size() ? names[index] : "";

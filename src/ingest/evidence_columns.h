@@ -10,6 +10,10 @@
 
 namespace roundtrip {
 
+// Pairs of a source's and a target's bank among `names`. Of two names with one role and scheme, the first
+// counts.
+std::vector<EvidenceColumn> select_bank_pairs(std::span<const std::string> names);
+
 // The banks of the endpoints, unless an option selects the endpoints, and the columns that could hold the
 // time instead of a directory. `names` is empty without a header. `has_dates(index)` tells whether the type
 // or the first values of a column are calendar times. The reader sets the values for each batch.

@@ -21,10 +21,12 @@ void FileVersionCheck::check_file(InputFileSystem& file_system, const ListedFile
   }
   check_same_version(file, *current);
   // chmod and link change the token too, so this repeats the read and does not fail the job.
-  if (entry->second != token) {
+  if (entry->second == token) return;
+  if (is_node_local_) {
     throw Error(ErrorCode::kUnavailable, "{}: the file or its attributes changed while it was read",
                 file.path());
   }
+  changed_path_ = file.path();
 }
 
 uint64_t FileVersionCheck::hash_change_tokens() const {

@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "base/error.h"
-#include "ingest/partition_path.h"
+#include "ingest/directory_columns.h"
 
 namespace roundtrip {
 namespace {
@@ -45,7 +45,7 @@ FrozenInput merge_copies(const InputSpec& spec, const Listings& listings) {
       // Equal files in different partitions hold different rows.
       FrozenFile*& frozen =
           distinct_files[{file.size(), file.sample_hash(), is_hashed ? file.content_hash() : file.path(),
-                          find_partition_time(spec, file.path())}];
+                          find_directory_values(spec, file.path())}];
       if (frozen == nullptr) frozen = input.add_files();
       frozen->set_size(file.size());
       frozen->set_sample_hash(file.sample_hash());

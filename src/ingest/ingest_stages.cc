@@ -22,6 +22,7 @@
 #include "ingest/column_forms.h"
 #include "ingest/empty_files.h"
 #include "ingest/input_warnings.h"
+#include "ingest/partition_path.h"
 #include "ingest/plan.h"
 #include "ingest/row_reader.h"
 #include "ingest/stages/bank_check.h"
@@ -67,6 +68,14 @@ IngestTaskResult sum_stage_results(const StageResults& results) {
   return sum_task_results(parse_stage_results<IngestTaskResult>(results));
 }
 
+// What a task has read from a changing file is void, and so are the faults that it has found there.
+void check_no_changed_file(const StageResults& results) {
+  for (const IngestTaskResult& result : parse_stage_results<IngestTaskResult>(results)) {
+    if (const std::string& path = result.file_versions().changed_path(); !path.empty())
+      throw Error(ErrorCode::kUnavailable, "{}: the file or its attributes changed while it was read", path);
+  }
+}
+
 // Change tokens may differ between nodes. A task that was verified on another node has therefore read the
 // listed version only if it found the listed tokens, or if the coordinator confirms that the input is
 // unchanged.
@@ -93,6 +102,13 @@ void check_no_spelling_conflict(const StageResults& results, uint32_t count_min)
     count += result.spelling_conflict_count();
   }
   if (count >= count_min) throw Error(ErrorCode::kInvalidInput, "{}", description);
+}
+
+uint64_t count_accounts(const StageResults& build_results) {
+  uint64_t count = 0;
+  for (const IngestTaskResult& result : parse_stage_results<IngestTaskResult>(build_results))
+    count += result.shard().account_count();
+  return count;
 }
 
 // Preferably a task has one span: a larger one has more equal sources, and smaller differences between
@@ -122,7 +138,13 @@ class IngestPlanner {
     *parameters_.mutable_spec() = std::move(spec);
     parameters_.set_shard_count(options_.shard_count);
     parameters_.set_span_bytes(select_span_bytes(read_tasks, options_.shape));
+    DirectoryPeriods periods(parameters_.spec());
     for (const ReadArguments& arguments : read_tasks) {
+      for (const FileRange& range : arguments.ranges()) periods.add_path(range.file().copies(0).path());
+    }
+    for (ReadArguments arguments : read_tasks) {
+      for (FileRange& range : *arguments.mutable_ranges())
+        range.set_directory_period_seconds(periods.get_period_seconds(range.file().copies(0).path()));
       TaskPlan& task = read_tasks_.emplace_back();
       task.arguments = arguments.SerializeAsString();
       if (!arguments.ranges().empty()) task.required_nodes = list_holders(arguments.ranges(0).file());
@@ -136,11 +158,13 @@ class IngestPlanner {
     IngestParameters parameters = parameters_;
     if (stages.empty()) return plan_read(parameters);
     uint32_t read_index = 0;
+    check_no_changed_file(stages[read_index]);
     IngestTaskResult input = sum_stage_results(stages[read_index]);
     check_column_agreement(input.column_choices());
     if (has_misaligned_split(input)) {
       parameters.set_is_text_unsplit(true);
       if (stages.size() == ++read_index) return plan_read(parameters);
+      check_no_changed_file(stages[read_index]);
       input = sum_stage_results(stages[read_index]);
       check_invariant(!has_misaligned_split(input), "an unsplit file has no split boundary");
       check_column_agreement(input.column_choices());
@@ -152,6 +176,7 @@ class IngestPlanner {
     uint32_t next_index = read_index + 1;
     if (read_tasks_.size() > 1) {
       if (stages.size() == next_index) return plan_verify(parameters, stages[read_index]);
+      check_no_changed_file(stages[next_index]);
       check_same_versions(stages[read_index], stages[next_index++], read_tasks_);
     }
 
@@ -165,7 +190,8 @@ class IngestPlanner {
     const bool may_have_spellings = parameters.spec().ids().empty() &&
                                     (input.transfers().has_text_ids() || input.spelling_features() != 0);
     const uint32_t form_features = find_conflicting_features(input.column_forms());
-    parameters.set_may_check_spellings(may_have_spellings || form_features != 0);
+    const std::vector<LabelledPart> labelled_parts = list_labelled_parts(input.column_forms());
+    parameters.set_may_check_spellings(may_have_spellings || form_features != 0 || !labelled_parts.empty());
     const uint32_t number_index = next_index++;
     if (stages.size() == number_index) return plan_number(parameters, read_index, stages[read_index]);
     parameters.set_ordinal_stride(sum_stage_results(stages[number_index]).ordinal_stride());
@@ -186,11 +212,18 @@ class IngestPlanner {
 
     const uint32_t features =
         input.spelling_features() | sum_stage_results(stages[build_index]).spelling_features();
-    std::vector<uint32_t> comparisons;  // the ignored features of each
-    if (may_have_spellings && is_spelling_conflict_possible(features)) comparisons.push_back(0);
-    if (form_features != 0) comparisons.push_back(form_features);
-    for (const uint32_t ignored_features : comparisons) {
+    struct Comparison {
+      uint32_t ignored_features = 0;
+      std::optional<LabelledPart> labelled_part = std::nullopt;
+    };
+    std::vector<Comparison> comparisons;
+    if (may_have_spellings && is_spelling_conflict_possible(features)) comparisons.push_back({});
+    if (form_features != 0) comparisons.push_back({.ignored_features = form_features});
+    for (const LabelledPart& part : labelled_parts) comparisons.push_back({.labelled_part = part});
+    for (const Comparison& comparison : comparisons) {
+      const auto& [ignored_features, labelled_part] = comparison;
       parameters.set_ignored_id_features(ignored_features);
+      if (labelled_part) parameters.set_labelled_part(labelled_part->index);
       const uint32_t route_index = next_index++;
       if (stages.size() == route_index) {
         StagePlan stage =
@@ -200,9 +233,15 @@ class IngestPlanner {
       }
       if (stages.size() == next_index) {
         return plan_shard_stage(kCompareSpellings, parameters, {{route_index, 0}},
-                                ignored_features == comparisons.back() ? 1 : 0.99);
+                                &comparison == &comparisons.back() ? 1 : 0.99);
       }
-      check_no_spelling_conflict(stages[next_index++], ignored_features != 0 ? kFormConflictCountMin : 1);
+      const StageResults& results = stages[next_index++];
+      if (labelled_part) {
+        check_no_label_conflict(parse_stage_results<IngestTaskResult>(results), *labelled_part,
+                                count_accounts(stages[build_index]));
+      } else {
+        check_no_spelling_conflict(results, ignored_features != 0 ? kFormConflictCountMin : 1);
+      }
     }
     return std::nullopt;
   }

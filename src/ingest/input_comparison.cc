@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "ingest/directory_columns.h"
 #include "ingest/freeze.h"
 #include "ingest/input_file.h"
-#include "ingest/partition_path.h"
 
 namespace roundtrip {
 namespace {
@@ -57,7 +57,7 @@ InputComparison compare_node_local_input(const InputSpec& spec, const FrozenInpu
           file_indices.equal_range({listed.size(), has_sample_hashes ? listed.sample_hash() : 0});
       for (; entry != end && match != Match::kEqual; ++entry) {
         const FrozenFile& file = input.files(entry->second);
-        if (find_partition_time(spec, file.copies(0).path()) != find_partition_time(spec, listed.path()))
+        if (find_directory_values(spec, file.copies(0).path()) != find_directory_values(spec, listed.path()))
           continue;
         match = std::max(match, match_file(file, node, listed));
         if (match == Match::kEqual)

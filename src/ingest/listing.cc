@@ -9,8 +9,8 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/s3_uri.h"
+#include "ingest/directory_columns.h"
 #include "ingest/input_file.h"
-#include "ingest/partition_path.h"
 #include "ingest/path_expansion.h"
 
 namespace roundtrip {
@@ -78,11 +78,13 @@ void add_to_digest(const ListedFile& file, ListingDigest& digest) {
 }
 
 // Without hashes.
-InputListing list_versions(InputFileSystem& file_system, const InputSpec& spec,
+InputListing list_versions(InputFileSystem& file_system, const ListInputRequest& request,
                            const std::filesystem::path& base_directory) {
-  std::map<std::string, ListedFile> files = expand_input_paths(file_system, spec, base_directory);
+  const InputSpec& spec = request.spec();
+  std::map<std::string, ListedFile> files =
+      expand_input_paths(file_system, spec, base_directory, request.accepts_unfinished_delivery());
   std::set<std::string> canonical_paths;
-  // Links to one file in the directories of several times hold different rows.
+  // Links to one file in the directories of several times or banks hold different rows.
   std::set<std::pair<std::string, std::string>> timed_paths;
   InputListing listing;
   for (; !files.empty(); files.erase(files.begin())) {
@@ -96,7 +98,7 @@ InputListing list_versions(InputFileSystem& file_system, const InputSpec& spec,
       file = *std::move(version);
       std::error_code error;
       const auto canonical_path = std::filesystem::canonical(path, error);
-      const std::optional<std::string> time = find_partition_time(spec, path);
+      const std::optional<std::string> time = find_directory_values(spec, path);
       const bool is_new_time = time && timed_paths.emplace(canonical_path.string(), *time).second;
       if (!error && !canonical_paths.insert(canonical_path.string()).second && !is_new_time) continue;
     }
@@ -137,6 +139,19 @@ void add_requested_hashes(InputFileSystem& file_system, const ListInputRequest& 
   }
 }
 
+// The files of which only the change token differs. Both listings are in path order.
+std::set<std::string> list_touched_paths(const InputListing& listing, const InputListing& next_listing) {
+  std::set<std::string> paths;
+  for (const ListedFile& file : listing.files()) {
+    const auto next = std::ranges::lower_bound(next_listing.files(), file.path(), {}, &ListedFile::path);
+    if (next != next_listing.files().end() && next->path() == file.path() && next->size() == file.size() &&
+        next->modified_ns() == file.modified_ns() && next->inode() == file.inode() && file.inode() != 0 &&
+        next->change_token() != file.change_token())
+      paths.insert(file.path());
+  }
+  return paths;
+}
+
 // Returns whether the file exists.
 bool check_listed_file(InputFileSystem& file_system, const ListedFile& file, bool is_node_local) {
   PathInfo current{FileType::NotFound, {}};
@@ -165,14 +180,26 @@ bool check_listed_file(InputFileSystem& file_system, const ListedFile& file, boo
 InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory,
                         std::function<void(const std::string&)> on_access) {
   InputFileSystem file_system(std::move(on_access));
-  InputListing listing = list_versions(file_system, request.spec(), base_directory);
+  InputListing listing = list_versions(file_system, request, base_directory);
+  std::set<std::string> touched_paths;  // in every attempt
   for (unsigned attempt = 0; attempt < kSnapshotAttemptCountMax; ++attempt) {
     if (request.requires_snapshot()) wait_for_clock_tick(listing);
     add_requested_hashes(file_system, request, listing);
     if (!request.requires_snapshot()) return listing;
-    InputListing next_listing = list_versions(file_system, request.spec(), base_directory);
+    InputListing next_listing = list_versions(file_system, request, base_directory);
     if (next_listing.digest().version_hash() == listing.digest().version_hash()) return listing;
+    std::set<std::string> paths = list_touched_paths(listing, next_listing);
+    if (attempt > 0)
+      std::erase_if(paths, [&](const std::string& path) { return !touched_paths.contains(path); });
+    touched_paths = std::move(paths);
     listing = std::move(next_listing);
+  }
+  // An upload ends, and so does a recursive chmod, which changes each file once.
+  if (!touched_paths.empty()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: the file or its attributes keep changing while it is listed, with the same size and "
+                "modification time",
+                *touched_paths.begin());
   }
   throw Error(ErrorCode::kUnavailable, "the input files keep changing while they are listed");
 }

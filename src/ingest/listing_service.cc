@@ -50,7 +50,7 @@ ListingService::~ListingService() {
 
 InputListing ListingService::fetch_page(const ListInputRequest& request) {
   std::unique_lock lock(mutex_);
-  if (request.has_spec()) start_listing(request);
+  if (request.has_spec() && !listings_.contains(request.listing_id())) start_listing(request);
   const auto entry = listings_.find(request.listing_id());
   if (entry == listings_.end()) throw Error(ErrorCode::kUnavailable, "the listing of the input has expired");
   const std::shared_ptr<Listing> listing = entry->second;
@@ -86,7 +86,7 @@ void ListingService::start_listing(const ListInputRequest& request) {
   for (const auto& [id, other] : listings_) {
     if (other->patterns == listing->patterns) other->throw_if_hung();
   }
-  if (listings_.size() >= kListingCountMax || listings_.contains(request.listing_id()))
+  if (listings_.size() >= kListingCountMax)
     throw Error(ErrorCode::kUnavailable, "cannot start a listing beside the {} that run", listings_.size());
   pool_.submit_job([this, request, listing] { run_listing(request, *listing); });
   listings_.emplace(request.listing_id(), listing);

@@ -26,9 +26,9 @@ class ListingService {
   explicit ListingService(std::filesystem::path base_directory);
   ~ListingService();
 
-  // Starts the listing if `request` has a specification. Returns its progress or, once it has ended, the
-  // files from `first_file_index` on that fit a page. Throws what list_input does, and kUnavailable if the
-  // listing hangs or has expired for lack of requests.
+  // Starts the listing if `request` has a specification and a new ID. Returns its progress or, once it has
+  // ended, the files from `first_file_index` on that fit a page. Throws what list_input does, and
+  // kUnavailable if the listing hangs or has expired for lack of requests.
   InputListing fetch_page(const ListInputRequest& request);
 
  private:

@@ -25,7 +25,7 @@
 #include "ingest/parquet_extent.h"
 #include "ingest/parquet_ids.h"
 #include "ingest/parquet_memory_pool.h"
-#include "ingest/partition_path.h"
+#include "ingest/partition_endpoint.h"
 #include "ingest/row_reader.h"
 #include "ingest/time_filter.h"
 
@@ -98,6 +98,19 @@ NamedFields list_selectable_fields(const InputSpec& spec, std::span<const Schema
   return selectable;
 }
 
+// Adds the other fields of structs, which may be evidence. A struct such as "debtor_info" describes a party.
+void add_nested_evidence_fields(std::span<const SchemaField> columns, NamedFields& fields) {
+  NamedFields nested;
+  for (const SchemaField& column : columns) {
+    if (!starts_with_party_name(column.field->name())) nested.add_struct_leaves(column, column.field->name());
+  }
+  const std::set<const SchemaField*> selectable(fields.fields.begin(), fields.fields.end());
+  for (size_t index = 0; index < nested.names.size(); ++index) {
+    if (!selectable.contains(nested.fields[index]))
+      fields.add_field(*nested.fields[index], nested.names[index]);
+  }
+}
+
 void check_column_type(ColumnRole role, const SchemaField& field, const std::string& name) {
   const arrow::DataType& type = get_value_type(*field.field->type());
   if (field.is_leaf() && (role > kTargetColumn || is_id_type(type))) return;
@@ -120,19 +133,13 @@ void check_no_partition_endpoint(const InputSpec& spec, const std::string& path,
     if (!(role == kSourceColumn ? spec.source_column() : spec.target_column()).empty() ||
         find_usual_role(name) == role)
       continue;
-    // A table with one usual endpoint name has the other endpoint under any name.
     const bool is_other_usual = find_usual_role(names[*columns[1 - role]]).has_value();
-    for (const auto& [key, value] : parse_partition_values(path)) {
-      constexpr std::string_view kPeriodKeys[] = {"year", "month", "week", "hour", "minute", "ds"};
-      const bool is_time = is_possible_time_name(key) || has_date_form(value) ||
-                           std::ranges::count(kPeriodKeys, normalize_column_name(key)) > 0;
-      if ((is_time || !is_other_usual) && find_usual_role(key) != role &&
-          !is_competing_account_name(kColumnRoleNames[role], key))
-        continue;
+    for (const PartitionValue& directory : list_table_directories(path)) {
+      if (!could_hold_endpoint(directory, role, name, is_other_usual)) continue;
       throw Error(ErrorCode::kInvalidInput,
                   "the {0} could be the column {1} or the directory key {2}; pass --{0}-column if it is the "
                   "column, and otherwise write the table without partitioning it by an account",
-                  kColumnRoleNames[role], quote_excerpt(name), quote_excerpt(key));
+                  kColumnRoleNames[role], quote_excerpt(name), quote_excerpt(directory.key));
     }
   }
 }
@@ -257,7 +264,8 @@ class ParquetReader : public RowReader {
 
   // Returns the Parquet column indices to read, in ascending order, and sets `columns_`.
   std::vector<int> select_leaf_columns(const InputSpec& spec) {
-    const auto [fields, names] = list_selectable_fields(spec, file_->manifest().schema_fields);
+    NamedFields selectable = list_selectable_fields(spec, file_->manifest().schema_fields);
+    auto& [fields, names] = selectable;
     std::set<int> leaves;
     const auto add_leaf = [&](uint32_t index, ColumnValues& values, bool is_id) {
       const int column_index = fields[index]->column_index;
@@ -283,6 +291,7 @@ class ParquetReader : public RowReader {
       parts.resize(indices.size());
       for (size_t part = 0; part < parts.size(); ++part) add_column(role, indices[part], parts[part]);
     }
+    add_nested_evidence_fields(file_->manifest().schema_fields, selectable);
     std::vector<std::string> leaf_names = names;
     for (size_t index = 0; index < names.size(); ++index) {
       if (!fields[index]->is_leaf()) leaf_names[index].clear();

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <cmath>
 #include <filesystem>
+#include <numeric>
 
 #include "ingest/column_names.h"
 #include "ingest/time_filter.h"
@@ -13,7 +15,10 @@ namespace roundtrip {
 namespace {
 
 constexpr std::string_view kNullValue = "__HIVE_DEFAULT_PARTITION__";
+constexpr long double kSecondNanoseconds = 1e9;
 constexpr long double kMinuteNanoseconds = 60e9;
+constexpr uint32_t kHourSeconds = 3600;
+constexpr uint32_t kDaySeconds = 24 * kHourSeconds;
 
 // One directory, or several that state the parts of one time.
 struct DirectoryTime {
@@ -49,19 +54,40 @@ void add_time_of_day(std::span<const PartitionValue> values, size_t begin, Direc
   time.interval = interval;
 }
 
-// A writer gives a date that has the type timestamp the time of day 00:00:00.
-std::string remove_midnight(const PartitionValue& directory) {
-  constexpr size_t kDateBytes = 10;
-  const std::string key = normalize_column_name(directory.key);
-  const std::string date = directory.value.substr(0, kDateBytes);
-  const auto time = try_parse_time(directory.value);
-  const auto midnight = try_parse_time(date);
-  const bool is_date_key =
-      key == "dt" || key.ends_with("date") || key.starts_with("date") || key.ends_with("day");
-  return is_date_key && key != "datetime" && time && midnight && time->is_iso_8601 &&
-                 time->value == midnight->value
-             ? date
-             : directory.value;
+// Of a directory whose value is a time in whole minutes: the largest period that may start then. That is a
+// day or a divisor of an hour. Otherwise 0.
+uint32_t find_period_seconds_max(const PartitionValue& directory) {
+  const std::string_view value = directory.value;
+  if (value.find(':') == value.npos || !try_parse_time(value)) return 0;
+  // A day starts at midnight of the value's own offset.
+  const auto time = try_parse_time(value.substr(0, value.find_first_of("+-Z", value.find(':'))));
+  const auto midnight = try_parse_time(value.substr(0, value.find_first_of(" T")));
+  if (!time || !midnight || std::fmod(time->value - midnight->value, kMinuteNanoseconds) != 0) return 0;
+  const auto seconds = static_cast<uint32_t>((time->value - midnight->value) / kSecondNanoseconds);
+  return seconds == 0 ? kDaySeconds : std::gcd(seconds, kHourSeconds);
+}
+
+bool has_time_of_day(const PartitionValue& directory) {
+  const auto time =
+      directory.value.find(':') == std::string::npos ? std::nullopt : try_parse_time(directory.value);
+  return time && time->is_iso_8601;
+}
+
+// A writer states the start of a day or an hour if the partition column has the type timestamp.
+// `period_seconds` is that of the other directories, or 0.
+DirectoryTime parse_directory_time(const PartitionValue& directory, uint32_t period_seconds) {
+  DirectoryTime time{
+      {directory.key},
+      directory.value,
+      try_parse_time_interval(directory.value),
+      is_equal_ignoring_case(directory.key, "dt") || find_usual_role(directory.key) == kTimeColumn};
+  const uint32_t seconds_max = find_period_seconds_max(directory);
+  if (seconds_max == 0) return time;
+  const uint32_t seconds = std::gcd(seconds_max, period_seconds);
+  time.interval->duration = seconds * kSecondNanoseconds;
+  const std::string date = time.text.substr(0, time.text.find_first_of(" T"));
+  if (seconds == kDaySeconds && try_parse_time(date)->value == time.interval->begin.value) time.text = date;
+  return time;
 }
 
 // year=2024/month=1/day=31, or a whole month or year.
@@ -104,7 +130,8 @@ bool contains_interval(const DirectoryTime& outer, const DirectoryTime& inner) {
 }
 
 // The times that the job could mean. The first is named by --time-column or has a usual key.
-std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::string_view path) {
+std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::string_view path,
+                                                uint32_t period_seconds) {
   if (spec.since().empty() && spec.until().empty()) return {};
   const std::vector<PartitionValue> values = parse_partition_values(path);
   const std::string& option = spec.time_column();
@@ -112,12 +139,11 @@ std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::stri
   std::vector<DirectoryTime> times;
   for (size_t index = 0; index < values.size(); ++index) {
     const std::string& key = values[index].key;
-    const std::string value = remove_midnight(values[index]);
-    const bool is_usual = is_equal_ignoring_case(key, "dt") || find_usual_role(key) == kTimeColumn;
-    DirectoryTime time{{key}, value, try_parse_time_interval(value), is_usual};
+    const bool is_innermost = std::ranges::none_of(std::span(values).subspan(index + 1), has_time_of_day);
+    DirectoryTime time = parse_directory_time(values[index], is_innermost ? period_seconds : 0);
     const bool is_date = time.interval && time.interval->begin.is_iso_8601;
     if (is_date) add_time_of_day(values, index, time);
-    if (is_usual || is_date || is_equal_ignoring_case(key, option)) times.push_back(std::move(time));
+    if (time.is_usual || is_date || is_equal_ignoring_case(key, option)) times.push_back(std::move(time));
     if (is_equal_ignoring_case(key, "year")) times.push_back(combine_date_parts(values, index));
   }
   if (!option.empty()) {
@@ -156,8 +182,37 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path) {
   return values;
 }
 
-std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path) {
-  const std::vector<DirectoryTime> times = list_directory_times(spec, path);
+std::optional<std::pair<std::string, uint32_t>> DirectoryPeriods::find_timed_directory(
+    std::string_view path) const {
+  if (!has_bounds_) return std::nullopt;
+  for (std::filesystem::path child = path; child.has_relative_path(); child = child.parent_path()) {
+    const std::vector<PartitionValue> values =
+        parse_partition_values((child.parent_path().filename() / "").native());
+    if (values.empty() || !has_time_of_day(values[0])) continue;
+    std::filesystem::path root = child.parent_path();
+    while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
+    // Each node has its own data directory.
+    return std::pair(((is_node_local_ ? root.filename() : root) / values[0].key).native(),
+                     std::max(find_period_seconds_max(values[0]), 1U));
+  }
+  return std::nullopt;
+}
+
+void DirectoryPeriods::add_path(std::string_view path) {
+  if (const auto directory = find_timed_directory(path)) {
+    uint32_t& seconds = periods_[directory->first];
+    seconds = std::gcd(seconds, directory->second);
+  }
+}
+
+uint32_t DirectoryPeriods::get_period_seconds(std::string_view path) const {
+  const auto directory = find_timed_directory(path);
+  return directory ? periods_.at(directory->first) : 0;
+}
+
+std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path,
+                                                   uint32_t period_seconds) {
+  const std::vector<DirectoryTime> times = list_directory_times(spec, path, period_seconds);
   if (times.empty()) return std::nullopt;
   const TimeFilter filter(spec);
   const DirectoryTime& time = times[0];
@@ -190,7 +245,7 @@ std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::s
 
 std::optional<std::string> find_partition_time(const InputSpec& spec, std::string_view path) {
   std::optional<std::string> texts;
-  for (const DirectoryTime& time : list_directory_times(spec, path))
+  for (const DirectoryTime& time : list_directory_times(spec, path, /*period_seconds=*/0))
     texts = texts.value_or("") + time.text + '/';
   return texts;
 }

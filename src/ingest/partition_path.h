@@ -1,6 +1,7 @@
 // Hive-style KEY=VALUE directories, which can hold the time of all rows of the files below them. Pure.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +19,26 @@ struct PartitionValue {
 // From the outermost directory to the innermost.
 std::vector<PartitionValue> parse_partition_values(std::string_view path);
 
+// A directory such as "dt=2024-01-31 00:00:00" stands for a day, an hour or some minutes. Its period is the
+// longest of these at which all directories of its table and key start.
+class DirectoryPeriods {
+ public:
+  explicit DirectoryPeriods(const InputSpec& spec)
+      : has_bounds_(!spec.since().empty() || !spec.until().empty()), is_node_local_(spec.node_local()) {}
+
+  void add_path(std::string_view path);
+  // Of the innermost directory with a time of day, or 0. All paths have been added.
+  uint32_t get_period_seconds(std::string_view path) const;
+
+ private:
+  // That directory's table and key, and the longest period in seconds that may start at its time.
+  std::optional<std::pair<std::string, uint32_t>> find_timed_directory(std::string_view path) const;
+
+  bool has_bounds_;
+  bool is_node_local_;
+  std::map<std::string, uint32_t> periods_;  // by table and key
+};
+
 // What --since and --until decide from the directories of a path alone.
 struct PartitionSelection {
   std::string key;   // selects the directory as --time-column
@@ -27,8 +48,10 @@ struct PartitionSelection {
 };
 
 // Absent if the job reads no time, or if `path` has no directory whose key is --time-column or, without that
-// option, a usual name of a time.
-std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path);
+// option, a usual name of a time. Without `period_seconds` of DirectoryPeriods, the period is the longest
+// possible.
+std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path,
+                                                   uint32_t period_seconds = 0);
 
 // Equal for two paths whose directories state the same times. Absent if select_partition is.
 std::optional<std::string> find_partition_time(const InputSpec& spec, std::string_view path);

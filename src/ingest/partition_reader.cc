@@ -84,8 +84,9 @@ class PartitionReader : public RowReader {
 }  // namespace
 
 std::unique_ptr<RowReader> PartitionReaderFactory::open_reader(const std::string& path,
+                                                               uint32_t period_seconds,
                                                                const FileOpener& open_file) {
-  const std::optional<PartitionSelection> partition = select_partition(spec_, path);
+  const std::optional<PartitionSelection> partition = select_partition(spec_, path, period_seconds);
   if (!partition) return open_file(spec_);
   const bool is_named = !spec_.time_column().empty();
   if (!partitioned_spec_) {

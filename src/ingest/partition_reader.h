@@ -19,7 +19,9 @@ class PartitionReaderFactory {
   // `spec` outlives the factory, which outlives its readers.
   explicit PartitionReaderFactory(const InputSpec& spec) : spec_(spec) {}
 
-  std::unique_ptr<RowReader> open_reader(const std::string& path, const FileOpener& open_file);
+  // `period_seconds` is from DirectoryPeriods.
+  std::unique_ptr<RowReader> open_reader(const std::string& path, uint32_t period_seconds,
+                                         const FileOpener& open_file);
 
  private:
   const InputSpec& spec_;

@@ -68,8 +68,8 @@ SplitPattern unescape_prefix(const std::string& pattern, size_t literal_size) {
 // Collects the regular files that paths denote.
 class PathExpander {
  public:
-  PathExpander(InputFileSystem& file_system, DeliveryCheck& delivery_check)
-      : file_system_(file_system), delivery_check_(delivery_check) {}
+  PathExpander(InputFileSystem& file_system, DeliveryCheck& delivery_check, bool checks_directories)
+      : file_system_(file_system), delivery_check_(delivery_check), checks_directories_(checks_directories) {}
 
   // Returns the number of files that `pattern` denotes. A path that exists is never read as a glob, and
   // neither are the first `literal_size` bytes.
@@ -127,7 +127,7 @@ class PathExpander {
     const std::string directory_path = directory == "/" ? directory : pattern.substr(0, name_begin - 1);
     const std::vector<PathInfo> entries = file_system_.list_directory(directory_path);
     size_t file_count = 0;
-    directory_check_.check_entries(directory_path, entries);
+    if (checks_directories_) directory_check_.check_entries(directory_path, entries);
     delivery_check_.add_entries(directory_path, entries);
     if (is_recursive && name_end < pattern.size()) {
       file_count += add_glob(directory + pattern.substr(name_end + 1), directory.size(), depth);
@@ -160,7 +160,7 @@ class PathExpander {
       if (!arrow::util::ValidateUTF8(path)) {
         throw Error(ErrorCode::kInvalidInput, "{:?}: the path is not valid UTF-8", path);
       }
-      directory_check_.check_ancestors(path);
+      if (checks_directories_) directory_check_.check_ancestors(path);
       if (files_.emplace(path, info.file).second) limit_check_.add_path(path);
       return 1;
     }
@@ -171,7 +171,7 @@ class PathExpander {
     check_depth(path, depth);
     if (!is_s3_uri(path)) protected_path_check_.check_path(path);
     const std::vector<PathInfo> entries = file_system_.list_directory(path);
-    directory_check_.check_entries(path, entries);
+    if (checks_directories_) directory_check_.check_entries(path, entries);
     delivery_check_.add_entries(path, entries);
     size_t file_count = 0;
     for (const PathInfo& entry : entries) {
@@ -182,6 +182,7 @@ class PathExpander {
 
   InputFileSystem& file_system_;
   DeliveryCheck& delivery_check_;
+  bool checks_directories_;
   DirectoryCheck directory_check_{file_system_};
   InputLimitCheck limit_check_;
   ProtectedPathCheck protected_path_check_;
@@ -191,10 +192,11 @@ class PathExpander {
 }  // namespace
 
 std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
-                                                     const std::filesystem::path& base_directory) {
+                                                     const std::filesystem::path& base_directory,
+                                                     bool accepts_unfinished_delivery) {
   arrow::util::InitializeUTF8();
   DeliveryCheck delivery_check(file_system, spec);
-  PathExpander expander(file_system, delivery_check);
+  PathExpander expander(file_system, delivery_check, !accepts_unfinished_delivery);
   std::string problem;
   for (const std::string& path : spec.paths()) {
     const std::string pattern =
@@ -210,7 +212,12 @@ std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_syste
   std::map<std::string, ListedFile> files = expander.take_files();
   if (!problem.empty())
     throw Error(files.empty() ? ErrorCode::kNotFound : ErrorCode::kInvalidInput, "{}", problem);
-  delivery_check.check_files(files);
+  // It also removes the files in transit that the frozen input lacks.
+  try {
+    delivery_check.check_files(files);
+  } catch (const Error&) {
+    if (!accepts_unfinished_delivery) throw;
+  }
   mark_empty_files(file_system, spec, delivery_check, files);
   return files;
 }

@@ -12,8 +12,9 @@ namespace roundtrip {
 //
 // Throws kInvalidInput if a path is unreadable or fails a DirectoryCheck, a DeliveryCheck or an
 // InputLimitCheck. Unless the input is node-local, throws kNotFound if no path matches a file, and
-// kInvalidInput if only some do.
+// kInvalidInput if only some do. `accepts_unfinished_delivery` is as in ListInputRequest.
 std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
-                                                     const std::filesystem::path& base_directory);
+                                                     const std::filesystem::path& base_directory,
+                                                     bool accepts_unfinished_delivery);
 
 }  // namespace roundtrip

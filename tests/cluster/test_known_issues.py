@@ -3,7 +3,6 @@
 import dataclasses
 import itertools
 import struct
-import threading
 from functools import partial
 
 import psutil
@@ -141,30 +140,3 @@ def test_second_hang_of_a_disk_is_reported_as_soon_as_the_first(program, tmp_pat
             set_disk_fault(DiskFault.NONE)
             wait_until(lambda: not get_disk_fault(), "the hang has ended")
     assert messages[0] == messages[1]
-
-
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a change during a read counts as a node's fault"
-)
-def test_file_with_changing_attributes_ends_the_job(program, tmp_path):
-    path = write_edges(tmp_path / "transfers.csv", [(str(index), str(index + 1)) for index in range(500_000)])
-    stop_event = threading.Event()
-
-    def change_attributes():
-        while not stop_event.wait(0.001):
-            path.chmod(0o644)
-
-    def get_settled_state():
-        state = cluster.client.get_status("job")["state"]
-        return state if state in ("complete", "failed", "stalled") else None
-
-    thread = threading.Thread(target=change_attributes)
-    with LocalCluster(program, tmp_path / "cluster", nodes=2, threads=1) as cluster:
-        thread.start()
-        try:
-            cluster.client.submit_job("job", path)
-            state = wait_until(get_settled_state, "the job ends or stalls", interval_seconds=0.2)
-        finally:
-            stop_event.set()
-            thread.join()
-    assert state != "stalled"

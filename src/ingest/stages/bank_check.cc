@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "ingest/directory_columns.h"
+
 namespace roundtrip {
 namespace {
 
@@ -89,9 +91,11 @@ std::string format_column_options(const BankColumns& columns, int part_count, bo
   std::string options;
   for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
     for (int index = columns.names_size() - 2 * part_count + role; index < columns.names_size(); index += 2) {
+      const bool is_named =
+          (uses_names && !columns.names(index).empty()) || columns.indices(index) == kDirectoryColumnIndex;
       options += fmt::format(
           " --{}-column {}", kColumnRoleNames[role],
-          uses_names ? quote_excerpt(columns.names(index)) : std::to_string(columns.indices(index) + 1));
+          is_named ? quote_excerpt(columns.names(index)) : std::to_string(columns.indices(index) + 1));
     }
   }
   return options;
@@ -182,12 +186,12 @@ void check_no_bank_conflict(std::span<const IngestTaskResult> results, const Ing
   const BankColumns& columns = input.bank_columns(0);
   // A position would select another column in a file with another layout.
   const bool uses_names = input.bank_columns_size() > 1 || input.column_choices().choices_size() > 1;
-  throw Error(
-      ErrorCode::kInvalidInput,
-      "{}, in the bank columns of files such as {}; pass{} if these are two accounts, or{} if they are one",
-      least->description(), columns.path(),
-      format_column_options(columns, columns.names_size() / 2, uses_names),
-      format_column_options(columns, 1, uses_names));
+  throw Error(ErrorCode::kInvalidInput,
+              "{}, in the bank columns or directories of files such as {}; pass{} if these are two accounts, "
+              "or{} if they are one",
+              least->description(), columns.path(),
+              format_column_options(columns, columns.names_size() / 2, uses_names),
+              format_column_options(columns, 1, uses_names));
 }
 
 }  // namespace roundtrip

@@ -2,6 +2,7 @@
 // the split starts on a row, nor how many rows the others rejected. It returns what read_outcome.h needs.
 #include "base/compute_pool.h"
 #include "ingest/column_forms.h"
+#include "ingest/directory_columns.h"
 #include "ingest/file_format.h"
 #include "ingest/file_version_check.h"
 #include "ingest/input_file.h"
@@ -37,6 +38,7 @@ std::vector<InputSplit> list_splits(const TaskContext& context, const IngestPara
     split.mutable_file()->set_modified_ns(copy->modified_ns());
     split.mutable_file()->set_change_token(copy->change_token());
     split.mutable_file()->set_inode(copy->inode());
+    split.set_directory_period_seconds(range.directory_period_seconds());
     split.set_begin(range.begin());
     split.set_end(is_unsplit ? range.file().size() : range.end());
   }
@@ -48,6 +50,7 @@ FileVersions get_file_versions(const TaskContext& context, const FileVersionChec
   versions.set_node(context.node_address);
   versions.set_change_token_hash(version_check.hash_change_tokens());
   versions.set_has_unlisted_token(version_check.has_unlisted_token());
+  versions.set_changed_path(version_check.get_changed_path());
   return versions;
 }
 
@@ -73,9 +76,9 @@ class SplitScanner {
         // A change to the file explains a read failure better than the failure itself does.
         if (error.get_code() == ErrorCode::kInvalidInput)
           version_check_.check_file(file_system_, split.file());
-        throw;
+        if (version_check_.get_changed_path().empty()) throw;
       }
-      if (!is_continuing) break;
+      if (!is_continuing || !version_check_.get_changed_path().empty()) break;
     }
     for (const InputSplit& split : splits_) version_check_.check_file(file_system_, split.file());
     writer_.finish(result_);
@@ -92,11 +95,10 @@ class SplitScanner {
   // Returns false if the task must stop reading.
   bool try_read_split(const InputSplit& split) {
     const uint64_t split_bytes = split.end() - split.begin();
-    const auto reader = reader_factory_.open_reader(split.file().path(), [&](const InputSpec& spec) {
-      is_parquet_split_ = is_parquet_file(file_system_, split.file());
-      return is_parquet_split_ ? open_parquet_reader(file_system_, spec, split)
-                               : open_text_reader(file_system_, spec, split);
-    });
+    const auto reader = reader_factory_.open_reader(
+        split.file().path(), split.directory_period_seconds(), [&](const InputSpec& spec) {
+          return open_split_reader(file_system_, spec, split, &is_parquet_split_);
+        });
     const uint64_t previous_read_count = result_.rows().read();
     const std::optional<ColumnChoice> choice = reader->get_column_choice();
     if (choice) add_column_choice(*result_.mutable_column_choices(), *choice);

@@ -11,6 +11,7 @@
 #include "ingest/account_spelling.h"
 #include "ingest/column_forms.h"
 #include "ingest/exclusion_set.h"
+#include "ingest/id_labels.h"
 #include "ingest/stages/key_chunks.h"
 
 namespace roundtrip {
@@ -19,6 +20,7 @@ namespace {
 constexpr uint32_t kUpperCaseFeature = 1;
 constexpr uint32_t kLowerCaseFeature = 2;
 constexpr uint32_t kOtherFeature = 4;
+constexpr uint64_t kAccountsPerPairedAccountMax = 3;
 
 struct Spelling {
   bool is_excluded;
@@ -74,10 +76,11 @@ void visit_compared_forms(std::string_view id, const IngestParameters& parameter
 
 uint64_t compute_form_hash(std::string_view form) { return AccountView::parse_text(form).compute_hash(); }
 
-// A record is a key, the hash of its normalized form, and whether it is excluded.
+// A record is a key, the hash of its normalized form, and a tag: whether it is excluded, or with a
+// `labelled_part` its LabelKind.
 void read_spellings(TaskContext& context, auto visit) {
   read_key_records<AccountKey>(context.runtime, 0, context.task_index, [&](AccountKey key, RecordTail& tail) {
-    visit(key, load_unaligned<uint64_t>(tail.input), tail.input[sizeof(uint64_t)] != 0);
+    visit(key, load_unaligned<uint64_t>(tail.input), tail.input[sizeof(uint64_t)]);
     tail.input += sizeof(uint64_t) + 1;
   });
 }
@@ -109,6 +112,44 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
   return std::nullopt;
 }
 
+void check_hash_memory(const TaskContext& context, uint64_t bytes) {
+  if (bytes <= context.memory_bytes) return;
+  throw Error(ErrorCode::kOutOfMemory,
+              "ingest needs more than {} bytes to compare the account IDs of one shard",
+              context.memory_bytes);
+}
+
+// Counts the numbers that occur both with and without a label, and describes the one with the least hash.
+IngestTaskResult compare_labels(TaskContext& context) {
+  constexpr uint64_t kKindMask = 3;
+  Array<uint64_t> entries;  // hashes whose lowest bits are the LabelKind
+  read_spellings(context, [&](AccountKey, uint64_t hash, uint8_t label_kind) {
+    entries.push_back((hash & ~kKindMask) | label_kind);
+    check_hash_memory(context, entries.size_bytes());
+  });
+  sort_unique_keys(entries);
+  IngestTaskResult result;
+  std::optional<uint64_t> least_hash;
+  for (size_t index = 1; index < entries.size(); ++index) {
+    if (entries[index - 1] != (entries[index] & ~kKindMask)) continue;
+    result.set_label_pair_count(result.label_pair_count() + 1);
+    if (static_cast<LabelKind>(entries[index] & kKindMask) == LabelKind::kAccount)
+      result.set_has_account_label(true);
+    if (!least_hash) least_hash = entries[index - 1];
+  }
+  if (!least_hash) return result;
+  std::array<std::string, 2> ids;  // the least without and with a label
+  read_spellings(context, [&](AccountKey key, uint64_t hash, uint8_t label_kind) {
+    if ((hash & ~kKindMask) != *least_hash) return;
+    AccountTextBuffer text;
+    const std::string id = key.unpack_account(text).to_string();
+    if (std::string& least_id = ids[label_kind != 0]; least_id.empty() || id < least_id) least_id = id;
+  });
+  result.mutable_spelling_conflict()->set_description(
+      describe_form_conflict({false, ids[0]}, {false, ids[1]}));
+  return result;
+}
+
 }  // namespace
 
 uint32_t find_spelling_features(AccountView account) {
@@ -133,16 +174,21 @@ bool is_spelling_conflict_possible(uint32_t features) {
 
 IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& parameters) {
   KeyChunkWriter writer(context.runtime, 0, parameters.shard_count());
-  const auto write_record = [&](uint64_t hash, AccountKey key, bool is_excluded) {
+  const auto write_record = [&](uint64_t hash, AccountKey key, uint8_t tag) {
     const uint32_t shard = select_bucket(hash, parameters.shard_count());
     const KeyCodec codec = writer.select_codec(key.get_token());
     uint8_t* output =
         codec.write_key(writer.reserve(shard, codec.get_encoded_size(key) + sizeof(hash) + 1), key);
     store_unaligned(output, hash);
-    output[sizeof(hash)] = is_excluded;
+    output[sizeof(hash)] = tag;
     writer.commit(shard, output + sizeof(hash) + 1);
   };
   const auto write_spelling = [&](AccountView account, AccountKey key, bool is_excluded) {
+    if (parameters.has_labelled_part()) {
+      const auto [form, label_kind] =
+          remove_part_label(account.to_string(), parameters.labelled_part(), parameters.spec());
+      return write_record(compute_form_hash(form), key, static_cast<uint8_t>(label_kind));
+    }
     if (account.is_integer()) return write_record(account.compute_hash(), key, is_excluded);
     visit_compared_forms(account.get_non_integer(), parameters, [&](const std::string& form) {
       write_record(compute_form_hash(form), key, is_excluded);
@@ -152,7 +198,7 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
   read_key_records<AccountKey>(context.runtime, 0, 0, [&](AccountKey key, RecordTail&) {
     write_spelling(key.unpack_account(text), key, /*is_excluded=*/false);
   });
-  if (context.task_index == 0 && parameters.ignored_id_features() == 0) {
+  if (context.task_index == 0 && parameters.ignored_id_features() == 0 && !parameters.has_labelled_part()) {
     for (const auto exclusions = get_exclusions(context, parameters);
          const AccountView account : *exclusions) {
       if (!account.is_integer() && account.get_non_integer().size() > kAccountIdBytesMax) continue;
@@ -165,14 +211,12 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
 }
 
 IngestTaskResult compare_spellings(TaskContext& context, const IngestParameters& parameters) {
+  if (parameters.has_labelled_part()) return compare_labels(context);
   Array<uint64_t> hashes;
   Array<uint64_t> excluded_hashes;
   read_spellings(context, [&](AccountKey, uint64_t hash, bool is_excluded) {
     (is_excluded ? excluded_hashes : hashes).push_back(hash);
-    if (hashes.size_bytes() + 2 * excluded_hashes.size_bytes() <= context.memory_bytes) return;
-    throw Error(ErrorCode::kOutOfMemory,
-                "ingest needs more than {} bytes to compare the account IDs of one shard",
-                context.memory_bytes);
+    check_hash_memory(context, hashes.size_bytes() + 2 * excluded_hashes.size_bytes());
   });
   // The exclusion list may have several spellings of an ID.
   sort_unique_keys(excluded_hashes);
@@ -188,6 +232,23 @@ IngestTaskResult compare_spellings(TaskContext& context, const IngestParameters&
     result.set_spelling_conflict_count(result.spelling_conflict_count() + 1);
   }
   return result;
+}
+
+void check_no_label_conflict(std::span<const IngestTaskResult> results, const LabelledPart& part,
+                             uint64_t account_count) {
+  uint64_t pair_count = 0;
+  std::string description;
+  for (const IngestTaskResult& result : results) {
+    if (pair_count == 0) description = result.spelling_conflict().description();
+    pair_count += result.label_pair_count();
+  }
+  // Customers "C1" to "C9000" may pay the merchants 1 to 200, whose numbers coincide because both are
+  // counters.
+  const bool marks_kind = part.is_on_one_endpoint &&
+                          2 * pair_count * kAccountsPerPairedAccountMax < account_count &&
+                          std::ranges::none_of(results, &IngestTaskResult::has_account_label);
+  if (pair_count >= kFormConflictCountMin && !marks_kind)
+    throw Error(ErrorCode::kInvalidInput, "{}", description);
 }
 
 }  // namespace roundtrip

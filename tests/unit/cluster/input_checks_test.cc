@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/coordinator/steps/input_check.h"
+#include "cluster/coordinator/steps/input_confirmation.h"
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/resubmission_check.h"
 #include "ingest/freeze.h"
@@ -19,6 +20,7 @@ struct InputView {
   uint64_t change_token = 1;
   double ready_time = 0;  // until which its listing runs
   std::optional<ErrorCode> check_error_code;
+  bool has_file_in_transit = false;
 };
 
 class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
@@ -84,6 +86,7 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
   std::array<InputView, kNodeCount> views;
   CoordinatorContext context{*this, {}, 2};
   Job* job = nullptr;
+  std::set<uint64_t> listing_ids;
 
  private:
   double get_time_seconds() const override { return now_; }
@@ -101,6 +104,9 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     CommandReply reply;
     *reply.mutable_listing() = make_listing(view);
     if (view.file_count == 0) reply.set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+    if (command.has_list_input()) listing_ids.insert(command.list_input().listing_id());
+    if (view.has_file_in_transit && !command.list_input().accepts_unfinished_delivery())
+      reply.set_error_code(static_cast<uint32_t>(ErrorCode::kInvalidInput));
     if (command.has_check_input() && view.check_error_code)
       reply.set_error_code(static_cast<uint32_t>(*view.check_error_code));
     deliveries_.emplace_back([=] { on_reply(std::nullopt, reply); });
@@ -152,6 +158,32 @@ TEST_F(InputChecksTest, NodesWithoutTheMountDoNotProveARemoval) {
   freeze_job_input();
   for (NodeIndex node = 0; node < 8; ++node) context.membership.mark_down(node, "test");
   EXPECT_THAT(resubmit_job(), testing::HasSubstr("is down"));
+}
+
+TEST_F(InputChecksTest, NextCoordinatorContinuesTheListing) {
+  for (int term = 0; term < 3; ++term) InputFreezer(context, *job).advance_step();
+  EXPECT_EQ(listing_ids.size(), 1);
+  context.jobs.change_state(*job, JOB_CANCELLED);
+  context.jobs.change_state(*job, JOB_QUEUED);
+  freeze_job_input();
+  EXPECT_EQ(listing_ids.size(), 2);
+}
+
+TEST_F(InputChecksTest, NewFileInTransitDelaysOnlyANewFrozenInput) {
+  freeze_job_input();
+  for (InputView& view : views) view.has_file_in_transit = true;
+  InputConfirmation unchanged(context, *job, {});
+  poll_until([&] { return unchanged.poll_completion(); });
+  EXPECT_FALSE(unchanged.find_rewrite());
+
+  for (InputView& view : views) view.change_token += 100;
+  InputConfirmation rewritten(context, *job, {});
+  poll_until([&] { return rewritten.poll_completion() || job->stall; });
+  EXPECT_TRUE(job->stall);
+  for (InputView& view : views) view.has_file_in_transit = false;
+  poll_until([&] { return rewritten.poll_completion(); });
+  EXPECT_TRUE(rewritten.find_rewrite());
+  EXPECT_FALSE(job->stall);
 }
 
 }  // namespace

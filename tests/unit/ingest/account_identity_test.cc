@@ -206,5 +206,94 @@ TEST_F(AccountIdentityTest, NeverGuessesWhetherAPointSeparatesThousands) {
   EXPECT_EQ(ingest_text(text).edges, (EdgeSet{{"12", "13"}}));
 }
 
+TEST_F(AccountIdentityTest, ComparesBanksInDirectoriesAndReadsThemAsParts) {
+  struct Case {
+    std::array<std::pair<const char*, const char*>, 2> files;  // the directory and the text
+    std::array<const char*, 2> accounts;
+  };
+  const Case cases[] = {
+      {{{{"from_bank=A/to_bank=B", "src,dst\n1,2\n"}, {"from_bank=B/to_bank=C", "src,dst\n2,1\n"}}},
+       {"src", "dst"}},
+      {{{{"from_bank=A", "to_bank,src,dst\nB,1,2\n"}, {"from_bank=B", "to_bank,src,dst\nC,2,1\n"}}},
+       {"src", "dst"}},
+      {{{{"to_bank=B/x", "src,dst,from_bank\n1,2,A\n"}, {"y", "src,dst,from_bank,to_bank\n2,1,B,C\n"}}},
+       {"src", "dst"}},
+      {{{{"from_bank=A/to_bank=B", "1,2\n"}, {"from_bank=B/to_bank=C", "2,1\n"}}}, {"1", "2"}}};
+  for (const auto& [files, accounts] : cases) {
+    for (const bool is_parquet : {false, true}) {
+      if (is_parquet && is_digit(accounts[0][0])) continue;
+      SCOPED_TRACE(files[0].second);
+      remove_path("in");
+      for (const auto& [name, text] : files)
+        write_file(fmt::format("in/{}/part", name), is_parquet ? convert_to_parquet(text) : text);
+      spec.Clear();
+      expect_refusal(R"(account "1" occurs at the banks "A" and "C")");
+      spec.add_source_column(accounts[0]);
+      spec.add_target_column(accounts[1]);
+      EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}, {"2", "1"}}));
+      spec.Clear();
+      for (const char* name : {"from_bank", accounts[0]}) spec.add_source_column(name);
+      for (const char* name : {"to_bank", accounts[1]}) spec.add_target_column(name);
+      EXPECT_EQ(ingest_files().edges, (EdgeSet{{"A:1", "B:2"}, {"B:2", "C:1"}}));
+    }
+  }
+}
+
+TEST_F(AccountIdentityTest, EqualFilesOfTwoBanksAreNoCopies) {
+  for (const char* bank : {"A", "B"})
+    write_file(fmt::format("in/from_bank={}/to_bank=C/a.csv", bank), "src,dst\n1,2\n");
+  spec.set_expect_files(2);
+  expect_refusal(
+      R"(--source-column "from_bank" --source-column 1 --target-column "to_bank" --target-column 2)");
+  for (const char* name : {"from_bank", "1"}) spec.add_source_column(name);
+  for (const char* name : {"to_bank", "2"}) spec.add_target_column(name);
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"A:1", "C:2"}, {"B:1", "C:2"}}));
+}
+
+TEST_F(AccountIdentityTest, AcceptsBankDirectoriesWithoutAConflict) {
+  write_file("in/dt=2026-01-05/from_bank=A/to_bank=B/a.csv", "src,dst\n1,2\n");
+  write_file("in/dt=2026-01-05/from_bank=B/to_bank=__HIVE_DEFAULT_PARTITION__/a.csv", "src,dst\n2,1\n");
+  write_file("in/dt=2026-01-05/from_bank=X/a.csv", "from_bank,src,to_bank,dst\nA,1,C,3\n");
+  write_file("in/dt=2026-01-04/bank=Y/a.csv", "src,dst\n3,1\n");
+  EXPECT_EQ(ingest_files().edges.size(), 4);
+  spec.set_since("2026-01-05");
+  EXPECT_EQ(ingest_files().edges.size(), 3);
+}
+
+TEST_F(AccountIdentityTest, RefusesALabelOnAWholeColumn) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"ACC-{}", "{}"}, {"{}", "C{:08}"}, {"{}@bank", "{}"}, {"acct_f6b{}a", "f6b{}a"}};
+  for (const auto& [first, second] : cases) {
+    SCOPED_TRACE(first);
+    const std::string path = write_file("columns/a.csv", format_ring(first, second));
+    for (const uint64_t split_count : {1, 7, 200}) {
+      EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
+                  throws_bad_input("--ids distinct"));
+    }
+    spec.set_ids("distinct");
+    EXPECT_EQ(ingest_files("columns").summary.account_count(), 120);
+    spec.clear_ids();
+  }
+  write_file("in/a.csv", format_ring("C{}", "C{}", 0, 30));
+  write_file("in/b", convert_to_parquet(format_ring("{}", "{}", 30, 60)));
+  expect_refusal("in different forms");
+}
+
+TEST_F(AccountIdentityTest, AcceptsALabelThatMarksAKindOfAccount) {
+  const auto format_payments = [](std::string_view label) {
+    std::string text = "src,dst\n";
+    for (int id = 1; id <= 600; ++id) text += fmt::format("{}{},{}\n", label, id, 1 + id % 50);
+    return text;
+  };
+  EXPECT_EQ(ingest_text(format_payments("C")).summary.account_count(), 650);
+  EXPECT_THAT([&] { ingest_text(format_payments("ACC-")); }, throws_bad_input("in different forms"));
+  write_file("in/a.csv", format_ring("C{}", "M{}"));
+  write_file("in/b.csv", format_ring("7{}", "7{}"));
+  EXPECT_EQ(ingest_files().summary.account_count(), 180);
+  EXPECT_EQ(
+      ingest_text(format_ring("C{}", "{}") + format_ring("{}", "C{}").substr(8)).summary.account_count(),
+      120);
+}
+
 }  // namespace
 }  // namespace roundtrip

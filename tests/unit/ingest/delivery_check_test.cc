@@ -3,6 +3,9 @@
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
 
+#include <boost/crc.hpp>
+#include <boost/endian/buffers.hpp>
+
 #include "ingest/input_spec.h"
 #include "unit/ingest/table_fixture.h"
 
@@ -90,7 +93,7 @@ TEST_F(DeliveryCheckTest, ManifestWaitsForTheReplacementOfAFile) {
 }
 
 TEST_F(DeliveryCheckTest, AcceptsFilesThatAccompanyADelivery) {
-  for (const char* name : {"day.csv", "day.csv.20260105", "day.csv.5f3a9c1e"})
+  for (const char* name : {"day.csv", "day.csv.20260105", "day.2026.5f3a9c1e"})
     write_file(std::string("in/") + name, kFirstPart);
   for (const char* name :
        {".day.csv.sha256", ".day.csv.MD5SUM", ".day.csv.digest", "SUCCESS.txt", "errors.log"})
@@ -252,6 +255,91 @@ TEST_F(DeliveryCheckTest, CopyNeverStandsInForAMissingFile) {
   write_file("b/in/part-1", "src,dst\n");
   EXPECT_THAT(freeze_nodes("part-0\npart-1\n").wait_reason, HasSubstr("is missing"));
   EXPECT_THAT(freeze_nodes("8 part-0\n12 part-1\n").wait_reason, HasSubstr("is missing"));
+}
+
+TEST_F(DeliveryCheckTest, TellsAHashSuffixFromATemporaryName) {
+  write_file("in/b.csv.6ef5b5da", kSecondPart);
+  expect_refusal("if the suffix is a hash");
+  EXPECT_EQ(ingest_files("in/b.csv.6ef5b5da").edges.size(), 1);
+  write_file("in/a.csv.0c1d22f7", kFirstPart);
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+  write_file("in/c.csv", "src,dst\n3,1\n");
+  for (const char* path : {"in", "in/*.csv"}) expect_refusal("a.csv is still being written", path);
+  parse_manifest("a.csv.0c1d22f7\nb.csv.6ef5b5da\nc.csv\n", spec);
+  EXPECT_EQ(ingest_files().edges.size(), 3);
+}
+
+TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
+  const auto write_part = [&](const std::string& name, std::string_view content) {
+    boost::crc_32_type checksum;
+    checksum.process_bytes(content.data(), content.size());
+    const boost::endian::big_uint32_buf_t bytes(checksum.checksum());
+    write_file("in/." + name + ".crc",
+               std::string("crc\0\0\0\2\0", 8) + std::string(bytes.data(), bytes.data() + 4));
+    return std::filesystem::path(write_file("in/" + name, content));
+  };
+  write_part("a.csv", kFirstPart);
+  const std::filesystem::path path = write_part("b.csv", kSecondPart);
+  write_file("in/._SUCCESS.crc", std::string("crc\0\0\0\2\0", 8));
+  std::filesystem::rename(path, path.parent_path() / "transfers.csv");
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+  write_file("in/transfers.csv", "src,dst\n3,1\n");
+  for (const char* pattern : {"in", "in/*.csv"}) expect_refusal("b.csv: the file is missing", pattern);
+  EXPECT_EQ(ingest_files("in/a.csv").edges.size(), 1);
+  write_file("in/b.csv.gz", "only listed");
+  EXPECT_EQ(list_path("in").files_size(), 3);
+}
+
+TEST_F(DeliveryCheckTest, RefusesALeftoverPartWithAnotherHash) {
+  for (const char* name :
+       {"train-00000-of-00002-cd34.csv", "train-00001-of-00002-ef56.csv", "test-00000-of-00001-ab12.csv",
+        "run-0-of-2-77aa.csv", "run-1-of-2-77aa.csv", "run-0-of-1-88bb.csv",
+        "out-00000-of-00001-20260105.csv", "out-00000-of-00001-20260106.csv"})
+    write_file(std::string("in/") + name, kFirstPart);
+  EXPECT_EQ(list_path("in").files_size(), 8);
+  for (const auto& [name, message] : {std::pair("in/train-00000-of-00001-ab12.csv", "another part count"),
+                                      std::pair("in/test-00000-of-00001-9f3c.csv", "the same part")}) {
+    write_file(name, kSecondPart);
+    expect_refusal(message);
+    remove_path(name);
+  }
+}
+
+TEST_F(DeliveryCheckTest, CountAnnouncesPartsUnderAnyName) {
+  for (const char* format : {"transfers-{}-of-3.csv", "transfers_{}_of_3.csv", "transfers {} of 3.csv",
+                             "part{}of3.csv", "day-20260105-{}-of-3.csv"}) {
+    remove_path("in");
+    for (const int number : {1, 3}) write_file("in/" + fmt::format(fmt::runtime(format), number), kFirstPart);
+    expect_refusal(fmt::format(fmt::runtime(format), 2) + ": the file is missing");
+  }
+  for (const char* name : {"month-1-of-12.csv", "Q1-of-4.csv", "transfers-05-of-31.csv", "sample-1-of-10.csv",
+                           "x1of3k.csv", "transfers-3-of-2026.csv", "proof-of-7.csv"})
+    write_file(std::string("valid/") + name, kFirstPart);
+  EXPECT_EQ(list_path("valid").files_size(), 7);
+}
+
+TEST_F(DeliveryCheckTest, FindsEvidenceBesideInaccessibleHiddenEntries) {
+  write_file("in/day.csv", kFirstPart);
+  write_file("in/day.csv.part", kSecondPart);
+  for (int index = 0; index < 100; ++index) {
+    // The target's name is too long, which is an error for any user.
+    std::filesystem::create_symlink(std::string(300, 'x'),
+                                    directory.get_path() / fmt::format("in/.link{}", index));
+  }
+  expect_refusal("day.csv is still being written", "in/day.csv");
+}
+
+TEST_F(DeliveryCheckTest, NodeCannotRuleOutATimeColumnOnOtherNodes) {
+  spec.set_node_local(true);
+  spec.set_expect_files(2);
+  spec.set_since("2026-01-02");
+  write_file("in/date=2026-01-01/b.csv.part", kSecondPart);
+  write_file("in/date=2025-01-01/a.csv", kFirstPart);
+  EXPECT_EQ(list_path("in").files_size(), 1);
+  write_file("in/date=2026-01-01/b.csv", kFirstPart);
+  EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "still being written"));
+  spec.set_time_column("date");
+  EXPECT_EQ(list_path("in").files_size(), 2);
 }
 
 }  // namespace

@@ -49,6 +49,31 @@ TEST_F(ListingSnapshotTest, InputThatKeepsChangingIsUnavailable) {
               throws_error(ErrorCode::kUnavailable, "keep changing"));
 }
 
+TEST_F(ListingSnapshotTest, FileWhoseAttributesKeepChangingIsRefused) {
+  const std::string path = write_file("current/a.csv", "1,2\n");
+  const auto change_mode = [&](const std::string&) { fs::permissions(path, fs::perms::owner_all); };
+  EXPECT_THAT([&] { list_input(request, directory.get_path(), change_mode); },
+              throws_bad_input("attributes keep changing"));
+}
+
+TEST_F(ListingSnapshotTest, ListingOfFrozenFilesAcceptsALaterDelivery) {
+  for (const char* name : {"a.csv", "b.csv.part", "_temporary/0/c.csv"})
+    write_file(std::string("current/") + name, "1,2\n");
+  request.set_accepts_unfinished_delivery(true);
+  EXPECT_THAT(list_input(request, directory.get_path()).files(0).path(), testing::EndsWith("/a.csv"));
+}
+
+TEST_F(ListingSnapshotTest, SecondRequestWithTheSameIdContinuesTheListing) {
+  write_file("current/a.csv", "1,2\n");
+  ListingService service(directory.get_path());
+  request.set_omits_files(true);
+  while (!service.fetch_page(request).has_digest()) request.clear_spec();
+  write_file("current/b.csv", "2,1\n");
+  request.mutable_spec()->add_paths("current");
+  request.set_omits_files(false);
+  EXPECT_EQ(service.fetch_page(request).files_size(), 1);
+}
+
 TEST_F(ListingSnapshotTest, DataDirectoryIsNoPattern) {
   write_file("node[1]/a.csv", "");
   write_file("node1/b.csv", "");

@@ -49,6 +49,20 @@ TEST_F(ParquetLayoutTest, NeverReadsAnAmountAsAnEndpoint) {
   EXPECT_EQ(ingest_files("table").edges, (EdgeSet{{"1", "2"}}));
 }
 
+TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowAnUnrelatedKey) {
+  for (const char* header : {"sender,counterparty", "src,other"}) {
+    for (const char* name :
+         {"region=eu", "env=prod/transfers", "account=123/transfers", "bucket=3/ds=20260105"}) {
+      remove_path("in");
+      write_file(std::string("in/") + name + "/a.parquet",
+                 convert_to_parquet(header + std::string("\n1,2\n")));
+      EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}})) << name;
+    }
+  }
+  write_file("unknown/empfaenger=7/a.parquet", convert_to_parquet("src,other\n1,2\n"));
+  expect_refusal("the directory key \"empfaenger\"", "unknown");
+}
+
 TEST_F(ParquetLayoutTest, ReadsDictionariesInStructsAcrossRowGroups) {
   const auto make_column = [](int first_id) {
     arrow::StringDictionaryBuilder builder;

@@ -1,4 +1,5 @@
 // Which time --since and --until apply to.
+#include <arrow/array.h>
 #include <fmt/format.h>
 
 #include "unit/ingest/table_fixture.h"
@@ -182,6 +183,53 @@ TEST_F(TimeSelectionTest, ReadsALinkedFileForEachDate) {
   EXPECT_EQ(ingest_files().summary.rows().read(), 1);
   spec.set_since("2026-01-05");
   EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}}));
+}
+
+TEST_F(TimeSelectionTest, DirectoriesOfATableShowTheirPeriod) {
+  for (const char* key : {"dt", "ts"}) {
+    remove_path("in");
+    for (const int hour : {0, 1, 6}) {
+      write_file(fmt::format("in/hourly/shard={1}/{0}=2026-01-05 {1:02}%3A00%3A00/a.csv", key, hour),
+                 fmt::format("src,dst\n{},9\n", hour));
+    }
+    spec.set_since("2026-01-05T01:00:00");
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "9"}, {"6", "9"}}));
+    spec.set_since("2026-01-05T01:30:00");
+    expect_refusal("inside the directory's period");
+    spec.set_since("2026-01-05T03:00:00");
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"6", "9"}}));
+    write_file(fmt::format("in/daily/{}=2026-01-05 00:00:00/a.csv", key), "src,dst\n7,9\n");
+    expect_refusal("period \"2026-01-05\"");
+  }
+  for (const int minute : {0, 15, 30})
+    write_file(fmt::format("minutes/dt=2026-01-05T00:{:02}:00Z/a.csv", minute),
+               fmt::format("src,dst\n{},9\n", minute));
+  spec.set_since("2026-01-05T00:30:00");
+  EXPECT_EQ(ingest_files("minutes").edges, (EdgeSet{{"30", "9"}}));
+}
+
+TEST_F(TimeSelectionTest, ComparesATimeInAStructWithTheDirectory) {
+  const auto write_table = [&](const std::string& parent_name, const std::string& time) {
+    const auto table = parse_csv_table("src,dst,time\n1,2," + time + "\n");
+    const auto parent =
+        arrow::StructArray::Make({table->column(2)->chunk(0)}, std::vector<std::string>{"time"}).ValueOrDie();
+    write_file("in/dt=2026-02-01/a.parquet",
+               encode_parquet(*table
+                                   ->SetColumn(2, arrow::field(parent_name, parent->type()),
+                                               std::make_shared<arrow::ChunkedArray>(parent))
+                                   .ValueOrDie()));
+  };
+  spec.set_since("2026-01-05");
+  for (const char* parent_name : {"sender_info", "merchant", "ingestion"}) {
+    write_table(parent_name, "2026-01-04 12:00:00");
+    EXPECT_EQ(ingest_files().edges.size(), 1);
+  }
+  write_table("event", "2026-02-01 12:00:00");
+  EXPECT_EQ(ingest_files().edges.size(), 1);
+  write_table("event", "2026-01-04 12:00:00");
+  expect_refusal("--time-column \"event.time\"");
+  spec.set_time_column("event.time");
+  EXPECT_EQ(ingest_files().edges.size(), 0);
 }
 
 }  // namespace

@@ -23,19 +23,28 @@ bool InputConfirmation::poll_completion() {
     if (context_.get_time_seconds() < retry_time_) return false;
     round_.emplace(context_, job_.get_spec().input(),
                    ListingOptions{.preferred_nodes = list_listing_nodes(job_.checkpoint.input()),
-                                  .requires_snapshot = true});
+                                  .requires_snapshot = true,
+                                  .accepts_unfinished_delivery = !is_replacing_input_});
   }
   const bool has_ended = round_->poll_completion();
   if (const std::optional<Error> error = has_ended ? round_->find_error() : round_->find_stall()) {
-    if (error->get_code() != ErrorCode::kUnavailable) throw_changed(error->what());
-    job_.stall = make_node_stall(context_.membership, error->get_code(), error->what());
-    if (has_ended) round_.reset();
+    if (error->get_code() != ErrorCode::kUnavailable && !is_replacing_input_) throw_changed(error->what());
+    job_.stall = make_node_stall(context_.membership, ErrorCode::kUnavailable, error->what());
+    if (has_ended) {
+      round_.reset();
+      is_replacing_input_ = false;
+    }
     retry_time_ = context_.get_time_seconds() + kRetrySeconds;
     return false;
   }
   if (!has_ended) return false;
+  if (std::optional<std::string> rewrite = evaluate_listings()) rewrite_ = std::move(rewrite);
+  if (rewrite_ && !is_replacing_input_ && job_.original_checkpoint == nullptr) {
+    is_replacing_input_ = true;
+    round_.reset();
+    return false;
+  }
   job_.stall.reset();
-  rewrite_ = evaluate_listings();
   is_complete_ = true;
   return true;
 }

@@ -34,6 +34,9 @@ class InputConfirmation {
   const std::set<std::string> readers_;
   std::optional<ListingRound> round_;
   double retry_time_ = 0;
+  // The round's listing may become the frozen input, so it needs a complete delivery. If it is refused, the
+  // job stalls, and the next round examines the frozen files again.
+  bool is_replacing_input_ = false;
   bool is_complete_ = false;
   std::optional<std::string> rewrite_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/steps/input_freezer.h"
 
+#include "base/bytes.h"
+#include "base/hash.h"
 #include "ingest/freeze.h"
 
 namespace roundtrip {
@@ -22,8 +24,12 @@ void commit_frozen_input(CoordinatorContext& context, Job& job, FrozenInput inpu
 bool InputFreezer::advance_step() {
   if (!round_) {
     if (context_.get_time_seconds() < retry_time_) return false;
-    round_.emplace(context_, job_.get_spec().input(),
-                   ListingOptions{.hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true});
+    ListingOptions options{.hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true};
+    // A listing may take longer than a coordinator's term, so the next coordinator continues it. It began
+    // after the job was last queued.
+    if (retry_time_ == 0)
+      options.listing_id = compute_checksum(as_bytes(job_.get_id()), job_.record.state_sequence());
+    round_.emplace(context_, job_.get_spec().input(), options);
   }
   if (round_->poll_completion()) return finish_round(*round_);
   if (const std::optional<Error> stall = round_->find_stall())

@@ -34,6 +34,7 @@ size_t select_listing_count(const InputSpec& spec) {
 
 ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, const ListingOptions& options)
     : context_(context),
+      first_listing_id_(options.listing_id),
       listing_count_min_(select_listing_count(spec)),
       start_time_(context.get_time_seconds()) {
   *request_.mutable_spec() = spec;
@@ -42,6 +43,7 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
   reduce_manifest(*request_.mutable_spec());
   request_.set_hashed_bytes_max(options.hashed_bytes_max);
   request_.set_requires_snapshot(options.requires_snapshot);
+  request_.set_accepts_unfinished_delivery(options.accepts_unfinished_delivery);
   const Membership& membership = context.membership;
   for (NodeIndex node = membership.size(); node-- > 0;) {
     if (membership[node].is_up && !membership[node].record.is_decommissioned())
@@ -57,13 +59,13 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
 
 void ListingRound::ask_next_node() {
   if (unasked_nodes_.empty()) return;
-  request_listing(unasked_nodes_.back());
+  request_listing(unasked_nodes_.back(), first_listing_id_);
   unasked_nodes_.pop_back();
   const double now = context_.get_time_seconds();
   hedge_time_ = now + std::max(kHedgeSeconds, now - start_time_);
 }
 
-void ListingRound::request_listing(NodeIndex node) {
+void ListingRound::request_listing(NodeIndex node, std::optional<uint64_t> listing_id) {
   const std::string& address = context_.membership[node].get_address();
   ListInputRequest request = request_;
   for (const std::string& path : hash_paths_[address]) request.add_hash_paths(path);
@@ -73,7 +75,7 @@ void ListingRound::request_listing(NodeIndex node) {
   }
   listings_.erase(address);
   digests_.erase(node);
-  pending_listings_[node] = {.id = context_.environment.generate_random_id(),
+  pending_listings_[node] = {.id = listing_id ? *listing_id : context_.environment.generate_random_id(),
                              .progress_time = context_.get_time_seconds()};
   send_request(node, std::move(request));
 }
@@ -108,6 +110,11 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   if (!page.fatal_error().empty()) throw Error(ErrorCode::kInvalidInput, "{}", page.fatal_error());
   const Member& member = context_.membership[node];
   PendingListing& pending = pending_listings_.at(node);
+  if (pending.listing.has_digest() &&
+      page.digest().version_hash() != pending.listing.digest().version_hash()) {
+    // A late request of an earlier coordinator has started the listing again.
+    return request_listing(node, std::nullopt);
+  }
   pending.progress_time = context_.get_time_seconds() - page.idle_seconds();
   progress_time_ = std::max(progress_time_, pending.progress_time);
   pending.current_path = page.current_path();
@@ -218,7 +225,7 @@ bool ListingRound::request_hashes(const std::map<std::string, std::vector<std::s
     const size_t previous_count = all_paths.size();
     all_paths.insert(paths.begin(), paths.end());
     if (all_paths.size() == previous_count) continue;
-    request_listing(context_.membership.find_or_add_node(address));
+    request_listing(context_.membership.find_or_add_node(address), std::nullopt);
     is_reopened = true;
   }
   return is_reopened;

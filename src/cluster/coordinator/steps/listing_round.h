@@ -20,6 +20,10 @@ struct ListingOptions {
   // As in ListInputRequest.
   uint64_t hashed_bytes_max = 0;
   bool requires_snapshot = false;
+  bool accepts_unfinished_delivery = false;
+  // Of each node's first listing; random if absent. A node continues a listing that it still has under this
+  // ID.
+  std::optional<uint64_t> listing_id = std::nullopt;
 };
 
 class ListingRound {
@@ -58,7 +62,7 @@ class ListingRound {
     InputListing listing;  // the pages so far
   };
 
-  void request_listing(NodeIndex node);
+  void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);
   void send_request(NodeIndex node, ListInputRequest request);
   void accept_page(NodeIndex node, InputListing page);
   void ask_next_node();
@@ -66,6 +70,7 @@ class ListingRound {
 
   CoordinatorContext& context_;
   ListInputRequest request_;
+  std::optional<uint64_t> first_listing_id_;
   std::vector<NodeIndex> unasked_nodes_;  // the next one is last
   std::map<NodeIndex, PendingListing> pending_listings_;
   size_t listing_count_min_;

@@ -26,6 +26,23 @@ bool has_other_copies(const FrozenInput& located, const FrozenInput& planned) {
   return false;
 }
 
+// The copies of `located` that differ from the planned ones only in their change tokens.
+std::vector<const FileCopy*> list_touched_copies(const FrozenInput& located, const FrozenInput& planned) {
+  const auto get_version = [](const FileCopy& copy) {
+    return std::tuple(copy.node(), copy.path(), copy.modified_ns(), copy.inode());
+  };
+  std::vector<const FileCopy*> copies;
+  for (int index = 0; index < located.files_size(); ++index) {
+    const auto& planned_copies = planned.files(index).copies();
+    for (const FileCopy& copy : located.files(index).copies()) {
+      const auto match = std::ranges::find(planned_copies, get_version(copy), get_version);
+      if (match != planned_copies.end() && match->change_token() != copy.change_token())
+        copies.push_back(&copy);
+    }
+  }
+  return copies;
+}
+
 bool have_equal_blobs(const IngestSummary& left, const IngestSummary& right) {
   const auto get_checksums = [](const GraphShard& shard) {
     return std::pair(shard.accounts().checksum(), shard.in_edges().checksum());
@@ -209,6 +226,13 @@ void PipelinePhase::replace_rewritten_input() {
 void PipelinePhase::follow_relocated_input() {
   std::optional<FrozenInput> located = input_locator_.extract_located_input();
   if (!located || !has_other_copies(*located, input_)) return;
+  for (const FileCopy* copy : list_touched_copies(*located, input_)) {
+    if (++touch_counts_[{copy->node(), copy->path()}] < kInconsistentRunCountMax) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "the input keeps changing while it is read: {} on node {} was rewritten or its attributes "
+                "have changed",
+                copy->path(), copy->node());
+  }
   input_ = *std::move(located);
   discard_run();
 }

@@ -37,6 +37,8 @@ class PipelinePhase : public Phase {
   PipelineRun run_;
   std::optional<TaskScheduler> scheduler_;
   unsigned inconsistent_run_count_ = 0;
+  // By node and path: the runs that ended because only the change token of a node-local file changed.
+  std::map<std::pair<std::string, std::string>, unsigned> touch_counts_;
   std::optional<Error> unexplained_inconsistency_;
   std::optional<InputConfirmation> confirmation_;
 

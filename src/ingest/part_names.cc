@@ -1,0 +1,92 @@
+#include "ingest/part_names.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <cctype>
+#include <vector>
+
+#include "ingest/field_text.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr const char* kDigits = "0123456789";
+
+// The days or weeks of a month or a year, a year, or a date.
+bool is_calendar_count(uint64_t count) {
+  constexpr uint64_t kCounts[] = {28, 29, 30, 31, 52, 53, 365, 366};
+  return std::ranges::count(kCounts, count) > 0 || count >= 1900;
+}
+
+// In lower case. The last is empty if `text` ends with a number.
+std::vector<std::string> split_words(std::string_view text) {
+  const std::string lower_text = boost::to_lower_copy(
+      std::string(text.substr(0, text.find_last_not_of("-_ .") + 1)), std::locale::classic());
+  std::vector<std::string> words;
+  boost::split(words, lower_text, [](char character) { return character < 'a' || character > 'z'; });
+  return words;
+}
+
+bool has_part_word(std::string_view name_prefix) {
+  constexpr std::string_view kWords[] = {"part", "shard", "chunk", "split", "piece", "partition"};
+  return std::ranges::any_of(split_words(name_prefix), [&](std::string_view word) {
+    if (word.ends_with('s')) word.remove_suffix(1);
+    return std::ranges::any_of(kWords, [&](std::string_view ending) { return word.ends_with(ending); });
+  });
+}
+
+bool is_part_count(std::string_view name_prefix, std::string_view digits, uint64_t count) {
+  // These number periods or selections, of which the others need not exist.
+  constexpr std::string_view kOtherWords[] = {"hour", "day", "week", "month", "quarter", "half", "period",
+                                              "h",    "d",   "w",    "q",     "sample",  "top",  "fold"};
+  // A longer count is a date.
+  if ((digits.size() > 2 && digits.starts_with('0')) || digits.size() == 5 || has_part_word(name_prefix))
+    return true;
+  return !is_calendar_count(count) && std::ranges::count(kOtherWords, split_words(name_prefix).back()) == 0;
+}
+
+// A date or a word is no hash.
+std::string_view find_leading_hash(std::string_view text) {
+  constexpr size_t kDigitCountMin = 4;
+  const std::string_view token = text.substr(0, text.find('.', 1));
+  const bool is_hash = token.size() > kDigitCountMin && has_digit(token) &&
+                       token.find_first_not_of("0123456789abcdef", 1) == token.npos &&
+                       token.find_first_not_of(kDigits, 1) != token.npos;
+  return token.substr(0, is_hash ? token.size() : 0);
+}
+
+}  // namespace
+
+std::optional<PartName> try_parse_part_name(std::string_view path) {
+  const size_t name_begin = path.rfind('/') + 1;
+  for (const std::string_view infix : {"-of-", "_of_", " of ", "of"}) {
+    const size_t number_end = path.rfind(infix);
+    if (number_end == path.npos || number_end <= name_begin) continue;
+    const size_t number_begin = path.find_last_not_of(kDigits, number_end - 1) + 1;
+    const size_t count_begin = number_end + infix.size();
+    const size_t count_end = std::min(path.find_first_not_of(kDigits, count_begin), path.size());
+    const std::string_view digits = path.substr(count_begin, count_end - count_begin);
+    const std::string_view rest = path.substr(count_end);
+    const auto number = try_parse_unsigned(path.substr(number_begin, number_end - number_begin));
+    const auto count = try_parse_unsigned(digits);
+    if (!number || !count || *number > *count) continue;
+    // "x1of3k" may be random.
+    const auto is_letter = [](unsigned char character) { return std::isalpha(character) != 0; };
+    const std::string_view name_prefix = path.substr(name_begin, number_begin - name_begin);
+    const bool is_inside_word =
+        (!rest.empty() && is_letter(rest[0])) ||
+        (!name_prefix.empty() && is_letter(name_prefix.back()) && !has_part_word(name_prefix));
+    if ((infix == "of" && is_inside_word) || !is_part_count(name_prefix, digits, *count)) continue;
+    const std::string_view hash = find_leading_hash(rest);
+    return PartName{.prefix = path.substr(0, number_begin),
+                    .number = *number,
+                    .number_width = number_end - number_begin,
+                    .count = *count,
+                    .hash = hash,
+                    .suffix = rest.substr(hash.size())};
+  }
+  return std::nullopt;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,23 @@
+// File names that state a part's number and the part count, as "out-00002-of-00004.csv" does. Pure.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace roundtrip {
+
+// Views of one path.
+struct PartName {
+  std::string_view prefix;  // up to the number, with the directory
+  uint64_t number;
+  size_t number_width;
+  uint64_t count;
+  std::string_view hash;    // hexadecimal digits after the count, with their separator; may be empty
+  std::string_view suffix;  // the rest
+};
+
+// Absent for a name that announces no other files, such as "day-01-of-31.csv".
+std::optional<PartName> try_parse_part_name(std::string_view path);
+
+}  // namespace roundtrip
