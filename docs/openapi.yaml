@@ -382,6 +382,21 @@ paths:
                   cycle_digest: {$ref: "#/components/schemas/Digest"}
         default: {$ref: "#/components/responses/Error"}
   /v1/export-claims:
+    get:
+      operationId: confirmExport
+      summary: Confirms the next change of an export with `needs_confirmation`, on whichever node it runs.
+      description: Repeat it until the export is answered, with the highest `sequence` so far as `confirm`.
+      x-operator-only: true
+      parameters:
+        - {name: claim, in: query, required: true, schema: {type: string}}
+        - {name: confirm, in: query, schema: {type: integer, format: int64, default: 0}}
+      responses:
+        "200":
+          description: The number of the export's latest change. It is absent if no reachable node runs the export.
+          content:
+            application/json:
+              schema: {type: object, properties: {sequence: {type: integer, format: int64}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createExportClaim
       summary: Claims a directory for one `exportJob` request, which is refused once a later export has replaced the claim.
@@ -439,6 +454,10 @@ paths:
                 format: {type: string, enum: [parquet, csv], default: parquet}
                 reachable_only: {type: boolean, default: false}
                 overwrite: {type: boolean, default: false, description: Replaces an earlier export. Requires `claim`.}
+                needs_confirmation:
+                  type: boolean
+                  default: false
+                  description: Each visible change waits up to 300 s for `confirmExport`, so that the export ends with its client also behind a proxy. Requires `claim`.
                 components_only: {type: boolean, default: false, description: Writes no cycles. A `count_only` job requires it.}
                 claim:
                   type: string

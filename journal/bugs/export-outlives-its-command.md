@@ -12,13 +12,20 @@ Nothing tested the condition on which the delete relied.
 A revocation now also aborts the uploads of the manifest. For SIGKILL and cut networks, the node checks the connection, with
 TCP keepalive, before each visible change. An export refuses to replace a `_SUCCESS` on a server that fails a test of `If-Match`.
 
-**What remains.** If the command could not revoke the claim, only the connection check stops the node. A pause between that
-check and the change that follows lets that change through, and a proxy that keeps its connection open defeats the check. Letting the
-command commit would close this for paths, but not for S3, where the command has no credentials.
+That first fix failed behind a proxy that keeps its connection open: after SIGKILL the export completed. Now the node also needs
+the command's confirmation of each visible change, which is a sequence number that the command reads and returns. Rejected:
+
+- A heartbeat without the number: a paused node reads a killed command's last one late.
+- A lock on the claim, or a commit by the command: neither works for S3, and not every network mount shares locks.
+- A second request for the commit: the list of staged parts exceeds a request body, and a load balancer sends it to another node.
+
+**What no fix can exclude.** The one change that was confirmed just before the kill is still made. For S3 that is a request in flight.
 
 **Cost.** On a server such as MinIO, `--overwrite` of a finished export needs its `_SUCCESS` deleted first. An HTTP client
-must wait for its response.
+must wait for its response. A commit begins up to 0.5 s later, each change waits for a round trip to the command, and a command
+that is suspended for over 300 s at that point loses its export.
 
-**Tests.** `test_export_ends_with_its_command`, `test_terminated_command_revokes_its_s3_claim_through_another_node`,
+**Tests.** `test_export_ends_with_its_command`, `test_killed_export_behind_a_proxy_changes_nothing`,
+`test_terminated_command_revokes_its_s3_claim_through_another_node`,
 `test_second_request_with_the_claim_of_a_paused_export`, `test_s3_server_that_ignores_if_match_gets_no_delete_of_success`.
-The keepalive has no test in the suite. It was tried once in a network namespace: with the client's packets dropped for 18 s, nothing was published.
+The keepalive for HTTP clients has no test in the suite. It was tried once in a network namespace: with the client's packets dropped for 18 s, nothing was published.

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "net/host_resolver.h"
+#include "net/tcp_keepalive.h"
 
 namespace roundtrip {
 namespace {
@@ -19,6 +20,8 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = boost::beast::http;
 
+// The probes find a connection that the server has forgotten. The requests' timeouts cover silence.
+constexpr int kKeepaliveProbeCount = 100;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 constexpr uint32_t kHeaderBytesMax = uint32_t{1} << 20;
 constexpr std::chrono::seconds kLivenessCheckInterval{1};
@@ -45,6 +48,7 @@ class HttpClient::Connection {
     run_step("connect to", [&](auto done) { tcp_.async_connect(endpoints, done); });
     beast::error_code error;
     tcp_.socket().set_option(asio::ip::tcp::no_delay(true), error);
+    set_tcp_keepalive(tcp_.socket().native_handle(), kKeepaliveProbeCount);
     if (!options.tls_context) return;
     auto context = share_context(options.tls_context.get());
     tls_.emplace(tcp_, context);

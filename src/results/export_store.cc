@@ -17,6 +17,11 @@ void ExportStore::check_claim(const std::string& claim) {
 }
 
 void ExportStore::check_client() const {
+  check_connection();
+  if (client_confirmation_) client_confirmation_();
+}
+
+void ExportStore::check_connection() const {
   if (client_check_) client_check_();
 }
 

@@ -59,7 +59,11 @@ class ExportStore {
   // `check` throws kAborted once the client that asked for the export has left. It runs before each change of
   // a visible file or of another export's claim, on any thread.
   void set_client_check(std::function<void()> check) { client_check_ = std::move(check); }
+  // `confirm` runs after that check, and returns once the client has shown that it still runs.
+  void set_client_confirmation(std::function<void()> confirm) { client_confirmation_ = std::move(confirm); }
   void check_client() const;
+  // Without the confirmation, which waits for the client.
+  void check_connection() const;
 
   // Ordered by name.
   virtual std::vector<VisibleFile> list_files() = 0;
@@ -105,6 +109,7 @@ class ExportStore {
  private:
   std::string location_;
   std::function<void()> client_check_;
+  std::function<void()> client_confirmation_;
 };
 
 // Throws kInvalidInput unless `location` is an absolute path or an s3:// URI.

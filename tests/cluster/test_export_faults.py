@@ -7,10 +7,12 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import random
 import re
 import signal
 import subprocess
 import uuid
+from functools import partial
 
 import psutil
 import pyarrow.fs
@@ -21,7 +23,7 @@ from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
 from tests.harness.processes import is_running
 from tests.harness.program import REPOSITORY_ROOT
-from tests.harness.recording_proxy import start_request
+from tests.harness.recording_proxy import forward_request, run_recording_proxy, start_request
 from tests.harness.s3_server import BUCKET, start_s3_server
 from tests.harness.waiting import wait_until
 
@@ -239,6 +241,48 @@ def test_export_ends_with_its_command(clusters, destination, point, signal_numbe
     assert command.returncode == -signal_number and later_files == files
     if point == "after_parts":
         check_whole_export(files, ["fresh"])
+
+
+@pytest.mark.parametrize("point", ["after_parts", "before_removal", "before_manifest", "before_success"])
+@pytest.mark.parametrize("store", ["path", "s3"])
+def test_killed_export_behind_a_proxy_changes_nothing(clusters, destination, point):
+    """The proxy keeps the node's connection open, and delivers the killed command's last requests late."""
+    cluster = clusters["stale"]
+    node_process = restart_node(cluster, "pause", point)
+    [node] = cluster.list_nodes()
+    with run_recording_proxy(partial(forward_request, cluster, node), requests := []) as endpoint:
+        with cluster.client.start(
+            *list_export_arguments("stale", destination), "--endpoint", endpoint
+        ) as command:
+            wait_for_fault(node_process, "pause")
+            command.kill()
+        files = destination.read_files(is_visible_only=True)
+        node_process.resume()
+        # Two exports take longer than the rest of the killed one would.
+        for _ in range(2):
+            cluster.client.run("export", "stale", f"{destination.location}-other-{uuid.uuid4()}")
+        assert destination.read_files(is_visible_only=True) == files
+        with cluster.connect_api(node) as api:
+            claim = json.loads(requests[-1].body)["claim"]
+            assert api.send_request("GET", "/v1/export-claims", claim=claim).parse_json()["sequence"] > 0
+        # This closes the proxy's connection, and shows that a node that waits for a confirmation can stop.
+        node.send_signal(signal.SIGTERM)
+        wait_for_fault(node_process, "kill")
+    assert destination.read_files(is_visible_only=True) == files
+
+
+def test_export_behind_a_load_balancer_is_confirmed_through_other_nodes(program, tmp_path):
+    with start_cluster_with_job(program, tmp_path, "job", nodes=3) as cluster:
+        exporting_node, *other_nodes = cluster.list_nodes()
+
+        def balance_request(request):
+            return forward_request(
+                cluster, random.choice(other_nodes) if request.method == "GET" else exporting_node, request
+            )
+
+        with run_recording_proxy(balance_request, []) as endpoint:
+            result = cluster.client.run("export", "job", tmp_path / "out", "--endpoint", endpoint)
+    assert "this process writes" not in result.stderr and (tmp_path / "out/_SUCCESS").exists()
 
 
 @pytest.mark.parametrize("store", ["path", "s3"])

@@ -128,6 +128,7 @@ def test_every_operation_succeeds_as_described(program, tmp_path):
         call("exportJob", export_body | {"format": "csv", "overwrite": False})
         call("exportJob", export_body | call("createExportClaim", export_body).parse_json())
         claim = call("createExportClaim", export_body).parse_json()["claim"]
+        assert call("confirmExport", claim=claim, confirm=0).parse_json() == {}
         call("revokeExportClaim", directory=export_body["directory"], claim=claim)
         assert call_operation(api, "exportJob", job, export_body | {"claim": claim}).status == 404
         call("deleteJob", if_version=call("getJobVersion").parse_json()["version"])

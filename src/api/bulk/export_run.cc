@@ -40,7 +40,7 @@ class TableWriter {
     std::map<std::string, PartResult> files;
     uint64_t row_count = 0;
     run_parts(cluster_, parts, [&](const PartRequest&, const PartResult& result) {
-      store_.check_client();
+      store_.check_connection();
       files[result.file_name()] = result;
       row_count += result.row_count();
       return true;

@@ -17,6 +17,7 @@ ApiContext::ApiContext(Node& node)
       client(node.get_client()),
       reader_memory(node.get_work_memory()),
       part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(), reader_memory),
+      export_confirmations(node.get_transport()),
       blob_cache(client),
       metrics(node) {
   const std::filesystem::path directory = node.get_info().data_directory();

@@ -6,6 +6,7 @@
 
 #include "api/bulk/part_scheduler.h"
 #include "api/protocol/json.h"
+#include "api/server/export_confirmations.h"
 #include "api/server/http_server.h"
 #include "api/server/lookup_cache.h"
 #include "api/server/metrics.h"
@@ -29,6 +30,7 @@ struct ApiContext {
   ClusterClient& client;
   ReaderMemory reader_memory;
   ClusterPartExecutor part_executor;
+  ExportConfirmations export_confirmations;
   ResultBlobCache blob_cache;
   LookupCache lookup_cache{kLookupCacheGenerationSize};
   Metrics metrics;

@@ -64,6 +64,7 @@ const std::vector<Route>& get_routes() {
       {"POST", "/v1/jobs/{job}/resume", kOperator, kUnqueued, routes::resume_job, {"if_version"}},
       {"POST", "/v1/jobs/{job}/verify", kReader, kByRequestSize, routes::verify_job, {"reachable_only"}},
       {"POST", "/v1/jobs/{job}/export", kOperator, kUnqueued, routes::export_job},
+      {"GET", "/v1/export-claims", kOperator, kUnqueued, routes::confirm_export, {"claim", "confirm"}},
       {"POST", "/v1/export-claims", kOperator, kUnqueued, routes::create_export_claim},
       {"DELETE",
        "/v1/export-claims",

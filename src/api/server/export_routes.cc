@@ -13,8 +13,8 @@ namespace roundtrip::routes {
 namespace {
 
 Json parse_export_body(const ServerRequest& request) {
-  static const std::set<std::string> known_keys = {"claim",  "components_only", "directory",
-                                                   "format", "overwrite",       "reachable_only"};
+  static const std::set<std::string> known_keys = {
+      "claim", "components_only", "directory", "format", "needs_confirmation", "overwrite", "reachable_only"};
   Json body = parse_json_body(request);
   for (const auto& entry : body.items()) {
     if (!known_keys.contains(entry.key()))
@@ -24,8 +24,9 @@ Json parse_export_body(const ServerRequest& request) {
 }
 
 // A client that is killed or cut off cannot revoke its claim, so the end of its connection ends the export.
-std::function<void()> make_client_check(const ServerRequest& request) {
-  request.enable_keepalive();
+// One that confirms each change needs no keepalive, and so outlasts a short cut.
+std::function<void()> make_client_check(const ServerRequest& request, bool needs_confirmation = false) {
+  request.set_keepalive(!needs_confirmation);
   return [&request] {
     if (request.has_client_closed())
       throw Error(ErrorCode::kAborted, "the client closed its connection, so its export is abandoned");
@@ -62,6 +63,21 @@ ServerResponse revoke_export_claim(const RouteCall& call) {
   return make_json_response({{"revoked", claim}});
 }
 
+ServerResponse confirm_export(const RouteCall& call) {
+  ExportConfirmationRequest request;
+  request.set_claim(call.target.require_text("claim"));
+  request.set_confirmed_sequence(call.target.get_integer("confirm", 0));
+  const std::optional<uint64_t> sequence = call.context.export_confirmations.confirm_export(request, [&] {
+    const ClusterStatus status = call.context.client.get_cluster_status();
+    std::vector<std::string> peers;
+    for (const NodeStatus& node : status.nodes()) {
+      if (node.state() != NODE_DECOMMISSIONED) peers.push_back(node.info().address());
+    }
+    return peers;
+  });
+  return make_json_response(sequence ? Json{{"sequence", *sequence}} : Json::object());
+}
+
 ServerResponse export_job(const RouteCall& call) {
   const Json body = parse_export_body(call.request);
   const ExportSettings settings = parse_export_settings(body);
@@ -70,13 +86,24 @@ ServerResponse export_job(const RouteCall& call) {
     throw Error(ErrorCode::kInvalidInput,
                 "an export with overwrite needs a claim from POST /v1/export-claims");
   }
+  const bool needs_confirmation = body.value("needs_confirmation", false);
+  if (needs_confirmation && !body.contains("claim")) {
+    throw Error(ErrorCode::kInvalidInput,
+                "an export with needs_confirmation needs a claim from POST /v1/export-claims");
+  }
   // A client's claim is released on every error. A new one is created only for a job that can be exported.
   std::optional<ExportDirectory> directory;
   const ScopeExit release_claim([&] {
     if (directory) directory->release_claim();
   });
-  const auto check_client = make_client_check(call.request);
-  if (body.contains("claim")) directory = adopt_client_claim(body, check_client);
+  const auto check_client = make_client_check(call.request, needs_confirmation);
+  if (body.contains("claim")) {
+    directory = adopt_client_claim(body, check_client);
+    if (needs_confirmation) {
+      directory->get_store().set_client_confirmation(
+          call.context.export_confirmations.register_export(body.at("claim"), check_client));
+    }
+  }
   ResultSnapshot snapshot = call.context.get_results(call.subject, settings.reachable_only);
   check_exportable(snapshot.status().spec().count_only(), settings.components_only);
   call.context.client.load_input_files(snapshot);

@@ -18,6 +18,7 @@
 #include "api/server/handler_queue.h"
 #include "base/blocking_pool.h"
 #include "base/scope_exit.h"
+#include "net/tcp_keepalive.h"
 
 namespace roundtrip {
 namespace {
@@ -216,16 +217,9 @@ class Connection {
     co_return std::chrono::milliseconds(info.tcpi_last_data_recv);
   }
 
-  awaitable<void> enable_keepalive() {
-    constexpr int kProbeIntervalSeconds = 3;
+  awaitable<void> set_keepalive(bool is_enabled) {
     constexpr int kProbeCount = 4;
-    const int descriptor = tcp_.socket().native_handle();
-    for (const auto& [option, value] : {std::pair(TCP_KEEPIDLE, kProbeIntervalSeconds),
-                                        {TCP_KEEPINTVL, kProbeIntervalSeconds},
-                                        {TCP_KEEPCNT, kProbeCount}}) {
-      setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof(value));
-    }
-    tcp_.socket().set_option(tcp::socket::keep_alive(true));
+    set_tcp_keepalive(tcp_.socket().native_handle(), is_enabled ? kProbeCount : 0);
     co_return;
   }
 
@@ -278,8 +272,10 @@ class Connection {
           .queue_time = Clock::now() - arrival_time_,
           .has_client_closed =
               [this] { return asio::co_spawn(server_.io, has_client_closed(), asio::use_future).get(); },
-          .enable_keepalive =
-              [this] { asio::co_spawn(server_.io, enable_keepalive(), asio::use_future).get(); },
+          .set_keepalive =
+              [this](bool is_enabled) {
+                asio::co_spawn(server_.io, set_keepalive(is_enabled), asio::use_future).get();
+              },
           .get_age = [this] { return asio::co_spawn(server_.io, get_request_age(), asio::use_future).get(); },
       });
       if (!response.stream_body) return format_response(response);

@@ -33,8 +33,9 @@ struct ServerRequest {
   std::chrono::steady_clock::duration queue_time{};
   // Whether the client has closed its end of the connection by now. Valid while the handler runs.
   std::function<bool()> has_client_closed;
-  // Afterwards a client whose machine is unreachable for 15 s counts as closed. Valid while the handler runs.
-  std::function<void()> enable_keepalive;
+  // If enabled, a client whose machine is unreachable for 15 s counts as closed. Valid while the handler
+  // runs.
+  std::function<void(bool is_enabled)> set_keepalive;
   // The time since the kernel received the request, even if this process was paused. Valid while the handler
   // runs.
   std::function<std::chrono::milliseconds()> get_age;

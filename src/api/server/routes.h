@@ -27,6 +27,7 @@ ServerResponse verify_job(const RouteCall& call);
 // export_routes.cc
 ServerResponse create_export_claim(const RouteCall& call);
 ServerResponse revoke_export_claim(const RouteCall& call);
+ServerResponse confirm_export(const RouteCall& call);
 ServerResponse export_job(const RouteCall& call);
 
 // component_routes.cc

@@ -141,6 +141,8 @@ HttpClientRequest ApiClient::make_request(const ApiCall& call) const {
       .body = call.body,
       .timeout = call.is_bulk ? kBulkRequestTimeout : call.timeout};
   std::ranges::move(make_directory_headers(), std::back_inserter(request.headers));
+  if (call.stop_token.stop_possible())
+    request.is_server_alive = [stop_token = call.stop_token] { return !stop_token.stop_requested(); };
   if (!call.is_bulk) return request;
   request.is_server_alive = [this, timeout = call.timeout, deadline = Clock::time_point::max()]() mutable {
     deadline = std::min(deadline, Clock::now() + timeout);
@@ -190,7 +192,7 @@ void ApiClient::send_call(const ApiCall& call,
   for (size_t attempt = node_count == 1 ? 1 : 0; attempt < 2 * node_count; ++attempt, select_next_node()) {
     if (!call.is_cleanup) throw_if_terminated();
     if (Clock::now() > deadline || unavailable_reply_count == kUnavailableReplyCountMax) break;
-    if (sent_count_ > 0 && !call.is_repeatable) break;
+    if ((sent_count_ > 0 && !call.is_repeatable) || call.stop_token.stop_requested()) break;
     if (attempt < node_count && Clock::now() > concurrent_probe_time) {
       select_ready_node(deadline);
       concurrent_probe_time = Clock::time_point::max();

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <stop_token>
 
 #include "api/protocol/api_error.h"
 #include "api/protocol/json.h"
@@ -36,6 +37,8 @@ struct ApiCall {
   bool is_bulk = false;
   // The request is sent even after a termination signal.
   bool is_cleanup = false;
+  // A stop request fails a call that is not bulk within seconds.
+  std::stop_token stop_token;
 };
 
 // /v1/jobs/JOB, or /v1/jobs/JOB/OPERATION.

@@ -4,6 +4,7 @@
 #include "base/catch_error.h"
 #include "base/s3_uri.h"
 #include "cli/client/claim_guard.h"
+#include "cli/client/export_confirmer.h"
 #include "cli/client/result_download.h"
 #include "cli/files.h"
 #include "cli/machine.h"
@@ -24,6 +25,12 @@ Json post_once(ApiClient& client, const RequestTarget& target, const Json& body)
                             .body = format_json(body),
                             .is_repeatable = false,
                             .is_bulk = true});
+}
+
+Json export_through_node(ApiClient& client, const std::string& job, Json body) {
+  body["needs_confirmation"] = true;
+  const std::jthread confirmer = start_export_confirmer(client.get_access(), body.at("claim"));
+  return post_once(client, make_job_target(job, "export"), body);
 }
 
 Json export_through_client(ApiClient& client, const std::string& job, const ExportDirectory& directory,
@@ -58,7 +65,7 @@ Json export_to_s3(ApiClient& client, const std::string& job, const std::string& 
   const std::string claim = post_once(client, {{"v1", "export-claims"}}, claim_body).at("claim");
   ClaimGuard guard([&, access = client.get_access()] { revoke_s3_claim(access, location, claim); });
   body["claim"] = claim;
-  Json manifest = post_once(client, make_job_target(job, "export"), body);
+  Json manifest = export_through_node(client, job, body);
   guard.dismiss_revocation();
   return manifest;
 }
@@ -72,7 +79,7 @@ Json export_to_path(ApiClient& client, const std::string& job, const std::string
   ExportStore& store = directory.get_store();
   body["claim"] = claim;
   try {
-    Json manifest = post_once(client, make_job_target(job, "export"), body);
+    Json manifest = export_through_node(client, job, body);
     if (!store.try_consume_claim(claim)) return manifest;
   } catch (const ApiError& error) {
     if (!client.has_response() || error.get_kind() == ApiErrorKind::kUnauthorized) throw;

@@ -1,0 +1,45 @@
+// Proves that the client of an export still runs, which its connection cannot: a proxy may keep that open.
+//
+// Before each visible change the exporting node increments the export's sequence number, and waits until the
+// client has read the new number and sent it back. A request that the client sent earlier proves nothing,
+// however late it arrives.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/server/export_confirmation.pb.h"
+#include "net/transport.h"
+
+namespace roundtrip {
+
+// Thread-safe. Stop `transport` before destroying it.
+class ExportConfirmations {
+ public:
+  explicit ExportConfirmations(Transport& transport);
+
+  // Returns the function that waits for a confirmation. It throws what `check_connection` throws, and
+  // kAborted after a timeout. The export is registered until its last copy is destroyed.
+  std::function<void()> register_export(const std::string& claim, std::function<void()> check_connection);
+
+  // Returns the export's current sequence number, or nothing if no node runs it. A load balancer may send the
+  // request to any node, so it is forwarded to `list_peers()` unless this node runs the export.
+  std::optional<uint64_t> confirm_export(const ExportConfirmationRequest& request,
+                                         const std::function<std::vector<std::string>()>& list_peers);
+
+ private:
+  struct Export;
+
+  std::optional<uint64_t> confirm_local_export(const ExportConfirmationRequest& request);
+
+  Transport& transport_;
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<Export>> exports_by_claim_;
+};
+
+}  // namespace roundtrip
