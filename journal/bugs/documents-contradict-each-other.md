@@ -11,7 +11,9 @@ an archived job's fields, and the time until a hung disk is `down`.
 **Fix.** Where the code was right, the page that disagreed was corrected. `DELETE` now requires `if_version`; see
 [late-delete-undoes-later-command.md](late-delete-undoes-later-command.md).
 
-**Open.** Only a disk's first hang in an hour is reported within 17 s. Without the doubling, a disk that is merely overloaded would
-abort the same work for ever.
+Every hang of a disk doubled the probe's timeout, so only the first in an hour was reported within 17 s. Without any doubling, a disk
+that is merely overloaded would abort the same work for ever. A second probe now tells the two apart: after a hang it is fast, and only a
+slow one doubles the timeout. The kernel's statistics of the device were rejected as evidence of progress: they also move while one file
+system is frozen, and a network mount has none.
 
-**Test.** `test_known_issues.py::test_second_hang_of_a_disk_is_reported_as_soon_as_the_first`, which is expected to fail. No test compares the pages.
+**Tests.** `test_repeated_disk_hang.py` and `DiskHealthCheckTest`. No test compares the pages.

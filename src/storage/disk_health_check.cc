@@ -34,7 +34,7 @@ DiskHealthCheck::DiskHealthCheck(LocalStore& store, DiskHealthOptions options)
 
 std::string DiskHealthCheck::get_fault() const {
   const std::lock_guard lock(mutex_);
-  if (probe_start_time_ && Clock::now() > *probe_start_time_ + timeout_) {
+  if (is_overdue()) {
     return fmt::format("the data disk hangs: a probe has not finished within {:g} s",
                        std::chrono::duration<double>(timeout_).count());
   }
@@ -46,8 +46,20 @@ void DiskHealthCheck::run_probes(const std::stop_token& stop_token) {
     restart_timer();
     std::string error = find_probe_error(store_);
     if (!error.empty()) error = find_probe_error(store_);  // a single error is no fault
-    record_outcome(std::move(error));
+    record_outcome(std::move(error), probe_after_hang());
   }
+}
+
+bool DiskHealthCheck::is_overdue() const {
+  return probe_start_time_ && Clock::now() > *probe_start_time_ + timeout_;
+}
+
+// The timer keeps running, so the hang is reported until this probe has ended too.
+bool DiskHealthCheck::probe_after_hang() {
+  if (const std::lock_guard lock(mutex_); !is_overdue()) return false;
+  const Clock::time_point start_time = Clock::now();
+  find_probe_error(store_);
+  return Clock::now() - start_time > options_.slow_probe_duration;
 }
 
 // A read of a bad sector may take longer than the probe's timeout on a disk that is otherwise healthy.
@@ -63,11 +75,12 @@ void DiskHealthCheck::restart_timer() {
   probe_start_time_ = Clock::now();
 }
 
-void DiskHealthCheck::record_outcome(std::string error) {
+void DiskHealthCheck::record_outcome(std::string error, bool is_slow) {
   std::unique_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const bool had_hung = now > std::exchange(probe_start_time_, std::nullopt).value_or(now) + timeout_;
-  if (had_hung) {
+  const bool had_hung = is_overdue();
+  probe_start_time_.reset();
+  if (is_slow) {
     timeout_ *= 2;
     timeout_reset_time_ = now + kTimeoutResetDelay;
   } else if (now > timeout_reset_time_) {

@@ -14,9 +14,11 @@ namespace roundtrip {
 
 struct DiskHealthOptions {
   std::chrono::milliseconds probe_interval{2000};
-  // The disk hangs if a probe takes longer. Each hang that ends doubles the timeout, so that a disk which is
-  // merely overloaded cannot restart the same work for ever. An hour without a hang restores it.
+  // The disk hangs if a probe takes longer.
   std::chrono::milliseconds probe_timeout{15000};
+  // If the probe that follows a hang takes longer than this, the disk is slow or overloaded. That doubles the
+  // timeout, so that it cannot restart the same work for ever. An hour without a recurrence restores it.
+  std::chrono::milliseconds slow_probe_duration{2000};
 };
 
 class DiskHealthCheck {
@@ -33,7 +35,10 @@ class DiskHealthCheck {
   void run_probes(const std::stop_token& stop_token);
   void run_retries(const std::stop_token& stop_token);
   void restart_timer();
-  void record_outcome(std::string error);
+  bool is_overdue() const;  // requires `mutex_`
+  // Probes again if the last probe was overdue. Returns whether that shows a slow disk.
+  bool probe_after_hang();
+  void record_outcome(std::string error, bool is_slow);
 
   LocalStore& store_;
   const DiskHealthOptions options_;

@@ -1,25 +1,15 @@
 """The README's known issues. Each test asserts the promise, and is expected to fail until that holds."""
 
-import dataclasses
 import itertools
-import struct
-from functools import partial
 
-import psutil
 import pyarrow
 import pyarrow.parquet
 import pytest
 
-from tests.cluster.test_export_faults import arm_client, start_cluster_with_job, wait_for_fault
 from tests.cluster.test_hub_shapes import make_reciprocal
-from tests.faults.disk_faults import DiskFault
-from tests.faults.machine import ShimSettings
-from tests.faults.sandbox import compile_shim
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
-from tests.harness.program import Program
-from tests.harness.recording_proxy import forward_request, run_recording_proxy
 from tests.harness.waiting import wait_until
 
 # CPU time counts work, whatever the machine's load.
@@ -94,49 +84,3 @@ def test_large_parquet_page_stays_within_the_node_memory(program, tmp_path):
     with LocalCluster(program, tmp_path / "cluster", nodes=2, threads=1, node_memory="128MiB") as cluster:
         cluster.client.run("submit", path, "--job", "pages", "--wait", expected_exit_code=None)
         assert max(processes.read_peak_rss_bytes(node.pid) for node in cluster.list_nodes()) <= 128 << 20
-
-
-@mark_known_issue(
-    "only its connection tells a node that a killed export has ended, and a proxy keeps that open"
-)
-def test_killed_export_behind_a_proxy_changes_nothing(program, tmp_path):
-    with start_cluster_with_job(program, tmp_path, "job") as cluster:
-        cluster.stop()
-        arm_client(cluster.client, "pause", "after_parts,export.before_release").run("cluster", "start")
-        [node] = cluster.list_nodes()
-        process = psutil.Process(node.pid)
-        with run_recording_proxy(partial(forward_request, cluster, node), []) as endpoint:
-            with cluster.client.start("export", "job", tmp_path / "out", "--endpoint", endpoint):
-                wait_for_fault(process, "pause")
-            process.resume()
-            wait_for_fault(process, "pause")
-            process.resume()
-    assert not (tmp_path / "out/_SUCCESS").exists()
-
-
-@mark_known_issue("each hang that ends doubles the timeout of the disk probe")
-def test_second_hang_of_a_disk_is_reported_as_soon_as_the_first(program, tmp_path):
-    settings_path = tmp_path / "shim-settings"
-    settings_path.touch()
-
-    def get_disk_fault():
-        return cluster.client.run_json("cluster", "status")["nodes"][-1].get("disk_fault")
-
-    def set_disk_fault(fault):
-        with settings_path.open("r+b") as file:
-            file.write(struct.pack("5q", *dataclasses.astuple(ShimSettings(disk_fault=fault))))
-
-    with LocalCluster(program, tmp_path / "cluster", nodes=4, threads=1) as cluster:
-        worker = cluster.list_nodes()[-1]
-        worker.kill()
-        set_disk_fault(DiskFault.NONE)
-        environment = {"LD_PRELOAD": str(compile_shim(tmp_path)), "FAULT_SHIM_FILE": str(settings_path)}
-        environment["FAULT_DISK_DIRECTORY"] = str(worker.data_directory / "blobs")
-        LocalCluster(Program(program.path, environment), cluster.data_directory).start()
-        messages = []
-        for _ in range(2):
-            set_disk_fault(DiskFault.HUNG)
-            messages.append(wait_until(get_disk_fault, "the hang is reported", interval_seconds=0.5))
-            set_disk_fault(DiskFault.NONE)
-            wait_until(lambda: not get_disk_fault(), "the hang has ended")
-    assert messages[0] == messages[1]

@@ -34,6 +34,17 @@ class UnreadableFileSystem : public FaultyFileSystem {
 
 class DiskHealthCheckTest : public testing::Test {
  protected:
+  // Returns the fault that `check` reports meanwhile.
+  std::string hang_disk(const DiskHealthCheck& check) {
+    disk.set_paused(true);
+    disk.wait_until_blocked();
+    std::string fault;
+    wait_until([&] { return !(fault = check.get_fault()).empty(); });
+    disk.set_paused(false);
+    wait_until([&] { return check.get_fault().empty(); });
+    return fault;
+  }
+
   UnreadableFileSystem disk;
   LocalStore store{{.directory = "/blobs", .reserve_bytes = 0}, disk};
   BlobRef blob = write_copy(store, "job/attempt/name", 5000);
@@ -48,20 +59,18 @@ TEST_F(DiskHealthCheckTest, ReportsAFailedDiskUntilItRecovers) {
   wait_until([&] { return check.get_fault().empty(); });
 }
 
-TEST_F(DiskHealthCheckTest, ReportsAHungDiskAndThenRaisesTheTimeout) {
-  const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 50ms});
-  const auto hang_disk = [&] {
-    disk.set_paused(true);
-    disk.wait_until_blocked();
-    std::string fault;
-    wait_until([&] { return !(fault = check.get_fault()).empty(); });
-    disk.set_paused(false);
-    wait_until([&] { return check.get_fault().empty(); });
-    return fault;
-  };
-  const std::string first_fault = hang_disk();
+TEST_F(DiskHealthCheckTest, ReportsEveryHangAfterTheSameTimeout) {
+  const DiskHealthCheck check(store,
+                              {.probe_interval = 1ms, .probe_timeout = 50ms, .slow_probe_duration = 1h});
+  for (int hang = 0; hang < 3; ++hang) EXPECT_THAT(hang_disk(check), HasSubstr("within 0.05 s"));
+}
+
+TEST_F(DiskHealthCheckTest, RaisesTheTimeoutIfTheDiskIsStillSlowAfterAHang) {
+  const DiskHealthCheck check(store,
+                              {.probe_interval = 1ms, .probe_timeout = 50ms, .slow_probe_duration = 0ms});
+  const std::string first_fault = hang_disk(check);
   EXPECT_THAT(first_fault, HasSubstr("hangs"));
-  EXPECT_NE(hang_disk(), first_fault);
+  EXPECT_NE(hang_disk(check), first_fault);
 }
 
 TEST_F(DiskHealthCheckTest, UnreadableCopyIsUnlistedUntilItCanBeReadAgain) {
