@@ -10,3 +10,7 @@
 
 **Tests.** `test_memory_refusal.py::test_worker_that_is_down_in_the_partition_phase_does_not_fail_a_job_that_fits`, and in `MemoryFallbackTest`,
 `FullDisksStallAJobThatOmitsASmallNode` and `DoesNotRepeatAReshardingThatCannotReadTheInput`.
+
+The last fix had a fault of its own, which a model that tested the core found. A resharding that stalled for 30 s, during a reboot or on
+full disks, counted as failed, so a job that fit failed for memory. Now only an error that waiting cannot remove, such as deleted input,
+rules out a further try. `ReshardingTest.LongStallOfTheReshardingDoesNotFailTheJob` shows it.

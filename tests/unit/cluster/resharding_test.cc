@@ -46,6 +46,27 @@ TEST_P(ReshardingTest, OutageDuringIngestDoesNotFailTheJob) {
   job.expect_exact_completion();
 }
 
+TEST_P(ReshardingTest, LongStallOfTheReshardingDoesNotFailTheJob) {
+  set_thread_count(3);
+  const auto set_disks_full = [&](bool is_full) {
+    for (auto& [address, node] : cluster.get_nodes()) node.is_disk_full = is_full;
+  };
+  // The disks fill when the first ingest after a refusal runs.
+  bool has_refused = false;
+  bool has_filled_disks = false;
+  cluster.fits_memory = [&, fits_memory = cluster.fits_memory](JobPhase phase, uint32_t part_count) {
+    if (has_refused && phase == PHASE_INGEST && !std::exchange(has_filled_disks, true)) set_disks_full(true);
+    has_refused |= !fits_memory(phase, part_count);
+    return fits_memory(phase, part_count);
+  };
+  job.call_action(ACTION_SUBMIT);
+  cluster.run_for(200);
+  ASSERT_TRUE(has_filled_disks);
+  EXPECT_EQ(job.fetch_status().state(), JOB_STALLED);
+  set_disks_full(false);
+  job.expect_exact_completion();
+}
+
 TEST_P(ReshardingTest, MoreThreadsDoNotFailTheJob) {
   set_thread_count(3);
   job.call_action(ACTION_SUBMIT);

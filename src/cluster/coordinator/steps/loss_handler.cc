@@ -31,9 +31,12 @@ std::unique_ptr<JobStep> LossHandler::try_create_recomputation() {
     backoff_seconds_ = 0;
     return nullptr;
   }
-  // A retry does not interrupt a job that makes progress.
-  if (last_error_ && (!job_.stall || context_.get_time_seconds() < retry_time_)) return nullptr;
-  if (!job_.needs_resharding() && !list_unreported_nodes(context_.membership).empty()) return nullptr;
+  // MemoryPolicy decides on each resharding.
+  if (!job_.needs_resharding()) {
+    // A retry does not interrupt a job that makes progress.
+    if (last_error_ && (!job_.stall || context_.get_time_seconds() < retry_time_)) return nullptr;
+    if (!list_unreported_nodes(context_.membership).empty()) return nullptr;
+  }
   return std::make_unique<Recomputation>(context_, job_, memory_, phases->first,
                                          [this](const Error& error) { record_failure(error); });
 }

@@ -91,9 +91,13 @@ bool MemoryPolicy::try_start_resharding(JobPhase failed_phase, const Error& erro
   return true;
 }
 
-void MemoryPolicy::cancel_resharding() {
+void MemoryPolicy::cancel_resharding(const Error& cause) {
   if (!job_.needs_resharding()) return;
-  has_resharding_failed_ = true;
+  if (cause.get_code() == ErrorCode::kUnavailable || cause.get_code() == ErrorCode::kDiskFull) {
+    resharded_membership_version_ = 0;
+  } else if (cause.get_code() != ErrorCode::kOutOfMemory) {
+    has_resharding_failed_ = true;
+  }
   job_.record.mutable_memory_fallbacks()->clear_shard_count();
   context_.jobs.commit_memory_fallbacks(job_);
 }

@@ -18,7 +18,8 @@ class MemoryPolicy {
   bool try_next_fallback(JobPhase failed_phase, const Error& error);
   // Returns false if no node was omitted for its memory.
   bool try_use_small_nodes();
-  void cancel_resharding();
+  // The earlier shards are tried again. Only a `cause` that waiting cannot remove rules out a further try.
+  void cancel_resharding(const Error& cause);
   // Fails the job with the --node-memory that is enough. A resumed job then starts without fallbacks.
   void fail_job(const Error& error);
 

@@ -98,7 +98,7 @@ bool Recomputation::advance_step() {
       return false;
     }
     spdlog::error("recomputation_failed job={} error={:?}", job_.get_spec().name(), error.what());
-    memory_.cancel_resharding();
+    memory_.cancel_resharding(error);
     on_failure_(error);
     return true;
   }
