@@ -14,3 +14,7 @@ is counted, links keep the focus, long names wrap, and labels have equal vertica
 **Considered.** A short timeout for the refresh would never load a long list of jobs.
 
 **Test.** The last four tests of `test_status_page.py`.
+
+The first fix of the search that timed out did not work, as a model that tested the clients found: the numeric code of a timeout passed for an
+API error, so the search was still pending when the page reset its backoff. The test had assigned the state after a timeout instead of waiting for one.
+`test_search_that_times_out_on_a_paused_node_is_repeated` waits.

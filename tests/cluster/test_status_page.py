@@ -231,6 +231,24 @@ def test_paused_node_is_reported_in_view_and_the_search_is_repeated(private_clus
         assert "out of date" not in browser.get_visible_text()
 
 
+def test_search_that_times_out_on_a_paused_node_is_repeated(private_cluster, tmp_path):
+    job = JobRunner(private_cluster.client, tmp_path).check_graph([("a", "b"), ("b", "a")])
+    with start_browser(tmp_path / "profile") as browser:
+        page = StatusPage(browser, private_cluster)
+        page.open_link("")
+        browser.submit_text("#token", private_cluster.read_token("read-only"))
+        open_complete_job(page, job)
+        page.node.send_signal(signal.SIGSTOP)
+        browser.submit_text("#account", "a")
+        wait_until(
+            lambda: browser.evaluate_script("'shouldRetry' in shownSearch"),
+            "the search times out",
+            interval_seconds=0.5,
+        )
+        page.node.send_signal(signal.SIGCONT)
+        page.wait_for_text("It is on 1 cycle")
+
+
 def test_error_of_a_later_job_is_not_shown_with_the_earlier_one(jobs, page, tmp_path):
     job = open_complete_job(page, jobs.check_graph([("a", "b"), ("b", "a")]))
     page.browser.evaluate_script(
