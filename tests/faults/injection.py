@@ -4,7 +4,7 @@ import contextlib
 import random
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
@@ -32,10 +32,11 @@ REWRITE_INTERVALS_SECONDS = (0.01, 0.3)
 class Injection:
     """One fault. Constructing it prepares what must precede the job of its step."""
 
-    def __init__(self, testbed: Testbed, fault: Fault) -> None:
+    def __init__(self, testbed: Testbed, fault: Fault, machines: Sequence[Machine] = ()) -> None:
+        """`machines` overrides the fault's target, unless its kind needs a preparation."""
         self._testbed, self._fault = testbed, fault
         self._generator = random.Random(fault.seed)
-        self._machines: list[Machine] = []
+        self._machines = list(machines)
         self._snapshot: Path | None = None
         if fault.kind == "rolled_back_disk":
             self._machines = self._select_machines()

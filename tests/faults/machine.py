@@ -48,6 +48,8 @@ class Machine:
         self.endpoint = f"https://{self.host}:{PEER_PORT + 1}"
         self.disk = Disk(directory / "disks" / f"node-{index}")
         self.log_path = directory / f"node-{index}.log"
+        # If set, the next process writes its log there instead.
+        self.log_descriptor: int | None = None
         # Held while the process starts or stops, and by whoever needs it to stay stopped.
         self.lock = threading.RLock()
         self._command = prefix + program.get_command(
@@ -94,7 +96,8 @@ class Machine:
             self.had_disk_fault = bool(self._shim_settings.disk_fault)
             variable = "ROUNDTRIP_PAUSE_POINT" if pause_seconds else "ROUNDTRIP_CRASH_POINT"
             environment = self._environment | {variable: crash_point}
-            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+            output = self.log_descriptor or log
+            self._process = subprocess.Popen(self._command, stdout=output, stderr=output, env=environment)
             self._crash_point = "" if pause_seconds else crash_point
             if pause_seconds:
                 threading.Thread(

@@ -19,6 +19,16 @@ from tests.faults.disk_scenarios import (
 from tests.faults.history import PHASES, Event
 from tests.faults.history_scenarios import HISTORY_OPTIONS, crash_while_shortening_history
 from tests.faults.injection import Injection, run_step
+from tests.faults.lasting_scenarios import (
+    LARGE_GRAPH_OPTIONS,
+    MANY_PARTITION_OPTIONS,
+    interrupt_graph_that_fits_once,
+    interrupt_partitions_that_fit_once,
+    outlast_absent_nodes,
+    outlast_blocked_logs,
+    outlast_nearly_full_disks,
+    outlast_one_way_partitions,
+)
 from tests.faults.machine import Machine
 from tests.faults.pipeline_scenarios import (
     break_input_mounts,
@@ -460,6 +470,12 @@ SCENARIOS: dict[str, Scenario] = {
             (damage_saved_outputs, ("join",), 6, 2, {}),
             (resume_scc_from_checkpoints, ("join",), 5, 2, {}),
             (crash_while_shortening_history, ("join",), 5, 2, HISTORY_OPTIONS),
+            (outlast_one_way_partitions, ("join",), 6, 2, {}),
+            (outlast_blocked_logs, ("join",), 5, 2, {}),
+            (outlast_nearly_full_disks, ("join", "dfs"), 6, 2, {}),
+            (outlast_absent_nodes, ("join", "dfs"), 7, 3, {}),
+            (interrupt_partitions_that_fit_once, ("dfs",), 5, 10, MANY_PARTITION_OPTIONS),
+            (interrupt_graph_that_fits_once, ("join", "dfs"), 4, 2, LARGE_GRAPH_OPTIONS),
         ]
     )
     for strategy in strategies

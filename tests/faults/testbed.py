@@ -50,6 +50,7 @@ class Setup:
     memo_bytes: int = MEMO_BYTES
     search_memory_limit: int = 0
     range_count: int = RANGE_COUNT
+    node_memory: str = "512MiB"
 
 
 class Testbed:
@@ -102,7 +103,7 @@ class Testbed:
             seeds=",".join(f"{get_host(index)}:{PEER_PORT}" for index in range(SEED_COUNT)),
             credentials=self.directory / "credentials",
             threads=self.setup.thread_count,
-            node_memory="512MiB",
+            node_memory=self.setup.node_memory,
             scrub_period=self.setup.scrub_period_seconds,
         )
         machine = Machine(len(self.machines), self.network, self.directory, self._node_program, options)
