@@ -109,6 +109,7 @@ void add_file_copy(FrozenFile& file, const std::string& node, const ListedFile& 
   copy.set_modified_ns(listed.modified_ns());
   copy.set_change_token(listed.change_token());
   copy.set_inode(listed.inode());
+  copy.set_is_unlistable(listed.is_unlistable());
 }
 
 FreezeOutcome freeze_input(const InputSpec& spec, const Listings& listings) {

@@ -134,6 +134,7 @@ PathInfo InputFileSystem::get_info(const std::string& path) {
   PathInfo info{object ? arrow::fs::FileType::File : arrow::fs::FileType::NotFound,
                 object.value_or(ListedFile())};
   info.file.set_path(path);
+  if (object) info.file.set_is_unlistable(client.is_listing_denied(path));
   if (info.file.size() == 0 && client.has_directory(path.substr(0, path.size() - (is_prefix ? 1 : 0))))
     info.type = arrow::fs::FileType::Directory;
   return info;
@@ -167,9 +168,9 @@ std::shared_ptr<arrow::io::RandomAccessFile> InputFileSystem::open_file(const Li
   return opened;
 }
 
-std::optional<ListedFile> InputFileSystem::find_version(const std::string& path) {
+std::optional<ListedFile> InputFileSystem::find_version(const std::string& path, bool is_unlistable) {
   report_access(path);
-  if (is_s3_uri(path)) return get_s3_client(path).find_object(path);
+  if (is_s3_uri(path)) return get_s3_client(path).find_object(path, is_unlistable);
   // Unlike stat, open makes an NFS client revalidate its cached attributes.
   auto opened = local_file_system_->OpenInputFile(path);
   if (!opened.ok() && (arrow::internal::ErrnoFromStatus(opened.status()) == ENOENT ||

@@ -70,8 +70,8 @@ class InputFileSystem {
   // Throws kInvalidInput for a protected path, as does find_version.
   std::shared_ptr<arrow::io::RandomAccessFile> open_file(const ListedFile& file);
   // The current size, modification time and change token; absent unless `path` is a regular file. Opens the
-  // file, so it also throws if that is not permitted.
-  std::optional<ListedFile> find_version(const std::string& path);
+  // file, so it also throws if that is not permitted. See ListedFile::is_unlistable.
+  std::optional<ListedFile> find_version(const std::string& path, bool is_unlistable = false);
   // Whether `current`, from find_version, has the change token and the inode of `listed`.
   bool has_listed_token(const ListedFile& listed, const ListedFile& current);
 

@@ -159,7 +159,8 @@ bool check_listed_file(InputFileSystem& file_system, const ListedFile& file, boo
   try {
     if (!is_s3_uri(file.path())) {
       current = file_system.get_info(file.path());
-    } else if (const std::optional<ListedFile> object = file_system.find_version(file.path())) {
+    } else if (const std::optional<ListedFile> object =
+                   file_system.find_version(file.path(), file.is_unlistable())) {
       current = {FileType::File, *object};
       is_replaced = file.change_token() != 0 && !file_system.has_listed_token(file, *object);
     }

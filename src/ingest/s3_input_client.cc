@@ -6,6 +6,7 @@
 #include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 
+#include <atomic>
 #include <boost/interprocess/streams/bufferstream.hpp>
 #include <ratio>
 
@@ -20,6 +21,7 @@ namespace {
 
 namespace model = Aws::S3::Model;
 using arrow::fs::FileType;
+using Aws::Http::HttpResponseCode;
 
 // About 3 s of backoff. The coordinator repeats the work after that, and shows the stall.
 constexpr int kRetryCountMax = 7;
@@ -47,6 +49,10 @@ arrow::Status convert_outcome(const auto& outcome, std::string_view operation) {
       error.ShouldRetry() ? "transient, status" : "HTTP status", http_status, operation, error.GetMessage()));
 }
 
+bool has_failed_with(const auto& outcome, HttpResponseCode status) {
+  return !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == status;
+}
+
 // The SDK reports a response that ends inside its header as a success without a body. This repeats `request`
 // until it fails, or `is_whole` accepts the result and the size of the body.
 template <class Request>
@@ -64,6 +70,11 @@ auto send_until_whole(Request& request, const auto& send_request, const auto& is
   }
 }
 
+uint64_t hash_entity_tag(std::string entity_tag) {
+  std::erase(entity_tag, '"');
+  return compute_checksum(as_bytes(entity_tag));
+}
+
 ListedFile make_listed_file(const std::string& path, uint64_t size, const Aws::Utils::DateTime& modified_time,
                             std::string entity_tag) {
   ListedFile file;
@@ -71,16 +82,16 @@ ListedFile make_listed_file(const std::string& path, uint64_t size, const Aws::U
   file.set_size(size);
   // A HEAD request has whole seconds only.
   file.set_modified_ns(modified_time.Seconds() * std::nano::den);
-  std::erase(entity_tag, '"');
-  file.set_change_token(compute_checksum(as_bytes(entity_tag)));
+  file.set_change_token(hash_entity_tag(std::move(entity_tag)));
   return file;
 }
 
 // Each read is one request.
 class S3ObjectFile : public arrow::io::RandomAccessFile {
  public:
-  S3ObjectFile(std::shared_ptr<Aws::S3::S3Client> client, const ListedFile& file)
-      : client_(std::move(client)), path_(file.path()), size_(file.size()) {}
+  // If `change_token` is 0, the first response sets it.
+  S3ObjectFile(std::shared_ptr<Aws::S3::S3Client> client, const ListedFile& file, uint64_t change_token)
+      : client_(std::move(client)), path_(file.path()), size_(file.size()), change_token_(change_token) {}
 
   using RandomAccessFile::ReadAt;
   arrow::Status Close() override { return arrow::Status::OK(); }
@@ -121,6 +132,7 @@ class S3ObjectFile : public arrow::io::RandomAccessFile {
         request, [this](const auto& sent) { return client_->GetObject(sent); },
         [size](const auto&, int64_t body_bytes) { return body_bytes == size; });
     ARROW_RETURN_NOT_OK(convert_outcome(outcome, "GetObject"));
+    ARROW_RETURN_NOT_OK(check_entity_tag(outcome.GetResult().GetETag()));
     if (!is_direct) outcome.GetResult().GetBody().read(bytes, size);
     return size;
   }
@@ -133,6 +145,19 @@ class S3ObjectFile : public arrow::io::RandomAccessFile {
   }
 
  private:
+  // The checks before and after a read miss a version that is uploaded and deleted between them.
+  arrow::Status check_entity_tag(const std::string& entity_tag) {
+    if (entity_tag.empty()) return arrow::Status::OK();
+    const uint64_t token = hash_entity_tag(entity_tag);
+    uint64_t expected_token = 0;
+    if (change_token_.compare_exchange_strong(expected_token, token) || expected_token == token)
+      return arrow::Status::OK();
+    return arrow::Status::IOError(
+        "AWS Error OBJECT_CHANGED (transient) during GetObject: the object was replaced "
+        "while it was read, by one with the ETag ",
+        entity_tag);
+  }
+
   arrow::Result<int64_t> limit_read_size(int64_t position, int64_t size, bool allow_short_read) const {
     if (position < 0 || size < 0 || position > size_ || (!allow_short_read && size > size_ - position))
       return arrow::Status::IOError(size, " bytes at offset ", position, " exceed the size ", size_);
@@ -142,6 +167,7 @@ class S3ObjectFile : public arrow::io::RandomAccessFile {
   const std::shared_ptr<Aws::S3::S3Client> client_;
   const std::string path_;
   const int64_t size_;
+  std::atomic<uint64_t> change_token_;
   int64_t position_ = 0;
 };
 
@@ -150,7 +176,7 @@ class S3ObjectFile : public arrow::io::RandomAccessFile {
 S3InputClient::S3InputClient(const std::string& path)
     : client_(get_read_result(create_s3_client(path, kRetryCountMax), path)) {}
 
-std::optional<ListedFile> S3InputClient::find_object(const std::string& path) const {
+std::optional<ListedFile> S3InputClient::find_object(const std::string& path, bool is_unlistable) const {
   if (get_object_key(path).empty()) return std::nullopt;
   model::HeadObjectRequest request;
   request.WithBucket(get_bucket_name(path)).WithKey(get_object_key(path));
@@ -164,13 +190,29 @@ std::optional<ListedFile> S3InputClient::find_object(const std::string& path) co
   };
   const auto outcome =
       send_until_whole(request, [this](const auto& sent) { return client_->HeadObject(sent); }, is_whole);
-  if (!outcome.IsSuccess() && outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::NOT_FOUND)
+  if (has_failed_with(outcome, HttpResponseCode::NOT_FOUND) ||
+      (is_unlistable && has_failed_with(outcome, HttpResponseCode::FORBIDDEN))) {
     return std::nullopt;
+  }
   check_read_status(convert_outcome(outcome, "HeadObject"), path);
   const model::HeadObjectResult& result = outcome.GetResult();
   if (result.GetContentLength() == 0 && result.GetContentType().starts_with("application/x-directory"))
     return std::nullopt;
-  return make_listed_file(path, result.GetContentLength(), result.GetLastModified(), result.GetETag());
+  ListedFile file =
+      make_listed_file(path, result.GetContentLength(), result.GetLastModified(), result.GetETag());
+  last_found_object_ = result.GetETag().empty() ? ListedFile() : file;
+  return file;
+}
+
+bool S3InputClient::is_listing_denied(const std::string& path) const {
+  if (!is_listing_denied_) {
+    const auto outcome = client_->ListObjectsV2(model::ListObjectsV2Request()
+                                                    .WithBucket(get_bucket_name(path))
+                                                    .WithPrefix(get_object_key(path))
+                                                    .WithMaxKeys(1));
+    is_listing_denied_ = has_failed_with(outcome, HttpResponseCode::FORBIDDEN);
+  }
+  return *is_listing_denied_;
 }
 
 std::optional<ListedFile> S3InputClient::find_listed_object(const std::string& path) const {
@@ -210,7 +252,8 @@ std::vector<PathInfo> S3InputClient::list_directory(const std::string& directory
 }
 
 std::shared_ptr<arrow::io::RandomAccessFile> S3InputClient::open_object(const ListedFile& file) const {
-  return std::make_shared<S3ObjectFile>(client_, file);
+  return std::make_shared<S3ObjectFile>(
+      client_, file, last_found_object_.path() == file.path() ? last_found_object_.change_token() : 0);
 }
 
 void S3InputClient::list_pages(const std::string& prefix, int key_count_max,

@@ -23,13 +23,17 @@ class S3InputClient {
   // For the bucket of `path`.
   explicit S3InputClient(const std::string& path);
 
-  // From a HEAD request.
-  std::optional<ListedFile> find_object(const std::string& path) const;
+  // From a HEAD request. See ListedFile::is_unlistable.
+  std::optional<ListedFile> find_object(const std::string& path, bool is_unlistable = false) const;
+  // Whether the server refuses to list `path`. It is asked once for the bucket.
+  bool is_listing_denied(const std::string& path) const;
   // From a listing, whose ETags differ from those of a HEAD request on some servers.
   std::optional<ListedFile> find_listed_object(const std::string& path) const;
   bool has_directory(const std::string& directory) const;
   std::vector<PathInfo> list_directory(const std::string& directory,
                                        const std::function<void()>& on_page) const;
+  // All reads return one version: that of the last find_object, if it was for this path. Otherwise they fail
+  // with a transient error.
   std::shared_ptr<arrow::io::RandomAccessFile> open_object(const ListedFile& file) const;
 
  private:
@@ -39,6 +43,8 @@ class S3InputClient {
                   const std::function<bool(std::vector<PathInfo>)>& visit_page) const;
 
   std::shared_ptr<Aws::S3::S3Client> client_;
+  mutable ListedFile last_found_object_;
+  mutable std::optional<bool> is_listing_denied_;
 };
 
 }  // namespace roundtrip

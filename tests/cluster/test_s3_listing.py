@@ -219,3 +219,41 @@ def test_input_that_keeps_changing_is_bad_input(cluster, server):
     server.on_request = replace_before_each_verification
     result = cluster.client.run("submit", PREFIX, "--job", "night", "--wait", expected_exit_code=2)
     assert "csv.gz" in result.stderr
+
+
+def test_version_that_exists_only_during_one_read_is_not_mixed_in(jobs, server):
+    """The head of the first version and the tail of the second form a cycle. The first tail read gets that."""
+    filler = b"7,8\n" * 2_500_000
+    first, second = (
+        b"source,target\n%s\n%s%s\n" % (head, filler, tail)
+        for head, tail in ((b"1,2", b"2,3"), (b"1,4", b"2,1"))
+    )
+    replaced_ranges = []
+
+    def replace_content(key, first_byte, last_byte):
+        if last_byte + 1 < len(first) or last_byte - first_byte < 100_000 or replaced_ranges:
+            return None
+        replaced_ranges.append((first_byte, last_byte))
+        return second
+
+    server.objects, server.replace_content = {"in/a.csv": first}, replace_content
+    assert jobs.run_job(PREFIX)["cycle_count"] == 0 and replaced_ranges
+
+
+@pytest.mark.parametrize("could_list", [False, True])
+def test_refusal_after_ingest_is_a_deletion_only_without_the_permission_to_list(cluster, server, could_list):
+    def refuse_request(operation, key):
+        return (
+            403 if has_committed_ingest(cluster) or (operation == LIST_OPERATION and not could_list) else None
+        )
+
+    server.objects, server.on_request = {"in/a.csv": CYCLE_ROWS}, refuse_request
+    cluster.client.submit_job("night", f"{PREFIX}/a.csv")
+
+    def get_settled_state():
+        state = cluster.client.get_status("night")["state"]
+        return state if state in ("complete", "failed", "stalled") else None
+
+    assert wait_until(get_settled_state, "the job ends or stalls") == (
+        "stalled" if could_list else "complete"
+    )

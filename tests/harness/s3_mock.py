@@ -28,6 +28,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         # Gets the operation (GET, HEAD or LIST_OPERATION) and the key or prefix before each request is
         # answered. It may block, change the objects, or return the HTTP status of an error.
         self.on_request: Callable[[str, str], int | None] = lambda operation, key: None
+        # Gets the key and the first and last byte of a ranged read. It may return another version to read from.
+        self.replace_content: Callable[[str, int, int], bytes | None] = lambda key, first, last: None
         self.request_count = 0
         self.environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}",
@@ -104,6 +106,8 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         if "Range" not in self.headers:
             return self.send_reply(200, content, headers)
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+        if other_content := self.server.replace_content(key, first, last):
+            content, headers["ETag"] = other_content, f'"{compute_etag(other_content)}"'
         return self.send_reply(206, content[first : last + 1], headers)
 
     do_GET = do_HEAD = answer_request  # noqa: N815

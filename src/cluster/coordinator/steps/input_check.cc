@@ -117,6 +117,7 @@ void InputCheck::request_check(NodeIndex node, size_t index, const Batch& batch)
     listed.set_size(file.size());
     listed.set_modified_ns(file.copies(copy_index).modified_ns());
     listed.set_change_token(file.copies(copy_index).change_token());
+    listed.set_is_unlistable(file.copies(copy_index).is_unlistable());
   }
   batch_index_by_busy_node_[node] = index;
   context_.send_command(
