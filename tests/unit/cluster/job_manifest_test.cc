@@ -99,6 +99,20 @@ TEST_F(JobManifestTest, JobStallsUntilItsManifestIsStored) {
   job.expect_exact_completion();
 }
 
+TEST_F(JobManifestTest, OutageThatBeginsWhileTheManifestIsRefusedStallsTheJob) {
+  run_until_manifest_is_refused();
+  const auto holders = list_copies(cluster).at(*list_segment_ids().rbegin());
+  stopped_nodes.insert(holders.begin(), holders.end());
+  for (const std::string& address : stopped_nodes) cluster.get_node(address).is_dead = true;
+  set_disks_full(false);
+  cluster.run_for(30);
+  const JobStatus status = fetch_status();
+  EXPECT_EQ(status.state(), JOB_STALLED);
+  EXPECT_THAT(status.missing_nodes(), testing::IsSupersetOf(stopped_nodes));
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  job.expect_exact_completion();
+}
+
 TEST_F(JobManifestTest, ManifestOfACancelledCompletionDoesNotUndoTheCancellation) {
   run_until_manifest_is_refused();
   // The next write has the manifest of the complete job, and waits for the metadata store.

@@ -12,9 +12,15 @@ constexpr double kCheckSeconds = 0.1;
 
 }  // namespace
 
-// A round has no time limit of its own: every ping is answered, or fails and marks its node down.
 bool CompletionCheck::advance_step() {
-  if (!input_check_.advance_step() || !job_.is_loaded) return false;
+  if (!input_check_.advance_step() || !confirm_holders()) return false;
+  context_.jobs.start_completion(job_);
+  return true;
+}
+
+// A round has no time limit of its own: every ping is answered, or fails and marks its node down.
+bool CompletionCheck::confirm_holders() {
+  if (!job_.is_loaded) return false;
   if (!round_guard_) {
     if (scan_limiter_.is_due(kRoundSeconds)) scan_limiter_.run_scan([this] { start_round(); });
     return false;
@@ -23,7 +29,6 @@ bool CompletionCheck::advance_step() {
   if (!pending_nodes_.empty() && !scan_limiter_.is_due(kCheckSeconds)) return false;
   bool is_confirmed = false;
   scan_limiter_.run_scan([&] { is_confirmed = are_all_blobs_confirmed(); });
-  if (is_confirmed) context_.jobs.start_completion(job_);
   if (pending_nodes_.empty()) round_guard_.reset();
   return is_confirmed;
 }

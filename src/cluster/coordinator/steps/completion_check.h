@@ -17,6 +17,8 @@ class CompletionCheck : public JobStep {
       : context_(context), job_(job), input_check_(context, job) {}
 
   bool advance_step() override;
+  // Only the pings. Call it until it returns true.
+  bool confirm_holders();
   double get_progress_time() const override { return input_check_.get_progress_time(); }
   std::string describe_wait() const override;
 
