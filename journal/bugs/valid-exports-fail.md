@@ -20,3 +20,8 @@ its repetition succeeds.
 **A fault of the first fix.** A table's directory got the destination's mode even where its group could not be set, so the readers of a
 0750 destination lost access. A model that tested the fix found that. The mode now only gains bits
 (`ExportDirectoryTest.ATableKeepsTheAccessThatTheUmaskGives`).
+
+**Two further cases**, from a later model that tested the clients. In a sticky directory, `_SUCCESS` belonged to the command and the rest to
+the node, so neither could overwrite it. With a umask of 027, the node could not read the command's manifest, and found that out after it had
+consumed the claim. In both the node now leaves the export to the command
+(`ExportDirectoryTest.AnotherUserLeavesAClaimToItsClientIfTheExportCouldNotBeReplaced`).

@@ -132,6 +132,16 @@ ClaimKind classify_claim(const fs::path& root, std::string_view name) {
                                                                    : ClaimKind::kNone;
 }
 
+// The token becomes `_SUCCESS`. In a sticky directory only an entry's owner can replace it, so an export
+// whose files had two owners could never be overwritten.
+bool has_foreign_sticky_token(const fs::path& root, const std::string& claim) {
+  const std::optional<struct stat> directory = find_link_status(root / ".");
+  const std::optional<struct stat> token = find_link_status(root / claim / kTokenName);
+  const uid_t user = geteuid();
+  return directory && token && (directory->st_mode & S_ISVTX) != 0 && user != 0 &&
+         user != directory->st_uid && user != token->st_uid;
+}
+
 // Throws kInvalidInput if `root` is in a node's data directory or credentials directory.
 void check_unprotected(const fs::path& root) {
   ProtectedPathCheck check;
@@ -321,6 +331,11 @@ class PosixExportStore : public ExportStore {
   std::string adopt_claim(const std::string& claim) override {
     const ClaimKind kind =
         query_root(claim, [claim](const fs::path& root) { return classify_claim(root, claim); });
+    if (kind == ClaimKind::kStagingDirectory &&
+        query_root(claim, [claim](const fs::path& root) { return has_foreign_sticky_token(root, claim); })) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the directory has the sticky bit, and the claim belongs to another user");
+    }
     if (kind != ClaimKind::kMarkerFile) return claim;
     std::string new_claim = create_claim();
     std::error_code error;

@@ -58,6 +58,8 @@ ExportDirectory ExportDirectory::adopt_claim(const std::string& location, const 
     adopted_claim = store->adopt_claim(claim);
     store->check_claim(adopted_claim);
     store->check_removable(adopted_claim, {});
+    // The client may be able to read an earlier export that this process cannot.
+    if (!is_s3_uri(location)) store->read_file(std::string(kExportManifestName), 0, 1);
     store->try_remove_probe(adopted_claim, store->stage_probe(adopted_claim));
     if (store->try_consume_claim(adopted_claim)) return {std::move(store), std::move(adopted_claim)};
   } catch (const Error& error) {

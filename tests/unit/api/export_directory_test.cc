@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
@@ -107,6 +108,49 @@ TEST_F(ExportDirectoryTest, NoOperationOfASupersededExportHasAnEffect) {
   first.release_claim();
   EXPECT_THAT(list_entries(), ElementsAre("cycles", "cycles/part-00000.csv", "manifest.json"));
   EXPECT_EQ(file_size(location / "cycles/part-00000.csv"), 4);
+}
+
+TEST_F(ExportDirectoryTest, AnExportThatIsSupersededJustBeforeARenameRemovesNothingOfItsSuccessor) {
+  // Four renames remove the earlier export, and three publish.
+  for (int rename_index = 0; rename_index < 7; ++rename_index) {
+    const ExportDirectory first = start_export(true);
+    const StagedFile stale_part = stage_part(first, "stale");
+    int check_count = 0;
+    first.get_store().set_client_check([&] {
+      if (check_count++ != rename_index) return;
+      const ExportDirectory second = start_export(true);
+      publish_parts(second, {stage_part(second)});
+    });
+    EXPECT_THROW(publish_parts(first, {stale_part}), Error) << rename_index;
+    first.release_claim();
+    EXPECT_THAT(list_entries(), ElementsAre("_SUCCESS", "cycles", "cycles/part-00000.csv", "manifest.json"));
+    EXPECT_EQ(file_size(location / "cycles/part-00000.csv"), 4);
+  }
+}
+
+TEST_F(ExportDirectoryTest, AnotherUserLeavesAClaimToItsClientIfTheExportCouldNotBeReplaced) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  constexpr uid_t kNodeUser = 2001;
+  const auto is_adopted = [&] {
+    const ExportDirectory client = ExportDirectory::claim_directory(location, true);
+    EXPECT_EQ(seteuid(kNodeUser), 0);
+    const std::optional<Error> error =
+        catch_error([&] { ExportDirectory::adopt_claim(location, client.get_claim()); });
+    EXPECT_EQ(seteuid(0), 0);
+    EXPECT_EQ(client.get_store().try_consume_claim(client.get_claim()), error.has_value());
+    client.release_claim();
+    return !error;
+  };
+  permissions(parent.get_path(), fs::perms::all);
+  write_file("manifest.json", kManifest);
+  permissions(location, fs::perms::all);
+  permissions(location / "manifest.json", fs::perms::all);
+  EXPECT_TRUE(is_adopted());
+  permissions(location, fs::perms::all | fs::perms::sticky_bit);
+  EXPECT_FALSE(is_adopted());
+  permissions(location, fs::perms::all);
+  permissions(location / "manifest.json", fs::perms::owner_read);
+  EXPECT_FALSE(is_adopted());
 }
 
 TEST_F(ExportDirectoryTest, OverwritesTheTemporaryFilesOfEarlierVersions) {
