@@ -30,7 +30,7 @@ other files settle it:
 | `.b.csv.crc` without `b.csv` | The part was renamed, compressed or removed on purpose | A file with its size and first CRC-32, or `b.csv.gz`. Otherwise the user removes the checksum file |
 | `b.csv.6ef5b5da` | A name with a hash | Several such files and no plain `.csv`, or the file's own path |
 | `train-00000-of-00001-ab12` beside other hashes | Two deliveries | A hash that several parts share names a delivery |
-| `transfers-1-of-3` and `3-of-3` | `day-1-of-31` | A calendar word or count. Before, only words such as `part` announced files |
+| `transfers-1-of-3` and `3-of-3` | `day-1-of-31` | A calendar word or count. Before, only words such as `part` announced files. The first wider rule refused complete sets whose names start with each part's time, and `1-of-05-01-2026` |
 
 The scan for markers ended at the first inaccessible hidden entry, and now skips it. A node judged from its own files alone whether an excluded directory
 has a time column. For node-local input that no longer excuses an empty or an outdated file; the stated files already reveal a missing one.

@@ -10,6 +10,7 @@
 #include <boost/endian/conversion.hpp>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -71,7 +72,8 @@ bool has_hash_suffix(std::string name) {
 std::set<std::string> list_hashed_extensions(const std::map<std::string, ListedFile>& files) {
   std::map<std::string, size_t> counts;
   for (const auto& [path, file] : files) {
-    if (has_hash_suffix(get_file_name(path))) ++counts[std::filesystem::path(path).stem().extension()];
+    if (std::string name = get_file_name(path); try_remove_random_suffix(name))
+      ++counts[std::filesystem::path(name).extension()];
   }
   if (counts.empty()) return {};
   for (const auto& [path, file] : files) counts.erase(std::filesystem::path(path).extension());
@@ -483,7 +485,9 @@ void DeliveryCheck::check_checksum_files(const std::string& directory, const Fil
     const std::string path = prefix + *part_name;
     if (!is_missing(files, path) || has_recompressed_file(files, path)) continue;
     const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
-    if (!signature) continue;
+    // Another tool may name it after the stem, as in ".day.crc".
+    const auto next = files.lower_bound(path + '.');
+    if (!signature && next != files.end() && next->first.starts_with(path + '.')) continue;
     if (!signatures) {
       signatures.emplace();
       for (auto file = files.lower_bound(prefix); file != files.end() && file->first.starts_with(prefix);
@@ -495,7 +499,7 @@ void DeliveryCheck::check_checksum_files(const std::string& directory, const Fil
           signatures->insert(compute_part_signature(file_system_, file->second));
       }
     }
-    if (signatures->extract(*signature)) continue;
+    if (signature && signatures->extract(*signature)) continue;
     throw Error(
         ErrorCode::kInvalidInput,
         "{}: the file is missing, although its checksum file {} exists; complete the delivery, remove "
@@ -509,6 +513,7 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
   struct PartSet {
     size_t width = SIZE_MAX;
     std::string suffix;  // of the first part, after its number
+    bool is_from_writer = false;
     std::set<uint64_t> numbers;
   };
   using SetKey = std::pair<std::string, uint64_t>;  // the text before the number, and the count
@@ -539,12 +544,25 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
                                       PartSet{.suffix = path.substr(prefix.size() + part->number_width)})
                          .first->second;
     parts.width = std::min(parts.width, part->number_width);
+    parts.is_from_writer |= part->is_from_writer;
     parts.numbers.insert(part->number);
     numbers_by_name[{get_file_name(prefix), part->count}].insert(part->number);
   }
+  // Other names may start with each part's own time. By count and number, how many such parts there are.
+  std::map<uint64_t, std::map<uint64_t, size_t>> lone_part_counts;
+  const auto is_lone_part = [](const PartSet& parts) {
+    return !parts.is_from_writer && parts.numbers.size() == 1;
+  };
+  for (const auto& [key, parts] : part_sets) {
+    if (is_lone_part(parts)) ++lone_part_counts[key.second][*parts.numbers.begin()];
+  }
+  std::erase_if(lone_part_counts, [](const auto& entry) {
+    const auto counts = std::views::values(entry.second);
+    return counts.size() != entry.first || std::ranges::min(counts) != std::ranges::max(counts);
+  });
   for (const auto& [key, parts] : part_sets) {
     const auto& [prefix, count] = key;
-    if (parts.numbers.size() >= count) continue;
+    if (parts.numbers.size() >= count || (is_lone_part(parts) && lone_part_counts.contains(count))) continue;
     const std::multiset<uint64_t>& all_numbers = numbers_by_name.at({get_file_name(prefix), count});
     if (all_numbers.size() == count && std::ranges::adjacent_find(all_numbers) == all_numbers.end()) continue;
     // Padded names usually count from 0, and others from 1.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ingest/field_text.h"
+#include "ingest/time_filter.h"
 
 namespace roundtrip {
 namespace {
@@ -36,14 +37,20 @@ bool has_part_word(std::string_view name_prefix) {
   });
 }
 
-bool is_part_count(std::string_view name_prefix, std::string_view digits, uint64_t count) {
+// A longer count is a date.
+bool is_writer_name(std::string_view name_prefix, std::string_view digits) {
+  return (digits.size() > 2 && digits.starts_with('0')) || digits.size() == 5 || has_part_word(name_prefix);
+}
+
+// Whether a name such as "day-1-of-3" or "run-1-of-05-01-2026" counts something else than the parts of a
+// delivery.
+bool has_other_meaning(std::string_view name_prefix, uint64_t count, std::string_view from_count) {
   // These number periods or selections, of which the others need not exist.
-  constexpr std::string_view kOtherWords[] = {"hour", "day", "week", "month", "quarter", "half", "period",
-                                              "h",    "d",   "w",    "q",     "sample",  "top",  "fold"};
-  // A longer count is a date.
-  if ((digits.size() > 2 && digits.starts_with('0')) || digits.size() == 5 || has_part_word(name_prefix))
-    return true;
-  return !is_calendar_count(count) && std::ranges::count(kOtherWords, split_words(name_prefix).back()) == 0;
+  constexpr std::string_view kWords[] = {"hour", "day", "week", "month", "quarter", "half", "period",
+                                         "h",    "d",   "w",    "q",     "sample",  "top",  "fold"};
+  constexpr size_t kDateBytes = 10;
+  return is_calendar_count(count) || std::ranges::count(kWords, split_words(name_prefix).back()) > 0 ||
+         has_date_form(from_count.substr(0, kDateBytes));
 }
 
 // A date or a word is no hash.
@@ -77,14 +84,17 @@ std::optional<PartName> try_parse_part_name(std::string_view path) {
     const bool is_inside_word =
         (!rest.empty() && is_letter(rest[0])) ||
         (!name_prefix.empty() && is_letter(name_prefix.back()) && !has_part_word(name_prefix));
-    if ((infix == "of" && is_inside_word) || !is_part_count(name_prefix, digits, *count)) continue;
+    if (infix == "of" && is_inside_word) continue;
+    const bool is_from_writer = is_writer_name(name_prefix, digits);
+    if (!is_from_writer && has_other_meaning(name_prefix, *count, path.substr(count_begin))) continue;
     const std::string_view hash = find_leading_hash(rest);
     return PartName{.prefix = path.substr(0, number_begin),
                     .number = *number,
                     .number_width = number_end - number_begin,
                     .count = *count,
                     .hash = hash,
-                    .suffix = rest.substr(hash.size())};
+                    .suffix = rest.substr(hash.size()),
+                    .is_from_writer = is_from_writer};
   }
   return std::nullopt;
 }

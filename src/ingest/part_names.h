@@ -15,6 +15,7 @@ struct PartName {
   uint64_t count;
   std::string_view hash;    // hexadecimal digits after the count, with their separator; may be empty
   std::string_view suffix;  // the rest
+  bool is_from_writer;      // padded or with a word such as "part", so all parts have one prefix
 };
 
 // Absent for a name that announces no other files, such as "day-01-of-31.csv".

@@ -73,17 +73,29 @@ bool has_time_of_day(const PartitionValue& directory) {
   return time && time->is_iso_8601;
 }
 
+bool is_usual_time_key(std::string_view key) {
+  return is_equal_ignoring_case(key, "dt") || find_usual_role(key) == kTimeColumn;
+}
+
+// Whether the filter may use `directory`, and its name leaves the period open. `option` is --time-column.
+bool has_open_period(const PartitionValue& directory, std::string_view option) {
+  return has_time_of_day(directory) &&
+         (option.empty() ? is_usual_time_key(directory.key) : is_equal_ignoring_case(directory.key, option));
+}
+
 // A writer states the start of a day or an hour if the partition column has the type timestamp.
-// `period_seconds` is that of the other directories, or 0.
-DirectoryTime parse_directory_time(const PartitionValue& directory, uint32_t period_seconds) {
-  DirectoryTime time{
-      {directory.key},
-      directory.value,
-      try_parse_time_interval(directory.value),
-      is_equal_ignoring_case(directory.key, "dt") || find_usual_role(directory.key) == kTimeColumn};
+// `period_seconds` is that of DirectoryPeriods. Without it, only a key such as "date" shows a period.
+DirectoryTime parse_directory_time(const PartitionValue& directory, std::optional<uint32_t> period_seconds) {
+  DirectoryTime time{{directory.key},
+                     directory.value,
+                     try_parse_time_interval(directory.value),
+                     is_usual_time_key(directory.key)};
+  const std::string key = normalize_column_name(directory.key);
+  const bool is_date_key = key != "datetime" && (key == "dt" || key.ends_with("date") ||
+                                                 key.starts_with("date") || key.ends_with("day"));
   const uint32_t seconds_max = find_period_seconds_max(directory);
-  if (seconds_max == 0) return time;
-  const uint32_t seconds = std::gcd(seconds_max, period_seconds);
+  if (seconds_max == 0 || (!period_seconds && !is_date_key)) return time;
+  const uint32_t seconds = std::gcd(seconds_max, period_seconds.value_or(0));
   time.interval->duration = seconds * kSecondNanoseconds;
   const std::string date = time.text.substr(0, time.text.find_first_of(" T"));
   if (seconds == kDaySeconds && try_parse_time(date)->value == time.interval->begin.value) time.text = date;
@@ -139,8 +151,11 @@ std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::stri
   std::vector<DirectoryTime> times;
   for (size_t index = 0; index < values.size(); ++index) {
     const std::string& key = values[index].key;
-    const bool is_innermost = std::ranges::none_of(std::span(values).subspan(index + 1), has_time_of_day);
-    DirectoryTime time = parse_directory_time(values[index], is_innermost ? period_seconds : 0);
+    const auto is_open = [&](const PartitionValue& directory) { return has_open_period(directory, option); };
+    const bool is_innermost =
+        is_open(values[index]) && std::ranges::none_of(std::span(values).subspan(index + 1), is_open);
+    DirectoryTime time =
+        parse_directory_time(values[index], is_innermost ? std::optional(period_seconds) : std::nullopt);
     const bool is_date = time.interval && time.interval->begin.is_iso_8601;
     if (is_date) add_time_of_day(values, index, time);
     if (time.is_usual || is_date || is_equal_ignoring_case(key, option)) times.push_back(std::move(time));
@@ -184,15 +199,15 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path) {
 
 std::optional<std::pair<std::string, uint32_t>> DirectoryPeriods::find_timed_directory(
     std::string_view path) const {
-  if (!has_bounds_) return std::nullopt;
+  if (spec_.since().empty() && spec_.until().empty()) return std::nullopt;
   for (std::filesystem::path child = path; child.has_relative_path(); child = child.parent_path()) {
     const std::vector<PartitionValue> values =
         parse_partition_values((child.parent_path().filename() / "").native());
-    if (values.empty() || !has_time_of_day(values[0])) continue;
+    if (values.empty() || !has_open_period(values[0], spec_.time_column())) continue;
     std::filesystem::path root = child.parent_path();
     while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
     // Each node has its own data directory.
-    return std::pair(((is_node_local_ ? root.filename() : root) / values[0].key).native(),
+    return std::pair(((spec_.node_local() ? root.filename() : root) / values[0].key).native(),
                      std::max(find_period_seconds_max(values[0]), 1U));
   }
   return std::nullopt;

@@ -23,19 +23,18 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path);
 // longest of these at which all directories of its table and key start.
 class DirectoryPeriods {
  public:
-  explicit DirectoryPeriods(const InputSpec& spec)
-      : has_bounds_(!spec.since().empty() || !spec.until().empty()), is_node_local_(spec.node_local()) {}
+  // `spec` outlives the object.
+  explicit DirectoryPeriods(const InputSpec& spec) : spec_(spec) {}
 
   void add_path(std::string_view path);
-  // Of the innermost directory with a time of day, or 0. All paths have been added.
+  // Of the innermost directory with a time of day that the filter may use, or 0. All paths have been added.
   uint32_t get_period_seconds(std::string_view path) const;
 
  private:
   // That directory's table and key, and the longest period in seconds that may start at its time.
   std::optional<std::pair<std::string, uint32_t>> find_timed_directory(std::string_view path) const;
 
-  bool has_bounds_;
-  bool is_node_local_;
+  const InputSpec& spec_;
   std::map<std::string, uint32_t> periods_;  // by table and key
 };
 

@@ -287,7 +287,10 @@ TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   for (const char* pattern : {"in", "in/*.csv"}) expect_refusal("b.csv: the file is missing", pattern);
   EXPECT_EQ(ingest_files("in/a.csv").edges.size(), 1);
   write_file("in/b.csv.gz", "only listed");
+  write_file("in/.transfers.crc", "1c291ca3\n");
   EXPECT_EQ(list_path("in").files_size(), 3);
+  write_file("in/.c.csv.crc", "1c291ca3\n");
+  expect_refusal("c.csv: the file is missing");
 }
 
 TEST_F(DeliveryCheckTest, RefusesALeftoverPartWithAnotherHash) {
@@ -313,9 +316,12 @@ TEST_F(DeliveryCheckTest, CountAnnouncesPartsUnderAnyName) {
     expect_refusal(fmt::format(fmt::runtime(format), 2) + ": the file is missing");
   }
   for (const char* name : {"month-1-of-12.csv", "Q1-of-4.csv", "transfers-05-of-31.csv", "sample-1-of-10.csv",
-                           "x1of3k.csv", "transfers-3-of-2026.csv", "proof-of-7.csv"})
+                           "x1of3k.csv", "transfers-3-of-2026.csv", "proof-of-7.csv",
+                           "run-1-of-05-01-2026.csv", "t_101500_1_of_2.csv", "t_101507_2_of_2.csv"})
     write_file(std::string("valid/") + name, kFirstPart);
-  EXPECT_EQ(list_path("valid").files_size(), 7);
+  EXPECT_EQ(list_path("valid").files_size(), 10);
+  write_file("valid/t_111500_1_of_2.csv", kFirstPart);
+  expect_refusal("2_of_2.csv: the file is missing", "valid");
 }
 
 TEST_F(DeliveryCheckTest, FindsEvidenceBesideInaccessibleHiddenEntries) {

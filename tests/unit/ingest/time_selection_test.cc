@@ -201,6 +201,11 @@ TEST_F(TimeSelectionTest, DirectoriesOfATableShowTheirPeriod) {
     write_file(fmt::format("in/daily/{}=2026-01-05 00:00:00/a.csv", key), "src,dst\n7,9\n");
     expect_refusal("period \"2026-01-05\"");
   }
+  for (const int hour : {0, 3}) {
+    write_file(fmt::format("loads/dt=2026-01-05 0{0}:00:00/load=2026-01-05 0{0}:17:23/a.csv", hour),
+               fmt::format("src,dst\n{},9\n", hour));
+  }
+  EXPECT_EQ(ingest_files("loads").edges, (EdgeSet{{"3", "9"}}));
   for (const int minute : {0, 15, 30})
     write_file(fmt::format("minutes/dt=2026-01-05T00:{:02}:00Z/a.csv", minute),
                fmt::format("src,dst\n{},9\n", minute));
