@@ -1,6 +1,7 @@
 #include "cluster/node/failure_domain.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -38,6 +39,12 @@ std::optional<IpAddress> find_cluster_address(const std::vector<std::string>& se
   return find_source_address(boost::asio::ip::make_address(kDefaultRouteTarget));
 }
 
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 }  // namespace
 
 std::string find_machine_address(const NodeOptions& options, const Address& advertised_address) {
@@ -53,18 +60,26 @@ std::string find_machine_address(const NodeOptions& options, const Address& adve
 std::vector<std::string> list_machine_keys(const NodeOptions& options, const Address& advertised_address) {
   if (!options.machine.empty() || is_loopback_host(advertised_address.host)) return {};
   const std::string address = find_machine_address(options, advertised_address);
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   std::error_code error;
   // Virtual machines that are cloned with their memory differ only in the local address. Nodes of one stack
   // have the same, whichever NAT addresses they advertise.
   const std::optional<IpAddress> local_address = find_cluster_address(options.seeds);
   std::vector<std::string> keys = {
-      advertised_address.host,
-      fmt::format("{} {} {}", boot_id, std::filesystem::read_symlink("/proc/self/ns/net", error).string(),
-                  local_address ? local_address->to_string() : "localhost")};
+      advertised_address.host, fmt::format("{} {} {}", read_boot_id(),
+                                           std::filesystem::read_symlink("/proc/self/ns/net", error).string(),
+                                           local_address ? local_address->to_string() : "localhost")};
   if (std::ranges::none_of(resolve_host(address), is_local_address)) keys.push_back(address);
   return keys;
+}
+
+std::string identify_volume(const NodeOptions& options, const NodeInfo& info) {
+  struct stat status{};
+  if (options.disk_bytes != UINT64_MAX || stat((options.data_directory / "blobs").c_str(), &status) != 0)
+    return info.address();
+  if (!info.machine_keys().empty()) return fmt::format("{}/{}", info.machine_keys(1), status.st_dev);
+  // `--machine` may name a rack, whose machines have equal device numbers.
+  return fmt::format("{} {} {}/{}", info.machine(), parse_address(info.address()).host, read_boot_id(),
+                     status.st_dev);
 }
 
 }  // namespace roundtrip

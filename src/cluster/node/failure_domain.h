@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/node_options.h"
+#include "cluster/status.pb.h"
 
 namespace roundtrip {
 
@@ -15,5 +16,8 @@ std::string find_machine_address(const NodeOptions& options, const Address& adve
 // See NodeInfo::machine_keys. The second key is equal only for nodes that share a network stack. Throws
 // kUnavailable.
 std::vector<std::string> list_machine_keys(const NodeOptions& options, const Address& advertised_address);
+
+// See NodeInfo::volume. `info` has the node's address, machine and machine keys.
+std::string identify_volume(const NodeOptions& options, const NodeInfo& info);
 
 }  // namespace roundtrip

@@ -1,6 +1,5 @@
 #include "cluster/node/node_services.h"
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -55,11 +54,7 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
   info.set_thread_count(options.thread_count);
   info.set_memory_bytes(options.memory_bytes);
   info.set_is_metadata_member(std::ranges::find(options.seeds, info.address()) != options.seeds.end());
-  struct stat status{};
-  const bool shares_space =
-      options.disk_bytes == UINT64_MAX && stat(options.data_directory.c_str(), &status) == 0;
-  const std::string& host = info.machine_keys().empty() ? info.machine() : info.machine_keys(1);
-  info.set_volume(shares_space ? fmt::format("{}/{}", host, status.st_dev) : info.address());
+  info.set_volume(identify_volume(options, info));
   return info;
 }
 
