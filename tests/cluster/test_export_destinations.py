@@ -7,6 +7,7 @@ import itertools
 import json
 import re
 import subprocess
+import threading
 import uuid
 
 import psutil
@@ -160,6 +161,36 @@ def test_s3_server_that_refuses_one_conditional_delete_of_a_part(cluster, proxy,
     cluster.client.run(*arguments)
     assert proxy.intercept_request is None
     check_whole_export(prefix.read_files(), ["job"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a delete that was sent to S3 cannot be revoked"
+)
+def test_delete_that_s3_executes_after_the_end_of_the_command_changes_nothing(cluster, proxy, prefix):
+    arguments = list_export_arguments("job", prefix)
+    cluster.client.run(*arguments)
+    has_arrived, is_released, is_executed = (threading.Event() for _ in range(3))
+
+    def delay_delete(handler, forward):
+        if handler.command != "DELETE" or not handler.path.endswith("/_SUCCESS"):
+            return forward()
+        has_arrived.set()
+        is_released.wait()
+        response = forward()
+        is_executed.set()
+        return response
+
+    proxy.intercept_request = delay_delete
+    try:
+        with cluster.client.start(*arguments) as command:
+            wait_until(has_arrived.is_set, "the node deletes _SUCCESS")
+            command.terminate()
+            command.wait(cluster.program.timeout_seconds)
+        files = prefix.read_files()
+    finally:
+        is_released.set()
+    wait_until(is_executed.is_set, "the delete is executed")
+    assert prefix.read_files() == files
 
 
 @pytest.mark.parametrize("name", ["_SUCCESS", "_IN_PROGRESS-", "part-", "manifest.json"])
