@@ -62,8 +62,10 @@ std::vector<std::string_view> split_lines(std::string_view text, std::string_vie
     throw Error(ErrorCode::kInvalidInput, "the file of {} is not UTF-8 text", option);
   }
   std::vector<std::string_view> lines;
-  for (text = remove_byte_order_mark(text); !text.empty(); text.remove_prefix(find_next_line(text))) {
-    if (const auto line = trim_spaces(get_first_line(text)); !line.empty()) lines.push_back(line);
+  for (; !text.empty(); text.remove_prefix(find_next_line(text))) {
+    // Files that were concatenated have a byte order mark on later lines too.
+    if (const auto line = trim_spaces(remove_byte_order_mark(get_first_line(text))); !line.empty())
+      lines.push_back(line);
   }
   return lines;
 }

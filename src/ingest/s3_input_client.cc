@@ -266,7 +266,8 @@ void S3InputClient::list_pages(const std::string& prefix, int key_count_max,
     const auto outcome = send_until_whole(
         request, [this](const auto& sent) { return client_->ListObjectsV2(sent); },
         [](const auto&, int64_t body_bytes) { return body_bytes > 0; });
-    if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET)
+    if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET &&
+        !request.ContinuationTokenHasBeenSet())
       return;
     check_read_status(convert_outcome(outcome, "ListObjectsV2"), prefix);
     const model::ListObjectsV2Result& page = outcome.GetResult();

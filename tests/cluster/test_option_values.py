@@ -85,7 +85,7 @@ def test_column_name_and_account_are_literal(jobs, tmp_path, name):
 def test_accounts_file_may_have_a_byte_order_mark_and_any_line_end(jobs, tmp_path):
     job = jobs.check_graph(TRIANGLE)["job"]
     path = tmp_path / "accounts.txt"
-    path.write_bytes("a\r\nb\rc\n".encode("utf-8-sig"))
+    path.write_bytes("a\r\nb\r".encode("utf-8-sig") + "c\n".encode("utf-8-sig"))
     rows = jobs.client.run("component", job, "--accounts-file", path).parse_json()
     assert [(row["account"], row["component"]) for row in rows] == [("a", "a"), ("b", "a"), ("c", "a")]
     path.write_text("a\n", encoding="utf-16")
@@ -98,3 +98,9 @@ def test_name_that_is_not_utf8_is_invalid_input(cluster):
     with cluster.connect_api(cluster.list_nodes()[0]) as api:
         for path in ("/v1/jobs/%FF", "/v1/jobs/%FF/cycles", "/v1/nodes/%FF/version"):
             assert api.send_request("GET", path).parse_json()["error"]["code"] == "invalid_input"
+
+
+def test_empty_job_name_is_refused(jobs):
+    job = jobs.check_graph(TRIANGLE)["job"]
+    for arguments in (("component", "", job, "a"), ("delete", "")):
+        assert "must not be empty" in jobs.client.run(*arguments, expected_exit_code=2).stderr

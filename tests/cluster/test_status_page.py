@@ -61,9 +61,9 @@ def page(cluster, tmp_path):
         urls = browser.evaluate_script("performance.getEntriesByType('resource').map((entry) => entry.name)")
         assert urls and all(url.startswith(f"{page.node.endpoint}/") for url in urls)
         # The browser logs each expected error response as a resource that failed to load.
-        assert [
-            message for message in browser.read_console() if "Failed to load resource" not in message
-        ] == []
+        # Its own start page may log too.
+        messages = [message for message in browser.read_console() if not message.startswith("chrome://")]
+        assert [message for message in messages if "Failed to load resource" not in message] == []
 
 
 def open_complete_job(page, status):
@@ -101,6 +101,9 @@ def test_link_shows_only_the_job_that_it_names(jobs, page, tmp_path):
     assert jobs.client.run_json("jobs")["jobs"][-1]["state"] == "failed"
     page.open_link("latest")
     page.wait_for_text(f"Account search in {complete_job}")
+    # A job that lost its name in a restore is never the latest.
+    page.override_status(job="nightly-0123456789abcdef", job_id="0123456789abcdef")
+    page.wait_for_text("No job is complete.")
 
 
 def test_page_states_lengths_and_filters(jobs, page, tmp_path):

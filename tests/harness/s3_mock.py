@@ -30,6 +30,7 @@ class S3Mock(http.server.ThreadingHTTPServer):
         self.on_request: Callable[[str, str], int | None] = lambda operation, key: None
         # Gets the key and the first and last byte of a ranged read. It may return another version to read from.
         self.replace_content: Callable[[str, int, int], bytes | None] = lambda key, first, last: None
+        self.error_code = "Injected"
         self.request_count = 0
         self.environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}",
@@ -96,7 +97,9 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
                 self.wfile.write(b"HTTP/1.1 200 OK\r\n")
                 self.close_connection = True
                 return None
-            return self.send_reply(error_status, b"<Error><Code>Injected</Code></Error>")
+            return self.send_reply(
+                error_status, f"<Error><Code>{self.server.error_code}</Code></Error>".encode()
+            )
         if not key:
             return self.send_reply(200, self.server.format_listing(query))
         content = self.server.objects.get(key)

@@ -99,7 +99,7 @@ ExportFormat parse_export_format(std::string_view name) {
 Json write_export(const PartCluster& cluster, const ResultSnapshot& snapshot,
                   const ExportDirectory& directory, const ExportSettings& settings) {
   const JobStatus& status = snapshot.status();
-  ResultSelection selection = select_results(snapshot, settings.reachable_only);
+  ResultSelection selection = select_results(snapshot, settings.reachable_only, !settings.components_only);
   std::vector<PartNode> nodes = probe_writers(cluster, directory.get_store(), directory.get_claim());
   if (nodes.empty())
     throw Error(ErrorCode::kUnavailable, "no node can write to {}", directory.get_location());

@@ -24,10 +24,10 @@ namespace {
 
 }  // namespace
 
-ResultSelection select_results(const ResultSnapshot& snapshot, bool reachable_only) {
+ResultSelection select_results(const ResultSnapshot& snapshot, bool reachable_only, bool needs_segments) {
   ResultSelection selection{.is_partial = snapshot.status().state() != JOB_COMPLETE};
   for (const FinishedRange& range : snapshot.ranges()) {
-    if (!range.is_reachable()) {
+    if (needs_segments && !range.is_reachable()) {
       if (!reachable_only) throw_unreachable(range);
       selection.is_partial = true;
       continue;

@@ -17,8 +17,9 @@ struct ResultSelection {
 };
 
 // If a finished range has a segment without a reachable copy, leaves the range out if `reachable_only` is
-// set, and otherwise throws kUnavailable, naming the segment.
-ResultSelection select_results(const ResultSnapshot& snapshot, bool reachable_only);
+// set, and otherwise throws kUnavailable, naming the segment. Without `needs_segments`, every range counts.
+ResultSelection select_results(const ResultSnapshot& snapshot, bool reachable_only,
+                               bool needs_segments = true);
 
 // Calls `read` if the job has a component table, and returns whether that succeeded. With `reachable_only`,
 // an unreachable table marks `selection` as partial instead of throwing.

@@ -50,10 +50,10 @@ CLI::App& add_subcommand(CLI::App& parent, Invocation& invocation, const std::st
   return app;
 }
 
-void add_job_argument(CLI::App& app, std::string& job) {
-  app.add_option("JOB", job, "The job's name, or `latest` for the newest complete job")
-      ->required()
-      ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; });
+void add_job_argument(CLI::App& app, std::string& job, const char* description) {
+  app.add_option("JOB", job, description)->required()->check([](const std::string& name) {
+    return name.empty() ? "must not be empty" : "";
+  });
 }
 
 void add_resource_options(CLI::App& app, NodeResources& resources) {

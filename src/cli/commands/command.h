@@ -37,7 +37,9 @@ void add_command(CLI::App& parent, Invocation& invocation, const std::string& na
   });
 }
 
-void add_job_argument(CLI::App& app, std::string& job);
+inline constexpr const char* kJobArgumentDescription =
+    "The job's name, or `latest` for the newest complete job";
+void add_job_argument(CLI::App& app, std::string& job, const char* description = kJobArgumentDescription);
 void add_resource_options(CLI::App& app, NodeResources& resources);
 void add_launch_options(CLI::App& app, LaunchOptions& options);
 void add_export_options(CLI::App& app, ExportOptions& options);

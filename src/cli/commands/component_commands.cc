@@ -60,7 +60,8 @@ struct ComponentCommand {
   const CLI::App* parsed_app = nullptr;
 
   void add_options(CLI::App& app) {
-    add_job_argument(app, job);
+    // With a validator, an empty name would be skipped, and the first account taken as the job.
+    app.add_option("JOB", job, kJobArgumentDescription)->required();
     app.add_option("--accounts-file", accounts_path, "Further accounts, one per line; - is stdin")
         ->option_text("FILE");
     // CLI11 would read the account "[7]" in a list as the account "7". So this positional accepts nothing,
@@ -91,6 +92,7 @@ struct ComponentCommand {
   }
 
   ExitCode run(const Invocation& invocation) const {
+    if (job.empty()) throw Error(ErrorCode::kInvalidInput, "JOB: must not be empty; see --help");
     const std::vector<std::string> accounts = list_accounts();
     ApiClient client = connect_client(invocation.connection);
     const Json rows = look_up_accounts(client, job, accounts);

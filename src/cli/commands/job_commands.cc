@@ -71,7 +71,7 @@ struct ListCommand {
 struct DeleteCommand {
   std::string job;
 
-  void add_options(CLI::App& app) { app.add_option("JOB", job, "The job's name")->required(); }
+  void add_options(CLI::App& app) { add_job_argument(app, job, "The job's name"); }
 
   ExitCode run(const Invocation& invocation) const {
     ApiClient client = connect_client(invocation.connection);
