@@ -12,9 +12,7 @@
 **Failed try.** The longer election timeout alone was not enough: a confirmed commit took longer than the longest request timeout.
 Nor is a stalled revision the only sign, because a slow leader still commits a little.
 
-**Open.** If the override must start an empty member while a dead seed's name does not resolve, no quorum exists that could remove
-that seed, and etcd has no option to skip the lookup. The reason names the host, and an entry in `/etc/hosts` ends the wait.
-`test_override_starts_an_empty_seed_without_the_dead_seeds_name` in `tests/faults/test_seed_backups.py` is expected to fail.
+The override had the third problem too: see [its file](override-needs-a-dead-seeds-name.md).
 
 **Cost.** While the timeout is raised, the loss of Raft's leader takes 8 s or more to notice.
 

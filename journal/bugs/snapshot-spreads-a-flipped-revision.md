@@ -1,18 +1,31 @@
-# A snapshot spreads a flipped revision, and the cluster stops (open)
+# A snapshot spread a flipped revision, and the cluster stopped
 
-**Found by** a model that reviewed the metadata checksums. It is a race.
+**Found by** a model that reviewed the metadata checksums. It was a race, and showed in three of eight runs.
 
 **Symptom.** One bit flipped in the revision under which one seed's database stores a job's record. A seed that lagged by over
 10,000 entries received that database as a Raft snapshot. After a restart, etcd exited on both members in every start, and no
-coordinator was elected, although the third disk was intact. No data loss was seen.
+coordinator was elected, although the third disk was intact.
 
-**Cause**, from the logs and by reading. The revision is etcd's own key, which no checksum covers. Both members crash before the audit
-rejects either. They are then only suspected, so no majority has a usable log, and each keeps trying its own data.
+**Cause.** The revision is etcd's own key, which no checksum covers. etcd builds its index from those keys, so it hides the entry
+behind a future revision, and panics at the next write of that key. Two such members agree with each other, and were only ever
+suspected, so each kept trying its own data.
 
-**Not tried.** No fix was attempted. Refilling both from the third member is unsafe unless its log is the most advanced; the
-comparison could establish that from the suspected members' logs, which are intact.
+**Fix**, in two parts.
 
-**What an operator can do**, by reading: delete `metadata` on the two seeds whose etcd keeps exiting, and use the override.
+- The framing is redundant, so the supervisor corrects it before every start and after a snapshot (`revision_repair.h`). That covers
+  the revision, `mod_revision`, field tags, a deletion's revision and mark, and the keys of branch pages. No data is discarded, so it
+  does not matter which member has the newest commits.
+- For other damage, a suspected member still reports its log. If the usable member's log is the most advanced of all, it refills the others.
 
-**Test.** `test_flipped_revision_on_one_disk_does_not_stop_the_cluster` in `tests/faults/test_known_metadata_issues.py` follows
-that schedule and may fail. It has not hit the race in three runs, in which the damaged member exited before it could send a snapshot.
+**Rejected.** Refilling from the third member regardless of the logs loses the commits that it missed; `tests/model/start_rule.pml`
+shows that. The first test waited for the race, and never hit it.
+
+**Cost.** Every start and every received snapshot reads the database once more.
+
+**Left.** If the damage is uncorrectable and the usable member lags, only the damaged members' logs have the last entries, and their
+etcd cannot run to send them. The members then wait for the override. A flip in the *key* of a deletion is not corrected, because
+nothing repeats it. The deleted entry then reappears, which the audit and the [job's record](../../docs/cluster.md#damaged-records) check.
+
+**Tests.** `tests/unit/metadata/revision_repair_test.cc`, `tests/faults/test_flipped_revision.py`, and
+`AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead`. The open case is an expected failure in
+`tests/faults/test_known_metadata_issues.py`.

@@ -1,4 +1,4 @@
-add_module(metadata PUBLIC roundtrip::base roundtrip::net PRIVATE nlohmann_json::nlohmann_json
+add_module(metadata PUBLIC roundtrip::base roundtrip::net PRIVATE nlohmann_json::nlohmann_json roundtrip::storage
            TEST_SHARD_COUNT 8)
 
 # A node looks for etcd beside its own program first.

@@ -1,14 +1,16 @@
 #include "metadata/etcd_database.h"
 
 #include <fstream>
+#include <optional>
 
 #include "base/bytes.h"
 
 namespace roundtrip {
 namespace {
 
+constexpr uint16_t kBranchPageFlag = 1;
 constexpr uint16_t kLeafPageFlag = 2;
-constexpr size_t kPageBytesLimit = size_t{1} << 20;
+constexpr size_t kPageBytesLimit = size_t{64} << 20;
 constexpr unsigned kDepthMax = 8;
 
 struct PageHeader {
@@ -22,7 +24,7 @@ struct BucketHeader {
   uint64_t root_page;
   uint64_t sequence;
 };
-// Pages 0 and 1 have one each, and the later transaction is the current one.
+// Pages 0 and 1 have one each, followed by its FNV-1a hash. The later valid transaction is the current one.
 struct Meta {
   uint32_t magic;
   uint32_t version;
@@ -55,69 +57,108 @@ T decode_value(std::string_view bytes, size_t offset = 0) {
 class DatabaseReader {
  public:
   explicit DatabaseReader(const std::filesystem::path& path) : file_(path, std::ios::binary) {
-    meta_ = read_meta(0);
-    if (const Meta second = read_meta(meta_.page_bytes); second.transaction_id > meta_.transaction_id)
-      meta_ = second;
+    const auto page_bytes = decode_value<Meta>(read_bytes(sizeof(PageHeader), sizeof(Meta))).page_bytes;
+    read_meta(0);
+    read_meta(page_bytes);
+    if (meta_.page_bytes == 0) throw Error(ErrorCode::kCorrupt, "{} has no valid meta page", path.string());
   }
 
-  std::string find_value(std::string_view bucket_name, std::string_view key) {
-    const std::string bucket = search_tree(read_page(meta_.root.root_page), bucket_name);
-    const uint64_t root_page = decode_value<BucketHeader>(bucket).root_page;
-    return search_tree(root_page == 0 ? bucket.substr(sizeof(BucketHeader)) : read_page(root_page), key);
+  void visit_bucket(std::string_view bucket_name, const LeafVisitor& visit_leaf,
+                    const BranchVisitor& visit_branch) {
+    std::optional<Page> bucket;
+    visit_page(
+        read_page(meta_.root.root_page), 0,
+        [&](uint64_t offset, std::string_view key, std::string_view value) {
+          if (key == bucket_name) bucket = {offset + key.size(), std::string(value)};
+        },
+        [](uint64_t, std::string_view) {});
+    if (!bucket) throw Error(ErrorCode::kCorrupt, "the bucket {} is absent", bucket_name);
+    const uint64_t root_page = decode_value<BucketHeader>(bucket->bytes).root_page;
+    visit_page(root_page == 0
+                   ? Page{bucket->offset + sizeof(BucketHeader), bucket->bytes.substr(sizeof(BucketHeader))}
+                   : read_page(root_page),
+               0, visit_leaf, visit_branch);
   }
 
  private:
+  struct Page {
+    uint64_t offset;
+    std::string bytes;
+  };
+
   std::string read_bytes(uint64_t offset, uint64_t size) {
-    std::string bytes(std::min(size, kPageBytesLimit), '\0');
-    if (!file_.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes)))
+    std::string bytes(size > kPageBytesLimit ? 0 : size, '\0');
+    if (bytes.empty() ||
+        !file_.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes))) {
       throw Error(ErrorCode::kCorrupt, "cannot read {} bytes at offset {}", size, offset);
+    }
     return bytes;
   }
 
-  Meta read_meta(uint64_t offset) {
-    return decode_value<Meta>(read_bytes(offset + sizeof(PageHeader), sizeof(Meta)));
+  void read_meta(uint64_t offset) {
+    const std::string bytes = read_bytes(offset + sizeof(PageHeader), sizeof(Meta) + sizeof(uint64_t));
+    uint64_t hash = 0xcbf29ce484222325;
+    for (const uint8_t byte : as_bytes(bytes).first(sizeof(Meta))) hash = (hash ^ byte) * 0x100000001b3;
+    const auto meta = decode_value<Meta>(bytes);
+    if (hash == decode_value<uint64_t>(bytes, sizeof(Meta)) && meta.transaction_id >= meta_.transaction_id)
+      meta_ = meta;
   }
 
-  std::string read_page(uint64_t page) {
+  Page read_page(uint64_t page) {
     const uint64_t offset = page * meta_.page_bytes;
     const auto header = decode_value<PageHeader>(read_bytes(offset, sizeof(PageHeader)));
-    return read_bytes(offset, (uint64_t{1} + header.overflow_page_count) * meta_.page_bytes);
+    if (header.id != page || ++read_page_count_ > meta_.page_count)
+      throw Error(ErrorCode::kCorrupt, "page {} is not part of a tree", page);
+    return {offset, read_bytes(offset, (uint64_t{1} + header.overflow_page_count) * meta_.page_bytes)};
   }
 
-  std::string search_tree(std::string page, std::string_view key) {
-    for (unsigned depth = 0; depth < kDepthMax; ++depth) {
-      const auto header = decode_value<PageHeader>(page);
-      uint64_t child_page = 0;
-      for (size_t index = 0; index < header.element_count; ++index) {
-        const size_t offset = sizeof(PageHeader) + index * sizeof(LeafElement);
-        if (header.flags == kLeafPageFlag) {
-          const auto element = decode_value<LeafElement>(page, offset);
-          if (page.substr(offset + element.key_offset, element.key_size) == key)
-            return page.substr(offset + element.key_offset + element.key_size, element.value_size);
-        } else if (const auto element = decode_value<BranchElement>(page, offset);
-                   page.substr(offset + element.key_offset, element.key_size) <= key) {
-          child_page = element.child_page;
-        }
+  void visit_page(const Page& page, unsigned depth, const LeafVisitor& visit_leaf,
+                  const BranchVisitor& visit_branch) {
+    const std::string_view bytes = page.bytes;
+    const auto header = decode_value<PageHeader>(bytes);
+    if (depth >= kDepthMax || (header.flags != kLeafPageFlag && header.flags != kBranchPageFlag))
+      throw Error(ErrorCode::kCorrupt, "page {} is not part of a tree", header.id);
+    for (size_t index = 0; index < header.element_count; ++index) {
+      const size_t offset = sizeof(PageHeader) + index * sizeof(LeafElement);
+      if (header.flags == kLeafPageFlag) {
+        const auto element = decode_value<LeafElement>(bytes, offset);
+        const size_t key_offset = offset + element.key_offset;
+        visit_leaf(page.offset + key_offset, bytes.substr(key_offset, element.key_size),
+                   bytes.substr(key_offset + element.key_size, element.value_size));
+      } else {
+        const auto element = decode_value<BranchElement>(bytes, offset);
+        const size_t key_offset = offset + element.key_offset;
+        visit_branch(page.offset + key_offset, bytes.substr(key_offset, element.key_size));
+        visit_page(read_page(element.child_page), depth + 1, visit_leaf, visit_branch);
       }
-      if (child_page == 0) break;
-      page = read_page(child_page);
     }
-    throw Error(ErrorCode::kCorrupt, "the key {} is absent", key);
   }
 
   std::ifstream file_;
   Meta meta_{};
+  uint64_t read_page_count_ = 0;
 };
 
 }  // namespace
 
 uint64_t read_applied_index(const std::filesystem::path& path) {
+  uint64_t index = 0;
   try {
-    return __builtin_bswap64(
-        decode_value<uint64_t>(DatabaseReader(path).find_value("meta", "consistent_index")));
+    visit_bucket(
+        path, "meta",
+        [&](uint64_t, std::string_view key, std::string_view value) {
+          if (key == "consistent_index") index = __builtin_bswap64(decode_value<uint64_t>(value));
+        },
+        [](uint64_t, std::string_view) {});
   } catch (const std::exception&) {
     return 0;
   }
+  return index;
+}
+
+void visit_bucket(const std::filesystem::path& path, std::string_view bucket_name,
+                  const LeafVisitor& visit_leaf, const BranchVisitor& visit_branch) {
+  DatabaseReader(path).visit_bucket(bucket_name, visit_leaf, visit_branch);
 }
 
 }  // namespace roundtrip

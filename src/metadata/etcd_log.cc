@@ -14,11 +14,13 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "metadata/etcd_log.pb.h"
+#include "storage/file_system.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr unsigned kSizeBitCount = 56;
+constexpr uint64_t kPaddingFlag = uint64_t{1} << 63;
 constexpr uint64_t kRecordBytesMax = uint64_t{16} << 20;
 constexpr uint64_t kSectorBytes = 512;
 // A record's type is not checksummed. A hard state misread as an entry has a member ID, or 0, as its term.
@@ -177,6 +179,32 @@ LogSummary read_log_summary(const std::filesystem::path& log_directory,
   if (const auto snapshots = list_files(log_directory.parent_path() / "snap", ".snap"); !snapshots.empty())
     scanner.scan_snapshot(*snapshots.rbegin());
   return scanner.get_summary(peer_addresses);
+}
+
+void write_empty_log(const std::filesystem::path& log_directory, uint64_t etcd_cluster_id,
+                     uint64_t etcd_member_id) {
+  Buffer bytes;
+  etcd::Record record;
+  const auto append_record = [&](etcd::Record::Type type, const std::string& data) {
+    record.set_type(type);
+    record.set_checksum(extend_crc32c(record.checksum(), data));
+    record.set_data(data);
+    std::string frame = record.SerializeAsString();
+    const uint64_t padding_size = -frame.size() % 8;
+    append_value(bytes,
+                 frame.size() | (padding_size == 0 ? 0 : kPaddingFlag | padding_size << kSizeBitCount));
+    frame.append(padding_size, '\0');
+    bytes.append(as_bytes(frame));
+  };
+  etcd::Metadata metadata;
+  metadata.set_cluster_id(etcd_cluster_id);
+  metadata.set_member_id(etcd_member_id);
+  append_record(etcd::Record::TYPE_CHECKSUM, {});
+  append_record(etcd::Record::TYPE_METADATA, metadata.SerializeAsString());
+  append_record(etcd::Record::TYPE_SNAPSHOT, {});
+  FileSystem& file_system = get_posix_file_system();
+  file_system.create_directories(log_directory);
+  replace_file(file_system, log_directory / "0000000000000000-0000000000000000.wal", bytes);
 }
 
 }  // namespace roundtrip

@@ -17,4 +17,9 @@ namespace roundtrip {
 LogSummary read_log_summary(const std::filesystem::path& log_directory,
                             std::span<const Address> peer_addresses);
 
+// Creates a log without entries. etcd starts on it as that member, without the lookup of every member's name
+// with which it would learn the IDs. Throws as FileSystem does.
+void write_empty_log(const std::filesystem::path& log_directory, uint64_t etcd_cluster_id,
+                     uint64_t etcd_member_id);
+
 }  // namespace roundtrip

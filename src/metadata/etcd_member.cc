@@ -15,6 +15,7 @@
 #include "metadata/election_timeout.h"
 #include "metadata/etcd_database.h"
 #include "metadata/etcd_log.h"
+#include "metadata/revision_repair.h"
 #include "net/http_client.h"
 #include "net/seed_digest.h"
 
@@ -85,6 +86,12 @@ bool write_marker(const fs::path& path, const std::string& text) {
   return read_marker(path) == text || (std::ofstream(path) << text << std::flush).good();
 }
 
+// 0 if `path` is absent.
+uint64_t get_inode(const fs::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 std::string_view find_environment_error(std::string_view tail) {
   for (const std::string_view error : kEnvironmentErrors) {
     if (tail.find(error) != std::string::npos) return error;
@@ -114,37 +121,65 @@ EtcdMember::EtcdMember(const MemberLayout& layout, unsigned member_index)
       directory_(get_member_directory(layout.directory, member_index)),
       data_directory_(directory_ / "data"),
       log_directory_(data_directory_ / "member" / "wal"),
+      database_path_(data_directory_ / "member" / "snap" / "db"),
       output_path_(directory_ / "etcd.log") {}
 
 LogSummary EtcdMember::read_log() const {
   const File lock = open_locked_output(output_path_);
-  const bool is_damaged = is_damaged_ || is_suspected();
   LogSummary summary;
   try {
-    if (!is_damaged) summary = read_log_summary(log_directory_, layout_.peer_addresses);
-    if (summary.condition() == LogSummary::DAMAGED) return summary;
-    if (summary.condition() == LogSummary::READABLE) {
+    LogSummary log;
+    if (!is_damaged_) log = read_log_summary(log_directory_, layout_.peer_addresses);
+    if (log.condition() == LogSummary::DAMAGED) return log;
+    const bool is_usable = !is_damaged_ && !is_database_damaged_ && !is_suspected();
+    if (log.condition() == LogSummary::READABLE) {
       // A restore gives the members new IDs.
-      if (summary.is_restored()) fs::remove(directory_ / kJoinedFileName);
-      check_identity(summary.etcd_member_id());
-      summary.set_applied_index(read_applied_index(data_directory_ / "member" / "snap" / "db"));
-      summary.set_has_moved(has_moved());
-      return summary;
+      if (log.is_restored()) fs::remove(directory_ / kJoinedFileName);
+      check_identity(log.etcd_member_id());
+      log.set_applied_index(read_applied_index(database_path_));
+      log.set_has_moved(has_moved());
+      if (is_usable) return log;
+      *summary.mutable_intact_log() = log;
     }
-    if (!is_damaged && !exists(directory_ / kJoinedFileName)) return summary;
+    if (is_usable && !exists(directory_ / kJoinedFileName)) return summary;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kCorrupt) throw;
     spdlog::error("metadata.log_damaged member={} error={:?}", member_index_, error.what());
   }
   summary.set_condition(LogSummary::DAMAGED);
   summary.set_is_behind_database(is_behind_database_);
+  summary.set_has_joined_here(!is_damaged_ && exists(directory_ / kJoinedFileName) && !has_moved());
   return summary;
+}
+
+void EtcdMember::repair_database() {
+  const File lock = open_locked_output(output_path_);
+  checked_database_inode_ = get_inode(database_path_);
+  const DatabaseRepair repair = plan_database_repair(database_path_);
+  if (repair.patches.empty() && !repair.has_uncorrectable_damage) return;
+  if (repair.has_uncorrectable_damage || !try_apply_database_repair(database_path_, repair)) {
+    spdlog::error("metadata.database_damaged member={}", member_index_);
+    failure_count_ = kFailuresUntilSuspected;
+    return;
+  }
+  spdlog::error("metadata.database_repaired member={} patch_count={}", member_index_, repair.patches.size());
+}
+
+bool EtcdMember::has_received_damaged_database() {
+  const uint64_t inode = get_inode(database_path_);
+  // etcd reuses pages meanwhile, which can look like uncorrectable damage.
+  return std::exchange(checked_database_inode_, inode) != inode &&
+         !plan_database_repair(database_path_).patches.empty();
+}
+
+void EtcdMember::create_empty_log(uint64_t etcd_cluster_id, uint64_t etcd_member_id) const {
+  write_empty_log(log_directory_, etcd_cluster_id, etcd_member_id);
 }
 
 bool EtcdMember::is_suspected() const { return failure_count_ >= kFailuresUntilSuspected; }
 
 bool EtcdMember::try_withdraw_suspicion() {
-  if (is_damaged_ || !is_suspected()) return false;
+  if (is_damaged_ || is_database_damaged_ || !is_suspected()) return false;
   failure_count_ = 0;
   return true;
 }
@@ -188,7 +223,8 @@ void EtcdMember::discard_data() {
     hit_crash_point("metadata.data_discarded");
   }
   fs::remove_all(data_directory_);
-  is_damaged_ = is_behind_database_ = false;
+  is_damaged_ = is_database_damaged_ = is_behind_database_ = false;
+  checked_database_inode_ = 0;
   failure_count_ = 0;
 }
 
@@ -204,8 +240,9 @@ void EtcdMember::start_process(std::optional<uint64_t> bootstrap_token,
 
 void EtcdMember::restart_process(std::chrono::milliseconds election_timeout) {
   // etcd holds the directory open, so no other directory can have taken its inode.
-  const bool is_same_directory = get_log_inode() == log_inode_;
+  const bool is_same_directory = get_inode(log_directory_) == log_inode_;
   stop_process();
+  repair_database();
   if (!is_same_directory || read_log().condition() != LogSummary::READABLE)
     throw Error(ErrorCode::kUnavailable, "{} has changed while etcd ran", log_directory_.string());
   spawn_process(make_etcd_command(layout_, member_index_, data_directory_, std::nullopt, {}),
@@ -221,19 +258,13 @@ void EtcdMember::spawn_process(std::vector<std::string> command, std::chrono::mi
                    output_->get_descriptor());
 }
 
-// 0 if the directory is absent.
-uint64_t EtcdMember::get_log_inode() const {
-  struct stat status{};
-  return stat(log_directory_.c_str(), &status) == 0 ? status.st_ino : 0;
-}
-
 void EtcdMember::stop_process() {
   process_.reset();
   output_.reset();
 }
 
 bool EtcdMember::is_listening() {
-  log_inode_ = get_log_inode();
+  log_inode_ = get_inode(log_directory_);
   if (log_inode_ == 0) return false;
   try {
     const Address address{layout_.listen_ip, layout_.peer_addresses[member_index_].port};

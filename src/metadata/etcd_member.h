@@ -36,7 +36,9 @@ class EtcdMember {
   LogSummary read_log() const;
   // Makes read_log report damage until the data is discarded.
   void mark_damaged() { is_damaged_ = true; }
-  // The same, for a database that is ahead of every log.
+  // The same, for a database that differs from the other members'. The log stays valid.
+  void mark_database_damaged() { is_database_damaged_ = true; }
+  // As mark_damaged, for a database that is ahead of every log.
   void mark_behind_database() { is_damaged_ = is_behind_database_ = true; }
   // Records that the data has been found intact, so earlier failures of etcd had another cause.
   void mark_intact() { failure_count_ = 0; }
@@ -46,6 +48,12 @@ class EtcdMember {
   // prove that no other process has that ID. `log` is the result of read_log.
   bool owns_member_id(uint64_t etcd_member_id, const LogSummary& log) const;
   void discard_data();
+  // Requires a stopped member. Corrects what revision_repair.h can; other damage makes the data suspected.
+  void repair_database();
+  // Whether the running process has just received a database, as a Raft snapshot, that needs such a repair.
+  bool has_received_damaged_database();
+  // Requires a member without data. See write_empty_log.
+  void create_empty_log(uint64_t etcd_cluster_id, uint64_t etcd_member_id) const;
 
   bool has_override() const;
   void remove_override() const;
@@ -72,7 +80,6 @@ class EtcdMember {
  private:
   void check_identity(uint64_t etcd_member_id) const;
   void spawn_process(std::vector<std::string> command, std::chrono::milliseconds election_timeout);
-  uint64_t get_log_inode() const;
   bool has_moved() const;
   bool is_suspected() const;
   bool has_log_directory() const { return exists(log_directory_); }
@@ -82,13 +89,16 @@ class EtcdMember {
   const std::filesystem::path directory_;
   const std::filesystem::path data_directory_;
   const std::filesystem::path log_directory_;
+  const std::filesystem::path database_path_;
   const std::filesystem::path output_path_;
   std::optional<EtcdOutput> output_;  // present while `process_` is
   std::optional<ChildProcess> process_;
   unsigned failure_count_ = 0;
   bool is_damaged_ = false;
+  bool is_database_damaged_ = false;
   bool is_behind_database_ = false;
   uint64_t log_inode_ = 0;  // of the directory that the process has opened
+  uint64_t checked_database_inode_ = 0;
 };
 
 }  // namespace roundtrip

@@ -48,16 +48,10 @@ bool is_same_message(const Proto& left, const Proto& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }
 
-std::string describe_unresolvable_seed(const MemberLayout& layout) {
-  for (const Address& address : layout.peer_addresses) {
-    if (look_up_host(address.host, kStatusTimeout).addresses.empty()) {
-      return fmt::format(
-          "; without a log it must resolve every seed, so add {} to DNS or to /etc/hosts, with an unused IP "
-          "address",
-          address.host);
-    }
-  }
-  return {};
+bool has_unresolvable_seed(const MemberLayout& layout) {
+  return std::ranges::any_of(layout.peer_addresses, [](const Address& address) {
+    return look_up_host(address.host, kStatusTimeout).addresses.empty();
+  });
 }
 
 Admission::Members remove_member(Admission::Members members, unsigned member_index) {
@@ -104,6 +98,7 @@ void MemberSupervisor::supervise_member(const std::stop_token& stop_token) {
 }
 
 void MemberSupervisor::wait_until_started() {
+  member_.repair_database();
   publish_stopped_state();
   Admission admission;
   const auto start_time = Clock::now();
@@ -140,12 +135,6 @@ bool MemberSupervisor::try_start(Admission& admission) {
     return false;
   }
   StartDecision decision = decide_start(reports, layout_.seeds);
-  if (decision.plan) {
-    if (decision.plan->start_order(0) == member_index_) return try_start_as_planner(reports, *decision.plan);
-    set_wait_reason(fmt::format("waiting for member {} to start first", decision.plan->start_order(0)));
-    return false;
-  }
-  set_wait_reason(decision.wait_reason + describe_obstacles(collection));
   // The failures of several members may share a cause that has ended. Reporting the log as it is on the disk
   // is always safe; a restart of the node has the same effect.
   if (decision.lacks_usable_logs && Clock::now() > stopped_state_time_ + kSuspicionTimeout &&
@@ -153,6 +142,12 @@ bool MemberSupervisor::try_start(Admission& admission) {
     publish_stopped_state();
     return false;
   }
+  if (decision.plan) {
+    if (decision.plan->start_order(0) == member_index_) return try_start_as_planner(reports, *decision.plan);
+    set_wait_reason(fmt::format("waiting for member {} to start first", decision.plan->start_order(0)));
+    return false;
+  }
+  set_wait_reason(decision.wait_reason + describe_obstacles(collection));
   if (const StartPlan* plan = find_current_plan(reports, member_index_, report_.stop_id())) {
     if (std::ranges::count(plan->start_order(), member_index_) > 0) {
       return is_next_to_start(*plan, reports, member_index_) && try_start_under_plan();
@@ -254,10 +249,18 @@ void MemberSupervisor::remove_unresolvable_members(const MemberReports& reports,
 }
 
 void MemberSupervisor::start_planned_member(const StartPlan& plan) {
+  const bool lacks_log = !plan.is_bootstrap() && !has_log_of_cluster(plan.etcd_cluster_id());
+  // No quorum runs that could remove the unresolvable member.
+  if (lacks_log && has_unresolvable_seed(layout_)) {
+    const uint64_t member_id = EtcdMembership(layout_, plan.start_order(0)).get_member_id(member_index_);
+    if (member_id == 0)
+      throw Error(ErrorCode::kUnavailable, "member {} does not list this member", plan.start_order(0));
+    return start_member(&plan, plan.etcd_cluster_id(), {}, member_id);
+  }
   std::vector<unsigned> member_indexes;
-  // Only the override starts a member without a log here. It fails if a replacement was interrupted and has
-  // left the membership incomplete, whereas a planner that has just started may not have loaded all of it.
-  if (!plan.is_bootstrap() && !has_log_of_cluster(plan.etcd_cluster_id()) && exit_count_ % 2 == 1)
+  // A start without a log fails if a replacement was interrupted and has left the membership incomplete,
+  // whereas a planner that has just started may not have loaded all of it.
+  if (lacks_log && exit_count_ % 2 == 1)
     member_indexes = EtcdMembership(layout_, plan.start_order(0)).list_member_indexes();
   start_member(&plan, plan.etcd_cluster_id(), member_indexes);
 }
@@ -313,9 +316,10 @@ bool MemberSupervisor::confirm_permission(const std::function<bool()>& is_permit
 }
 
 void MemberSupervisor::start_member(const StartPlan* plan, uint64_t etcd_cluster_id,
-                                    std::span<const unsigned> member_indexes) {
+                                    std::span<const unsigned> member_indexes, uint64_t empty_log_member_id) {
   const bool is_bootstrap = plan && plan->is_bootstrap();
   if (!has_log_of_cluster(etcd_cluster_id)) member_.discard_data();
+  if (empty_log_member_id != 0) member_.create_empty_log(etcd_cluster_id, empty_log_member_id);
   is_address_unconfirmed_ = false;
   member_.start_process(is_bootstrap ? std::optional(plan->id()) : std::nullopt, member_indexes);
   spdlog::info("metadata.member_started member={} permission={} pid={}", member_index_,
@@ -341,12 +345,12 @@ void MemberSupervisor::watch_until_stopped() {
     }
     report_.set_is_running(report_.is_running() || member_.is_listening());
     if (!report_.is_running() && Clock::now() - start_time > start_timeout) {
-      throw Error(ErrorCode::kUnavailable, "etcd did not start within {} ms{}", start_timeout.count(),
-                  describe_unresolvable_seed(layout_));
+      throw Error(ErrorCode::kUnavailable, "etcd did not start within {} ms", start_timeout.count());
     }
     report_.set_lacks_leader(Clock::now() - leader_time_ >
                              (kLeaderTimeoutStep + 4 * election_timeout_.get_timeout()) * (1 + exit_count_));
     publish_report();
+    if (report_.is_running() && member_.has_received_damaged_database()) restart_member();
     if (report_.is_running() && !check_health() && is_stop_needed()) return;
     if (!sleep_unless_stopped(has_joined_ ? kPollIntervalMax : get_poll_interval(start_time), stop_token_))
       return;
@@ -361,6 +365,7 @@ bool MemberSupervisor::check_health() {
     status = client.fetch_status(kStatusTimeout);
     const std::string peer_address = "//" + format_address(layout_.peer_addresses[member_index_]);
     if (!has_joined_ && !client.fetch_peer_url(kStatusTimeout).ends_with(peer_address)) {
+      member_.mark_damaged();
       reject_data("identity", status.revision);
       return true;
     }
@@ -394,7 +399,7 @@ bool MemberSupervisor::check_health() {
 void MemberSupervisor::reject_data(std::string_view difference, int64_t revision) {
   spdlog::error("metadata.data_differs member={} difference={} revision={}", member_index_, difference,
                 revision);
-  member_.mark_damaged();
+  member_.mark_database_damaged();
   member_.stop_process();
 }
 
@@ -418,7 +423,10 @@ void MemberSupervisor::adapt_election_timeout(const EtcdStatus& status) {
       revisions.push_back(client->fetch_status(2 * kRequestTimeoutMax).revision);
     });
   }
-  if (!election_timeout_.review_timeout(revisions, clients_.size(), Clock::now())) return;
+  if (election_timeout_.review_timeout(revisions, clients_.size(), Clock::now())) restart_member();
+}
+
+void MemberSupervisor::restart_member() {
   member_.restart_process(election_timeout_.get_timeout());
   leader_time_ = Clock::now();
   spdlog::warn("metadata.member_restarted member={} election_timeout_ms={} pid={}", member_index_,

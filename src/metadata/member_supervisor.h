@@ -45,8 +45,9 @@ class MemberSupervisor {
   void remove_unresolvable_members(const MemberReports& reports, EtcdMembership& membership);
   void start_planned_member(const StartPlan& plan);
   bool has_log_of_cluster(uint64_t etcd_cluster_id) const;
-  void start_member(const StartPlan* plan, uint64_t etcd_cluster_id,
-                    std::span<const unsigned> member_indexes);
+  // A member without a log gets an empty one if `empty_log_member_id` is not 0.
+  void start_member(const StartPlan* plan, uint64_t etcd_cluster_id, std::span<const unsigned> member_indexes,
+                    uint64_t empty_log_member_id = 0);
   std::string describe_obstacles(const ReportBoard::Collection& collection) const;
 
   // While running.
@@ -55,6 +56,7 @@ class MemberSupervisor {
   void reject_data(std::string_view difference, int64_t revision);
   void apply_override(EtcdClient& client);
   void adapt_election_timeout(const EtcdStatus& status);
+  void restart_member();
   bool is_stop_needed();
 
   ReportBoard::Collection collect_reports();

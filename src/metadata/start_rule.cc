@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 namespace roundtrip {
 namespace {
@@ -24,6 +25,11 @@ bool has_data(const Report& report) {
 }
 bool has_moved(const Report& report) { return report && report->log().has_moved(); }
 bool accepts_data_loss(const Report& report) { return report && report->accepts_data_loss(); }
+
+// The log itself, even if the member's database is unusable.
+const LogSummary& get_stored_log(const MemberReport& report) {
+  return report.log().has_intact_log() ? report.log().intact_log() : report.log();
+}
 
 // A comparison needs every log. With the override it needs only enough members to form a quorum.
 bool are_enough_members_reachable(const MemberReports& reports) {
@@ -95,6 +101,43 @@ StartDecision decide_bootstrap(const MemberReports& reports, std::span<const std
   return {plan};
 }
 
+// For a majority without usable data, as after a Raft snapshot of a damaged database. If a majority still has
+// intact logs, and the most advanced of them is usable, it has every acknowledged write and refills the
+// others.
+std::optional<StartDecision> try_plan_refill(const MemberReports& reports, uint64_t cluster_id) {
+  const size_t quorum_size = get_quorum_size(reports.size());
+  const auto get_log = [&](uint32_t index) -> const LogSummary& { return get_stored_log(*reports[index]); };
+  const auto has_log = [&](uint32_t index) {
+    return get_log(index).condition() == LogSummary::READABLE &&
+           get_log(index).etcd_cluster_id() == cluster_id;
+  };
+  const auto is_usable = [&](uint32_t index) { return has_log(index) && !is_damaged(reports[index]); };
+  const auto get_position = [&](uint32_t index) {
+    return has_log(index) ? std::pair(get_log(index).last_term(), get_log(index).last_index())
+                          : std::pair<uint64_t, uint64_t>();
+  };
+  std::vector<uint32_t> order = list_indexes(reports);
+  const auto last_position = get_position(std::ranges::max(order, {}, get_position));
+  std::ptrdiff_t kept_log_count = std::ranges::count_if(order, has_log);
+  // A start under a plan does not fence a predecessor on another machine.
+  std::erase_if(
+      order, [&](uint32_t index) { return !is_usable(index) && !reports[index]->log().has_joined_here(); });
+  // No log is discarded while a member has none.
+  std::ranges::stable_sort(order, std::greater(), [&](uint32_t index) {
+    return std::tuple(is_usable(index), is_usable(index) == has_log(index), get_position(index));
+  });
+  if (order.size() < quorum_size || !is_usable(order.front()) || get_position(order.front()) != last_position)
+    return std::nullopt;
+  order.resize(quorum_size);
+  StartDecision decision{make_plan(reports, order)};
+  decision.plan->set_etcd_cluster_id(cluster_id);
+  for (const uint32_t index : order) {
+    kept_log_count -= has_log(index) && !is_usable(index);
+    decision.lacks_usable_logs |= !has_log(index) && reports[index]->exit_count() > 0;
+  }
+  return std::cmp_less(kept_log_count, quorum_size) ? std::nullopt : std::optional(decision);
+}
+
 StartDecision decide_restart(const MemberReports& reports, std::span<const std::string> seeds) {
   const size_t quorum_size = get_quorum_size(reports.size());
   const bool is_overridden = std::ranges::any_of(reports, accepts_data_loss);
@@ -114,6 +157,7 @@ StartDecision decide_restart(const MemberReports& reports, std::span<const std::
   };
   const size_t usable_count = reports.size() - std::ranges::count_if(reports, is_unusable);
   if (!is_overridden && usable_count < quorum_size) {
+    if (std::optional<StartDecision> decision = try_plan_refill(reports, cluster_id)) return *decision;
     return {
         {},
         fmt::format("acknowledged writes may be lost, so an operator must decide: a majority has no usable "
@@ -160,12 +204,16 @@ bool is_database_ahead(const MemberReports& reports, unsigned member_index) {
   const Report& own_report = reports[member_index];
   if (!own_report || std::ranges::any_of(reports, is_active) || !are_enough_members_reachable(reports))
     return false;
-  // After a crash, a member's own log may lack entries that it has applied. They are committed, so another
-  // has them.
-  return own_report->log().applied_index() > 0 && std::ranges::none_of(reports, [&](const Report& report) {
-           return report && report->log().etcd_cluster_id() == own_report->log().etcd_cluster_id() &&
-                  report->log().last_index() >= own_report->log().applied_index();
-         });
+  // After a crash, a member's own log may lack entries that it has applied. They are committed, so the most
+  // advanced log has them. A longer log of an earlier term has other entries at those indexes.
+  std::pair<uint64_t, uint64_t> last_position;
+  for (const Report& report : reports) {
+    if (!report) continue;
+    const LogSummary& log = get_stored_log(*report);
+    if (log.etcd_cluster_id() == own_report->log().etcd_cluster_id())
+      last_position = std::max(last_position, {log.last_term(), log.last_index()});
+  }
+  return own_report->log().applied_index() > last_position.second;
 }
 
 std::string describe_missing_quorum(const MemberReports& reports, std::span<const std::string> seeds) {

@@ -22,15 +22,16 @@ inline size_t get_quorum_size(size_t member_count) { return member_count / 2 + 1
 struct StartDecision {
   std::optional<StartPlan> plan;  // without its id
   std::string wait_reason;        // set if there is no plan
-  // Whether the wait is for usable logs, and not for members to answer or to act.
+  // Whether the wait is for usable logs, and not for members to answer or to act. Also set with a plan that
+  // needs a member without a log, whose etcd has failed.
   bool lacks_usable_logs = false;
 };
 
 // A deterministic function of `reports`. `seeds` supplies the members' names for wait_reason.
 StartDecision decide_start(const MemberReports& reports, std::span<const std::string> seeds);
 
-// Whether the stopped member `member_index` has applied entries that no reported log has, as in a copy of the
-// files of a running member. etcd would skip the new entries with those indexes.
+// Whether the stopped member `member_index` has applied entries that the most advanced log lacks, as in a
+// copy of the files of a running member. etcd would skip the new entries with those indexes.
 bool is_database_ahead(const MemberReports& reports, unsigned member_index);
 
 // A sentence for the status of a running member that has no leader.

@@ -1,81 +1,26 @@
 """Open bugs of the metadata. journal/bugs has a file for each."""
 
-import json
-import os
-import re
-import ssl
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
 
-from tests.faults.named_machines import PEER_PORT, run_in_sandbox
-from tests.faults.network import get_host
-from tests.harness.api import ApiClient
+from tests.faults.named_machines import run_in_sandbox
+from tests.faults.test_flipped_revision import get_database_path
+from tests.faults.test_seed_backups import submit_waiting_job
 from tests.harness.waiting import wait_until
 
-# A member that lags by this many entries receives a snapshot.
-ENTRY_COUNT = 10_400
-WRITER_COUNT = 16
-RECOVERY_TIMEOUT_SECONDS = 60
 
-
-def commit_empty_entries(cluster, machine, count):
-    credentials = cluster.directory / "credentials"
-    context = ssl.create_default_context(cafile=credentials / "ca.pem")
-    context.check_hostname = False
-    context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
-    with ApiClient(f"https://{get_host(machine)}:{PEER_PORT + 2}", None, context) as etcd:
-        while count > 0:
-            count -= etcd.send_request("POST", "/v3/kv/deleterange", {"key": "eA=="}).status == 200
-
-
-def is_follower(cluster, seed):
-    [member] = json.loads(cluster.run_etcdctl(seed.machine, "endpoint", "status", "--write-out=json"))
-    return member["Status"].get("leader") != member["Status"]["header"]["member_id"]
-
-
-def flip_record_revision(path, job_id):
-    """Flip one bit in the revision under which the database stores the job's latest record."""
-    pattern = rb"(.{8})_.{8}\n.roundtrip/jobs/" + job_id.encode() + rb"/record"
-    matches = list(re.finditer(pattern, path.read_bytes(), re.DOTALL))
-    revision = max(match[1] for match in matches)
-    with path.open("r+b") as file:
-        for match in matches:
-            if match[1] == revision:
-                os.pwrite(file.fileno(), bytes([revision[4] ^ 1]), match.start(1) + 4)
-
-
-@pytest.mark.xfail(strict=False, reason="a snapshot may spread a flipped revision before the audit finds it")
+@pytest.mark.xfail(strict=True, reason="a member without a database cannot send its log")
 @run_in_sandbox
-def test_flipped_revision_on_one_disk_does_not_stop_the_cluster(cluster):
+def test_two_uncorrectable_databases_beside_a_lagging_member_need_no_operator(cluster):
     seeds = cluster.start_seeds()
-    seeds[0].run_job("job")
-    job_id = wait_until(lambda: seeds[0].try_get_json("/v1/jobs/job").get("job_id"), "the job has an ID")
     seeds[2].kill()
-    with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        list(
-            executor.map(
-                lambda _: commit_empty_entries(cluster, 0, ENTRY_COUNT // WRITER_COUNT), range(WRITER_COUNT)
-            )
-        )
-    # The admission moves the leadership to this member, which then sends the snapshot.
-    follower = next(seed for seed in seeds[:2] if is_follower(cluster, seed))
-    flip_record_revision(follower.get_member_directory() / "data/member/snap/db", job_id)
-
-    def is_recovered():
-        return (
-            all(seed.is_healthy() for seed in seeds)
-            and seeds[0].try_get_json("/v1/jobs/job").get("cycle_count") == 1
-        )
-
-    seeds[2].start()
-    wait_until(lambda: "member_started" in seeds[2].read_log(), "the lagging seed is admitted")
-    wait_until(
-        lambda: seeds[2].is_in_quorum() or "member_exited" in seeds[2].read_log(), "it has the snapshot"
-    )
-    # etcd reads the revisions when it starts.
-    for seed in seeds:
+    job_id = submit_waiting_job(seeds[0], "job")
+    for seed in seeds[:2]:
         seed.kill()
+    for seed in seeds[:2]:
+        get_database_path(seed).write_bytes(b"x" * 65536)
     for seed in seeds:
         seed.start()
-    wait_until(is_recovered, "all seeds are back with the job", RECOVERY_TIMEOUT_SECONDS)
+    wait_until(
+        lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
+    )
+    assert seeds[2].try_get_json("/v1/jobs/job").get("job_id") == job_id

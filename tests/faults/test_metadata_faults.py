@@ -1,7 +1,9 @@
 """Damaged, misplaced, restored and wiped metadata is never served."""
 
 import contextlib
+import json
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -15,7 +17,7 @@ from tests.faults.metadata_faults import (
 )
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.program import Program
+from tests.harness.program import Program, format_options
 from tests.harness.waiting import wait_until
 
 SEEDS = (0, 1, 2)
@@ -63,6 +65,28 @@ def restart_nodes(cluster, *indices):
     cluster.start_nodes(*indices)
 
 
+def has_same_entries(cluster, *seeds):
+    """Whether the seeds' members return the same keys, values and revisions at a recent revision."""
+
+    def read_entries(seed, revision):
+        host, port = cluster.get_address(seed).rsplit(":", 1)
+        options = format_options(
+            endpoints=f"https://{host}:{int(port) + 2}",
+            cacert=cluster.credentials / "ca.pem",
+            cert=cluster.credentials / "node.pem",
+            key=cluster.credentials / "node-key.pem",
+            rev=revision,
+            write_out="json",
+        )
+        return json.loads(subprocess.check_output(["etcdctl", *options, "get", "--prefix", "roundtrip/"]))
+
+    with contextlib.suppress(subprocess.CalledProcessError):
+        revision = read_entries(seeds[0], 0)["header"]["revision"]
+        first, second = (read_entries(seed, revision)["kvs"] for seed in seeds)
+        return first == second
+    return False
+
+
 def require_repair(cluster, damage_member, is_overwritten_by_election=False):
     client = cluster.get_client(WORKERS[0])
     expected, status = client.read_answer("first"), client.run_json("cluster", "status")
@@ -75,6 +99,9 @@ def require_repair(cluster, damage_member, is_overwritten_by_election=False):
 
     def is_repaired():
         is_discarded = (member_directory / "data.discarded").exists()
+        # A correction in place must restore every value and revision.
+        if "database_repaired" in read_log(cluster, victim) and not is_discarded:
+            return has_same_entries(cluster, victim, 1 - victim)
         return is_discarded or (is_overwritten_by_election and get_epoch(cluster) > status["epoch"])
 
     wait_until(is_repaired, "the damaged data is gone", TIMEOUT_SECONDS)

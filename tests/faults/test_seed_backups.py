@@ -7,8 +7,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from tests.faults.metadata_faults import replace_directory
 from tests.faults.named_machines import SEEDS, run_in_sandbox
 from tests.harness.api import REQUEST_ERRORS
@@ -132,30 +130,32 @@ def test_override_waits_for_a_seed_that_is_reading_its_log(cluster):
         assert wait_for_job_ids(seeds) == {"waiting": job_id}
 
 
-def override_with_unresolvable_seed(cluster):
-    """Return the seeds after the empty one has joined, or has named the unresolvable host."""
+@run_in_sandbox
+def test_override_starts_an_empty_seed_without_the_dead_seeds_name(cluster):
     seeds = cluster.start_seeds()
+    job_id = submit_waiting_job(seeds[0], "waiting")
+    # A linearizable read, so that this member has the job.
+    cluster.run_etcdctl(0, "get", "absent")
     for seed in seeds[1:]:
         seed.kill()
     shutil.rmtree(seeds[1].data_directory)
     cluster.write_hosts(SEEDS, node2=None)
     seeds[1].start()
     (seeds[0].get_member_directory() / "accept-data-loss").touch()
-    wait_until(lambda: seeds[1].is_in_quorum() or "add node2 to DNS" in seeds[1].read_log(), "the start ends")
-    return seeds
-
-
-@pytest.mark.xfail(strict=True, reason="etcd resolves every member's name before it starts without a log")
-@run_in_sandbox
-def test_override_starts_an_empty_seed_without_the_dead_seeds_name(cluster):
-    assert override_with_unresolvable_seed(cluster)[1].is_in_quorum()
-
-
-@run_in_sandbox
-def test_hosts_entry_for_the_dead_seed_lets_the_override_continue(cluster):
-    seeds = override_with_unresolvable_seed(cluster)
-    cluster.write_hosts([1], node2=5)
     wait_until(seeds[1].is_in_quorum, "the empty seed joins")
+    assert wait_for_job_ids(seeds[:2]) == {"waiting": job_id}
+    # The refilled log is an ordinary one, and admits the replacement of the dead seed.
+    shutil.rmtree(seeds[2].data_directory)
+    cluster.write_hosts(SEEDS)
+    seeds[2].start()
+    wait_until(seeds[2].is_in_quorum, "the replacement joins")
+    for seed in seeds:
+        seed.kill()
+    for seed in seeds:
+        seed.start()
+    wait_until(lambda: all(seed.is_in_quorum() for seed in seeds), "all seeds restart")
+    assert "data_discarded" not in seeds[1].read_log()
+    assert wait_for_job_ids(seeds) == {"waiting": job_id}
 
 
 def test_override_continues_from_a_restored_external_etcd(tmp_path):

@@ -66,6 +66,33 @@ TEST(StartRule, NoQuorumOfStartedMembersLacksTheMostAdvancedLog) {
   }
 }
 
+MemberReport make_suspected(uint64_t last_term, uint64_t last_index) {
+  MemberReport report = kDamaged;
+  *report.mutable_log()->mutable_intact_log() = make_stopped(last_term, last_index).log();
+  report.mutable_log()->set_has_joined_here(true);
+  return report;
+}
+
+TEST(StartRule, AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead) {
+  const MemberReport usable = make_stopped(3, 9);
+  const MemberReport suspected = make_suspected(3, 9);
+  EXPECT_THAT(get_start_order({suspected, usable, make_suspected(3, 8)}), ElementsAre(1, 0));
+  EXPECT_THAT(get_start_order({suspected, usable, make_suspected(3, 10)}), ElementsAre());
+  EXPECT_THAT(get_start_order({suspected, suspected, suspected}), ElementsAre());
+  EXPECT_THAT(get_start_order({suspected, usable, suspected, make_stopped(2, 5), kEmpty}),
+              ElementsAre(1, 3, 0));
+  // A majority keeps its logs, and a replacement is not fenced yet.
+  EXPECT_THAT(get_start_order({suspected, usable, kEmpty}), ElementsAre());
+
+  MemberReport discarded = kDamaged;
+  discarded.mutable_log()->set_has_joined_here(true);
+  EXPECT_THAT(get_start_order({discarded, usable, discarded}), ElementsAre());
+  EXPECT_THAT(get_start_order({suspected, usable, discarded}), ElementsAre(1, 2));
+  EXPECT_FALSE(decide_start({suspected, usable, discarded}, kSeeds).lacks_usable_logs);
+  discarded.set_exit_count(1);
+  EXPECT_TRUE(decide_start({suspected, usable, discarded}, kSeeds).lacks_usable_logs);
+}
+
 TEST(StartRule, AFailingMemberYieldsUnlessOnlyItHasTheMostAdvancedLog) {
   MemberReport failing = make_stopped(2, 8);
   failing.set_exit_count(1);
@@ -139,6 +166,7 @@ TEST(StartRule, ADatabaseMayBeAheadOfItsOwnLogButNotOfAllLogs) {
   ahead.mutable_log()->set_applied_index(7);
   EXPECT_THAT(get_start_order({ahead, make_stopped(2, 7), make_stopped(2, 4)}), ElementsAre(1, 0));
   EXPECT_TRUE(is_database_ahead({ahead, make_stopped(2, 6), make_stopped(9, 99, 2)}, 0));
+  EXPECT_TRUE(is_database_ahead({ahead, make_stopped(3, 6), make_stopped(2, 9)}, 0));
   EXPECT_THAT(get_start_order({ahead, make_stopped(2, 6), make_stopped(2, 6)}), ElementsAre());
   EXPECT_FALSE(is_database_ahead({ahead, make_stopped(2, 6), std::nullopt}, 0));
   EXPECT_FALSE(is_database_ahead({ahead, make_stopped(2, 6), make_running()}, 0));

@@ -1,0 +1,92 @@
+"""A flipped bit in a revision in etcd's database, which a Raft snapshot copies to a second member."""
+
+import os
+import re
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.named_machines import PEER_PORT, run_in_sandbox
+from tests.faults.network import get_host
+from tests.faults.test_seed_backups import submit_waiting_job
+from tests.harness.api import ApiClient
+from tests.harness.waiting import wait_until
+
+# A member that lags by this many entries receives a snapshot.
+ENTRY_COUNT = 10_400
+WRITER_COUNT = 16
+
+
+def commit_empty_entries(cluster, machine, count):
+    credentials = cluster.directory / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    context.check_hostname = False
+    context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+    with ApiClient(f"https://{get_host(machine)}:{PEER_PORT + 2}", None, context) as etcd:
+        while count > 0:
+            count -= etcd.send_request("POST", "/v3/kv/deleterange", {"key": "eA=="}).status == 200
+
+
+def flip_record_revision(path, job_id, version=-1):
+    """Flip one bit in the revision under which the database stores the job's record `version`."""
+    pattern = rb"(.{8})_.{8}\n.roundtrip/jobs/" + job_id.encode() + rb"/record"
+    matches = list(re.finditer(pattern, path.read_bytes(), re.DOTALL))
+    revision = sorted({match[1] for match in matches})[version]
+    with path.open("r+b") as file:
+        for match in matches:
+            if match[1] == revision:
+                os.pwrite(file.fileno(), bytes([revision[4] ^ 1]), match.start(1) + 4)
+
+
+def get_database_path(seed):
+    return seed.get_member_directory() / "data/member/snap/db"
+
+
+def submit_stored_job(seeds):
+    """Return the ID of a job whose record is in each of the seeds' database files, before their last page."""
+    job_id = submit_waiting_job(seeds[0], "job")
+    for index in range(20):
+        last_id = submit_waiting_job(seeds[0], f"later-{index}")
+    wait_until(
+        lambda: all(last_id.encode() in get_database_path(seed).read_bytes() for seed in seeds),
+        "the databases have the jobs",
+    )
+    return job_id
+
+
+@run_in_sandbox
+def test_flipped_revision_on_two_members_loses_no_commit(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    job_id = submit_stored_job(seeds[:2])
+    for seed in seeds[:2]:
+        seed.kill()
+    for seed in seeds[:2]:
+        flip_record_revision(get_database_path(seed), job_id)
+    for seed in seeds:
+        seed.start()
+    wait_until(lambda: all(seed.is_healthy() for seed in seeds), "all seeds are back")
+    wait_until(lambda: seeds[0].try_get_json("/v1/jobs"), "a coordinator answers")
+    # This writes the record again.
+    assert submit_waiting_job(seeds[0], "job") == job_id
+    assert seeds[2].try_get_json("/v1/jobs/job")["state"] in ("queued", "running", "stalled")
+
+
+@run_in_sandbox
+def test_receiver_of_a_snapshot_repairs_its_flipped_revision(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    job_id = submit_stored_job(seeds[:2])
+    submit_waiting_job(seeds[0], "job")
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        list(
+            executor.map(
+                lambda _: commit_empty_entries(cluster, 0, ENTRY_COUNT // WRITER_COUNT), range(WRITER_COUNT)
+            )
+        )
+    # Either may send the snapshot. Nothing reads the superseded record, so neither notices the flip.
+    for seed in seeds[:2]:
+        flip_record_revision(get_database_path(seed), job_id, version=0)
+    seeds[2].start()
+    wait_until(lambda: "database_repaired" in seeds[2].read_log(), "the receiver repairs the snapshot")
+    wait_until(seeds[2].is_in_quorum, "the receiver joins")
+    assert job_id in cluster.run_etcdctl(2, "get", "--keys-only", f"roundtrip/jobs/{job_id}/record")
