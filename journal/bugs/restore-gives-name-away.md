@@ -3,17 +3,32 @@
 **Found by** a model that tested the operator's tools. The metadata was deleted, or restored to a time before the workers joined.
 The seeds accepted the scheduler's repeated `submit`. When the workers returned with the manifest, its job became `NAME-JOB_ID`.
 
-**Cause.** `RestoreGuard` waited only for the nodes that the metadata listed. The later submission always kept a name, because
-names are reused after deletions.
+**Cause.** Only the manifest, on two or three nodes, had the name, and `RestoreGuard` waited only for the nodes that the metadata
+listed. The later submission always kept a name, because names are reused after deletions.
 
-**Fix.** The metadata keeps every deletion. So if it accepted a job itself, and has no record of an earlier complete job of that
-name, the name was never free: the later job's `submit_sequence` is lowered, and the earlier one takes the name when it is imported.
-That needs no new field, and holds in any order of loading. Submissions are also refused for 30 s after the override while a node
-has blobs of an unknown job. A list of nodes on every disk was not built: new seeds would not have it.
+**Fix.**
 
-**Cost.** Up to 30 s without submissions after the override. The renamed job is listed before the one that took its name.
+- Every node logs the IDs and names of the complete jobs. While any node that has reported lists a job that the metadata lacks, its
+  name is refused, with no timeout. Other names are not affected, and `delete` frees the name of a job whose manifest is destroyed.
+- A job's record lists the jobs that had given up its name when it was submitted. A complete job that it does not list takes the name
+  back, whichever is imported first and however often the metadata is lost.
+- After the override, jobs wait for a listed worker even if it is the only one, since the seeds' copies may be gone too.
+- Requests wait 5 s after the override, for nodes that the metadata does not list. The two waits of 30 s store their end, so a
+  failover no longer ends them.
 
-**Left.** Until a holder of the manifest reports, the name can answer with the later job. If the metadata is lost a second time
-before that, or after the later job was archived with its old sequence, the later job has the name.
+**Earlier try.** The first fix lowered the later job's `submit_sequence` only if the present metadata had accepted it, which a second
+loss erased. It also refused submissions while a node had blobs of an unknown job, but only for 30 s, because such blobs name no job
+and may be garbage. That remains for jobs that no log names. A list of members on every disk was not built: it would block all names.
 
-**Tests.** `UnlistedHolderTest` and `test_lost_job_name.py`, in which two losses are an expected failure.
+**Cost.** Job record version 7. One command and one synced file per node and job, and up to 1,024 names in a node's first heartbeat
+to each coordinator. 5 s more after the override. A renamed job is listed before the one that took its name.
+
+**Left, and why.** If the seeds' whole disks return to a time before the job, every node that was up when it completed is down, and
+the metadata lists none of those, the running nodes' disks are byte for byte those of a cluster in which the job never ran. That cluster must accept the name. So the
+name answers with the new job until a holder of the manifest returns. The same holds beyond the last 1,024 complete jobs. A job
+that an earlier release accepted has no list, and keeps the name after a second loss.
+
+**Checked.** A `NAME-JOB_ID` of 145 characters works in `status`, `verify`, `export` and `delete`; only `submit` has the limit.
+
+**Tests.** `tests/unit/cluster/lost_name_test.cc`, `UnlistedHolderTest`, and `tests/cluster/test_lost_job_name.py`, in which the
+case without any evidence is an expected failure.

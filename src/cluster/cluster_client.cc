@@ -47,7 +47,8 @@ struct ClusterClient::State {
                           {std::chrono::ceil<std::chrono::milliseconds>(deadline - now), route->stop_token});
         } catch (const Error& error) {
           if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kAborted) throw;
-          last_error = error.what();
+          // A last call that only ran into the deadline must not hide the coordinator's refusal.
+          if (last_error.empty() || Clock::now() < deadline) last_error = error.what();
         }
       } else {
         last_error = link.get_last_error();

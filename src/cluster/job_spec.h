@@ -7,6 +7,8 @@ namespace roundtrip {
 // Means the newest complete job.
 inline constexpr std::string_view kLatestJobName = "latest";
 inline constexpr size_t kJobNameBytesMax = 128;
+// Every node remembers the names of this many complete jobs. See CompletionLog.
+inline constexpr int kLoggedCompletionCountMax = 1024;
 inline constexpr uint32_t kPartitionCountMax = 4096;
 inline constexpr uint32_t kRangeCountMax = 1 << 16;
 

@@ -1,6 +1,5 @@
 """A complete job whose blobs are unreachable while the metadata is lost returns with its name."""
 
-import contextlib
 import shutil
 
 import pytest
@@ -11,47 +10,90 @@ from tests.harness.graphs import write_edges
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
+# The longest name, so that a renamed job's exceeds the limit of a submission.
+NAME = "n" * 128
 
-@pytest.mark.parametrize(
-    "loss_count",
-    [1, pytest.param(2, marks=mark_known_issue("the later of two rebuilt jobs keeps their name"))],
-)
-def test_complete_job_takes_its_name_from_a_later_submission(tmp_path, loss_count):
-    with LocalCluster(Program(), tmp_path / "cluster", nodes=3, threads=1) as cluster:
-        client, nodes = cluster.client, cluster.list_nodes()
 
-        def run_job(edges):
-            return client.submit_job("night", write_edges(tmp_path / "input.csv", edges), wait=True)["job_id"]
+class LostJob:
+    """Runs a job, and stops the cluster. Its blobs are moved out of the data directories."""
 
-        def wait_for_job_count(job_count):
-            def are_jobs_complete():
-                return [job["state"] for job in client.run_json("jobs")["jobs"]] == ["complete"] * job_count
-
-            wait_until(are_jobs_complete, f"{job_count} jobs are complete")
-
-        @contextlib.contextmanager
-        def restart_without_metadata():
-            cluster.stop()
-            for node in nodes:
-                shutil.rmtree(node.data_directory / "metadata")
-                (node.data_directory / "term").unlink()
-            yield
-            cluster.start()
-
-        first_job_id = run_job([("a", "b"), ("b", "a")])
-        with restart_without_metadata():
-            for index, node in enumerate(nodes):
-                (node.data_directory / "blobs").rename(tmp_path / f"blobs-{index}")
-        second_job_id = run_job([("a", "b")])
-        for _ in range(loss_count - 1):
-            with restart_without_metadata():
-                pass
-            wait_for_job_count(1)
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory, self.nodes = cluster, directory, cluster.list_nodes()
+        self.job_id = self.run_job([("a", "b"), ("b", "a")])
         cluster.stop()
-        for index, node in enumerate(nodes):
-            shutil.copytree(tmp_path / f"blobs-{index}", node.data_directory / "blobs", dirs_exist_ok=True)
-        cluster.start()
-        wait_for_job_count(2)
-        assert client.get_status("night")["job_id"] == first_job_id
-        assert client.get_status("latest")["cycle_count"] == 1
-        assert client.get_status(f"night-{second_job_id}")["cycle_count"] == 0
+        for index, node in enumerate(self.nodes):
+            (node.data_directory / "blobs").rename(directory / f"blobs-{index}")
+
+    def run_job(self, edges):
+        path = write_edges(self.directory / "input.csv", edges)
+        return self.cluster.client.submit_job(NAME, path, wait=True)["job_id"]
+
+    def restart_without_metadata(self, *other_file_names):
+        self.cluster.stop()
+        for node in self.nodes:
+            shutil.rmtree(node.data_directory / "metadata")
+            for name in ("term", *other_file_names):
+                (node.data_directory / name).unlink(missing_ok=True)
+        self.cluster.start()
+
+    def restore_blobs(self):
+        self.cluster.stop()
+        for index, node in enumerate(self.nodes):
+            blob_directory = node.data_directory / "blobs"
+            shutil.copytree(self.directory / f"blobs-{index}", blob_directory, dirs_exist_ok=True)
+        self.cluster.start()
+
+    def wait_for_job_count(self, job_count):
+        def are_jobs_complete():
+            jobs = self.cluster.client.run_json("jobs")["jobs"]
+            return [job["state"] for job in jobs] == ["complete"] * job_count
+
+        wait_until(are_jobs_complete, f"{job_count} jobs are complete")
+
+
+@pytest.fixture
+def lost_job(tmp_path):
+    with LocalCluster(Program(), tmp_path / "cluster", nodes=3, threads=1) as cluster:
+        yield LostJob(cluster, tmp_path)
+
+
+def test_name_stays_taken_until_the_manifest_returns(lost_job):
+    lost_job.restart_without_metadata()
+    client = lost_job.cluster.client
+    result = client.run("submit", "--job", NAME, lost_job.directory / "input.csv", expected_exit_code=5)
+    assert lost_job.job_id in result.stderr and "start all nodes" in result.stderr
+    lost_job.restore_blobs()
+    lost_job.wait_for_job_count(1)
+    assert client.get_status(NAME)["job_id"] == lost_job.job_id
+
+
+def test_delete_frees_the_name_of_a_job_without_a_manifest(lost_job):
+    lost_job.restart_without_metadata()
+    lost_job.cluster.client.run("delete", NAME)
+    assert lost_job.run_job([("a", "b")]) != lost_job.job_id
+
+
+@mark_known_issue("no running node knows of the job")
+def test_name_stays_taken_without_any_evidence(lost_job):
+    lost_job.restart_without_metadata("complete-jobs")
+    assert lost_job.run_job([("a", "b")]) == lost_job.job_id
+
+
+@pytest.mark.parametrize("loss_count", [1, 2])
+def test_complete_job_takes_its_name_from_a_later_submission(lost_job, loss_count):
+    client = lost_job.cluster.client
+    lost_job.restart_without_metadata("complete-jobs")
+    second_job_id = lost_job.run_job([("a", "b")])
+    for _ in range(loss_count - 1):
+        lost_job.restart_without_metadata()
+        lost_job.wait_for_job_count(1)
+    lost_job.restore_blobs()
+    lost_job.wait_for_job_count(2)
+    assert client.get_status(NAME)["job_id"] == lost_job.job_id
+    assert client.get_status("latest")["cycle_count"] == 1
+    second_name = f"{NAME}-{second_job_id}"
+    assert client.get_status(second_name)["cycle_count"] == 0
+    client.run("verify", second_name)
+    client.run("export", second_name, lost_job.directory / "export")
+    client.run("delete", second_name)
+    lost_job.wait_for_job_count(1)

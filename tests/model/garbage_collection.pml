@@ -3,13 +3,17 @@
  *
  * One job has two tasks. An attempt writes the segment with its own number, and a set of segments is a bit
  * mask. Coordinators change, the metadata returns to a snapshot, the holder of a manifest goes down and comes
- * back, and a deletion command takes effect at any later time. commit.pml covers commits in flight.
+ * back, and a deletion command takes effect at any later time. Restored metadata may not list that holder, and
+ * the other nodes may not have logged its run's completion. commit.pml covers commits in flight.
  *
  * Planted bugs:
  *   BUG_ABSENCE_IS_EVIDENCE    the rule of the first release: no commit names the blob, and its attempt is closed
  *   BUG_EPOCH_PROVES_OWNERSHIP an attempt counts as the coordinator's own by its epoch, which can recur
  *   BUG_IGNORES_DOWN_NODES     a complete job is cleaned while a node is down
  *   BUG_IGNORES_OTHER_MANIFEST a complete job is cleaned although another run's manifest is visible
+ *   BUG_IGNORES_COMPLETION_LOG a complete job is cleaned although a node has logged another run
+ *   BUG_REPLACES_WITH_PARTIAL_RUN  an earlier run replaces a complete one although its blobs are gone
+ *   BUG_IGNORES_PENDING_DELETION   or although they are being deleted
  *   BUG_COLLECTS_UNLOADED_JOB  blobs are collected while the coordinator lacks the job's compacted commits
  */
 #define TASK_COUNT 2
@@ -31,6 +35,8 @@ byte stored;
 byte manifest[COORDINATOR_COUNT];
 byte manifest_count;
 bool is_holder_down; /* of manifest[0] */
+bool is_holder_unlisted;
+bool is_first_run_unlogged;
 byte pending_deletions;
 
 /* The coordinator's memory. */
@@ -44,6 +50,7 @@ byte attempt_count;
 byte coordinator_count = 1;
 byte attempts_by_epoch[COORDINATOR_COUNT];
 byte last_result; /* the segments of the last run that a client could see as complete */
+bool has_replaced_result; /* since the last restore */
 
 #define IS_VISIBLE(index) (index < manifest_count && !(index == 0 && is_holder_down))
 #define IS_CURRENT(index) (IS_VISIBLE(index) && manifest[index] == COMMITTED)
@@ -59,7 +66,22 @@ byte last_result; /* the segments of the last run that a client could see as com
 #ifdef BUG_IGNORES_DOWN_NODES
 #define ARE_ALL_NODES_UP true
 #else
-#define ARE_ALL_NODES_UP (!is_holder_down)
+#define ARE_ALL_NODES_UP (!is_holder_down || is_holder_unlisted)
+#endif
+
+#ifdef BUG_IGNORES_COMPLETION_LOG
+#define HAS_OTHER_RUN false
+#else
+/* The log is needed only where the holder is unlisted, so the other safeguards are checked without it. */
+#define HAS_OTHER_RUN (is_holder_unlisted && !is_first_run_unlogged && manifest[0] != COMMITTED)
+#endif
+
+#if defined(BUG_REPLACES_WITH_PARTIAL_RUN)
+#define IS_AVAILABLE(segments) true
+#elif defined(BUG_IGNORES_PENDING_DELETION)
+#define IS_AVAILABLE(segments) IS_STORED(segments)
+#else
+#define IS_AVAILABLE(segments) (IS_STORED(segments) && (pending_deletions & (segments)) == 0)
 #endif
 
 #if defined(BUG_ABSENCE_IS_EVIDENCE)
@@ -72,7 +94,8 @@ byte last_result; /* the segments of the last run that a client could see as com
 
 #define IS_STORED(segments) ((stored & (segments)) == (segments))
 #define HAS_ONLY_RESULT \
-  (IS_COMPLETE && IS_STORED(COMMITTED) && HAS_CURRENT_MANIFEST && ARE_ALL_NODES_UP && !HAS_OTHER_MANIFEST)
+  (IS_COMPLETE && IS_STORED(COMMITTED) && HAS_CURRENT_MANIFEST && ARE_ALL_NODES_UP && !HAS_OTHER_MANIFEST && \
+   !HAS_OTHER_RUN)
 #ifdef BUG_COLLECTS_UNLOADED_JOB
 #define UNREFERENCED (stored & ~(is_unloaded -> 0 : COMMITTED) & ~open_attempts)
 #else
@@ -99,7 +122,8 @@ inline close_attempt(attempt) {
 
 /* Which task has which segment does not matter once the job is complete. */
 inline import_manifest(index) {
-  IS_VISIBLE(index) && !IS_COMPLETE ->
+  IS_VISIBLE(index) && (!IS_COMPLETE || (index == 0 && IS_OTHER(0) && IS_AVAILABLE(manifest[0]))) ->
+  has_replaced_result = IS_COMPLETE;
   commit[0] = manifest[index];
   commit[1] = manifest[index];
   open_attempts = 0;
@@ -135,7 +159,9 @@ end:
        :: pending_deletions != 0 ->
           stored = stored & ~pending_deletions;
           pending_deletions = 0
-       :: manifest_count > 0 -> is_holder_down = !is_holder_down
+       :: manifest_count > 0 ->
+          is_holder_down = !is_holder_down;
+          is_holder_unlisted = false
        :: coordinator_count < COORDINATOR_COUNT -> start_coordinator()
        :: !has_snapshot ->
           has_snapshot = true;
@@ -147,11 +173,19 @@ end:
           commit[1] = snapshot_commit[1];
           epoch = snapshot_epoch;
           is_imported = false;
+          has_replaced_result = false;
+          if
+          :: is_holder_down -> is_holder_unlisted = true
+          :: is_holder_down -> is_holder_unlisted = true; is_first_run_unlogged = true
+          :: skip
+          fi;
           start_coordinator()
        fi;
        last_result = (IS_COMPLETE -> COMMITTED : last_result);
-       /* A result without a manifest stays until another is complete; one with a manifest stays always. */
-       assert(IS_STORED(COMMITTED | last_result | manifest[0] | manifest[1] | manifest[2]))
+       /* A result without a manifest stays until another is complete; one with a manifest stays always,
+          unless no running node knows of it. Even then it does not displace a whole result. */
+       assert(is_first_run_unlogged || IS_STORED(COMMITTED | last_result | manifest[0] | manifest[1] | manifest[2]));
+       assert(!has_replaced_result || IS_STORED(COMMITTED))
      }
   od
 }

@@ -177,6 +177,15 @@ void ClientRequestHandler::answer_request(const WaitingRequest& waiting, std::op
       });
 }
 
+void ClientRequestHandler::check_missing_job(const std::string& name) const {
+  const CompletedJob* job = completions_.find_missing_job(name);
+  if (job == nullptr) return;
+  throw Error(ErrorCode::kUnavailable,
+              "the metadata has lost the complete job '{}' (ID {}), and no node that is up has its manifest: "
+              "start all nodes, or delete the job to give it up",
+              name, job->job_id());
+}
+
 Job& ClientRequestHandler::get_job(const ClientRequest& request) {
   Job* job = request.job_id().empty() ? context_.jobs.find_job_by_name(request.job_name())
                                       : context_.jobs.find_job_by_id(request.job_id());
@@ -184,6 +193,7 @@ Job& ClientRequestHandler::get_job(const ClientRequest& request) {
   if (job != nullptr && job->damage && !context_.membership.list_down_addresses().empty())
     throw Error(ErrorCode::kUnavailable, "{}", job->record.reason());
   if (job != nullptr && !job->record.is_deleted()) return *job;
+  if (request.job_id().empty()) check_missing_job(request.job_name());
   if (request.job_name() == kLatestJobName) throw Error(ErrorCode::kNotFound, "no job is complete");
   throw Error(ErrorCode::kNotFound, "there is no job named '{}'", request.job_name());
 }
@@ -191,6 +201,7 @@ Job& ClientRequestHandler::get_job(const ClientRequest& request) {
 JobVersion ClientRequestHandler::get_current_version(const ClientRequest& request) {
   if (!request.job_id().empty()) return get_job_version(context_.jobs.find_job_by_id(request.job_id()));
   const std::string& name = request.has_spec() ? request.spec().name() : request.job_name();
+  if (const CompletedJob* job = completions_.find_missing_job(name)) return {job->job_id()};
   return get_job_version(name == kLatestJobName ? &get_job(request) : context_.jobs.find_name_owner(name));
 }
 
@@ -205,6 +216,7 @@ Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
   Job* job = context_.jobs.find_job_by_name(spec.name());
   const JobVersion expected_version = get_expected_version(request);
   if (job == nullptr) {
+    check_missing_job(spec.name());
     if (expected_version == get_current_version(request)) return context_.jobs.create_job(spec);
     throw Error(ErrorCode::kConflict, "job '{}' was deleted after this request began; submit it again",
                 spec.name());
@@ -220,6 +232,12 @@ Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
 // Cancels, resumes or deletes. A repeated request succeeds without a second effect.
 void ClientRequestHandler::change_job(ClientRequest& request) {
   const JobVersion version = get_expected_version(request);
+  const CompletedJob* missing_job = completions_.find_missing_job(request.job_name());
+  if (missing_job != nullptr && missing_job->job_id() == version.job_id) {
+    if (request.action() != ACTION_DELETE) check_missing_job(request.job_name());
+    context_.jobs.delete_missing_job(version.job_id, request.job_name());
+    return request.set_job_id(version.job_id);
+  }
   Job* job = context_.jobs.find_job_by_id(version.job_id);
   const bool is_deleted = job != nullptr && job->record.is_deleted();
   if (job == nullptr || (is_deleted && version == get_job_version(job) && request.job_id().empty())) {

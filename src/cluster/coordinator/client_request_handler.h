@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/maintenance/archive_auditor.h"
+#include "cluster/coordinator/maintenance/completion_registry.h"
 #include "cluster/coordinator/maintenance/liveness_probe.h"
 #include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/maintenance/repair.h"
@@ -20,13 +21,15 @@ using ClientCallback = std::function<void(std::optional<Error> error, ClientRepl
 class ClientRequestHandler {
  public:
   ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,
-                       const ManifestImporter& importer, JobLoader& loader, const ArchiveAuditor& auditor)
+                       const ManifestImporter& importer, JobLoader& loader, const ArchiveAuditor& auditor,
+                       const CompletionRegistry& completions)
       : context_(context),
         runner_(runner),
         repairer_(repairer),
         importer_(importer),
         loader_(loader),
-        auditor_(auditor) {}
+        auditor_(auditor),
+        completions_(completions) {}
 
   void queue_request(ClientRequest request, ClientCallback on_reply);
   // With a `halt_error`, refuses them with kUnavailable instead.
@@ -51,6 +54,8 @@ class ClientRequestHandler {
   ClientReply make_reply(const ClientRequest& request, uint64_t probe_round);
   void answer_request(const WaitingRequest& waiting, std::optional<Error> error);
 
+  // Throws kUnavailable if `name` is that of a missing job.
+  void check_missing_job(const std::string& name) const;
   Job& get_job(const ClientRequest& request);
   JobVersion get_current_version(const ClientRequest& request);
   JobVersion get_expected_version(const ClientRequest& request);
@@ -69,6 +74,7 @@ class ClientRequestHandler {
   const ManifestImporter& importer_;
   JobLoader& loader_;
   const ArchiveAuditor& auditor_;
+  const CompletionRegistry& completions_;
   LivenessProbe probe_{context_};
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;

@@ -66,6 +66,9 @@ class CoordinatorContext {
   // The committed blobs that repair cannot restore: every known copy is destroyed, not merely unreachable.
   // Only a node that has not reported in this epoch may have another.
   std::set<std::string> lost_blob_ids;
+  // The blobs that this coordinator has begun to delete because a complete job does not use them. The
+  // inventories may still list them.
+  std::set<std::string> collected_blob_ids;
 
  private:
   uint64_t attempt_count_ = 0;

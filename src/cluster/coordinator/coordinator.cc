@@ -41,6 +41,7 @@ Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm te
   context_.membership.load_records(node_entries);
   context_.jobs.load_jobs(job_entries);
   restore_guard_.record_loaded_state();
+  completions_.add_complete_jobs();
   // The election has waited for that node already, so neither the warm-up nor repair does.
   if (const std::optional<NodeIndex> node = context_.membership.find_node(failed_predecessor))
     context_.membership[*node].is_awaited = false;
@@ -102,6 +103,10 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
   for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);
+  if (inventory.is_full()) {
+    completions_.record_node_log(node, heartbeat.completion_log());
+    collector_.record_deletion_log(node, heartbeat.deleted_job_ids().size());
+  }
   context_.record_load(node, heartbeat.load());
 
   for (const auto& [attempt_id, progress] : heartbeat.progress_by_attempt()) {
@@ -167,6 +172,7 @@ void Coordinator::advance_state() {
   if (!halt_error_) {
     // A job that ran again meanwhile would contradict its manifest, and so replace a confirmed result.
     if (!restore_guard_.try_stall_next_job() && !importer_.is_import_pending()) runner_.advance_jobs();
+    completions_.announce_jobs();
     repairer_.repair_blobs();
     collector_.collect_garbage();
     manifests_.update_manifests();

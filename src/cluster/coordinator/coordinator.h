@@ -46,11 +46,12 @@ class Coordinator {
   JobArchiver archiver_{context_, repairer_};
   ArchiveAuditor auditor_{context_, loader_, repairer_};
   ManifestImporter importer_{context_, runner_};
-  RestoreGuard restore_guard_{context_, importer_};
-  GarbageCollector collector_{context_, importer_};
+  CompletionRegistry completions_{context_};
+  RestoreGuard restore_guard_{context_, importer_, completions_};
+  GarbageCollector collector_{context_, importer_, completions_};
   ManifestKeeper manifests_{context_};
   NameReleaser names_{context_};
-  ClientRequestHandler requests_{context_, runner_, repairer_, importer_, loader_, auditor_};
+  ClientRequestHandler requests_{context_, runner_, repairer_, importer_, loader_, auditor_, completions_};
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

@@ -81,7 +81,7 @@ void require_no_seed_with_own_name(const NodeOptions& options) {
   throw Error(
       ErrorCode::kUnavailable,
       "the seed {} has this machine's host name and cannot be resolved to one of its addresses; update "
-      "the DNS record, or pass --advertise behind NAT",
+      "the DNS record, or pass --advertise behind NAT or if that seed is another machine",
       format_address(*seed));
 }
 

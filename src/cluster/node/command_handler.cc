@@ -126,6 +126,8 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
       return copy_blob(command.copy_blob());
     case NodeCommand::kDeleteBlobs:
       return delete_blobs(command.delete_blobs());
+    case NodeCommand::kLogCompletions:
+      return services_.completion_log.append_jobs(command.log_completions());
     case NodeCommand::kWriteBlob:
       if (auto blob = uploads_.write_part(command.write_blob(), command.term().epoch()))
         *reply.mutable_blob() = std::move(*blob);
@@ -180,8 +182,10 @@ void CommandHandler::delete_blobs(const DeleteBlobsCommand& command) {
   for (const std::string& blob_id : command.blob_ids()) services_.local_store.delete_blob(blob_id);
   for (const std::string& job_id : command.job_ids()) services_.blobs.fence_and_delete(job_id);
   // After the deletion, which frees space on a full disk.
-  if (!command.job_ids().empty())
-    services_.deletion_log.append_job_ids({command.job_ids().begin(), command.job_ids().end()});
+  if (command.job_ids().empty()) return;
+  const std::vector<std::string> job_ids(command.job_ids().begin(), command.job_ids().end());
+  services_.deletion_log.append_job_ids(job_ids);
+  services_.completion_log.remove_jobs(job_ids);
 }
 
 }  // namespace roundtrip

@@ -80,7 +80,10 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
       services_.local_store.get_inventory_digests(),
       [this](const std::string& job_id) { return services_.local_store.list_blobs(job_id); },
       needs_full_inventory_, term.epoch());
-  if (heartbeat.inventory().is_full()) reported_deletion_count_ = 0;
+  if (heartbeat.inventory().is_full()) {
+    reported_deletion_count_ = 0;
+    *heartbeat.mutable_completion_log() = services_.completion_log.list_jobs();
+  }
   if (reported_deletion_count_) {
     for (const std::string& job_id : services_.deletion_log.list_job_ids(*reported_deletion_count_))
       heartbeat.add_deleted_job_ids(job_id);

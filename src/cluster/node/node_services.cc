@@ -67,6 +67,7 @@ NodeServices::NodeServices(const NodeOptions& options)
       credentials(issue_node_credentials(options, address)),
       term_guard(options.data_directory / "term"),
       deletion_log(options.data_directory / "deleted-jobs"),
+      completion_log(options.data_directory / "complete-jobs"),
       transport(make_transport_options(options, address, credentials)),
       info(describe_node(options, address, term_guard)),
       blobs(transport, local_store,

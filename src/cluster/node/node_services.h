@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "cluster/node/completion_log.h"
 #include "cluster/node/coordinator_link.h"
 #include "cluster/node/deletion_log.h"
 #include "cluster/node/task_host.h"
@@ -32,6 +33,7 @@ class NodeServices {
   const Credentials credentials;
   TermGuard term_guard;
   DeletionLog deletion_log;
+  CompletionLog completion_log;
   CoordinatorLink link;
   Transport transport;
   const NodeInfo info;

@@ -54,6 +54,10 @@ class JobManifestTest : public testing::Test {
     return snapshot;
   }
 
+  void clear_completion_logs() {
+    for (auto& [address, node] : cluster.get_nodes()) node.completed_job_by_id.clear();
+  }
+
   // The first node is the only seed. It stays down if it is.
   void restart_seed() {
     NodeInfo& info = cluster.get_nodes().begin()->second.info;
@@ -268,10 +272,12 @@ TEST_F(JobManifestTest, SeedsThatHaveNotReportedSinceTheOverrideCanBeDecommissio
 }
 
 // The override follows a restore of metadata that lists neither the job nor the holders of its manifest.
+// The nodes that are up do not know the job's name, as after a restore of their whole disks.
 class UnlistedHolderTest : public JobManifestTest {
  protected:
   void SetUp() override {
     auto snapshot = complete_job_and_stop_manifest_holders();
+    clear_completion_logs();
     first_job_id = fetch_status().job_id();
     snapshot.entries.clear();
     snapshot.term.set_epoch(cluster.take_metadata_snapshot().term.epoch() + kSkippedEpochCount);
@@ -297,6 +303,16 @@ TEST_F(UnlistedHolderTest, SubmissionIsRefusedWhileTheHoldersMayReport) {
   EXPECT_EQ(catch_error_code([&] { JobClient(cluster).call_action(ACTION_SUBMIT); }),
             ErrorCode::kUnavailable);
   expect_first_job_to_have_name();
+}
+
+TEST_F(UnlistedHolderTest, FailoverNeitherEndsNorExtendsTheWait) {
+  cluster.run_for(10);
+  cluster.replace_coordinator();
+  cluster.run_for(15);
+  EXPECT_EQ(catch_error_code([&] { JobClient(cluster).call_action(ACTION_SUBMIT); }),
+            ErrorCode::kUnavailable);
+  cluster.run_for(6);
+  EXPECT_NE(JobClient(cluster).call_action(ACTION_SUBMIT).status().job_id(), first_job_id);
 }
 
 TEST_F(UnlistedHolderTest, CompleteJobTakesItsNameFromALaterSubmission) {
@@ -335,6 +351,21 @@ TEST_F(JobManifestTest, JobWaitsForALimitedTimeAfterAllSeedsHaveRestarted) {
   JobClient(cluster).expect_exact_completion();
 }
 
+TEST_F(JobManifestTest, FailoverNeitherEndsNorExtendsTheWaitAfterAllSeedsHaveRestarted) {
+  restart_seed();
+  cluster.run_for(1);
+  const auto snapshot = complete_job_and_stop_manifest_holders();
+  ASSERT_TRUE(cluster.get_nodes().begin()->second.is_responsive());
+  restart_seed();
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(10);
+  cluster.replace_coordinator();
+  cluster.run_for(15);
+  EXPECT_FALSE(has_run_tasks());
+  cluster.run_for(8);
+  EXPECT_TRUE(has_run_tasks());
+}
+
 TEST_F(JobManifestTest, SubmissionDoesNotTakeTheNameOfALostJobAfterAllSeedsHaveRestarted) {
   restart_seed();
   cluster.run_for(1);
@@ -352,6 +383,84 @@ TEST_F(JobManifestTest, FirstResultReplacesTheRunAfterAnUnnoticedRestore) {
   ++cluster.component_digest;
   JobClient(cluster).expect_exact_completion();
   ASSERT_NE(list_segment_ids(), confirmed_segment_ids);
+  expect_confirmed_result_after_restart();
+}
+
+// The restored metadata has the job open, and lists none of the holders of its manifest. The job runs again.
+class LateManifestTest : public JobManifestTest {
+ protected:
+  void complete_second_run(bool clears_logs) {
+    snapshot = complete_job_and_stop_manifest_holders();
+    std::erase_if(snapshot.entries,
+                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
+    if (clears_logs) clear_completion_logs();
+    // One segment has no copy on the stopped nodes.
+    for (const std::string& address : stopped_nodes) {
+      auto& blobs = cluster.get_node(address).blobs;
+      if (auto copy = blobs.extract(*confirmed_segment_ids.begin()))
+        get_running_node().blobs.insert(std::move(copy));
+    }
+    cluster.restore_metadata(snapshot);
+    JobClient(cluster).expect_exact_completion();
+    cluster.run_for(30);
+    second_segment_ids = list_segment_ids();
+    ASSERT_NE(second_segment_ids, confirmed_segment_ids);
+  }
+
+  SimulatedNode& get_running_node() {
+    return std::ranges::find_if(cluster.get_nodes(), [](const auto& entry) { return !entry.second.is_dead; })
+        ->second;
+  }
+
+  void expect_second_result() {
+    cluster.run_for(30);
+    EXPECT_EQ(list_segment_ids(), second_segment_ids);
+    JobClient(cluster).expect_exact_completion();
+  }
+
+  SimulatedCluster::MetadataSnapshot snapshot;
+  std::set<std::string> second_segment_ids;
+};
+
+TEST_F(LateManifestTest, LoggedCompletionKeepsTheFirstRunsBlobs) {
+  complete_second_run(/*clears_logs=*/false);
+  EXPECT_TRUE(list_copies(cluster).contains(*confirmed_segment_ids.begin()));
+  expect_confirmed_result_after_restart();
+}
+
+TEST_F(LateManifestTest, CollectedRunNeverReplacesAWholeOne) {
+  complete_second_run(/*clears_logs=*/true);
+  ASSERT_FALSE(list_copies(cluster).contains(*confirmed_segment_ids.begin()));
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  expect_second_result();
+  cluster.replace_coordinator();
+  expect_second_result();
+  // Now both runs are imported, in either order.
+  cluster.restore_metadata(snapshot);
+  expect_second_result();
+  cluster.lose_metadata();
+  expect_second_result();
+}
+
+TEST_F(LateManifestTest, WholeRunReplacesACollectedOneThatWasImportedFirst) {
+  complete_second_run(/*clears_logs=*/true);
+  for (auto& [address, node] : cluster.get_nodes()) node.is_dead = !node.is_dead;
+  cluster.lose_metadata();
+  cluster.run_for(20);
+  ASSERT_EQ(fetch_status().state(), JOB_COMPLETE);
+  for (auto& [address, node] : cluster.get_nodes()) cluster.restart_node(address);
+  expect_second_result();
+}
+
+TEST_F(LateManifestTest, FirstRunWaitsForItsLastBlob) {
+  complete_second_run(/*clears_logs=*/false);
+  const std::set<std::string> holders = list_copies(cluster).at(*confirmed_segment_ids.begin());
+  for (const std::string& address : holders) cluster.get_node(address).is_dead = true;
+  cluster.run_for(10);
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  cluster.run_for(30);
+  EXPECT_EQ(list_segment_ids(), second_segment_ids);
+  stopped_nodes = holders;
   expect_confirmed_result_after_restart();
 }
 

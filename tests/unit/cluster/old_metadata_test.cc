@@ -174,6 +174,18 @@ TEST_P(OldMetadataTest, NodeThatMissedADeletionDoesNotRestoreTheJob) {
   EXPECT_THAT(list_copies(cluster), testing::IsEmpty());
 }
 
+TEST_P(OldMetadataTest, DeletionOutlastsTheReplacementOfEveryNode) {
+  run_job();
+  const auto snapshot = cluster.take_metadata_snapshot();
+  job.call_action(ACTION_DELETE);
+  for (const auto& [address, node] : cluster.get_nodes()) {
+    cluster.restart_node(address, /*is_wiped=*/true);
+    cluster.run_for(5);
+  }
+  cluster.restore_metadata(snapshot);
+  EXPECT_EQ(job.call_action(ACTION_LIST_JOBS).jobs().jobs_size(), 0);
+}
+
 TEST_P(OldMetadataTest, LastSubmissionKeepsTheNameWhenAnOldDiskReturns) {
   const std::string old_id = run_job();
   SimulatedNode& node = cluster.get_node(*list_manifest_holders().begin());

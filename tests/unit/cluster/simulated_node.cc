@@ -51,6 +51,7 @@ void SimulatedNodes::restart_node(const std::string& address, bool is_wiped) {
     restarted.blobs = std::move(node.blobs);
     restarted.manifest_contents = std::move(node.manifest_contents);
     restarted.deleted_job_ids = std::move(node.deleted_job_ids);
+    restarted.completed_job_by_id = std::move(node.completed_job_by_id);
   }
   node = std::move(restarted);
 }
@@ -72,8 +73,11 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   heartbeat.mutable_progress_by_attempt()->insert(node.cpu_seconds_by_attempt.begin(),
                                                   node.cpu_seconds_by_attempt.end());
   heartbeat.mutable_chunk_waits()->Assign(node.chunk_waits.begin(), node.chunk_waits.end());
-  if (node.needs_full_inventory)
+  if (node.needs_full_inventory) {
     heartbeat.mutable_deleted_job_ids()->Add(node.deleted_job_ids.begin(), node.deleted_job_ids.end());
+    for (const auto& [id, job] : node.completed_job_by_id)
+      *heartbeat.mutable_completion_log()->add_jobs() = job;
+  }
   std::map<std::string, uint64_t, std::less<>> digest_by_job;
   for (const auto& [id, starts] : node.blobs)
     digest_by_job[std::string(get_job_prefix(id))] += digest_blob_id(id);
@@ -163,7 +167,10 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   for (const std::string& id : command.delete_blobs().blob_ids()) node.blobs.erase(id);
   for (const std::string& job_id : command.delete_blobs().job_ids()) {
     std::erase_if(node.blobs, [&](const auto& entry) { return entry.first.starts_with(job_id + "/"); });
+    node.completed_job_by_id.erase(job_id);
   }
+  for (const CompletedJob& job : command.log_completions().jobs())
+    node.completed_job_by_id.emplace(job.job_id(), job);
   node.deleted_job_ids.insert(command.delete_blobs().job_ids().begin(),
                               command.delete_blobs().job_ids().end());
   if (command.has_write_blob()) {

@@ -58,6 +58,7 @@ struct SimulatedNode {
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
   std::map<std::string, double> cpu_seconds_by_attempt;  // of the running search attempts
   std::set<std::string> deleted_job_ids;
+  std::multimap<std::string, CompletedJob> completed_job_by_id;
   std::shared_ptr<CommonPartCache> common_parts = std::make_shared<CommonPartCache>();
   ServingState serving;
   InventoryReporter inventory_reporter;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/coordinator/state/scc_manifests.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr double kScanSeconds = 0.25;
 constexpr int kBlobsPerCommandMax = 10000;
 constexpr double kInventoryDelayIntervals = 3;
+// At most one page of a deletion log.
+constexpr size_t kRepeatedDeletionCountMax = 4096;
 
 auto list_uncommitted_ids(const BlobCatalog& catalog, const Job& job) {
   const std::set<std::string>& ids = catalog.get_uncommitted_ids();
@@ -67,7 +70,8 @@ GarbageCollector::JobEvidence GarbageCollector::collect_evidence(const Job& job)
   const BlobRef& manifest = job.record.manifest();
   evidence.has_current_manifest = has_current_manifest(job) && context_.catalog.is_reachable(manifest);
   evidence.has_only_result = job.record.state() == JOB_COMPLETE && evidence.has_current_manifest &&
-                             are_all_nodes_up() && !has_foreign_manifest(job);
+                             are_all_nodes_up() && !has_foreign_manifest(job) &&
+                             !completions_.has_other_run(job);
   if (evidence.has_only_result) {
     visit_result_blobs(job, [&](const BlobRef& blob, BlobKind, uint32_t) {
       evidence.has_only_result &= context_.catalog.is_reachable(blob);
@@ -106,6 +110,7 @@ void GarbageCollector::add_blob_deletions(const Job& job, std::map<NodeIndex, No
     if (!parts || !is_garbage(id, *parts, job, evidence)) continue;
     for (const NodeIndex node : context_.catalog.list_live_holders(id)) {
       if (now < quiet_end_times_[node]) continue;
+      if (evidence.has_only_result) context_.collected_blob_ids.insert(id);
       DeleteBlobsCommand& deletion = *commands[node].mutable_delete_blobs();
       if (deletion.blob_ids_size() < kBlobsPerCommandMax) deletion.add_blob_ids(id);
     }
@@ -135,6 +140,22 @@ void GarbageCollector::add_job_deletions(std::map<NodeIndex, NodeCommand>& comma
   }
 }
 
+// A node that was down or replaced has missed deletions, and may later be the only one that could report
+// them. The metadata has a tombstone for every entry of a log, so a shorter log lacks some.
+void GarbageCollector::add_unlogged_deletions(std::map<NodeIndex, NodeCommand>& commands) {
+  if (logged_deletion_counts_.empty()) return;
+  const std::vector<const Job*> all_jobs = context_.jobs.list_deleted_jobs();
+  const auto jobs = std::span(all_jobs).last(std::min(all_jobs.size(), kRepeatedDeletionCountMax));
+  std::erase_if(logged_deletion_counts_, [&](const auto& entry) {
+    const auto& [node, job_count] = entry;
+    if (job_count >= jobs.size()) return true;
+    if (!context_.membership[node].is_up || context_.get_time_seconds() < quiet_end_times_[node])
+      return false;
+    for (const Job* job : jobs) commands[node].mutable_delete_blobs()->add_job_ids(job->get_id());
+    return true;
+  });
+}
+
 void GarbageCollector::request_deletions() {
   const double now = context_.get_time_seconds();
   std::map<NodeIndex, NodeCommand> commands;
@@ -143,6 +164,7 @@ void GarbageCollector::request_deletions() {
     if (job->is_loaded && !job->damage && !job->record.is_unverified()) add_blob_deletions(*job, commands);
   }
   add_job_deletions(commands);
+  add_unlogged_deletions(commands);
   if (commands.empty()) return;
 
   for (const auto& [node, command] : commands) quiet_end_times_[node] = now + kLongCommandTimeoutSeconds;

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator/maintenance/completion_registry.h"
 #include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/scan_limiter.h"
 
@@ -14,17 +15,21 @@ namespace roundtrip {
 
 class GarbageCollector {
  public:
-  GarbageCollector(CoordinatorContext& context, const ManifestImporter& importer)
-      : context_(context), importer_(importer) {}
+  GarbageCollector(CoordinatorContext& context, const ManifestImporter& importer,
+                   const CompletionRegistry& completions)
+      : context_(context), importer_(importer), completions_(completions) {}
 
   void collect_garbage();
+  // `job_count` is the size of the first page of the node's deletion log.
+  void record_deletion_log(NodeIndex node, size_t job_count) { logged_deletion_counts_[node] = job_count; }
 
  private:
   // What one scan knows about a job that is not deleted.
   struct JobEvidence {
     // The committed manifest describes the job's present state and is reachable.
     bool has_current_manifest = false;
-    // The job is complete, every blob of its result is reachable, and no node has a manifest of another run.
+    // The job is complete, every blob of its result is reachable, and no node has a manifest or a logged
+    // completion of another run.
     bool has_only_result = false;
     // The inputs of the committed partition phase.
     std::set<std::string> consumed_ids;
@@ -39,13 +44,17 @@ class GarbageCollector {
                   const JobEvidence& evidence) const;
   void add_blob_deletions(const Job& job, std::map<NodeIndex, NodeCommand>& commands);
   void add_job_deletions(std::map<NodeIndex, NodeCommand>& commands);
+  void add_unlogged_deletions(std::map<NodeIndex, NodeCommand>& commands);
   void request_deletions();
 
   CoordinatorContext& context_;
   const ManifestImporter& importer_;
+  const CompletionRegistry& completions_;
   ScanLimiter scan_limiter_{context_.environment};
   // By node. Until then its inventory may still list what it was told to delete.
   std::map<NodeIndex, double> quiet_end_times_;
+  // Of the nodes whose logs have not been compared with the tombstones yet.
+  std::map<NodeIndex, size_t> logged_deletion_counts_;
 };
 
 }  // namespace roundtrip

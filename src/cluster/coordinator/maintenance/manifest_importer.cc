@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/coordinator/job_report.h"
+#include "cluster/coordinator/maintenance/restore_guard.h"
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/job_status.h"
 
@@ -29,7 +30,8 @@ constexpr double kNoRetryTime = std::numeric_limits<double>::infinity();
 void ManifestImporter::import_manifests() {
   transfer_.check_node();
   const double now = context_.get_time_seconds();
-  if (!report_deadline_) report_deadline_ = is_metadata_lost() ? now + kImportDelaySeconds : 0;
+  if (!report_deadline_)
+    report_deadline_ = is_metadata_lost() || is_override_new(context_) ? now + kImportDelaySeconds : 0;
   if (now < *report_deadline_) return;
   if (std::exchange(*report_deadline_, 0) > 0) import_time_ = now;
   // No job may run between a node's first report and the scan of its manifests.
@@ -76,6 +78,33 @@ bool ManifestImporter::is_read_due(const std::string& blob_id) const {
          !context_.catalog.list_live_holders(blob_id).empty();
 }
 
+bool ManifestImporter::is_blob_available(const std::string& blob_id) const {
+  return !context_.collected_blob_ids.contains(blob_id) &&
+         !context_.catalog.list_live_holders(blob_id).empty();
+}
+
+ManifestImporter::OtherRun ManifestImporter::inspect_other_run(const JobManifest& manifest,
+                                                               bool is_earlier) const {
+  OtherRun run{is_earlier};
+  const auto check_blob = [&](const BlobRef& blob, BlobKind, uint32_t) {
+    if (!is_blob_available(blob.id())) run.unavailable_blob_id = blob.id();
+  };
+  visit_result_blobs(replay_manifest(manifest), check_blob);
+  if (manifest.checkpoint().has_exclusions())
+    check_blob(manifest.checkpoint().exclusions().blob(), BlobKind::kExclusions, 0);
+  return run;
+}
+
+// Clients have seen both results. The earlier has precedence, but only a whole one replaces another.
+bool ManifestImporter::should_replace_result(const OtherRun& run, const Job& job) const {
+  if (!run.unavailable_blob_id.empty() && !is_blob_available(run.unavailable_blob_id)) return false;
+  const std::string prefix = job.get_id() + "/";
+  const std::set<std::string>& lost_ids = context_.lost_blob_ids;
+  return run.is_earlier ||
+         !std::all_of(lost_ids.lower_bound(prefix), lost_ids.lower_bound(get_prefix_end(prefix)),
+                      [](const std::string& id) { return is_manifest_id(id); });
+}
+
 void ManifestImporter::find_unread_manifests() {
   const double now = context_.get_time_seconds();
   newer_ids_.clear();
@@ -95,6 +124,11 @@ void ManifestImporter::find_unread_manifests() {
     if (job != nullptr && (job->record.is_deleted() || job->has_only_record())) continue;
     const auto retry = retry_time_by_id_.find(id);
     if (retry != retry_time_by_id_.end() && retry->second == kNoRetryTime) continue;
+    if (const auto run = other_run_by_id_.find(id);
+        run != other_run_by_id_.end() && job != nullptr && !is_damaged) {
+      if (should_replace_result(run->second, *job) && is_read_due(id)) older_ids_.insert(id);
+      continue;
+    }
     const bool is_newer = job == nullptr || is_damaged || is_later_manifest_name(parts->name, *job);
     if (is_newer && std::ranges::any_of(context_.catalog.get_entries().at(id).copies, is_retained))
       outdated_job_ids_.insert(parts->job_id);
@@ -176,13 +210,26 @@ void ManifestImporter::verify_job(Job& job, const BlobRef& blob, const JobManife
   context_.invalidate_job_caches();
 }
 
-void ManifestImporter::apply_manifest(const BlobRef& blob, const JobManifest& manifest) {
+void ManifestImporter::apply_manifest(const BlobRef& blob, JobManifest& manifest) {
   const std::string& blob_id = blob.id();
   Job* job = context_.jobs.find_job_by_id(manifest.record().job_id());
   if (job != nullptr && job->record.is_unverified() && job->record.manifest().id() == blob_id)
     return verify_job(*job, blob, manifest);
   if (job != nullptr && !job->is_loaded) return;
-  const ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
+  ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
+  other_run_by_id_.erase(blob_id);
+  if (job != nullptr && job->record.state() == JOB_COMPLETE && manifest.record().state() == JOB_COMPLETE &&
+      order != ManifestOrder::kContained) {
+    const OtherRun run = inspect_other_run(manifest, order == ManifestOrder::kNewer);
+    if (!should_replace_result(run, *job)) {
+      spdlog::warn("manifest_diverges blob={} unavailable_blob={:?}", blob_id, run.unavailable_blob_id);
+      other_run_by_id_[blob_id] = run;
+      return;
+    }
+    // Those manifests describe the run that is replaced.
+    std::erase_if(redundant_ids_, [&](const std::string& id) { return get_job_prefix(id) == job->get_id(); });
+    order = ManifestOrder::kNewer;
+  }
   if (order == ManifestOrder::kDivergent) {
     spdlog::warn("manifest_diverges blob={}", blob_id);
     retry_time_by_id_[blob_id] = kNoRetryTime;
@@ -191,8 +238,7 @@ void ManifestImporter::apply_manifest(const BlobRef& blob, const JobManifest& ma
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);
     cancel_predecessor(manifest);
-    if (manifest.record().state() == JOB_COMPLETE && (job == nullptr || job->record.is_imported()))
-      context_.jobs.demote_later_submissions(manifest);
+    context_.jobs.resolve_name_conflict(manifest);
     if (job != nullptr || !try_import_as_archived(blob, manifest)) context_.jobs.import_job(manifest);
     context_.invalidate_job_caches();
   }

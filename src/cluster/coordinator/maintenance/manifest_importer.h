@@ -25,17 +25,26 @@ class ManifestImporter {
   // Whether a node has listed a manifest that is newer than the metadata, however long its read takes.
   bool has_unread_manifests() const { return !outdated_job_ids_.empty(); }
   bool has_unread_manifest(const Job& job) const { return outdated_job_ids_.contains(job.get_id()); }
-  bool has_blobs_of_unknown_job() const;
   // Whether the manifest `blob_id` has been read, and the metadata has all of its contents.
   bool is_redundant(const std::string& blob_id) const { return redundant_ids_.contains(blob_id); }
 
  private:
+  // A complete run of a job that is complete with another run.
+  struct OtherRun {
+    bool is_earlier = false;
+    std::string unavailable_blob_id;  // one of its result, when its manifest was read; empty if none
+  };
+
+  bool is_blob_available(const std::string& blob_id) const;
+  OtherRun inspect_other_run(const JobManifest& manifest, bool is_earlier) const;
+  bool should_replace_result(const OtherRun& run, const Job& job) const;
+  bool has_blobs_of_unknown_job() const;
   bool is_metadata_lost() const;
   void find_unread_manifests();
   bool is_read_due(const std::string& blob_id) const;
   void read_manifest(const std::string& blob_id);
   void cancel_predecessor(const JobManifest& manifest);
-  void apply_manifest(const BlobRef& blob, const JobManifest& manifest);
+  void apply_manifest(const BlobRef& blob, JobManifest& manifest);
   void verify_job(Job& job, const BlobRef& blob, const JobManifest& manifest);
   bool try_import_as_archived(const BlobRef& blob, const JobManifest& manifest);
 
@@ -44,7 +53,8 @@ class ManifestImporter {
   BlobTransfer transfer_{context_};
   double scan_time_ = 0;
   uint64_t scanned_membership_version_ = 0;
-  // Lost metadata lists no nodes, so the warm-up does not wait for them. 0 once they have had time to report.
+  // Lost or restored metadata may omit nodes, so the warm-up does not wait for them. 0 once they have had
+  // time to report.
   std::optional<double> report_deadline_;
   // Set while manifests of unknown jobs are visible.
   std::optional<double> import_time_;
@@ -53,6 +63,7 @@ class ManifestImporter {
   std::set<std::string> older_ids_;
   std::set<std::string> redundant_ids_;
   std::set<std::string> outdated_job_ids_;
+  std::map<std::string, OtherRun> other_run_by_id_;  // by the ID of a manifest that has been read
   std::map<std::string, size_t> read_failure_count_by_id_;
   // Infinite for a manifest that has an unknown format or contradicts the metadata.
   std::map<std::string, double> retry_time_by_id_;

@@ -15,15 +15,36 @@ bool has_reported_since_override(const Member& member, const CoordinatorTerm& te
   return term.epoch() < member.record.report_epoch() + kSkippedEpochCount;
 }
 
-void RestoreGuard::record_loaded_state() {
-  start_time_ = context_.get_time_seconds();
-  is_first_epoch_after_override_ = context_.term.epoch() >= kSkippedEpochCount;
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    if (has_reported_since_override(context_.membership[node], context_.term))
-      is_first_epoch_after_override_ = false;
-    const NodeInfo& info = context_.membership[node].get_info();
-    if (info.is_metadata_member()) stored_incarnation_by_seed_[node] = info.incarnation();
+bool is_override_new(const CoordinatorContext& context) {
+  for (NodeIndex node = 0; node < context.membership.size(); ++node) {
+    if (has_reported_since_override(context.membership[node], context.term)) return false;
   }
+  return context.term.epoch() >= kSkippedEpochCount;
+}
+
+// The wall clock only carries the end of a wait to the next coordinator, and cannot extend it.
+void RestoreGuard::record_loaded_state() {
+  Membership& membership = context_.membership;
+  const int64_t now_unix_ms = context_.environment.get_unix_time_ms();
+  const int64_t timeout_unix_ms = now_unix_ms + static_cast<int64_t>(1000 * kRestartTimeoutSeconds);
+  int64_t restart_wait_end_unix_ms = 0;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    NodeRecord& record = membership[node].record;
+    override_wait_end_unix_ms_ = std::max(override_wait_end_unix_ms_, record.override_wait_end_unix_ms());
+    if (!record.info().is_metadata_member()) continue;
+    const bool is_wait_continued = record.restart_wait_end_unix_ms() > now_unix_ms;
+    stored_incarnation_by_seed_[node] = is_wait_continued ? 0 : record.info().incarnation();
+    // It is stored together with the seed's next incarnation.
+    if (!is_wait_continued) record.set_restart_wait_end_unix_ms(timeout_unix_ms);
+    restart_wait_end_unix_ms = std::max(restart_wait_end_unix_ms, record.restart_wait_end_unix_ms());
+  }
+  if (is_override_new(context_)) override_wait_end_unix_ms_ = timeout_unix_ms;
+  const auto convert_time = [&](int64_t unix_ms) {
+    return context_.get_time_seconds() +
+           static_cast<double>(std::clamp(unix_ms, now_unix_ms, timeout_unix_ms) - now_unix_ms) / 1000;
+  };
+  restart_wait_end_time_ = convert_time(restart_wait_end_unix_ms);
+  override_wait_end_time_ = convert_time(override_wait_end_unix_ms_);
   for (const Job* job : context_.jobs.list_jobs()) loaded_job_ids_.insert(job->get_id());
 }
 
@@ -33,7 +54,17 @@ void RestoreGuard::store_report_epochs() {
     Member& member = context_.membership[node];
     if (!member.is_up || has_reported_since_override(member, context_.term)) continue;
     member.record.set_report_epoch(context_.term.epoch());
+    member.record.set_override_wait_end_unix_ms(override_wait_end_unix_ms_);
     context_.membership.store_record(node);
+  }
+}
+
+void RestoreGuard::end_restart_wait() {
+  if (std::exchange(has_restart_wait_ended_, true)) return;
+  for (const auto& [node, incarnation] : stored_incarnation_by_seed_) {
+    Member& member = context_.membership[node];
+    member.record.clear_restart_wait_end_unix_ms();
+    if (member.get_info().incarnation() != incarnation) context_.membership.store_record(node);
   }
 }
 
@@ -47,14 +78,14 @@ bool RestoreGuard::have_all_seeds_restarted() const {
 }
 
 std::optional<Stall> RestoreGuard::make_report_stall(const std::function<bool(const Member&)>& is_unreported,
-                                                     std::string_view cause) const {
+                                                     size_t node_count_min, std::string_view cause) const {
   Stall stall;
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
     const Member& member = context_.membership[node];
     if (!member.is_up && !member.record.is_decommissioned() && is_unreported(member))
       stall.missing_nodes.insert(member.get_address());
   }
-  if (stall.missing_nodes.size() < context_.copy_count) return std::nullopt;
+  if (stall.missing_nodes.size() < node_count_min) return std::nullopt;
   stall.reason = fmt::format(
       "{}, and nodes that have not reported since may have results that it lacks: start or decommission {}",
       cause, format_items(stall.missing_nodes));
@@ -70,18 +101,17 @@ std::optional<Stall> RestoreGuard::find_job_stall(const Job& job) const {
 }
 
 std::optional<Stall> RestoreGuard::find_restart_stall() const {
-  if (context_.get_time_seconds() >= start_time_ + kRestartTimeoutSeconds || !have_all_seeds_restarted())
+  if (context_.get_time_seconds() >= restart_wait_end_time_ || !have_all_seeds_restarted())
     return std::nullopt;
   return make_report_stall(
-      [](const Member& member) { return member.session == 0; },
+      [](const Member& member) { return member.session == 0; }, context_.copy_count,
       fmt::format("all seeds restarted within the last {} s, possibly with restored metadata",
                   kRestartTimeoutSeconds));
 }
 
 // Restored or deleted metadata may not list the nodes that have a manifest, so only a timeout ends this wait.
 std::optional<Stall> RestoreGuard::find_unlisted_node_stall() const {
-  if (!is_first_epoch_after_override_ || context_.get_time_seconds() >= start_time_ + kRestartTimeoutSeconds)
-    return std::nullopt;
+  if (context_.get_time_seconds() >= override_wait_end_time_) return std::nullopt;
   Stall stall;
   stall.reason = fmt::format(
       "a node has blobs of a job that the metadata lacks, and the nodes that have its manifest may report "
@@ -90,15 +120,33 @@ std::optional<Stall> RestoreGuard::find_unlisted_node_stall() const {
   return stall;
 }
 
+std::optional<Stall> RestoreGuard::find_override_stall() const {
+  constexpr std::string_view kCause = "the metadata may have been restored";
+  const auto is_unreported = [this](const Member& member) {
+    return !has_reported_since_override(member, context_.term);
+  };
+  const auto is_worker = [](const Member& member) { return !member.get_info().is_metadata_member(); };
+  // That many nodes can hold every copy of a manifest.
+  if (std::optional<Stall> stall = make_report_stall(is_unreported, context_.copy_count, kCause))
+    return stall;
+  // The restore may have taken the seeds' copies and completion logs too, so one worker must report.
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (is_worker(member) && (member.is_up || !is_unreported(member))) return std::nullopt;
+  }
+  return make_report_stall(is_worker, 1, kCause);
+}
+
 void RestoreGuard::record_reports() {
   store_report_epochs();
-  override_stall_ = make_report_stall(
-      [this](const Member& member) { return !has_reported_since_override(member, context_.term); },
-      "the metadata may have been restored");
-  std::optional<Stall> stall = override_stall_ ? override_stall_ : find_restart_stall();
+  override_stall_ = find_override_stall();
+  std::optional<Stall> stall = find_restart_stall();
+  if (!stall) end_restart_wait();
+  if (override_stall_) stall = override_stall_;
   if (!stall) stall = find_unlisted_node_stall();
-  // A submission could take the name of a job that the metadata has lost, of which blobs are the evidence.
-  if (stall && !override_stall_ && !importer_.has_blobs_of_unknown_job()) stall.reset();
+  // A submission could take the name of a job that the metadata has lost, of which blobs are the only
+  // evidence.
+  if (stall && !override_stall_ && !completions_.has_blobs_of_unnamed_job()) stall.reset();
   context_.jobs.set_submission_error(
       stall ? std::optional(Error(ErrorCode::kUnavailable, "no job can be submitted yet: {}", stall->reason))
             : std::nullopt);

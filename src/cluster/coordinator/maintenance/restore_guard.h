@@ -7,17 +7,21 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator/maintenance/completion_registry.h"
 #include "cluster/coordinator/maintenance/manifest_importer.h"
 
 namespace roundtrip {
 
 // Also true if the operator has never used the override.
 bool has_reported_since_override(const Member& member, const CoordinatorTerm& term);
+// Whether the operator has used the override, and no node's report has been recorded since.
+bool is_override_new(const CoordinatorContext& context);
 
 class RestoreGuard {
  public:
-  RestoreGuard(CoordinatorContext& context, const ManifestImporter& importer)
-      : context_(context), importer_(importer) {}
+  RestoreGuard(CoordinatorContext& context, const ManifestImporter& importer,
+               const CompletionRegistry& completions)
+      : context_(context), importer_(importer), completions_(completions) {}
 
   // Call it after the metadata is loaded, before the first heartbeat.
   void record_loaded_state();
@@ -29,20 +33,26 @@ class RestoreGuard {
 
  private:
   void store_report_epochs();
+  void end_restart_wait();
   bool have_all_seeds_restarted() const;
-  // Nothing unless the nodes that match `is_unreported` can hold every copy of a manifest.
+  // Nothing unless at least `node_count_min` nodes match `is_unreported`.
   std::optional<Stall> make_report_stall(const std::function<bool(const Member&)>& is_unreported,
-                                         std::string_view cause) const;
+                                         size_t node_count_min, std::string_view cause) const;
+  std::optional<Stall> find_override_stall() const;
   std::optional<Stall> find_restart_stall() const;
   std::optional<Stall> find_unlisted_node_stall() const;
   std::optional<Stall> find_job_stall(const Job& job) const;
 
   CoordinatorContext& context_;
   const ManifestImporter& importer_;
-  double start_time_ = 0;
+  const CompletionRegistry& completions_;
+  double restart_wait_end_time_ = 0;
+  double override_wait_end_time_ = 0;
+  int64_t override_wait_end_unix_ms_ = 0;
+  // 0 for a seed whose restart began a wait of an earlier coordinator that has not ended.
   std::map<NodeIndex, uint64_t> stored_incarnation_by_seed_;
+  bool has_restart_wait_ended_ = false;
   std::set<std::string> loaded_job_ids_;
-  bool is_first_epoch_after_override_ = false;
   std::optional<Stall> override_stall_;
   Job* stalled_job_ = nullptr;
 };

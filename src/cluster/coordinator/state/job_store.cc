@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/catch_error.h"
 #include "base/hash.h"
+#include "cluster/coordinator/state/name_history.h"
 #include "cluster/coordinator/state/stored_record.h"
 #include "cluster/job_spec.h"
 #include "cluster/job_status.h"
@@ -16,9 +17,9 @@ namespace roundtrip {
 namespace {
 
 // Version 2 added replaced checkpoints, 3 the blob of excluded accounts, 4 joint commits, 5 strided
-// tasks, commit batches and archives, and 6 the checksums and the commit count in the record. Each is a
-// superset of the one before.
-constexpr uint32_t kFormatVersion = 6;
+// tasks, commit batches and archives, 6 the checksums and the commit count in the record, and 7 the name's
+// history and the result sequence. Each is a superset of the one before.
+constexpr uint32_t kFormatVersion = 7;
 constexpr uint32_t kFirstChecksumFormatVersion = 6;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
@@ -207,6 +208,7 @@ void JobStore::mark_damaged(Job& job, const Error& cause) {
   record.set_state_sequence(job.record.state_sequence());
   record.set_command_sequence(job.record.command_sequence());
   record.set_submitted_unix_ms(job.record.submitted_unix_ms());
+  if (job.record.has_name_history()) *record.mutable_name_history() = job.record.name_history();
   record.set_is_imported(true);
   for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
   // Until the substitute claims the name, a job that was loaded earlier may have it.
@@ -346,6 +348,15 @@ std::vector<Job*> JobStore::list_jobs() {
   return jobs;
 }
 
+std::vector<const Job*> JobStore::list_deleted_jobs() const {
+  std::vector<const Job*> jobs;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.record.is_deleted()) jobs.push_back(&job);
+  }
+  std::ranges::sort(jobs, {}, [](const Job* job) { return job->record.state_sequence(); });
+  return jobs;
+}
+
 std::vector<Job*> JobStore::list_unarchived_complete_jobs() {
   std::vector<Job*> jobs = list_jobs();
   std::erase_if(
@@ -369,6 +380,7 @@ Job& JobStore::create_job(const JobSpec& spec) {
   record.set_job_id(fmt::format("{:016x}", environment_.generate_random_id()));
   record.set_submit_sequence(advance_sequence());
   record.set_state_sequence(sequence_);
+  *record.mutable_name_history() = make_name_history(jobs_, spec.name());
   record.set_submitted_unix_ms(environment_.get_unix_time_ms());
   for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
   Job& job = reset_job(record);
@@ -399,18 +411,28 @@ JobManifest JobStore::make_manifest(const Job& job) const {
   return manifest;
 }
 
-void JobStore::demote_later_submissions(const JobManifest& manifest) {
+void JobStore::resolve_name_conflict(JobManifest& manifest) {
   const std::string& name = manifest.checkpoint().spec().name();
-  const uint64_t submit_sequence = manifest.record().submit_sequence();
+  JobRecord& record = *manifest.mutable_record();
+  record.set_is_imported(true);
+  const Job* owner = find_job_by_name(name);
+  if (owner != nullptr && owner->get_id() != record.job_id() && owner->record.state() == JOB_COMPLETE &&
+      owner->record.submit_sequence() <= record.submit_sequence() && !is_superseded(owner->record, record)) {
+    record.set_submit_sequence(owner->record.submit_sequence() - 1);
+  } else if (record.state() == JOB_COMPLETE) {
+    demote_later_submissions(record, name);
+  }
+}
+
+void JobStore::demote_later_submissions(const JobRecord& complete_record, const std::string& name) {
+  const uint64_t submit_sequence = complete_record.submit_sequence();
   std::vector<Job*> later_jobs;
   for (auto& [job_id, job] : jobs_) {
-    const std::string& job_name = job.record.is_deleted() ? job.record.deleted_name() : job.get_spec().name();
-    if (job.record.submit_sequence() <= submit_sequence || job_id == manifest.record().job_id() ||
-        (job_name != name && job_name != fmt::format("{}-{}", name, job_id))) {
+    if (job.record.submit_sequence() <= submit_sequence || job_id == complete_record.job_id() ||
+        !was_submitted_as(job, name)) {
       continue;
     }
-    // The metadata that accepted an imported job is lost, and may have had the deletion of the earlier job.
-    if (job.record.is_imported()) return;
+    if (is_superseded(complete_record, job.record)) return;
     later_jobs.push_back(&job);
   }
   for (Job* job : later_jobs) {
@@ -531,6 +553,7 @@ void JobStore::commit_verification(Job& job) {
 
 void JobStore::start_completion(Job& job) {
   job.record.set_completion_sequence(advance_sequence());
+  if (job.record.result_sequence() == 0) job.record.set_result_sequence(sequence_);
   job.record.set_finished_unix_ms(environment_.get_unix_time_ms());
   job.manifest_stall.reset();
   // A completion that was cancelled has stored the usage already.
@@ -616,6 +639,14 @@ void JobStore::delete_job(Job& job) {
 
 void JobStore::add_tombstone(const std::string& job_id) {
   queue_record(reset_job(make_tombstone(job_id)), "import");
+}
+
+void JobStore::delete_missing_job(const std::string& job_id, const std::string& name) {
+  JobRecord record = make_tombstone(job_id);
+  record.set_submit_sequence(advance_sequence());
+  Job& job = reset_job(record);
+  job.checkpoint.mutable_spec()->set_name(name);
+  delete_job(job);
 }
 
 void JobStore::release_name(Job& deleted_job) {

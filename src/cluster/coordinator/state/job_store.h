@@ -46,6 +46,8 @@ class JobStore {
   Job* find_job_by_name(const std::string& name);
   std::vector<Job*> list_jobs();
   std::vector<Job*> list_unarchived_complete_jobs();
+  // In the order of their deletions.
+  std::vector<const Job*> list_deleted_jobs() const;
   // The job that was queued first and has not ended, once its submission is durable.
   Job* find_next_job();
 
@@ -54,9 +56,9 @@ class JobStore {
   void set_submission_error(std::optional<Error> error) { submission_error_ = std::move(error); }
   // Creates or replaces the records of the manifest's job, which must not be running.
   void import_job(const JobManifest& manifest);
-  // Call it before importing the complete job of `manifest`. Orders the jobs that were submitted under its
-  // name while the metadata lacked it before that job, so that the import takes the name from them.
-  void demote_later_submissions(const JobManifest& manifest);
+  // Call it before importing `manifest`. A job that was submitted while the metadata lacked a complete job of
+  // its name gets a lower submit sequence than that job, which then owns the name. Either may be `manifest`.
+  void resolve_name_conflict(JobManifest& manifest);
   // Creates or replaces a job as archived. `record` is from `manifest`.
   void import_archived_job(JobRecord record, const BlobRef& manifest, const JobArchive& archive);
   // The job must be loaded.
@@ -100,6 +102,8 @@ class JobStore {
   void delete_job(Job& job);
   // Records the deletion of a job that the metadata does not have.
   void add_tombstone(const std::string& job_id);
+  // As delete_job, for a job of which only the ID and the name are known.
+  void delete_missing_job(const std::string& job_id, const std::string& name);
   void release_name(Job& deleted_job);
   bool is_name_reserved(const std::string& name) const { return deleted_job_by_name_.contains(name); }
   // The deleted jobs whose names are reserved.
@@ -111,6 +115,7 @@ class JobStore {
   void load_job(std::span<const KeyValue> entries, Job& job);
   void load_archived_job(Job& job);
   uint64_t advance_sequence();
+  void demote_later_submissions(const JobRecord& complete_record, const std::string& name);
   void claim_name(Job& job, const std::string& name);
   void apply_checkpoint(Job& job, const JobCheckpoint& part);
   void clear_pipeline_run(Job& job);
