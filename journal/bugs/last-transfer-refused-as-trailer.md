@@ -11,7 +11,8 @@ no other row has. Where IDs vary too much for that, a record code or label suffi
 middle of the file. A composite ID is judged by the part with the most distinct values. The message names `--ids exact` first.
 
 **Left.** If most rows start with `D`, a row that starts with `T`, `F`, `H` or `Z` and has unknown integer IDs of varying size is
-still refused: a control record looks the same. `--ids exact` reads it.
+still refused: the transfer `T,41,6017` and a trailer with the count 41 and the sum 6017 are the same bytes. `--ids exact` reads it, as
+`last_transfer_with_trailer_code` in `tests/cluster/test_text_rows.py` shows.
 
 **Tests.** The scenarios `LastRow...` and `LastMemoWithTotal` of `TextVerdictPropertyTest`, and in `TextMisreadingTest`,
 `KeepsALastRowWhoseFirstFieldAlsoStartsAnInnerRow` and `ReadsACompositeIdWithAPartThatResemblesALabel`.

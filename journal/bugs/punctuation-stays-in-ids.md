@@ -12,7 +12,13 @@ every delimiter, if it is structural, or if the IDs match without it. A second d
 row and any part. A block ends before a row with a byte-order mark, and the next one starts behind the mark. A line is refused
 if a possible line end divides it into rows of equal width, and so is a header with values and no rows.
 
+A carriage return that is written as `_x000D_`, `\r` or `^M` has letters, so that check missed it. It now counts as an invisible
+character: the comparison of spellings refuses two IDs that differ only in it, in any rows, files and formats, and `--ids normalized` removes it.
+Any other suffix counts only on a whole column, because `7_in` and `7` may be two accounts. A job of an earlier version with `--ids normalized`
+may have stored an ID with such a suffix; a lookup now removes the suffix and does not find that ID.
+
 **Failed try.** Refusing every ID that ends with `;` also refused the account `&amp;` of `test_account_ids.py`.
 
 **Tests.** In `TextMisreadingTest`: `RefusesADelimiterOfSeveralCharacters`, `RefusesASecondDelimiterInAnyRowAndPart`,
-`IgnoresAByteOrderMarkAtTheStartOfAnyRow` and `RefusesRowsWithAnUnknownLineEnd`.
+`IgnoresAByteOrderMarkAtTheStartOfAnyRow` and `RefusesRowsWithAnUnknownLineEnd`. Also
+`TextEvidenceTest.ReadsAnEscapedLineEndAsAnInvisibleCharacter`.

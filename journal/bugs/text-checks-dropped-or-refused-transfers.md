@@ -17,11 +17,9 @@ A compressed file keeps the check of its last ID: `dump | gzip` writes a complet
 **Failed try.** `_c0,_c1,_c2` among the first 256 lines became part of the file's profile, which then had no column of numbers. The
 profile now ends above such a row.
 
-**Cost.** A subtotal of two unknown words and an amount in the middle of a file is a transfer again, and so is a commented-out row
-that starts with a row number. A trailer or a second header line of words alone must be removed from the file.
-
-**Left.** The cases of `tests/cluster/test_known_text_issues.py`. In each, a transfer and another kind of row have the same form,
-or the evidence is in another file.
+**Cost.** A trailer or a second header line of words alone must be removed from the file. These fixes also read some subtotals as
+transfers and refused some valid files; see [rows-with-the-form-of-a-transfer.md](rows-with-the-form-of-a-transfer.md),
+[named-accounts-were-refused.md](named-accounts-were-refused.md) and [options-dropped-transfers.md](options-dropped-transfers.md).
 
 **Tests.** The scenarios `NamesWithDigits`, `NumberedNames`, `SubtotalOfAccount`, `NumberedTotal`, `NamedAccount...Or...`,
 `TwoNamedAccounts`, `NamedAndNumberedAccount`, `WordAmongCodes` and `MarkedReference` of `TextVerdictPropertyTest`. In `TextMisreadingTest`,

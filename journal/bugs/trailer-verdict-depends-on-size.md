@@ -41,7 +41,7 @@ The new program also has the other changes of its commit.
 A file with a suspect row may be read three times, twice by one task. The scan has its own buffers, and for zstd its own window.
 
 **Left.** A trailer with the shape of a transfer and no label or record code has no trace. A valid transfer between two words that
-occur nowhere else, among IDs with digits, looks like a header and is refused; `--ids exact` reads it.
+occur nowhere else, among IDs with digits and without a value in another column, looks like a header and is refused; `--ids exact` reads it.
 
 **Tests.** `TextVerdictPropertyTest` reads 34 kinds of row at four sizes: whole, compressed, and with seeded split and block ends
 around the row. Also `TextMisreadingTest.TellsASubtotalFromANamedAccount` and `FindsTheDecimalPointAnywhereInTheFile`.

@@ -1,6 +1,9 @@
 #include "ingest/account_evidence.h"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "ingest/account_spelling.h"
+#include "ingest/header_checks.h"
 #include "ingest/row_labels.h"
 
 namespace roundtrip {
@@ -15,7 +18,41 @@ constexpr size_t kNumberlessRowCountMin = 3;
 
 size_t hash_word(std::string_view word) { return std::hash<std::string_view>()(word); }
 
+size_t hash_row(const SampleProfile::Endpoints& ids, std::span<const std::string_view> summands) {
+  size_t hash = boost::hash_range(ids.begin(), ids.end());
+  boost::hash_range(hash, summands.begin(), summands.end());
+  return hash;
+}
+
 }  // namespace
+
+void AccountEvidence::add_numbered_names(const SampleProfile::Endpoints& ids) {
+  for (const std::string_view id : ids) {
+    if (row_hash_by_pattern_hash_.size() == kWordCountMax || !starts_like_name(id) || !has_digit(id))
+      continue;
+    const std::string pattern = get_digit_pattern(id);
+    if (std::ranges::count(pattern, '0') > 1) continue;
+    const size_t row_hash = hash_row(ids, {});
+    auto& first_hash = row_hash_by_pattern_hash_.emplace(hash_word(pattern), row_hash).first->second;
+    if (first_hash != row_hash) first_hash.reset();
+  }
+}
+
+void AccountEvidence::add_total_evidence(const Row& row, TotalEvidence evidence) {
+  // The lesser evidence matters only for the last of equal rows.
+  const size_t row_hash = hash_row(row.ids, row.summands);
+  if (const auto entry = total_evidence_by_row_hash_.find(row_hash);
+      entry != total_evidence_by_row_hash_.end()) {
+    if (entry->second != TotalEvidence::kEquality) entry->second = evidence;
+  } else if (evidence != TotalEvidence::kNone && total_evidence_by_row_hash_.size() < kWordCountMax) {
+    total_evidence_by_row_hash_.emplace(row_hash, evidence);
+  }
+  const size_t hash = hash_row(row.ids, {});
+  if (label_usage_by_ids_hash_.size() == kWordCountMax && !label_usage_by_ids_hash_.contains(hash)) return;
+  LabelUsage& usage = label_usage_by_ids_hash_[hash];
+  ++usage.row_count;
+  usage.total_count += evidence >= TotalEvidence::kShortSum;
+}
 
 void AccountEvidence::add_other_fields(const Row& row) {
   auto& hashes = last_first_field_hashes_;
@@ -34,9 +71,11 @@ void AccountEvidence::add_row(const Row& row) {
   has_marked_target_ |= starts_with_comment_marker(ids[kTargetColumn]) && !is_missing_value_marker(ids[1]);
   if (profile_.are_header_names(ids)) {
     last_first_field_hashes_ = {};
+    sums_.start_section();
     return counts_.reset_scope(TransferCounts::kSinceHeader);
   }
   add_other_fields(row);
+  add_numbered_names(ids);
   const std::array forms{classify_id(ids[0]), classify_id(ids[1])};
   const std::array is_word{profile_.is_label_form(forms[0]), profile_.is_label_form(forms[1])};
   const bool is_subtotal = is_word[kSourceColumn] && counts_.contains_count(ids[kTargetColumn]);
@@ -44,7 +83,12 @@ void AccountEvidence::add_row(const Row& row) {
   const bool is_certain_target =
       !is_word[kSourceColumn] && is_word[kTargetColumn] && !counts_.contains_count(ids[kSourceColumn]);
   is_subtotal ? counts_.reset_scope(TransferCounts::kSinceSubtotal) : counts_.add_transfers(1);
-  if (forms[0] == IdForm::kEmpty || forms[1] == IdForm::kEmpty || ids[0] == ids[1]) return;
+  const bool has_empty_id = forms[0] == IdForm::kEmpty || forms[1] == IdForm::kEmpty;
+  const TotalEvidence total_evidence = sums_.add_row(row.summands, is_word[0] || is_word[1] || has_empty_id);
+  if (is_word[0] || is_word[1]) add_total_evidence(row, total_evidence);
+  if (has_empty_id || ids[0] == ids[1] ||
+      (total_evidence == TotalEvidence::kEquality && is_word[0] && is_word[1]))
+    return;
   for (size_t role = 0; role < ids.size(); ++role) {
     const ShapeSet counterparty_shape = get_id_shape(ids[1 - role], forms[1 - role]);
     if (!is_word[0] && !is_word[1]) shapes_ |= counterparty_shape;
@@ -79,6 +123,23 @@ bool AccountEvidence::is_account(const WordUsage& usage) const {
 bool AccountEvidence::is_account(std::string_view word) const {
   const auto entry = usage_by_hash_.find(hash_word(word));
   return has_many_named_accounts_ || (entry != usage_by_hash_.end() && is_account(entry->second));
+}
+
+bool AccountEvidence::is_numbered_account(std::string_view id) const {
+  const auto entry = row_hash_by_pattern_hash_.find(hash_word(get_digit_pattern(id)));
+  return row_hash_by_pattern_hash_.size() == kWordCountMax ||
+         (entry != row_hash_by_pattern_hash_.end() && !entry->second);
+}
+
+TotalEvidence AccountEvidence::get_total_evidence(const TextFields& row) const {
+  std::vector<std::string_view> summands;
+  for (const uint32_t column : profile_.get_summable_columns()) summands.push_back(trim_spaces(row[column]));
+  const auto entry = total_evidence_by_row_hash_.find(hash_row(profile_.get_ids(row), summands));
+  if (entry == total_evidence_by_row_hash_.end()) return TotalEvidence::kNone;
+  const auto usage = label_usage_by_ids_hash_.find(hash_row(profile_.get_ids(row), {}));
+  const bool is_by_chance =
+      usage != label_usage_by_ids_hash_.end() && 2 * usage->second.total_count < usage->second.row_count;
+  return is_by_chance ? std::min(entry->second, TotalEvidence::kMagnitude) : entry->second;
 }
 
 bool AccountEvidence::is_inner_value(std::string_view first_field) const {

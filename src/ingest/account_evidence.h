@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 
+#include "ingest/column_sums.h"
 #include "ingest/sample_profile.h"
 
 namespace roundtrip {
@@ -20,8 +21,9 @@ class AccountEvidence {
   struct Row {
     SampleProfile::Endpoints ids;
     std::string_view first_field;
-    std::string_view number;  // in the profile's number column, if there is one
-    std::string_view amount;  // if the job reads it
+    std::string_view number;                     // in the profile's number column, if there is one
+    std::string_view amount;                     // if the job reads it
+    std::span<const std::string_view> summands;  // in the profile's summable columns
   };
 
   // The rows arrive in file order.
@@ -32,6 +34,11 @@ class AccountEvidence {
   // Whether `word` both sends and receives, or has a transfer with an ID that is shaped like those of other
   // rows and is no row count. True for every word in a file with many such accounts.
   bool is_account(std::string_view word) const;
+  // Whether different rows have an ID that differs from the numbered name `id` at most in its number.
+  bool is_numbered_account(std::string_view id) const;
+  // For a row that has a word as an ID, and only after the whole file: if most rows with these IDs state no
+  // total, the others do so by chance.
+  TotalEvidence get_total_evidence(const TextFields& row) const;
   // Whether the label or record code `first_field` starts a row that is too far from a header and from the
   // end of the file to be a trailer.
   bool is_inner_value(std::string_view first_field) const;
@@ -49,7 +56,14 @@ class AccountEvidence {
     bool has_word_counterparty = false;
   };
 
+  struct LabelUsage {
+    uint64_t row_count = 0;
+    uint64_t total_count = 0;  // of the rows that state a sum or a count
+  };
+
+  void add_total_evidence(const Row& row, TotalEvidence evidence);
   void add_other_fields(const Row& row);
+  void add_numbered_names(const SampleProfile::Endpoints& ids);
   bool is_account(const WordUsage& usage) const;
 
   const SampleProfile& profile_;
@@ -59,6 +73,11 @@ class AccountEvidence {
   std::array<std::optional<size_t>, SampleProfile::kBorderRowCountMax> last_first_field_hashes_;
   boost::unordered_flat_set<size_t> inner_value_hashes_;
   boost::unordered_flat_set<size_t> numberless_source_hashes_;
+  ColumnSums sums_;
+  boost::unordered_flat_map<size_t, LabelUsage> label_usage_by_ids_hash_;
+  boost::unordered_flat_map<size_t, TotalEvidence> total_evidence_by_row_hash_;
+  // The hash of the IDs of the rows that have the digit pattern, or nothing if those differ.
+  boost::unordered_flat_map<size_t, std::optional<size_t>> row_hash_by_pattern_hash_;
   bool has_many_named_accounts_ = false;
   bool has_marked_target_ = false;
   bool has_decimal_point_ = false;

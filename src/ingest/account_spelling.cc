@@ -107,6 +107,10 @@ std::string_view remove_quoting(std::string_view id) {
   return id;
 }
 
+std::string_view remove_surroundings(std::string_view id) {
+  return remove_quoting(trim_spaces(remove_escaped_line_end(trim_spaces(id))));
+}
+
 // The printed form of an IBAN or a card number: "de89 3704 0044 05".
 bool has_groups_of_four(std::string_view id) {
   constexpr size_t kStride = 5;
@@ -133,10 +137,19 @@ bool is_missing_value_marker(std::string_view id) {
                              [id](std::string_view marker) { return is_equal_ignoring_case(marker, id); });
 }
 
+std::string_view remove_escaped_line_end(std::string_view id) {
+  if (!may_have_escaped_line_end(id)) return id;
+  for (const std::string_view suffix : {"_x000D_", "\\r", "^M"}) {
+    const size_t size = id.size() - std::min(id.size(), suffix.size());
+    if (is_equal_ignoring_case(id.substr(size), suffix)) return id.substr(0, size);
+  }
+  return id;
+}
+
 std::string_view remove_id_protection(std::string_view id) {
   constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
       {"=\"", "\""}, {"\"", "\""}, {"'", "'"}, {"'", ""}, {"`", ""}};
-  id = trim_invisible(id);
+  id = trim_invisible(remove_escaped_line_end(trim_invisible(id)));
   for (const auto& [prefix, suffix] : kAffixes) {
     if (id.starts_with(prefix) && id.substr(prefix.size()).ends_with(suffix))
       return trim_invisible(id.substr(prefix.size(), id.size() - prefix.size() - suffix.size()));
@@ -194,7 +207,7 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
   const auto may_be_point = [](char character) { return character == '.' || (character & 0x80) != 0; };
   if (!decimal_separator.empty() || std::ranges::none_of(part, may_be_point)) return {};
   const std::string folded = fold_characters(part);
-  const std::string_view id = remove_quoting(trim_spaces(folded));
+  const std::string_view id = remove_surroundings(folded);
   if (!has_point_groups(id) || remove_zero_fraction(id) == id) return {};
   return "cannot be normalized; pass --decimal-separator , if its point separates thousands, and otherwise "
          "--decimal-separator .";
@@ -202,7 +215,7 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 
 std::string normalize_id_part(std::string_view part, std::string_view decimal_separator) {
   std::string folded = fold_characters(part);
-  std::string_view id = remove_quoting(trim_spaces(folded));
+  std::string_view id = remove_surroundings(folded);
   if (decimal_separator != "," || !has_point_groups(id)) id = remove_zero_fraction(id);
   if (decimal_separator != "." || !has_point_groups(id)) {
     if (auto digits = try_remove_digit_groups(id)) return *std::move(digits);

@@ -29,13 +29,21 @@ constexpr bool may_be_missing_value_marker(std::string_view id) {
   return !id.empty() && id.size() <= kMarkerBytesMax && (id.back() < '0' || id.back() > '9');
 }
 
+// Removes the text that stands for a carriage return at the end of `id`: "_x000D_" from a spreadsheet, or
+// "\r" or "^M".
+std::string_view remove_escaped_line_end(std::string_view id);
+// A necessary condition for a change, fast enough for every row.
+inline bool may_have_escaped_line_end(std::string_view id) {
+  return id.size() >= 2 && (id.back() == '_' || id[id.size() - 2] == '\\' || id[id.size() - 2] == '^');
+}
+
 // Removes what exporters put around an ID to keep it text: invisible characters, such as a tab, and quoting
 // as in ="7" or '7. The result is empty for a missing ID. `id` is valid UTF-8.
 std::string_view remove_id_protection(std::string_view id);
 // A necessary condition for a change, fast enough for every row. `id` is ASCII and not empty.
 inline bool may_have_id_protection(std::string_view id) {
   return id.front() < '0' || id.front() == '=' || id.front() == '`' || id.front() > '~' || id.back() <= ' ' ||
-         id.back() > '~';
+         id.back() > '~' || may_have_escaped_line_end(id);
 }
 
 // True for "1.23457E+17" and "1e+05", but not for "1e5", which may be hexadecimal.

@@ -36,6 +36,11 @@ void check_default_choice(const ColumnChoice& choice, const ColumnChoice& named)
   }
 }
 
+bool has_other_skipped_line(const ColumnChoice& choice, const ColumnChoice& other) {
+  return choice.has_skipped_line() && other.has_skipped_line() &&
+         !is_equal_ignoring_case(choice.skipped_line().source(), other.skipped_line().source());
+}
+
 }  // namespace
 
 ColumnChoice make_column_choice(const InputSpec& spec, const std::string& path,
@@ -59,15 +64,29 @@ ColumnChoice make_column_choice(const InputSpec& spec, const std::string& path,
 
 void add_column_choice(ColumnChoices& choices, const ColumnChoice& choice) {
   const auto get_key = [](const ColumnChoice& entry) {
-    return std::tuple(entry.column_count(), get_indices(entry), entry.has_names(), get_names(entry));
+    return std::tuple(entry.column_count(), get_indices(entry), entry.has_names(), get_names(entry),
+                      entry.has_skipped_line());
   };
-  if (std::ranges::count(choices.choices(), get_key(choice), get_key) == 0) *choices.add_choices() = choice;
+  const ColumnChoice* same_choice = nullptr;
+  for (const ColumnChoice& entry : choices.choices()) {
+    if (get_key(entry) != get_key(choice)) continue;
+    // Two different skipped lines suffice for the check.
+    if (same_choice != nullptr) return;
+    same_choice = &entry;
+  }
+  if (same_choice == nullptr || has_other_skipped_line(choice, *same_choice)) *choices.add_choices() = choice;
 }
 
 void check_column_agreement(const ColumnChoices& choices) {
   for (const ColumnChoice& choice : choices.choices()) {
     for (const ColumnChoice& other : choices.choices()) {
       if (choice.is_default() && other.has_names()) check_default_choice(choice, other);
+      if (choice.skipped_line().text().empty() || !has_other_skipped_line(choice, other)) continue;
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "{}: --skip-lines applies to every file and would drop {}, which could be a transfer, because {} "
+          "has no such line; {}",
+          choice.path(), quote_excerpt(choice.skipped_line().text()), other.path(), kSkippedLineRemedy);
     }
   }
 }

@@ -134,6 +134,23 @@ bool has_only_names(const TextFields& row) {
   });
 }
 
+std::string get_digit_pattern(std::string_view text) {
+  std::string shape;
+  for (const char character : text) {
+    if (!is_digit(character) || !shape.ends_with('0')) shape += is_digit(character) ? '0' : character;
+  }
+  return shape;
+}
+
+bool are_numbered_names(const SampleProfile::Endpoints& ids) {
+  const auto [source, target] = ids;
+  if (source.size() != target.size() || !starts_like_name(source)) return false;
+  const size_t index = std::ranges::find_if(source, is_digit) - source.begin();
+  return index < source.size() && is_digit(target[index]) && std::abs(source[index] - target[index]) == 1 &&
+         source.substr(index + 1) == target.substr(index + 1) &&
+         target.starts_with(source.substr(0, index)) && !has_digit(source.substr(index + 1));
+}
+
 bool are_names_values(const TextFields& row, std::span<const TextFields> later_rows) {
   std::vector<size_t> columns;
   for (size_t column = 0; column < row.size(); ++column) {

@@ -20,6 +20,13 @@ bool starts_like_name(std::string_view text);
 // Whether every field of `row` starts like a name and is no value, as "node1" and "_c0" do.
 bool has_only_names(const TextFields& row);
 
+// Replaces each run of digits with one "0", so that "ACC17" and "ACC204" have the same pattern.
+std::string get_digit_pattern(std::string_view text);
+
+// Whether `ids` are names that differ only in two consecutive numbers of one digit, as "node1" and "node2"
+// do.
+bool are_numbered_names(const SampleProfile::Endpoints& ids);
+
 // Whether `row`, which contains usual names of both endpoints, is rather data or a title, as
 // "1000,payer,1001,payee" is. `later_rows` are the next rows with as many fields.
 bool are_names_values(const TextFields& row, std::span<const TextFields> later_rows);

@@ -24,6 +24,9 @@ constexpr uint64_t kCountShortfallMax = 1;
 // A number this close to that of an earlier row continues a sequence.
 constexpr uint64_t kSequenceStepMax = 8;
 
+// Fewer digits after a letter are rather those of an account.
+constexpr size_t kCodedCountDigitCountMin = 3;
+
 enum class TrailerMarker : uint8_t { kNone, kWeak, kStrong };
 
 bool is_total_label(LabelKind kind) { return kind == LabelKind::kTotal || kind == LabelKind::kPossibleTotal; }
@@ -33,10 +36,21 @@ bool resembles_total_label(std::string_view text) {
          (!has_digit(text) && normalize_column_name(text).find("total") != std::string::npos);
 }
 
-// As in "Zwischensumme" and "Q1 Total", but also in the name of a company.
+// Whether a word of `text` ends with one of `suffixes`, in any letter case.
+bool has_word_suffix(std::string_view text, std::initializer_list<std::string_view> suffixes) {
+  for (size_t size = 1; size <= text.size(); ++size) {
+    if (size < text.size() && std::isalpha(static_cast<unsigned char>(text[size]))) continue;
+    for (const std::string_view suffix : suffixes) {
+      if (boost::iends_with(text.substr(0, size), suffix)) return true;
+    }
+  }
+  return false;
+}
+
+// As in "Zwischensumme" and "Q1 Total", but not in "TotalEnergies" or "Summers".
 bool contains_total_word(std::string_view text) {
-  return is_total_label(classify_label(text)) || boost::icontains(text, "total") ||
-         boost::icontains(text, "summe");
+  return is_total_label(classify_label(text)) ||
+         has_word_suffix(text, {"total", "totals", "totale", "summe", "summen"});
 }
 
 bool has_number(const TextFields& row) {
@@ -128,7 +142,7 @@ bool RowClassifier::is_header_name(std::string_view text) const {
 bool RowClassifier::contains_header_name(uint32_t index) const {
   if (const auto column = profile_.get_number_column()) {
     const std::string_view field = trim_spaces(source_.get_field(index, *column));
-    return !has_digit(field) || starts_like_name(field);
+    if (!field.empty()) return !has_digit(field) || starts_like_name(field);
   }
   for (uint32_t column = 0; column < layout_.column_count; ++column) {
     const std::string_view field = trim_spaces(source_.get_field(index, column));
@@ -157,8 +171,9 @@ bool RowClassifier::is_suspect_row(const RowBatch& batch, uint32_t index) const 
     }
   }
   size_t integer_count = 0;
+  SampleProfile::Endpoints ids;
   for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
-    const std::string_view id =
+    const std::string_view id = ids[role] =
         trim_spaces(is_composite ? source_.get_field(index, profile_.get_id_column(role))
                                  : batch.columns[role].texts[index]);
     const IdForm form = classify_id(id);
@@ -171,7 +186,7 @@ bool RowClassifier::is_suspect_row(const RowBatch& batch, uint32_t index) const 
     if (form == IdForm::kWord && classify_label(id) != LabelKind::kNone) return true;
   }
   if (integer_count == 2) return !layout_.header.empty() && is_header_name(source_.get_field(index, 0));
-  return contains_header_name(index);
+  return are_numbered_names(ids) || contains_header_name(index);
 }
 
 std::vector<RowFinding> RowClassifier::classify_batch(const RowBatch& batch) {
@@ -311,10 +326,9 @@ bool RowClassifier::has_unconfirmed_word(const TextFields& row, bool is_below_he
   const std::array is_word{profile_.is_label_form(classify_id(ids[0])),
                            profile_.is_label_form(classify_id(ids[1]))};
   if (is_exact_ || (!is_word[0] && !is_word[1]) || is_exempt_from_labels(ids)) return false;
-  const auto number_column = profile_.get_number_column();
-  const bool lacks_number = number_column && !has_digit(row[*number_column]);
   const bool is_loop = ids[0] == ids[1] && !is_below_header;
-  if (is_word[0] && is_word[1] && (!profile_.has_uniform_ids() || is_loop) && !lacks_number) return false;
+  if (is_word[0] && is_word[1] && (!profile_.has_uniform_ids() || is_loop) && !profile_.lacks_number(row))
+    return false;
   if (!is_word[kSourceColumn] &&
       try_parse_unsigned(ids[kSourceColumn]).value_or(UINT64_MAX) > file_row_count_max_)
     return false;
@@ -341,22 +355,58 @@ RowKind RowClassifier::classify_unconfirmed_word(const TextFields& row, const St
     return RowKind::kTrailer;
   const auto number_column = profile_.get_number_column();
   const std::string_view number = number_column ? trim_spaces(row[*number_column]) : std::string_view();
+  const bool has_value =
+      !profile_.lacks_number(row) && (has_digit(number) ? !starts_like_name(number) : has_column_value(row));
+  if (has_value) {
+    return std::ranges::any_of(ids, contains_total_word) || has_total_evidence(row, TotalEvidence::kEquality)
+               ? RowKind::kAmbiguous
+               : RowKind::kTransfer;
+  }
   if (state.is_below_header && std::ranges::none_of(row, has_digit))
     return number.empty() || is_missing_value_marker(number) ? RowKind::kAmbiguous : RowKind::kSubheader;
-  if (std::ranges::none_of(row, is_value_field) && (!has_digit(number) || starts_like_name(number)))
-    return RowKind::kPossibleHeader;
+  if (std::ranges::none_of(row, is_value_field)) return RowKind::kPossibleHeader;
   return has_digit(number) && std::ranges::none_of(ids, contains_total_word) ? RowKind::kTransfer
                                                                              : RowKind::kAmbiguous;
 }
 
-bool RowClassifier::has_numbered_names(const TextFields& row) const {
-  const auto number_column = profile_.get_number_column();
-  if (!number_column || !has_digit(row[*number_column])) return false;
+bool RowClassifier::has_column_value(const TextFields& row) const {
+  for (size_t column = 0; column < row.size(); ++column) {
+    const std::string_view field = trim_spaces(row[column]);
+    if (field.empty() || is_endpoint_column(column, layout_)) continue;
+    if (std::ranges::any_of(profile_.get_typical_rows(), [&](const TextFields* other) {
+          return trim_spaces((*other)[column]) == field ||
+                 (is_value_field(field) && is_value_field((*other)[column]));
+        }))
+      return true;
+  }
+  return false;
+}
+
+bool RowClassifier::has_all_numbers(const TextFields& row) const {
+  for (size_t column = 0; column < row.size(); ++column) {
+    if (!is_endpoint_column(column, layout_) && !has_digit(row[column]) &&
+        profile_.holds_for_column(column, has_digit))
+      return false;
+  }
+  return true;
+}
+
+bool RowClassifier::has_total_evidence(const TextFields& row, TotalEvidence evidence_min) {
+  return query_evidence(
+      [&](const AccountEvidence& evidence) { return evidence.get_total_evidence(row) >= evidence_min; });
+}
+
+bool RowClassifier::has_numbered_names(const TextFields& row) {
+  if (!profile_.has_uniform_ids() || !has_only_names(row)) return false;
+  const auto ids = profile_.get_ids(row);
   const auto is_account = [&](std::string_view id) {
     return profile_.is_known_id(id, row) || (profile_.is_typical_id(id) && has_digit(id));
   };
-  return profile_.has_uniform_ids() && has_only_names(row) &&
-         std::ranges::none_of(profile_.get_ids(row), is_account);
+  const auto number_column = profile_.get_number_column();
+  if (number_column && has_digit(row[*number_column]) && std::ranges::none_of(ids, is_account)) return true;
+  return are_numbered_names(ids) && profile_.is_foreign_name(ids[0]) && !has_column_value(row) &&
+         !query_evidence(
+             [&](const AccountEvidence& evidence) { return evidence.is_numbered_account(ids[0]); });
 }
 
 // Where the IDs are words, only another column can show a header.
@@ -404,12 +454,16 @@ bool RowClassifier::is_commented_out(const TextFields& row) {
     });
     return !has_marked_id && !query_evidence(&AccountEvidence::has_marked_target);
   }
-  // In a column of free text, the marker may start a value.
-  const std::string_view value = trim_spaces(std::string_view(row[0]).substr(1));
   // A reference such as "#1234" or "#INV17".
   if (has_digits_in_first_column_ && row[0].starts_with('#') &&
-      classify_id(value) != IdForm::kPunctuatedNumber)
+      classify_id(trim_spaces(std::string_view(row[0]).substr(1))) != IdForm::kPunctuatedNumber)
     return false;
+  return has_marked_column_value(row);
+}
+
+// In a column of free text, the marker may start a value.
+bool RowClassifier::has_marked_column_value(const TextFields& row) const {
+  const std::string_view value = trim_spaces(std::string_view(row[0]).substr(1));
   const auto has_other_form = [&](std::string_view other) {
     return classify_id(other) != classify_id(value);
   };
@@ -418,6 +472,27 @@ bool RowClassifier::is_commented_out(const TextFields& row) {
              : std::ranges::any_of(profile_.get_typical_rows(), [&](const auto* other) {
                  return !value.empty() && trim_spaces(other->front()) == value;
                });
+}
+
+MarkerKind RowClassifier::classify_marker(const TextFields& row) {
+  if (is_commented_out(row)) return MarkerKind::kComment;
+  // A program that numbers its rows writes no reference between them.
+  return has_digits_in_first_column_ && !has_marked_rows_ && profile_.has_row_numbers() &&
+                 try_parse_unsigned(trim_spaces(std::string_view(row[0]).substr(1)))
+             ? MarkerKind::kAmbiguous
+             : MarkerKind::kData;
+}
+
+MarkerKind RowClassifier::classify_comment(const TextFields& row) const {
+  if (is_endpoint_column(0, layout_)) return MarkerKind::kAmbiguous;
+  const std::string_view value = trim_spaces(std::string_view(row[0]).substr(1));
+  const bool is_memo = has_digits_in_first_column_ && value.find(' ') != std::string_view::npos &&
+                       classify_id(value) != IdForm::kPunctuatedNumber;
+  // In prose, a space follows each comma.
+  const bool is_prose =
+      !profile_.has_spaces_in_ids() && row[profile_.get_id_column(kSourceColumn)].starts_with(' ');
+  return is_prose || (!is_memo && has_marked_column_value(row)) ? MarkerKind::kComment
+                                                                : MarkerKind::kAmbiguous;
 }
 
 RowKind RowClassifier::match_header(const TextFields& row) const {
@@ -472,8 +547,13 @@ RowKind RowClassifier::classify_last_row(const State& state, size_t position) {
   const RecentRow& row = state.recent_rows[position];
   const bool has_evidence = is_trailer(row.fields, row.counts, state, position, /*is_at_section_end=*/true);
   if (has_evidence) return RowKind::kTrailer;
-  return has_unconfirmed_word(row.fields, /*is_below_header=*/false) ? RowKind::kAmbiguous
-                                                                     : RowKind::kTransfer;
+  if (!has_unconfirmed_word(row.fields, /*is_below_header=*/false)) return RowKind::kTransfer;
+  // A closing balance is neither a sum of the rows nor larger than their amounts.
+  const auto is_balance = [](std::string_view id) { return has_word_suffix(id, {"balance", "saldo"}); };
+  return !has_all_numbers(row.fields) || std::ranges::any_of(profile_.get_ids(row.fields), is_balance) ||
+                 has_total_evidence(row.fields, TotalEvidence::kMagnitude)
+             ? RowKind::kAmbiguous
+             : RowKind::kTransfer;
 }
 
 void RowClassifier::find_trailers(const State& state, std::vector<RowFinding>& findings) {
@@ -588,6 +668,10 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
               (is_unusual[kTargetColumn] && is_row_count(ids[kSourceColumn], counts, is_at_section_end)))) {
     return true;
   }
+  if (is_at_section_end && known_count == 0 &&
+      (is_coded_row_count(ids[kSourceColumn], is_unusual[kTargetColumn], counts, earlier_rows) ||
+       is_coded_row_count(ids[kTargetColumn], is_unusual[kSourceColumn], counts, earlier_rows)))
+    return true;
   // An ID of nines sorts last.
   const std::string_view source = ids[kSourceColumn];
   if (is_at_section_end && source.starts_with("9999") &&
@@ -601,6 +685,25 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
   return profile_.are_shapes_distinctive() &&
          ((is_unusual[kSourceColumn] && states_count(profile_.get_id_column(kSourceColumn))) ||
           (is_unusual[kTargetColumn] && states_count(profile_.get_id_column(kTargetColumn))));
+}
+
+bool RowClassifier::is_coded_row_count(std::string_view id, bool is_other_id_unusual,
+                                       const TransferCounts& counts, const Rows& earlier_rows) {
+  if (!starts_like_name(id) || !profile_.has_uniform_ids()) return false;
+  const std::string_view code(id.begin(), std::ranges::find_if(id, is_digit));
+  const std::string_view count = id.substr(code.size());
+  const bool is_label = code.size() > 1 && (is_control_record_code(normalize_column_name(code)) ||
+                                            is_total_label(classify_label(code)));
+  if (!try_parse_unsigned(count) ||
+      (!is_label && (!is_other_id_unusual || count.size() < kCodedCountDigitCountMin)))
+    return false;
+  const auto has_code = [&](const TextFields* row) {
+    return std::ranges::any_of(profile_.get_ids(*row),
+                               [&](std::string_view other) { return other.starts_with(code); });
+  };
+  return std::ranges::none_of(profile_.get_typical_rows(), has_code) &&
+         std::ranges::none_of(earlier_rows, has_code) &&
+         is_row_count(count, counts, /*is_at_section_end=*/true);
 }
 
 bool RowClassifier::is_row_count(std::string_view field, const TransferCounts& counts,

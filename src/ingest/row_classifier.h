@@ -31,6 +31,13 @@ enum class RowKind : uint8_t {
   kStrayDelimiter,  // a transfer with a second delimiter at the edge of an ID
 };
 
+// What the "#" or "%" at the start of a row is.
+enum class MarkerKind : uint8_t {
+  kData,
+  kComment,    // probably; the row is a bad row
+  kAmbiguous,  // skipping the row could drop a transfer
+};
+
 struct RowFinding {
   uint32_t index;  // in the batch
   RowKind kind;
@@ -72,6 +79,10 @@ class RowClassifier {
   RowKind match_header(const TextFields& row) const;
   // Whether the unquoted "#" or "%" that starts `row` could have been added to disable it.
   bool is_commented_out(const TextFields& row);
+  // For an unquoted marker that no space follows.
+  MarkerKind classify_marker(const TextFields& row);
+  // For a comment line that has the fields of a transfer.
+  MarkerKind classify_comment(const TextFields& row) const;
 
   // Whether the verdicts are void, because the split lacks the context of a row.
   bool needs_whole_file() const { return needs_whole_file_; }
@@ -113,8 +124,16 @@ class RowClassifier {
   bool has_unconfirmed_word(const TextFields& row, bool is_below_header);
   // For a row that has_unconfirmed_word.
   RowKind classify_unconfirmed_word(const TextFields& row, const State& state);
+  // Whether a field of `row` outside the IDs has a value of its column, as no header does.
+  bool has_column_value(const TextFields& row) const;
+  // Whether `row` has a digit in each column outside the IDs in which all typical rows have one.
+  bool has_all_numbers(const TextFields& row) const;
+  // For a row that has_unconfirmed_word.
+  bool has_total_evidence(const TextFields& row, TotalEvidence evidence_min);
   // Whether all fields are like "node1" or "_c0", and unlike the values of their columns.
-  bool has_numbered_names(const TextFields& row) const;
+  bool has_numbered_names(const TextFields& row);
+  // Whether the first field of `row` is a value of its column once the comment marker is removed.
+  bool has_marked_column_value(const TextFields& row) const;
   RowKind classify_row_of_words(const TextFields& row, const State& state);
   bool has_stray_delimiter(const TextFields& row) const;
   bool is_subheader(const TextFields& row) const;
@@ -130,6 +149,9 @@ class RowClassifier {
                   bool is_at_section_end);
   bool has_trailer_evidence(const TextFields& row, const TransferCounts& counts, const Rows& earlier_rows,
                             bool is_at_section_end);
+  // Whether `id` is a code and the row count, as "TRL000300" is. It ends a section.
+  bool is_coded_row_count(std::string_view id, bool is_other_id_unusual, const TransferCounts& counts,
+                          const Rows& earlier_rows);
   bool is_row_count(std::string_view field, const TransferCounts& counts, bool is_at_section_end);
   bool query_evidence(const RowSource::EvidencePredicate& predicate);
 

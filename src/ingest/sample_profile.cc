@@ -4,7 +4,9 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
+#include "ingest/account_spelling.h"
 #include "ingest/column_names.h"
+#include "ingest/column_sums.h"
 #include "ingest/header_checks.h"
 #include "ingest/row_labels.h"
 
@@ -14,6 +16,10 @@ namespace {
 // The bits below it are forms.
 constexpr size_t kIntegerShapeShift = 8;
 constexpr size_t kDistinctiveDigitCountMin = 4;
+// Fewer rows may share their letters by chance.
+constexpr size_t kPatternRowCountMin = 16;
+// Bounds the time of a scan for AccountEvidence.
+constexpr size_t kSummableColumnCountMax = 16;
 
 constexpr uint8_t kDigit = 1;
 constexpr uint8_t kLetter = 2;  // or outside ASCII
@@ -37,6 +43,8 @@ uint8_t collect_byte_classes(std::string_view text) {
   for (const uint8_t byte : text) classes |= kClassByByte[byte];
   return classes;
 }
+
+bool is_missing_value(std::string_view field) { return field.empty() || is_missing_value_marker(field); }
 
 // Finds the few rows whose first field marks another type of record.
 class FirstFieldCounts {
@@ -148,12 +156,40 @@ void SampleProfile::select_id_columns() {
 }
 
 void SampleProfile::select_number_column() {
-  const auto starts_with_digit = [](std::string_view text) { return !text.empty() && is_digit(text[0]); };
-  for (uint32_t column = 0; column < layout_.column_count && !number_column_; ++column) {
-    if (!is_endpoint_column(column, layout_) && holds_for_column(column, starts_with_digit) &&
-        (layout_.header.empty() || !starts_with_digit(layout_.header[column])))
-      number_column_ = column;
+  // A sign or a currency symbol may precede the digits.
+  const auto is_number = [](std::string_view text) { return has_digit(text) && !starts_like_name(text); };
+  for (uint32_t column = 0; column < layout_.column_count; ++column) {
+    if (is_endpoint_column(column, layout_) || holds_for_column(column, is_missing_value)) continue;
+    const auto holds_for_values = [&](auto predicate) {
+      return holds_for_column(
+          column, [&](std::string_view text) { return is_missing_value(text) || predicate(text); });
+    };
+    if (summable_columns_.size() < kSummableColumnCountMax && holds_for_values(try_parse_summand))
+      summable_columns_.push_back(column);
+    if (!holds_for_values(is_number) || (!layout_.header.empty() && is_number(layout_.header[column])))
+      continue;
+    const bool has_missing_values = !holds_for_column(column, is_number);
+    if (number_column_ && (has_missing_values || !has_missing_numbers_)) continue;
+    number_column_ = column;
+    has_missing_numbers_ = has_missing_values;
   }
+}
+
+bool SampleProfile::lacks_number(const TextFields& row) const {
+  if (!number_column_) return false;
+  const std::string_view field = trim_spaces(row[*number_column_]);
+  return !has_digit(field) && !(has_missing_numbers_ && is_missing_value(field));
+}
+
+bool SampleProfile::has_row_numbers() const {
+  size_t step_count = 0;
+  std::optional<uint64_t> previous;
+  for (const TextFields* row : typical_rows_) {
+    const auto number = try_parse_unsigned(trim_spaces(row->front()));
+    step_count += previous && number == *previous + 1;
+    previous = number;
+  }
+  return !is_endpoint_column(0, layout_) && 2 * step_count >= typical_rows_.size() && step_count > 0;
 }
 
 // The rows between headers, without rules, totals and control records.
@@ -216,13 +252,26 @@ void SampleProfile::add_section(std::span<const TextFields* const> rows, bool is
       const TextFields*& row = row_by_id_.emplace(id, rows[index]).first->second;
       if (row != nullptr && *row != *rows[index]) row = nullptr;
     }
-    if (index >= leading_count && !has_label(*rows[index])) typical_rows_.push_back(rows[index]);
+    if (index >= leading_count && !has_label(*rows[index]) && !has_unique_numbered_names(*rows[index]))
+      typical_rows_.push_back(rows[index]);
   }
 }
 
 bool SampleProfile::has_label(const TextFields& row) const {
   return std::ranges::any_of(get_ids(row),
                              [&](std::string_view id) { return is_label_form(classify_id(id)); });
+}
+
+bool SampleProfile::has_unique_numbered_names(const TextFields& row) const {
+  if (!are_numbered_names(get_ids(row))) return false;
+  const std::string pattern = get_digit_pattern(get_ids(row)[0]);
+  size_t numbered_count = 0;
+  for (const TextFields& other : layout_.sample_rows) {
+    if (other == row) continue;
+    if (std::ranges::count(get_ids(other), pattern, get_digit_pattern) > 0) return false;
+    numbered_count += are_numbered_names(get_ids(other));
+  }
+  return 2 * (numbered_count + 1) < layout_.sample_rows.size();
 }
 
 SampleProfile::Endpoints SampleProfile::get_ids(const TextFields& row) const {
@@ -243,6 +292,19 @@ bool SampleProfile::are_shapes_distinctive() const {
 
 bool SampleProfile::is_typical_id(std::string_view id) const {
   return (get_id_shape(id) & shapes_) != 0 && id.size() >= id_bytes_min_ && id.size() <= id_bytes_max_;
+}
+
+bool SampleProfile::is_foreign_name(std::string_view id) const {
+  if (!has_digit_ids_ || !has_uniform_ids_ || typical_rows_.empty()) return false;
+  // In a few rows, "a10" and "a11" do not show that "b1" is too short.
+  const bool has_short_codes =
+      (get_id_shape(id) & shapes_) != 0 && !is_value_field(get_ids(*typical_rows_[0])[0]);
+  if (has_short_codes && typical_rows_.size() < kPatternRowCountMin) return false;
+  const std::string pattern = get_digit_pattern(get_ids(*typical_rows_[0])[0]);
+  const auto has_pattern = [&](std::string_view other) { return get_digit_pattern(other) == pattern; };
+  return !has_pattern(id) && (!is_typical_id(id) || std::ranges::all_of(id_columns_, [&](uint32_t column) {
+    return holds_for_column(column, has_pattern);
+  }));
 }
 
 bool SampleProfile::is_known_id(std::string_view id, const TextFields& row) const {

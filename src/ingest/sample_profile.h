@@ -78,8 +78,15 @@ class SampleProfile {
            });
   }
 
-  // A column that is no endpoint, and whose typical values start with a digit.
+  // A column that is no endpoint, and whose typical values are numbers or times, or are missing. One without
+  // missing values is preferred.
   std::optional<uint32_t> get_number_column() const { return number_column_; }
+  // Whether the number column of `row` has no digit, and no missing value like those of the typical rows.
+  bool lacks_number(const TextFields& row) const;
+  // The columns of numbers whose values can be added.
+  const std::vector<uint32_t>& get_summable_columns() const { return summable_columns_; }
+  // Whether the first column is no endpoint, and mostly holds consecutive integers.
+  bool has_row_numbers() const;
   // Whether the first column is no endpoint, and has the codes of detail and control records.
   bool has_record_codes() const { return has_record_codes_; }
   // Whether both IDs of most rows have digits.
@@ -100,6 +107,8 @@ class SampleProfile {
   bool are_shapes_distinctive() const;
   // Whether `id` has the shape of the typical IDs, and a size within their range.
   bool is_typical_id(std::string_view id) const;
+  // Whether the typical IDs have digits, and all differ in size or all in their letters from the name `id`.
+  bool is_foreign_name(std::string_view id) const;
   // Whether `id` is an endpoint of a sample row that differs from `row` and is no possible trailer.
   bool is_known_id(std::string_view id, const TextFields& row) const;
 
@@ -109,6 +118,8 @@ class SampleProfile {
   std::vector<std::vector<const TextFields*>> list_sections();
   void add_section(std::span<const TextFields* const> rows, bool is_first);
   bool has_label(const TextFields& row) const;
+  // Whether the IDs of `row` are like "node1" and "node2", unlike those of the other sample rows.
+  bool has_unique_numbered_names(const TextFields& row) const;
 
   const TextLayout& layout_;
   std::array<uint32_t, 2> id_columns_;
@@ -116,6 +127,8 @@ class SampleProfile {
   // The row that has the ID, or null if different rows do.
   boost::unordered_flat_map<std::string_view, const TextFields*> row_by_id_;
   std::optional<uint32_t> number_column_;
+  std::vector<uint32_t> summable_columns_;
+  bool has_missing_numbers_ = false;
   bool has_record_codes_ = false;
   bool has_digit_ids_ = false;
   bool has_uniform_ids_ = false;

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "ingest/account_spelling.h"
+#include "ingest/column_agreement.h"
 #include "ingest/column_names.h"
 #include "ingest/comment_header.h"
 #include "ingest/field_text.h"
@@ -12,6 +14,7 @@
 #include "ingest/header_checks.h"
 #include "ingest/headerless_checks.h"
 #include "ingest/matrix_market.h"
+#include "ingest/row_labels.h"
 #include "ingest/sample_profile.h"
 #include "ingest/size_line.h"
 #include "ingest/text_quotes.h"
@@ -29,15 +32,6 @@ constexpr size_t kWideSampleLineCount = 4096;
 // Column names such as "node1" have fewer digits than this.
 constexpr ptrdiff_t kIdDigitCountMin = 4;
 
-// Replaces each run of digits with one "0", so that "ACC17" and "ACC204" have the same pattern.
-std::string get_digit_pattern(std::string_view text) {
-  std::string shape;
-  for (const char character : text) {
-    if (!is_digit(character) || !shape.ends_with('0')) shape += is_digit(character) ? '0' : character;
-  }
-  return shape;
-}
-
 // pandas names the columns of a frame "0,1,2". That is also a transfer in a graph with small integer IDs.
 bool resembles_column_numbers(const TextFields& row, std::span<const std::string> later_ids) {
   constexpr uint64_t kSmallIdMax = 99;
@@ -47,6 +41,23 @@ bool resembles_column_numbers(const TextFields& row, std::span<const std::string
   return !later_ids.empty() && std::ranges::all_of(later_ids, [](const std::string& id) {
     return try_parse_unsigned(id).value_or(UINT64_MAX) > kSmallIdMax;
   });
+}
+
+// Whether a field of `row` outside the IDs shows that it is a header or a control record.
+bool has_other_record_type(const TextFields& row, const TextLayout& layout, const SampleProfile& profile) {
+  const auto number_column = profile.get_number_column();
+  const std::string_view number = number_column ? trim_spaces(row[*number_column]) : std::string_view();
+  if (starts_like_name(number) && !is_value_field(number) && !is_missing_value_marker(number)) return true;
+  const std::string_view code = trim_spaces(row[0]);
+  if (is_endpoint_column(0, layout) || profile.get_typical_rows().empty()) return false;
+  const std::string_view usual_code = trim_spaces(profile.get_typical_rows()[0]->front());
+  // Where record types are numbers, that of a header is the least.
+  const auto type = usual_code.size() == 1 ? try_parse_unsigned(code) : std::nullopt;
+  const bool is_header_code = is_control_record_code(code)
+                                  ? !is_control_record_code(usual_code)
+                                  : type && *type <= 1 && type < try_parse_unsigned(usual_code);
+  return is_header_code &&
+         profile.holds_for_column(0, [&](std::string_view value) { return value == usual_code; });
 }
 
 class LayoutSelector {
@@ -120,7 +131,7 @@ class LayoutSelector {
   }
 
   // --skip-lines applies to every file, also to one without the title or the size line that it is meant for.
-  void check_skipped_lines(const TextLayout& layout) {
+  void check_skipped_lines(TextLayout& layout) {
     if (spec_.skip_lines() == 0 || header_index_ || spec_.ids() == "exact") return;
     const SampleProfile profile(layout);
     std::string_view rest = remove_byte_order_mark(sample_);
@@ -128,22 +139,31 @@ class LayoutSelector {
       const std::string_view line = get_first_line(rest);
       const TextFields row = split_fields(line, layout.dialect);
       if (row.size() != layout.column_count || starts_with_comment_marker(line)) continue;
+      if (has_other_record_type(row, layout, profile)) continue;
       const auto ids = profile.get_ids(row);
+      SkippedRow skipped_row{std::string(line), {ids.begin(), ids.end()}, {}};
+      std::ranges::copy_if(skipped_row.ids, std::back_inserter(skipped_row.names), [](std::string_view id) {
+        return !id.empty() && (!has_digit(id) || starts_like_name(id)) && !find_usual_role(id);
+      });
       const auto is_typical = [&](std::string_view id) { return has_digit(id) && profile.is_typical_id(id); };
-      const auto is_known_name = [&](std::string_view id) {
-        return !id.empty() && !has_digit(id) && !find_usual_role(id) && profile.is_known_id(id, row);
-      };
-      if (!std::ranges::all_of(ids, is_typical) && std::ranges::none_of(ids, is_known_name)) continue;
+      const auto is_known = [&](std::string_view id) { return profile.is_known_id(id, row); };
+      if ((are_numbered_names(ids) || !std::ranges::all_of(ids, is_typical)) &&
+          std::ranges::none_of(skipped_row.names, is_known)) {
+        const auto number_column = profile.get_number_column();
+        skipped_row.has_transfer_form =
+            std::ranges::count(ids, "") == 0 &&
+            (std::ranges::any_of(ids, is_known) ||
+             (number_column ? has_digit(row[*number_column]) : !profile.has_digit_ids()));
+        if (!skipped_row.names.empty() && layout.skipped_rows.size() < kExaminedLineCountMax)
+          layout.skipped_rows.push_back(std::move(skipped_row));
+        continue;
+      }
       const auto rows =
           parse_first_rows(rest, layout.dialect, layout.column_count, count_sample_lines(layout));
       if (!rows.empty() && find_possible_size_line(rows, index + 1)) continue;
       examined_offset_ = sample_.size() - rest.size();
-      throw Error(
-          ErrorCode::kInvalidInput,
-          "--skip-lines {} applies to every file and would drop {}, which resembles a transfer; omit the "
-          "option and remove the unwanted lines from the files that have them, or pass --ids exact if "
-          "this line is no transfer",
-          spec_.skip_lines(), quote_excerpt(line));
+      throw Error(ErrorCode::kInvalidInput, "{}",
+                  describe_skipped_transfer(spec_, line, "resembles a transfer"));
     }
   }
 
@@ -500,6 +520,12 @@ class LayoutSelector {
 };
 
 }  // namespace
+
+std::string describe_skipped_transfer(const InputSpec& spec, std::string_view line,
+                                      std::string_view evidence) {
+  return fmt::format("--skip-lines {} applies to every file and would drop {}, which {}; {}",
+                     spec.skip_lines(), quote_excerpt(line), evidence, kSkippedLineRemedy);
+}
 
 std::vector<std::array<uint32_t, 2>> list_part_columns(const TextLayout& layout) {
   std::vector<std::array<uint32_t, 2>> columns{

@@ -16,6 +16,14 @@
 
 namespace roundtrip {
 
+// A line that --skip-lines drops, and that is a transfer if one of its `names` is an account.
+struct SkippedRow {
+  std::string line;
+  TextFields ids;
+  TextFields names;  // those `ids` that are no numbers or usual column names
+  bool has_transfer_form = false;
+};
+
 struct TextLayout {
   TextDialect dialect;
   size_t column_count;
@@ -25,7 +33,12 @@ struct TextLayout {
   std::vector<TextFields> sample_rows;         // the first few with `column_count` fields
   std::vector<std::string> leading_comments;   // above the data; only those that name both endpoints
   std::optional<SizeLine> possible_size_line;  // the first row
+  std::vector<SkippedRow> skipped_rows;
 };
+
+// The error for a skipped `line`. `evidence` is a phrase that follows "which".
+std::string describe_skipped_transfer(const InputSpec& spec, std::string_view line,
+                                      std::string_view evidence);
 
 // The source and the target column of each part of an ID.
 std::vector<std::array<uint32_t, 2>> list_part_columns(const TextLayout& layout);

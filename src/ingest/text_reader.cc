@@ -135,6 +135,7 @@ class TextReader : public RowReader, private RowSource {
     if (!has_integer_accounts) find_ignored_rows();
     if (!classifier_) return &batch_;
     classify_rows();
+    check_skipped_names();
     if (layout_->columns[kAmountColumn] && spec_.decimal_separator().empty()) find_decimal_point();
     if (size_line_report_) add_size_line_rows(batch_, *size_line_report_);
     return failure_ ? nullptr : &batch_;
@@ -153,8 +154,16 @@ class TextReader : public RowReader, private RowSource {
   double get_fraction_read() const override { return window_.get_fraction_read(); }
   std::optional<ColumnChoice> get_column_choice() const override {
     if (!layout_) return std::nullopt;
-    return make_column_choice(spec_, window_.get_file().path(), layout_->header, layout_->column_count,
-                              layout_->columns);
+    ColumnChoice choice = make_column_choice(spec_, window_.get_file().path(), layout_->header,
+                                             layout_->column_count, layout_->columns);
+    if (spec_.skip_lines() == 0) return choice;
+    SkippedLine& line = *choice.mutable_skipped_line();
+    for (const SkippedRow& row : layout_->skipped_rows) {
+      if (!row.has_transfer_form) continue;
+      line.set_text(row.line);
+      line.set_source(row.ids[kSourceColumn]);
+    }
+    return choice;
   }
   uint64_t get_line_count() const override { return line_count_; }
   std::optional<ReadFailure> get_failure() const override { return failure_; }
@@ -387,16 +396,20 @@ class TextReader : public RowReader, private RowSource {
   }
 
   void add_batch_evidence(AccountEvidence& evidence) {
+    std::vector<std::string_view> summands;
     for (uint32_t index = 0; index < batch_.size; ++index) {
       if (std::ranges::binary_search(batch_.ignored_rows, index)) continue;
       const auto get_value = [&](std::optional<uint32_t> column) {
         return column ? trim_spaces(get_field(index, *column)) : std::string_view();
       };
+      summands.clear();
+      for (const uint32_t column : profile_->get_summable_columns()) summands.push_back(get_value(column));
       evidence.add_row({{get_value(profile_->get_id_column(kSourceColumn)),
                          get_value(profile_->get_id_column(kTargetColumn))},
                         get_value(0),
                         get_value(profile_->get_number_column()),
-                        get_value(layout_->columns[kAmountColumn])});
+                        get_value(layout_->columns[kAmountColumn]),
+                        summands});
     }
     evidence.count_named_accounts();
   }
@@ -450,6 +463,23 @@ class TextReader : public RowReader, private RowSource {
     std::ranges::sort(batch_.ignored_rows);
     check_last_field();
     if (classifier_->needs_whole_file()) failure_ = ReadFailure{.is_misaligned = true};
+  }
+
+  // A name in a line that --skip-lines drops is an account if any row of the file has it.
+  void check_skipped_names() {
+    if (layout_->skipped_rows.empty() || !batch_.columns[kSourceColumn].integers.empty()) return;
+    for (uint32_t index = 0; index < batch_.size; ++index) {
+      const SampleProfile::Endpoints ids{
+          trim_spaces(get_field(index, profile_->get_id_column(kSourceColumn))),
+          trim_spaces(get_field(index, profile_->get_id_column(kTargetColumn)))};
+      for (const SkippedRow& row : layout_->skipped_rows) {
+        // Concatenated files repeat the line.
+        if (std::ranges::equal(ids, row.ids) || std::ranges::find_first_of(ids, row.names) == ids.end() ||
+            std::ranges::binary_search(batch_.ignored_rows, index))
+          continue;
+        return fail_at_row(index, describe_skipped_transfer(spec_, row.line, "has an account of this row"));
+      }
+    }
   }
 
   void check_last_field() {
@@ -534,6 +564,14 @@ class TextReader : public RowReader, private RowSource {
     return layout_->header.empty() || id != trim_spaces(layout_->header[column]);
   }
 
+  void report_marked_row(uint32_t index, MarkerKind kind) {
+    if (kind == MarkerKind::kComment) return reject_row(index, "a comment");
+    fail_at_row(index,
+                fmt::format("the row {} resembles a comment; quote its first field or pass --ids exact "
+                            "if it is a transfer, or else remove it",
+                            quote_row(index)));
+  }
+
   void find_ignored_rows() {
     // A plain block has no comment.
     const auto may_be_blank = [](std::string_view text) { return text.empty() || text[0] == ' '; };
@@ -552,14 +590,16 @@ class TextReader : public RowReader, private RowSource {
       }
     });
     for (const uint32_t index : marked_rows) {
-      if (!classifier_->is_commented_out(get_row(index))) continue;
-      reject_row(index, "a comment");
+      const MarkerKind kind = classifier_->classify_marker(get_row(index));
+      if (kind == MarkerKind::kData) continue;
+      report_marked_row(index, kind);
       ignored.push_back(index);
     }
     std::erase_if(comment_rows, [&](uint32_t index) {
       const bool is_ambiguous = could_be_transfer(index);
       if (is_ambiguous && spec_.ids() == kExactIds) return true;
-      if (is_ambiguous) reject_row(index, "a comment");
+      if (is_ambiguous && classifier_)
+        report_marked_row(index, classifier_->classify_comment(get_row(index)));
       ignored.push_back(index);
       return is_ambiguous;
     });

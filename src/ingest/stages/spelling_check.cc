@@ -46,7 +46,8 @@ std::string quote_spelling(std::string_view id) {
 std::string describe_conflict(const Spelling& first, const Spelling& second) {
   return fmt::format(
       "the account IDs {} and {}{} differ only in letter case, a zero fraction, digit grouping, "
-      "quoting, Unicode form or invisible characters; pass --ids exact|normalized|distinct: --ids "
+      "quoting, Unicode form or invisible characters, also escaped ones; pass --ids "
+      "exact|normalized|distinct: --ids "
       "normalized reads them as one account, and --ids distinct as two. So does --ids exact, which "
       "also reads NULL as an account and a row of totals as a transfer",
       quote_spelling(first.id), quote_spelling(second.id),
@@ -163,7 +164,7 @@ uint32_t find_spelling_features(AccountView account) {
     return features;
   }();
   if (account.is_integer()) return 0;
-  uint32_t features = 0;
+  uint32_t features = may_have_escaped_line_end(account.get_non_integer()) ? kOtherFeature : 0;
   for (const uint8_t byte : account.get_non_integer()) features |= kFeaturesByByte[byte];
   return features;
 }

@@ -197,8 +197,11 @@ TEST_F(TextAmbiguityTest, RejectsACommentThatCouldBeATransfer) {
   const std::string text = "memo,src,dst\n" + format_ring("x,{},{}\n");
   for (const std::string row : {"# 12 rent,4,2\n", "% interest,4,2\n"}) {
     expect_remedy(text + row, "line 6: the row", "ids: 'exact'", "1>2 2>3 3>4 4>1 4>2");
-    expect_edges(text + row, kRing, "max_rejected_rows: 1");
+    expect_refusal(text + row, "quote its first field", "max_rejected_rows: 1");
   }
+  expect_edges(text + "\"# 12 rent\",4,2\n", "1>2 2>3 3>4 4>1 4>2");
+  for (const std::string row : {"# x,4,2\n", "# checked by ann, bob, and cy\n"})
+    expect_remedy(text + row, "--max-rejected-rows", "max_rejected_rows: 1", kRing);
   expect_remedy("src,dst\n# 1,# 2\n", "resembles a comment", "ids: 'exact'", "# 1># 2");
   expect_edges(text + "# memo,src,dst\n# page 2,,\n# a, b\n", kRing);
 }

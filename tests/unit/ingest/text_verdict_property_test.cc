@@ -23,8 +23,8 @@ struct Scenario {
   const char* name;
   std::string header;
   std::string row_format;  // of {source} and {target}
-  // Also of {count}, the transfers above it since the header; {total}, those of the file; and {id}, an
-  // account.
+  // Also of {count}, the transfers above it since the header; {total}, those of the file; {sum}, 1.5 times
+  // {count}; and {id}, an account.
   std::string special_format;
   Position position;
   // Empty if the special rows are transfers.
@@ -83,8 +83,28 @@ const Scenario kScenarios[] = {
      Position::kMiddle, kTrailer},
     {"NumberedTotal", "src,dst", "{source},{target}", "TOTAL_01,{count}\n", Position::kLast, kTrailer, 1,
      kIban},
-    {"NamedAccountsOrTrailer", "src,dst,amount", "{source},{target},9.50", "CASH,SUSPENSE,12.50\n",
+    {"NamedAccountsOrTrailer", "src,dst,amount", "{source},{target},9.50", "CASH,SUSPENSE,1012.50\n",
      Position::kBeforeHeader, kAmbiguous, 0},
+    {"SumOfUnknownWords", "src,dst,amount", "{source},{target},1.50", "Delsumma,Maj,{sum:.2f}\n",
+     Position::kMiddle, kAmbiguous, 0},
+    {"SumInALaterColumn", "date,src,dst,fee,amount", "2026-01-05,{source},{target},0,$1.50",
+     "2026-01-31,Delsumma,Maj,0,${sum:.2f}\n", Position::kMiddle, kAmbiguous, 0, kIban},
+    {"CountOfUnknownWords", "src,dst,amount", "{source},{target},1.50", "Antal,Maj,{count}\n",
+     Position::kMiddle, kAmbiguous, 0},
+    {"ClosingBalance", "src,dst,amount", "{source},{target},9.50", "Closing balance,EUR,3.00\n",
+     Position::kLast, kAmbiguous, 0},
+    {"CountInTheCode", "src,dst", "{source},{target}", "TRL{count:06},20260105\n", Position::kLast, kTrailer,
+     1, kIban},
+    {"CountInAnUnknownCode", "src,dst", "{source},{target}", "SLUT{count:06},20260105\n",
+     Position::kBeforeHeader, kTrailer},
+    {"NumberedNamesAmongIntegers", "src,dst", "{source},{target}", "node1,node2\n", Position::kMiddle,
+     kHeader, 0},
+    {"NumberedNamesAmongCodes", "src,dst,memo", "{source},{target},rent", "account_2,account_1,text\n",
+     Position::kMiddle, kHeader, 0, "AB{}"},
+    {"MarkedMemo", "memo,src,dst", "rent,{source},{target}", "# 12 rent,{id},7654321\n", Position::kMiddle,
+     kAmbiguous, 0},
+    {"CommentedOutMemo", "memo,src,dst", "rent,{source},{target}", "# rent,{id},7654321\n", Position::kMiddle,
+     "resembles a comment"},
     {"NamedAccountsOrSubheader", "src,dst", "{source},{target}", "CASH,SUSPENSE\n", Position::kAfterHeader,
      kAmbiguous, 0},
     {"NamedAccountsOrSubtotal", "src,dst,amount", "{source},{target},9.50", "Zwischensumme,Mai,12.50\n",
@@ -116,6 +136,17 @@ const Scenario kScenarios[] = {
      Position::kAfterHeader},
     {"TwoNamedAccounts", "src,dst,amount", "{source},{target},9.50", "CASH,SUSPENSE,12.50\n",
      Position::kMiddle},
+    {"NamedAccountsBeforeHeader", "src,dst,amount", "{source},{target},9.50", "CASH,SUSPENSE,12.50\n",
+     Position::kBeforeHeader},
+    {"NamedAccountsInLastRow", "src,dst,amount", "{source},{target},-9.50", "CASH,SUSPENSE,12.50\n",
+     Position::kLast},
+    {"NamedAccountsWithACurrency", "src,dst,currency", "{source},{target},EUR", "CASH,SUSPENSE,EUR\n",
+     Position::kMiddle},
+    {"CompaniesNamedLikeTotals", "src,dst,amount", "{source},{target},9.50", "TotalEnergies,Summers,12.50\n",
+     Position::kMiddle},
+    {"NumberedAccounts", "src,dst", "{source},{target}", "atm1,atm2\natm3,{id}\n", Position::kMiddle},
+    {"LastCodeWithoutCount", "src,dst", "{source},{target}", "TRL999999,20260105\n", Position::kLast, "", 1,
+     kIban},
     {"NamedAndNumberedAccount", "src,dst,amount", "{source},{target},9.50", "PAYROLL,12345678,12.50\n",
      Position::kMiddle, "", 1, kIban},
     {"MarkedReference", "reference,src,dst", "1233,{source},{target}", "#1234,{id},7654321\n",
@@ -149,7 +180,8 @@ GeneratedFile generate_file(const Scenario& scenario, size_t row_count, std::mt1
     if (index == special_index) {
       if (scenario.position == Position::kAfterHeader) file.text += header;
       const std::string rows = fmt::format(fmt::runtime(scenario.special_format), fmt::arg("count", index),
-                                           fmt::arg("total", row_count), fmt::arg("id", ids[0]));
+                                           fmt::arg("total", row_count), fmt::arg("id", ids[0]),
+                                           fmt::arg("sum", 1.5 * static_cast<double>(index)));
       // A comment makes the first block end with the first special row, or just above it.
       const size_t used_bytes = file.text.size() - header.size() + (random() % 2) * (rows.find('\n') + 1);
       if (index > 0 && used_bytes + 3 < kBlockBytes)

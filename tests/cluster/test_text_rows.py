@@ -1,0 +1,149 @@
+"""A text row that resembles a transfer is read exactly, or is refused with a remedy that gives the right graph."""
+
+import gzip
+
+import pytest
+
+from tests.cluster.jobs import create_job_name
+from tests.harness.oracle import check_fields
+
+
+def make_ring(id_format="{}"):
+    ids = [id_format.format(100_000 + index) for index in range(300)]
+    return list(zip(ids, ids[1:] + ids[:1], strict=True))
+
+
+def format_rows(edges, row_format="{},{}\n"):
+    return "".join(row_format.format(*edge) for edge in edges)
+
+
+def insert_row(header, row_format, row):
+    return header + format_rows(RING[:150], row_format) + row + format_rows(RING[150:], row_format)
+
+
+RING = make_ring()
+IBAN_RING = make_ring("DE{:020}")
+NAMED_EDGE = ("CASH", "SUSPENSE")
+EXACT_IDS = ("--ids", "exact")
+SKIP_LINE = ("--skip-lines", "1")
+SKIP_ROW = ("--max-rejected-rows", "1")
+
+# The content, the options and the edges.
+VALID_FILES = {
+    "named_accounts_in_last_row": (
+        "src,dst,amount\n" + format_rows([*RING, NAMED_EDGE], "{},{},12.50\n"),
+        (),
+        [*RING, NAMED_EDGE],
+    ),
+    "companies_below_a_refund": (
+        insert_row("src,dst,amount\n", "{},{},-3.00\n", "TotalEnergies,Summers,5.00\n"),
+        (),
+        [*RING, ("TotalEnergies", "Summers")],
+    ),
+    "skipped_header_record": (
+        "H,20260105,20260106\n" + format_rows(make_ring("10{}"), "D,{},{}\n"),
+        (*SKIP_LINE, "--source-column", "2", "--target-column", "3"),
+        make_ring("10{}"),
+    ),
+    "skipped_header_of_numbered_names": (
+        "node1,node2\n" + format_rows([("user1", "user2"), ("user2", "user3"), ("user3", "user1")]),
+        SKIP_LINE,
+        [("user1", "user2"), ("user2", "user3"), ("user3", "user1")],
+    ),
+    # A transfer between two names that no other row has looks the same.
+    "skipped_header_of_words": (
+        "von,an\ncy,dan\ndan,eve\neve,cy\n",
+        SKIP_LINE,
+        [("cy", "dan"), ("dan", "eve"), ("eve", "cy")],
+    ),
+}
+
+# The content, the options, the line of the error, the options of the remedy, and the edges with those.
+AMBIGUOUS_FILES = {
+    "named_accounts_without_amount": (
+        insert_row("src,dst\n", "{},{}\n", "CASH,SUSPENSE\n"),
+        *(SKIP_ROW, 152, EXACT_IDS),
+        [*RING, NAMED_EDGE],
+    ),
+    "last_transfer_with_trailer_code": (
+        "kind,src,dst\n" + format_rows(RING, "D,{},{}\n") + "T,41,6017\n",
+        *((), 302, EXACT_IDS),
+        [*RING, ("41", "6017")],
+    ),
+    "short_last_id_without_line_end": (
+        gzip.compress(("src,dst\n" + format_rows(RING) + "100000,77").encode()),
+        *((), 302, EXACT_IDS),
+        [*RING, ("100000", "77")],
+    ),
+    "memo_with_comment_marker": (
+        insert_row("memo,src,dst\n", "rent,{},{}\n", "# 12 rent,100000,100002\n"),
+        *(SKIP_ROW, 152, EXACT_IDS),
+        [*RING, ("100000", "100002")],
+    ),
+    "trailer_with_count_in_its_code": (
+        "src,dst\n" + format_rows(IBAN_RING) + "TRL000300,20260105\n",
+        *((), 302, SKIP_ROW),
+        IBAN_RING,
+    ),
+    "escaped_line_end_after_every_target": (
+        "src,dst\n" + format_rows(RING, "{},{}_x000D_\n"),
+        *((), None, ("--ids", "normalized")),
+        RING,
+    ),
+}
+
+# The content, the options and the line of the error. The remedy is to change the file.
+INVALID_FILES = {
+    "subtotal_of_unknown_words": (
+        insert_row("src,dst,amount\n", "{},{},1.50\n", "Delsumma,Maj,225.00\n"),
+        *((), 152),
+    ),
+    "later_header_of_numbered_names": (insert_row("src,dst\n", "{},{}\n", "node1,node2\n"), (), 152),
+    "commented_out_row_with_row_number": (
+        insert_row("id,src,dst\n", "{0},{0},{1}\n", "#100000,100000,100002\n"),
+        *((), 152),
+    ),
+    "skipped_transfer_between_names": (
+        "ann,bob\n" + format_rows(make_ring("user{}")) + "user100000,ann\n",
+        *(SKIP_LINE, 302),
+    ),
+}
+
+
+@pytest.fixture
+def submit_content(jobs, tmp_path):
+    def submit_job(content, options, expected_exit_code):
+        is_compressed = isinstance(content, bytes)
+        path = tmp_path / ("transfers.csv.gz" if is_compressed else "transfers.csv")
+        path.write_bytes(content if is_compressed else content.encode())
+        arguments = [path, *options, "--job", create_job_name(), "--wait", "--json"]
+        return jobs.client.run("submit", *arguments, expected_exit_code=expected_exit_code)
+
+    return submit_job
+
+
+def check_graph(result, edges):
+    accounts = {account for edge in edges for account in edge}
+    check_fields(result.parse_json(), {"account_count": len(accounts), "edge_count": len(edges)})
+
+
+@pytest.mark.parametrize("name", VALID_FILES)
+def test_valid_file_gives_its_graph(submit_content, name):
+    content, options, edges = VALID_FILES[name]
+    check_graph(submit_content(content, options, expected_exit_code=0), edges)
+
+
+@pytest.mark.parametrize("name", AMBIGUOUS_FILES)
+def test_remedy_of_ambiguous_file_gives_its_graph(submit_content, name):
+    content, options, line_number, remedy, edges = AMBIGUOUS_FILES[name]
+    message = submit_content(content, options, expected_exit_code=2).stderr
+    assert line_number is None or f"line {line_number}:" in message, message
+    assert (remedy[0] if remedy == SKIP_ROW else " ".join(remedy)) in message, message
+    check_graph(submit_content(content, (*options, *remedy), expected_exit_code=0), edges)
+
+
+@pytest.mark.parametrize("name", INVALID_FILES)
+def test_invalid_file_is_refused(submit_content, name):
+    content, options, line_number = INVALID_FILES[name]
+    message = submit_content(content, options, expected_exit_code=2).stderr
+    assert f"line {line_number}:" in message, message

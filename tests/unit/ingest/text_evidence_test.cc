@@ -1,0 +1,125 @@
+// Rows of one form are told apart by the evidence of their file: each case has a valid and an invalid
+// variant.
+#include "unit/ingest/text_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+class TextEvidenceTest : public TextFixture {
+ protected:
+  size_t count_edges(std::string_view text, const std::string& options = "") {
+    return std::ranges::count(read_edges(write_file("input.csv", text), options), '>');
+  }
+};
+
+// Formats the source, the target and the row number of the edges [begin, end) of a path.
+std::string format_path(std::string_view row_format, int begin, int end) {
+  std::string text;
+  for (int index = begin; index < end; ++index)
+    text += fmt::format(fmt::runtime(row_format), 100'000 + index, 100'001 + index, index + 1);
+  return text;
+}
+
+TEST_F(TextEvidenceTest, FindsTheColumnOfNumbersDespiteSignsAndMissingValues) {
+  for (const char* amount : {"-3.00", "", ".50", "$3.00", "(3.00)", "NULL"}) {
+    const std::string rows =
+        fmt::format("src,dst,amount\n{}100020,100021,{}\n{}", format_path("{},{},5.00\n", 0, 20), amount,
+                    format_path("{},{},5.00\n", 21, 40));
+    EXPECT_EQ(count_edges(rows + "CASH,SUSPENSE,5.00\n" + format_path("{},{},5.00\n", 40, 50)), 51) << amount;
+    expect_refusal(rows + "an,von,betrag\n" + format_path("{},{},5.00\n", 40, 50), "could be a header");
+  }
+}
+
+TEST_F(TextEvidenceTest, FindsEachSubtotalByItsSum) {
+  // The first group is too small to be evidence, and the labels would otherwise pass for accounts.
+  std::string text = "src;dst;amount\n" + format_path("{};{};1.000,10\n", 0, 2) + "Januari;Norr;2.000,20\n";
+  int index = 2;
+  for (const char* label : {"Mars;Syd", "Maj;Ost", "Juni;Mitt"}) {
+    text += fmt::format("{}{};20.002,00\n", format_path("{};{};1.000,10\n", index, index + 20), label);
+    index += 20;
+  }
+  expect_refusal(text, "line 25: the row", "max_rejected_rows: 9");
+}
+
+TEST_F(TextEvidenceTest, KeepsNamedAccountsWhoseAmountIsASumByChance) {
+  const std::string start = "id,src,dst,amount\n" + format_path("{2},{0},{1},{2}0\n", 0, 2);
+  EXPECT_EQ(count_edges(start + "3,CASH,SUSPENSE,30\n" + format_path("{2},{0},{1},{2}0\n", 3, 40)), 40);
+  const std::string rows = format_path("{},{},5\n", 0, 20);
+  const std::string text = fmt::format("src,dst,amount\n{0}CASH,SUSPENSE,100\n{0}", rows);
+  expect_remedy(
+      text, "line 22: the row", "ids: 'exact'",
+      read_edges(write_file("valid.csv", fmt::format("{0}CASH,SUSPENSE,7\nCASH,SUSPENSE,8\n{1}", text, rows)),
+                 ""));
+}
+
+TEST_F(TextEvidenceTest, RefusesAMarkedRowNumberAndKeepsAMarkedReference) {
+  const auto make_text = [](std::string_view row_format) {
+    return fmt::format("id,src,dst\n{}#21,100000,100002\n{}", format_path(row_format, 0, 20),
+                       format_path(row_format, 21, 40));
+  };
+  expect_refusal(make_text("{2},{0},{1}\n"), "line 22: the row", "max_rejected_rows: 9");
+  EXPECT_EQ(count_edges(make_text("{2},{0},{1}\n"), "ids: 'exact'"), 40);
+  for (const char* row_format : {"{2}7,{0},{1}\n", "#{2},{0},{1}\n"})
+    EXPECT_EQ(count_edges(make_text(row_format)), 40);
+}
+
+TEST_F(TextEvidenceTest, KeepsSmallGraphsOfNumberedAccounts) {
+  expect_edges("src,dst\na1,a2\nb1,b2\nc1,c2\nd1,d2\ne1,e2\n", "a1>a2 b1>b2 c1>c2 d1>d2 e1>e2");
+  EXPECT_EQ(count_edges("src,dst\n" + format_path("a1{2},a2{2}\n", 0, 8) + "b1,b2\n"), 9);
+  EXPECT_EQ(count_edges("src,dst\n" + format_path("{},{}\n", 0, 40) + "b1,b2\nb2,b1\n"), 42);
+  EXPECT_EQ(count_edges("src,dst\n" + format_path("T{2}0,T{2}\n", 0, 99) + "T1000,T100\n"), 100);
+}
+
+TEST_F(TextEvidenceTest, ReadsAnEscapedLineEndAsAnInvisibleCharacter) {
+  for (const std::string suffix : {"_x000D_", "_x000d_", "\\r", "^M"}) {
+    expect_remedy(fmt::format("src,dst\n1,2{0}\n2,3{0}\n3,1\n", suffix), "--ids normalized",
+                  "ids: 'normalized'", "1>2 2>3 3>1");
+    expect_remedy(fmt::format("src,dst\n1,2\n2,{}\n", suffix), "is empty", "max_rejected_rows: 1", "1>2");
+  }
+  expect_edges("src,dst\n1,2^M\n2,1\n", "1>2^M 2>1", "ids: 'distinct'");
+  expect_edges("src,dst\n1,2\n2,2_in\n2_in,1\n", "1>2 2>2_in 2_in>1");
+}
+
+TEST_F(TextEvidenceTest, SkipsAHeaderRecordOnRequest) {
+  const std::string options = "skip_lines: 1 header: false source_column: '2' target_column: '3'";
+  const std::string rows = format_path("D,10{},10{}\n", 0, 40);
+  EXPECT_EQ(count_edges("H,20260105,20260106\n" + rows, options), 40);
+  EXPECT_EQ(count_edges("1,20260105,20260106\n" + format_path("6,10{},10{}\n", 0, 40), options), 40);
+  expect_refusal("D,20260105,20260106\n" + rows, "--skip-lines 1", options);
+  expect_refusal("USD,20260105,20260106\n" + format_path("EUR,10{},10{}\n", 0, 40), "--skip-lines 1",
+                 options);
+  const std::string users = format_path("user{2},user{2}0\n", 0, 40);
+  EXPECT_EQ(count_edges("node1,node2\n" + users, "skip_lines: 1"), 40);
+  expect_refusal("user1,user2\n" + users, "--skip-lines 1", "skip_lines: 1");
+  EXPECT_EQ(count_edges("user,shop,price\n" + format_path("u{2},shop,5\n", 0, 40), "skip_lines: 1"), 40);
+}
+
+TEST_F(TextEvidenceTest, FindsASkippedAccountInAnyRowOfTheFile) {
+  const std::string text = "ann,bob\n" + format_path("u{},u{}\n", 0, 20'000);
+  spec.set_skip_lines(1);
+  const std::string path = write_file("input.csv", text + "u100000,ann\n");
+  for (const size_t split_count : {1, 5}) {
+    EXPECT_THAT([&] { ingest_splits(split_evenly(path, split_count)); },
+                throws_bad_input("line 20002: --skip-lines 1"));
+  }
+  EXPECT_EQ(count_edges(text, "skip_lines: 1"), 20'000);
+}
+
+TEST_F(TextEvidenceTest, ComparesTheSkippedLinesOfAllFiles) {
+  const auto read_parts = [&](const std::string& first_line, const std::string& second_line) {
+    write_file("parts/a", first_line + "\nann,cy\ncy,bob\n");
+    write_file("parts/b", first_line + "\nann,cy\ncy,bob\n");
+    write_file("parts/c", second_line + "\ncy,dan\ndan,cy\n");
+    return read_edges(directory.get_path() / "parts", "skip_lines: 1");
+  };
+  for (const char* line : {"Transfers of May", "von,an", "src,dst"})
+    EXPECT_THAT([&] { read_parts(line, "bob,ann"); }, throws_bad_input("--skip-lines applies to every file"));
+  for (const auto& [first_line, second_line] : {std::pair("von,an", "Von,An"),
+                                                {"Report,May", "Report,June"},
+                                                {"May", "June"},
+                                                {"src,dst", "from,to"}})
+    EXPECT_EQ(read_parts(first_line, second_line), "ann>cy cy>bob cy>dan dan>cy");
+}
+
+}  // namespace
+}  // namespace roundtrip
