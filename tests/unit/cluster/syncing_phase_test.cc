@@ -121,6 +121,42 @@ TEST_F(SyncingPhaseTest, LeavesOutANodeWhoseMemoryWouldFailTheJob) {
   job.expect_exact_completion();
 }
 
+TEST(BlobSyncTest, ASlowHolderAndItsReplacementOnOneMachineAreOneCopy) {
+  SimulatedCluster cluster(8, /*machine_count=*/2);
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_PARTITION));
+  // The first piece's requests: a holder, the slow holder, its replacement, and later ones. The second piece
+  // delays the commit.
+  const std::vector<std::vector<double>> delays_by_piece = {{0, 10, 0, 60, 60}, {20, 20}};
+  std::vector<BlobRef> requested_blobs;
+  std::map<std::string, size_t> request_counts;
+  cluster.is_command_hung = [&](const NodeCommand& command) {
+    if (!command.has_copy_blob()) return false;
+    const size_t request_index = request_counts[command.copy_blob().id()]++;
+    if (request_index == 0) requested_blobs.push_back(command.copy_blob());
+    const size_t index =
+        std::ranges::find(requested_blobs, command.copy_blob().id(), &BlobRef::id) - requested_blobs.begin();
+    const bool is_delayed = index < delays_by_piece.size() && request_index < delays_by_piece[index].size();
+    for (auto& [address, node] : cluster.get_nodes())
+      node.copy_delay_seconds = is_delayed ? delays_by_piece[index][request_index] : 0;
+    return false;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return !requested_blobs.empty(); }));
+  cluster.run_for(8);
+  ASSERT_EQ(request_counts[requested_blobs[0].id()], 3);
+  cluster.get_node(requested_blobs[0].replicas(0)).is_dead = true;
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  const ResultSnapshot results = job.fetch_results();
+  for (const BlobRef& piece : results.pieces()) {
+    std::set<std::string> machines;
+    for (const auto& [address, node] : cluster.get_nodes()) {
+      if (!node.is_dead && node.blobs.contains(piece.id())) machines.insert(node.info.machine());
+    }
+    EXPECT_EQ(machines.size(), 2) << piece.id();
+  }
+}
+
 // The partition count depends on the hosts, and the nodes have loaded the first run's partitions under its
 // ID.
 TEST(InheritedRunTest, IsReplacedIfANodeOnASecondHostHasJoined) {

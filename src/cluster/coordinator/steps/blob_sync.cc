@@ -106,13 +106,21 @@ BlobSync::State BlobSync::advance_entry(Entry& entry, const Placement& placement
   const double overdue_start_time =
       context_.get_time_seconds() - kOverdueSeconds - kOverdueFactor * typical_sync_seconds_;
   std::vector<NodeIndex> synced_nodes;
-  size_t pending_count = 0;
-  size_t timely_count = 0;
+  // A replacement may share a machine with the slow holder that it replaces. Only one of them counts.
+  const auto is_independent = [&](const Copy& copy) {
+    return membership[copy.node].is_up && std::ranges::all_of(synced_nodes, [&](NodeIndex node) {
+             return placement.can_store_together(copy.node, node);
+           });
+  };
   for (const Copy& copy : entry.copies) {
-    if (!membership[copy.node].is_up) continue;
-    if (copy.is_synced) synced_nodes.push_back(copy.node);
-    pending_count += !copy.is_synced;
-    timely_count += copy.is_synced || copy.start_time > overdue_start_time;
+    if (copy.is_synced && is_independent(copy)) synced_nodes.push_back(copy.node);
+  }
+  size_t pending_count = 0;
+  size_t timely_count = synced_nodes.size();
+  for (const Copy& copy : entry.copies) {
+    if (copy.is_synced || !is_independent(copy)) continue;
+    ++pending_count;
+    timely_count += copy.start_time > overdue_start_time;
   }
   if (synced_nodes.empty()) return pending_count > 0 ? State::kPending : State::kBlobLost;
   const std::vector<std::string> addresses = membership.list_addresses(synced_nodes);
