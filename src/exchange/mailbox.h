@@ -2,12 +2,12 @@
 
 #include <atomic>
 #include <chrono>
-#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/monotonic_condition.h"
 #include "exchange/packet.h"
 
 namespace roundtrip {
@@ -30,7 +30,7 @@ class Mailbox {
   bool is_ready() const { return has_urgent_packet_ || packets_.size() >= awaited_count_ || abort_reason_; }
 
   std::mutex mutex_;
-  std::condition_variable became_ready_;
+  MonotonicCondition became_ready_;
   std::vector<Packet> packets_;
   std::optional<std::string> abort_reason_;
   size_t awaited_count_ = 1;

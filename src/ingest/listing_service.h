@@ -3,13 +3,13 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "base/blocking_pool.h"
+#include "base/monotonic_condition.h"
 #include "ingest/ingest.pb.h"
 
 namespace roundtrip {
@@ -39,7 +39,7 @@ class ListingService {
 
   const std::filesystem::path base_directory_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  MonotonicCondition changed_;
   std::map<uint64_t, std::shared_ptr<Listing>> listings_;  // by ID, for as long as their threads run
   bool is_stopping_ = false;
   BlockingPool pool_;

@@ -3,13 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <thread>
 
 #include "base/catch_error.h"
 #include "base/compute_pool.h"
+#include "base/monotonic_condition.h"
 #include "base/random_id.h"
 
 namespace roundtrip {
@@ -44,7 +44,7 @@ class DetachedCall {
  private:
   struct State {
     std::mutex mutex;
-    std::condition_variable ended;
+    MonotonicCondition ended;
     bool has_ended = false;
     std::optional<Error> error;
   };

@@ -222,7 +222,7 @@ def test_input_that_keeps_changing_is_bad_input(cluster, server):
 
 
 def test_version_that_exists_only_during_one_read_is_not_mixed_in(jobs, server):
-    """The head of the first version and the tail of the second form a cycle. The first tail read gets that."""
+    """The head of the first version forms a cycle with the tail of the second, which one read gets."""
     filler = b"7,8\n" * 2_500_000
     first, second = (
         b"source,target\n%s\n%s%s\n" % (head, filler, tail)

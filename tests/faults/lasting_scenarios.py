@@ -129,7 +129,7 @@ def interrupt_partitions_that_fit_once(testbed: Testbed) -> None:
 
 
 def interrupt_graph_that_fits_once(testbed: Testbed) -> None:
-    """The seeds hold the graph only once. One is lost in the partition phase or the search, and a worker joins.
+    """The seeds hold the graph only once. One is lost after the SCC phase, and a worker joins.
 
     The oracle's graph is too small for this, so these jobs have a generated one, and are not recorded.
     """

@@ -28,7 +28,7 @@ class S3Mock(http.server.ThreadingHTTPServer):
         # Gets the operation (GET, HEAD or LIST_OPERATION) and the key or prefix before each request is
         # answered. It may block, change the objects, or return the HTTP status of an error.
         self.on_request: Callable[[str, str], int | None] = lambda operation, key: None
-        # Gets the key and the first and last byte of a ranged read. It may return another version to read from.
+        # Gets the key and the first and last byte of a ranged read. It may return another version.
         self.replace_content: Callable[[str, int, int], bytes | None] = lambda key, first, last: None
         self.error_code = "Injected"
         self.request_count = 0

@@ -1,7 +1,6 @@
 #include "api/bulk/part_scheduler.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <numeric>
@@ -9,6 +8,7 @@
 
 #include "api/protocol/api_error.h"
 #include "api/protocol/result_selection.h"
+#include "base/monotonic_condition.h"
 #include "base/scope_exit.h"
 #include "cluster/job_status.h"
 
@@ -87,7 +87,7 @@ class PartCalls {
   std::stop_source stop_source_;
   size_t call_count_ = 0;
   std::mutex mutex_;
-  std::condition_variable completed_;
+  MonotonicCondition completed_;
   std::deque<Completion> completions_;
 };
 

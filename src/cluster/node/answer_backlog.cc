@@ -1,9 +1,10 @@
 #include "cluster/node/answer_backlog.h"
 
 #include <atomic>
-#include <condition_variable>
 #include <list>
 #include <mutex>
+
+#include "base/monotonic_condition.h"
 
 namespace roundtrip {
 
@@ -11,10 +12,14 @@ struct AnswerBacklog::State {
   bool is_full() const { return bytes > bytes_max; }
 
   void resume_queries(const std::stop_token& stop_token, std::chrono::milliseconds forcing_interval) {
+    const std::stop_callback on_stop(stop_token, [this] {
+      const std::lock_guard lock(mutex);
+      changed.notify_one();
+    });
     std::unique_lock lock(mutex);
-    if (!changed.wait(lock, stop_token, [this] { return !queries.empty(); })) return;
+    changed.wait(lock, [&] { return stop_token.stop_requested() || !queries.empty(); });
     const bool is_forced =
-        !changed.wait_for(lock, stop_token, forcing_interval, [this] { return !is_full(); });
+        !changed.wait_for(lock, forcing_interval, [&] { return stop_token.stop_requested() || !is_full(); });
     if (stop_token.stop_requested()) return;
     std::list<Resumption> resumed;
     resumed.splice(resumed.end(), queries, queries.begin(),
@@ -26,7 +31,7 @@ struct AnswerBacklog::State {
   const size_t bytes_max;
   std::atomic<size_t> bytes = 0;
   std::mutex mutex;
-  std::condition_variable_any changed;
+  MonotonicCondition changed;
   std::list<Resumption> queries;
 };
 
