@@ -21,10 +21,10 @@ DISK_RESERVE_BYTES = 256 << 20
 # Beyond the reserve: room for no blob, for one, and for a part of a job.
 SPARE_BYTES = (4 << 10, 64 << 10, 512 << 10)
 # A node then runs three dfs workers, so five nodes hold ten partitions once, and so do four.
-MANY_PARTITION_OPTIONS = {"node_memory": "160MiB"}
+MANY_PARTITION_OPTIONS: dict[str, Any] = {"node_memory": "160MiB"}
 LARGE_GRAPH = "generated-10m"
 LARGE_GRAPH_MAX_LENGTH = 4
-LARGE_GRAPH_OPTIONS = {"node_memory": "128MiB"}
+LARGE_GRAPH_OPTIONS: dict[str, Any] = {"node_memory": "128MiB"}
 
 
 def run_jobs_with_faults(testbed: Testbed, faults: Sequence[tuple[str, Machine]], **options: object) -> None:
