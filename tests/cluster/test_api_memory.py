@@ -2,10 +2,13 @@
 
 import contextlib
 import itertools
+import secrets
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
+
+import psutil
 
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
@@ -33,6 +36,33 @@ def test_concurrent_large_answers_fit_the_node_memory(program, tmp_path):
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:
             assert set(pool.map(count_members, accounts[:CLIENT_COUNT])) == {len(accounts)}
         assert read_peak_rss_bytes(node.pid) < NODE_MEMORY_MIB << 20
+
+
+def test_idle_node_and_downloads_fit_their_parts_of_the_memory_plan(program, tmp_path):
+    """docs/cluster.md allots 40 MiB to the idle process and 16 MiB to the API."""
+    stream_count, accounts = 8, [secrets.token_hex(500) for _ in range(40_000)]
+    path = write_edges(tmp_path / "ring.csv", list(itertools.pairwise([*accounts, accounts[0]])))
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="1GiB") as cluster:
+        cluster.client.submit_job("job", path, ids="exact", wait=True)
+        cluster.stop()
+        cluster.start()
+        [node] = cluster.list_nodes()
+        cluster.client.run("component", "job", accounts[0])
+        idle_bytes = psutil.Process(node.pid).memory_info().rss
+        assert program.is_sanitized() or idle_bytes < 40 << 20
+        blobs = (tmp_path / "cluster").glob("*/blobs/*components-*.blob")
+        blob_id = max(blobs, key=lambda blob: blob.stat().st_size).stem.replace("+", "/")
+        url = urlsplit(node.endpoint)
+        request = f"GET /v1/jobs/job/blob?id={blob_id} HTTP/1.1\r\n"
+        request += f"Authorization: Bearer {cluster.read_token()}\r\n\r\n"
+        with contextlib.ExitStack() as stack:
+            for _ in range(stream_count):
+                connection = stack.enter_context(socket.create_connection((url.hostname, url.port)))
+                connection.sendall(request.encode())
+                assert connection.recv(1024).startswith(b"HTTP/1.1 200")
+            download_bytes = psutil.Process(node.pid).memory_info().rss - idle_bytes
+        # Half of the API's part is left for a reader share.
+        assert program.is_sanitized() or download_bytes < 8 << 20
 
 
 def test_stalled_uploads_block_no_request(jobs, cluster):

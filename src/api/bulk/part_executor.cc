@@ -91,7 +91,9 @@ LocalPartExecutor::LocalPartExecutor(BlobSource& blobs, unsigned thread_count, R
       memory_(memory),
       bulk_threads_(thread_count),
       query_threads_(thread_count),
-      probe_threads_(kProbeThreadCount) {}
+      probe_threads_(kProbeThreadCount) {
+  if (memory != nullptr) query_memory_.emplace(memory->get_work_memory());
+}
 
 void LocalPartExecutor::start_part(const std::string& /*node*/, const PartRequest& request,
                                    std::stop_token stop_token, PartCallback on_result) {
@@ -108,8 +110,9 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
         std::optional<Error> error;
         PartResult result;
         try {
-          const ReaderMemory::Share share =
-              is_query || memory_ == nullptr ? ReaderMemory::Share() : memory_->acquire_share();
+          ReaderMemory::Share share;
+          if (memory_ != nullptr && request.kind() != PART_PROBE)
+            share = (is_query ? *query_memory_ : *memory_).acquire_share();
           if (stop_token.stop_requested()) throw Error(ErrorCode::kAborted, "the part was cancelled");
           result = execute_part(blobs_, request);
         } catch (const std::exception& exception) {

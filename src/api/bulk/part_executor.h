@@ -39,6 +39,8 @@ class LocalPartExecutor : public PartExecutor {
  private:
   BlobSource& blobs_;
   ReaderMemory* const memory_;
+  // Of the searches for an account, which must not wait for the reserved share of `memory_`.
+  std::optional<ReaderMemory> query_memory_;
   std::atomic<size_t> pending_part_count_ = 0;
   // Separate, so that an investigator's query does not wait for an export.
   BlockingPool bulk_threads_;

@@ -1,5 +1,7 @@
 #include "api/bulk/reader_memory.h"
 
+#include "cluster/node/process.h"
+
 namespace roundtrip {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 }  // namespace
 
 ReaderMemory::Share ReaderMemory::acquire_share() {
+  // Earlier holders have left free memory in the heaps of other threads.
+  schedule_memory_release();
   std::unique_lock lock(mutex_);
   for (const uint64_t ticket = request_count_++;; state_changed_.wait_for(lock, kPollInterval)) {
     if (ticket != grant_count_) continue;

@@ -23,6 +23,7 @@ class ReaderMemory {
   // wait for a client without a timeout.
   Share acquire_share();
 
+  MemoryBudget& get_work_memory() const { return work_memory_; }
   size_t get_waiter_count() const;
   bool is_needed_by_job(const Share& share) const { return share.is_work_memory && !work_memory_.is_idle(); }
 

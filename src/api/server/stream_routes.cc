@@ -12,7 +12,8 @@ namespace roundtrip::routes {
 namespace {
 
 constexpr const char* kCsvType = "text/csv; charset=utf-8";
-constexpr uint64_t kBlobChunkBytes = uint64_t{1} << 20;
+// A download holds no reader share, so its buffers are as small as the pending chunk of another stream.
+constexpr uint64_t kBlobChunkBytes = uint64_t{256} << 10;
 // Small, so that the first matches arrive early.
 constexpr PartWeightLimits kAccountSearchWeights = {.min = 1 << 20, .max = 16 << 20};
 

@@ -1,16 +1,21 @@
 #include "cluster/node/process.h"
 
+#include <link.h>
 #include <malloc.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <ctime>
 #include <fstream>
+#include <span>
 
 #include "base/array.h"
 #include "base/cpu_clock.h"
+#include "base/divider.h"
 #include "base/page_allocator.h"
 #include "cluster/memory_plan.h"
 
@@ -31,6 +36,24 @@ constexpr uint64_t kPageCacheResidentBytesMax = 32'768 * kHugePageBytes;
 // Bridges the pause between the peaks of two phases.
 constexpr std::chrono::seconds kPageRetentionTime{3};
 
+// Linking and initializing the libraries maps more of their pages than the memory plan has for all code, and
+// few are used again. The pages are unmodified, so those fault back in from the kernel's page cache.
+void unmap_library_pages() {
+  const auto unmap_object = [](dl_phdr_info* object, size_t, void*) {
+    const auto page_bytes = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+    if (!std::string_view(object->dlpi_name).starts_with('/')) return 0;
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      const uintptr_t address = object->dlpi_addr + segment.p_vaddr;
+      const uintptr_t begin = divide_rounding_up(address, page_bytes) * page_bytes;
+      const uintptr_t end = (address + segment.p_filesz) / page_bytes * page_bytes;
+      if (begin < end) madvise(std::bit_cast<void*>(begin), end - begin, MADV_DONTNEED);
+    }
+    return 0;
+  };
+  dl_iterate_phdr(unmap_object, nullptr);
+}
+
 }  // namespace
 
 void configure_process(unsigned thread_count, uint64_t memory_bytes) {
@@ -42,6 +65,7 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
   PageAllocator::get_global_allocator().configure_cache(
       std::min<uint64_t>(memory_bytes * kPageCacheMemoryShare, kPageCacheResidentBytesMax),
       kPageRetentionTime);
+  unmap_library_pages();
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;

@@ -39,12 +39,13 @@ class ConcurrencyProbe : public BlobSource {
   unsigned reader_count_max_ = 0;
 };
 
-void expect_concurrent_part_count(ReaderMemory* memory, unsigned expected_count) {
+void expect_concurrent_part_count(ReaderMemory* memory, unsigned expected_count,
+                                  PartKind kind = PART_VERIFY_SEGMENTS) {
   ConcurrencyProbe blobs(expected_count);
   std::latch finished(kThreadCount);
   LocalPartExecutor executor(blobs, kThreadCount, memory);
   PartRequest request;
-  request.set_kind(PART_VERIFY_SEGMENTS);
+  request.set_kind(kind);
   request.add_inputs()->mutable_blob()->set_size(1);
   for (unsigned part = 0; part < kThreadCount; ++part) {
     executor.start_part({}, request, {},
@@ -61,6 +62,14 @@ TEST(LocalPartExecutorTest, RunsAsManyPartsAsTheMemoryAllows) {
   expect_concurrent_part_count(&memory, 3);
   const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
   expect_concurrent_part_count(&memory, 1);
+}
+
+TEST(LocalPartExecutorTest, SearchesForAnAccountOnOneThreadBesideAJobAndAnExport) {
+  MemoryBudget work_memory(130 * kMebibyte, std::chrono::milliseconds(0));
+  ReaderMemory memory(work_memory);
+  const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
+  const ReaderMemory::Share export_share = memory.acquire_share();
+  expect_concurrent_part_count(&memory, 1, PART_FIND_ACCOUNT_BLOCKS);
 }
 
 }  // namespace
