@@ -1,18 +1,48 @@
 # A node takes several times its `--node-memory`
 
-**Found by** models that tested the input and the limits. **Partly fixed.**
+**Found by** models that tested the input and the limits. **Partly fixed.** Peaks are the highest resident size of any node, in MiB.
 
-| Trigger | Peak on a 512 MiB node | Cause | State |
-|---|--:|---|---|
-| Listing queued jobs with long exclusion lists | 2,306 MiB | Clearing a repeated field keeps its strings | Fixed: the summary frees them |
-| Concurrent reads of a job with 100,000 files | 1,097 MiB | Each snapshot held the file list | Fixed: see `results-unreadable-with-long-file-list.md` |
-| Streams of a job whose cycles have longer IDs than the other accounts | 3,200 MiB | A block was sized by the mean ID | Fixed: see below |
-| Large Parquet pages, footers and row groups; `zstd --long` | 947 MiB | Every reader is planned at 16 MiB | Open |
-| Readers and exports beside a job; the manifest of an export of very many files; jobs too large to archive | | Outside the memory plan | Open |
+| Trigger | Node | Before | After | Cause |
+|---|--:|--:|--:|---|
+| Listing queued jobs with long exclusion lists | 512 | 2,306 | | Clearing a repeated field keeps its strings; the summary now frees them |
+| Concurrent reads of a job with 100,000 files | 512 | 1,097 | | See `results-unreadable-with-long-file-list.md` |
+| Streams of a job whose cycles have longer IDs than the other accounts | 512 | 3,200 | | A block was sized by the mean ID |
+| A footer of 4,000 row groups and 152 columns | 512 | 1,554 | 98 | Every task parsed all of it |
+| The same | 128 | 622 | 57 | |
+| Twelve files with pages of 62 MB | 512 | 847 | 376 | Every reader was planned at 16 MiB |
+| Pages of 260 MB | 512 | 802 | 298, refused | |
+| Six files from `zstd --long` | 256 | 521 | 222 | |
+| Eight streams, a `verify` and an export beside a job | 128 | 147 | 123 | See below |
+| A million files | 256 | not run | 98, refused after 7 s | The list had no limit by memory |
+| A million files | 2,048, then 1,200 | 1,601 | 1,530 | **Open**, see below; 1,200 MiB is now refused |
+| The export of that job | the same | 1,572 | 1,335 | The manifest was a tree of JSON values |
 
 **Blocks.** The partition phase counts the ranked accounts by the length of their IDs. A worker sizes its entries by the mean over a block
 that holds the longest ones, which is the overall mean if all have one length. Sizing by the single longest ID was rejected: one outlier would
 shrink every block of a job thirtyfold. Blocks that are already committed keep their size.
 
-**Test.** `test_block_size.py`, which finds a block of 15 MB without the fix, against a limit of 2.8.
-For the Parquet pages, `test_known_issues.py` has a test that is expected to fail.
+**Input readers.** A large footer is divided into footers of a few row groups each. Pages and dictionaries come from a memory pool that
+refuses an allocation beyond the task's budget, and the zstd window counts as it fills. The task then ends, and the coordinator starts it again
+with more memory. No task waits while it holds memory, so there is no deadlock. Plans are unchanged. The cost is the repeated start of such a task, and one more
+read of 4 KiB for each split of a Parquet file above 128 KiB.
+
+- Counting every allocation refused files that fit: for each batch, Arrow reserves the rest of the page and never touches it.
+- The work memory alone refused DuckDB's default pages of 128-character IDs on a node of 128 MiB, so a task that runs alone gets 16 MiB more.
+- The window in a frame's header would refuse a short file that was piped through `zstd --long`.
+
+**Readers beside a job.** A rank stream held the IDs of a whole piece, eight downloads took 20 MiB, and every thread could search for an account
+outside the shares. Most of the excess was code: an idle node had 39 MiB of program and library pages mapped, many only from its start, against 40 MiB planned
+for the whole idle process. It now unmaps those of the libraries once, and 14 MiB do not return. That lowers the resident size, but not what a cgroup counts, which
+could always reclaim them. The cost: beside a job, a node searches for an account on one thread. An export to S3 beside a job was not measured.
+
+**The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. Removing
+one copy of the list gained only 70 MiB: the peak is at its commit, when the listing and two copies exist, and the heap stays fragmented. Trimming the heap after the
+listing and the planning gained nothing. The coordinator holds seven to eight times the size of long paths, and the estimate counts four: 90,000 paths of 850 bytes, which ran
+before and must still run, peak at 723 to 738 MiB on a node of 512 (666 before, in one run). The named memory is twice the estimate. The
+plan of the graph does not subtract the list, and one directory is listed whole before its files count.
+
+**Jobs too large to archive (open).** An archive is one metadata record with the job's specification, so a job with over 512 KiB of input paths stays loaded. It needs a
+stored format that keeps the paths elsewhere, which was not tried.
+
+**Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
+`test_known_issues.py` has one expected failure for each open part.

@@ -32,6 +32,10 @@ uint64_t get_worker_share_bytes(uint64_t program_bytes, uint32_t group_size);
 // One computes while the other waits for the network or the disk.
 inline constexpr uint32_t kTasksPerComputeSlot = 2;
 
+// A task that has all of the work memory runs alone, with no chunks in memory. Before its input file is
+// refused, it gets this much of the process overhead too.
+inline constexpr uint64_t kSoleTaskExtraBytes = 16 * kMebibyte;
+
 struct TaskShare {
   uint64_t program_bytes = 0;
   uint64_t buffer_bytes = 0;

@@ -80,8 +80,8 @@ void Decompressor::reserve_window(std::string_view consumed_input, size_t output
       header.windowSize,
       header.frameContentSize == ZSTD_CONTENTSIZE_UNKNOWN ? frame_output_size_ : header.frameContentSize);
   if (!window_.can_resize(size)) {
-    window_.throw_shortage(size, header.windowSize, path_, "with its zstd window",
-                           "compress the file without --long and --ultra");
+    window_.throw_shortage(window_.get_other_bytes() + size, window_.get_other_bytes() + header.windowSize,
+                           path_, "with its zstd window", "compress the file without --long and --ultra");
   }
   window_.set_size(std::max(size, window_.get_size()));
 }

@@ -18,19 +18,32 @@ class InputLimitError : public Error {
   using Error::Error;
 };
 
+class ListMemoryError : public InputLimitError {
+ public:
+  using InputLimitError::InputLimitError;
+
+  uint64_t file_count = 0;
+  uint64_t path_bytes = 0;
+};
+
 class InputLimitCheck {
  public:
-  // Throws InputLimitError with kInvalidInput if the files so far exceed a limit.
-  void add_path(const std::string& path) {
-    path_bytes_ += path.size();
-    if (++file_count_ <= kInputFileCountMax && path_bytes_ <= kInputPathBytesMax) return;
-    throw InputLimitError(
-        ErrorCode::kInvalidInput,
-        "the input has more than {} files or {} MiB of paths; combine them into fewer files",
-        kInputFileCountMax, kInputPathBytesMax >> 20);
-  }
+  // `node_memory_bytes` is the coordinator's --node-memory, or 0 for no limit.
+  explicit InputLimitCheck(uint64_t node_memory_bytes = 0) : node_memory_bytes_(node_memory_bytes) {}
+
+  // Throws InputLimitError with kInvalidInput if the files so far exceed one of the fixed limits.
+  void add_path(const std::string& path) { add_paths(1, path.size()); }
+  void add_paths(uint64_t file_count, uint64_t path_bytes);
+  // Once this is false, the caller stores no further file. It still adds their paths, so that check_memory
+  // names the memory for all.
+  bool fits_memory() const;
+  // Throws ListMemoryError with kInvalidInput unless fits_memory.
+  void check_memory() const;
 
  private:
+  uint64_t estimate_memory_bytes() const;
+
+  uint64_t node_memory_bytes_;
   uint64_t file_count_ = 0;
   uint64_t path_bytes_ = 0;
 };

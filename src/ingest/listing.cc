@@ -82,7 +82,8 @@ InputListing list_versions(InputFileSystem& file_system, const ListInputRequest&
                            const std::filesystem::path& base_directory) {
   const InputSpec& spec = request.spec();
   std::map<std::string, ListedFile> files =
-      expand_input_paths(file_system, spec, base_directory, request.accepts_unfinished_delivery());
+      expand_input_paths(file_system, spec, base_directory, request.accepts_unfinished_delivery(),
+                         request.coordinator_memory_bytes());
   std::set<std::string> canonical_paths;
   // Links to one file in the directories of several times or banks hold different rows.
   std::set<std::pair<std::string, std::string>> timed_paths;
@@ -181,6 +182,8 @@ bool check_listed_file(InputFileSystem& file_system, const ListedFile& file, boo
 InputListing list_input(const ListInputRequest& request, const std::filesystem::path& base_directory,
                         std::function<void(const std::string&)> on_access) {
   InputFileSystem file_system(std::move(on_access));
+  if (request.reader_bytes_max() > 0)
+    file_system.get_reader_budget().set_capacity_bytes(request.reader_bytes_max());
   InputListing listing = list_versions(file_system, request, base_directory);
   std::set<std::string> touched_paths;  // in every attempt
   for (unsigned attempt = 0; attempt < kSnapshotAttemptCountMax; ++attempt) {

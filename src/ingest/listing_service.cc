@@ -68,6 +68,8 @@ InputListing ListingService::fetch_page(const ListInputRequest& request) {
   const InputListing& result = listing->result;
   *page.mutable_digest() = result.digest();
   page.set_fatal_error(result.fatal_error());
+  page.set_omitted_file_count(result.omitted_file_count());
+  page.set_omitted_path_bytes(result.omitted_path_bytes());
   const size_t file_count = result.files_size();
   size_t index = request.first_file_index();
   for (size_t bytes = 0; !request.omits_files() && index < file_count && bytes < kListingPageBytes; ++index)
@@ -106,6 +108,11 @@ void ListingService::run_listing(const ListInputRequest& request, Listing& listi
       result = list_input(request, base_directory_, record_access);
     } catch (const ProtectedPathError& refusal) {
       result.set_fatal_error(refusal.what());
+    } catch (const ListMemoryError& refusal) {
+      // No single node knows the size of a node-local input.
+      if (!request.spec().node_local()) result.set_fatal_error(refusal.what());
+      result.set_omitted_file_count(refusal.file_count);
+      result.set_omitted_path_bytes(refusal.path_bytes);
     } catch (const InputLimitError& refusal) {
       result.set_fatal_error(refusal.what());
     }

@@ -22,6 +22,7 @@ class ParquetFooter {
                 ReaderBudget& budget);
 
   int64_t get_size() const { return size_; }
+  const ReaderBudget::Reservation& get_reservation() const { return reservation_; }
   // Of every row group of the file.
   std::span<const int64_t> get_row_counts() const { return row_counts_; }
 

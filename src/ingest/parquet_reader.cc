@@ -41,6 +41,7 @@ constexpr double kPageMemoryFactor = 2;
 constexpr double kDictionaryMemoryFactor = 5;
 constexpr double kColumnMemoryBytesMax = (kDictionaryMemoryFactor + 1) * INT32_MAX;
 constexpr double kColumnBatchBytesMax = 16 << 20;
+constexpr int64_t kSmallDictionaryBytesMax = 256 << 10;  // compressed
 
 using parquet::arrow::SchemaField;
 
@@ -150,7 +151,8 @@ class ParquetReader : public RowReader {
       : path_(split.file().path()),
         input_(file_system.open_file(split.file())),
         footer_(input_, path_, split.file().size(), file_system.get_reader_budget()),
-        pool_(file_system.get_reader_budget()) {
+        page_pool_(file_system.get_reader_budget()),
+        value_pool_(file_system.get_reader_budget()) {
     if (split.begin() == 0) check_single_parquet_file(*input_, split.file(), footer_);
 
     // The schema of a file without rows is arbitrary: pandas gives each column of an empty frame the type
@@ -169,8 +171,9 @@ class ParquetReader : public RowReader {
     try {
       return decode_batch();
     } catch (const std::exception&) {
-      if (pool_.get_refused_size() == 0) throw;
-      throw_memory_shortage();
+      const uint64_t refused_size = std::max(page_pool_.get_refused_size(), value_pool_.get_refused_size());
+      if (refused_size == 0) throw;
+      throw_memory_shortage(refused_size);
     }
   }
 
@@ -194,7 +197,7 @@ class ParquetReader : public RowReader {
   // Sets `file_` for the row groups of `part_index_`.
   void open_footer_part() {
     file_.reset();
-    parquet::ReaderProperties properties(&pool_);
+    parquet::ReaderProperties properties(&page_pool_);
     properties.enable_buffered_stream();
     properties.set_buffer_size(is_s3_uri(path_) ? kS3ReadBytes : kColumnBufferBytes);
     properties.set_page_checksum_verification(true);
@@ -205,7 +208,7 @@ class ParquetReader : public RowReader {
     arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
     parquet::arrow::FileReaderBuilder builder;
     check_read_status(builder.Open(input_, properties, footer_.load_part(part_index_)), path_);
-    file_ = get_read_result(builder.memory_pool(&pool_)->properties(arrow_properties)->Build(), path_);
+    file_ = get_read_result(builder.memory_pool(&value_pool_)->properties(arrow_properties)->Build(), path_);
     check_read_status(ignore_stored_schema(*file_), path_);
   }
 
@@ -219,7 +222,20 @@ class ParquetReader : public RowReader {
     for (; !unread_groups_.empty() && unread_groups_.front() < footer_.get_first_group(part_index_ + 1);
          unread_groups_.pop_front())
       groups.push_back(unread_groups_.front() - footer_.get_first_group(part_index_));
+    value_pool_.discount_largest_page(has_large_dictionary(groups) ? nullptr : &page_pool_);
     batches_ = get_read_result(file_->GetRecordBatchReader(groups, leaf_columns_), path_);
+  }
+
+  // The copy of such a dictionary has the size of a page, and is resident.
+  bool has_large_dictionary(std::span<const int> groups) const {
+    const auto metadata = file_->parquet_reader()->metadata();
+    return std::ranges::any_of(groups, [&](int group) {
+      return std::ranges::any_of(leaf_columns_, [&](int column) {
+        const auto chunk = metadata->RowGroup(group)->ColumnChunk(column);
+        return chunk->has_dictionary_page() &&
+               chunk->data_page_offset() > chunk->dictionary_page_offset() + kSmallDictionaryBytesMax;
+      });
+    });
   }
 
   RowBatch* decode_batch() {
@@ -240,7 +256,7 @@ class ParquetReader : public RowReader {
   }
 
   // The footer does not state the sizes of pages, so the upper bound takes each column chunk as one page.
-  [[noreturn]] void throw_memory_shortage() {
+  [[noreturn]] void throw_memory_shortage(uint64_t refused_size) {
     batches_.reset();
     file_.reset();
     double bytes_max = 0;
@@ -253,11 +269,11 @@ class ParquetReader : public RowReader {
       }
       bytes_max = std::max(bytes_max, bytes);
     });
-    const uint64_t refused_size = pool_.get_refused_size();
-    pool_.get_reservation().throw_shortage(
+    footer_.get_reservation().throw_shortage(
         refused_size,
-        std::clamp<double>(bytes_max, refused_size,
-                           kColumnMemoryBytesMax * leaf_columns_.size() + refused_size) +
+        footer_.get_reservation().get_size() +
+            std::clamp<double>(bytes_max, refused_size,
+                               kColumnMemoryBytesMax * leaf_columns_.size() + refused_size) +
             leaf_columns_.size() * kColumnBatchBytesMax,
         path_, "its Parquet pages and dictionaries", "write the file with smaller pages or row groups");
   }
@@ -402,7 +418,8 @@ class ParquetReader : public RowReader {
   std::string path_;
   std::shared_ptr<arrow::io::RandomAccessFile> input_;
   ParquetFooter footer_;
-  ParquetMemoryPool pool_;
+  ParquetMemoryPool page_pool_;
+  ParquetMemoryPool value_pool_;  // for dictionaries and batches
   arrow::compute::ExecContext cast_context_{arrow::system_memory_pool()};
   size_t part_index_ = 0;  // of `footer_`
   std::unique_ptr<parquet::arrow::FileReader> file_;

@@ -68,8 +68,12 @@ SplitPattern unescape_prefix(const std::string& pattern, size_t literal_size) {
 // Collects the regular files that paths denote.
 class PathExpander {
  public:
-  PathExpander(InputFileSystem& file_system, DeliveryCheck& delivery_check, bool checks_directories)
-      : file_system_(file_system), delivery_check_(delivery_check), checks_directories_(checks_directories) {}
+  PathExpander(InputFileSystem& file_system, DeliveryCheck& delivery_check, bool checks_directories,
+               uint64_t coordinator_memory_bytes)
+      : file_system_(file_system),
+        delivery_check_(delivery_check),
+        checks_directories_(checks_directories),
+        limit_check_(coordinator_memory_bytes) {}
 
   // Returns the number of files that `pattern` denotes. A path that exists is never read as a glob, and
   // neither are the first `literal_size` bytes.
@@ -87,7 +91,10 @@ class PathExpander {
     return add_glob(remove_trailing_slashes(unescaped.pattern), unescaped.literal_size, 0);
   }
 
-  std::map<std::string, ListedFile> take_files() { return std::move(files_); }
+  std::map<std::string, ListedFile> take_files() {
+    limit_check_.check_memory();
+    return std::move(files_);
+  }
 
  private:
   std::optional<size_t> try_add_literal_path(const std::string& pattern) {
@@ -161,7 +168,9 @@ class PathExpander {
         throw Error(ErrorCode::kInvalidInput, "{:?}: the path is not valid UTF-8", path);
       }
       if (checks_directories_) directory_check_.check_ancestors(path);
-      if (files_.emplace(path, info.file).second) limit_check_.add_path(path);
+      if (files_.contains(path)) return 1;
+      limit_check_.add_path(path);
+      if (limit_check_.fits_memory()) files_.emplace(path, info.file);
       return 1;
     }
     if (info.type == FileType::NotFound) throw_dangling_link(path);
@@ -193,10 +202,11 @@ class PathExpander {
 
 std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
                                                      const std::filesystem::path& base_directory,
-                                                     bool accepts_unfinished_delivery) {
+                                                     bool accepts_unfinished_delivery,
+                                                     uint64_t coordinator_memory_bytes) {
   arrow::util::InitializeUTF8();
   DeliveryCheck delivery_check(file_system, spec);
-  PathExpander expander(file_system, delivery_check, !accepts_unfinished_delivery);
+  PathExpander expander(file_system, delivery_check, !accepts_unfinished_delivery, coordinator_memory_bytes);
   std::string problem;
   for (const std::string& path : spec.paths()) {
     const std::string pattern =

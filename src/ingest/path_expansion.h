@@ -12,9 +12,10 @@ namespace roundtrip {
 //
 // Throws kInvalidInput if a path is unreadable or fails a DirectoryCheck, a DeliveryCheck or an
 // InputLimitCheck. Unless the input is node-local, throws kNotFound if no path matches a file, and
-// kInvalidInput if only some do. `accepts_unfinished_delivery` is as in ListInputRequest.
+// kInvalidInput if only some do. The last two parameters are as in ListInputRequest.
 std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_system, const InputSpec& spec,
                                                      const std::filesystem::path& base_directory,
-                                                     bool accepts_unfinished_delivery);
+                                                     bool accepts_unfinished_delivery,
+                                                     uint64_t coordinator_memory_bytes);
 
 }  // namespace roundtrip

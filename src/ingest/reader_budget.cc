@@ -8,7 +8,7 @@
 namespace roundtrip {
 
 bool ReaderBudget::Reservation::can_resize(uint64_t size) const {
-  return size <= size_ || budget_.used_bytes_ - size_ + size <= budget_.capacity_bytes_;
+  return size <= size_ || get_other_bytes() + size <= budget_.capacity_bytes_;
 }
 
 void ReaderBudget::Reservation::set_size(uint64_t size) {
@@ -16,11 +16,10 @@ void ReaderBudget::Reservation::set_size(uint64_t size) {
   size_ = size;
 }
 
-void ReaderBudget::Reservation::throw_shortage(uint64_t size_min, uint64_t size_max, std::string_view path,
+void ReaderBudget::Reservation::throw_shortage(uint64_t bytes_min, uint64_t bytes_max, std::string_view path,
                                                std::string_view cause, std::string_view remedy) const {
-  const uint64_t other_bytes = budget_.used_bytes_ - size_;
-  const uint64_t bytes_min = std::max(other_bytes + size_min, budget_.capacity_bytes_ + 1);
-  const uint64_t bytes_max = std::max(other_bytes + size_max, bytes_min);
+  bytes_min = std::max(bytes_min, budget_.capacity_bytes_ + 1);
+  bytes_max = std::max(bytes_max, bytes_min);
   throw InputMemoryError(fmt::format("{}: reading {} takes at least {} MiB of memory; {}", path, cause,
                                      divide_rounding_up(bytes_min, uint64_t{1} << 20), remedy),
                          bytes_min - budget_.capacity_bytes_, bytes_max - budget_.capacity_bytes_);

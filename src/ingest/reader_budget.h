@@ -17,12 +17,14 @@ class ReaderBudget {
     ~Reservation() { set_size(0); }
 
     uint64_t get_size() const { return size_; }
+    // Of the budget's other reservations.
+    uint64_t get_other_bytes() const { return budget_.used_bytes_ - size_; }
     bool can_resize(uint64_t size) const;
     // May exceed the capacity.
     void set_size(uint64_t size);
-    // Throws InputMemoryError for a reservation that needs from `size_min` to `size_max` bytes. `cause` names
-    // a part of the file, and `remedy` how to write the file with a smaller one.
-    [[noreturn]] void throw_shortage(uint64_t size_min, uint64_t size_max, std::string_view path,
+    // Throws InputMemoryError for a reader that needs from `bytes_min` to `bytes_max` in all reservations
+    // together. `cause` names a part of the file, and `remedy` how to write the file with a smaller one.
+    [[noreturn]] void throw_shortage(uint64_t bytes_min, uint64_t bytes_max, std::string_view path,
                                      std::string_view cause, std::string_view remedy) const;
 
    private:

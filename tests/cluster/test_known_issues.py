@@ -2,8 +2,6 @@
 
 import itertools
 
-import pyarrow
-import pyarrow.parquet
 import pytest
 
 from tests.cluster.test_hub_shapes import make_reciprocal
@@ -14,6 +12,7 @@ from tests.harness.waiting import wait_until
 
 # CPU time counts work, whatever the machine's load.
 CPU_TIME_RATIO_MAX = 8
+LONG_PATH = "/".join(["d" * 250] * 14)
 
 
 def mark_known_issue(reason):
@@ -72,15 +71,22 @@ def test_second_link_of_each_hub_does_not_multiply_the_work(program, tmp_path):
         assert measure_cpu_seconds(cluster, "two", paths[1], seconds_max) <= seconds_max
 
 
-@mark_known_issue("a Parquet reader is planned at 16 MiB, whatever the size of a page")
-def test_large_parquet_page_stays_within_the_node_memory(program, tmp_path):
-    accounts = [f"DE{index:020}" for index in range(1000)] * 5000
-    pyarrow.parquet.write_table(
-        pyarrow.table({"source": accounts, "target": accounts}),
-        path := tmp_path / "transfers.parquet",
-        use_dictionary=False,
-        **dict.fromkeys(("data_page_size", "max_rows_per_page", "row_group_size"), 1 << 30),
-    )
-    with LocalCluster(program, tmp_path / "cluster", nodes=2, threads=1, node_memory="128MiB") as cluster:
-        cluster.client.run("submit", path, "--job", "pages", "--wait", expected_exit_code=None)
-        assert max(processes.read_peak_rss_bytes(node.pid) for node in cluster.list_nodes()) <= 128 << 20
+@mark_known_issue("the limit of the file list counts fewer copies of a long path than the coordinator holds")
+def test_longest_accepted_file_list_fits_the_node_memory(program, tmp_path):
+    for index in range(12_500):
+        write_edges(tmp_path / LONG_PATH / f"{index}.csv", [(index, index ^ 1)])
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="256MiB") as cluster:
+        cluster.client.run("submit", tmp_path / LONG_PATH, "--job", "job", "--wait", expected_exit_code=None)
+        assert processes.read_peak_rss_bytes(cluster.list_nodes()[0].pid) <= 256 << 20
+
+
+@mark_known_issue("an archive is one metadata record, which has the job's input paths")
+def test_job_with_many_input_paths_is_archived(program, tmp_path):
+    path = write_edges(tmp_path / LONG_PATH / "transfers.csv", [("a", "b"), ("b", "a")])
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1) as cluster:
+        client = cluster.client
+        client.submit_job("long", *[path] * 200, wait=True)
+        for index in range(5):
+            client.submit_job(f"short-{index}", path, wait=True)
+        wait_until(lambda: not client.get_status("short-0")["partitions"], "a later job is archived")
+        assert not client.get_status("long")["partitions"]

@@ -62,15 +62,22 @@ class TableWriter {
   std::map<std::string, PartResult> files_;
 };
 
-Json describe_input_files(const FrozenInput& input) {
-  Json files = Json::array();
+// `manifest` has an empty list of input files. As JSON values they would take four times their text.
+std::string format_manifest(const Json& manifest, const FrozenInput& input) {
+  constexpr std::string_view kListStart = "\n  \"input_files\": [";
+  const std::string envelope = format_json(manifest, 2);
+  const size_t list_end = envelope.find(kListStart) + kListStart.size();
+  std::string text = envelope.substr(0, list_end);
   for (const FrozenFile& file : input.files()) {
     if (file.copies().empty()) continue;
     const FileCopy& copy = file.copies(0);
-    files.push_back({{"path", copy.path()}, {"size", file.size()}, {"modified_ns", copy.modified_ns()}});
-    if (!copy.node().empty()) files.back()["node"] = copy.node();
+    Json entry = {{"path", copy.path()}, {"size", file.size()}, {"modified_ns", copy.modified_ns()}};
+    if (!copy.node().empty()) entry["node"] = copy.node();
+    text.append(text.size() == list_end ? "\n    " : ",\n    ").append(format_json(entry)).pop_back();
   }
-  return files;
+  if (text.size() > list_end) text += "\n  ";
+  text.append(envelope, list_end);
+  return text;
 }
 
 Json build_manifest(const ResultSnapshot& snapshot, const ResultSelection& selection, ExportFormat format) {
@@ -85,7 +92,7 @@ Json build_manifest(const ResultSnapshot& snapshot, const ResultSelection& selec
   manifest["rows"] = describe_rows(status.rows());
   manifest["warnings"] = status.warnings();
   manifest["specification"] = describe_job_spec(status.spec());
-  manifest["input_files"] = describe_input_files(snapshot.input());
+  manifest["input_files"] = Json::array();
   return manifest;
 }
 
@@ -96,8 +103,8 @@ ExportFormat parse_export_format(std::string_view name) {
   throw Error(ErrorCode::kInvalidInput, "format must be parquet or csv, not '{}'", name);
 }
 
-Json write_export(const PartCluster& cluster, const ResultSnapshot& snapshot,
-                  const ExportDirectory& directory, const ExportSettings& settings) {
+std::string write_export(const PartCluster& cluster, const ResultSnapshot& snapshot,
+                         const ExportDirectory& directory, const ExportSettings& settings) {
   const JobStatus& status = snapshot.status();
   ResultSelection selection = select_results(snapshot, settings.reachable_only, !settings.components_only);
   std::vector<PartNode> nodes = probe_writers(cluster, directory.get_store(), directory.get_claim());
@@ -136,8 +143,9 @@ Json write_export(const PartCluster& cluster, const ResultSnapshot& snapshot,
     parts.push_back({name, file.file_bytes(), file.staging_id()});
   }
   hit_crash_point("export.after_parts");
-  directory.commit_export(settings.overwrite, parts, format_json(manifest, 2), !selection.is_partial);
-  return manifest;
+  std::string text = format_manifest(manifest, snapshot.input());
+  directory.commit_export(settings.overwrite, parts, text, !selection.is_partial);
+  return text;
 }
 
 }  // namespace
@@ -155,8 +163,8 @@ void check_exportable(bool count_only, bool components_only) {
               "a --count-only job stores no cycles to export; --components-only exports its components");
 }
 
-Json export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
-                    const ExportDirectory& directory, const ExportSettings& settings) {
+std::string export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
+                           const ExportDirectory& directory, const ExportSettings& settings) {
   check_exportable(snapshot.status().spec().count_only(), settings.components_only);
   try {
     return write_export(cluster, snapshot, directory, settings);

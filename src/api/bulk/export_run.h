@@ -21,8 +21,8 @@ ExportSettings parse_export_settings(const Json& body);
 void check_exportable(bool count_only, bool components_only);
 
 // Takes ownership of `directory`, writes `snapshot` to it from those of the cluster's nodes that can write
-// there, and returns the manifest. The caller releases the claim, also after a failure.
-Json export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
-                    const ExportDirectory& directory, const ExportSettings& settings);
+// there, and returns the manifest's text. The caller releases the claim, also after a failure.
+std::string export_results(const PartCluster& cluster, const ResultSnapshot& snapshot,
+                           const ExportDirectory& directory, const ExportSettings& settings);
 
 }  // namespace roundtrip

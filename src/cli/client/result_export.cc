@@ -41,7 +41,7 @@ Json export_through_client(ApiClient& client, const std::string& job, const Expo
   restore_excluded_accounts(blobs, snapshot, settings.reachable_only);
   const unsigned thread_count = std::min(get_usable_core_count(), kExportThreadCountMax);
   LocalPartExecutor executor(blobs, thread_count);
-  return export_results({executor, {{"client", thread_count}}}, snapshot, directory, settings);
+  return Json::parse(export_results({executor, {{"client", thread_count}}}, snapshot, directory, settings));
 }
 
 void revoke_s3_claim(const ApiAccess& access, const std::string& location, const std::string& claim) {

@@ -8,8 +8,10 @@
 #include "base/clock.h"
 #include "base/crash_point.h"
 #include "base/scope_exit.h"
+#include "cluster/memory_plan.h"
 #include "cluster/node/process.h"
 #include "cluster/task_programs.h"
+#include "pipeline/input_memory_error.h"
 
 namespace roundtrip {
 namespace {
@@ -80,12 +82,16 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
   const TaskProgram& program = get_task_program(command.program());
   const std::stop_token stop_token = execution.stop_source.get_token();
   if (command.expects_restarts()) save_outputs(command.run_id(), run);
-  MemoryBudget::Lease lease =
-      memory_.acquire_bytes(command.memory_bytes() + command.buffers().total_bytes(), stop_token, [&] {
-        if (store_.try_spill_oldest_batch()) return true;
-        evict_waiting_execution(execution);
-        return false;
-      });
+  uint64_t bytes = command.memory_bytes() + command.buffers().total_bytes();
+  if (bytes <= memory_.get_capacity_bytes() + kSoleTaskExtraBytes)
+    bytes = std::min(bytes, memory_.get_capacity_bytes());
+  MemoryBudget::Lease lease = memory_.acquire_bytes(bytes, stop_token, [&] {
+    if (store_.try_spill_oldest_batch()) return true;
+    evict_waiting_execution(execution);
+    return false;
+  });
+  // The chunks that were spilled for this task have left free memory in the heap.
+  if (bytes > memory_.get_capacity_bytes() / 2) schedule_memory_release();
   std::unique_lock lock(mutex_);
   TaskExecution task(command, fmt::format("e{}x{}", execution.epoch, execution.id),
                      {service_, execution.locations, blobs_, pool_, run.state_by_stage[command.stage_id()],
@@ -102,7 +108,14 @@ TaskOutcome TaskHost::execute_task(const RunTaskCommand& command, Run& run, Exec
     ended_spilled_bytes_ += task.get_counters().spilled_bytes;
   });
 
-  TaskOutcome outcome = task.run_program(program);
+  TaskOutcome outcome;
+  try {
+    outcome = task.run_program(program);
+  } catch (const InputMemoryError& error) {
+    reply.set_missing_memory_bytes_min(error.get_missing_bytes_min());
+    reply.set_missing_memory_bytes_max(error.get_missing_bytes_max());
+    throw;
+  }
   if (command.has_expected_chunk_checksum() && outcome.chunk_checksum() != command.expected_chunk_checksum())
     return outcome;
   {

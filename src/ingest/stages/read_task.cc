@@ -18,6 +18,9 @@
 namespace roundtrip {
 namespace {
 
+// Every task has at least this much for pulling chunks and writing blobs, which this one does not do.
+constexpr uint64_t kUnusedBufferBytes = 12 << 20;
+
 // The task's splits of this node's copies.
 std::vector<InputSplit> list_splits(const TaskContext& context, const IngestParameters& parameters) {
   std::vector<InputSplit> splits;
@@ -64,6 +67,9 @@ class SplitScanner {
         writer_(context.runtime, parameters),
         bank_writer_(context.runtime, parameters) {
     for (const InputSplit& split : splits_) total_bytes_ += split.end() - split.begin();
+    const uint64_t row_bytes = TransferWriter::kRunMemoryBytes + parameters.span_bytes();
+    file_system_.get_reader_budget().set_capacity_bytes(
+        context.memory_bytes - std::min<uint64_t>(row_bytes, context.memory_bytes) + kUnusedBufferBytes);
   }
 
   IngestTaskResult run_task() {

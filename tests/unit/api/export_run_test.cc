@@ -39,7 +39,8 @@ class ExportRunTest : public testing::Test {
   Json export_from(std::vector<PartNode> nodes) {
     snapshot.mutable_status()->mutable_spec()->set_max_length(2);
     snapshot.mutable_status()->set_state(JOB_COMPLETE);
-    return export_results({executor, std::move(nodes)}, snapshot, directory, {.format = ExportFormat::kCsv});
+    return Json::parse(
+        export_results({executor, std::move(nodes)}, snapshot, directory, {.format = ExportFormat::kCsv}));
   }
 
   ResultSnapshot snapshot;

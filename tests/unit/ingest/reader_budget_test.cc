@@ -78,6 +78,8 @@ TEST_F(ReaderBudgetTest, CountsPagesAndDictionariesButNotRowGroups) {
   expect_shortage(write_table(), 12 * kMebibyte, "pages and dictionaries", kRowCount);
   builder.disable_dictionary()->data_pagesize(INT32_MAX)->max_rows_per_page(INT32_MAX);
   expect_shortage(write_table(), 12 * kMebibyte, "pages and dictionaries", kRowCount);
+  // Two pages of 10 MB, without Arrow's untouched reservation of a third.
+  EXPECT_EQ(count_rows(write_table(), 22 * kMebibyte), kRowCount);
 }
 
 TEST_F(ReaderBudgetTest, ReadsALargeFooterInParts) {

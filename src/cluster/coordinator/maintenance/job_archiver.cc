@@ -9,6 +9,8 @@ namespace roundtrip {
 namespace {
 
 constexpr double kScanSeconds = 1;
+// This many input files take the memory of one task commit.
+constexpr uint64_t kFilesPerCommit = 4;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ void JobArchiver::archive_jobs() {
   size_t job_count = 0;
   uint64_t commit_count = 0;
   for (Job* job : std::views::reverse(context_.jobs.list_unarchived_complete_jobs())) {
-    if (++job_count > 1) commit_count += job->ledger.get_commit_count();
+    if (++job_count > 1)
+      commit_count += job->ledger.get_commit_count() + job->checkpoint.input().files_size() / kFilesPerCommit;
     if (job_count > limits.unarchived_job_count_max || commit_count > limits.unarchived_commit_count_max)
       try_archive_job(*job);
   }

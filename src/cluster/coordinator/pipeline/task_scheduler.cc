@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/memory_plan.h"
+
 namespace roundtrip {
 namespace {
 
@@ -25,6 +27,10 @@ constexpr double kSlowSecondsMin = 3;
 constexpr double kPreferenceSeconds = 1;
 // At most one node in this many is relieved as a bottleneck in a run.
 constexpr size_t kNodesPerBottleneck = 32;
+// The least memory that an input file needs is known only up to the allocation that was refused.
+constexpr uint64_t kInputMemoryGrowthFactor = 3;
+// On a larger node, a task's buffers and sorted rows grow to less than a third of the work memory.
+constexpr double kInputMemoryAdviceFactor = 1.5;
 
 std::optional<Error> check_blobs(const TaskOutcome& outcome, unsigned copy_count) {
   for (const BlobRef& blob : outcome.blobs()) {
@@ -151,8 +157,9 @@ void TaskScheduler::refill_queue() {
     const std::optional<NodeIndex> home = placer_->find_home(task);
     has_unplaceable_task_ |= !home;
     const auto state = task_states_.find(task);
-    queue_.add_task(task,
-                    state != task_states_.end() && state->second.unconfirmed_failure ? std::nullopt : home);
+    const bool may_avoid_home = state != task_states_.end() &&
+                                (state->second.unconfirmed_failure || state->second.input_memory_bytes > 0);
+    queue_.add_task(task, may_avoid_home ? std::nullopt : home);
   }
 }
 
@@ -275,7 +282,10 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   for (const uint32_t index : placer_->list_colocated_tasks(task, node)) run.add_colocated_tasks(index);
   run.set_expects_restarts(expects_restarts());
   // The node is smaller than the run's plan assumes only if no larger one may run the task.
-  const uint64_t work_memory_bytes = placer_->get_work_memory_bytes(node);
+  const auto state = task_states_.find(task);
+  const bool may_exceed_work_memory = state != task_states_.end() && state->second.input_memory_bytes > 0;
+  const uint64_t work_memory_bytes =
+      placer_->get_work_memory_bytes(node) + (may_exceed_work_memory ? kSoleTaskExtraBytes : 0);
   run.set_memory_bytes(
       work_memory_bytes > options_.buffers.total_bytes()
           ? std::min(get_memory_bytes(task), work_memory_bytes - options_.buffers.total_bytes())
@@ -315,9 +325,11 @@ void TaskScheduler::record_progress(TaskRef task) {
 uint64_t TaskScheduler::get_memory_bytes(TaskRef task) const {
   uint64_t bytes = graph_.get_plan(task).memory_bytes;
   if (bytes == 0) bytes = options_.shape.task_memory_bytes;
-  if (const auto state = task_states_.find(task); state != task_states_.end())
-    bytes = std::max(bytes, state->second.memory_bytes);
-  return std::min(bytes, options_.shape.task_memory_bytes_max);
+  const auto entry = task_states_.find(task);
+  if (entry == task_states_.end()) return std::min(bytes, options_.shape.task_memory_bytes_max);
+  const TaskState& state = entry->second;
+  return std::max(std::min(std::max(bytes, state.memory_bytes), options_.shape.task_memory_bytes_max),
+                  state.input_memory_bytes);
 }
 
 void TaskScheduler::cancel_execution(const Execution& execution) {
@@ -361,6 +373,7 @@ void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outco
 
 void TaskScheduler::handle_failure(const Execution& execution, const Error& error,
                                    const CommandReply& reply) {
+  if (reply.missing_memory_bytes_min() > 0) return handle_input_memory_error(execution, error, reply);
   spdlog::warn("task_failed run={} task={:?} node={} error={:?}", options_.run_id,
                graph_.describe_task(execution.task), context_.membership[execution.node].get_address(),
                error.what());
@@ -383,6 +396,35 @@ void TaskScheduler::handle_failure(const Execution& execution, const Error& erro
     options_.try_check_input(failure);
   }
   retries_.record_failure(failure, {failure.node});
+}
+
+// A task never waits for memory while it holds some: it ends, and starts again where its new size is free.
+void TaskScheduler::handle_input_memory_error(const Execution& execution, const Error& error,
+                                              const CommandReply& reply) {
+  const uint64_t bytes = execution.memory_bytes;
+  const uint64_t bytes_min = bytes + reply.missing_memory_bytes_min();
+  const uint64_t bytes_max = bytes + reply.missing_memory_bytes_max();
+  if (const uint64_t available_bytes = placer_->find_work_memory_bytes_max(execution.task);
+      available_bytes == 0 || bytes_min <= available_bytes + kSoleTaskExtraBytes) {
+    const uint64_t next_bytes = std::min(bytes_max, kInputMemoryGrowthFactor * bytes_min);
+    task_states_[execution.task].input_memory_bytes = next_bytes - options_.buffers.total_bytes();
+    spdlog::info("task_memory_raised run={} task={:?} bytes={} cause={:?}", options_.run_id,
+                 graph_.describe_task(execution.task), next_bytes, error.what());
+    return;
+  }
+  // kOutOfMemory lifts the exclusions of nodes, or waits for them to return.
+  const Membership& membership = context_.membership;
+  const std::vector<std::string>& required_nodes = graph_.get_plan(execution.task).required_nodes;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    if (!membership[node].is_usable() &&
+        get_work_memory_bytes(membership[node].get_info().memory_bytes()) >= bytes_min &&
+        (required_nodes.empty() || std::ranges::count(required_nodes, membership[node].get_address()) > 0))
+      throw Error(ErrorCode::kOutOfMemory, "{}", error.what());
+  }
+  const Error refusal(ErrorCode::kInvalidInput,
+                      "{}, or give the nodes more: --node-memory {}MiB is enough for this file", error.what(),
+                      find_node_memory_bytes(bytes_max * kInputMemoryAdviceFactor) / kMebibyte);
+  if (!options_.try_check_input({refusal, execution.node})) throw Error(refusal);
 }
 
 void TaskScheduler::handle_invalid_input(TaskRef task, const AttemptFailure& failure) {

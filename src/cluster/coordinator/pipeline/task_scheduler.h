@@ -51,6 +51,8 @@ class TaskScheduler {
   };
   struct TaskState {
     uint64_t memory_bytes = 0;  // after kOutOfMemory
+    // After an InputMemoryError. It may exceed the memory of the smaller nodes.
+    uint64_t input_memory_bytes = 0;
     std::optional<AttemptFailure> unconfirmed_failure;
   };
 
@@ -76,6 +78,7 @@ class TaskScheduler {
   void handle_reply(uint64_t execution_id, std::optional<Error> error, CommandReply reply);
   void handle_success(const Execution& execution, TaskOutcome outcome);
   void handle_failure(const Execution& execution, const Error& error, const CommandReply& reply);
+  void handle_input_memory_error(const Execution& execution, const Error& error, const CommandReply& reply);
   void handle_invalid_input(TaskRef task, const AttemptFailure& failure);
   bool expects_restarts() const;
   bool can_run_elsewhere(TaskRef task, NodeIndex node);

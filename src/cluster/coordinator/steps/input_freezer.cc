@@ -24,7 +24,8 @@ void commit_frozen_input(CoordinatorContext& context, Job& job, FrozenInput inpu
 bool InputFreezer::advance_step() {
   if (!round_) {
     if (context_.get_time_seconds() < retry_time_) return false;
-    ListingOptions options{.hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true};
+    ListingOptions options{
+        .hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true, .checks_memory = true};
     // A listing may take longer than a coordinator's term, so the next coordinator continues it. It began
     // after the job was last queued.
     if (retry_time_ == 0)

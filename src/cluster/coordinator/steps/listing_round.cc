@@ -5,6 +5,7 @@
 
 #include "base/catch_error.h"
 #include "base/s3_uri.h"
+#include "cluster/memory_plan.h"
 #include "ingest/empty_files.h"
 #include "ingest/listing_service.h"
 
@@ -45,6 +46,11 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
   request_.set_requires_snapshot(options.requires_snapshot);
   request_.set_accepts_unfinished_delivery(options.accepts_unfinished_delivery);
   const Membership& membership = context.membership;
+  if (const auto self = membership.find_node(context.term.node()); self && options.checks_memory) {
+    const uint64_t memory_bytes = membership[*self].get_info().memory_bytes();
+    limit_check_ = InputLimitCheck(memory_bytes);
+    request_.set_coordinator_memory_bytes(memory_bytes);
+  }
   for (NodeIndex node = membership.size(); node-- > 0;) {
     if (membership[node].is_up && !membership[node].record.is_decommissioned())
       unasked_nodes_.push_back(node);
@@ -73,6 +79,7 @@ void ListingRound::request_listing(NodeIndex node, std::optional<uint64_t> listi
     request.clear_hash_paths();
     request.set_hashed_bytes_max(UINT64_MAX);
   }
+  request.set_reader_bytes_max(get_work_memory_bytes(context_.membership[node].get_info().memory_bytes()));
   listings_.erase(address);
   digests_.erase(node);
   pending_listings_[node] = {.id = listing_id ? *listing_id : context_.environment.generate_random_id(),
@@ -133,13 +140,17 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   }
 
   if (page.has_digest()) *pending.listing.mutable_digest() = page.digest();
+  limit_check_.add_paths(page.omitted_file_count(), page.omitted_path_bytes());
+  if (page.omitted_file_count() > 0 && limit_check_.fits_memory())
+    throw Error(ErrorCode::kUnavailable, "the input was listed for a coordinator with less memory");
   for (ListedFile& file : *page.mutable_files()) {
     if (!is_shared && hash_paths_[member.get_address()].empty()) limit_check_.add_path(file.path());
-    *pending.listing.add_files() = std::move(file);
+    ++pending.file_count;
+    if (limit_check_.fits_memory()) *pending.listing.add_files() = std::move(file);
   }
   if (page.is_incomplete() && !is_duplicate) {
     ListInputRequest request;
-    request.set_first_file_index(pending.listing.files_size());
+    request.set_first_file_index(pending.file_count);
     return send_request(node, std::move(request));
   }
   ListingDigest& digest = digests_[node] = page.digest();
@@ -233,6 +244,7 @@ bool ListingRound::request_hashes(const std::map<std::string, std::vector<std::s
 
 std::optional<Error> ListingRound::find_error() const {
   if (fatal_error_) return fatal_error_;
+  if (std::optional<Error> error = catch_error([this] { limit_check_.check_memory(); })) return error;
   const bool is_node_local = request_.spec().node_local();
   if (is_node_local ? !refusals_.empty() : listings_.empty() && refusals_.size() > faults_.size()) {
     // A node that sees the input knows more about it than one that does not.

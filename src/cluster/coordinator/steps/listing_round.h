@@ -20,6 +20,7 @@ struct ListingOptions {
   // As in ListInputRequest.
   uint64_t hashed_bytes_max = 0;
   bool requires_snapshot = false;
+  bool checks_memory = false;  // refuses a list that does not fit the coordinator
   bool accepts_unfinished_delivery = false;
   // Of each node's first listing; random if absent. A node continues a listing that it still has under this
   // ID.
@@ -59,7 +60,8 @@ class ListingRound {
     uint64_t id;
     double progress_time;
     std::string current_path;
-    InputListing listing;  // the pages so far
+    InputListing listing;     // the pages so far
+    uint64_t file_count = 0;  // of those pages, also if they were not stored
   };
 
   void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);

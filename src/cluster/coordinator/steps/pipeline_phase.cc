@@ -96,7 +96,7 @@ std::optional<JobCheckpoint> PipelinePhase::advance_run() {
   input_locator_.request_relocation();
   const Membership& membership = context_.membership;
   if (const std::optional<Error> error = catch_error([&] {
-        check_files_reachable(input_, membership.list_addresses(membership.list_usable_nodes()));
+        check_files_reachable(get_input(), membership.list_addresses(membership.list_usable_nodes()));
       })) {
     job_.stall = make_node_stall(membership, error->get_code(), error->what());
   }
@@ -143,8 +143,8 @@ void PipelinePhase::start_run() {
     run.set_work_memory_bytes(cluster.work_memory_bytes);
     run.set_has_one_host(placement.has_one_host());
   }
-  TaskScheduler::Options options =
-      plan_pipeline(context_, job_, input_, {run.node_count(), run.thread_count(), run.work_memory_bytes()});
+  TaskScheduler::Options options = plan_pipeline(
+      context_, job_, get_input(), {run.node_count(), run.thread_count(), run.work_memory_bytes()});
   if (is_inherited) {
     context_.progress_by_attempt.try_emplace(run.id());
   } else {
@@ -220,20 +220,20 @@ void PipelinePhase::replace_rewritten_input() {
   if (scheduler_) discard_run();
   confirmation_.reset();
   unexplained_inconsistency_.reset();
-  input_ = job_.checkpoint.input();
+  relocated_input_.reset();
 }
 
 void PipelinePhase::follow_relocated_input() {
   std::optional<FrozenInput> located = input_locator_.extract_located_input();
-  if (!located || !has_other_copies(*located, input_)) return;
-  for (const FileCopy* copy : list_touched_copies(*located, input_)) {
+  if (!located || !has_other_copies(*located, get_input())) return;
+  for (const FileCopy* copy : list_touched_copies(*located, get_input())) {
     if (++touch_counts_[{copy->node(), copy->path()}] < kInconsistentRunCountMax) continue;
     throw Error(ErrorCode::kInvalidInput,
                 "the input keeps changing while it is read: {} on node {} was rewritten or its attributes "
                 "have changed",
                 copy->path(), copy->node());
   }
-  input_ = *std::move(located);
+  relocated_input_ = std::move(located);
   discard_run();
 }
 

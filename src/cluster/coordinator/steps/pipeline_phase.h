@@ -19,6 +19,10 @@ class PipelinePhase : public Phase {
   std::string describe_wait() const override;
 
  private:
+  // With the copies for which the run was planned.
+  const FrozenInput& get_input() const {
+    return relocated_input_ ? *relocated_input_ : job_.checkpoint.input();
+  }
   std::optional<JobCheckpoint> advance_run();
   std::optional<Stall> find_storage_stall();
   void start_run();
@@ -33,7 +37,7 @@ class PipelinePhase : public Phase {
   void update_costs();
 
   InputLocator input_locator_{context_, job_};
-  FrozenInput input_ = job_.checkpoint.input();  // with the copies for which the run was planned
+  std::optional<FrozenInput> relocated_input_;
   PipelineRun run_;
   std::optional<TaskScheduler> scheduler_;
   unsigned inconsistent_run_count_ = 0;
