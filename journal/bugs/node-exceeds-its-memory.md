@@ -38,7 +38,7 @@ could always reclaim them. The cost: beside a job, a node searches for an accoun
 **The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. Removing
 one copy of the list gained only 70 MiB: the peak is at its commit, when the listing and two copies exist, and the heap stays fragmented. Trimming the heap after the
 listing and the planning gained nothing. The coordinator holds seven to eight times the size of long paths, and the estimate counts four: 90,000 paths of 850 bytes, which ran
-before and must still run, peak at 723 to 738 MiB on a node of 512 (666 before, in one run). The named memory is twice the estimate. The
+before and must still run, peak at 648 to 738 MiB on a node of 512 (666 before, in one run). The named memory is twice the estimate. The
 plan of the graph does not subtract the list, and one directory is listed whole before its files count.
 
 **Jobs too large to archive (open).** An archive is one metadata record with the job's specification, so a job with over 512 KiB of input paths stays loaded. It needs a
