@@ -28,6 +28,8 @@ from tests.faults.violation import format_violations
 from tests.harness.program import REPOSITORY_ROOT, Program
 
 CASE_TIMEOUT_SECONDS = 900
+# Only the final history decides these: a command that still runs has effects, but no event yet.
+UNDECIDED_PROMISES = ("recovery", "P6", "P7", "P8")
 # By command: the Debian package that has it.
 REQUIRED_COMMANDS = {
     "unshare": "util-linux",
@@ -146,7 +148,9 @@ def run_case_in_sandbox(case: str, directory: Path, program_path: Path) -> Outco
 
     def require_no_violation() -> None:
         violations = check_history(read_history(directory / "history.jsonl"), oracle)
-        assert all(violation.promise == "recovery" for violation in violations), "stopped at a violation"
+        assert all(violation.promise in UNDECIDED_PROMISES for violation in violations), (
+            "stopped at a violation"
+        )
 
     testbed.workload.on_slow_wait = require_no_violation
     threading.excepthook = lambda raised: testbed.history.record_event(
