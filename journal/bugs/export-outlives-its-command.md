@@ -19,6 +19,8 @@ the command's confirmation of each visible change, which is a sequence number th
 - A lock on the claim, or a commit by the command: neither works for S3, and not every network mount shares locks.
 - A second request for the commit: the list of staged parts exceeds a request body, and a load balancer sends it to another node.
 
+A model that reviewed this found that confirmations were not forwarded to a decommissioned node, whose export then failed. They go to every node.
+
 **What no fix can exclude.** The one change that was confirmed just before the kill is still made. For S3 that is a request in flight.
 
 **Cost.** On a server such as MinIO, `--overwrite` of a finished export needs its `_SUCCESS` deleted first. An HTTP client

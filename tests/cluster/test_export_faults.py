@@ -271,9 +271,18 @@ def test_killed_export_behind_a_proxy_changes_nothing(clusters, destination, poi
     assert destination.read_files(is_visible_only=True) == files
 
 
-def test_export_behind_a_load_balancer_is_confirmed_through_other_nodes(program, tmp_path):
-    with start_cluster_with_job(program, tmp_path, "job", nodes=3) as cluster:
-        exporting_node, *other_nodes = cluster.list_nodes()
+@pytest.mark.parametrize("is_decommissioned", [False, True])
+def test_export_behind_a_load_balancer_is_confirmed_through_other_nodes(program, tmp_path, is_decommissioned):
+    with start_cluster_with_job(program, tmp_path, "job", nodes=4) as cluster:
+        *other_nodes, exporting_node = cluster.list_nodes()
+        if is_decommissioned:
+            cluster.client.run("cluster", "decommission", exporting_node.id)
+            wait_until(
+                lambda: (
+                    cluster.client.run_json("cluster", "status")["nodes"][-1]["state"] == "decommissioned"
+                ),
+                "the node is decommissioned",
+            )
 
         def balance_request(request):
             return forward_request(

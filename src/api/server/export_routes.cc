@@ -70,9 +70,8 @@ ServerResponse confirm_export(const RouteCall& call) {
   const std::optional<uint64_t> sequence = call.context.export_confirmations.confirm_export(request, [&] {
     const ClusterStatus status = call.context.client.get_cluster_status();
     std::vector<std::string> peers;
-    for (const NodeStatus& node : status.nodes()) {
-      if (node.state() != NODE_DECOMMISSIONED) peers.push_back(node.info().address());
-    }
+    // A node that is down or decommissioned may still run an export.
+    for (const NodeStatus& node : status.nodes()) peers.push_back(node.info().address());
     return peers;
   });
   return make_json_response(sequence ? Json{{"sequence", *sequence}} : Json::object());
