@@ -16,4 +16,8 @@ that is merely overloaded would abort the same work for ever. A second probe now
 slow one doubles the timeout. The kernel's statistics of the device were rejected as evidence of progress: they also move while one file
 system is frozen, and a network mount has none.
 
+The second probe alone was not enough, as a model that reviewed it showed with a slow disk queue: once the node was down its queue drained, so
+that probe was fast, and ingest restarted for ever. A disk that stalls whenever it is written to cannot be told from a slow one. So the timeout also
+doubles when a hang recurs after further writes. The first two hangs, and all of an idle disk, are reported after 15 s.
+
 **Tests.** `test_repeated_disk_hang.py` and `DiskHealthCheckTest`. No test compares the pages.

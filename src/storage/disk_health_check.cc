@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/sleep.h"
+#include "storage/spill_file.h"
 
 namespace roundtrip {
 namespace {
@@ -80,11 +81,15 @@ void DiskHealthCheck::record_outcome(std::string error, bool is_slow) {
   const Clock::time_point now = Clock::now();
   const bool had_hung = is_overdue();
   probe_start_time_.reset();
-  if (is_slow) {
-    timeout_ *= 2;
+  if (had_hung) {
+    const uint64_t write_count = store_.get_created_copy_count() + get_spill_write_count();
+    const bool has_written =
+        std::exchange(write_count_after_hang_, write_count).value_or(write_count) != write_count;
+    if (is_slow || has_written) timeout_ *= 2;
     timeout_reset_time_ = now + kTimeoutResetDelay;
   } else if (now > timeout_reset_time_) {
     timeout_ = options_.probe_timeout;
+    write_count_after_hang_.reset();
   }
   const bool has_changed = std::exchange(error_, error) != error || had_hung;
   // The log may be on the same disk.

@@ -16,8 +16,9 @@ struct DiskHealthOptions {
   std::chrono::milliseconds probe_interval{2000};
   // The disk hangs if a probe takes longer.
   std::chrono::milliseconds probe_timeout{15000};
-  // If the probe that follows a hang takes longer than this, the disk is slow or overloaded. That doubles the
-  // timeout, so that it cannot restart the same work for ever. An hour without a recurrence restores it.
+  // A disk is slow, not hung, if the probe that follows a hang takes longer than this, or if the node's next
+  // writes make it hang again. That doubles the timeout, so that a slow disk cannot restart the same work for
+  // ever. An hour without a hang restores it.
   std::chrono::milliseconds slow_probe_duration{2000};
 };
 
@@ -48,6 +49,7 @@ class DiskHealthCheck {
   std::chrono::milliseconds timeout_;
   Clock::time_point timeout_reset_time_;
   std::string error_;
+  std::optional<uint64_t> write_count_after_hang_;
   std::jthread thread_;
   std::jthread retry_thread_;
 };

@@ -76,6 +76,7 @@ class LocalStore {
   // The jobs of the dropped and the unreadable copies, whose files only fence_and_delete and a repair remove.
   std::set<std::string> list_jobs_of_dropped_copies() const;
   LocalStoreStatus get_status() const;
+  uint64_t get_created_copy_count() const { return temporary_file_count_; }
 
   // A missing copy is not an error. A deleted copy may return after a power loss.
   void delete_blob(const std::string& blob_id);

@@ -1,6 +1,7 @@
 #include "storage/spill_file.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/catch_error.h"
 
@@ -10,12 +11,15 @@ namespace {
 // Concurrent writers see the same free space, so each may take this much of the reserve.
 constexpr size_t kUncheckedBytesMax = size_t{1} << 20;
 
+std::atomic<uint64_t> spill_write_count = 0;
+
 class SpillFile : public File {
  public:
   SpillFile(const std::filesystem::path& path, FileSystem& file_system)
       : file_system_(file_system), directory_(path.parent_path()), file_(file_system.create_file(path)) {}
 
   void append(ByteSpan bytes) override {
+    ++spill_write_count;
     while (!bytes.empty()) {
       check_free_space(bytes.size());
       const size_t size = std::min(bytes.size(), kUncheckedBytesMax);
@@ -52,5 +56,7 @@ std::unique_ptr<File> create_spill_file(const std::filesystem::path& path, FileS
     throw Error(*error);
   return std::make_unique<SpillFile>(path, file_system);
 }
+
+uint64_t get_spill_write_count() { return spill_write_count; }
 
 }  // namespace roundtrip

@@ -10,4 +10,7 @@ namespace roundtrip {
 std::unique_ptr<File> create_spill_file(const std::filesystem::path& path,
                                         FileSystem& file_system = get_posix_file_system());
 
+// The appends to all spill files of this process.
+uint64_t get_spill_write_count();
+
 }  // namespace roundtrip

@@ -73,6 +73,15 @@ TEST_F(DiskHealthCheckTest, RaisesTheTimeoutIfTheDiskIsStillSlowAfterAHang) {
   EXPECT_NE(hang_disk(check), first_fault);
 }
 
+TEST_F(DiskHealthCheckTest, RaisesTheTimeoutIfTheNextWritesMakeTheDiskHangAgain) {
+  const DiskHealthCheck check(store,
+                              {.probe_interval = 1ms, .probe_timeout = 50ms, .slow_probe_duration = 1h});
+  const std::string first_fault = hang_disk(check);
+  write_copy(store, "job/attempt/next", 5000);
+  EXPECT_THAT(hang_disk(check), HasSubstr("hangs"));
+  EXPECT_NE(hang_disk(check), first_fault);
+}
+
 TEST_F(DiskHealthCheckTest, UnreadableCopyIsUnlistedUntilItCanBeReadAgain) {
   const DiskHealthCheck check(store, {.probe_interval = 1ms, .probe_timeout = 1h});
   const auto digests = store.get_inventory_digests();
