@@ -1,4 +1,4 @@
-"""A text row that resembles a transfer is read exactly, or is refused with a remedy that gives the right graph."""
+"""A text row that resembles a transfer is read exactly, or refused with a remedy for the right graph."""
 
 import gzip
 
