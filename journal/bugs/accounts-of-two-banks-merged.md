@@ -13,7 +13,8 @@ and a rounded number apply to the ID without its protection.
 
 A model that reviewed the fix found that banks in directories such as `from_bank=A` still merged accounts. `open_split_reader` now
 restores such a directory as a bank column, and as a part of a composite ID, since the refusal would otherwise have no remedy that keeps
-the accounts apart. Equal or linked files below two banks are no longer copies of one.
+the accounts apart. Equal or linked files below two banks are no longer copies of one. The next review found that DuckDB percent-encodes
+keys too, as in `From%20Bank=A`, and that only values were decoded.
 
 **Left.** Without a bank column for each endpoint, the input does not say which account a row means.
 

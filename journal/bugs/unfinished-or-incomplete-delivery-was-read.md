@@ -32,6 +32,10 @@ other files settle it:
 | `train-00000-of-00001-ab12` beside other hashes | Two deliveries | A hash that several parts share names a delivery |
 | `transfers-1-of-3` and `3-of-3` | `day-1-of-31` | A calendar word or count. Before, only words such as `part` announced files. The first wider rule refused complete sets whose names start with each part's time, and `1-of-05-01-2026` |
 
+A further review found such complete sets still refused if two parts shared a second, or if the numbers were padded or followed `part`. Incomplete
+sets of one count now complete each other; a writer's names must then differ only in digits that include a time of day. Any count from 1900 on had
+passed as a year, which hid a gap in `-of-4096`, and `24h_1_of_3` and `end_of_day_1_of_3` had passed as periods.
+
 The scan for markers ended at the first inaccessible hidden entry, and now skips it. A node judged from its own files alone whether an excluded directory
 has a time column. For node-local input that no longer excuses an empty or an outdated file; the stated files already reveal a missing one.
 

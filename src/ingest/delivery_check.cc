@@ -548,21 +548,25 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
     parts.numbers.insert(part->number);
     numbers_by_name[{get_file_name(prefix), part->count}].insert(part->number);
   }
-  // Other names may start with each part's own time. By count and number, how many such parts there are.
-  std::map<uint64_t, std::map<uint64_t, size_t>> lone_part_counts;
-  const auto is_lone_part = [](const PartSet& parts) {
-    return !parts.is_from_writer && parts.numbers.size() == 1;
+  // Names may start with each part's own time or origin, so incomplete sets may complete each other. By group
+  // and number, how many parts the incomplete sets have.
+  std::map<SetKey, std::map<uint64_t, size_t>> group_part_counts;
+  const auto get_group_key = [](const SetKey& key, const PartSet& parts) {
+    return SetKey(parts.is_from_writer ? remove_time_digits(key.first) : "", key.second);
   };
+  std::erase_if(part_sets,
+                [](const auto& entry) { return entry.second.numbers.size() >= entry.first.second; });
   for (const auto& [key, parts] : part_sets) {
-    if (is_lone_part(parts)) ++lone_part_counts[key.second][*parts.numbers.begin()];
+    auto& part_counts = group_part_counts[get_group_key(key, parts)];
+    for (const uint64_t number : parts.numbers) ++part_counts[number];
   }
-  std::erase_if(lone_part_counts, [](const auto& entry) {
+  std::erase_if(group_part_counts, [](const auto& entry) {
     const auto counts = std::views::values(entry.second);
-    return counts.size() != entry.first || std::ranges::min(counts) != std::ranges::max(counts);
+    return counts.size() != entry.first.second || std::ranges::min(counts) != std::ranges::max(counts);
   });
   for (const auto& [key, parts] : part_sets) {
     const auto& [prefix, count] = key;
-    if (parts.numbers.size() >= count || (is_lone_part(parts) && lone_part_counts.contains(count))) continue;
+    if (group_part_counts.contains(get_group_key(key, parts))) continue;
     const std::multiset<uint64_t>& all_numbers = numbers_by_name.at({get_file_name(prefix), count});
     if (all_numbers.size() == count && std::ranges::adjacent_find(all_numbers) == all_numbers.end()) continue;
     // Padded names usually count from 0, and others from 1.

@@ -134,13 +134,11 @@ void check_no_partition_endpoint(const InputSpec& spec, const std::string& path,
     if (!(role == kSourceColumn ? spec.source_column() : spec.target_column()).empty() ||
         find_usual_role(name) == role)
       continue;
-    const bool is_other_usual = find_usual_role(names[*columns[1 - role]]).has_value();
-    for (const PartitionValue& directory : list_table_directories(path)) {
-      if (!could_hold_endpoint(directory, role, name, is_other_usual)) continue;
+    if (const auto key = find_endpoint_key(path, role, name, names[*columns[1 - role]])) {
       throw Error(ErrorCode::kInvalidInput,
                   "the {0} could be the column {1} or the directory key {2}; pass --{0}-column if it is the "
                   "column, and otherwise write the table without partitioning it by an account",
-                  kColumnRoleNames[role], quote_excerpt(name), quote_excerpt(directory.key));
+                  kColumnRoleNames[role], quote_excerpt(name), quote_excerpt(*key));
     }
   }
 }
@@ -312,8 +310,12 @@ class ParquetReader : public RowReader {
     for (size_t index = 0; index < names.size(); ++index) {
       if (!fields[index]->is_leaf()) leaf_names[index].clear();
     }
-    batch_.evidence_columns = select_evidence_columns(
-        spec, leaf_names, names.size(), columns, [&](uint32_t index) { return has_dates(*fields[index]); });
+    std::vector<bool> has_dates;  // computed on first use
+    batch_.evidence_columns =
+        select_evidence_columns(spec, leaf_names, names.size(), columns, [&](uint32_t index) -> bool {
+          if (has_dates.empty()) has_dates = find_date_fields(fields);
+          return has_dates[index];
+        });
     for (EvidenceColumn& column : batch_.evidence_columns)
       add_leaf(column.index, column.values, /*is_id=*/false);
     for (SelectedColumn& column : columns_) {
@@ -322,18 +324,25 @@ class ParquetReader : public RowReader {
     return {leaves.begin(), leaves.end()};
   }
 
-  // By the type of `field`, or by the greatest text of a row group.
-  bool has_dates(const SchemaField& field) const {
-    const arrow::Type::type type = field.field->type()->id();
-    if (type == arrow::Type::TIMESTAMP || type == arrow::Type::DATE32) return true;
-    if (!arrow::is_base_binary_like(type)) return false;
-    bool has_date = false;
+  // Whether each of `fields` has dates, by its type or by the greatest text of a row group. Each visit of a
+  // divided footer parses it again, so all fields share one.
+  std::vector<bool> find_date_fields(std::span<const SchemaField* const> fields) const {
+    std::vector<bool> has_dates;
+    std::vector<size_t> text_indices;
+    for (const SchemaField* field : fields) {
+      const arrow::Type::type type = field->field->type()->id();
+      if (arrow::is_base_binary_like(type)) text_indices.push_back(has_dates.size());
+      has_dates.push_back(type == arrow::Type::TIMESTAMP || type == arrow::Type::DATE32);
+    }
+    if (text_indices.empty()) return has_dates;
     footer_.visit_row_groups([&](const parquet::RowGroupMetaData& group) {
-      if (has_date) return;
-      const auto statistics = group.ColumnChunk(field.column_index)->encoded_statistics();
-      has_date = statistics != nullptr && statistics->has_max && has_date_form(statistics->max());
+      for (const size_t index : text_indices) {
+        if (has_dates[index]) continue;
+        const auto statistics = group.ColumnChunk(fields[index]->column_index)->encoded_statistics();
+        has_dates[index] = statistics != nullptr && statistics->has_max && has_date_form(statistics->max());
+      }
     });
-    return has_date;
+    return has_dates;
   }
 
   uint64_t count_file_rows() const {

@@ -14,10 +14,11 @@ namespace {
 
 constexpr const char* kDigits = "0123456789";
 
-// The days or weeks of a month or a year, a year, or a date.
+// The days or weeks of a month or a year, a year, or a date. 2000 and 2048 are usual part counts.
 bool is_calendar_count(uint64_t count) {
   constexpr uint64_t kCounts[] = {28, 29, 30, 31, 52, 53, 365, 366};
-  return std::ranges::count(kCounts, count) > 0 || count >= 1900;
+  return std::ranges::count(kCounts, count) > 0 || (count >= 1900 && count < 2048 && count != 2000) ||
+         count >= 100'000;
 }
 
 // In lower case. The last is empty if `text` ends with a number.
@@ -49,7 +50,14 @@ bool has_other_meaning(std::string_view name_prefix, uint64_t count, std::string
   constexpr std::string_view kWords[] = {"hour", "day", "week", "month", "quarter", "half", "period",
                                          "h",    "d",   "w",    "q",     "sample",  "top",  "fold"};
   constexpr size_t kDateBytes = 10;
-  return is_calendar_count(count) || std::ranges::count(kWords, split_words(name_prefix).back()) > 0 ||
+  const std::vector<std::string> words = split_words(name_prefix);
+  // In "end_of_day_1" and "24h_1", the number does not belong to the word.
+  const size_t word_end = name_prefix.find_last_not_of("-_ .") + 1;
+  const bool is_phrase =
+      words.size() > 1 &&
+      (words[words.size() - 2] == "of" ||
+       (word_end < name_prefix.size() && is_digit(name_prefix[word_end - words.back().size() - 1])));
+  return is_calendar_count(count) || (std::ranges::count(kWords, words.back()) > 0 && !is_phrase) ||
          has_date_form(from_count.substr(0, kDateBytes));
 }
 
@@ -64,6 +72,16 @@ std::string_view find_leading_hash(std::string_view text) {
 }
 
 }  // namespace
+
+std::string remove_time_digits(std::string prefix) {
+  constexpr int kTimeDigitCount = 6;
+  constexpr int kUnixTimeDigitCount = 10;
+  const auto name_begin = prefix.begin() + (prefix.rfind('/') + 1);
+  const auto digit_count = std::count_if(name_begin, prefix.end(), is_digit);
+  if (digit_count == kTimeDigitCount || digit_count >= kUnixTimeDigitCount)
+    prefix.erase(std::remove_if(name_begin, prefix.end(), is_digit), prefix.end());
+  return prefix;
+}
 
 std::optional<PartName> try_parse_part_name(std::string_view path) {
   const size_t name_begin = path.rfind('/') + 1;

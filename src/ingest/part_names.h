@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace roundtrip {
@@ -15,8 +16,12 @@ struct PartName {
   uint64_t count;
   std::string_view hash;    // hexadecimal digits after the count, with their separator; may be empty
   std::string_view suffix;  // the rest
-  bool is_from_writer;      // padded or with a word such as "part", so all parts have one prefix
+  bool is_from_writer;      // padded or with a word such as "part", so prefixes differ at most in a time
 };
+
+// Removes the digits of the file name in a PartName::prefix if they may include a time of day. A date alone
+// stays.
+std::string remove_time_digits(std::string prefix);
 
 // Absent for a name that announces no other files, such as "day-01-of-31.csv".
 std::optional<PartName> try_parse_part_name(std::string_view path);

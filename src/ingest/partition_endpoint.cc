@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "ingest/column_names.h"
+#include "ingest/partition_path.h"
 #include "ingest/time_filter.h"
 
 namespace roundtrip {
@@ -28,6 +29,41 @@ bool is_grouping_directory(const PartitionValue& directory) {
          std::ranges::count(kKeys, normalize_column_name(directory.key)) > 0;
 }
 
+// Whether `name` identifies the row, as "txn_id" does. "txn_id" and "parent_txn_id" are two endpoints.
+bool is_row_id_name(std::string_view name, std::string_view other_name) {
+  constexpr std::string_view kStems[] = {"tx",   "txn", "trx", "transaction", "transfer", "payment",
+                                         "edge", "row", "ref", "reference",   "referenz"};
+  constexpr std::string_view kSuffixes[] = {"",    "id",        "no",   "nr",  "number",
+                                            "ref", "reference", "hash", "uuid"};
+  const std::string word = normalize_column_name(name);
+  return std::ranges::any_of(kStems, [&](std::string_view stem) {
+    return word.starts_with(stem) && std::ranges::count(kSuffixes, word.substr(stem.size())) > 0 &&
+           normalize_column_name(other_name).find(stem) == std::string::npos;
+  });
+}
+
+// The KEY=VALUE directories between the file and the root of its table, which is the first other directory.
+// Hive writes each branch of a UNION ALL to a subdirectory of the partition.
+std::vector<PartitionValue> list_table_directories(std::string_view path) {
+  std::filesystem::path root = std::filesystem::path(path).parent_path();
+  while (root.filename().native().find('=') != std::string::npos ||
+         root.filename().native().starts_with("HIVE_UNION_SUBDIR_"))
+    root = root.parent_path();
+  return parse_partition_values(path.substr(root.native().size()));
+}
+
+bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::string_view column_name,
+                         std::string_view other_name) {
+  const bool is_other_usual = find_usual_role(other_name).has_value();
+  if (find_usual_role(directory.key) == role) return true;
+  if (is_other_usual && is_party_name(column_name)) return false;
+  if (is_competing_account_name(kColumnRoleNames[role], directory.key)) return true;
+  if (is_party_name(directory.key) && is_party_name(other_name) && !is_party_name(column_name)) return true;
+  // A table with one usual endpoint name, or with a row ID, has the other endpoint under any name.
+  return (is_other_usual || is_row_id_name(column_name, other_name)) &&
+         (is_party_name(directory.key) || (has_digit(directory.value) && !is_grouping_directory(directory)));
+}
+
 }  // namespace
 
 bool starts_with_party_name(std::string_view name) {
@@ -35,20 +71,17 @@ bool starts_with_party_name(std::string_view name) {
   return is_party_name(word) || find_usual_role(word).value_or(kTimeColumn) <= kTargetColumn;
 }
 
-std::vector<PartitionValue> list_table_directories(std::string_view path) {
-  std::filesystem::path root = std::filesystem::path(path).parent_path();
-  while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
-  return parse_partition_values(path.substr(root.native().size()));
-}
-
-bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::string_view column_name,
-                         bool is_other_usual) {
-  if (find_usual_role(directory.key) == role) return true;
-  if (is_other_usual && is_party_name(column_name)) return false;
-  if (is_competing_account_name(kColumnRoleNames[role], directory.key)) return true;
-  // A table with one usual endpoint name has the other endpoint under any name.
-  return is_other_usual &&
-         (is_party_name(directory.key) || (has_digit(directory.value) && !is_grouping_directory(directory)));
+std::optional<std::string> find_endpoint_key(std::string_view path, ColumnRole role,
+                                             std::string_view column_name, std::string_view other_name) {
+  for (const PartitionValue& directory : list_table_directories(path)) {
+    if (could_hold_endpoint(directory, role, column_name, other_name)) return directory.key;
+  }
+  // Above a plain directory, only a usual name counts. "source=kafka/edges/" is a table of one data source.
+  for (const PartitionValue& directory : parse_partition_values(path)) {
+    if (find_usual_role(directory.key) == role && (find_usual_role(other_name) || has_digit(directory.value)))
+      return directory.key;
+  }
+  return std::nullopt;
 }
 
 }  // namespace roundtrip

@@ -192,7 +192,8 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path) {
     const size_t separator_index = name.find('=');
     if (separator_index == std::string::npos) continue;
     const std::string value = arrow::util::UriUnescape(name.substr(separator_index + 1));
-    values.push_back({name.substr(0, separator_index), value == kNullValue ? "" : value});
+    values.push_back(
+        {arrow::util::UriUnescape(name.substr(0, separator_index)), value == kNullValue ? "" : value});
   }
   return values;
 }

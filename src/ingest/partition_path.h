@@ -16,7 +16,7 @@ struct PartitionValue {
   std::string value;
 };
 
-// From the outermost directory to the innermost.
+// From the outermost directory to the innermost. Keys and values are percent-decoded.
 std::vector<PartitionValue> parse_partition_values(std::string_view path);
 
 // A directory such as "dt=2024-01-31 00:00:00" stands for a day, an hour or some minutes. Its period is the

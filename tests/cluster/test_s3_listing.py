@@ -2,12 +2,15 @@
 
 import dataclasses
 import gzip
+import io
 import itertools
 import os
 import signal
 import threading
 import time
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from tests.cluster.jobs import JobRunner
@@ -268,3 +271,15 @@ def test_missing_bucket_on_a_later_page_does_not_shorten_the_listing(jobs, serve
         next(statuses) if (operation, key) == (LIST_OPERATION, "in/day/") else None
     )
     assert "NoSuchBucket" in jobs.expect_rejection(PREFIX)
+
+
+def test_wide_footer_is_not_fetched_once_per_column(jobs, server):
+    sources = list(range(40))
+    columns = {"src": sources, "dst": [source ^ 1 for source in sources]}
+    columns |= {f"attribute_{index}": ["EUR"] * len(sources) for index in range(150)}
+    pyarrow.parquet.write_table(pyarrow.table(columns), output := io.BytesIO(), row_group_size=1)
+    server.objects["in/dt=2026-01-05/part.parquet"] = output.getvalue()
+    assert jobs.run_job(PREFIX, "--time-column", "dt", since="2026-01-05")["edge_count"] == 40
+    control_request_count, server.request_count = server.request_count, 0
+    assert jobs.run_job(PREFIX, since="2026-01-05")["edge_count"] == 40
+    assert server.request_count < 2 * control_request_count

@@ -61,6 +61,18 @@ def test_banks_in_directories_are_parts_of_a_composite_id(jobs, tmp_path):
     jobs.check_result(status, [("A:1", "B:2"), ("B:2", "C:1"), ("C:1", "A:1")])
 
 
+def test_percent_encoded_bank_keys_are_decoded(jobs, tmp_path):
+    write_edges(tmp_path / "in/From%20Bank=A/To%20Bank=B/part.csv", [("1", "2")])
+    write_edges(tmp_path / "in/From%20Bank=B/To%20Bank=C/part.csv", [("2", "1")])
+    assert '--source-column "From Bank"' in jobs.expect_rejection(tmp_path / "in")
+    status = jobs.run_job(
+        tmp_path / "in",
+        *("--source-column", "From Bank", "--source-column", "1"),
+        *("--target-column", "To Bank", "--target-column", "2"),
+    )
+    jobs.check_result(status, [("A:1", "B:2"), ("B:2", "C:1")])
+
+
 def test_gap_in_numbered_files_is_refused(jobs, tmp_path):
     for number in (1, 3):
         write_edges(tmp_path / f"in/transfers-{number}-of-3.csv", [(str(number), "9")])

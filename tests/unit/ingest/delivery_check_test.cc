@@ -324,6 +324,45 @@ TEST_F(DeliveryCheckTest, CountAnnouncesPartsUnderAnyName) {
   expect_refusal("2_of_2.csv: the file is missing", "valid");
 }
 
+TEST_F(DeliveryCheckTest, AcceptsACompleteSetWhosePrefixesDiffer) {
+  using Names = std::array<const char*, 3>;
+  for (const Names& names :
+       {Names{"t_20260105_101500_1_of_3", "t_20260105_101500_2_of_3", "t_20260105_101501_3_of_3"},
+        Names{"t_20260105_235959_part1of3", "t_20260106_000000_part2of3", "t_20260106_000000_part3of3"},
+        Names{"t_101501_001_of_003", "t_101502_002_of_003", "t_101503_003_of_003"},
+        Names{"1767608100-00000-of-00003", "1767608101-00001-of-00003", "1767608107-00002-of-00003"},
+        Names{"emea_1_of_3", "emea_2_of_3", "apac_3_of_3"}}) {
+    for (size_t missing_index = 0; missing_index < names.size(); ++missing_index) {
+      remove_path("in");
+      for (const char* name : names) write_file(fmt::format("in/{}.csv", name), kFirstPart);
+      EXPECT_EQ(list_path("in").files_size(), 3) << names[0];
+      remove_path(fmt::format("in/{}.csv", names[missing_index]));
+      expect_refusal("the file is missing");
+    }
+  }
+}
+
+TEST_F(DeliveryCheckTest, PartsOfTwoWritersDoNotCompleteEachOther) {
+  for (const auto& [first, second] : {std::pair("train", "test"), std::pair("t_20260105", "t_20260106")}) {
+    remove_path("in");
+    write_file(fmt::format("in/{}-00000-of-00002.csv", first), kFirstPart);
+    write_file(fmt::format("in/{}-00001-of-00002.csv", second), kSecondPart);
+    expect_refusal("the file is missing");
+  }
+}
+
+TEST_F(DeliveryCheckTest, RefusesAGapInNamesThatOnlyResemblePeriods) {
+  for (const char* name : {"t-0000-of-4096.csv", "t-1-of-2048.csv", "t-1-of-2000.csv", "t_24h_1_of_3.csv",
+                           "t_end_of_day_1_of_3.csv"}) {
+    remove_path("in");
+    write_file(std::string("in/") + name, kFirstPart);
+    expect_refusal("the file is missing");
+  }
+  for (const char* name : {"2026Q1-of-4.csv", "2026_day_1_of_3.csv", "t-1-of-202601.csv", "t-3-of-1999.csv"})
+    write_file(std::string("valid/") + name, kFirstPart);
+  EXPECT_EQ(list_path("valid").files_size(), 4);
+}
+
 TEST_F(DeliveryCheckTest, FindsEvidenceBesideInaccessibleHiddenEntries) {
   write_file("in/day.csv", kFirstPart);
   write_file("in/day.csv.part", kSecondPart);

@@ -63,6 +63,32 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowAnUnrelatedKey) {
   expect_refusal("the directory key \"empfaenger\"", "unknown");
 }
 
+TEST_F(ParquetLayoutTest, RefusesATableThatIsPartitionedByAnEndpoint) {
+  for (const auto& [header, directory] :
+       {std::pair("src,txn_id", "dst=7/HIVE_UNION_SUBDIR_1"),
+        std::pair("src,other", "counterparty=ann/HIVE_UNION_SUBDIR_1"),
+        std::pair("src,other", "dst=ann/data"), std::pair("a,b", "dst=7/data"),
+        std::pair("customer_id,other", "merchant_id=7"), std::pair("txn_id,customer", "counterparty=ann"),
+        std::pair("node1,edge_id", "node2=7"), std::pair("auftraggeber,referenz", "empfaenger=7")}) {
+    remove_path("in");
+    write_file(fmt::format("in/{}/a.parquet", directory),
+               convert_to_parquet(fmt::format("{}\n1,2\n", header)));
+    expect_refusal("the directory key");
+  }
+}
+
+TEST_F(ParquetLayoutTest, AcceptsTwoUnusualEndpointsBelowAnUnrelatedKey) {
+  for (const auto& [header, directory] :
+       {std::pair("node1,node2", "graph=3"), std::pair("u,v", "customer=acme"),
+        std::pair("u,v", "source=kafka/edges"), std::pair("customer,merchant", "client=7"),
+        std::pair("txn_id,parent_txn_id", "block=7"), std::pair("id,parent", "snapshot=7")}) {
+    remove_path("in");
+    write_file(fmt::format("in/{}/a.parquet", directory),
+               convert_to_parquet(fmt::format("{}\n1,2\n", header)));
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}})) << header;
+  }
+}
+
 TEST_F(ParquetLayoutTest, ReadsDictionariesInStructsAcrossRowGroups) {
   const auto make_column = [](int first_id) {
     arrow::StringDictionaryBuilder builder;
