@@ -14,6 +14,9 @@ remains of failed attempts. The earlier completion then replaced the later one u
   read again when the missing blob appears.
 - A whole later run replaces an earlier one that has a destroyed blob, because a further restore may import the earlier first.
 
+A model that reviewed this found two gaps. A run with missing blobs still replaced a job that was searching, and discarded its segments; now the rule
+covers every job with other commits. The return to the later run needed a failover, because a coordinator skipped the manifests that it had written.
+
 **Rejected.** Stalling the open job while a node has logged its completion. The log precedes the manifest, so after a restore in
 between the job would wait for a manifest that never existed.
 

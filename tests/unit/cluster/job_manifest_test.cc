@@ -389,7 +389,7 @@ TEST_F(JobManifestTest, FirstResultReplacesTheRunAfterAnUnnoticedRestore) {
 // The restored metadata has the job open, and lists none of the holders of its manifest. The job runs again.
 class LateManifestTest : public JobManifestTest {
  protected:
-  void complete_second_run(bool clears_logs) {
+  void start_second_run(bool clears_logs) {
     snapshot = complete_job_and_stop_manifest_holders();
     std::erase_if(snapshot.entries,
                   [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
@@ -401,6 +401,14 @@ class LateManifestTest : public JobManifestTest {
         get_running_node().blobs.insert(std::move(copy));
     }
     cluster.restore_metadata(snapshot);
+  }
+
+  void destroy_blob(const std::string& id) {
+    for (auto& [address, node] : cluster.get_nodes()) node.blobs.erase(id);
+  }
+
+  void complete_second_run(bool clears_logs) {
+    start_second_run(clears_logs);
     JobClient(cluster).expect_exact_completion();
     cluster.run_for(30);
     second_segment_ids = list_segment_ids();
@@ -449,6 +457,30 @@ TEST_F(LateManifestTest, WholeRunReplacesACollectedOneThatWasImportedFirst) {
   cluster.run_for(20);
   ASSERT_EQ(fetch_status().state(), JOB_COMPLETE);
   for (auto& [address, node] : cluster.get_nodes()) cluster.restart_node(address);
+  expect_second_result();
+}
+
+TEST_F(LateManifestTest, BrokenRunDoesNotReplaceTheCommitsOfARunningOne) {
+  start_second_run(/*clears_logs=*/false);
+  destroy_blob(*confirmed_segment_ids.begin());
+  ASSERT_TRUE(JobClient(cluster).wait_until(
+      [](const JobStatus& status) { return status.finished_range_count() > 0; }));
+  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 20;
+  const std::set<std::string> committed_ids = list_segment_ids();
+  ASSERT_NE(fetch_status().state(), JOB_COMPLETE);
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  cluster.run_for(2);
+  for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 1;
+  JobClient(cluster).expect_exact_completion();
+  EXPECT_THAT(list_segment_ids(), testing::IsSupersetOf(committed_ids));
+}
+
+TEST_F(LateManifestTest, SecondRunReturnsWithoutAFailoverIfTheFirstIsDamaged) {
+  complete_second_run(/*clears_logs=*/false);
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  cluster.run_for(30);
+  ASSERT_EQ(list_segment_ids(), confirmed_segment_ids);
+  destroy_blob(*confirmed_segment_ids.begin());
   expect_second_result();
 }
 

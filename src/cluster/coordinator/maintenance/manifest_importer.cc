@@ -105,6 +105,12 @@ bool ManifestImporter::should_replace_result(const OtherRun& run, const Job& job
                       [](const std::string& id) { return is_manifest_id(id); });
 }
 
+// Whether this coordinator wrote `manifest` for a run that an earlier one has replaced since.
+bool ManifestImporter::is_replaced_run(const BlobId& manifest, const Job* job) const {
+  return job != nullptr && job->record.state() == JOB_COMPLETE && job->record.is_imported() &&
+         !context_.is_attempt_open(manifest.attempt_id) && is_later_manifest_name(manifest.name, *job);
+}
+
 void ManifestImporter::find_unread_manifests() {
   const double now = context_.get_time_seconds();
   newer_ids_.clear();
@@ -120,7 +126,9 @@ void ManifestImporter::find_unread_manifests() {
     if (!parts) continue;
     const Job* job = context_.jobs.find_job_by_id(parts->job_id);
     const bool is_damaged = job != nullptr && job->damage;
-    if (!is_damaged && (is_redundant(id) || context_.is_own_attempt(parts->attempt_id))) continue;
+    if (!is_damaged &&
+        (is_redundant(id) || (context_.is_own_attempt(parts->attempt_id) && !is_replaced_run(*parts, job))))
+      continue;
     if (job != nullptr && (job->record.is_deleted() || job->has_only_record())) continue;
     const auto retry = retry_time_by_id_.find(id);
     if (retry != retry_time_by_id_.end() && retry->second == kNoRetryTime) continue;
@@ -218,8 +226,8 @@ void ManifestImporter::apply_manifest(const BlobRef& blob, JobManifest& manifest
   if (job != nullptr && !job->is_loaded) return;
   ManifestOrder order = job == nullptr ? ManifestOrder::kNewer : compare_manifest(manifest, *job);
   other_run_by_id_.erase(blob_id);
-  if (job != nullptr && job->record.state() == JOB_COMPLETE && manifest.record().state() == JOB_COMPLETE &&
-      order != ManifestOrder::kContained) {
+  if (job != nullptr && manifest.record().state() == JOB_COMPLETE && order != ManifestOrder::kContained &&
+      (job->record.state() == JOB_COMPLETE || (!job->damage && would_discard_commits(manifest, *job)))) {
     const OtherRun run = inspect_other_run(manifest, order == ManifestOrder::kNewer);
     if (!should_replace_result(run, *job)) {
       spdlog::warn("manifest_diverges blob={} unavailable_blob={:?}", blob_id, run.unavailable_blob_id);

@@ -29,7 +29,7 @@ class ManifestImporter {
   bool is_redundant(const std::string& blob_id) const { return redundant_ids_.contains(blob_id); }
 
  private:
-  // A complete run of a job that is complete with another run.
+  // A complete run of a job that is complete with another run, or has commits of one.
   struct OtherRun {
     bool is_earlier = false;
     std::string unavailable_blob_id;  // one of its result, when its manifest was read; empty if none
@@ -38,6 +38,7 @@ class ManifestImporter {
   bool is_blob_available(const std::string& blob_id) const;
   OtherRun inspect_other_run(const JobManifest& manifest, bool is_earlier) const;
   bool should_replace_result(const OtherRun& run, const Job& job) const;
+  bool is_replaced_run(const BlobId& manifest, const Job* job) const;
   bool has_blobs_of_unknown_job() const;
   bool is_metadata_lost() const;
   void find_unread_manifests();

@@ -97,6 +97,10 @@ ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job) {
   return extends_job ? kNewer : kDivergent;
 }
 
+bool would_discard_commits(const JobManifest& manifest, const Job& job) {
+  return count_common_commits(manifest, job.ledger) < job.ledger.get_commit_count();
+}
+
 bool has_same_result(const JobManifest& manifest, const Job& job) {
   std::map<TaskId, const TaskCommit*> commit_by_task;
   for (const TaskCommit& commit : manifest.commits()) commit_by_task[commit.task_id()] = &commit;

@@ -25,6 +25,8 @@ enum class ManifestOrder : uint8_t {
   kDivergent,  // the job ran again after the metadata went backward
 };
 ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job);
+// Whether `job` has task commits that `manifest` lacks.
+bool would_discard_commits(const JobManifest& manifest, const Job& job);
 // Whether the complete `job` has the checkpoint and the commits of `manifest`, in every field.
 bool has_same_result(const JobManifest& manifest, const Job& job);
 // Ignores the fields of the status that depend on the coordinator, the time or the program's version.
