@@ -45,7 +45,7 @@ UnlabelledId remove_part_label(std::string_view id, uint32_t part_index, const I
     std::string_view number = remove_id_label(part);
     if (number.size() < part.size()) {
       const std::string_view prefix(part.data(), number.data());
-      result.label_kind = is_account_label(prefix) ? LabelKind::kAccount : LabelKind::kOther;
+      result.label_kind = is_account_label(prefix) ? IdLabelKind::kAccount : IdLabelKind::kOther;
     }
     while (number.size() > 1 && number[0] == '0' && is_digit(number[1])) number.remove_prefix(1);
     return std::string(number);

@@ -9,7 +9,7 @@
 
 namespace roundtrip {
 
-enum class LabelKind : uint8_t {
+enum class IdLabelKind : uint8_t {
   kNone,
   kOther,
   kAccount,  // such as "ACC", which fits every account and so marks no kind
@@ -20,7 +20,7 @@ std::string_view remove_id_label(std::string_view id);
 
 struct UnlabelledId {
   std::string form;
-  LabelKind label_kind = LabelKind::kNone;
+  IdLabelKind label_kind = IdLabelKind::kNone;
 };
 
 // The normalized form of an ID of the input `spec`, without the label and the zero padding of one part.

@@ -78,7 +78,7 @@ void visit_compared_forms(std::string_view id, const IngestParameters& parameter
 uint64_t compute_form_hash(std::string_view form) { return AccountView::parse_text(form).compute_hash(); }
 
 // A record is a key, the hash of its normalized form, and a tag: whether it is excluded, or with a
-// `labelled_part` its LabelKind.
+// `labelled_part` its IdLabelKind.
 void read_spellings(TaskContext& context, auto visit) {
   read_key_records<AccountKey>(context.runtime, 0, context.task_index, [&](AccountKey key, RecordTail& tail) {
     visit(key, load_unaligned<uint64_t>(tail.input), tail.input[sizeof(uint64_t)]);
@@ -123,7 +123,7 @@ void check_hash_memory(const TaskContext& context, uint64_t bytes) {
 // Counts the numbers that occur both with and without a label, and describes the one with the least hash.
 IngestTaskResult compare_labels(TaskContext& context) {
   constexpr uint64_t kKindMask = 3;
-  Array<uint64_t> entries;  // hashes whose lowest bits are the LabelKind
+  Array<uint64_t> entries;  // hashes whose lowest bits are the IdLabelKind
   read_spellings(context, [&](AccountKey, uint64_t hash, uint8_t label_kind) {
     entries.push_back((hash & ~kKindMask) | label_kind);
     check_hash_memory(context, entries.size_bytes());
@@ -134,7 +134,7 @@ IngestTaskResult compare_labels(TaskContext& context) {
   for (size_t index = 1; index < entries.size(); ++index) {
     if (entries[index - 1] != (entries[index] & ~kKindMask)) continue;
     result.set_label_pair_count(result.label_pair_count() + 1);
-    if (static_cast<LabelKind>(entries[index] & kKindMask) == LabelKind::kAccount)
+    if (static_cast<IdLabelKind>(entries[index] & kKindMask) == IdLabelKind::kAccount)
       result.set_has_account_label(true);
     if (!least_hash) least_hash = entries[index - 1];
   }
