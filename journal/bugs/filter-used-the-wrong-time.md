@@ -17,10 +17,13 @@ finds two files in different units, and with the range of all rows.
 date column, and `date=2026-01-05 00:00:00` read as an instant. Reading that as a day then refused hourly directories, whose first is at midnight, and
 left the other hours instants. One path cannot decide, so the planner now derives the period from all directories of a table
 (`DirectoryPeriods`). The fields of Parquet structs, such as `event.time`, were no candidates; they are now, unless the struct describes a party.
+That period was at most an hour, so `--since 08:00` dropped the directory of 06:00 to 12:00, and days that start at 23:00 UTC were hours. Sparse hourly
+directories look the same, but two readings are a reason to refuse, so the longer period now counts.
 
 **Left.** A column is a candidate by its name, its Parquet type or statistics, or the first rows of text. Numbers that are
-neither Unix times nor dates show no unit. Directories of six hours each cannot be told from sparse hourly ones, and are read as hours.
+neither Unix times nor dates show no unit. A single directory that is not at midnight is at most an hour, as its name alone suggests.
 
-**Cost.** A file with a candidate column is read even if its directory is excluded, unless `--time-column` names the directory.
+**Cost.** A file with a candidate column is read even if its directory is excluded, unless `--time-column` names the directory. Sparse hourly directories
+that fit a longer period need a bound at the start of one. A day always has 24 hours, also when daylight saving time starts or ends.
 
 **Test.** `time_selection_test.cc`.

@@ -44,8 +44,10 @@ bool is_alphanumeric(char character) {
 bool try_remove_random_suffix(std::string& name) {
   constexpr size_t kSuffixBytes = 9;
   const size_t index = name.find_last_not_of("0123456789abcdefABCDEF");
-  if (index == name.npos || index + kSuffixBytes != name.size() || name[index] != '.' ||
-      name.find('.') == index)
+  if (index == name.npos || index + kSuffixBytes != name.size() || name[index] != '.') return false;
+  // A name without an extension, such as Hive's "000001_0", needs both letter cases in its suffix.
+  if (name.find('.') == index && (index == 0 || name.find_first_of("abcdef", index) == name.npos ||
+                                  name.find_first_of("ABCDEF", index) == name.npos))
     return false;
   name.erase(index);
   return true;
@@ -145,13 +147,44 @@ std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_syste
                        boost::endian::load_big_u32(as_bytes(bytes).data() + kChecksumHeaderBytes));
 }
 
+uint64_t compute_checksum_file_size(const ListedFile& file) {
+  const uint64_t chunk_count = (file.size() + kChecksumChunkBytes - 1) / kChecksumChunkBytes;
+  return kChecksumHeaderBytes + chunk_count * sizeof(uint32_t);
+}
+
 PartSignature compute_part_signature(InputFileSystem& file_system, const ListedFile& file) {
   const std::string chunk = read_first_chunk(file_system, file);
   boost::crc_32_type checksum;
   checksum.process_bytes(chunk.data(), chunk.size());
-  const uint64_t chunk_count = (file.size() + kChecksumChunkBytes - 1) / kChecksumChunkBytes;
-  return {kChecksumHeaderBytes + chunk_count * sizeof(uint32_t), checksum.checksum()};
+  return {compute_checksum_file_size(file), checksum.checksum()};
 }
+
+// The selected files to which parts may have been renamed or moved. Each stands for at most one part.
+class RenamedParts {
+ public:
+  RenamedParts(InputFileSystem& file_system, const std::map<std::string, ListedFile>& files)
+      : file_system_(file_system) {
+    for (const auto& [path, file] : files) unread_files_.emplace(compute_checksum_file_size(file), &file);
+  }
+
+  bool try_match_part(const PartSignature& signature) {
+    while (!signatures_.extract(signature)) {
+      const auto entry = unread_files_.extract(signature.first);
+      if (!entry) return false;
+      // Parts of one table may start alike, so a file with a checksum file of its own is no candidate.
+      const std::string& path = entry.mapped()->path();
+      const std::string checksum_path = fmt::format("{}/.{}.crc", get_parent_path(path), get_file_name(path));
+      if (file_system_.get_info(checksum_path).type == FileType::NotFound)
+        signatures_.insert(compute_part_signature(file_system_, *entry.mapped()));
+    }
+    return true;
+  }
+
+ private:
+  InputFileSystem& file_system_;
+  std::multimap<uint64_t, const ListedFile*> unread_files_;  // by the size of their checksum files
+  std::multiset<PartSignature> signatures_;
+};
 
 // Whether `files` has the part at `path` after gzip, gunzip or their like.
 bool has_recompressed_file(const std::map<std::string, ListedFile>& files, const std::string& path) {
@@ -367,7 +400,7 @@ void DeliveryCheck::check_files(Files& files) {
     check_parquet_summary(directory, files);
   }
   check_part_counts(files);
-  for (const auto& [directory, markers] : markers_) check_checksum_files(directory, files);
+  check_checksum_files(files);
 }
 
 bool DeliveryCheck::has_success_marker(const std::string& path) {
@@ -475,36 +508,28 @@ void DeliveryCheck::check_parquet_summary(const std::string& directory, const Fi
   for (const std::string& path : part_paths) check_not_missing(files, path, prefix + "_metadata lists it");
 }
 
-void DeliveryCheck::check_checksum_files(const std::string& directory, const Files& files) {
-  const std::string prefix = directory + '/';
-  // Of the selected files in and below the directory, to which a part may have been renamed.
-  std::optional<std::multiset<PartSignature>> signatures;
-  for (const auto& [name, entry] : markers_.at(directory)) {
-    const std::optional<std::string> part_name = find_checksummed_name(name);
-    if (!part_name || entry.type != FileType::File) continue;
-    const std::string path = prefix + *part_name;
-    if (!is_missing(files, path) || has_recompressed_file(files, path)) continue;
-    const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
-    // Another tool may name it after the stem, as in ".day.crc".
-    const auto next = files.lower_bound(path + '.');
-    if (!signature && next != files.end() && next->first.starts_with(path + '.')) continue;
-    if (!signatures) {
-      signatures.emplace();
-      for (auto file = files.lower_bound(prefix); file != files.end() && file->first.starts_with(prefix);
-           ++file) {
-        // Parts of one table may start alike.
-        const std::string checksum_path =
-            fmt::format("{}/.{}.crc", get_parent_path(file->first), get_file_name(file->first));
-        if (file_system_.get_info(checksum_path).type == FileType::NotFound)
-          signatures->insert(compute_part_signature(file_system_, file->second));
-      }
+void DeliveryCheck::check_checksum_files(const Files& files) {
+  std::optional<RenamedParts> renamed_parts;
+  for (const auto& [directory, markers] : markers_) {
+    for (const auto& [name, entry] : markers) {
+      const std::optional<std::string> part_name = find_checksummed_name(name);
+      if (!part_name || entry.type != FileType::File) continue;
+      const std::string path = directory + '/' + *part_name;
+      if (!is_missing(files, path) || has_recompressed_file(files, path)) continue;
+      const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
+      // Another tool may name it after the stem, as in ".day.crc".
+      const auto next = files.lower_bound(path + '.');
+      if (!signature && next != files.end() && next->first.starts_with(path + '.')) continue;
+      // The part of a finished writer had no bytes.
+      if (signature && signature->first == kChecksumHeaderBytes && markers.contains("_SUCCESS")) continue;
+      if (!renamed_parts) renamed_parts.emplace(file_system_, files);
+      if (signature && renamed_parts->try_match_part(*signature)) continue;
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "{}: the file is missing, although its checksum file {} exists; complete the delivery, remove "
+          "the checksum file if the part was removed on purpose, or state the files with --manifest",
+          path, name);
     }
-    if (signature && signatures->extract(*signature)) continue;
-    throw Error(
-        ErrorCode::kInvalidInput,
-        "{}: the file is missing, although its checksum file {} exists; complete the delivery, remove "
-        "the checksum file if the part was removed on purpose, or state the files with --manifest",
-        path, name);
   }
 }
 

@@ -58,7 +58,7 @@ class DeliveryCheck {
   void check_parquet_summary(const std::string& directory, const Files& files);
   void check_not_mixed(const Files& files, const std::string& first_path, const std::string& path,
                        std::string_view difference) const;
-  void check_checksum_files(const std::string& directory, const Files& files);
+  void check_checksum_files(const Files& files);
   void check_part_counts(const Files& files) const;
 
   InputFileSystem& file_system_;

@@ -54,13 +54,18 @@ void add_time_of_day(std::span<const PartitionValue> values, size_t begin, Direc
   time.interval = interval;
 }
 
+// `value` has a time of day.
+auto try_parse_local_time(std::string_view value) {
+  return try_parse_time(value.substr(0, value.find_first_of("+-Z", value.find(':'))));
+}
+
 // Of a directory whose value is a time in whole minutes: the largest period that may start then. That is a
 // day or a divisor of an hour. Otherwise 0.
 uint32_t find_period_seconds_max(const PartitionValue& directory) {
   const std::string_view value = directory.value;
   if (value.find(':') == value.npos || !try_parse_time(value)) return 0;
   // A day starts at midnight of the value's own offset.
-  const auto time = try_parse_time(value.substr(0, value.find_first_of("+-Z", value.find(':'))));
+  const auto time = try_parse_local_time(value);
   const auto midnight = try_parse_time(value.substr(0, value.find_first_of(" T")));
   if (!time || !midnight || std::fmod(time->value - midnight->value, kMinuteNanoseconds) != 0) return 0;
   const auto seconds = static_cast<uint32_t>((time->value - midnight->value) / kSecondNanoseconds);
@@ -95,7 +100,7 @@ DirectoryTime parse_directory_time(const PartitionValue& directory, std::optiona
                                                  key.starts_with("date") || key.ends_with("day"));
   const uint32_t seconds_max = find_period_seconds_max(directory);
   if (seconds_max == 0 || (!period_seconds && !is_date_key)) return time;
-  const uint32_t seconds = std::gcd(seconds_max, period_seconds.value_or(0));
+  const uint32_t seconds = period_seconds.value_or(0) > 0 ? *period_seconds : seconds_max;
   time.interval->duration = seconds * kSecondNanoseconds;
   const std::string date = time.text.substr(0, time.text.find_first_of(" T"));
   if (seconds == kDaySeconds && try_parse_time(date)->value == time.interval->begin.value) time.text = date;
@@ -198,7 +203,7 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path) {
   return values;
 }
 
-std::optional<std::pair<std::string, uint32_t>> DirectoryPeriods::find_timed_directory(
+std::optional<std::pair<std::string, PartitionValue>> DirectoryPeriods::find_timed_directory(
     std::string_view path) const {
   if (spec_.since().empty() && spec_.until().empty()) return std::nullopt;
   for (std::filesystem::path child = path; child.has_relative_path(); child = child.parent_path()) {
@@ -208,22 +213,45 @@ std::optional<std::pair<std::string, uint32_t>> DirectoryPeriods::find_timed_dir
     std::filesystem::path root = child.parent_path();
     while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
     // Each node has its own data directory.
-    return std::pair(((spec_.node_local() ? root.filename() : root) / values[0].key).native(),
-                     std::max(find_period_seconds_max(values[0]), 1U));
+    return std::pair(((spec_.node_local() ? root.filename() : root) / values[0].key).native(), values[0]);
   }
   return std::nullopt;
 }
 
 void DirectoryPeriods::add_path(std::string_view path) {
-  if (const auto directory = find_timed_directory(path)) {
-    uint32_t& seconds = periods_[directory->first];
-    seconds = std::gcd(seconds, directory->second);
-  }
+  const auto directory = find_timed_directory(path);
+  if (!directory) return;
+  TableTimes& times = tables_[directory->first];
+  times.aligned_seconds =
+      std::gcd(times.aligned_seconds, std::max(find_period_seconds_max(directory->second), 1U));
+  if (const auto time = try_parse_local_time(directory->second.value))
+    times.start_seconds.insert(std::llround(time->value / kSecondNanoseconds));
+}
+
+uint32_t DirectoryPeriods::compute_period_seconds(const TableTimes& times) {
+  const std::set<int64_t>& starts = times.start_seconds;
+  if (starts.size() < 2 || times.aligned_seconds % (kHourSeconds / 2) != 0) return times.aligned_seconds;
+  // The days of another time zone start at one time in UTC, or an hour apart with daylight saving time.
+  constexpr int64_t kShortDaySeconds = kDaySeconds - kHourSeconds;
+  const bool has_one_start_per_day =
+      std::ranges::adjacent_find(
+          starts, [](int64_t start, int64_t next) { return next - start < kShortDaySeconds; }) ==
+          starts.end() &&
+      std::ranges::all_of(starts, [&](int64_t start) {
+        const int64_t shift = (start - *starts.begin()) % kDaySeconds;
+        return shift == 0 || shift == kHourSeconds || shift == kShortDaySeconds;
+      });
+  if (has_one_start_per_day) return kDaySeconds;
+  return std::accumulate(starts.begin(), starts.end(), int64_t{kDaySeconds},
+                         [](int64_t period, int64_t start) { return std::gcd(period, start); });
 }
 
 uint32_t DirectoryPeriods::get_period_seconds(std::string_view path) const {
   const auto directory = find_timed_directory(path);
-  return directory ? periods_.at(directory->first) : 0;
+  if (!directory) return 0;
+  const TableTimes& times = tables_.at(directory->first);
+  if (!times.period_seconds) times.period_seconds = compute_period_seconds(times);
+  return *times.period_seconds;
 }
 
 std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path,

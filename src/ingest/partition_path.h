@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,8 +20,8 @@ struct PartitionValue {
 // From the outermost directory to the innermost. Keys and values are percent-decoded.
 std::vector<PartitionValue> parse_partition_values(std::string_view path);
 
-// A directory such as "dt=2024-01-31 00:00:00" stands for a day, an hour or some minutes. Its period is the
-// longest of these at which all directories of its table and key start.
+// A directory such as "dt=2024-01-31 00:00:00" stands for a day, some hours or some minutes. Its period is
+// the longest of these at which all directories of its table and key start.
 class DirectoryPeriods {
  public:
   // `spec` outlives the object.
@@ -31,11 +32,18 @@ class DirectoryPeriods {
   uint32_t get_period_seconds(std::string_view path) const;
 
  private:
-  // That directory's table and key, and the longest period in seconds that may start at its time.
-  std::optional<std::pair<std::string, uint32_t>> find_timed_directory(std::string_view path) const;
+  struct TableTimes {
+    uint32_t aligned_seconds = 0;     // a day or a divisor of an hour, at which all directories start
+    std::set<int64_t> start_seconds;  // since the epoch, in each directory's own offset
+    mutable std::optional<uint32_t> period_seconds;  // computed on first use
+  };
+
+  static uint32_t compute_period_seconds(const TableTimes& times);
+  // That directory, after its table and key.
+  std::optional<std::pair<std::string, PartitionValue>> find_timed_directory(std::string_view path) const;
 
   const InputSpec& spec_;
-  std::map<std::string, uint32_t> periods_;  // by table and key
+  std::map<std::string, TableTimes> tables_;  // by table and key
 };
 
 // What --since and --until decide from the directories of a path alone.
@@ -47,8 +55,8 @@ struct PartitionSelection {
 };
 
 // Absent if the job reads no time, or if `path` has no directory whose key is --time-column or, without that
-// option, a usual name of a time. Without `period_seconds` of DirectoryPeriods, the period is the longest
-// possible.
+// option, a usual name of a time. Without `period_seconds` of DirectoryPeriods, the period is a day at
+// midnight, and otherwise at most an hour.
 std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path,
                                                    uint32_t period_seconds = 0);
 

@@ -283,6 +283,8 @@ TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   write_file("in/._SUCCESS.crc", std::string("crc\0\0\0\2\0", 8));
   std::filesystem::rename(path, path.parent_path() / "transfers.csv");
   EXPECT_EQ(ingest_files().edges.size(), 2);
+  std::filesystem::rename(path.parent_path() / "transfers.csv", write_file("moved.csv", ""));
+  EXPECT_EQ(list_path(".").files_size(), 2);
   write_file("in/transfers.csv", "src,dst\n3,1\n");
   for (const char* pattern : {"in", "in/*.csv"}) expect_refusal("b.csv: the file is missing", pattern);
   EXPECT_EQ(ingest_files("in/a.csv").edges.size(), 1);
@@ -291,6 +293,24 @@ TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   EXPECT_EQ(list_path("in").files_size(), 3);
   write_file("in/.c.csv.crc", "1c291ca3\n");
   expect_refusal("c.csv: the file is missing");
+}
+
+TEST_F(DeliveryCheckTest, EmptyPartOfAFinishedWriterMayBeDeleted) {
+  write_file("in/a.csv", kFirstPart);
+  write_file("in/.b.csv.crc", std::string("crc\0\0\0\2\0", 8));
+  expect_refusal("b.csv: the file is missing");
+  write_file("in/_SUCCESS", "");
+  EXPECT_EQ(ingest_files().edges.size(), 1);
+  write_file("in/.b.csv.crc", std::string("crc\0\0\0\2\0abcd", 12));
+  expect_refusal("b.csv: the file is missing");
+}
+
+TEST_F(DeliveryCheckTest, RefusesATemporaryNameWithoutAnExtension) {
+  write_file("in/000000_0", kFirstPart);
+  write_file("in/part.6ef5b5da", kSecondPart);
+  EXPECT_EQ(list_path("in").files_size(), 2);
+  write_file("in/000001_0.6eF5b5dA", kSecondPart);
+  expect_refusal("000001_0 is still being written");
 }
 
 TEST_F(DeliveryCheckTest, RefusesALeftoverPartWithAnotherHash) {

@@ -185,6 +185,27 @@ TEST_F(TimeSelectionTest, ReadsALinkedFileForEachDate) {
   EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}}));
 }
 
+TEST_F(TimeSelectionTest, DirectoriesMayHoldSeveralHours) {
+  for (const int hour : {0, 6, 12, 18})
+    write_file(fmt::format("in/dt=2026-01-05 {:02}:00:00/a.csv", hour), fmt::format("src,dst\n{},9\n", hour));
+  spec.set_since("2026-01-05T08:00:00");
+  expect_refusal("period \"2026-01-05 06:00:00\"");
+  spec.set_since("2026-01-05T12:00:00");
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"12", "9"}, {"18", "9"}}));
+}
+
+TEST_F(TimeSelectionTest, DirectoriesMayHoldTheDaysOfAnotherTimeZone) {
+  for (const char* time : {"01-03 23", "01-04 23", "07-01 22"})
+    write_file(fmt::format("in/dt=2026-{}:00:00/a.csv", time), fmt::format("src,dst\n{},9\n", time[4]));
+  spec.set_since("2026-01-05");
+  expect_refusal("period \"2026-01-04 23:00:00\"");
+  spec.set_since("2026-01-05T00:00:00+01:00");
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"4", "9"}, {"1", "9"}}));
+  write_file("in/dt=2026-01-04 22:00:00/a.csv", "src,dst\n5,9\n");
+  spec.set_since("2026-01-05");
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "9"}}));
+}
+
 TEST_F(TimeSelectionTest, DirectoriesOfATableShowTheirPeriod) {
   for (const char* key : {"dt", "ts"}) {
     remove_path("in");
