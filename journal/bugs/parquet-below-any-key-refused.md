@@ -11,7 +11,8 @@ An unknown column also yields to a key that names a party or an account, and to 
 
 **Failed try.** A model that reviewed the fix found that `dst=7/HIVE_UNION_SUBDIR_1/` hid the key, so a payment's number was read as the target.
 That subdirectory now belongs to the table, and a usual endpoint key counts above any directory. Tables without a usual name had never been
-checked: a row ID such as `txn_id` now yields to the same keys, and so does any column beside a party if the key names a party too.
+checked: a row ID such as `txn_id` now yields to any key that is no period, location or unit of work, and a column beside a party yields to a key
+that names a party. A key such as `to_user` counts also if its value has no digit.
 
 **Left.** `(src, other)` below `empfaenger=anna` is read, since it has the form of `country=de`. So is `(a, b)` below `c=7`, whose valid twin is
 `(node1, node2)` below `graph=3`. `--target-column` states the column.

@@ -20,6 +20,8 @@ bool is_party_name(std::string_view name) {
   });
 }
 
+std::string_view get_first_word(std::string_view name) { return name.substr(0, name.find_first_of("_- ")); }
+
 // A period, a location, or a unit of the writer's work.
 bool is_grouping_directory(const PartitionValue& directory) {
   constexpr std::string_view kKeys[] = {
@@ -59,15 +61,17 @@ bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::
   if (is_other_usual && is_party_name(column_name)) return false;
   if (is_competing_account_name(kColumnRoleNames[role], directory.key)) return true;
   if (is_party_name(directory.key) && is_party_name(other_name) && !is_party_name(column_name)) return true;
-  // A table with one usual endpoint name, or with a row ID, has the other endpoint under any name.
-  return (is_other_usual || is_row_id_name(column_name, other_name)) &&
-         (is_party_name(directory.key) || (has_digit(directory.value) && !is_grouping_directory(directory)));
+  // A table with a row ID, or with one usual endpoint name, has the other endpoint under any name.
+  if (is_row_id_name(column_name, other_name)) return !is_grouping_directory(directory);
+  return is_other_usual &&
+         (is_party_name(directory.key) || find_usual_role(get_first_word(directory.key)) == role ||
+          (has_digit(directory.value) && !is_grouping_directory(directory)));
 }
 
 }  // namespace
 
 bool starts_with_party_name(std::string_view name) {
-  const std::string_view word = name.substr(0, name.find_first_of("_- "));
+  const std::string_view word = get_first_word(name);
   return is_party_name(word) || find_usual_role(word).value_or(kTimeColumn) <= kTargetColumn;
 }
 

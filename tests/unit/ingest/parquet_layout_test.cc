@@ -68,6 +68,7 @@ TEST_F(ParquetLayoutTest, RefusesATableThatIsPartitionedByAnEndpoint) {
        {std::pair("src,txn_id", "dst=7/HIVE_UNION_SUBDIR_1"),
         std::pair("src,other", "counterparty=ann/HIVE_UNION_SUBDIR_1"),
         std::pair("src,other", "dst=ann/data"), std::pair("a,b", "dst=7/data"),
+        std::pair("sender,other", "to_user=bob"), std::pair("sender,txn_id", "empfaenger=bob"),
         std::pair("customer_id,other", "merchant_id=7"), std::pair("txn_id,customer", "counterparty=ann"),
         std::pair("node1,edge_id", "node2=7"), std::pair("auftraggeber,referenz", "empfaenger=7")}) {
     remove_path("in");
