@@ -41,9 +41,11 @@ void AccountEvidence::add_numbered_names(const SampleProfile::Endpoints& ids) {
 void AccountEvidence::add_total_evidence(const Row& row, TotalEvidence evidence) {
   // The lesser evidence matters only for the last of equal rows.
   const size_t row_hash = hash_row(row.ids, row.summands);
+  if (evidence == TotalEvidence::kLongSum && long_sum_row_hashes_.size() < kWordCountMax)
+    long_sum_row_hashes_.insert(row_hash);
   if (const auto entry = total_evidence_by_row_hash_.find(row_hash);
       entry != total_evidence_by_row_hash_.end()) {
-    if (entry->second != TotalEvidence::kEquality) entry->second = evidence;
+    if (entry->second < TotalEvidence::kEquality) entry->second = evidence;
   } else if (evidence != TotalEvidence::kNone && total_evidence_by_row_hash_.size() < kWordCountMax) {
     total_evidence_by_row_hash_.emplace(row_hash, evidence);
   }
@@ -61,6 +63,10 @@ void AccountEvidence::add_other_fields(const Row& row) {
   std::shift_left(hashes.begin(), hashes.end(), 1);
   const bool could_mark_trailer = !has_digit(row.first_field) || is_numeric_trailer_code(row.first_field);
   hashes.back() = could_mark_trailer ? std::optional(hash_word(row.first_field)) : std::nullopt;
+  if (const auto number = try_parse_unsigned(row.first_field)) {
+    const auto [low, high] = first_number_range_.value_or(std::array{*number, *number});
+    first_number_range_ = {std::min(low, *number), std::max(high, *number)};
+  }
   if (!row.number.empty() && !has_digit(row.number) && !has_words_as_numbers())
     numberless_source_hashes_.insert(hash_word(row.ids[kSourceColumn]));
   has_decimal_point_ = has_decimal_point_ || (!row.amount.empty() && has_certain_decimal_point(row.amount));
@@ -84,10 +90,11 @@ void AccountEvidence::add_row(const Row& row) {
       !is_word[kSourceColumn] && is_word[kTargetColumn] && !counts_.contains_count(ids[kSourceColumn]);
   is_subtotal ? counts_.reset_scope(TransferCounts::kSinceSubtotal) : counts_.add_transfers(1);
   const bool has_empty_id = forms[0] == IdForm::kEmpty || forms[1] == IdForm::kEmpty;
-  const TotalEvidence total_evidence = sums_.add_row(row.summands, is_word[0] || is_word[1] || has_empty_id);
+  const TotalEvidence total_evidence = sums_.add_row(
+      row.summands, has_empty_id || ((is_word[0] || is_word[1]) && profile_.lacks_account_id(ids)));
   if (is_word[0] || is_word[1]) add_total_evidence(row, total_evidence);
   if (has_empty_id || ids[0] == ids[1] ||
-      (total_evidence == TotalEvidence::kEquality && is_word[0] && is_word[1]))
+      (total_evidence >= TotalEvidence::kEquality && is_word[0] && is_word[1]))
     return;
   for (size_t role = 0; role < ids.size(); ++role) {
     const ShapeSet counterparty_shape = get_id_shape(ids[1 - role], forms[1 - role]);
@@ -98,6 +105,7 @@ void AccountEvidence::add_row(const Row& row) {
     WordUsage& usage = usage_by_hash_[hash];
     usage.has_role[role] = true;
     usage.has_word_counterparty |= is_word[1 - role];
+    usage.has_typical_counterparty |= !is_subtotal && !profile_.lacks_account_id(ids);
     if (!is_subtotal && !is_word[1 - role])
       usage.counterparty_shapes |= is_certain_target ? ~ShapeSet{0} : counterparty_shape;
   }
@@ -125,25 +133,52 @@ bool AccountEvidence::is_account(std::string_view word) const {
   return has_many_named_accounts_ || (entry != usage_by_hash_.end() && is_account(entry->second));
 }
 
+bool AccountEvidence::is_confirmed_account(std::string_view word) const {
+  const auto entry = usage_by_hash_.find(hash_word(word));
+  return entry != usage_by_hash_.end() &&
+         (entry->second.has_typical_counterparty ||
+          (entry->second.has_role[kSourceColumn] && entry->second.has_role[kTargetColumn]));
+}
+
+bool AccountEvidence::is_long_sum(const TextFields& row) const {
+  return long_sum_row_hashes_.contains(hash_fields(row)) && !is_total_by_chance(row);
+}
+
+bool AccountEvidence::excludes_long_sum(const TextFields& row, std::span<const double> values) const {
+  return sums_.excludes_long_sum(values) && !long_sum_row_hashes_.contains(hash_fields(row));
+}
+
 bool AccountEvidence::is_numbered_account(std::string_view id) const {
   const auto entry = row_hash_by_pattern_hash_.find(hash_word(get_digit_pattern(id)));
   return row_hash_by_pattern_hash_.size() == kWordCountMax ||
          (entry != row_hash_by_pattern_hash_.end() && !entry->second);
 }
 
-TotalEvidence AccountEvidence::get_total_evidence(const TextFields& row) const {
+size_t AccountEvidence::hash_fields(const TextFields& row) const {
   std::vector<std::string_view> summands;
   for (const uint32_t column : profile_.get_summable_columns()) summands.push_back(trim_spaces(row[column]));
-  const auto entry = total_evidence_by_row_hash_.find(hash_row(profile_.get_ids(row), summands));
+  return hash_row(profile_.get_ids(row), summands);
+}
+
+TotalEvidence AccountEvidence::get_total_evidence(const TextFields& row) const {
+  const auto entry = total_evidence_by_row_hash_.find(hash_fields(row));
   if (entry == total_evidence_by_row_hash_.end()) return TotalEvidence::kNone;
+  return is_total_by_chance(row) ? std::min(entry->second, TotalEvidence::kMagnitude) : entry->second;
+}
+
+bool AccountEvidence::is_total_by_chance(const TextFields& row) const {
   const auto usage = label_usage_by_ids_hash_.find(hash_row(profile_.get_ids(row), {}));
-  const bool is_by_chance =
-      usage != label_usage_by_ids_hash_.end() && 2 * usage->second.total_count < usage->second.row_count;
-  return is_by_chance ? std::min(entry->second, TotalEvidence::kMagnitude) : entry->second;
+  return usage != label_usage_by_ids_hash_.end() && 2 * usage->second.total_count < usage->second.row_count;
 }
 
 bool AccountEvidence::is_inner_value(std::string_view first_field) const {
   return inner_value_hashes_.contains(hash_word(first_field));
+}
+
+bool AccountEvidence::could_be_row_number(uint64_t number) const {
+  if (!first_number_range_) return false;
+  const auto [low, high] = *first_number_range_;
+  return number < low ? low - number == 1 : number <= high || number - high == 1;
 }
 
 bool AccountEvidence::has_words_as_numbers() const {

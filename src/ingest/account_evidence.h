@@ -34,6 +34,12 @@ class AccountEvidence {
   // Whether `word` both sends and receives, or has a transfer with an ID that is shaped like those of other
   // rows and is no row count. True for every word in a file with many such accounts.
   bool is_account(std::string_view word) const;
+  // Whether `word` itself both sends and receives, or has a transfer with a typical ID.
+  bool is_confirmed_account(std::string_view word) const;
+  // Only after the whole file: whether a row like `row` states a kLongSum, and not by chance.
+  bool is_long_sum(const TextFields& row) const;
+  // Whether `row` has stated no kLongSum, and cannot state one later. `values` are its possible sums.
+  bool excludes_long_sum(const TextFields& row, std::span<const double> values) const;
   // Whether different rows have an ID that differs from the numbered name `id` at most in its number.
   bool is_numbered_account(std::string_view id) const;
   // For a row that has a word as an ID, and only after the whole file: if most rows with these IDs state no
@@ -42,6 +48,8 @@ class AccountEvidence {
   // Whether the label or record code `first_field` starts a row that is too far from a header and from the
   // end of the file to be a trailer.
   bool is_inner_value(std::string_view first_field) const;
+  // Whether `number` is within or next to the range of the integers in the first column.
+  bool could_be_row_number(uint64_t number) const;
   // Whether several different rows have a word in the number column.
   bool has_words_as_numbers() const;
   // Whether a target starts with a comment marker, so that a source may too.
@@ -54,6 +62,7 @@ class AccountEvidence {
     std::array<bool, 2> has_role{};
     ShapeSet counterparty_shapes = 0;
     bool has_word_counterparty = false;
+    bool has_typical_counterparty = false;
   };
 
   struct LabelUsage {
@@ -61,6 +70,8 @@ class AccountEvidence {
     uint64_t total_count = 0;  // of the rows that state a sum or a count
   };
 
+  bool is_total_by_chance(const TextFields& row) const;
+  size_t hash_fields(const TextFields& row) const;
   void add_total_evidence(const Row& row, TotalEvidence evidence);
   void add_other_fields(const Row& row);
   void add_numbered_names(const SampleProfile::Endpoints& ids);
@@ -73,9 +84,11 @@ class AccountEvidence {
   std::array<std::optional<size_t>, SampleProfile::kBorderRowCountMax> last_first_field_hashes_;
   boost::unordered_flat_set<size_t> inner_value_hashes_;
   boost::unordered_flat_set<size_t> numberless_source_hashes_;
+  std::optional<std::array<uint64_t, 2>> first_number_range_;
   ColumnSums sums_;
   boost::unordered_flat_map<size_t, LabelUsage> label_usage_by_ids_hash_;
   boost::unordered_flat_map<size_t, TotalEvidence> total_evidence_by_row_hash_;
+  boost::unordered_flat_set<size_t> long_sum_row_hashes_;
   // The hash of the IDs of the rows that have the digit pattern, or nothing if those differ.
   boost::unordered_flat_map<size_t, std::optional<size_t>> row_hash_by_pattern_hash_;
   bool has_many_named_accounts_ = false;

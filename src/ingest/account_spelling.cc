@@ -138,10 +138,13 @@ bool is_missing_value_marker(std::string_view id) {
 }
 
 std::string_view remove_escaped_line_end(std::string_view id) {
-  if (!may_have_escaped_line_end(id)) return id;
-  for (const std::string_view suffix : {"_x000D_", "\\r", "^M"}) {
-    const size_t size = id.size() - std::min(id.size(), suffix.size());
-    if (is_equal_ignoring_case(id.substr(size), suffix)) return id.substr(0, size);
+  static constexpr std::string_view kSuffixes[] = {"_x000D_", "_x000A_", "\\r", "\\r\\n", "^M"};
+  while (may_have_escaped_line_end(id)) {
+    const auto* suffix = std::ranges::find_if(kSuffixes, [&](std::string_view text) {
+      return id.size() >= text.size() && is_equal_ignoring_case(id.substr(id.size() - text.size()), text);
+    });
+    if (suffix == std::end(kSuffixes)) break;
+    id.remove_suffix(suffix->size());
   }
   return id;
 }

@@ -29,8 +29,8 @@ constexpr bool may_be_missing_value_marker(std::string_view id) {
   return !id.empty() && id.size() <= kMarkerBytesMax && (id.back() < '0' || id.back() > '9');
 }
 
-// Removes the text that stands for a carriage return at the end of `id`: "_x000D_" from a spreadsheet, or
-// "\r" or "^M".
+// Removes the text that stands for line ends at the end of `id`: "_x000D_" and "_x000A_" from a spreadsheet,
+// "\r", "\r\n" and "^M".
 std::string_view remove_escaped_line_end(std::string_view id);
 // A necessary condition for a change, fast enough for every row.
 inline bool may_have_escaped_line_end(std::string_view id) {

@@ -65,7 +65,7 @@ ColumnChoice make_column_choice(const InputSpec& spec, const std::string& path,
 void add_column_choice(ColumnChoices& choices, const ColumnChoice& choice) {
   const auto get_key = [](const ColumnChoice& entry) {
     return std::tuple(entry.column_count(), get_indices(entry), entry.has_names(), get_names(entry),
-                      entry.has_skipped_line());
+                      entry.has_skipped_line(), entry.skipped_line().text().empty());
   };
   const ColumnChoice* same_choice = nullptr;
   for (const ColumnChoice& entry : choices.choices()) {

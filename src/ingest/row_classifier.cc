@@ -245,7 +245,8 @@ RowKind RowClassifier::add_row(State& state, TextFields row, std::optional<uint3
 
 RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (const RowKind kind = match_header(row); kind != RowKind::kTransfer || is_exact_) return kind;
-  if (const RowKind kind = classify_known_labels(row); kind != RowKind::kTransfer) return kind;
+  if (const RowKind kind = classify_known_labels(row); kind != RowKind::kTransfer)
+    return kind == RowKind::kTrailer ? classify_trailer(row, state.counts) : kind;
   if (has_stray_delimiter(row)) return RowKind::kStrayDelimiter;
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
@@ -263,9 +264,9 @@ bool RowClassifier::has_transfer_ids(const TextFields& row) const {
 }
 
 RowKind RowClassifier::classify_known_labels(const TextFields& row) const {
-  // A control record has counts, sums or dates in place of the IDs.
-  const bool has_names_as_ids =
-      !profile_.has_digit_ids() && std::ranges::none_of(profile_.get_ids(row), has_digit);
+  // A control record has counts, sums or dates in place of the IDs. One letter may be a type of transfer.
+  const bool has_names_as_ids = trim_spaces(row[0]).size() == 1 && !profile_.has_digit_ids() &&
+                                std::ranges::none_of(profile_.get_ids(row), has_digit);
   if (profile_.has_record_codes() && is_control_record_code(trim_spaces(row[0])) && !has_transfer_ids(row) &&
       !has_names_as_ids)
     return RowKind::kTrailer;
@@ -295,6 +296,25 @@ RowKind RowClassifier::classify_known_labels(const TextFields& row) const {
   return RowKind::kDifferentHeader;
 }
 
+RowKind RowClassifier::classify_trailer(const TextFields& row, const TransferCounts& counts) {
+  const std::string_view code = trim_spaces(row[0]);
+  if (!profile_.has_record_codes() || code.size() != 1 || !is_control_record_code(code) ||
+      is_equal_ignoring_case(code, "H"))
+    return RowKind::kTrailer;
+  const auto has_account_form = [&](std::string_view id) {
+    return classify_id(id) == IdForm::kInteger
+               ? profile_.has_integer_ids()
+               : (get_id_shape(id) & profile_.get_shapes()) != 0 && !is_total_label(classify_label(id));
+  };
+  const auto states_count = [&](std::string_view field) {
+    return is_row_count(trim_spaces(field), counts, /*is_at_section_end=*/true);
+  };
+  return std::ranges::all_of(profile_.get_ids(row), has_account_form) &&
+                 std::ranges::none_of(row, states_count)
+             ? RowKind::kAmbiguous
+             : RowKind::kTrailer;
+}
+
 bool RowClassifier::is_exempt_from_labels(const SampleProfile::Endpoints& ids) const {
   // The account parser rejects or filters such a row.
   if (std::ranges::any_of(ids, [](std::string_view id) { return id.empty() || is_missing_value_marker(id); }))
@@ -317,8 +337,49 @@ RowKind RowClassifier::classify_unknown_labels(const TextFields& row, const Stat
       !profile_.is_known_id(ids[kSourceColumn], row))
     return RowKind::kTrailer;
   if (!profile_.has_digit_ids()) return classify_row_of_words(row, state);
-  if (has_unconfirmed_word(row, state.is_below_header)) return classify_unconfirmed_word(row, state);
-  return has_numbered_names(row) ? RowKind::kPossibleHeader : RowKind::kTransfer;
+  if (has_unconfirmed_word(row, state.is_below_header)) {
+    const RowKind kind = classify_unconfirmed_word(row, state);
+    if (kind != RowKind::kTransfer) return kind;
+  } else if (has_numbered_names(row)) {
+    return RowKind::kPossibleHeader;
+  }
+  return classify_plausible_names(row);
+}
+
+bool RowClassifier::lacks_account_id(const TextFields& row) const {
+  const auto ids = profile_.get_ids(row);
+  return !is_exact_ && profile_.lacks_account_id(ids) && !is_exempt_from_labels(ids) &&
+         std::ranges::none_of(ids, [&](std::string_view id) {
+           return !profile_.is_label_form(classify_id(id)) && profile_.is_known_id(id, row);
+         });
+}
+
+bool RowClassifier::is_confirmed_transfer(const TextFields& row,
+                                          const RowSource::EvidencePredicate& predicate) {
+  const auto ids = profile_.get_ids(row);
+  return query_evidence([&](const AccountEvidence& evidence) {
+    return evidence.is_confirmed_account(ids[0]) || evidence.is_confirmed_account(ids[1]) ||
+           (predicate && predicate(evidence));
+  });
+}
+
+RowKind RowClassifier::classify_plausible_names(const TextFields& row) {
+  if (!lacks_account_id(row)) return RowKind::kTransfer;
+  if (const auto column = profile_.get_number_column(); column && std::ranges::none_of(row, has_digit)) {
+    const std::string_view word = trim_spaces(row[*column]);
+    return word.empty() || is_missing_value_marker(word) ||
+                   is_confirmed_transfer(row, &AccountEvidence::has_words_as_numbers)
+               ? RowKind::kTransfer
+               : RowKind::kPossibleHeader;
+  }
+  const std::vector<double> values = profile_.list_possible_sums(row);
+  if (std::ranges::all_of(values, [](double value) { return value == 0; }) ||
+      is_confirmed_transfer(
+          row, [&](const AccountEvidence& evidence) { return evidence.excludes_long_sum(row, values); }))
+    return RowKind::kTransfer;
+  return query_evidence([&](const AccountEvidence& evidence) { return evidence.is_long_sum(row); })
+             ? RowKind::kAmbiguous
+             : RowKind::kTransfer;
 }
 
 bool RowClassifier::has_unconfirmed_word(const TextFields& row, bool is_below_header) {
@@ -327,7 +388,7 @@ bool RowClassifier::has_unconfirmed_word(const TextFields& row, bool is_below_he
                            profile_.is_label_form(classify_id(ids[1]))};
   if (is_exact_ || (!is_word[0] && !is_word[1]) || is_exempt_from_labels(ids)) return false;
   const bool is_loop = ids[0] == ids[1] && !is_below_header;
-  if (is_word[0] && is_word[1] && (!profile_.has_uniform_ids() || is_loop) && !profile_.lacks_number(row))
+  if (is_word[0] && is_word[1] && (!profile_.are_labels_unusual() || is_loop) && !profile_.lacks_number(row))
     return false;
   if (!is_word[kSourceColumn] &&
       try_parse_unsigned(ids[kSourceColumn]).value_or(UINT64_MAX) > file_row_count_max_)
@@ -477,8 +538,10 @@ bool RowClassifier::has_marked_column_value(const TextFields& row) const {
 MarkerKind RowClassifier::classify_marker(const TextFields& row) {
   if (is_commented_out(row)) return MarkerKind::kComment;
   // A program that numbers its rows writes no reference between them.
-  return has_digits_in_first_column_ && !has_marked_rows_ && profile_.has_row_numbers() &&
-                 try_parse_unsigned(trim_spaces(std::string_view(row[0]).substr(1)))
+  const auto number = try_parse_unsigned(trim_spaces(std::string_view(row[0]).substr(1)));
+  return number && has_digits_in_first_column_ && !has_marked_rows_ && profile_.has_row_numbers() &&
+                 query_evidence(
+                     [&](const AccountEvidence& evidence) { return evidence.could_be_row_number(*number); })
              ? MarkerKind::kAmbiguous
              : MarkerKind::kData;
 }
@@ -546,11 +609,19 @@ bool RowClassifier::is_subheader(const TextFields& row) const {
 RowKind RowClassifier::classify_last_row(const State& state, size_t position) {
   const RecentRow& row = state.recent_rows[position];
   const bool has_evidence = is_trailer(row.fields, row.counts, state, position, /*is_at_section_end=*/true);
-  if (has_evidence) return RowKind::kTrailer;
-  if (!has_unconfirmed_word(row.fields, /*is_below_header=*/false)) return RowKind::kTransfer;
+  if (has_evidence) return classify_trailer(row.fields, row.counts);
   // A closing balance is neither a sum of the rows nor larger than their amounts.
-  const auto is_balance = [](std::string_view id) { return has_word_suffix(id, {"balance", "saldo"}); };
-  return !has_all_numbers(row.fields) || std::ranges::any_of(profile_.get_ids(row.fields), is_balance) ||
+  const bool has_summary_name = std::ranges::any_of(profile_.get_ids(row.fields), [](std::string_view id) {
+    return has_word_suffix(id, {"balance", "saldo", "total", "totals", "summe"});
+  });
+  if (!has_unconfirmed_word(row.fields, /*is_below_header=*/false)) {
+    return has_summary_name && lacks_account_id(row.fields) && !is_confirmed_transfer(row.fields)
+               ? RowKind::kAmbiguous
+               : RowKind::kTransfer;
+  }
+  // A footer may have a date, as in "Exported by,jsmith,2026-01-06", so only an amount suggests a transfer.
+  const bool has_only_time = profile_.get_number_column() && profile_.get_summable_columns().empty();
+  return has_only_time || !has_all_numbers(row.fields) || has_summary_name ||
                  has_total_evidence(row.fields, TotalEvidence::kMagnitude)
              ? RowKind::kAmbiguous
              : RowKind::kTransfer;
@@ -658,9 +729,11 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
       return false;
   } else if (marker == TrailerMarker::kStrong) {
     if (is_unusual[kSourceColumn] || is_unusual[kTargetColumn] || states_any_count()) return true;
-    return known_count == 0 && !profile_.are_shapes_distinctive() && !needs_whole_file_ &&
-           !query_evidence(
-               [&](const AccountEvidence& evidence) { return evidence.is_inner_value(trim_spaces(row[0])); });
+    const bool is_record_of_names = profile_.has_record_codes() && !profile_.has_digit_ids();
+    return known_count == 0 && (!profile_.are_shapes_distinctive() || is_record_of_names) &&
+           !needs_whole_file_ && !query_evidence([&](const AccountEvidence& evidence) {
+             return evidence.is_inner_value(trim_spaces(row[0]));
+           });
   } else if (known_count == 2) {
     return false;
   } else if (marker == TrailerMarker::kWeak &&

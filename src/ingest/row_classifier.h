@@ -118,10 +118,19 @@ class RowClassifier {
                   std::vector<RowFinding>& findings);
   RowKind classify_row(const TextFields& row, const State& state);
   RowKind classify_known_labels(const TextFields& row) const;
+  // For a row with the evidence of a trailer. One letter, as in "T,41,6017", may also be a type of transfer.
+  RowKind classify_trailer(const TextFields& row, const TransferCounts& counts);
   bool is_exempt_from_labels(const SampleProfile::Endpoints& ids) const;
   RowKind classify_unknown_labels(const TextFields& row, const State& state);
   // Whether an ID is a word among IDs with digits, and no row of the file shows that it is an account.
   bool has_unconfirmed_word(const TextFields& row, bool is_below_header);
+  // For a row that passes for a transfer by its IDs, as in a file with many named accounts or mixed IDs. Such
+  // a file may have millions of these rows, so only evidence that does not arise by chance counts.
+  RowKind classify_plausible_names(const TextFields& row);
+  // Whether `row` has a word as an ID, and neither ID is typical or known.
+  bool lacks_account_id(const TextFields& row) const;
+  // Whether the file confirms an ID of `row` as an account, or else satisfies `predicate`.
+  bool is_confirmed_transfer(const TextFields& row, const RowSource::EvidencePredicate& predicate = nullptr);
   // For a row that has_unconfirmed_word.
   RowKind classify_unconfirmed_word(const TextFields& row, const State& state);
   // Whether a field of `row` outside the IDs has a value of its column, as no header does.

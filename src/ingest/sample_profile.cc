@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
 #include <numeric>
 
 #include "ingest/account_spelling.h"
@@ -18,6 +19,8 @@ constexpr size_t kIntegerShapeShift = 8;
 constexpr size_t kDistinctiveDigitCountMin = 4;
 // Fewer rows may share their letters by chance.
 constexpr size_t kPatternRowCountMin = 16;
+// In a column with missing values.
+constexpr size_t kNumberCountMin = 3;
 // Bounds the time of a scan for AccountEvidence.
 constexpr size_t kSummableColumnCountMax = 16;
 
@@ -140,6 +143,8 @@ SampleProfile::SampleProfile(const TextLayout& layout)
   has_uniform_ids_ =
       row_count - (has_digit_ids_ ? label_row_count : 0) > kBorderRowCountMax &&
       10 * std::ranges::max(counts_by_form) >= 9 * std::reduce(counts_by_form.begin(), counts_by_form.end());
+  are_labels_unusual_ =
+      has_uniform_ids_ || (typical_rows_.size() >= kPatternRowCountMin && label_row_count <= 1);
 }
 
 void SampleProfile::select_id_columns() {
@@ -165,14 +170,54 @@ void SampleProfile::select_number_column() {
           column, [&](std::string_view text) { return is_missing_value(text) || predicate(text); });
     };
     if (summable_columns_.size() < kSummableColumnCountMax && holds_for_values(try_parse_summand))
-      summable_columns_.push_back(column);
+      add_summable_column(column);
     if (!holds_for_values(is_number) || (!layout_.header.empty() && is_number(layout_.header[column])))
       continue;
-    const bool has_missing_values = !holds_for_column(column, is_number);
+    const size_t missing_count = std::ranges::count_if(
+        typical_rows_, [&](const TextFields* row) { return is_missing_value(trim_spaces((*row)[column])); });
+    // A few values may be notes that start with a digit.
+    if (missing_count > 0 &&
+        (2 * missing_count > typical_rows_.size() || typical_rows_.size() - missing_count < kNumberCountMin))
+      continue;
+    const bool has_missing_values = missing_count > 0;
     if (number_column_ && (has_missing_values || !has_missing_numbers_)) continue;
     number_column_ = column;
     has_missing_numbers_ = has_missing_values;
   }
+}
+
+void SampleProfile::add_summable_column(uint32_t column) {
+  summable_columns_.push_back(column);
+  for (size_t reading = 0; reading < kSummandReadingCount; ++reading) {
+    double magnitude_max = 0;
+    // Such a column exceeds its sample in every later row, which would each need a scan of the file.
+    bool is_counter = typical_rows_.size() >= kPatternRowCountMin;
+    for (const TextFields* row : typical_rows_) {
+      const std::string_view field = trim_spaces((*row)[column]);
+      const double magnitude = std::abs(list_summand_readings(field)[reading].value_or(0));
+      is_counter &= try_parse_unsigned(field) && (magnitude > magnitude_max || row == typical_rows_[0]);
+      magnitude_max = std::max(magnitude_max, magnitude);
+    }
+    long_sum_thresholds_.push_back(is_counter ? HUGE_VAL : kLongSumRatioMin * magnitude_max);
+  }
+}
+
+std::vector<double> SampleProfile::list_possible_sums(const TextFields& row) const {
+  std::vector<double> values;
+  for (const uint32_t column : summable_columns_) {
+    for (const std::optional<double>& reading : list_summand_readings(trim_spaces(row[column]))) {
+      const double value = reading.value_or(0);
+      values.push_back(std::abs(value) > long_sum_thresholds_[values.size()] ? value : 0);
+    }
+  }
+  return values;
+}
+
+bool SampleProfile::lacks_account_id(const Endpoints& ids) const {
+  const bool is_source_label = is_label_form(classify_id(ids[kSourceColumn]));
+  const bool is_target_label = is_label_form(classify_id(ids[kTargetColumn]));
+  if (is_source_label == is_target_label) return is_source_label;
+  return !is_typical_id(ids[is_source_label ? kTargetColumn : kSourceColumn]);
 }
 
 bool SampleProfile::lacks_number(const TextFields& row) const {

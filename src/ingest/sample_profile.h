@@ -78,13 +78,18 @@ class SampleProfile {
            });
   }
 
-  // A column that is no endpoint, and whose typical values are numbers or times, or are missing. One without
-  // missing values is preferred.
+  // A column that is no endpoint, and whose typical values are numbers or times, apart from at most half
+  // that are missing. One without missing values is preferred.
   std::optional<uint32_t> get_number_column() const { return number_column_; }
   // Whether the number column of `row` has no digit, and no missing value like those of the typical rows.
   bool lacks_number(const TextFields& row) const;
   // The columns of numbers whose values can be added.
   const std::vector<uint32_t>& get_summable_columns() const { return summable_columns_; }
+  // The numbers of `row` by summable column and reading, with 0 for each that the sample shows to be no long
+  // sum.
+  std::vector<double> list_possible_sums(const TextFields& row) const;
+  // Whether an ID has the form of a label, and the other one has too or is no typical ID.
+  bool lacks_account_id(const Endpoints& ids) const;
   // Whether the first column is no endpoint, and mostly holds consecutive integers.
   bool has_row_numbers() const;
   // Whether the first column is no endpoint, and has the codes of detail and control records.
@@ -98,6 +103,8 @@ class SampleProfile {
   bool has_spaces_in_ids() const { return has_spaces_in_ids_; }
   // Whether there are several rows, and nearly all their IDs have one form.
   bool has_uniform_ids() const { return has_uniform_ids_; }
+  // Whether the IDs are uniform, or there are many rows and at most one has a label.
+  bool are_labels_unusual() const { return are_labels_unusual_; }
   // The shapes that an account may have: all of them, unless the IDs are uniform.
   ShapeSet get_account_shapes() const { return has_uniform_ids_ ? shapes_ : ~ShapeSet{0}; }
   // Of the typical rows.
@@ -115,6 +122,7 @@ class SampleProfile {
  private:
   void select_id_columns();
   void select_number_column();
+  void add_summable_column(uint32_t column);
   std::vector<std::vector<const TextFields*>> list_sections();
   void add_section(std::span<const TextFields* const> rows, bool is_first);
   bool has_label(const TextFields& row) const;
@@ -128,10 +136,12 @@ class SampleProfile {
   boost::unordered_flat_map<std::string_view, const TextFields*> row_by_id_;
   std::optional<uint32_t> number_column_;
   std::vector<uint32_t> summable_columns_;
+  std::vector<double> long_sum_thresholds_;  // by summable column and reading
   bool has_missing_numbers_ = false;
   bool has_record_codes_ = false;
   bool has_digit_ids_ = false;
   bool has_uniform_ids_ = false;
+  bool are_labels_unusual_ = false;
   bool has_phrase_ids_ = false;
   bool has_spaces_in_ids_ = false;
   ShapeSet shapes_ = 0;

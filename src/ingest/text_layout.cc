@@ -47,7 +47,13 @@ bool resembles_column_numbers(const TextFields& row, std::span<const std::string
 bool has_other_record_type(const TextFields& row, const TextLayout& layout, const SampleProfile& profile) {
   const auto number_column = profile.get_number_column();
   const std::string_view number = number_column ? trim_spaces(row[*number_column]) : std::string_view();
-  if (starts_like_name(number) && !is_value_field(number) && !is_missing_value_marker(number)) return true;
+  // A column of references may hold a word in a transfer too.
+  const bool has_account_ids = std::ranges::all_of(profile.get_ids(row), [&](std::string_view id) {
+    return is_value_field(id) && profile.is_typical_id(id);
+  });
+  if (starts_like_name(number) && !is_value_field(number) && !is_missing_value_marker(number) &&
+      !has_account_ids)
+    return true;
   const std::string_view code = trim_spaces(row[0]);
   if (is_endpoint_column(0, layout) || profile.get_typical_rows().empty()) return false;
   const std::string_view usual_code = trim_spaces(profile.get_typical_rows()[0]->front());
@@ -58,6 +64,27 @@ bool has_other_record_type(const TextFields& row, const TextLayout& layout, cons
                                   : type && *type <= 1 && type < try_parse_unsigned(usual_code);
   return is_header_code &&
          profile.holds_for_column(0, [&](std::string_view value) { return value == usual_code; });
+}
+
+// Whether the skipped `row`, whose IDs are not both typical, could be a transfer nevertheless.
+bool has_transfer_form(const TextFields& row, const SampleProfile& profile) {
+  const auto ids = profile.get_ids(row);
+  const auto is_known = [&](std::string_view id) { return profile.is_known_id(id, row); };
+  const auto is_typical = [&](std::string_view id) { return has_digit(id) && profile.is_typical_id(id); };
+  if (find_usual_role(ids[kSourceColumn]) && find_usual_role(ids[kTargetColumn])) return false;
+  const auto number_column = profile.get_number_column();
+  const bool has_number = number_column && has_digit(row[*number_column]);
+  if (std::ranges::count(ids, IdForm::kInteger, classify_id) == 2) {
+    // Otherwise it may be a size line.
+    return has_number && profile.are_shapes_distinctive() && std::ranges::any_of(ids, is_known);
+  }
+  // A header record has a date or a code, such as "HDR20260105", in place of an ID.
+  if (profile.has_digit_ids() && std::ranges::any_of(ids, [&](std::string_view id) {
+        return has_digit(id) && (get_id_shape(id) & profile.get_account_shapes()) == 0;
+      }))
+    return false;
+  return std::ranges::any_of(ids, is_known) ||
+         (number_column ? has_number : !profile.has_digit_ids() || std::ranges::all_of(ids, is_typical));
 }
 
 class LayoutSelector {
@@ -139,9 +166,10 @@ class LayoutSelector {
       const std::string_view line = get_first_line(rest);
       const TextFields row = split_fields(line, layout.dialect);
       if (row.size() != layout.column_count || starts_with_comment_marker(line)) continue;
-      if (has_other_record_type(row, layout, profile)) continue;
       const auto ids = profile.get_ids(row);
-      SkippedRow skipped_row{std::string(line), {ids.begin(), ids.end()}, {}};
+      SkippedRow& skipped_row =
+          layout.last_skipped_row.emplace(SkippedRow{std::string(line), {ids.begin(), ids.end()}, {}});
+      if (std::ranges::count(ids, "") > 0 || has_other_record_type(row, layout, profile)) continue;
       std::ranges::copy_if(skipped_row.ids, std::back_inserter(skipped_row.names), [](std::string_view id) {
         return !id.empty() && (!has_digit(id) || starts_like_name(id)) && !find_usual_role(id);
       });
@@ -149,13 +177,9 @@ class LayoutSelector {
       const auto is_known = [&](std::string_view id) { return profile.is_known_id(id, row); };
       if ((are_numbered_names(ids) || !std::ranges::all_of(ids, is_typical)) &&
           std::ranges::none_of(skipped_row.names, is_known)) {
-        const auto number_column = profile.get_number_column();
-        skipped_row.has_transfer_form =
-            std::ranges::count(ids, "") == 0 &&
-            (std::ranges::any_of(ids, is_known) ||
-             (number_column ? has_digit(row[*number_column]) : !profile.has_digit_ids()));
+        skipped_row.has_transfer_form = has_transfer_form(row, profile);
         if (!skipped_row.names.empty() && layout.skipped_rows.size() < kExaminedLineCountMax)
-          layout.skipped_rows.push_back(std::move(skipped_row));
+          layout.skipped_rows.push_back(skipped_row);
         continue;
       }
       const auto rows =

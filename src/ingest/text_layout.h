@@ -33,7 +33,8 @@ struct TextLayout {
   std::vector<TextFields> sample_rows;         // the first few with `column_count` fields
   std::vector<std::string> leading_comments;   // above the data; only those that name both endpoints
   std::optional<SizeLine> possible_size_line;  // the first row
-  std::vector<SkippedRow> skipped_rows;
+  std::vector<SkippedRow> skipped_rows;        // those with names
+  std::optional<SkippedRow> last_skipped_row;
 };
 
 // The error for a skipped `line`. `evidence` is a phrase that follows "which".

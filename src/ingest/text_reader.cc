@@ -158,10 +158,9 @@ class TextReader : public RowReader, private RowSource {
                                              layout_->column_count, layout_->columns);
     if (spec_.skip_lines() == 0) return choice;
     SkippedLine& line = *choice.mutable_skipped_line();
-    for (const SkippedRow& row : layout_->skipped_rows) {
-      if (!row.has_transfer_form) continue;
-      line.set_text(row.line);
-      line.set_source(row.ids[kSourceColumn]);
+    if (const auto& row = layout_->last_skipped_row) {
+      if (row->has_transfer_form) line.set_text(row->line);
+      line.set_source(row->ids[kSourceColumn]);
     }
     return choice;
   }

@@ -67,7 +67,7 @@ AMBIGUOUS_FILES = {
     ),
     "last_transfer_with_trailer_code": (
         "kind,src,dst\n" + format_rows(RING, "D,{},{}\n") + "T,41,6017\n",
-        *((), 302, EXACT_IDS),
+        *(SKIP_ROW, 302, EXACT_IDS),
         [*RING, ("41", "6017")],
     ),
     "short_last_id_without_line_end": (

@@ -52,6 +52,100 @@ TEST_F(TextEvidenceTest, KeepsNamedAccountsWhoseAmountIsASumByChance) {
                  ""));
 }
 
+TEST_F(TextEvidenceTest, FindsHeadersAndTotalsAmongManyNamedAccounts) {
+  const std::string rows = format_path("{},{},5.00\n", 0, 300);
+  std::string text = "src,dst,amount\n" + rows;
+  for (const char* name : {"CASH", "FEES", "ATM", "PAYROLL", "TAX", "INTEREST", "SUSPENSE", "CARDS"})
+    text += fmt::format("{},100000,5.00\n", name);
+  expect_refusal(text + "an,von,betrag\n" + rows, "could be a header");
+  expect_refusal(text + "Delsumma,EUR,1540.00\n" + rows, "line 310: the row");
+  expect_refusal(text + "Delsumma,EUR,1540.03\n" + rows, "line 310: the row");
+  expect_refusal(text + "Closing balance,EUR,3.00\n", "line 310: the row");
+  for (const char* row :
+       {"Shell,Total,9000.00\n", "CASH,BANK,1540.00\n", "CASH,BANK,pending\n", "ann,bob,\n"})
+    EXPECT_EQ(count_edges(text + row + rows), 309) << row;
+  EXPECT_EQ(count_edges(text + "ann,bob,9000.00\n"), 309);
+}
+
+TEST_F(TextEvidenceTest, FindsHeadersAndTotalsAmongMixedIds) {
+  const std::string rows = format_path("{},DE89370400{},5.00\n", 0, 300);
+  const std::string text = "src,dst,amount\n" + rows;
+  expect_refusal(text + "Delsumma,EUR,1500.00\n" + rows, "line 302: the row");
+  EXPECT_EQ(count_edges(text + "CASH,SUSPENSE,12.50\n" + rows), 301);
+  const std::string pairs = format_path("{},DE89370400{}\n", 0, 300);
+  expect_refusal("src,dst\n" + pairs + "an,von\n" + pairs, "could be a header");
+}
+
+TEST_F(TextEvidenceTest, FindsSubtotalsBesideAnInexactOne) {
+  for (const int inexact_index : {0, 3}) {
+    std::string text = "src,dst,amount\n";
+    for (int index = 0; index < 12; ++index) {
+      text += format_path("{},{},5.00\n", 4 * index, 4 * index + 4);
+      text += index == inexact_index ? "Delsumma,SEK,23.00\n" : "Delsumma,SEK,20.00\n";
+    }
+    expect_refusal(text + "100000,100002,5.00\n", "could be a trailer, a subtotal");
+  }
+}
+
+TEST_F(TextEvidenceTest, FindsASumInEitherReadingOfThePoint) {
+  const std::string rows = format_path("{};{};13.094\n", 0, 100) + format_path("{};{};911\n", 100, 110);
+  const std::string text = "src;dst;amount\n" + rows;
+  for (const char* sum : {"1.318.510", "10419.400"})
+    expect_refusal(fmt::format("{}Delsumma;Maj;{}\n{}", text, sum, rows), "line 112: the row");
+  EXPECT_EQ(count_edges(text + "CASH;SUSPENSE;1.318.000\n" + rows), 111);
+}
+
+TEST_F(TextEvidenceTest, FindsAControlRecordAmongNames) {
+  const std::string text = "type,src,dst,amount\n" + format_path("D,ann,bob,5\nD,bob,cy,5\n", 0, 20);
+  for (const char* row : {"TRAILER,ACME,EUR,200\n", "T,ACME,EUR,40\n", "HDR,ACME,EUR,1\nD,ann,bob,5\n"})
+    expect_remedy(text + row, "resembles a trailer", "max_rejected_rows: 1", "ann>bob bob>cy");
+  expect_refusal(text + "T,ACME,EUR,200\n", "or else remove it", "max_rejected_rows: 9");
+  EXPECT_EQ(count_edges(text + "T,cy,ann,5\n"), 3);
+}
+
+TEST_F(TextEvidenceTest, KeepsARowWhoseNoteIsAWord) {
+  EXPECT_EQ(count_edges("from,to,note\nann,bob,\nbob,cy,2nd payment\ncy,ann,\ndan,eve,gift\n"), 4);
+}
+
+TEST_F(TextEvidenceTest, KeepsNamedAccountsWhoseRowNumberIsOutOfOrder) {
+  const std::string text = "id,src,dst,amount\n" + format_path("{2},{0},{1},5.00\n", 0, 38) +
+                           "40,100000,100002,5.00\n37,100000,100003,5.00\n40,CASH,SUSPENSE,5.00\n";
+  EXPECT_EQ(count_edges(text), 41);
+  EXPECT_EQ(count_edges(text + format_path("{2},{0},{1},5.00\n", 41, 50)), 50);
+}
+
+TEST_F(TextEvidenceTest, KeepsAMarkedReferenceOutsideTheRowNumbers) {
+  EXPECT_EQ(count_edges("id,src,dst\n" + format_path("{2},{0},{1}\n", 0, 20) + "#88213,100000,100002\n" +
+                        format_path("{2},{0},{1}\n", 21, 40)),
+            40);
+}
+
+TEST_F(TextEvidenceTest, SkipsTheSameKindOfLineInAllFiles) {
+  const auto count_part_edges = [&](const std::string& first_text, const std::string& second_text) {
+    write_file("parts/a", first_text);
+    write_file("parts/b", second_text);
+    return std::ranges::count(read_edges(directory.get_path() / "parts",
+                                         "skip_lines: 1 header: false source_column: '1' target_column: '2'"),
+                              '>');
+  };
+  const std::string rows = format_path("{},{},5.00\n", 0, 40);
+  const std::string text = "von,an,betrag\n" + rows;
+  EXPECT_EQ(count_part_edges(text, "von,an,betrag\nCASH,100000,5.00\n"), 41);
+  EXPECT_EQ(count_part_edges("von,an\n" + format_path("{},{}\n", 0, 40),
+                             "von,an\n" + format_path("{},FEES\n", 0, 40)),
+            80);
+  EXPECT_EQ(count_part_edges("HDR20260105,BANKA,40\n" + rows, "HDR20260106,BANKA,40\n" + rows), 40);
+  EXPECT_EQ(count_part_edges(text, "AB5,,\n" + format_path("AB{2},AB{2}0,5.00\n", 0, 40)), 80);
+  for (const std::string& second_text :
+       {"12345,100005,5.00\n" + rows, "CASH,100005,5.00\n" + rows, "100000,100002,manual\n" + rows})
+    EXPECT_THAT([&] { count_part_edges(text, second_text); }, throws_bad_input("applies to every file"));
+  EXPECT_THAT(
+      [&] {
+        count_part_edges("von,an\nacc2,acc3\nacc3,acc1\n", "acc1,acc2\nacc4,acc5\nacc5,acc6\nacc6,acc4\n");
+      },
+      throws_bad_input("applies to every file"));
+}
+
 TEST_F(TextEvidenceTest, RefusesAMarkedRowNumberAndKeepsAMarkedReference) {
   const auto make_text = [](std::string_view row_format) {
     return fmt::format("id,src,dst\n{}#21,100000,100002\n{}", format_path(row_format, 0, 20),
@@ -71,7 +165,8 @@ TEST_F(TextEvidenceTest, KeepsSmallGraphsOfNumberedAccounts) {
 }
 
 TEST_F(TextEvidenceTest, ReadsAnEscapedLineEndAsAnInvisibleCharacter) {
-  for (const std::string suffix : {"_x000D_", "_x000d_", "\\r", "^M"}) {
+  for (const std::string suffix :
+       {"_x000D_", "_x000d_", "\\r", "^M", "_x000A_", "_x000D__x000D_", "\\r\\n"}) {
     expect_remedy(fmt::format("src,dst\n1,2{0}\n2,3{0}\n3,1\n", suffix), "--ids normalized",
                   "ids: 'normalized'", "1>2 2>3 3>1");
     expect_remedy(fmt::format("src,dst\n1,2\n2,{}\n", suffix), "is empty", "max_rejected_rows: 1", "1>2");
