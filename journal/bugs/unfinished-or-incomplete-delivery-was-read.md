@@ -35,8 +35,8 @@ other files settle it:
 A further review found such complete sets still refused if two parts shared a second, or if the numbers were padded or followed `part`. Incomplete
 sets of one count now complete each other; a writer's names must then differ only in digits that include a time of day. Any count from 1900 on had
 passed as a year, which hid a gap in `-of-4096`, and `24h_1_of_3` and `end_of_day_1_of_3` had passed as periods. The same review found `000001_0.6eF5b5dA` read, for lack
-of an extension, and two valid cases refused: a part that was moved to another selected directory, and a deleted part without bytes beside `_SUCCESS`.
-A part that was both renamed and compressed is still refused until its checksum file is removed: only decompressing it whole would show its size.
+of an extension, and three valid cases refused: a part that was moved to another selected directory, one that was renamed and compressed, and a deleted
+part without bytes. The last passes only beside `_SUCCESS`, since a writer that has just started leaves the same checksum file.
 
 The scan for markers ended at the first inaccessible hidden entry, and now skips it. A node judged from its own files alone whether an excluded directory
 has a time column. For node-local input that no longer excuses an empty or an outdated file; the stated files already reveal a missing one.

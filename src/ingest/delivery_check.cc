@@ -20,6 +20,7 @@
 #include "ingest/field_text.h"
 #include "ingest/file_format.h"
 #include "ingest/glob_pattern.h"
+#include "ingest/input_stream.h"
 #include "ingest/part_names.h"
 #include "ingest/partition_path.h"
 #include "ingest/row_reader.h"
@@ -45,9 +46,13 @@ bool try_remove_random_suffix(std::string& name) {
   constexpr size_t kSuffixBytes = 9;
   const size_t index = name.find_last_not_of("0123456789abcdefABCDEF");
   if (index == name.npos || index + kSuffixBytes != name.size() || name[index] != '.') return false;
-  // A name without an extension, such as Hive's "000001_0", needs both letter cases in its suffix.
-  if (name.find('.') == index && (index == 0 || name.find_first_of("abcdef", index) == name.npos ||
-                                  name.find_first_of("ABCDEF", index) == name.npos))
+  // Without an extension, a suffix in one letter case counts only after a part name of Hive or Hadoop.
+  const bool is_part_name =
+      name.starts_with("part-") ||
+      (index > 0 && name.find_first_not_of("0123456789_") == index && name.find('_') < index);
+  if (name.find('.') == index && !is_part_name &&
+      (index == 0 || name.find_first_of("abcdef", index) == name.npos ||
+       name.find_first_of("ABCDEF", index) == name.npos))
     return false;
   name.erase(index);
   return true;
@@ -163,7 +168,7 @@ PartSignature compute_part_signature(InputFileSystem& file_system, const ListedF
 class RenamedParts {
  public:
   RenamedParts(InputFileSystem& file_system, const std::map<std::string, ListedFile>& files)
-      : file_system_(file_system) {
+      : file_system_(file_system), files_(files) {
     for (const auto& [path, file] : files) unread_files_.emplace(compute_checksum_file_size(file), &file);
   }
 
@@ -171,17 +176,40 @@ class RenamedParts {
     while (!signatures_.extract(signature)) {
       const auto entry = unread_files_.extract(signature.first);
       if (!entry) return false;
-      // Parts of one table may start alike, so a file with a checksum file of its own is no candidate.
-      const std::string& path = entry.mapped()->path();
-      const std::string checksum_path = fmt::format("{}/.{}.crc", get_parent_path(path), get_file_name(path));
-      if (file_system_.get_info(checksum_path).type == FileType::NotFound)
+      if (!has_checksum_file(entry.mapped()->path()))
         signatures_.insert(compute_part_signature(file_system_, *entry.mapped()));
     }
     return true;
   }
 
+  // For a part that was also compressed. Its size is then unknown, so only its own directory counts.
+  bool try_match_compressed_part(const std::string& directory, const PartSignature& signature) {
+    const auto [checksums, is_new] = decompressed_checksums_.try_emplace(directory);
+    for (auto entry = files_.lower_bound(directory + '/');
+         is_new && entry != files_.end() && entry->first.starts_with(directory + '/'); ++entry) {
+      const auto& [path, file] = *entry;
+      if (get_parent_path(path) != directory || !is_compressed_text(get_file_format(path)) ||
+          file.size() == 0 || has_checksum_file(path) || has_checksum_file(path.substr(0, path.rfind('.'))))
+        continue;
+      Buffer chunk;
+      InputStream(file_system_.open_file(file), path, 0, file.size()).try_append(chunk, kChecksumChunkBytes);
+      boost::crc_32_type checksum;
+      checksum.process_bytes(chunk.data(), chunk.size());
+      checksums->second.insert(checksum.checksum());
+    }
+    return !checksums->second.extract(signature.second).empty();
+  }
+
  private:
+  // Parts of one table may start alike, so a file with a checksum file of its own is no candidate.
+  bool has_checksum_file(const std::string& path) const {
+    const std::string checksum_path = fmt::format("{}/.{}.crc", get_parent_path(path), get_file_name(path));
+    return file_system_.get_info(checksum_path).type != FileType::NotFound;
+  }
+
   InputFileSystem& file_system_;
+  const std::map<std::string, ListedFile>& files_;
+  std::map<std::string, std::multiset<uint32_t>> decompressed_checksums_;  // of first chunks, by directory
   std::multimap<uint64_t, const ListedFile*> unread_files_;  // by the size of their checksum files
   std::multiset<PartSignature> signatures_;
 };
@@ -261,7 +289,7 @@ std::optional<std::string> find_final_name(const std::string& name) {
     // Eight digits are a date, and "part.7.6ef5b5da" has no extension in front of its hash.
     std::string final_name = name;
     if (!try_remove_random_suffix(final_name) || try_parse_unsigned(name.substr(final_name.size() + 1)) ||
-        (has_hash_suffix(name) && has_digit(final_name.substr(final_name.rfind('.')))))
+        (has_hash_suffix(name) && has_digit(std::filesystem::path(final_name).extension().native())))
       return std::nullopt;
     return final_name;
   }
@@ -523,7 +551,9 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
       // The part of a finished writer had no bytes.
       if (signature && signature->first == kChecksumHeaderBytes && markers.contains("_SUCCESS")) continue;
       if (!renamed_parts) renamed_parts.emplace(file_system_, files);
-      if (signature && renamed_parts->try_match_part(*signature)) continue;
+      if (signature && (renamed_parts->try_match_part(*signature) ||
+                        renamed_parts->try_match_compressed_part(directory, *signature)))
+        continue;
       throw Error(
           ErrorCode::kInvalidInput,
           "{}: the file is missing, although its checksum file {} exists; complete the delivery, remove "

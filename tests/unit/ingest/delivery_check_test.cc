@@ -8,6 +8,7 @@
 
 #include "ingest/input_spec.h"
 #include "unit/ingest/table_fixture.h"
+#include "unit/ingest/text_fixture.h"
 
 namespace roundtrip {
 namespace {
@@ -285,6 +286,11 @@ TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   EXPECT_EQ(ingest_files().edges.size(), 2);
   std::filesystem::rename(path.parent_path() / "transfers.csv", write_file("moved.csv", ""));
   EXPECT_EQ(list_path(".").files_size(), 2);
+  write_file("in/transfers.csv.gz", compress_text(arrow::Compression::GZIP, kSecondPart));
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+  write_file("in/transfers.csv.gz", compress_text(arrow::Compression::GZIP, "src,dst\n3,1\n"));
+  expect_refusal("b.csv: the file is missing");
+  remove_path("in/transfers.csv.gz");
   write_file("in/transfers.csv", "src,dst\n3,1\n");
   for (const char* pattern : {"in", "in/*.csv"}) expect_refusal("b.csv: the file is missing", pattern);
   EXPECT_EQ(ingest_files("in/a.csv").edges.size(), 1);
@@ -309,8 +315,14 @@ TEST_F(DeliveryCheckTest, RefusesATemporaryNameWithoutAnExtension) {
   write_file("in/000000_0", kFirstPart);
   write_file("in/part.6ef5b5da", kSecondPart);
   EXPECT_EQ(list_path("in").files_size(), 2);
-  write_file("in/000001_0.6eF5b5dA", kSecondPart);
-  expect_refusal("000001_0 is still being written");
+  for (const char* name :
+       {"in/000001_0.6eF5b5dA", "in/000001_0.6ef5b5da", "in/part-r-00001.6EF5B5DA", "in/day.6eF5b5dA"}) {
+    write_file(name, kSecondPart);
+    expect_refusal("is still being written");
+    remove_path(name);
+  }
+  for (const char* name : {"hashed/part-0.6ef5b5da", "hashed/part-1.0c1d22f7"}) write_file(name, kFirstPart);
+  EXPECT_EQ(list_path("hashed").files_size(), 2);
 }
 
 TEST_F(DeliveryCheckTest, RefusesALeftoverPartWithAnotherHash) {
