@@ -20,7 +20,9 @@ amount is by chance the sum of the first three, and none of 400 more.
 |---|---|
 | `CASH,SUSPENSE` in a file of two columns with numeric IDs, where no other row has either name | The later header `an,von`, below which every edge would be reversed |
 | `100000,77` without a line end among IDs of six digits, also in a compressed file | `100000,771234`, cut off by a failed writer in front of `gzip` |
+| A last transfer `T,41,6017` of the type `T`, below rows of the type `D` | A trailer with a batch number and a sum |
 
+`tests/cluster/test_known_text_issues.py` has the three valid files as expected failures.
 Only the row's own file is searched for the names. Another file could confirm them, but the readers of different files exchange no IDs.
 
 **Tests.** The scenarios `NamedAccounts...`, `CompaniesNamedLikeTotals` and `ClosingBalance` of `TextVerdictPropertyTest`;

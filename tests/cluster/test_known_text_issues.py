@@ -1,17 +1,28 @@
 """The README's known issues of delimited text. Each case is expected to fail until it is read correctly."""
 
-from tests.cluster.jobs import create_job_name
+import pytest
+
 from tests.cluster.test_known_issues import mark_known_issue
-from tests.harness.oracle import check_fields
+from tests.cluster.test_text_rows import AMBIGUOUS_FILES, SKIP_LINE, check_graph, submit_file
+
+
+@mark_known_issue("the transfer has the form of a later header, a trailer or a cut row")
+@pytest.mark.parametrize(
+    "name",
+    ["named_accounts_without_amount", "last_transfer_with_trailer_code", "short_last_id_without_line_end"],
+)
+def test_ambiguous_transfer_is_read_by_default(jobs, tmp_path, name):
+    content, *_, edges = AMBIGUOUS_FILES[name]
+    result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
+    assert result.exit_code == 0, result
+    check_graph(result, edges)
 
 
 @mark_known_issue("a first transfer between two names that no other row has looks like a header")
 def test_skip_lines_drops_no_transfer_between_names(jobs, tmp_path):
-    path = tmp_path / "transfers.csv"
-    path.write_text("ann,bob\ncy,dan\ndan,eve\neve,cy\n")
-    arguments = [path, "--skip-lines", "1", "--job", create_job_name(), "--wait", "--json"]
-    result = jobs.client.run("submit", *arguments, expected_exit_code=None)
+    content = "ann,bob\ncy,dan\ndan,eve\neve,cy\n"
+    result = submit_file(jobs, tmp_path, content, SKIP_LINE, expected_exit_code=None)
     if result.exit_code == 2:
         return
     assert result.exit_code == 0, result
-    check_fields(result.parse_json(), {"account_count": 5, "edge_count": 4})
+    check_graph(result, [line.split(",") for line in content.splitlines()])

@@ -1,5 +1,6 @@
 """A text row that resembles a transfer is read exactly, or refused with a remedy for the right graph."""
 
+import functools
 import gzip
 
 import pytest
@@ -110,16 +111,17 @@ INVALID_FILES = {
 }
 
 
+def submit_file(jobs, directory, content, options, expected_exit_code):
+    is_compressed = isinstance(content, bytes)
+    path = directory / ("transfers.csv.gz" if is_compressed else "transfers.csv")
+    path.write_bytes(content if is_compressed else content.encode())
+    arguments = [path, *options, "--job", create_job_name(), "--wait", "--json"]
+    return jobs.client.run("submit", *arguments, expected_exit_code=expected_exit_code)
+
+
 @pytest.fixture
 def submit_content(jobs, tmp_path):
-    def submit_job(content, options, expected_exit_code):
-        is_compressed = isinstance(content, bytes)
-        path = tmp_path / ("transfers.csv.gz" if is_compressed else "transfers.csv")
-        path.write_bytes(content if is_compressed else content.encode())
-        arguments = [path, *options, "--job", create_job_name(), "--wait", "--json"]
-        return jobs.client.run("submit", *arguments, expected_exit_code=expected_exit_code)
-
-    return submit_job
+    return functools.partial(submit_file, jobs, tmp_path)
 
 
 def check_graph(result, edges):
