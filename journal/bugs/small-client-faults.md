@@ -8,4 +8,4 @@
 | `component '' A B` took `A` as the job, and `delete ''` exited with 4 | The parser skipped the empty argument; both now exit with 2 | `test_empty_job_name_is_refused` |
 | `export --components-only` exited with 5 for an unreachable segment | It required segments that it does not read | `test_export_of_components_needs_no_segment` |
 | The page's `#latest` could show a job that lost its name in a restore | It lacked the API's rule | `test_link_shows_only_the_job_that_it_names` |
-| `NoSuchBucket` on a later page ended an S3 listing as if it were complete | It now does so only on the first page | `test_missing_bucket_on_a_later_page_does_not_shorten_the_listing` |
+| `NoSuchBucket` on a later page ended an S3 listing as if it were complete | It now does so only before any page of the bucket has been listed | `test_missing_bucket_on_a_later_page_does_not_shorten_the_listing` |

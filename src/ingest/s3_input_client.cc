@@ -266,10 +266,12 @@ void S3InputClient::list_pages(const std::string& prefix, int key_count_max,
     const auto outcome = send_until_whole(
         request, [this](const auto& sent) { return client_->ListObjectsV2(sent); },
         [](const auto&, int64_t body_bytes) { return body_bytes > 0; });
+    // After any page of the bucket, an empty result would omit a part of the input.
     if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET &&
-        !request.ContinuationTokenHasBeenSet())
+        !has_listed_page_)
       return;
     check_read_status(convert_outcome(outcome, "ListObjectsV2"), prefix);
+    has_listed_page_ = true;
     const model::ListObjectsV2Result& page = outcome.GetResult();
     std::vector<PathInfo> entries;
     for (const model::Object& object : page.GetContents()) {

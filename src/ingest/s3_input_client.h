@@ -45,6 +45,7 @@ class S3InputClient {
   std::shared_ptr<Aws::S3::S3Client> client_;
   mutable ListedFile last_found_object_;
   mutable std::optional<bool> is_listing_denied_;
+  mutable bool has_listed_page_ = false;
 };
 
 }  // namespace roundtrip

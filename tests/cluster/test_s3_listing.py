@@ -265,10 +265,15 @@ def test_refusal_after_ingest_is_a_deletion_only_without_the_permission_to_list(
 def test_missing_bucket_on_a_later_page_does_not_shorten_the_listing(jobs, server):
     server.objects = {"in/a.csv": PATH_ROWS, "in/day/b.csv": CYCLE_ROWS}
     server.empty_page_prefixes, server.error_code = {"in/day/"}, "NoSuchBucket"
-    # Every listing of the prefix has an empty first page, and then a second request.
-    statuses = itertools.cycle((None, 404))
+    server.later_page_status = 404
+    assert "NoSuchBucket" in jobs.expect_rejection(PREFIX)
+
+
+def test_missing_bucket_in_a_subdirectory_does_not_shorten_the_listing(jobs, server):
+    server.objects = {"in/a.csv": PATH_ROWS, "in/day/b.csv": CYCLE_ROWS}
+    server.error_code = "NoSuchBucket"
     server.on_request = lambda operation, key: (
-        next(statuses) if (operation, key) == (LIST_OPERATION, "in/day/") else None
+        404 if (operation, key) == (LIST_OPERATION, "in/day/") else None
     )
     assert "NoSuchBucket" in jobs.expect_rejection(PREFIX)
 

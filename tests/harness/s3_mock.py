@@ -23,6 +23,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         self.objects: dict[str, bytes] = {}
         # The first listing page of these prefixes is truncated and has no key.
         self.empty_page_prefixes: set[str] = set()
+        # The HTTP status of an error for every listing request that has a continuation token.
+        self.later_page_status: int | None = None
         # Appended to the ETags of listings.
         self.listed_etag_suffix = ""
         # Gets the operation (GET, HEAD or LIST_OPERATION) and the key or prefix before each request is
@@ -92,7 +94,8 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         path, _, query_string = self.path.partition("?")
         key, query = unquote(path).removeprefix("/").partition("/")[2], dict(parse_qsl(query_string))
         operation = self.command if key else LIST_OPERATION
-        if error_status := self.server.on_request(operation, key or query.get("prefix", "")):
+        page_status = self.server.later_page_status if "continuation-token" in query else None
+        if error_status := self.server.on_request(operation, key or query.get("prefix", "")) or page_status:
             if error_status == CUT_RESPONSE:
                 self.wfile.write(b"HTTP/1.1 200 OK\r\n")
                 self.close_connection = True
