@@ -13,9 +13,10 @@ namespace {
 class FetchSearch {
  public:
   FetchSearch(const SearchRequest& request, GraphReader& reader, SearchPlanner& planner, WorkBudget& budget,
-              BlockBuilder& blocks)
+              BlockBuilder& blocks, PathFallback& fallback)
       : planner_(planner),
         budget_(budget),
+        fallback_(fallback),
         is_slice_(request.task().has_slice()),
         slice_(is_slice_ ? Slice::from_task(request.task(), planner.get_search_depth()) : Slice()),
         starts_(StartRange::from_task(request.task())),
@@ -24,7 +25,7 @@ class FetchSearch {
         filter_(request.layout().vertex_count()),
         fetcher_(reader, store_, filter_, planner, budget),
         kernel_(store_, fetcher_, filter_, request.layout(), planner.get_search_depth(), slice_),
-        joiner_(request, planner, budget, blocks) {}
+        joiner_(request, planner, budget, blocks, fallback) {}
 
   // A round of queries has a cost per partition, so a batch is as large as the memory allows from the outset.
   void search_starts() {
@@ -95,7 +96,7 @@ class FetchSearch {
   }
 
   // Adds a layer to one or more leading `searches`, and returns their number. Appends to `batch` those that
-  // may have a cycle. A search whose layer does not fit is deferred as slices.
+  // may have a cycle. A search whose layer does not fit is left to the path search, or deferred as slices.
   size_t add_layers(std::span<const Search> searches, unsigned hop, std::vector<Search>& batch) {
     const size_t row_count = list_expansions(searches, hop);
     const size_t count = expansions_.size();
@@ -105,7 +106,7 @@ class FetchSearch {
     const size_t bytes = fetcher_.fetch_layers(expansions_, bytes_max);
     planner_.record_batch(hop, row_count, bytes);
     if (bytes > bytes_max && count == 1 && searches[0].starts.get_count() == 1) {
-      budget_.defer_slices(split_search(searches[0], mark.layer_count));
+      if (!try_search_paths(searches[0])) budget_.defer_slices(split_search(searches[0], mark.layer_count));
       return 1;
     }
     if (bytes > bytes_max) {
@@ -125,6 +126,11 @@ class FetchSearch {
       planner_.record_rows(total.row_count,
                            total.edge_count / expansions_[0].targets.vertex_class.get_fraction());
     return count;
+  }
+
+  // For a search of one start vertex, of which nothing is written or deferred.
+  bool try_search_paths(const Search& search) {
+    return fallback_.try_write_cycles(std::array{is_slice_ ? slice_ : Slice{search.starts.first}});
   }
 
   // For a search whose next layer, of which `partial_layer` was fetched, does not fit.
@@ -164,8 +170,10 @@ class FetchSearch {
     if (!is_slice_) slice_ = {search.starts.first, {search.depths[kForward], search.depths[kBackward]}};
     if (!is_slice_ && search.starts.get_count() == 1 &&
         planner_.should_divide_search(store_[search.last_layers[kForward]].edge_count,
-                                      store_[search.last_layers[kBackward]].edge_count))
-      return budget_.defer_slices(plan_slices(search));
+                                      store_[search.last_layers[kBackward]].edge_count)) {
+      if (!try_search_paths(search)) budget_.defer_slices(plan_slices(search));
+      return;
+    }
     const double start_time = budget_.get_elapsed_time();
     std::vector<Slice> parts = {slice_};  // in descending order
     bool is_sample = slice_.is_reversed;
@@ -179,12 +187,17 @@ class FetchSearch {
           load > 1 && !is_shared ? split_by_edges(part, kernel_.pruned_edges, load) : std::vector<Slice>();
       if (load > kRetainedLoadMax) kernel_.pruned_edges = {};
       if (load > 1 && is_shared) return search_in_parts(search.starts);
+      if (load > 1) {
+        parts.push_back(part);
+        if (fallback_.try_write_cycles(parts)) return;
+        parts.pop_back();
+      }
       if (is_sample && !parts.empty())
         std::ranges::reverse(parts = planner_.split_like_sample(parts[0], part, load));
       if (load <= 1) {
         const double task_count =
             budget_.count_tasks_for_rest(start_time, static_cast<double>(parts.size()) / ++done_count);
-        if (task_count > 0) return budget_.defer_slices(merge_slices(parts, task_count));
+        if (task_count > 0) return fallback_.write_or_defer_slices(parts, task_count);
       } else if (smaller[0].get_meeting_class() == part.get_meeting_class()) {
         budget_.defer_slices(smaller);
       } else {
@@ -205,7 +218,7 @@ class FetchSearch {
     if (start < starts_.end && has_progress_ && budget_.is_spent(rest_per_done)) {
       const Vertex end = std::exchange(starts_.end, start);
       for (SearchTask& task :
-           split_range(start, end, starts_.get_count(), budget_.get_elapsed_time(), starts_.stride)) {
+           split_range(start, end, starts_.get_count(), budget_.get_range_time(), starts_.stride)) {
         budget_.defer_task(std::move(task));
       }
     }
@@ -214,6 +227,7 @@ class FetchSearch {
 
   SearchPlanner& planner_;
   WorkBudget& budget_;
+  PathFallback& fallback_;
   const bool is_slice_;
   Slice slice_;        // the task's, or else all cycles of the search at hand
   StartRange starts_;  // those of the task that are not deferred
@@ -232,8 +246,8 @@ class FetchSearch {
 }  // namespace
 
 void search_task(const SearchRequest& request, GraphReader& reader, SearchPlanner& planner,
-                 WorkBudget& budget, BlockBuilder& blocks) {
-  FetchSearch(request, reader, planner, budget, blocks).search_starts();
+                 WorkBudget& budget, BlockBuilder& blocks, PathFallback& fallback) {
+  FetchSearch(request, reader, planner, budget, blocks, fallback).search_starts();
 }
 
 }  // namespace roundtrip

@@ -48,6 +48,10 @@
 //    opposite rows of the class instead. A neighbor there that is a target of the layer before, by an exact
 //    bitmap, is the source of just such an edge.
 //
+// Where layers are mostly walks that repeat a hub, those slices would multiply with the depth. Such start
+// vertices, or what is left of their slices, go to search/paths/path_search.cc instead, which has its own
+// proof.
+//
 // search/fetch_search.cc calls the steps in order. If one exceeds its `count_max`, nothing is written, and
 // the search is repeated in smaller slices. In steps 3 and 4, a meeting edge is one that step 2 has kept, and
 // an inner edge one that step 3 has. `search.depths` counts the layers so far, and `slice.depths` is f and b.

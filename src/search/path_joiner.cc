@@ -74,12 +74,13 @@ std::vector<Slice> split_part(const Slice& part, const CycleGraph& graph, const 
 }  // namespace
 
 PathJoiner::PathJoiner(const SearchRequest& request, const SearchPlanner& planner, WorkBudget& budget,
-                       BlockBuilder& blocks)
+                       BlockBuilder& blocks, PathFallback& fallback)
     : limits_(planner.get_block_limits()),
       reference_count_max_(kReferenceCountMin +
                            static_cast<size_t>(limits_.size_max / (kReferenceBytes + kPathBytesMin))),
       budget_(budget),
       blocks_(blocks),
+      fallback_(fallback),
       deferrable_start_count_(kDeferredStartCountMax /
                               (request.send_paths() ? request.layout().partition_count() : 1)),
       meeting_edges_per_block_(limits_.size_max /
@@ -133,12 +134,13 @@ std::vector<Slice> PathJoiner::write_part(const Slice& part, double block_count)
                     : parts[0].get_meeting_class() != part.get_meeting_class())
     meeting_edges_per_block_ =
         std::clamp(meeting_edges_per_block_ * factor, 2.0, static_cast<double>(reference_count_max_) / 2);
-  if (load > 0 && parts.empty()) blocks_.add_graph(graph_, load);
+  if (load > 0 && parts.empty()) blocks_.add_graph(graph_, load, counts_.totals.pair_count);
   return parts;
 }
 
 // The parts of a slice need no new layers. As tasks they would, so only long remaining work is deferred.
 void PathJoiner::write_cycles(const Slice& slice, PrunedEdges& edges) {
+  const size_t edge_count = count_edges(edges, slice);
   builder_.assign_edges(slice, edges);
   const double start_time = budget_.get_elapsed_time();
   std::vector<Slice> pending = {slice};  // in descending order
@@ -150,14 +152,22 @@ void PathJoiner::write_cycles(const Slice& slice, PrunedEdges& edges) {
     if (parts.size() == 1) parts = write_part(part, block_count);
     pending.insert(pending.end(), parts.rbegin(), parts.rend());
     budget_.poll_node();
+    if (!parts.empty() && parts[0].get_meeting_class() == part.get_meeting_class()) {
+      graph_.clear();
+      if (fallback_.try_write_cycles(pending)) return;  // Only the parts of inner positions multiply.
+    }
     if (!parts.empty() || pending.empty()) continue;
     double rest_count = 0;
     for (const Slice& other : pending) rest_count += std::max(estimate_blocks(other).first, 1.0);
     // A pending part may turn out to be many.
     const double task_count =
         budget_.count_tasks_for_rest(start_time, std::max(rest_count / ++done_count, 1.0));
-    if (task_count > 0) return budget_.defer_slices(merge_slices(pending, task_count));
+    if (task_count > 0) {
+      graph_.clear();
+      return fallback_.write_or_defer_slices(pending, task_count);
+    }
   }
+  fallback_.record_pruned_edges(edge_count);
 }
 
 void PathJoiner::write_starts(const Slice& slice, const PrunedEdges& edges) {

@@ -2,6 +2,7 @@
 // A slice is divided into parts, which are slices too, until the graph of each fits a block.
 #pragma once
 
+#include "search/paths/path_fallback.h"
 #include "search/search_planner.h"
 #include "search/start_separator.h"
 #include "search/walks/block_builder.h"
@@ -13,7 +14,7 @@ namespace roundtrip {
 class PathJoiner {
  public:
   PathJoiner(const SearchRequest& request, const SearchPlanner& planner, WorkBudget& budget,
-             BlockBuilder& blocks);
+             BlockBuilder& blocks, PathFallback& fallback);
 
   // Writes or defers all cycles of `slice` over `edges`, which it sorts, and from which it may remove edges
   // that are on no simple path. It reads no inner edge of depth 1: each source of depth 2 must be a neighbor
@@ -31,6 +32,7 @@ class PathJoiner {
   const size_t reference_count_max_;
   WorkBudget& budget_;
   BlockBuilder& blocks_;
+  PathFallback& fallback_;
   size_t deferrable_start_count_;
   double meeting_edges_per_block_;  // from the latest parts
 

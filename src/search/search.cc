@@ -64,13 +64,17 @@ SearchResult run_search(WorkerContext& context, PartitionClient& partitions, con
       {request.counted_starts().begin(), request.counted_starts().end()});
   BlockBuilder blocks([&](CycleGraph& block) {
     budget.poll_node();
-    writer.write_block(block);
+    return writer.write_block(block);
   });
-  if (request.send_paths()) {
-    search_by_messages(context, request, get_own_partition(context.exchange, partitions, request.layout()),
-                       planner, budget, blocks);
-  } else {
-    search_task(request, reader, planner, budget, blocks);
+  PathFallback fallback(request, reader, planner, budget, blocks);
+  SearchRequest rest = request;
+  rest.mutable_task()->set_first_start(fallback.search_leading_starts(context.exchange));
+  const bool has_rest = rest.task().first_start() < rest.task().end_start();
+  if (has_rest && request.send_paths()) {
+    search_by_messages(context, rest, get_own_partition(context.exchange, partitions, request.layout()),
+                       planner, budget, blocks, fallback);
+  } else if (has_rest) {
+    search_task(rest, reader, planner, budget, blocks, fallback);
   }
   blocks.flush_block();
 

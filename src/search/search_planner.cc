@@ -118,6 +118,7 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       static_cast<double>(layer_bytes_max_), std::max(quantum_seconds_, 0.25) / kSecondsPerLayerByte +
                                                  3 * static_cast<double>(fetch_bytes_target_)));
   edge_bytes_min_ = pruned_bytes / 3;  // The rest is for a filter and for building blocks.
+  path_search_bytes_ = fetch_bytes + pruned_bytes / 3;
   fetch_row_count_max_ = fetch_bytes / kFetchBytesPerRow + 1;
   pruned_edge_count_max_ = std::max(
       (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);

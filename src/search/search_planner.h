@@ -43,6 +43,8 @@ class SearchPlanner {
   size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
   // For the edges that pruning leaves, beside layers of `layer_bytes`.
   size_t get_edge_count_max(const Slice& slice, size_t layer_bytes) const;
+  // For a path search beside the layers, while no rows are fetched and no parts are built.
+  size_t get_path_search_bytes() const { return path_search_bytes_; }
   const BlockLimits& get_block_limits() const { return block_limits_; }
 
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
@@ -97,6 +99,7 @@ class SearchPlanner {
   size_t fetch_bytes_target_;
   size_t fetch_row_count_max_;
   size_t pruned_edge_count_max_;
+  size_t path_search_bytes_;
   BlockLimits block_limits_;
 
   // From the latest batches.

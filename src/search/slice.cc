@@ -1,5 +1,6 @@
 #include "search/slice.h"
 
+#include "search/pruned_edges.h"
 #include "search/query/vertex_filter.h"
 #include "search/search.h"
 
@@ -56,6 +57,22 @@ Array<Vertex> Slice::list_meeting_vertices(uint64_t graph_vertex_count) const {
                     select_vertices({get_meeting_class()}, chunk, count, bits.data()));
   }
   return vertices;
+}
+
+bool Slice::has_cycle(std::span<const Vertex> cycle) const {
+  if (depths[kForward] == 0) return true;
+  const auto length = static_cast<unsigned>(cycle.size());
+  const std::array<unsigned, 2> lengths = length == 1 ? std::array{1U, 1U} : cut_cycle(*this, length);
+  const Vertex meeting = cycle[lengths[kForward] % length];
+  if (!get_meeting_class().contains(meeting) || !has_meeting_residue(meeting)) return false;
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 1; depth < depths[side]; ++depth) {
+      const Vertex vertex =
+          depth > lengths[side] ? 0 : cycle[(side == kForward ? depth : length - depth) % length];
+      if (!get_class(side, depth).contains(vertex)) return false;
+    }
+  }
+  return true;
 }
 
 std::vector<Slice> Slice::split_at_keys(unsigned position, std::span<const uint32_t> keys) const {

@@ -54,6 +54,9 @@ struct Slice {
     return meeting_modulus == 1 || meeting % meeting_modulus == meeting_residue;
   }
 
+  // `cycle` is simple, and begins with the start vertex. A slice without depths has all such cycles.
+  bool has_cycle(std::span<const Vertex> cycle) const;
+
   // Starts a new slice at each of `keys`, which ascend, that is in the class at `position` and not its first.
   std::vector<Slice> split_at_keys(unsigned position, std::span<const uint32_t> keys) const;
   std::vector<Slice> split_evenly(unsigned position, size_t count) const;

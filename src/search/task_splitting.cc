@@ -73,12 +73,7 @@ std::vector<Slice> split_fan_in(const Slice& slice, LayerStore& store, LayerId p
 
 std::vector<Slice> split_by_edges(const Slice& slice, const PrunedEdges& edges, double load) {
   std::vector<Array<uint32_t>> keys(slice.get_position_count());
-  size_t edge_count = 0;
-  for (const Direction side : kDirections) {
-    for (unsigned depth = 1; depth <= slice.depths[side]; ++depth)
-      edge_count += edges[side][depth].meeting_edges.size() + edges[side][depth].inner_edges.size();
-  }
-  const size_t stride = 1 + edge_count / kSampleSize;
+  const size_t stride = 1 + count_edges(edges, slice) / kSampleSize;
   for (const Direction side : kDirections) {
     for (unsigned depth = 1; depth <= slice.depths[side]; ++depth) {
       const auto& [meeting_edges, inner_edges] = edges[side][depth];

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -43,7 +44,7 @@ class WorkBudget {
   // An attempt may overrun its quantum by half if it would then finish: `rest_per_done` times as much is
   // left.
   bool is_spent(double rest_per_done = 1) const {
-    if (deferred_tasks_.size() >= kDeferredCountMax) return true;
+    if (deferred_tasks_.size() >= kDeferredCountMax || prefers_path_search_) return true;
     // The CPU clock takes a system call, so the monotonic clock is tested first.
     if (get_elapsed_seconds() < quantum_seconds_) return false;
     return get_elapsed_time() >= std::max(1.0, 1.5 / (1 + rest_per_done));
@@ -57,7 +58,22 @@ class WorkBudget {
     return done_task_count > 0.5 && done_task_count * rest_per_done > 2 ? done_task_count * rest_per_done : 0;
   }
 
-  void defer_task(SearchTask task) { deferred_tasks_.push_back(std::move(task)); }
+  // These set the hints of the tasks that are deferred from now on. See search/paths/path_fallback.h.
+  void prefer_path_search() { prefers_path_search_ = true; }
+  void record_abandoned_start(Vertex start) { abandoned_starts_.insert(start); }
+  bool is_path_search_preferred() const { return prefers_path_search_; }
+  bool is_start_abandoned(Vertex start) const { return abandoned_starts_.contains(start); }
+  // For split_range. The kernel's time does not predict that of the path search, whose range stays whole.
+  double get_range_time() const { return prefers_path_search_ ? 0 : get_elapsed_time(); }
+
+  void defer_task(SearchTask task) {
+    if (is_start_abandoned(task.first_start())) {
+      task.set_path_search_hint(PATH_SEARCH_HINT_ABANDONED);
+    } else if (prefers_path_search_ && !task.has_slice()) {
+      task.set_path_search_hint(PATH_SEARCH_HINT_PREFERRED);
+    }
+    deferred_tasks_.push_back(std::move(task));
+  }
   void defer_slices(std::span<const Slice> slices) {
     for (const Slice& slice : slices) defer_task(slice.to_task());
   }
@@ -77,6 +93,8 @@ class WorkBudget {
   double start_cpu_seconds_ = measure_thread_cpu_seconds();
   double startup_seconds_ = 0;
   std::vector<SearchTask> deferred_tasks_;
+  bool prefers_path_search_ = false;
+  std::set<Vertex> abandoned_starts_;
 };
 
 }  // namespace roundtrip

@@ -116,11 +116,16 @@ void BatchScheduler::finish_batch(const Batch& batch) {
   has_progress_ = true;
 }
 
-void BatchScheduler::retry_batch(Batch batch, Overflow overflow) {
+void BatchScheduler::retry_batch(Batch batch, Overflow overflow, uint32_t done_count) {
   add_credit(batch, -1);
+  has_progress_ |= done_count > 0;
+  batch.slice.start += done_count;
+  if (batch.get_start_count() == 0) return;
   const auto bytes = static_cast<double>(overflow.bytes);
   const uint64_t start_count = batch.get_start_count();
-  if (bytes <= (start_count == 1 ? memory_bytes_ : superstep_bytes_))  // It has yielded to older batches.
+  if (start_count == 1 && done_count > 0)  // `overflow` is not that of this start vertex.
+    return queue_.push_back({batch.slice, batch.end_start, slice_bytes_});
+  if (!needs_division(batch, overflow))
     return queue_.push_back(
         {batch.slice, batch.end_start, std::max(bytes, std::min(2 * batch.bytes, slice_bytes_))});
   const double part_bytes = start_count == 1 ? slice_bytes_ : group_bytes_;

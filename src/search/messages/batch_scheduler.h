@@ -47,8 +47,14 @@ class BatchScheduler {
     if (start_count > 0) bytes_per_start_ = static_cast<double>(bytes) / static_cast<double>(start_count);
   }
   void finish_batch(const Batch& batch);
-  // Throws kOutOfMemory if the batch can neither fit nor be divided.
-  void retry_batch(Batch batch, Overflow overflow);
+  // Otherwise a batch that was discarded has only yielded to older ones.
+  bool needs_division(const Batch& batch, Overflow overflow) const {
+    return static_cast<double>(overflow.bytes) >
+           (batch.get_start_count() == 1 ? memory_bytes_ : superstep_bytes_);
+  }
+  // For all but the first `done_count` start vertices. Throws kOutOfMemory if the batch can neither fit nor
+  // be divided.
+  void retry_batch(Batch batch, Overflow overflow, uint32_t done_count);
 
   // What one worker sends to one other for the outermost layers.
   double estimate_message_bytes(const Batch& batch) const;
@@ -60,6 +66,7 @@ class BatchScheduler {
   bool has_surplus_slices() const {
     return queue_.size() > worker_count_ && std::ranges::all_of(queue_, &Batch::is_slice);
   }
+  bool has_remaining_tasks() const { return !queue_.empty() || next_start_ < end_start_; }
   // All that has not been admitted, after `elapsed_time` quanta.
   std::vector<SearchTask> list_remaining_tasks(double elapsed_time);
 

@@ -25,7 +25,9 @@
 // the outermost layers and the unblocked edges, for which a batch is admitted against credit. If a worker
 // runs out nevertheless, it discards the youngest batches, so the deepest work drains. A batch that exceeds
 // the memory alone is divided into ranges or slices. All workers discard a batch in the same superstep, and
-// none has written a cycle of it by then.
+// none has written a cycle of it by then. Before it is divided, one worker tries the path search
+// (search/paths/path_fallback.h), which does fetch rows, and all learn which start vertices that has
+// finished.
 #include "search/messages/message_search.h"
 
 #include <list>
@@ -116,10 +118,12 @@ struct RoundTotals {
 class MessageSearch : BatchMemory {
  public:
   MessageSearch(WorkerContext& context, const SearchRequest& request, const GraphPartition& partition,
-                const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks)
+                const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks,
+                PathFallback& fallback)
       : exchange_(context.exchange),
         budget_(budget),
         blocks_(blocks),
+        fallback_(fallback),
         search_depth_(planner.get_search_depth()),
         memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryPercent), Reduction::kMin)),
         sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
@@ -127,7 +131,7 @@ class MessageSearch : BatchMemory {
                 *this,
                 get_chunk_size(),
                 {context, get_memory_share(planner, kListMemoryPercent), get_chunk_size()},
-                {request, planner, budget, blocks}},
+                {request, planner, budget, blocks, fallback}},
         scheduler_(request, search_depth_, memory_bytes_,
                    estimate_edges_per_start(exchange_, worker_, request.task(), search_depth_)) {}
 
@@ -142,8 +146,11 @@ class MessageSearch : BatchMemory {
       if (totals.full_block_count > 0 && blocks_.get_load() > kFullBlockLoad / 2) blocks_.flush_block();
       release_batches(totals);
     }
+    if (scheduler_.has_remaining_tasks() &&
+        exchange_.reduce_all(budget_.is_path_search_preferred(), Reduction::kMax) > 0)
+      budget_.prefer_path_search();
     if (worker_.partition.index > 0) return;
-    for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_elapsed_time() / kQuantaPerChild))
+    for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_range_time() / kQuantaPerChild))
       budget_.defer_task(std::move(task));
   }
 
@@ -223,6 +230,33 @@ class MessageSearch : BatchMemory {
     budget_.poll_node();
   }
 
+  // Collective. Tries the path search for each batch that would otherwise be divided, at the owner of its
+  // first start vertex. Returns, by batch, the number of leading start vertices whose cycles that has
+  // written.
+  std::vector<uint64_t> try_path_searches(std::span<const uint64_t> overflows) {
+    std::vector<uint64_t> done_counts(overflows.size());
+    std::vector<std::pair<size_t, const Batch*>> candidates;
+    for (size_t index = 0; RunningBatch& running : batches_) {
+      if (scheduler_.needs_division(running.batch, std::bit_cast<Overflow>(overflows[index]))) {
+        discard_batch(running);
+        candidates.emplace_back(index, &running.batch);
+      }
+      ++index;
+    }
+    if (candidates.empty()) return done_counts;
+    for (const auto& [index, batch] : candidates) {
+      if (batch->slice.start % exchange_.get_worker_count() != worker_.partition.index) continue;
+      done_counts[index] = batch->get_start_count() == 1
+                               ? fallback_.try_write_cycles(std::span(&batch->slice, 1))
+                               : fallback_.write_leading_starts({batch->slice.start, batch->end_start, 1});
+    }
+    exchange_.reduce_all(done_counts, Reduction::kMax);
+    for (const auto& [index, batch] : candidates) {
+      if (done_counts[index] == 0) budget_.record_abandoned_start(batch->slice.start);
+    }
+    return done_counts;
+  }
+
   // Agrees on the batches that have overflowed, and writes the cycles of the others that have ended.
   void release_batches(RoundTotals totals) {
     std::vector<uint64_t> overflows;
@@ -230,13 +264,16 @@ class MessageSearch : BatchMemory {
       overflows.push_back(std::bit_cast<uint64_t>(running.overflow));
     if (totals.overflowed_worker_count > 0) exchange_.reduce_all(overflows, Reduction::kMax);
     uint64_t sample_start_count = 0;
-    for (auto next = batches_.begin(); const uint64_t overflow : overflows) {
+    const std::vector<uint64_t> done_counts = try_path_searches(overflows);
+    auto next = batches_.begin();
+    for (size_t index = 0; index < overflows.size(); ++index) {
+      const uint64_t overflow = overflows[index];
       const auto running = next++;
       if ((overflow != 0 || running->step == running->level_count) &&
           std::exchange(running->batch.is_sample, false))
         sample_start_count += running->batch.get_start_count();
       if (overflow != 0) {
-        scheduler_.retry_batch(running->batch, std::bit_cast<Overflow>(overflow));
+        scheduler_.retry_batch(running->batch, std::bit_cast<Overflow>(overflow), done_counts[index]);
       } else if (running->step == running->step_count) {
         for (SearchShare& search : running->searches) search.write_cycles();
         scheduler_.finish_batch(running->batch);
@@ -293,6 +330,7 @@ class MessageSearch : BatchMemory {
   Exchange& exchange_;
   WorkBudget& budget_;
   BlockBuilder& blocks_;
+  PathFallback& fallback_;
   const unsigned search_depth_;
   const size_t memory_bytes_;  // for all batches
   const size_t sample_unit_bytes_;
@@ -307,11 +345,12 @@ class MessageSearch : BatchMemory {
 }  // namespace
 
 void search_by_messages(WorkerContext& context, const SearchRequest& request, const GraphPartition& partition,
-                        const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks) {
+                        const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks,
+                        PathFallback& fallback) {
   check_invariant(context.exchange.get_worker_count() >> RoundTotals::kCountBitCount == 0,
                   "RoundTotals can count the workers");
   context.exchange.limit_relayed_bytes(kRelayedBytesMax);
-  MessageSearch(context, request, partition, planner, budget, blocks).run_supersteps();
+  MessageSearch(context, request, partition, planner, budget, blocks, fallback).run_supersteps();
 }
 
 }  // namespace roundtrip

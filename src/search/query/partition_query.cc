@@ -3,6 +3,7 @@
 #include "search/query/account_query.h"
 #include "search/query/key_blocks.h"
 #include "search/query/query_format.h"
+#include "search/query/zero_edge_query.h"
 
 namespace roundtrip {
 namespace {
@@ -92,6 +93,7 @@ Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query_by
   ByteReader query(query_bytes);
   const auto kind = query.read_value<QueryKind>();
   if (kind == QueryKind::kRows) return answer_row_query(partition, query);
+  if (kind == QueryKind::kZeroEdges) return answer_zero_edge_query(partition, query);
   if (kind != QueryKind::kAccounts)
     throw Error(ErrorCode::kCorrupt, "query has unknown kind {}", static_cast<int>(kind));
   return answer_account_query(partition, query);

@@ -34,6 +34,7 @@ class GraphReader {
   GraphReader(PartitionClient& client, const GraphLayout& layout);
 
   const GraphLayout& get_layout() const { return layout_; }
+  PartitionClient& get_client() const { return client_; }
   bool is_local(uint32_t partition) const { return local_partitions_[partition] != nullptr; }
   size_t count_remote_partitions() const { return std::ranges::count(local_partitions_, nullptr); }
   // The partition of `vertex` if it is local, or else any local one, or null.

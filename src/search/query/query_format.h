@@ -7,7 +7,7 @@
 
 namespace roundtrip {
 
-enum class QueryKind : uint8_t { kRows = 1, kAccounts = 2 };
+enum class QueryKind : uint8_t { kRows = 1, kAccounts = 2, kZeroEdges = 3 };
 
 inline uint32_t get_key_mask(const GraphLayout& layout) {
   return static_cast<uint32_t>(

@@ -123,10 +123,12 @@ struct SearchOptions {
   uint32_t partition_count = 3;
   bool send_paths = false;
   bool count_only = false;
+  bool allows_path_search = false;  // It would take the place of the kernel on most small graphs.
   size_t memory_bytes = kSearchMemoryBytesMin;
   double quantum_seconds = 3600;
   std::chrono::milliseconds query_latency{0};
   Vertex first_rank = 0;
+  size_t attempt_count_max = SIZE_MAX;  // The remaining tasks are dropped.
   std::optional<double> cut_edge_share;
   std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
@@ -143,6 +145,8 @@ struct SearchOutcome {
   uint64_t wire_bytes = 0;          // of queries and answers
   uint64_t row_query_count = 0;
   size_t residue_task_count = 0;
+  size_t preferred_task_count = 0;  // children, by PathSearchHint
+  size_t abandoned_task_count = 0;
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
@@ -171,6 +175,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   base_request.set_max_length(options.max_length);
   base_request.set_send_paths(options.send_paths);
   base_request.set_count_only(options.count_only);
+  base_request.set_disables_path_search(!options.allows_path_search);
   base_request.set_quantum_seconds(options.quantum_seconds);
   std::vector<SearchTask> tasks = options.tasks;
   if (tasks.empty()) {
@@ -180,7 +185,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
 
   SearchOutcome outcome;
   const uint32_t worker_count = options.send_paths ? options.partition_count : 1;
-  while (!tasks.empty()) {
+  while (!tasks.empty() && outcome.attempt_count < options.attempt_count_max) {
     ++outcome.attempt_count;
     SearchRequest request = base_request;
     *request.mutable_task() = tasks.back();
@@ -210,8 +215,11 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
     for (const SearchResult& result : results) {
       tasks.insert(tasks.end(), result.children().begin(), result.children().end());
       outcome.slice_task_count += std::ranges::count_if(result.children(), &SearchTask::has_slice);
-      for (const SearchTask& child : result.children())
+      for (const SearchTask& child : result.children()) {
         outcome.residue_task_count += child.slice().meeting_modulus() > 1;
+        outcome.preferred_task_count += child.path_search_hint() == PATH_SEARCH_HINT_PREFERRED;
+        outcome.abandoned_task_count += child.path_search_hint() == PATH_SEARCH_HINT_ABANDONED;
+      }
       add_totals(outcome.reported_totals, result.totals());
       if (result.has_segment()) read_segment(blobs.read_blob(result.segment()), outcome);
     }
