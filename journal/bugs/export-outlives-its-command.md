@@ -19,13 +19,15 @@ the command's confirmation of each visible change, which is a sequence number th
 - A lock on the claim, or a commit by the command: neither works for S3, and not every network mount shares locks.
 - A second request for the commit: the list of staged parts exceeds a request body, and a load balancer sends it to another node.
 
-A model that reviewed this found that confirmations were not forwarded to a decommissioned node, whose export then failed. They go to every node.
+A model that reviewed this found that confirmations were not forwarded to a decommissioned node, whose export then failed. They go to every node. After a failover the command also stayed
+with a node that refused its token; it now returns to the first node whenever a request does not reach the export.
 
 **What no fix can exclude.** The one change that was confirmed just before the kill is still made. For S3 that is a request in flight.
 
 **Cost.** On a server such as MinIO, `--overwrite` of a finished export needs its `_SUCCESS` deleted first. An HTTP client
 must wait for its response. A commit begins up to 0.5 s later, each change waits for a round trip to the command, and a command
-that is suspended for over 300 s at that point loses its export.
+that is suspended for over 300 s at that point loses its export. With a round trip of 100 ms, an overwrite of a path has no `_SUCCESS` for 1.4 s instead of
+6 ms, and a long cut in that time leaves neither export.
 
 **Tests.** `test_export_ends_with_its_command`, `test_killed_export_behind_a_proxy_changes_nothing`,
 `test_terminated_command_revokes_its_s3_claim_through_another_node`,

@@ -14,3 +14,5 @@
 The last fix had a fault of its own, which a model that tested the core found. A resharding that stalled for 30 s, during a reboot or on
 full disks, counted as failed, so a job that fit failed for memory. Now only an error that waiting cannot remove, such as deleted input,
 rules out a further try. `ReshardingTest.LongStallOfTheReshardingDoesNotFailTheJob` shows it.
+A review of that found the opposite fault: with its node-local input gone, a resharding only stalls, so it was repeated for ever. The second stall
+with every node up now ends the tries (`ReshardingTest.ReshardingThatStallsWithAllNodesUpFailsTheJob`).

@@ -46,3 +46,6 @@ stored format that keeps the paths elsewhere, which was not tried.
 
 **Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
 `test_known_issues.py` has one expected failure for each open part.
+
+**Faults of the fix**, from a model that reviewed it. The only node that could read a file was omitted after two restarts, and the job failed. A
+decommissioned larger node turned a file's refusal into one with too low a figure. `MemoryFallbackTest` has a test for each.

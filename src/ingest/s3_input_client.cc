@@ -210,9 +210,10 @@ bool S3InputClient::is_listing_denied(const std::string& path) const {
                                                     .WithBucket(get_bucket_name(path))
                                                     .WithPrefix(get_object_key(path))
                                                     .WithMaxKeys(1));
-    is_listing_denied_ = has_failed_with(outcome, HttpResponseCode::FORBIDDEN);
+    if (outcome.IsSuccess() || !outcome.GetError().ShouldRetry())
+      is_listing_denied_ = has_failed_with(outcome, HttpResponseCode::FORBIDDEN);
   }
-  return *is_listing_denied_;
+  return is_listing_denied_.value_or(false);
 }
 
 std::optional<ListedFile> S3InputClient::find_listed_object(const std::string& path) const {

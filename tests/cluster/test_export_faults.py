@@ -18,6 +18,7 @@ import psutil
 import pyarrow.fs
 import pytest
 
+from tests.harness.api import Response
 from tests.harness.client import parse_csv
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
@@ -292,6 +293,30 @@ def test_export_behind_a_load_balancer_is_confirmed_through_other_nodes(program,
         with run_recording_proxy(balance_request, []) as endpoint:
             result = cluster.client.run("export", "job", tmp_path / "out", "--endpoint", endpoint)
     assert "this process writes" not in result.stderr and (tmp_path / "out/_SUCCESS").exists()
+
+
+def test_confirmations_return_from_a_node_that_refuses_the_token(program, tmp_path):
+    with start_cluster_with_job(program, tmp_path, "job") as cluster:
+        [node] = cluster.list_nodes()
+        refused_targets = []
+
+        def fail_until_refusal(request):
+            if "export-claims" in request.target and not refused_targets:
+                raise ConnectionError
+            return forward_request(cluster, node, request)
+
+        def refuse_token(request):
+            if request.target == "/health":
+                return forward_request(cluster, node, request)
+            refused_targets.append(request.target)
+            return Response(401, {}, b'{"error": {"code": "unauthorized", "message": "another token"}}')
+
+        with (
+            run_recording_proxy(fail_until_refusal, []) as first,
+            run_recording_proxy(refuse_token, []) as second,
+        ):
+            cluster.client.run("export", "job", tmp_path / "out", "--endpoint", f"{first},{second}")
+    assert refused_targets and (tmp_path / "out/_SUCCESS").exists()
 
 
 @pytest.mark.parametrize("store", ["path", "s3"])

@@ -3,9 +3,9 @@
 // granted in the order of the requests. Thread-safe.
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 
+#include "base/monotonic_condition.h"
 #include "cluster/node/memory_budget.h"
 
 namespace roundtrip {
@@ -33,7 +33,7 @@ class ReaderMemory {
 
   MemoryBudget& work_memory_;
   mutable std::mutex mutex_;
-  std::condition_variable state_changed_;
+  MonotonicCondition state_changed_;
   uint64_t request_count_ = 0;
   uint64_t grant_count_ = 0;
   bool is_reserved_share_free_ = true;

@@ -111,6 +111,10 @@ void ApiClient::select_next_node() {
   is_node_confirmed_ = false;
 }
 
+void ApiClient::select_first_node() {
+  while (endpoint_index_ != 0) select_next_node();
+}
+
 HttpHeaders ApiClient::make_directory_headers() const {
   const auto entry = access_.directory_id_by_endpoint.find(access_.endpoints[endpoint_index_]);
   if (entry == access_.directory_id_by_endpoint.end()) return {};

@@ -68,6 +68,7 @@ class ApiClient {
 
   // With the current node first.
   ApiAccess get_access() const;
+  void select_first_node();
   void add_endpoint(const std::string& endpoint);
   // Gives a client that knows one node others to fail over to.
   void discover_endpoints(std::chrono::milliseconds timeout = ApiCall().timeout);

@@ -152,6 +152,32 @@ TEST_F(MemoryFallbackTest, DoesNotRepeatAReshardingThatCannotReadTheInput) {
   job.expect_exact_completion();
 }
 
+TEST_F(MemoryFallbackTest, TheOnlyNodeThatCanReadTheInputStaysInUseAfterRestarts) {
+  set_node_resources(cluster, {512, 128});
+  cluster.input_node_memory_bytes = 512 * kMebibyte;
+  get_node_at(cluster, 0).task_delay_seconds = 5;
+  job.call_action(ACTION_SUBMIT);
+  for (int restart = 0; restart < 2; ++restart) {
+    cluster.run_for(3);
+    cluster.restart_node(cluster.get_nodes().begin()->first);
+  }
+  get_node_at(cluster, 0).task_delay_seconds = 0;
+  ASSERT_EQ(job.fetch_status().phase(), PHASE_INGEST);
+  job.expect_exact_completion();
+}
+
+TEST_F(MemoryFallbackTest, ADecommissionedLargerNodeDoesNotChangeTheRefusalOfAFile) {
+  set_node_resources(cluster, {512, 128});
+  cluster.input_node_memory_bytes = 512 * kMebibyte;
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  request.set_node(cluster.get_nodes().begin()->first);
+  cluster.call_coordinator(request);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_state(JOB_FAILED));
+  EXPECT_THAT(job.fetch_status().reason(), testing::HasSubstr("is enough for this file"));
+}
+
 TEST_F(MemoryFallbackTest, GivesASmallerNodeThatJoinsNoTaskThatExceedsItsMemory) {
   set_node_resources(cluster, {128, 4096});
   kill_node(0);

@@ -67,6 +67,20 @@ TEST_P(ReshardingTest, LongStallOfTheReshardingDoesNotFailTheJob) {
   job.expect_exact_completion();
 }
 
+TEST_P(ReshardingTest, ReshardingThatStallsWithAllNodesUpFailsTheJob) {
+  set_thread_count(3);
+  bool has_refused = false;
+  cluster.fits_memory = [&, fits_memory = cluster.fits_memory](JobPhase phase, uint32_t part_count) {
+    if (has_refused && phase == PHASE_INGEST)
+      throw Error(ErrorCode::kUnavailable, "the input file is missing");
+    has_refused |= GetParam() != PHASE_INGEST && !fits_memory(phase, part_count);
+    return fits_memory(phase, part_count);
+  };
+  job.call_action(ACTION_SUBMIT);
+  // Only a committed ingest is repeated by a recomputation.
+  EXPECT_TRUE(job.wait_for_state(GetParam() == PHASE_INGEST ? JOB_COMPLETE : JOB_FAILED));
+}
+
 TEST_P(ReshardingTest, MoreThreadsDoNotFailTheJob) {
   set_thread_count(3);
   job.call_action(ACTION_SUBMIT);

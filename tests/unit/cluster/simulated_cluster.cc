@@ -177,6 +177,11 @@ void SimulatedCluster::finish_command(const std::string& address, const NodeComm
   }
   CommandReply reply;
   try {
+    if (command.has_run_task() && node.info.memory_bytes() < input_node_memory_bytes) {
+      reply.set_missing_memory_bytes_min(input_node_memory_bytes / 2);
+      reply.set_missing_memory_bytes_max(input_node_memory_bytes / 2);
+      throw Error(ErrorCode::kInvalidInput, "the file has a large page");
+    }
     reply = execute_command(node, command);
   } catch (const Error& error) {
     reply.set_error_code(static_cast<uint32_t>(error.get_code()));

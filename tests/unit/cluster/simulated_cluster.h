@@ -54,6 +54,8 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   }
 
   double history_read_seconds = 0;
+  // The tasks of ingest and partition report that their input needs more memory on a smaller node.
+  uint64_t input_node_memory_bytes = 0;
   // The commands sent so far, by node.
   std::vector<std::pair<std::string, NodeCommand>> sent_commands;
 

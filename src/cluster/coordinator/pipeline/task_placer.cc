@@ -12,8 +12,16 @@ TaskPlacer::TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph
       graph_(graph),
       executions_(executions),
       placement_(context.membership, context.copy_count) {
+  const auto get_memory_bytes = [&](NodeIndex node) {
+    return context.membership[node].get_info().memory_bytes();
+  };
   for (const NodeIndex node : unreliable_nodes) {
-    if (2 * work_nodes_.size() >= placement_.get_nodes().size() + 2) std::erase(work_nodes_, node);
+    // An input file may fit only the largest node.
+    const bool is_replaceable = std::ranges::any_of(work_nodes_, [&](NodeIndex other) {
+      return other != node && get_memory_bytes(other) >= get_memory_bytes(node);
+    });
+    if (is_replaceable && 2 * work_nodes_.size() >= placement_.get_nodes().size() + 2)
+      std::erase(work_nodes_, node);
   }
   for (NodeIndex node = 0; node < context.membership.size(); ++node) {
     const NodeInfo& info = context.membership[node].get_info();

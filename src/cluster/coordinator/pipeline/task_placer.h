@@ -23,7 +23,8 @@ class TaskPlacer {
     std::vector<NodeIndex> avoided_nodes;
   };
 
-  // `unreliable_nodes` get only the tasks that require them, as long as half of the nodes remain.
+  // `unreliable_nodes` get only the tasks that require them, as long as half of the nodes and
+  // one of the largest remain.
   TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph, const ExecutionTable& executions,
              std::span<const NodeIndex> unreliable_nodes);
 

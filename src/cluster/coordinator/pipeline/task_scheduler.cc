@@ -416,7 +416,7 @@ void TaskScheduler::handle_input_memory_error(const Execution& execution, const 
   const Membership& membership = context_.membership;
   const std::vector<std::string>& required_nodes = graph_.get_plan(execution.task).required_nodes;
   for (NodeIndex node = 0; node < membership.size(); ++node) {
-    if (!membership[node].is_usable() &&
+    if (!membership[node].is_usable() && !membership[node].record.is_decommissioned() &&
         get_work_memory_bytes(membership[node].get_info().memory_bytes()) >= bytes_min &&
         (required_nodes.empty() || std::ranges::count(required_nodes, membership[node].get_address()) > 0))
       throw Error(ErrorCode::kOutOfMemory, "{}", error.what());

@@ -10,6 +10,12 @@
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
+namespace {
+
+// The first may have begun while a node was down.
+constexpr unsigned kUnexplainedStallCountMax = 2;
+
+}  // namespace
 
 MemoryPolicy::MemoryPolicy(CoordinatorContext& context, Job& job) : context_(context), job_(job) {
   context.membership.set_node_memory_bytes_min(job.record.memory_fallbacks().node_memory_bytes_min());
@@ -93,7 +99,11 @@ bool MemoryPolicy::try_start_resharding(JobPhase failed_phase, const Error& erro
 
 void MemoryPolicy::cancel_resharding(const Error& cause) {
   if (!job_.needs_resharding()) return;
-  if (cause.get_code() == ErrorCode::kUnavailable || cause.get_code() == ErrorCode::kDiskFull) {
+  // With every node up, node-local input that stays unavailable is gone.
+  const bool may_return =
+      cause.get_code() == ErrorCode::kUnavailable && (!context_.membership.list_down_addresses().empty() ||
+                                                      ++unexplained_stall_count_ < kUnexplainedStallCountMax);
+  if (may_return || cause.get_code() == ErrorCode::kDiskFull) {
     resharded_membership_version_ = 0;
   } else if (cause.get_code() != ErrorCode::kOutOfMemory) {
     has_resharding_failed_ = true;

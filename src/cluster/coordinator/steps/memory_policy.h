@@ -31,6 +31,7 @@ class MemoryPolicy {
   CoordinatorContext& context_;
   Job& job_;
   uint64_t resharded_membership_version_ = 0;
+  unsigned unexplained_stall_count_ = 0;
   // As when the input was deleted. Another try would exclude the nodes that the job waits for.
   bool has_resharding_failed_ = false;
 };
