@@ -56,13 +56,15 @@ void AccountEvidence::add_total_evidence(const Row& row, TotalEvidence evidence)
   usage.total_count += evidence >= TotalEvidence::kShortSum;
 }
 
+void AccountEvidence::InnerHashes::add_row(std::optional<size_t> hash) {
+  if (pending.front() && hashes.size() < kWordCountMax) hashes.insert(*pending.front());
+  std::shift_left(pending.begin(), pending.end(), 1);
+  pending.back() = hash;
+}
+
 void AccountEvidence::add_other_fields(const Row& row) {
-  auto& hashes = last_first_field_hashes_;
-  if (hashes.front() && inner_value_hashes_.size() < kWordCountMax)
-    inner_value_hashes_.insert(*hashes.front());
-  std::shift_left(hashes.begin(), hashes.end(), 1);
   const bool could_mark_trailer = !has_digit(row.first_field) || is_numeric_trailer_code(row.first_field);
-  hashes.back() = could_mark_trailer ? std::optional(hash_word(row.first_field)) : std::nullopt;
+  inner_first_fields_.add_row(could_mark_trailer ? std::optional(hash_word(row.first_field)) : std::nullopt);
   if (const auto number = try_parse_unsigned(row.first_field)) {
     const auto [low, high] = first_number_range_.value_or(std::array{*number, *number});
     first_number_range_ = {std::min(low, *number), std::max(high, *number)};
@@ -76,13 +78,13 @@ void AccountEvidence::add_row(const Row& row) {
   const SampleProfile::Endpoints& ids = row.ids;
   has_marked_target_ |= starts_with_comment_marker(ids[kTargetColumn]) && !is_missing_value_marker(ids[1]);
   if (profile_.are_header_names(ids)) {
-    last_first_field_hashes_ = {};
+    inner_first_fields_.pending = inner_ids_.pending = {};
     sums_.start_section();
     return counts_.reset_scope(TransferCounts::kSinceHeader);
   }
   add_other_fields(row);
   add_numbered_names(ids);
-  const std::array forms{classify_id(ids[0]), classify_id(ids[1])};
+  const std::array forms{profile_.get_id_form(ids[0]), profile_.get_id_form(ids[1])};
   const std::array is_word{profile_.is_label_form(forms[0]), profile_.is_label_form(forms[1])};
   const bool is_subtotal = is_word[kSourceColumn] && counts_.contains_count(ids[kTargetColumn]);
   // A label follows a number only if that is a count.
@@ -93,6 +95,10 @@ void AccountEvidence::add_row(const Row& row) {
   const TotalEvidence total_evidence = sums_.add_row(
       row.summands, has_empty_id || ((is_word[0] || is_word[1]) && profile_.lacks_account_id(ids)));
   if (is_word[0] || is_word[1]) add_total_evidence(row, total_evidence);
+  inner_ids_.add_row((is_word[0] || is_word[1]) && total_evidence == TotalEvidence::kNone &&
+                             profile_.lacks_account_id(ids)
+                         ? std::optional(hash_row(ids, {}))
+                         : std::nullopt);
   if (has_empty_id || ids[0] == ids[1] ||
       (total_evidence >= TotalEvidence::kEquality && is_word[0] && is_word[1]))
     return;
@@ -172,7 +178,11 @@ bool AccountEvidence::is_total_by_chance(const TextFields& row) const {
 }
 
 bool AccountEvidence::is_inner_value(std::string_view first_field) const {
-  return inner_value_hashes_.contains(hash_word(first_field));
+  return inner_first_fields_.hashes.contains(hash_word(first_field));
+}
+
+bool AccountEvidence::has_inner_row(const SampleProfile::Endpoints& ids) const {
+  return inner_ids_.hashes.contains(hash_row(ids, {}));
 }
 
 bool AccountEvidence::could_be_row_number(uint64_t number) const {

@@ -48,6 +48,8 @@ class AccountEvidence {
   // Whether the label or record code `first_field` starts a row that is too far from a header and from the
   // end of the file to be a trailer.
   bool is_inner_value(std::string_view first_field) const;
+  // Likewise for a row with `ids`, of which one is a word.
+  bool has_inner_row(const SampleProfile::Endpoints& ids) const;
   // Whether `number` is within or next to the range of the integers in the first column.
   bool could_be_row_number(uint64_t number) const;
   // Whether several different rows have a word in the number column.
@@ -70,6 +72,14 @@ class AccountEvidence {
     uint64_t total_count = 0;  // of the rows that state a sum or a count
   };
 
+  // Of the rows that are too far from a header and from the end of the file to be trailers.
+  struct InnerHashes {
+    std::array<std::optional<size_t>, SampleProfile::kBorderRowCountMax> pending;
+    boost::unordered_flat_set<size_t> hashes;
+
+    void add_row(std::optional<size_t> hash);
+  };
+
   bool is_total_by_chance(const TextFields& row) const;
   size_t hash_fields(const TextFields& row) const;
   void add_total_evidence(const Row& row, TotalEvidence evidence);
@@ -81,8 +91,8 @@ class AccountEvidence {
   TransferCounts counts_;
   ShapeSet shapes_ = 0;  // of the rows without a word
   boost::unordered_flat_map<size_t, WordUsage> usage_by_hash_;
-  std::array<std::optional<size_t>, SampleProfile::kBorderRowCountMax> last_first_field_hashes_;
-  boost::unordered_flat_set<size_t> inner_value_hashes_;
+  InnerHashes inner_first_fields_;
+  InnerHashes inner_ids_;
   boost::unordered_flat_set<size_t> numberless_source_hashes_;
   std::optional<std::array<uint64_t, 2>> first_number_range_;
   ColumnSums sums_;

@@ -79,7 +79,7 @@ bool continues_sequence(const TextFields& row, std::span<const TextFields* const
 // another value there than in the sample.
 TrailerMarker find_trailer_marker(std::string_view field, std::string_view earlier_field, size_t column,
                                   bool is_endpoint, const SampleProfile& profile) {
-  if (field == earlier_field ||
+  if (field == earlier_field || profile.is_random_code(field, column) ||
       !profile.holds_for_column(column, [&](std::string_view value) { return value != field; }))
     return TrailerMarker::kNone;
   const bool is_numeric = has_digit(earlier_field) && profile.holds_for_column(column, has_digit);
@@ -92,8 +92,10 @@ TrailerMarker find_trailer_marker(std::string_view field, std::string_view earli
   const bool is_constant =
       profile.holds_for_column(column, [&](std::string_view value) { return value == earlier_field; });
   if (column == 0) {
-    const bool is_label =
-        is_numeric && !has_digit(field) && !field.empty() && !is_missing_value_marker(field);
+    // Below "invoice 12", "rent" is another memo.
+    const bool is_label = is_numeric && !has_digit(field) && !field.empty() &&
+                          !is_missing_value_marker(field) &&
+                          (classify_id(earlier_field) != IdForm::kPhrase || contains_total_word(field));
     const bool is_code = (is_control_record_code(field) && !is_control_record_code(earlier_field)) ||
                          (is_constant && is_numeric_trailer_code(field) &&
                           try_parse_unsigned(field) != try_parse_unsigned(earlier_field).value_or(0) + 1);
@@ -176,7 +178,7 @@ bool RowClassifier::is_suspect_row(const RowBatch& batch, uint32_t index) const 
     const std::string_view id = ids[role] =
         trim_spaces(is_composite ? source_.get_field(index, profile_.get_id_column(role))
                                  : batch.columns[role].texts[index]);
-    const IdForm form = classify_id(id);
+    const IdForm form = profile_.get_id_form(id);
     integer_count += form == IdForm::kInteger;
     if (form == IdForm::kInteger ? !profile_.has_integer_ids()
                                  : profile_.is_label_form(form) || has_delimiter_at_edge(id))
@@ -304,7 +306,7 @@ RowKind RowClassifier::classify_trailer(const TextFields& row, const TransferCou
   const auto has_account_form = [&](std::string_view id) {
     return classify_id(id) == IdForm::kInteger
                ? profile_.has_integer_ids()
-               : (get_id_shape(id) & profile_.get_shapes()) != 0 && !is_total_label(classify_label(id));
+               : (profile_.get_shape(id) & profile_.get_shapes()) != 0 && !is_total_label(classify_label(id));
   };
   const auto states_count = [&](std::string_view field) {
     return is_row_count(trim_spaces(field), counts, /*is_at_section_end=*/true);
@@ -332,8 +334,8 @@ RowKind RowClassifier::classify_unknown_labels(const TextFields& row, const Stat
     return RowKind::kSubheader;
   const bool has_sum = profile_.has_uniform_ids() && !profile_.has_integer_ids() &&
                        is_amount(ids[kTargetColumn]) &&
-                       (get_id_shape(ids[kTargetColumn]) & profile_.get_shapes()) == 0;
-  if (has_sum && !profile_.is_label_form(classify_id(ids[kSourceColumn])) &&
+                       (profile_.get_shape(ids[kTargetColumn]) & profile_.get_shapes()) == 0;
+  if (has_sum && !profile_.is_label_form(profile_.get_id_form(ids[kSourceColumn])) &&
       !profile_.is_known_id(ids[kSourceColumn], row))
     return RowKind::kTrailer;
   if (!profile_.has_digit_ids()) return classify_row_of_words(row, state);
@@ -350,7 +352,7 @@ bool RowClassifier::lacks_account_id(const TextFields& row) const {
   const auto ids = profile_.get_ids(row);
   return !is_exact_ && profile_.lacks_account_id(ids) && !is_exempt_from_labels(ids) &&
          std::ranges::none_of(ids, [&](std::string_view id) {
-           return !profile_.is_label_form(classify_id(id)) && profile_.is_known_id(id, row);
+           return !profile_.is_label_form(profile_.get_id_form(id)) && profile_.is_known_id(id, row);
          });
 }
 
@@ -384,8 +386,8 @@ RowKind RowClassifier::classify_plausible_names(const TextFields& row) {
 
 bool RowClassifier::has_unconfirmed_word(const TextFields& row, bool is_below_header) {
   const auto ids = profile_.get_ids(row);
-  const std::array is_word{profile_.is_label_form(classify_id(ids[0])),
-                           profile_.is_label_form(classify_id(ids[1]))};
+  const std::array is_word{profile_.is_label_form(profile_.get_id_form(ids[0])),
+                           profile_.is_label_form(profile_.get_id_form(ids[1]))};
   if (is_exact_ || (!is_word[0] && !is_word[1]) || is_exempt_from_labels(ids)) return false;
   const bool is_loop = ids[0] == ids[1] && !is_below_header;
   if (is_word[0] && is_word[1] && (!profile_.are_labels_unusual() || is_loop) && !profile_.lacks_number(row))
@@ -397,7 +399,7 @@ bool RowClassifier::has_unconfirmed_word(const TextFields& row, bool is_below_he
       is_word[kSourceColumn] &&
       try_parse_unsigned(ids[kTargetColumn]).value_or(UINT64_MAX) <= file_row_count_max_;
   if (!may_state_count && is_word[0] != is_word[1] &&
-      (get_id_shape(ids[is_word[0] ? 1 : 0]) & profile_.get_account_shapes()) != 0)
+      (profile_.get_shape(ids[is_word[0] ? 1 : 0]) & profile_.get_account_shapes()) != 0)
     return false;
   return !query_evidence([&](const AccountEvidence& evidence) {
     return (is_word[0] && evidence.is_account(ids[0])) || (is_word[1] && evidence.is_account(ids[1]));
@@ -434,6 +436,7 @@ bool RowClassifier::has_column_value(const TextFields& row) const {
   for (size_t column = 0; column < row.size(); ++column) {
     const std::string_view field = trim_spaces(row[column]);
     if (field.empty() || is_endpoint_column(column, layout_)) continue;
+    if (has_digit(field) && profile_.is_random_code(field, column)) return true;
     if (std::ranges::any_of(profile_.get_typical_rows(), [&](const TextFields* other) {
           return trim_spaces((*other)[column]) == field ||
                  (is_value_field(field) && is_value_field((*other)[column]));
@@ -446,7 +449,8 @@ bool RowClassifier::has_column_value(const TextFields& row) const {
 bool RowClassifier::has_all_numbers(const TextFields& row) const {
   for (size_t column = 0; column < row.size(); ++column) {
     if (!is_endpoint_column(column, layout_) && !has_digit(row[column]) &&
-        profile_.holds_for_column(column, has_digit))
+        profile_.holds_for_column(column, has_digit) &&
+        !profile_.is_random_code(trim_spaces(row[column]), column))
       return false;
   }
   return true;
@@ -600,7 +604,7 @@ bool RowClassifier::is_subheader(const TextFields& row) const {
   size_t other_label_count = 0;
   for (size_t column = 0; column < row.size(); ++column) {
     if (trim_spaces(row[column]).empty() || !profile_.holds_for_column(column, has_digit)) continue;
-    if (has_digit(row[column])) return false;
+    if (has_digit(row[column]) || profile_.is_random_code(trim_spaces(row[column]), column)) return false;
     ++(is_endpoint_column(column, layout_) ? endpoint_label_count : other_label_count);
   }
   return (endpoint_label_count == 2 && !profile_.has_digit_ids()) || other_label_count > 0;
@@ -614,17 +618,18 @@ RowKind RowClassifier::classify_last_row(const State& state, size_t position) {
   const bool has_summary_name = std::ranges::any_of(profile_.get_ids(row.fields), [](std::string_view id) {
     return has_word_suffix(id, {"balance", "saldo", "total", "totals", "summe"});
   });
-  if (!has_unconfirmed_word(row.fields, /*is_below_header=*/false)) {
-    return has_summary_name && lacks_account_id(row.fields) && !is_confirmed_transfer(row.fields)
-               ? RowKind::kAmbiguous
-               : RowKind::kTransfer;
-  }
   // A footer may have a date, as in "Exported by,jsmith,2026-01-06", so only an amount suggests a transfer.
   const bool has_only_time = profile_.get_number_column() && profile_.get_summable_columns().empty();
-  return has_only_time || !has_all_numbers(row.fields) || has_summary_name ||
-                 has_total_evidence(row.fields, TotalEvidence::kMagnitude)
-             ? RowKind::kAmbiguous
-             : RowKind::kTransfer;
+  const bool could_be_footer =
+      has_unconfirmed_word(row.fields, /*is_below_header=*/false)
+          ? has_only_time || !has_all_numbers(row.fields) || has_summary_name ||
+                has_total_evidence(row.fields, TotalEvidence::kMagnitude)
+          : has_summary_name && lacks_account_id(row.fields) && !is_confirmed_transfer(row.fields);
+  const auto has_inner_row = [&](const AccountEvidence& evidence) {
+    return evidence.has_inner_row(profile_.get_ids(row.fields));
+  };
+  return could_be_footer && (has_summary_name || !query_evidence(has_inner_row)) ? RowKind::kAmbiguous
+                                                                                 : RowKind::kTransfer;
 }
 
 void RowClassifier::find_trailers(const State& state, std::vector<RowFinding>& findings) {
@@ -683,12 +688,12 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
     bool is_known = profile_.is_known_id(ids[role], row);
     for (const TextFields* earlier_row : earlier_rows) {
       for (const std::string_view id : profile_.get_ids(*earlier_row)) {
-        shapes |= get_id_shape(id);
+        shapes |= profile_.get_shape(id);
         is_known |= id == ids[role];
       }
     }
     known_count += is_known;
-    is_unusual[role] = !is_known && (get_id_shape(ids[role]) & shapes) == 0;
+    is_unusual[role] = !is_known && (profile_.get_shape(ids[role]) & shapes) == 0;
   }
   const auto states_count = [&](size_t column) {
     return !continues_sequence(row, earlier_rows, column) &&
@@ -720,17 +725,31 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
     const std::string_view code = trim_spaces(row[0]);
     const bool is_label = has_digits_in_first_column_ && !has_digit(code);
     const bool is_code = !numeric_record_code_.empty() && is_numeric_trailer_code(code);
-    // Among codes such as "B3", a word such as "A" may be another code.
-    const bool may_be_value = profile_.holds_for_column(0, starts_like_name) && !contains_total_word(code);
-    if (marker == TrailerMarker::kStrong && (is_label || is_code) && known_count < 2 &&
-        ((are_both_unusual && !may_be_value) || (is_label && states_any_count())))
-      return true;
+    if (marker == TrailerMarker::kStrong && (is_label || is_code) && known_count < 2) {
+      // A rare word such as "NOTPROVIDED" meets an amount that equals the row count, or two integers of a
+      // rare size, by chance.
+      const bool has_total_label = contains_total_word(code);
+      const bool has_count = has_total_label || are_both_unusual
+                                 ? states_any_count()
+                                 : states_count(profile_.get_id_column(kSourceColumn)) ||
+                                       states_count(profile_.get_id_column(kTargetColumn));
+      if (has_count && (is_label || are_both_unusual)) return true;
+      // Among codes such as "B3", a word such as "A" may be another code.
+      if (are_both_unusual && (has_total_label || (!profile_.holds_for_column(0, starts_like_name) &&
+                                                   !has_possible_accounts(row))))
+        return true;
+    }
     if (profile_.has_integer_ids() || known_count > 0 || (profile_.has_digit_ids() && !are_both_unusual))
       return false;
   } else if (marker == TrailerMarker::kStrong) {
-    if (is_unusual[kSourceColumn] || is_unusual[kTargetColumn] || states_any_count()) return true;
+    const bool has_unusual_id = is_unusual[kSourceColumn] || is_unusual[kTargetColumn];
+    if (states_any_count() ||
+        (has_unusual_id && (profile_.has_record_codes() || contains_total_word(trim_spaces(row[0])) ||
+                            !has_possible_accounts(row))))
+      return true;
     const bool is_record_of_names = profile_.has_record_codes() && !profile_.has_digit_ids();
-    return known_count == 0 && (!profile_.are_shapes_distinctive() || is_record_of_names) &&
+    return (has_unusual_id ||
+            (known_count == 0 && (!profile_.are_shapes_distinctive() || is_record_of_names))) &&
            !needs_whole_file_ && !query_evidence([&](const AccountEvidence& evidence) {
              return evidence.is_inner_value(trim_spaces(row[0]));
            });
@@ -758,6 +777,16 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
   return profile_.are_shapes_distinctive() &&
          ((is_unusual[kSourceColumn] && states_count(profile_.get_id_column(kSourceColumn))) ||
           (is_unusual[kTargetColumn] && states_count(profile_.get_id_column(kTargetColumn))));
+}
+
+bool RowClassifier::has_possible_accounts(const TextFields& row) {
+  const auto ids = profile_.get_ids(row);
+  const auto is_word = [&](std::string_view id) { return profile_.is_label_form(profile_.get_id_form(id)); };
+  if (std::ranges::any_of(ids, is_word)) return is_confirmed_transfer(row);
+  // The shape of a longer integer is a higher bit.
+  return !profile_.are_shapes_distinctive() && std::ranges::all_of(ids, [&](std::string_view id) {
+    return profile_.get_id_form(id) == IdForm::kInteger && profile_.get_shape(id) <= profile_.get_shapes();
+  });
 }
 
 bool RowClassifier::is_coded_row_count(std::string_view id, bool is_other_id_unusual,

@@ -158,6 +158,9 @@ class RowClassifier {
                   bool is_at_section_end);
   bool has_trailer_evidence(const TextFields& row, const TransferCounts& counts, const Rows& earlier_rows,
                             bool is_at_section_end);
+  // Whether a word among the IDs of `row` is a confirmed account, or else the IDs are integers, those of the
+  // sample vary in size, and some are at least as long.
+  bool has_possible_accounts(const TextFields& row);
   // Whether `id` is a code and the row count, as "TRL000300" is. It ends a section.
   bool is_coded_row_count(std::string_view id, bool is_other_id_unusual, const TransferCounts& counts,
                           const Rows& earlier_rows);

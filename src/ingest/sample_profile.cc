@@ -49,6 +49,13 @@ uint8_t collect_byte_classes(std::string_view text) {
 
 bool is_missing_value(std::string_view field) { return field.empty() || is_missing_value_marker(field); }
 
+bool contains_random_code(const TextFields& row, std::span<const TextFields* const> earlier_rows) {
+  for (size_t column = 0; column < row.size(); ++column) {
+    if (RandomCodeFormat(earlier_rows, {column}).matches_code(trim_spaces(row[column]))) return true;
+  }
+  return false;
+}
+
 // Finds the few rows whose first field marks another type of record.
 class FirstFieldCounts {
  public:
@@ -127,6 +134,9 @@ SampleProfile::SampleProfile(const TextLayout& layout)
   has_digit_ids_ = 3 * label_row_count < row_count;
 
   for (const auto& section : sections) add_section(section, /*is_first=*/&section == sections.data());
+  id_code_format_ = RandomCodeFormat(typical_rows_, {id_columns_[0], id_columns_[1]});
+  for (size_t column = 0; column < layout.column_count; ++column)
+    code_formats_.push_back(RandomCodeFormat(typical_rows_, {column}));
   select_number_column();
   std::array<size_t, kIntegerShapeShift> counts_by_form{};
   for (const TextFields* row : typical_rows_) {
@@ -134,8 +144,8 @@ SampleProfile::SampleProfile(const TextLayout& layout)
       has_spaces_in_ids_ |= (*row)[column].find(' ') != std::string::npos;
     for (const std::string_view id : get_ids(*row)) {
       if (id.empty()) continue;
-      ++counts_by_form[static_cast<size_t>(classify_id(id))];
-      shapes_ |= get_id_shape(id);
+      ++counts_by_form[static_cast<size_t>(get_id_form(id))];
+      shapes_ |= get_shape(id);
       id_bytes_min_ = std::min(id_bytes_min_, id.size());
       id_bytes_max_ = std::max(id_bytes_max_, id.size());
     }
@@ -164,7 +174,9 @@ void SampleProfile::select_number_column() {
   // A sign or a currency symbol may precede the digits.
   const auto is_number = [](std::string_view text) { return has_digit(text) && !starts_like_name(text); };
   for (uint32_t column = 0; column < layout_.column_count; ++column) {
-    if (is_endpoint_column(column, layout_) || holds_for_column(column, is_missing_value)) continue;
+    if (is_endpoint_column(column, layout_) || holds_for_column(column, is_missing_value) ||
+        code_formats_[column].has_random_codes())
+      continue;
     const auto holds_for_values = [&](auto predicate) {
       return holds_for_column(
           column, [&](std::string_view text) { return is_missing_value(text) || predicate(text); });
@@ -213,9 +225,14 @@ std::vector<double> SampleProfile::list_possible_sums(const TextFields& row) con
   return values;
 }
 
+IdForm SampleProfile::get_id_form(std::string_view id) const {
+  const IdForm form = classify_id(id);
+  return form != IdForm::kCode && id_code_format_.matches_code(id) ? IdForm::kCode : form;
+}
+
 bool SampleProfile::lacks_account_id(const Endpoints& ids) const {
-  const bool is_source_label = is_label_form(classify_id(ids[kSourceColumn]));
-  const bool is_target_label = is_label_form(classify_id(ids[kTargetColumn]));
+  const bool is_source_label = is_label_form(get_id_form(ids[kSourceColumn]));
+  const bool is_target_label = is_label_form(get_id_form(ids[kTargetColumn]));
   if (is_source_label == is_target_label) return is_source_label;
   return !is_typical_id(ids[is_source_label ? kTargetColumn : kSourceColumn]);
 }
@@ -270,7 +287,8 @@ std::vector<std::vector<const TextFields*>> SampleProfile::list_sections() {
       sections.emplace_back();
       counts.reset_scope(TransferCounts::kSinceHeader);
     } else if (have_other_numbers && sections[0].size() > 2 * kBorderRowCountMax &&
-               (std::ranges::none_of(row, has_digit) || (have_values && has_only_names(row)))) {
+               (std::ranges::none_of(row, has_digit) || (have_values && has_only_names(row))) &&
+               !contains_random_code(row, sections[0])) {
       break;  // It may be a header with other columns, so the rows below it show nothing.
     } else if (has_total || first_fields.is_outlier(trim_spaces(row[0])) || kind == LabelKind::kRule ||
                kind == LabelKind::kTotal || kind == LabelKind::kType ||
@@ -336,14 +354,14 @@ bool SampleProfile::are_shapes_distinctive() const {
 }
 
 bool SampleProfile::is_typical_id(std::string_view id) const {
-  return (get_id_shape(id) & shapes_) != 0 && id.size() >= id_bytes_min_ && id.size() <= id_bytes_max_;
+  return (get_shape(id) & shapes_) != 0 && id.size() >= id_bytes_min_ && id.size() <= id_bytes_max_;
 }
 
 bool SampleProfile::is_foreign_name(std::string_view id) const {
   if (!has_digit_ids_ || !has_uniform_ids_ || typical_rows_.empty()) return false;
   // In a few rows, "a10" and "a11" do not show that "b1" is too short.
   const bool has_short_codes =
-      (get_id_shape(id) & shapes_) != 0 && !is_value_field(get_ids(*typical_rows_[0])[0]);
+      (get_shape(id) & shapes_) != 0 && !is_value_field(get_ids(*typical_rows_[0])[0]);
   if (has_short_codes && typical_rows_.size() < kPatternRowCountMin) return false;
   const std::string pattern = get_digit_pattern(get_ids(*typical_rows_[0])[0]);
   const auto has_pattern = [&](std::string_view other) { return get_digit_pattern(other) == pattern; };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ingest/field_text.h"
+#include "ingest/random_code_format.h"
 #include "ingest/text_layout.h"
 
 namespace roundtrip {
@@ -96,6 +97,13 @@ class SampleProfile {
   bool has_record_codes() const { return has_record_codes_; }
   // Whether both IDs of most rows have digits.
   bool has_digit_ids() const { return has_digit_ids_; }
+  // Like classify_id, but a random code like those of the typical rows is a kCode, whatever its characters.
+  IdForm get_id_form(std::string_view id) const;
+  ShapeSet get_shape(std::string_view id) const { return get_id_shape(id, get_id_form(id)); }
+  // Whether `field` is a random code like the typical values of `column`.
+  bool is_random_code(std::string_view field, size_t column) const {
+    return code_formats_[column].matches_code(field);
+  }
   // Whether an ID of `form` stands out as a possible label.
   bool is_label_form(IdForm form) const {
     return has_digit_ids_ && (form == IdForm::kWord || (form == IdForm::kPhrase && !has_phrase_ids_));
@@ -134,6 +142,8 @@ class SampleProfile {
   std::vector<const TextFields*> typical_rows_;
   // The row that has the ID, or null if different rows do.
   boost::unordered_flat_map<std::string_view, const TextFields*> row_by_id_;
+  RandomCodeFormat id_code_format_;
+  std::vector<RandomCodeFormat> code_formats_;  // by column
   std::optional<uint32_t> number_column_;
   std::vector<uint32_t> summable_columns_;
   std::vector<double> long_sum_thresholds_;  // by summable column and reading

@@ -1,5 +1,7 @@
 // Rows of one form are told apart by the evidence of their file: each case has a valid and an invalid
 // variant.
+#include <random>
+
 #include "unit/ingest/text_fixture.h"
 
 namespace roundtrip {
@@ -18,6 +20,61 @@ std::string format_path(std::string_view row_format, int begin, int end) {
   for (int index = begin; index < end; ++index)
     text += fmt::format(fmt::runtime(row_format), 100'000 + index, 100'001 + index, index + 1);
   return text;
+}
+
+// Formats 300 rows of an integer source, an integer target and two base-36 codes of eight characters.
+std::string format_random_codes(std::string_view row_format) {
+  std::mt19937 random(row_format.size());
+  const auto generate_code = [&] {
+    std::string code(8, '0');
+    for (char& character : code) character = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"[random() % 36];
+    code[random() % code.size()] = '7';
+    return code;
+  };
+  std::string text;
+  for (int index = 0; index < 300; ++index) {
+    const std::array codes{generate_code(), generate_code()};
+    text += fmt::format(fmt::runtime(row_format), 100'000 + index, 100'001 + index, codes[0], codes[1]);
+  }
+  return text;
+}
+
+TEST_F(TextEvidenceTest, KeepsARandomReferenceWithoutDigits) {
+  const std::string rows = format_random_codes("{2},{0},{1},5\n");
+  const std::string text = "reference,src,dst,amount\n" + rows;
+  EXPECT_EQ(count_edges(text + "ORHPBZQX,300,77,300\n" + rows), 301);
+  EXPECT_EQ(count_edges(text + "ORHPBZQX,3000,77,300\n"), 301);
+  for (const char* label : {"SUBTOTAL", "Delsumma", "SUMMA"})
+    expect_refusal(fmt::format("{}{},300,77,1500\n{}", text, label, rows), "resembles a trailer");
+}
+
+TEST_F(TextEvidenceTest, KeepsRandomIdsWithoutDigits) {
+  const std::string rows = format_random_codes("{2},{3}\n");
+  const std::string text = "src,dst\n" + rows;
+  EXPECT_EQ(count_edges(text + "ACLPGJKE,YDZHPIOF\n" + rows), 301);
+  expect_refusal(text + "mottagar,avsandar\n" + rows, "could be a header");
+}
+
+TEST_F(TextEvidenceTest, KeepsARareWordAmongReferences) {
+  const std::string rows = format_path("{0}99,{0},{1}0,5\n", 0, 300);
+  const std::string text = "reference,src,dst,amount\n" + rows;
+  EXPECT_EQ(count_edges(text + "NOTPROVIDED,200000,300000,300\n" + rows), 301);
+  EXPECT_EQ(count_edges(text + "NOTPROVIDED,2000,3000,5\n" + rows + "NOTPROVIDED,4000,300000,5\n"), 302);
+  EXPECT_EQ(count_edges(text + "NOTPROVIDED,CASH,FEES,5\n77,CASH,100000,5\n" + rows), 302);
+  for (const char* row : {"Delsumma,300,3000,1500\n", "Zwischensumme,2000,3000,1500\n"})
+    expect_refusal(text + row + rows, "resembles a trailer");
+  expect_refusal(text + "Slut,2000,3000,1500\n", "resembles a trailer");
+}
+
+TEST_F(TextEvidenceTest, KeepsALastMemoWithoutDigits) {
+  expect_edges("memo,src,dst\ninvoice 11,1,2\ninvoice 12,2,3\nrent,4,5\n", "1>2 2>3 4>5");
+}
+
+TEST_F(TextEvidenceTest, KeepsALastRowWhoseNamesAnInnerRowHas) {
+  const std::string header = "src,dst,date\n";
+  const std::string rows = format_path("{},{},2026-01-05\n", 0, 40) + "INTEREST,INCOME,2026-01-05\n";
+  EXPECT_EQ(count_edges(header + rows + rows), 41);
+  expect_refusal(header + rows + header + rows, "could be a trailer");
 }
 
 TEST_F(TextEvidenceTest, FindsTheColumnOfNumbersDespiteSignsAndMissingValues) {
