@@ -113,6 +113,25 @@ TEST_P(OldMetadataTest, RemovesAManifestThatAFailedCoordinatorDidNotCommit) {
   EXPECT_THAT(list_blob_ids("manifest"), testing::ElementsAre(testing::Ne(uncommitted_id)));
 }
 
+TEST_P(OldMetadataTest, RemovesTheCopyOfAFailedManifestWriteAfterAFailover) {
+  run_job();
+  const std::string committed_id = *list_blob_ids("manifest").begin();
+  std::string failed_id = committed_id;
+  const size_t counter_start = failed_id.find('-') + 1;
+  failed_id.replace(counter_start, failed_id.find('-', counter_start) - counter_start, "9");
+  for (auto& [address, node] : cluster.get_nodes()) {
+    if (!node.blobs.contains(committed_id)) continue;
+    node.blobs[failed_id] = node.blobs.at(committed_id);
+    node.manifest_contents[failed_id] = node.manifest_contents.at(committed_id);
+    cluster.restart_node(address);
+    break;
+  }
+  ASSERT_THAT(list_blob_ids("manifest"), testing::SizeIs(2));
+  cluster.replace_coordinator();
+  cluster.run_for(30);
+  EXPECT_THAT(list_blob_ids("manifest"), testing::ElementsAre(committed_id));
+}
+
 TEST_P(OldMetadataTest, NewerManifestRestoresTheProgressOfACancelledJob) {
   const auto snapshot = submit_and_take_snapshot();
   ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.finished_range_count() > 15; }));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <span>
+#include <tuple>
 
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/coordinator/state/scc_manifests.h"
@@ -29,7 +30,11 @@ bool precedes_current_manifest(const BlobId& manifest, const Job& job) {
   const std::optional<BlobId> current = try_parse_blob_id(job.record.manifest().id());
   if (!current) return false;
   if (manifest.name != current->name) return manifest.name < current->name;
-  return !job.record.is_imported() && manifest.epoch < current->epoch;
+  // The attempt IDs of one coordinator differ in a decimal counter.
+  const auto get_order = [](const BlobId& id) {
+    return std::tuple(id.epoch, id.attempt_id.size(), id.attempt_id);
+  };
+  return !job.record.is_imported() && get_order(manifest) < get_order(*current);
 }
 
 }  // namespace
