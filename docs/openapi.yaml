@@ -577,7 +577,7 @@ components:
         id: {type: string, description: "The peer address, `host:port`."}
         state: {type: string, enum: [up, down, decommissioning, decommissioned]}
         disk_fault: {type: string, nullable: true, description: "Why the node is down, if its data disk has failed or hangs."}
-        warning: {type: string, nullable: true, description: "Why the node was slow or failed work in the last 5 minutes, or why a seed's etcd member is outside the quorum."}
+        warning: {type: string, nullable: true, description: "Why the node was slow or failed work in the last 5 minutes, why a seed's etcd member is outside the quorum, or which lost job keeps it decommissioning."}
         endpoint: {type: string, description: The URL of the node's API.}
         pid: {type: integer, format: int64, nullable: true}
         data_dir: {type: string}

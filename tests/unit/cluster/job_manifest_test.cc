@@ -232,6 +232,32 @@ TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverrid
   JobClient(cluster).expect_exact_completion();
 }
 
+// The parameter tells whether the restored metadata has the job, which is open there.
+class UnimportedResultTest : public JobManifestTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Snapshots, UnimportedResultTest, testing::Bool());
+
+TEST_P(UnimportedResultTest, NoNodeIsDecommissionedUntilTheManifestReturns) {
+  cluster.run_for(2);
+  const auto early_snapshot = cluster.take_metadata_snapshot();
+  const auto late_snapshot = complete_job_and_stop_manifest_holders();
+  cluster.restore_metadata(GetParam() ? late_snapshot : early_snapshot);
+  cluster.run_for(200);
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  for (const auto& [address, node] : cluster.get_nodes()) {
+    if (!node.is_dead) request.set_node(address);
+  }
+  cluster.call_coordinator(request);
+  cluster.run_for(100);
+  const NodeStatus status = cluster.call_coordinator(request).node();
+  EXPECT_EQ(status.state(), NODE_DECOMMISSIONING);
+  EXPECT_THAT(status.warning(), HasSubstr("the metadata has lost"));
+
+  expect_confirmed_result_after_restart();
+  cluster.run_for(30);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+}
+
 TEST_F(JobManifestTest, SeedsThatHaveNotReportedSinceTheOverrideCanBeDecommissionedUntilTheyReturn) {
   for (auto& [address, node] : cluster.get_nodes()) {
     node.info.set_is_metadata_member(true);

@@ -114,6 +114,24 @@ bool CompletionRegistry::has_other_run(const Job& job) const {
          entry->second.size() > entry->second.count(job.record.result_sequence());
 }
 
+std::string CompletionRegistry::find_unimported_result() const {
+  const bool may_manifest_return = !context_.membership.list_down_addresses().empty();
+  for (const auto& [job_id, digests] : context_.catalog.get_digests_by_job()) {
+    const Job* job = context_.jobs.find_job_by_id(job_id);
+    const auto logged = result_sequences_by_job_.find(job_id);
+    if (logged == result_sequences_by_job_.end()) {
+      if (job == nullptr && may_manifest_return) return job_id;
+    } else if (job == nullptr) {
+      return job_id;
+    } else if (!job->record.is_deleted() && has_other_run(*job)) {
+      // Only an earlier run replaces a complete one.
+      const bool is_earlier = *logged->second.begin() < job->record.result_sequence();
+      if (job->record.state() != JOB_COMPLETE || (is_earlier && may_manifest_return)) return job_id;
+    }
+  }
+  return {};
+}
+
 const CompletedJob* CompletionRegistry::find_missing_job(const std::string& name) const {
   if (context_.jobs.find_job_by_name(name) != nullptr) return nullptr;
   const auto job = std::ranges::find_if(jobs_, [&](const CompletedJob& entry) {

@@ -26,6 +26,9 @@ class CompletionRegistry {
   bool has_blobs_of_unnamed_job() const;
   // Whether a node has logged a completion of `job` that is not the one in its record.
   bool has_other_run(const Job& job) const;
+  // The ID of a job whose blobs may form a result that the metadata lacks, or an empty string. Repair does
+  // not cover those blobs before their manifest is imported.
+  std::string find_unimported_result() const;
   // Null if a job of the metadata has the name.
   const CompletedJob* find_missing_job(const std::string& name) const;
 
