@@ -20,4 +20,9 @@ The second probe alone was not enough, as a model that reviewed it showed with a
 that probe was fast, and ingest restarted for ever. A disk that stalls whenever it is written to cannot be told from a slow one. So the timeout also
 doubles when a hang recurs after further writes. The first two hangs, and all of an idle disk, are reported after 15 s.
 
+**Failed try.** The README first took the search's memory, 8 bytes per edge and 16 per account. A model that read the manual found that the
+SCC phase needs more, up to 10 and 76. The README now has that figure, and the sizing table has both.
+
+**Left.** A repeated `submit` exits with 0 once all of its input is gone. docs/input.md says so.
+
 **Tests.** `test_repeated_disk_hang.py` and `DiskHealthCheckTest`. No test compares the pages.
