@@ -37,10 +37,10 @@ class ReplicatedAttemptBlobs : public AttemptBlobs {
                                               stop_source_.get_token());
   }
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override {
-    reader_.read_range({&blob, offset, output}, LocalRead::kInline, stop_source_.get_token());
+    reader_.read_range({&blob, offset, output}, stop_source_.get_token());
   }
   void read_ranges(std::span<const RangeRead> reads) override {
-    reader_.read_ranges(reads, LocalRead::kInline, stop_source_.get_token());
+    reader_.read_ranges(reads, stop_source_.get_token());
   }
   void abort() override { stop_source_.request_stop(); }
 
@@ -65,7 +65,7 @@ struct BlobStore::State {
     Buffer bytes;
     for (uint64_t offset = 0; offset < blob.size(); offset += bytes.size()) {
       bytes.resize(std::min<uint64_t>(kCopyBufferBytes, blob.size() - offset));
-      reader.read_range({&blob, offset, bytes}, LocalRead::kHedged, shutdown.get_token());
+      reader.read_range({&blob, offset, bytes}, shutdown.get_token());
       writer->append(bytes);
     }
     hit_crash_point("storage.before_copy_finish");
@@ -99,11 +99,11 @@ std::unique_ptr<AttemptBlobs> BlobStore::open_attempt(std::string prefix,
 }
 
 void BlobStore::read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) {
-  state_->reader.read_range({&blob, offset, output}, LocalRead::kHedged, state_->shutdown.get_token());
+  state_->reader.read_range({&blob, offset, output}, state_->shutdown.get_token());
 }
 
 void BlobStore::read_ranges(std::span<const RangeRead> reads) {
-  state_->reader.read_ranges(reads, LocalRead::kHedged, state_->shutdown.get_token());
+  state_->reader.read_ranges(reads, state_->shutdown.get_token());
 }
 
 void BlobStore::copy_blob(const BlobRef& blob) { state_->copy_blob(blob); }

@@ -27,20 +27,15 @@ constexpr std::chrono::milliseconds kRoundDelay{25};
 
 class ReplicaReader::RemoteRead {
  public:
-  RemoteRead(ReplicaReader& reader, LocalRead local_read, const std::stop_token& stop_token)
-      : reader_(reader),
-        local_read_(local_read),
-        stop_token_(stop_token),
-        calls_(reader.transport_, stop_token) {}
+  RemoteRead(ReplicaReader& reader, const std::stop_token& stop_token)
+      : reader_(reader), stop_token_(stop_token), calls_(reader.transport_, stop_token) {}
 
-  // `local_error` is why the local copy could not supply the range, if there is a copy.
-  void add_range(RangeRead read, const std::optional<Error>& local_error) {
+  void add_range(RangeRead read) {
     while (!read.output.empty()) {
       const size_t size = std::min(read.output.size(), kBlobPartBytesMax - read.offset % kChunkBytes);
       while (parts_.size() == kPartsInFlightMax || bytes_in_flight_ + size > kBytesInFlightMax) poll_parts();
       Part& part = parts_[++part_count_];
       part.read = {read.blob, read.offset, read.output.first(size)};
-      if (local_error) record_error(part, reader_.transport_.get_address(), *local_error);
       bytes_in_flight_ += size;
       advance_part(part_count_);
       read.offset += size;
@@ -131,8 +126,7 @@ class ReplicaReader::RemoteRead {
         compute_checksum(as_bytes(self), part.read.blob->checksum() + part.read.offset / kBlobPartBytesMax);
     std::ranges::rotate(part.replicas, part.replicas.begin() + select_bucket(hash, part.replicas.size()));
     const std::string& blob_id = part.read.blob->id();
-    if (local_read_ == LocalRead::kHedged &&
-        (reader_.local_store_.has_unsynced_copy(blob_id) || reader_.local_store_.find_blob(blob_id))) {
+    if (reader_.local_store_.has_unsynced_copy(blob_id) || reader_.local_store_.find_blob(blob_id)) {
       part.replicas.insert(part.replicas.begin(), self);
     }
     reader_.selector_.sort_nodes(part.replicas);
@@ -158,8 +152,8 @@ class ReplicaReader::RemoteRead {
                   blob->id(), offset, fmt::join(blob->replicas(), ", "), part.last_error);
     }
     const size_t first_size = (first_chunk + last_chunk + 1) / 2 * kChunkBytes - offset;
-    reader_.read_range({blob, offset, output.first(first_size)}, local_read_, stop_token_);
-    reader_.read_range({blob, offset + first_size, output.subspan(first_size)}, local_read_, stop_token_);
+    reader_.read_range({blob, offset, output.first(first_size)}, stop_token_);
+    reader_.read_range({blob, offset + first_size, output.subspan(first_size)}, stop_token_);
   }
 
   void handle_completion(const CallCompletion& completion) {
@@ -205,7 +199,6 @@ class ReplicaReader::RemoteRead {
   }
 
   ReplicaReader& reader_;
-  const LocalRead local_read_;
   const std::stop_token& stop_token_;
   std::map<uint64_t, Part> parts_;            // by ID
   std::map<uint64_t, Call> calls_in_flight_;  // by tag
@@ -231,22 +224,13 @@ void ReplicaReader::start_local_read(const RangeRead& read, std::stop_token canc
   });
 }
 
-void ReplicaReader::read_ranges(std::span<const RangeRead> reads, LocalRead local_read,
-                                const std::stop_token& stop_token) {
+void ReplicaReader::read_ranges(std::span<const RangeRead> reads, const std::stop_token& stop_token) {
   check_not_stopped(stop_token);
   const ComputePool::BlockingScope blocking;
-  RemoteRead remote(*this, local_read, stop_token);
+  RemoteRead remote(*this, stop_token);
   for (const RangeRead& read : reads) {
     check_blob_range(*read.blob, read.offset, read.output.size());
-    std::optional<Error> local_error;
-    try {
-      if (local_read == LocalRead::kInline &&
-          local_store_.try_read_range(*read.blob, read.offset, read.output))
-        continue;
-    } catch (const Error& error) {
-      local_error = error;
-    }
-    remote.add_range(read, local_error);
+    remote.add_range(read);
   }
   remote.finish();
 }

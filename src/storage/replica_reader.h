@@ -5,25 +5,18 @@
 
 namespace roundtrip {
 
-// How a read uses this node's own copy.
-enum class LocalRead : uint8_t {
-  // On the calling thread, which hangs if the disk does. For work that the coordinator moves elsewhere then.
-  kInline,
-  // On another thread, as the first of the replicas. It costs a copy of the bytes.
-  kHedged,
-};
-
-// Reads from the local copy if it can, and otherwise from the other replicas: several parts at a time, each
-// of which fails over on an error and is hedged when its replica is slow. Thread-safe.
+// Reads several parts at a time, each of which fails over on an error and is hedged when its replica is slow.
+// The local copy is the first replica. Another thread reads it, because one file can hang on a disk that
+// passes its probe. Thread-safe.
 class ReplicaReader {
  public:
   ReplicaReader(Transport& transport, LocalStore& local_store, const BlobStoreOptions& options)
       : transport_(transport), local_store_(local_store), options_(options), selector_(options) {}
 
   // See BlobSource::read_range.
-  void read_ranges(std::span<const RangeRead> reads, LocalRead local_read, const std::stop_token& stop_token);
-  void read_range(const RangeRead& read, LocalRead local_read, const std::stop_token& stop_token) {
-    read_ranges({&read, 1}, local_read, stop_token);
+  void read_ranges(std::span<const RangeRead> reads, const std::stop_token& stop_token);
+  void read_range(const RangeRead& read, const std::stop_token& stop_token) {
+    read_ranges({&read, 1}, stop_token);
   }
 
  private:

@@ -1,14 +1,53 @@
-"""Results stay readable while reads of some copies hang."""
+"""Jobs complete and results stay readable while reads of some copies hang."""
 
+import dataclasses
 import os
+import signal
 
-from tests.cluster.jobs import UNARCHIVED_JOB_COUNT
+import psutil
+import pytest
+
+from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, JobRunner, draw_sample_edges
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
+from tests.harness.processes import send_signal
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 NODES = range(3)
+
+
+def hang_files(directory, pattern):
+    paths = list(directory.glob(pattern))
+    assert paths
+    for path in paths:
+        # Opening a FIFO without a writer blocks.
+        path.unlink()
+        os.mkfifo(path)
+
+
+# The SCC phase runs on one of the shard's two holders.
+@pytest.mark.parametrize("holder_index", range(2))
+def test_job_completes_although_one_copy_of_a_shard_hangs(program, tmp_path, holder_index):
+    edges = draw_sample_edges()
+    path = write_edges(tmp_path / "input.csv", edges)
+    # The first commit freezes the list of input files.
+    pause_point = {"ROUNDTRIP_PAUSE_POINT": "cluster.after_phase_commit:2"}
+    pausing_program = dataclasses.replace(program, extra_environment=pause_point)
+    with NodeCluster(pausing_program, tmp_path / "cluster", len(NODES), seed_count=1) as cluster:
+        client = cluster.get_client(0)
+        coordinator, *workers = (psutil.Process(cluster.get_pid(node)) for node in NODES)
+        with client.start("submit", path, "--job", "night"):
+            wait_until(lambda: coordinator.status() == psutil.STATUS_STOPPED, "ingest has committed")
+        # The next coordinator runs the SCC phase when the workers continue.
+        send_signal(workers, signal.SIGSTOP)
+        cluster.kill_nodes(0)
+        cluster.program = program
+        cluster.start_nodes(0)
+        copies = sorted(cluster.directory.glob("node-*/blobs/*in-edges-0.blob"))
+        hang_files(copies[holder_index].parent, "*in-edges-0.blob")
+        send_signal(workers, signal.SIGCONT)
+        JobRunner(client, tmp_path).check_result(client.wait_for_job("night"), edges)
 
 
 def test_archived_job_is_read_from_the_only_disk_that_answers(tmp_path):
@@ -34,10 +73,5 @@ def test_archived_job_is_read_from_the_only_disk_that_answers(tmp_path):
         for healthy_node in NODES:
             for node in set(NODES) - {healthy_node}:
                 pattern = f"blobs/{statuses[healthy_node]['job_id']}+*.blob"
-                blob_paths = list(cluster.get_data_directory(node).glob(pattern))
-                assert blob_paths
-                for blob_path in blob_paths:
-                    # Opening a FIFO without a writer blocks.
-                    blob_path.unlink()
-                    os.mkfifo(blob_path)
+                hang_files(cluster.get_data_directory(node), pattern)
             assert client.read_answer(f"job-{healthy_node}") == expected

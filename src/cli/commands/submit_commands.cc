@@ -33,7 +33,7 @@ struct SubmitCommand {
   bool should_wait = false;
 
   void add_options(CLI::App& app) {
-    app.add_option("--job", job, "Required. The same name and options always give the same job")
+    app.add_option("--job", job, "Required. The same name, options and input give the same job")
         ->required()
         ->option_text("NAME");
     app.add_flag("--wait", should_wait, "Return when the job has ended");

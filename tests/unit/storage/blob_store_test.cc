@@ -327,6 +327,18 @@ TEST_F(BlobStoreTest, ReadIsHedgedPastTheNodesOwnHungDisk) {
   }
 }
 
+TEST_F(BlobStoreTest, ReadOfAnAttemptIsHedgedPastTheNodesOwnHungDisk) {
+  options.read_hedge_delay = 5ms;
+  const BlobRef blob = write_blob(kLargeBytes, {0, 1});
+  restart(0);
+  const auto attempt = nodes[0].store->open_attempt("job/b", get_addresses({0, 1}));
+  nodes[0].disk.set_paused(true);
+  auto read = std::async(std::launch::async, [&] { return attempt->read_blob(blob); });
+  EXPECT_EQ(read.wait_for(60s), std::future_status::ready);
+  nodes[0].disk.set_paused(false);
+  EXPECT_EQ(as_text(read.get()), make_contents(blob.id(), blob.size()));
+}
+
 TEST_F(BlobStoreTest, ReadOfTheOnlyCopyFromAHungDiskTimesOut) {
   BlobRef blob = write_blob(kSmallBytes, {0, 1});
   blob.clear_replicas();
