@@ -14,8 +14,8 @@ if a possible line end divides it into rows of equal width, and so is a header w
 
 A carriage return that is written as `_x000D_`, `\r` or `^M` has letters, so that check missed it. It now counts as an invisible
 character: the comparison of spellings refuses two IDs that differ only in it, in any rows, files and formats, and `--ids normalized` removes it.
-Any other suffix counts only on a whole column, because `7_in` and `7` may be two accounts. A job of an earlier version with `--ids normalized`
-may have stored an ID with such a suffix; a lookup now removes the suffix and does not find that ID.
+Any other suffix counts only on a whole column, because `7_in` and `7` may be two accounts. For the effect on earlier jobs, see
+[lookups-miss-ids-of-earlier-rules](lookups-miss-ids-of-earlier-rules.md).
 
 **Failed try.** Refusing every ID that ends with `;` also refused the account `&amp;` of `test_account_ids.py`.
 

@@ -202,12 +202,30 @@ std::optional<Component> ComponentTable::find_component(std::string_view account
 
 std::vector<std::optional<Component>> ComponentTable::find_components(
     std::span<const std::string> accounts) const {
-  if (shards_.empty()) return std::vector<std::optional<Component>>(accounts.size());
-  std::vector<std::string> normalized_accounts;
-  if (normalize_id_) {
-    std::ranges::transform(accounts, std::back_inserter(normalized_accounts), normalize_id_);
-    accounts = normalized_accounts;
+  return normalize_id_ ? find_stored_accounts(resolve_accounts(accounts)) : find_stored_accounts(accounts);
+}
+
+std::vector<std::string> ComponentTable::resolve_accounts(std::span<const std::string> accounts) const {
+  std::vector<std::string> resolved(accounts.begin(), accounts.end());
+  if (!normalize_id_) return resolved;
+  std::vector<size_t> changed_indexes;
+  std::vector<std::string> changed_accounts;
+  for (size_t index = 0; index < accounts.size(); ++index) {
+    resolved[index] = normalize_id_(accounts[index]);
+    if (resolved[index] == accounts[index]) continue;
+    changed_indexes.push_back(index);
+    changed_accounts.push_back(accounts[index]);
   }
+  const std::vector<std::optional<Component>> components = find_stored_accounts(changed_accounts);
+  for (size_t index = 0; index < components.size(); ++index) {
+    if (components[index]) resolved[changed_indexes[index]] = changed_accounts[index];
+  }
+  return resolved;
+}
+
+std::vector<std::optional<Component>> ComponentTable::find_stored_accounts(
+    std::span<const std::string> accounts) const {
+  if (shards_.empty()) return std::vector<std::optional<Component>>(accounts.size());
   std::vector<std::optional<Component>> results;
   std::vector<AccountView> batch;
   for (const std::string& account : accounts) {

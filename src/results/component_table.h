@@ -66,6 +66,9 @@ class ComponentTable {
   std::optional<Component> find_component(std::string_view account) const;
   // One result per element of `accounts`. The reads of different accounts overlap.
   std::vector<std::optional<Component>> find_components(std::span<const std::string> accounts) const;
+  // The spelling that a lookup of each account uses. An ID that the table holds is not normalized, because
+  // an earlier release may have written the table under other rules.
+  std::vector<std::string> resolve_accounts(std::span<const std::string> accounts) const;
 
   // Up to `count` <= kLargestComponentCountMax components, by descending size and then ascending label.
   std::vector<Component> list_largest_components(size_t count) const;
@@ -81,6 +84,7 @@ class ComponentTable {
   };
 
   void load_indexes(std::span<const size_t> shard_numbers) const;
+  std::vector<std::optional<Component>> find_stored_accounts(std::span<const std::string> accounts) const;
   void find_batch(std::span<const AccountView> accounts,
                   std::vector<std::optional<Component>>& results) const;
 

@@ -2,9 +2,15 @@
 
 import pytest
 
+from tests.cluster.test_known_issues import mark_known_issue
+from tests.faults.metadata_faults import replace_directory
 from tests.faults.named_machines import run_in_sandbox
 from tests.faults.test_flipped_revision import get_database_path
+from tests.faults.test_metadata_recovery import SEEDS, WORKERS
 from tests.faults.test_seed_backups import submit_waiting_job
+from tests.harness.graphs import write_edges
+from tests.harness.node_cluster import NodeCluster
+from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 
@@ -24,3 +30,24 @@ def test_two_uncorrectable_databases_beside_a_lagging_member_need_no_operator(cl
         lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
     )
     assert seeds[2].try_get_json("/v1/jobs/job").get("job_id") == job_id
+
+
+@mark_known_issue("a restore of whole data directories cannot be told from a power loss")
+def test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
+        client, directory = cluster.get_client(0), tmp_path / "input"
+        write_edges(directory / "first.csv", [("a", "b")])
+        client.submit_job("night", directory, expect_files=2)
+        cluster.kill_nodes(*SEEDS)
+        for seed in SEEDS:
+            replace_directory(cluster.get_data_directory(seed), tmp_path / f"backup-{seed}")
+        cluster.start_nodes(*SEEDS)
+        write_edges(tmp_path / "second.csv", [("b", "a")]).rename(directory / "second.csv")
+        expected_count = client.wait_for_job("night")["cycle_count"]
+
+        cluster.kill_nodes(*SEEDS, *WORKERS)
+        write_edges(directory / "second.csv", [("x", "y")])
+        for seed in SEEDS:
+            replace_directory(tmp_path / f"backup-{seed}", cluster.get_data_directory(seed))
+        cluster.start_nodes(*SEEDS)
+        assert client.wait_for_job("night")["cycle_count"] == expected_count

@@ -131,13 +131,14 @@ ServerResponse stream_cycles(const RouteCall& call) {
     try {
       query_components({call.context, call.request, call.target, job}, [&](const JobComponents& components) {
         if (!components.table.find_component(*options.account)) throw_unknown_account(job, *options.account);
+        options.account = components.table.resolve_accounts({&*options.account, 1}).front();
       });
     } catch (const Error& error) {
       if (!reachable_only || error.get_code() != ErrorCode::kUnavailable) throw;
       is_account_unverified = true;
+      if (const auto normalize = make_id_normalizer(snapshot.status().spec().input()))
+        options.account = normalize(*options.account);
     }
-    if (const auto normalize = make_id_normalizer(snapshot.status().spec().input()))
-      options.account = normalize(*options.account);
   }
   ResultSelection selection = select_results(snapshot, reachable_only);
   selection.is_partial |= is_account_unverified;

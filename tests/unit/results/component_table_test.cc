@@ -44,6 +44,18 @@ TEST_P(ComponentTableTest, FindsEveryAccountAndNoOther) {
   }
 }
 
+TEST_P(ComponentTableTest, FindsAStoredAccountThatTheNormalizerWouldChange) {
+  const auto remove_zeros = [](std::string_view id) {
+    return std::string(id.substr(id.find_first_not_of('0')));
+  };
+  const ComponentTable normalizing_table(blobs, shards, 0, remove_zeros);
+  const AccountNames accounts{"07", "007", "7", "04000"};
+  EXPECT_THAT(normalizing_table.resolve_accounts(accounts), testing::ElementsAre("7", "007", "7", "4000"));
+  EXPECT_THAT(
+      normalizing_table.find_components(accounts),
+      testing::ElementsAre(Component{"0", 3000}, Component{"007", 4}, Component{"0", 3000}, std::nullopt));
+}
+
 TEST_P(ComponentTableTest, ScanVisitsEveryRowOnce) {
   uint64_t expected_digest = 0;
   for (const AccountNames& members : components) {
