@@ -9,8 +9,11 @@
 that nodes have logged as complete and that the metadata lacks or has as unfinished. While a node is down, it also holds for blobs of any unknown job and for an earlier run
 of a complete one.
 
+A second model found two gaps in that fix. A job that 888d8f9 had completed is logged with the result sequence 0, which an open record has too, so it did not count.
+And the warning gave an ID, which `delete` did not accept. It now gives the name, or the ID if the name is taken, and `decommission --wait` prints it.
+
 **Rejected.** Copying those blobs: the coordinator knows neither their IDs nor their checksums, only a digest for each node.
 
 **Cost.** If the manifest is gone for good, decommissioning waits until the operator deletes the job.
 
-**Test.** `UnimportedResultTest.NoNodeIsDecommissionedUntilTheManifestReturns`.
+**Tests.** `UnimportedResultTest.NoNodeIsDecommissionedUntilTheManifestReturns` and `LostNameTest.MissingJobWhoseNameIsTakenIsDeletedByItsId`.

@@ -82,7 +82,13 @@ struct DecommissionCommand {
     const ApiCall call = {.method = "POST",
                           .target = client.bind_to_version({{"v1", "nodes", node_id, "decommission"}})};
     Json node = client.fetch_json(call);
+    Json printed_warning;
     for (; should_wait && node.at("state") != "decommissioned"; node = client.fetch_json(call)) {
+      if (const Json warning = node.value("warning", Json());
+          warning.is_string() && warning != printed_warning) {
+        print_message("Node {} is decommissioning: {}", node_id, warning.get<std::string>());
+        printed_warning = warning;
+      }
       std::this_thread::sleep_for(kDecommissionPollInterval);
     }
     print_message("Node {} is {}.", node_id, node.value("state", ""));

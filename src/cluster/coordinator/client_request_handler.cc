@@ -318,7 +318,7 @@ CopyShortage ClientRequestHandler::compute_copy_shortage(uint64_t probe_round) c
   shortage.add_shortage(auditor_.compute_shortage());
   // A manifest that is still unread may add a job.
   if (probe_.has_unconfirmed_node(probe_round) || importer_.is_import_pending() ||
-      !completions_.find_unimported_result().empty())
+      !completions_.describe_unimported_result().empty())
     shortage.add_unknown_shortage(context_.membership.size());
   return shortage;
 }
@@ -333,12 +333,8 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node, const CopyShor
   status.set_warning(member.warning);
   if (member.record.is_decommissioned()) {
     status.set_state(shortage.undrained_nodes.contains(node) ? NODE_DECOMMISSIONING : NODE_DECOMMISSIONED);
-    if (const std::string job_id = completions_.find_unimported_result(); !job_id.empty()) {
-      status.set_warning(
-          fmt::format("it may hold a result of the job with ID {} that the metadata has lost; start the "
-                      "nodes that are down, or delete that job",
-                      job_id));
-    }
+    if (const std::string result = completions_.describe_unimported_result(); !result.empty())
+      status.set_warning("it may hold a result that the metadata has lost, of " + result);
   } else if (probe_.is_unconfirmed(node, probe_round)) {
     status.set_state(NODE_DOWN);
     status.set_warning("it did not answer a ping in time");

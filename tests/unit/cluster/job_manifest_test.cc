@@ -232,15 +232,25 @@ TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverrid
   JobClient(cluster).expect_exact_completion();
 }
 
-// The parameter tells whether the restored metadata has the job, which is open there.
-class UnimportedResultTest : public JobManifestTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(Snapshots, UnimportedResultTest, testing::Bool());
+// The parameters tell whether the restored metadata has the job, which is open there, and whether a release
+// without result sequences has completed it.
+class UnimportedResultTest : public JobManifestTest,
+                             public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Snapshots, UnimportedResultTest, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(UnimportedResultTest, NoNodeIsDecommissionedUntilTheManifestReturns) {
   cluster.run_for(2);
   const auto early_snapshot = cluster.take_metadata_snapshot();
   const auto late_snapshot = complete_job_and_stop_manifest_holders();
-  cluster.restore_metadata(GetParam() ? late_snapshot : early_snapshot);
+  const auto [has_open_job, is_earlier_release] = GetParam();
+  for (auto& [address, node] : cluster.get_nodes()) {
+    for (auto& [job_id, entry] : node.completed_job_by_id) {
+      if (is_earlier_release) entry.clear_result_sequence();
+    }
+  }
+  cluster.restore_metadata(has_open_job ? late_snapshot : early_snapshot);
+  // A second completion would give the record a sequence.
+  if (has_open_job && is_earlier_release) job.call_action(ACTION_CANCEL);
   cluster.run_for(200);
   ClientRequest request;
   request.set_action(ACTION_DECOMMISSION);

@@ -90,6 +90,34 @@ TEST_F(LostNameTest, NameStaysTakenWhileOneNodeRemembersIt) {
   JobClient(cluster).expect_exact_completion();
 }
 
+TEST_F(LostNameTest, MissingJobWhoseNameIsTakenIsDeletedByItsId) {
+  const std::string job_id = run_job();
+  const auto log = cluster.get_nodes().begin()->second.completed_job_by_id;
+  hide_blobs(job_id);
+  lose_metadata(/*clears_logs=*/true);
+  const std::string second_job_id = run_job();
+  cluster.get_nodes().begin()->second.completed_job_by_id.insert(log.begin(), log.end());
+  cluster.restart_node(cluster.get_nodes().begin()->first);
+  for (auto& [address, blobs] : hidden_blobs[job_id])
+    std::erase_if(blobs, [](const auto& blob) { return is_manifest_id(blob.first); });
+  restore_blobs(job_id);
+
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  request.set_node(cluster.get_nodes().rbegin()->first);
+  cluster.call_coordinator(request);
+  cluster.run_for(30);
+  EXPECT_THAT(cluster.call_coordinator(request).node().warning(), testing::HasSubstr("job '" + job_id + "'"));
+  ClientRequest deletion;
+  deletion.set_action(ACTION_DELETE);
+  deletion.set_job_name(job_id);
+  deletion.set_expected_version(JobClient(cluster, job_id).call_action(ACTION_GET_JOB_VERSION).version());
+  cluster.call_coordinator(deletion);
+  cluster.run_for(30);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+  EXPECT_EQ(fetch_job_id(), second_job_id);
+}
+
 TEST_F(LostNameTest, NodesKnowTheNameWhenTheJobIsReportedComplete) {
   JobClient(cluster).call_action(ACTION_SUBMIT);
   const JobStatus status = JobClient(cluster).call_action(ACTION_GET_STATUS, 300).status();

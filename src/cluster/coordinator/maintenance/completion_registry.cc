@@ -110,32 +110,44 @@ bool CompletionRegistry::has_blobs_of_unnamed_job() const {
 
 bool CompletionRegistry::has_other_run(const Job& job) const {
   const auto entry = result_sequences_by_job_.find(job.get_id());
-  return entry != result_sequences_by_job_.end() &&
-         entry->second.size() > entry->second.count(job.record.result_sequence());
+  if (entry == result_sequences_by_job_.end()) return false;
+  // 0 is also the sequence of a job that a release without sequences has completed.
+  if (job.record.result_sequence() == 0 && job.record.state() != JOB_COMPLETE) return true;
+  return entry->second.size() > entry->second.count(job.record.result_sequence());
 }
 
-std::string CompletionRegistry::find_unimported_result() const {
+std::string CompletionRegistry::describe_unimported_result() const {
   const bool may_manifest_return = !context_.membership.list_down_addresses().empty();
+  const auto describe_deletable_job = [](const std::string& name) {
+    return fmt::format("job '{}'; start the nodes that are down, or delete that job to give it up", name);
+  };
   for (const auto& [job_id, digests] : context_.catalog.get_digests_by_job()) {
     const Job* job = context_.jobs.find_job_by_id(job_id);
     const auto logged = result_sequences_by_job_.find(job_id);
-    if (logged == result_sequences_by_job_.end()) {
-      if (job == nullptr && may_manifest_return) return job_id;
-    } else if (job == nullptr) {
-      return job_id;
-    } else if (!job->record.is_deleted() && has_other_run(*job)) {
+    if (job == nullptr && logged != result_sequences_by_job_.end())
+      return describe_deletable_job(
+          get_missing_name(*std::ranges::find(jobs_, job_id, &CompletedJob::job_id)));
+    if (job != nullptr) {
+      if (job->record.is_deleted() || !has_other_run(*job)) continue;
+      if (job->record.state() != JOB_COMPLETE) return describe_deletable_job(job->get_spec().name());
       // Only an earlier run replaces a complete one.
-      const bool is_earlier = *logged->second.begin() < job->record.result_sequence();
-      if (job->record.state() != JOB_COMPLETE || (is_earlier && may_manifest_return)) return job_id;
+      if (*logged->second.begin() >= job->record.result_sequence()) continue;
     }
+    if (may_manifest_return)
+      return fmt::format(
+          "the job with ID {}; start the nodes that are down, or decommission them to give it up", job_id);
   }
   return {};
+}
+
+const std::string& CompletionRegistry::get_missing_name(const CompletedJob& job) const {
+  return context_.jobs.find_job_by_name(job.name()) == nullptr ? job.name() : job.job_id();
 }
 
 const CompletedJob* CompletionRegistry::find_missing_job(const std::string& name) const {
   if (context_.jobs.find_job_by_name(name) != nullptr) return nullptr;
   const auto job = std::ranges::find_if(jobs_, [&](const CompletedJob& entry) {
-    return entry.name() == name && context_.jobs.find_job_by_id(entry.job_id()) == nullptr;
+    return context_.jobs.find_job_by_id(entry.job_id()) == nullptr && get_missing_name(entry) == name;
   });
   return job == jobs_.end() ? nullptr : &*job;
 }

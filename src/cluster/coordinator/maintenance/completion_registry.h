@@ -26,10 +26,10 @@ class CompletionRegistry {
   bool has_blobs_of_unnamed_job() const;
   // Whether a node has logged a completion of `job` that is not the one in its record.
   bool has_other_run(const Job& job) const;
-  // The ID of a job whose blobs may form a result that the metadata lacks, or an empty string. Repair does
-  // not cover those blobs before their manifest is imported.
-  std::string find_unimported_result() const;
-  // Null if a job of the metadata has the name.
+  // Names a job whose blobs may form a result that the metadata lacks, and the remedy; otherwise empty.
+  // Repair does not cover those blobs before their manifest is imported.
+  std::string describe_unimported_result() const;
+  // Null if a job of the metadata has the name. A missing job whose name is taken is found by its ID.
   const CompletedJob* find_missing_job(const std::string& name) const;
 
  private:
@@ -41,6 +41,7 @@ class CompletionRegistry {
 
   void add_entry(const CompletedJob& entry);
   void send_to_all_nodes();
+  const std::string& get_missing_name(const CompletedJob& job) const;
   bool is_deleted(const CompletedJob& job) const;
   size_t get_first_logged_index() const;
   void send_jobs(NodeIndex node, NodeProgress& progress);
