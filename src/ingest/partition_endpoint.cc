@@ -54,18 +54,46 @@ std::vector<PartitionValue> list_table_directories(std::string_view path) {
   return parse_partition_values(path.substr(root.native().size()));
 }
 
+// A property of a transfer or of its account, whose codes often have digits.
+bool is_attribute_key(std::string_view key) {
+  constexpr std::string_view kWords[] = {"branch",  "bank",     "system",  "tenant", "entity",
+                                         "country", "currency", "site",    "office", "feed",
+                                         "channel", "type",     "product", "scheme"};
+  const std::string word = normalize_column_name(key);
+  return std::ranges::any_of(kWords, [&](std::string_view entry) {
+    return word.ends_with(entry) || word == std::string(entry) + "id" || word == std::string(entry) + "code";
+  });
+}
+
+bool is_account_name(std::string_view name) {
+  return find_usual_role(name).value_or(kTimeColumn) <= kTargetColumn || is_party_name(name) ||
+         is_competing_account_name("", name);
+}
+
+// Whether `key` names the system that the data comes from. It does above two accounts, or above a pair of
+// columns such as "node1" and "node2", or "u" and "v".
+bool is_data_source_key(std::string_view key, std::string_view column_name, std::string_view other_name) {
+  const auto remove_last_character = [](std::string_view name) { return name.substr(0, name.size() - 1); };
+  return (is_equal_ignoring_case(key, "source") || is_equal_ignoring_case(key, "origin")) &&
+         (remove_last_character(column_name) == remove_last_character(other_name) ||
+          (is_account_name(column_name) && is_account_name(other_name)));
+}
+
 bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::string_view column_name,
                          std::string_view other_name) {
   const bool is_other_usual = find_usual_role(other_name).has_value();
+  if (is_data_source_key(directory.key, column_name, other_name)) return false;
   if (find_usual_role(directory.key) == role) return true;
   if (is_other_usual && is_party_name(column_name)) return false;
   if (is_competing_account_name(kColumnRoleNames[role], directory.key)) return true;
   if (is_party_name(directory.key) && is_party_name(other_name) && !is_party_name(column_name)) return true;
   // A table with a row ID, or with one usual endpoint name, has the other endpoint under any name.
   if (is_row_id_name(column_name, other_name)) return !is_grouping_directory(directory);
-  return is_other_usual &&
-         (is_party_name(directory.key) || find_usual_role(get_first_word(directory.key)) == role ||
-          (has_digit(directory.value) && !is_grouping_directory(directory)));
+  if (!is_other_usual || is_attribute_key(directory.key)) return false;
+  if (is_party_name(directory.key) || find_usual_role(get_first_word(directory.key)) == role) return true;
+  // A key with a usual name of the other endpoint, which is a column, is not that of `role`.
+  return has_digit(directory.value) && !is_grouping_directory(directory) && !is_account_name(column_name) &&
+         find_usual_role(get_first_word(directory.key)) != find_usual_role(other_name);
 }
 
 }  // namespace
@@ -82,7 +110,9 @@ std::optional<std::string> find_endpoint_key(std::string_view path, ColumnRole r
   }
   // Above a plain directory, only a usual name counts. "source=kafka/edges/" is a table of one data source.
   for (const PartitionValue& directory : parse_partition_values(path)) {
-    if (find_usual_role(directory.key) == role && (find_usual_role(other_name) || has_digit(directory.value)))
+    if (find_usual_role(directory.key) == role &&
+        !is_data_source_key(directory.key, column_name, other_name) &&
+        (find_usual_role(other_name) || has_digit(directory.value)))
       return directory.key;
   }
   return std::nullopt;

@@ -90,6 +90,29 @@ TEST_F(ParquetLayoutTest, AcceptsTwoUnusualEndpointsBelowAnUnrelatedKey) {
   }
 }
 
+TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
+  const auto write_table = [&](const char* header, const char* directory) {
+    remove_path("in");
+    write_file(fmt::format("in/{}/a.parquet", directory),
+               convert_to_parquet(fmt::format("{}\n1,2\n", header)));
+  };
+  for (const char* header :
+       {"src,other", "node1,node2", "u,v", "account,counterparty", "debit_account,credit_account",
+        "account,beneficiary", "sender,contra_account"}) {
+    for (const char* directory :
+         {"source=t24", "source=t24/edges", "source_system=t24", "branch=001", "bank_id=7"}) {
+      write_table(header, directory);
+      EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}})) << header << " below " << directory;
+    }
+  }
+  for (const auto& [header, directory] :
+       {std::pair("label,target", "source=A24"), std::pair("sink,label", "source=A24"),
+        std::pair("u,v", "src=24"), std::pair("sender,txn_id", "branch=001")}) {
+    write_table(header, directory);
+    expect_refusal("the directory key");
+  }
+}
+
 TEST_F(ParquetLayoutTest, ReadsDictionariesInStructsAcrossRowGroups) {
   const auto make_column = [](int first_id) {
     arrow::StringDictionaryBuilder builder;
