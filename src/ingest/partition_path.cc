@@ -2,6 +2,7 @@
 
 #include <arrow/util/uri.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <chrono>
 #include <cmath>
@@ -19,6 +20,9 @@ constexpr long double kSecondNanoseconds = 1e9;
 constexpr long double kMinuteNanoseconds = 60e9;
 constexpr uint32_t kHourSeconds = 3600;
 constexpr uint32_t kDaySeconds = 24 * kHourSeconds;
+constexpr uint32_t kWeekSeconds = 7 * kDaySeconds;
+// A multiple of this period stands for as many calendar months.
+constexpr uint32_t kMonthSeconds = 31 * kDaySeconds;
 
 // One directory, or several that state the parts of one time.
 struct DirectoryTime {
@@ -26,7 +30,26 @@ struct DirectoryTime {
   std::string text;
   std::optional<TimeInterval> interval;
   bool is_usual;
+  bool has_open_period = false;  // the value has a time of day, and no key states its unit
+  // The period of a numeric `interval` in calendar time, if the other directories of the table show one.
+  std::optional<TimeInterval> calendar_period;
 };
+
+// The date of the midnight that starts a day at `start_seconds` in a time zone up to 13 hours east of UTC.
+std::chrono::year_month_day get_start_date(int64_t start_seconds) {
+  return std::chrono::floor<std::chrono::days>(std::chrono::sys_seconds(std::chrono::seconds(start_seconds)) +
+                                               std::chrono::hours(13));
+}
+
+void set_period(TimeInterval& interval, uint32_t period_seconds) {
+  if (period_seconds >= kMonthSeconds) {
+    using std::chrono::sys_days;
+    const auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
+    const sys_days end_day = date + std::chrono::months(period_seconds / kMonthSeconds);
+    period_seconds = (end_day - sys_days(date)).count() * kDaySeconds;
+  }
+  interval.duration = period_seconds * kSecondNanoseconds;
+}
 
 // The index of the first directory from `begin` on with one of `keys` and a numeric value.
 std::optional<size_t> find_numeric_value(std::span<const PartitionValue> values, size_t begin,
@@ -52,6 +75,7 @@ void add_time_of_day(std::span<const PartitionValue> values, size_t begin, Direc
   time.keys.push_back(values[*hour_index].key);
   time.text = std::move(text);
   time.interval = interval;
+  time.has_open_period = false;
 }
 
 // `value` has a time of day.
@@ -72,36 +96,47 @@ uint32_t find_period_seconds_max(const PartitionValue& directory) {
   return seconds == 0 ? kDaySeconds : std::gcd(seconds, kHourSeconds);
 }
 
-bool has_time_of_day(const PartitionValue& directory) {
-  const auto time =
-      directory.value.find(':') == std::string::npos ? std::nullopt : try_parse_time(directory.value);
-  return time && time->is_iso_8601;
-}
-
 bool is_usual_time_key(std::string_view key) {
   return is_equal_ignoring_case(key, "dt") || find_usual_role(key) == kTimeColumn;
 }
 
-// Whether the filter may use `directory`, and its name leaves the period open. `option` is --time-column.
-bool has_open_period(const PartitionValue& directory, std::string_view option) {
-  return has_time_of_day(directory) &&
-         (option.empty() ? is_usual_time_key(directory.key) : is_equal_ignoring_case(directory.key, option));
+// `option` is --time-column.
+bool is_selectable(const DirectoryTime& time, std::string_view option) {
+  return option.empty() ? time.is_usual : contains_name(time.keys, option);
 }
 
-// A writer states the start of a day or an hour if the partition column has the type timestamp.
-// `period_seconds` is that of DirectoryPeriods. Without it, only a key such as "date" shows a period.
-DirectoryTime parse_directory_time(const PartitionValue& directory, std::optional<uint32_t> period_seconds) {
+// Of a normalized key such as "month" or "weekstart"; 0 if it names no period above a day.
+uint32_t find_key_period_seconds(std::string_view key) {
+  constexpr std::pair<std::string_view, uint32_t> kPeriods[] = {{"week", kWeekSeconds},
+                                                                {"month", kMonthSeconds},
+                                                                {"quarter", 3 * kMonthSeconds},
+                                                                {"year", 12 * kMonthSeconds}};
+  if (key.find("end") != key.npos || key.find("day") != key.npos) return 0;
+  for (const auto& [word, seconds] : kPeriods) {
+    if (key.find(word) != key.npos) return seconds;
+  }
+  return 0;
+}
+
+// A writer states the start of a period if the partition column has the type timestamp. That is assumed for a
+// key that the filter may use, and for one such as "date".
+DirectoryTime parse_directory_time(const PartitionValue& directory, std::string_view option) {
   DirectoryTime time{{directory.key},
                      directory.value,
                      try_parse_time_interval(directory.value),
                      is_usual_time_key(directory.key)};
+  if (!time.interval || !time.interval->begin.is_iso_8601) return time;
   const std::string key = normalize_column_name(directory.key);
+  if (const uint32_t seconds = find_key_period_seconds(key); seconds > 0) {
+    set_period(*time.interval, seconds);
+    return time;
+  }
+  time.has_open_period = directory.value.find(':') != std::string::npos;
   const bool is_date_key = key != "datetime" && (key == "dt" || key.ends_with("date") ||
                                                  key.starts_with("date") || key.ends_with("day"));
-  const uint32_t seconds_max = find_period_seconds_max(directory);
-  if (seconds_max == 0 || (!period_seconds && !is_date_key)) return time;
-  const uint32_t seconds = period_seconds.value_or(0) > 0 ? *period_seconds : seconds_max;
-  time.interval->duration = seconds * kSecondNanoseconds;
+  const uint32_t seconds = find_period_seconds_max(directory);
+  if (seconds == 0 || (!is_selectable(time, option) && !is_date_key)) return time;
+  set_period(*time.interval, seconds);
   const std::string date = time.text.substr(0, time.text.find_first_of(" T"));
   if (seconds == kDaySeconds && try_parse_time(date)->value == time.interval->begin.value) time.text = date;
   return time;
@@ -128,12 +163,7 @@ DirectoryTime combine_date_parts(std::span<const PartitionValue> values, size_t 
     time.keys.push_back(day->key);
     add_time_of_day(values, year_index, time);
   } else if (time.interval) {
-    using std::chrono::days, std::chrono::months, std::chrono::nanoseconds, std::chrono::sys_days,
-        std::chrono::sys_time, std::chrono::year_month_day;
-    const sys_days first_day = std::chrono::floor<days>(
-        sys_time<nanoseconds>(nanoseconds(static_cast<int64_t>(time.interval->begin.value))));
-    const sys_days end_day = year_month_day(first_day) + months(month != nullptr ? 1 : 12);
-    time.interval->duration *= (end_day - first_day).count();
+    set_period(*time.interval, (month != nullptr ? 1 : 12) * kMonthSeconds);
   }
   return time;
 }
@@ -146,26 +176,63 @@ bool contains_interval(const DirectoryTime& outer, const DirectoryTime& inner) {
          offset < outer.interval->duration;
 }
 
-// The times that the job could mean. The first is named by --time-column or has a usual key.
-std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::string_view path,
-                                                uint32_t period_seconds) {
+// Every time that the directories of `path` state, with the period that the path alone suggests.
+std::vector<DirectoryTime> parse_directory_times(const InputSpec& spec, std::string_view path) {
   if (spec.since().empty() && spec.until().empty()) return {};
   const std::vector<PartitionValue> values = parse_partition_values(path);
-  const std::string& option = spec.time_column();
-  const TimeFilter filter(spec);
   std::vector<DirectoryTime> times;
   for (size_t index = 0; index < values.size(); ++index) {
     const std::string& key = values[index].key;
-    const auto is_open = [&](const PartitionValue& directory) { return has_open_period(directory, option); };
-    const bool is_innermost =
-        is_open(values[index]) && std::ranges::none_of(std::span(values).subspan(index + 1), is_open);
-    DirectoryTime time =
-        parse_directory_time(values[index], is_innermost ? std::optional(period_seconds) : std::nullopt);
+    DirectoryTime time = parse_directory_time(values[index], spec.time_column());
     const bool is_date = time.interval && time.interval->begin.is_iso_8601;
     if (is_date) add_time_of_day(values, index, time);
-    if (time.is_usual || is_date || is_equal_ignoring_case(key, option)) times.push_back(std::move(time));
+    if (time.is_usual || is_date || is_equal_ignoring_case(key, spec.time_column()))
+      times.push_back(std::move(time));
     if (is_equal_ignoring_case(key, "year")) times.push_back(combine_date_parts(values, index));
   }
+  return times;
+}
+
+// The time whose period DirectoryPeriods derives: the innermost that the filter may use, with a time of day
+// if any has one. May be null.
+DirectoryTime* find_periodic_time(std::span<DirectoryTime> times, std::string_view option) {
+  DirectoryTime* innermost = nullptr;
+  for (DirectoryTime& time : times) {
+    if (is_selectable(time, option) && time.interval && try_convert_to_calendar(*time.interval) &&
+        (innermost == nullptr || time.has_open_period || !innermost->has_open_period))
+      innermost = &time;
+  }
+  return innermost;
+}
+
+// `period_seconds` is that of DirectoryPeriods.
+void apply_table_period(DirectoryTime& time, uint32_t period_seconds) {
+  TimeInterval period = *try_convert_to_calendar(*time.interval);
+  const long double stated_duration = period.duration;
+  set_period(period, period_seconds);
+  // A key "day", or a further key such as "hour", confines the rows to a day.
+  const bool is_within_day = time.keys.size() > 1 || normalize_column_name(time.keys[0]).ends_with("day");
+  if (period.duration < stated_duration ? !time.has_open_period
+                                        : is_within_day && period_seconds >= kDaySeconds)
+    return;
+  if (!time.interval->begin.is_iso_8601) {
+    time.calendar_period = period;
+    return;
+  }
+  time.interval = period;
+  if (time.has_open_period && period_seconds < kDaySeconds && time.text.find(':') == std::string::npos)
+    time.text += " 00:00:00";
+}
+
+// The times that the job could mean. The first is named by --time-column or has a usual key.
+std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::string_view path,
+                                                uint32_t period_seconds) {
+  std::vector<DirectoryTime> times = parse_directory_times(spec, path);
+  if (times.empty()) return {};
+  const std::string& option = spec.time_column();
+  const TimeFilter filter(spec);
+  if (DirectoryTime* time = find_periodic_time(times, option); time != nullptr && period_seconds > 0)
+    apply_table_period(*time, period_seconds);
   if (!option.empty()) {
     std::erase_if(times, [&](const DirectoryTime& time) { return !contains_name(time.keys, option); });
     // day=31 is a number or a part of a date, whichever the bounds are.
@@ -203,53 +270,78 @@ std::vector<PartitionValue> parse_partition_values(std::string_view path) {
   return values;
 }
 
-std::optional<std::pair<std::string, PartitionValue>> DirectoryPeriods::find_timed_directory(
+std::optional<std::pair<std::string, int64_t>> DirectoryPeriods::find_timed_directory(
     std::string_view path) const {
-  if (spec_.since().empty() && spec_.until().empty()) return std::nullopt;
-  for (std::filesystem::path child = path; child.has_relative_path(); child = child.parent_path()) {
-    const std::vector<PartitionValue> values =
-        parse_partition_values((child.parent_path().filename() / "").native());
-    if (values.empty() || !has_open_period(values[0], spec_.time_column())) continue;
-    std::filesystem::path root = child.parent_path();
-    while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
-    // Each node has its own data directory.
-    return std::pair(((spec_.node_local() ? root.filename() : root) / values[0].key).native(), values[0]);
-  }
-  return std::nullopt;
+  std::vector<DirectoryTime> times = parse_directory_times(spec_, path);
+  const DirectoryTime* time = find_periodic_time(times, spec_.time_column());
+  if (time == nullptr) return std::nullopt;
+  const auto local_time = time->has_open_period ? try_parse_local_time(time->text) : std::nullopt;
+  const TimeValue start = local_time.value_or(try_convert_to_calendar(*time->interval)->begin);
+  std::filesystem::path root = std::filesystem::path(path).parent_path();
+  while (root.has_relative_path() &&
+         std::ranges::count(parse_partition_values((root.filename() / "").native()), time->keys[0],
+                            &PartitionValue::key) == 0)
+    root = root.parent_path();
+  while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
+  // Each node has its own data directory.
+  return std::pair(fmt::format("{}/{}", (spec_.node_local() ? root.filename() : root).native(),
+                               fmt::join(time->keys, "/")),
+                   std::llround(start.value / kSecondNanoseconds));
 }
 
 void DirectoryPeriods::add_path(std::string_view path) {
-  const auto directory = find_timed_directory(path);
-  if (!directory) return;
-  TableTimes& times = tables_[directory->first];
-  times.aligned_seconds =
-      std::gcd(times.aligned_seconds, std::max(find_period_seconds_max(directory->second), 1U));
-  if (const auto time = try_parse_local_time(directory->second.value))
-    times.start_seconds.insert(std::llround(time->value / kSecondNanoseconds));
+  if (const auto directory = find_timed_directory(path))
+    tables_[directory->first].start_seconds.insert(directory->second);
 }
 
 uint32_t DirectoryPeriods::compute_period_seconds(const TableTimes& times) {
   const std::set<int64_t>& starts = times.start_seconds;
-  if (starts.size() < 2 || times.aligned_seconds % (kHourSeconds / 2) != 0) return times.aligned_seconds;
-  // The days of another time zone start at one time in UTC, or an hour apart with daylight saving time.
-  constexpr int64_t kShortDaySeconds = kDaySeconds - kHourSeconds;
-  const bool has_one_start_per_day =
-      std::ranges::adjacent_find(
-          starts, [](int64_t start, int64_t next) { return next - start < kShortDaySeconds; }) ==
-          starts.end() &&
-      std::ranges::all_of(starts, [&](int64_t start) {
-        const int64_t shift = (start - *starts.begin()) % kDaySeconds;
-        return shift == 0 || shift == kHourSeconds || shift == kShortDaySeconds;
-      });
-  if (has_one_start_per_day) return kDaySeconds;
-  return std::accumulate(starts.begin(), starts.end(), int64_t{kDaySeconds},
-                         [](int64_t period, int64_t start) { return std::gcd(period, start); });
+  if (starts.size() < 2) return 0;
+  const auto compute_divisor = [&](int64_t period, const auto& get_offset) {
+    for (const int64_t start : starts) period = std::gcd(period, get_offset(start));
+    return static_cast<uint32_t>(period);
+  };
+  // The offset of each time zone is a multiple of 15 minutes.
+  if (const uint32_t seconds = compute_divisor(kHourSeconds, std::identity());
+      seconds % (kHourSeconds / 4) != 0)
+    return seconds % 60 == 0 ? seconds : 1;
+  const int64_t first_start = *starts.begin();
+  // With daylight saving time, the periods of another time zone start an hour earlier or later in UTC.
+  const auto fits_period = [&](int64_t period) {
+    const int64_t short_period = period - kHourSeconds;
+    return std::ranges::adjacent_find(
+               starts, [&](int64_t start, int64_t next) { return next - start < short_period; }) ==
+               starts.end() &&
+           std::ranges::all_of(starts, [&](int64_t start) {
+             const int64_t shift = (start - first_start) % period;
+             return shift == 0 || shift == kHourSeconds || shift == short_period;
+           });
+  };
+  if (!fits_period(kDaySeconds)) {
+    for (const uint32_t hours : {12, 8, 6, 4}) {
+      // A few hourly directories could fit by chance.
+      if (starts.size() * hours > 24 && fits_period(int64_t{hours} * kHourSeconds))
+        return hours * kHourSeconds;
+    }
+    return compute_divisor(kDaySeconds, [&](int64_t start) { return start - first_start; });
+  }
+  if (std::ranges::all_of(starts,
+                          [](int64_t start) { return get_start_date(start).day() == std::chrono::day(1); })) {
+    return kMonthSeconds * compute_divisor(12, [&](int64_t start) {
+             return (get_start_date(start).month() - get_start_date(first_start).month()).count();
+           });
+  }
+  for (const uint32_t period : {2 * kWeekSeconds, kWeekSeconds}) {
+    if (fits_period(period)) return period;
+  }
+  return kDaySeconds;
 }
 
 uint32_t DirectoryPeriods::get_period_seconds(std::string_view path) const {
   const auto directory = find_timed_directory(path);
-  if (!directory) return 0;
-  const TableTimes& times = tables_.at(directory->first);
+  const auto table = directory ? tables_.find(directory->first) : tables_.end();
+  if (table == tables_.end()) return 0;
+  const TableTimes& times = table->second;
   if (!times.period_seconds) times.period_seconds = compute_period_seconds(times);
   return *times.period_seconds;
 }
@@ -263,7 +355,12 @@ std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::s
   PartitionSelection selection{.key = time.keys[0], .time = time.text};
   const bool is_comparable = time.interval && filter.find_mismatch(time.interval->begin).empty();
   // Otherwise each row is a bad row.
-  const TimeVerdict verdict = is_comparable ? filter.classify_interval(*time.interval) : TimeVerdict::kKept;
+  TimeVerdict verdict = is_comparable ? filter.classify_interval(*time.interval) : TimeVerdict::kKept;
+  // An open bound such as 0 is no calendar time, and leaves even an instant undecided.
+  if (is_comparable && time.calendar_period &&
+      filter.infer_verdict(*time.calendar_period) == TimeVerdict::kUndecided &&
+      filter.infer_verdict({time.calendar_period->begin}) != TimeVerdict::kUndecided)
+    verdict = TimeVerdict::kUndecided;
   for (const DirectoryTime& other : std::span(times).subspan(1)) {
     if (is_comparable && other.interval && filter.infer_verdict(*other.interval) == verdict) continue;
     selection.ambiguity = fmt::format(
@@ -276,12 +373,12 @@ std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::s
   }
   if (verdict == TimeVerdict::kUndecided) {
     selection.ambiguity = fmt::format(
-        "--since or --until is inside the directory's period {}, so its name does not tell which rows to "
-        "keep; "
-        "pass bounds at which such a period starts in UTC, or --time-column with the name or the position of "
-        "a "
-        "time column of the file",
-        quote_excerpt(time.text));
+        "--since or --until is inside the directory's period {} of {:g} hours, so its name does not tell "
+        "which rows to keep; pass bounds at which such a period starts in UTC, or --time-column with the "
+        "name or the position of a time column of the file",
+        quote_excerpt(time.text),
+        static_cast<double>(time.calendar_period.value_or(*time.interval).duration / kSecondNanoseconds /
+                            kHourSeconds));
   }
   selection.is_excluded = verdict == TimeVerdict::kExcluded;
   return selection;

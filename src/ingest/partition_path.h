@@ -20,27 +20,27 @@ struct PartitionValue {
 // From the outermost directory to the innermost. Keys and values are percent-decoded.
 std::vector<PartitionValue> parse_partition_values(std::string_view path);
 
-// A directory such as "dt=2024-01-31 00:00:00" stands for a day, some hours or some minutes. Its period is
-// the longest of these at which all directories of its table and key start.
+// A directory such as "dt=2024-01-01 00:00:00" stands for some minutes or hours, a day, a week or some
+// months. Its period is the longest of these that separates the directories of its table and key.
 class DirectoryPeriods {
  public:
   // `spec` outlives the object.
   explicit DirectoryPeriods(const InputSpec& spec) : spec_(spec) {}
 
   void add_path(std::string_view path);
-  // Of the innermost directory with a time of day that the filter may use, or 0. All paths have been added.
+  // Of the innermost time that the filter may use, or 0 if the path alone decides. A month counts as 31 days.
+  // All paths have been added.
   uint32_t get_period_seconds(std::string_view path) const;
 
  private:
   struct TableTimes {
-    uint32_t aligned_seconds = 0;     // a day or a divisor of an hour, at which all directories start
-    std::set<int64_t> start_seconds;  // since the epoch, in each directory's own offset
+    std::set<int64_t> start_seconds;                 // since the epoch, in each directory's own offset
     mutable std::optional<uint32_t> period_seconds;  // computed on first use
   };
 
   static uint32_t compute_period_seconds(const TableTimes& times);
-  // That directory, after its table and key.
-  std::optional<std::pair<std::string, PartitionValue>> find_timed_directory(std::string_view path) const;
+  // The table and the keys of that time, and its start as in `start_seconds`.
+  std::optional<std::pair<std::string, int64_t>> find_timed_directory(std::string_view path) const;
 
   const InputSpec& spec_;
   std::map<std::string, TableTimes> tables_;  // by table and key

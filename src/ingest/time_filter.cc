@@ -31,19 +31,6 @@ std::optional<TimeInterval> try_convert_packed_date(long double number) {
   return try_parse_time_interval(text);
 }
 
-// The calendar time of a number that is a date without punctuation, or a Unix time in a usual unit.
-std::optional<TimeInterval> try_convert_to_calendar(const TimeInterval& time) {
-  if (time.begin.is_iso_8601) return time;
-  if (const auto date = try_convert_packed_date(time.begin.value)) return date;
-  for (const long double unit : {1e9L, 1e6L, 1e3L, 1.0L}) {
-    const long double nanoseconds = time.begin.value * unit;
-    if (nanoseconds >= kEpochSecondsMin * kSecondNanoseconds &&
-        nanoseconds < kEpochSecondsMax * kSecondNanoseconds)
-      return TimeInterval{{true, nanoseconds}};
-  }
-  return std::nullopt;
-}
-
 bool is_calendar_number(long double number) { return try_convert_to_calendar({{false, number}}).has_value(); }
 
 bool is_far_above(long double larger, long double smaller) {
@@ -71,6 +58,18 @@ std::optional<TimeInterval> try_parse_time_interval(std::string_view text) {
   const size_t separator_index = text.find_first_of(" T");
   const bool has_hour = separator_index != text.npos && has_digit(text.substr(separator_index));
   return TimeInterval{*time, has_hour ? kHourNanoseconds : kDayNanoseconds};
+}
+
+std::optional<TimeInterval> try_convert_to_calendar(const TimeInterval& time) {
+  if (time.begin.is_iso_8601) return time;
+  if (const auto date = try_convert_packed_date(time.begin.value)) return date;
+  for (const long double unit : {1e9L, 1e6L, 1e3L, 1.0L}) {
+    const long double nanoseconds = time.begin.value * unit;
+    if (nanoseconds >= kEpochSecondsMin * kSecondNanoseconds &&
+        nanoseconds < kEpochSecondsMax * kSecondNanoseconds)
+      return TimeInterval{{true, nanoseconds}};
+  }
+  return std::nullopt;
 }
 
 bool has_date_form(std::string_view text) {

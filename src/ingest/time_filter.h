@@ -18,6 +18,9 @@ struct TimeInterval {
 
 std::optional<TimeInterval> try_parse_time_interval(std::string_view text);
 
+// The calendar time of a number that is a date without punctuation, or a Unix time in a usual unit.
+std::optional<TimeInterval> try_convert_to_calendar(const TimeInterval& time);
+
 // True for a calendar time, also in a form that try_parse_time refuses, such as "31/01/2024".
 bool has_date_form(std::string_view text);
 

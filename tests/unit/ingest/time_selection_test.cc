@@ -234,6 +234,89 @@ TEST_F(TimeSelectionTest, DirectoriesOfATableShowTheirPeriod) {
   EXPECT_EQ(ingest_files("minutes").edges, (EdgeSet{{"30", "9"}}));
 }
 
+TEST_F(TimeSelectionTest, RefusesABoundInsideAnyPeriodOfATable) {
+  struct Table {
+    const char* format;
+    std::vector<const char*> values;
+    const char* inner_bound;   // inside the first directory
+    const char* second_start;  // of the second directory
+  };
+  for (const Table& table : std::vector<Table>{
+           {"dt={} 00:00:00", {"2026-02-01", "2026-03-01"}, "2026-02-15", "2026-03-01"},
+           {"date={}", {"2025-12-01", "2026-01-01", "2026-03-01"}, "2025-12-31", "2026-01-01"},
+           {"dt={}:00:00",
+            {"2026-01-31 23", "2026-02-28 23", "2026-03-31 22"},
+            "2026-02-15",
+            "2026-02-28T23:00:00"},
+           {"dt={}T00:00:00+01:00", {"2026-02-01", "2026-03-01"}, "2026-02-15", "2026-02-28T23:00:00"},
+           {"dt={}", {"2026-01-01", "2026-04-01"}, "2026-03-01", "2026-04-01"},
+           {"dt={}", {"2025-01-01", "2026-01-01"}, "2025-07-01", "2026-01-01"},
+           {"dt={}", {"2026-01-05", "2026-01-12", "2026-01-26"}, "2026-01-07", "2026-01-12"},
+           {"dt={}", {"20260101", "20260201"}, "20260115", "20260201"},
+           {"ts={}", {"1767571200", "1767657600"}, "1767600000", "1767657600"},
+           {"dt=2026-01-05 {}:00:00", {"03", "09", "15", "21"}, "2026-01-05T06:00:00", "2026-01-05T09:00:00"},
+           {"dt=2026-01-05 {}:30:00", {"00", "06", "12"}, "2026-01-05T03:00:00", "2026-01-05T06:30:00"},
+           {"dt=2026-01-05T{}:00:00+01:00", {"00", "06", "12"}, "2026-01-05T02:00:00", "2026-01-05T05:00:00"},
+           {"dt=2026-03-{}:00:00",
+            {"28 11", "28 17", "28 23", "29 04", "29 10"},
+            "2026-03-28T14:00:00",
+            "2026-03-28T17:00:00"},
+           {"dt=2026-01-05T{}", {"00", "06", "12"}, "2026-01-05T02:00:00", "2026-01-05T06:00:00"},
+           {"year=2026/month=1/day=5/hour={}",
+            {"0", "6", "12"},
+            "2026-01-05T02:00:00",
+            "2026-01-05T06:00:00"},
+           {"date=2026-01-05/hour=9/minute={}", {"0", "15"}, "2026-01-05T09:05:00", "2026-01-05T09:15:00"}}) {
+    SCOPED_TRACE(table.format + std::string(table.values[0]));
+    remove_path("in");
+    for (size_t index = 0; index < table.values.size(); ++index) {
+      write_file("in/" + fmt::format(fmt::runtime(table.format), table.values[index]) + "/a.csv",
+                 fmt::format("src,dst\n{},9\n", index));
+    }
+    spec.Clear();
+    spec.set_since(table.inner_bound);
+    expect_refusal("inside the directory's period");
+    spec.set_since(table.second_start);
+    EXPECT_EQ(ingest_files().edges.size(), table.values.size() - 1);
+    spec.Clear();
+    spec.set_until(table.inner_bound);
+    expect_refusal("inside the directory's period");
+    spec.set_until(table.second_start);
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"0", "9"}}));
+  }
+}
+
+TEST_F(TimeSelectionTest, KeyStatesThePeriodOfASingleDirectory) {
+  spec.set_since("2026-06-03");
+  for (const char* key : {"week", "month", "quarter_start"}) {
+    write_file(fmt::format("{0}/{0}=2026-06-01/a.csv", key), "src,dst\n1,2\n");
+    spec.set_time_column(key);
+    expect_refusal("inside the directory's period", key);
+  }
+  spec.clear_time_column();
+  for (const int day : {2, 3})
+    write_file(fmt::format("in/month=2026-06-01/date=2026-06-0{}/a.csv", day),
+               fmt::format("src,dst\n{},9\n", day));
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"3", "9"}}));
+}
+
+TEST_F(TimeSelectionTest, AcceptsABoundBetweenSparseDirectories) {
+  spec.set_since("2026-01-04");
+  for (const auto& [first, second] : {std::pair("date=2026-01-02", "date=2026-01-05"),
+                                      std::pair("year=2026/month=1/day=1", "year=2026/month=2/day=1"),
+                                      std::pair("date=2026-01-03/hour=2", "date=2026-01-04/hour=2"),
+                                      std::pair("dt=2026-01-03 02:17:00", "dt=2026-01-04 02:17:00")}) {
+    remove_path("in");
+    write_file(fmt::format("in/{}/a.csv", first), "src,dst\n1,2\n");
+    write_file(fmt::format("in/{}/a.csv", second), "src,dst\n2,3\n");
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"2", "3"}})) << first;
+  }
+  for (const int month : {1, 2})
+    write_file(fmt::format("numbers/dt=20260{}01/a.csv", month), fmt::format("src,dst\n{},9\n", month));
+  spec.set_since("0");
+  EXPECT_EQ(ingest_files("numbers").edges.size(), 2);
+}
+
 TEST_F(TimeSelectionTest, ComparesATimeInAStructWithTheDirectory) {
   const auto write_table = [&](const std::string& parent_name, const std::string& time) {
     const auto table = parse_csv_table("src,dst,time\n1,2," + time + "\n");
