@@ -17,6 +17,7 @@
 #include "base/s3_uri.h"
 #include "ingest/directory_check.h"
 #include "ingest/directory_columns.h"
+#include "ingest/empty_files.h"
 #include "ingest/field_text.h"
 #include "ingest/file_format.h"
 #include "ingest/glob_pattern.h"
@@ -73,6 +74,19 @@ bool has_hash_suffix(std::string name) {
   const std::string suffix = name.substr(name.rfind('.') + 1);
   return try_remove_random_suffix(name) &&
          (suffix.find_first_of("abcdef") == suffix.npos) != (suffix.find_first_of("ABCDEF") == suffix.npos);
+}
+
+// Whether the eight characters after the last point are a date or a serial number, as in "day.csv.20260105"
+// and "BANK.SEPA.D2026005". In a name with a lower-case letter, digits after letters must start like a year
+// or padding.
+bool has_numbered_suffix(std::string_view name) {
+  constexpr size_t kLetterCountMax = 4;
+  const std::string_view suffix = name.substr(name.rfind('.') + 1);
+  const size_t letter_count =
+      std::max(suffix.find_first_not_of("abcdef"), suffix.find_first_not_of("ABCDEF"));
+  if (letter_count > kLetterCountMax || !try_parse_unsigned(suffix.substr(letter_count))) return false;
+  return letter_count == 0 || suffix[letter_count] == '0' || suffix[letter_count] == '2' ||
+         std::ranges::none_of(name, [](char character) { return character >= 'a' && character <= 'z'; });
 }
 
 // The extensions, such as ".csv", of which several files have a hash suffix and none has its final name.
@@ -286,9 +300,9 @@ std::optional<std::string> find_final_name(const std::string& name) {
     return final_name.substr(final_name.starts_with('.') ? 1 : 0);
   }
   if (!name.starts_with('.')) {
-    // Eight digits are a date, and "part.7.6ef5b5da" has no extension in front of its hash.
+    // "part.7.6ef5b5da" has no extension in front of its hash.
     std::string final_name = name;
-    if (!try_remove_random_suffix(final_name) || try_parse_unsigned(name.substr(final_name.size() + 1)) ||
+    if (!try_remove_random_suffix(final_name) || has_numbered_suffix(name) ||
         (has_hash_suffix(name) && has_digit(std::filesystem::path(final_name).extension().native())))
       return std::nullopt;
     return final_name;
@@ -369,7 +383,7 @@ bool DeliveryCheck::is_selected(const std::string& path) const {
 }
 
 bool DeliveryCheck::is_in_excluded_partition(const Files& files, const std::string& path) const {
-  const auto partition = select_partition(spec_, path);
+  const auto partition = select_partition(spec_, path, periods_.get_period_seconds(path));
   if (!partition || !partition->is_excluded) return false;
   if (!spec_.time_column().empty()) return true;
   const auto [entry, is_new] = lacks_time_column_.try_emplace(get_parent_path(path));
@@ -414,6 +428,7 @@ void DeliveryCheck::check_not_mixed(const Files& files, const std::string& first
 
 void DeliveryCheck::check_files(Files& files) {
   for (const auto& [path, file] : files) {
+    periods_.add_path(path);
     for (const std::string& directory : list_output_directories(path)) {
       for (const auto& [name, entry] : list_markers(directory)) {
         if (entry.type == FileType::Directory) check_not_staging_name(directory, name);
@@ -571,46 +586,62 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
     bool is_from_writer = false;
     std::set<uint64_t> numbers;
   };
-  using SetKey = std::pair<std::string, uint64_t>;  // the text before the number, and the count
+  // The text before the number, a hash that several parts share, and the text after it. Such a hash names a
+  // delivery, as a date does. Any other is that of one part's content.
+  using DeliveryKey = std::tuple<std::string_view, std::string_view, std::string_view>;
+  using SetKey = std::pair<DeliveryKey, uint64_t>;  // with the count
   std::map<SetKey, PartSet> part_sets;
-  // Without the directory, since each writer may have its own.
-  std::map<SetKey, std::multiset<uint64_t>> numbers_by_name;
+  const std::set<std::string> data_extensions = list_data_extensions(files);
   std::map<std::pair<std::string_view, std::string_view>, size_t> hash_counts;  // by prefix and hash
   for (const auto& [path, file] : files) {
     if (const auto part = try_parse_part_name(path); part && !part->hash.empty())
       ++hash_counts[{part->prefix, part->hash}];
   }
-  // The count of each delivery, and the paths of its parts by number. A hash that several parts share names
-  // a delivery, as a date does. Any other is that of one part's content.
-  using DeliveryKey = std::tuple<std::string_view, std::string_view, std::string_view>;
+  // The count of each delivery, and the paths of its parts by number.
   std::map<DeliveryKey, std::pair<uint64_t, std::map<uint64_t, const std::string*>>> deliveries;
   for (const auto& [path, file] : files) {
     const std::optional<PartName> part = try_parse_part_name(path);
-    if (!part) continue;
+    if (!part || (file.size() == 0 && !is_data_file_name(get_file_name(path), data_extensions))) continue;
     const bool is_hash_shared = !part->hash.empty() && hash_counts.at({part->prefix, part->hash}) > 1;
-    auto& [count, paths] = deliveries[{part->prefix, is_hash_shared ? part->hash : "", part->suffix}];
+    const DeliveryKey delivery(part->prefix, is_hash_shared ? part->hash : std::string_view(), part->suffix);
+    auto& [count, paths] = deliveries[delivery];
     if (paths.empty()) count = part->count;
     if (count != part->count) check_not_mixed(files, *paths.begin()->second, path, "another part count than");
     if (const auto [first, is_new] = paths.emplace(part->number, &path); !is_new)
       check_not_mixed(files, *first->second, path, "the same part as");
-    const std::string prefix(part->prefix);
-    PartSet& parts = part_sets
-                         .try_emplace({prefix, part->count},
-                                      PartSet{.suffix = path.substr(prefix.size() + part->number_width)})
-                         .first->second;
+    PartSet& parts =
+        part_sets
+            .try_emplace({delivery, part->count},
+                         PartSet{.suffix = path.substr(part->prefix.size() + part->number_width)})
+            .first->second;
     parts.width = std::min(parts.width, part->number_width);
     parts.is_from_writer |= part->is_from_writer;
     parts.numbers.insert(part->number);
-    numbers_by_name[{get_file_name(prefix), part->count}].insert(part->number);
   }
-  // Names may start with each part's own time or origin, so incomplete sets may complete each other. By group
-  // and number, how many parts the incomplete sets have.
-  std::map<SetKey, std::map<uint64_t, size_t>> group_part_counts;
-  const auto get_group_key = [](const SetKey& key, const PartSet& parts) {
-    return SetKey(parts.is_from_writer ? remove_time_digits(key.first) : "", key.second);
+  const auto is_complete = [](const auto& entry) {
+    return entry.second.numbers.size() >= entry.first.second;
   };
-  std::erase_if(part_sets,
-                [](const auto& entry) { return entry.second.numbers.size() >= entry.first.second; });
+  if (std::ranges::all_of(part_sets, is_complete)) return;
+  // Names may have each part's own time or origin, so incomplete sets of one date may complete each other.
+  using GroupKey = std::pair<std::string, uint64_t>;  // the name with the dates, and the count
+  const auto make_group_key = [](const SetKey& key, const std::string& name) {
+    const auto& [prefix, hash, suffix] = key.first;
+    return GroupKey(name + '/' + find_path_dates(prefix) + find_path_dates(suffix), key.second);
+  };
+  const auto get_group_key = [&](const SetKey& key, const PartSet& parts) {
+    return make_group_key(
+        key, parts.is_from_writer ? remove_time_digits(std::string(std::get<0>(key.first))) : "");
+  };
+  // Without the directory, since each writer may have its own.
+  const auto get_name_key = [&](const SetKey& key) {
+    return make_group_key(key, get_file_name(std::string(std::get<0>(key.first))));
+  };
+  std::map<GroupKey, std::multiset<uint64_t>> numbers_by_name;
+  for (const auto& [key, parts] : part_sets)
+    numbers_by_name[get_name_key(key)].insert(parts.numbers.begin(), parts.numbers.end());
+  std::erase_if(part_sets, is_complete);
+  // By group and number, how many parts the incomplete sets have.
+  std::map<GroupKey, std::map<uint64_t, size_t>> group_part_counts;
   for (const auto& [key, parts] : part_sets) {
     auto& part_counts = group_part_counts[get_group_key(key, parts)];
     for (const uint64_t number : parts.numbers) ++part_counts[number];
@@ -620,9 +651,10 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
     return counts.size() != entry.first.second || std::ranges::min(counts) != std::ranges::max(counts);
   });
   for (const auto& [key, parts] : part_sets) {
-    const auto& [prefix, count] = key;
+    const std::string_view prefix = std::get<0>(key.first);
+    const uint64_t count = key.second;
     if (group_part_counts.contains(get_group_key(key, parts))) continue;
-    const std::multiset<uint64_t>& all_numbers = numbers_by_name.at({get_file_name(prefix), count});
+    const std::multiset<uint64_t>& all_numbers = numbers_by_name.at(get_name_key(key));
     if (all_numbers.size() == count && std::ranges::adjacent_find(all_numbers) == all_numbers.end()) continue;
     // Padded names usually count from 0, and others from 1.
     uint64_t number =

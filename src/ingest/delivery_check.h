@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ingest/input_file.h"
+#include "ingest/partition_path.h"
 
 namespace roundtrip {
 
@@ -20,7 +21,7 @@ class DeliveryCheck {
  public:
   // The arguments outlive the check.
   DeliveryCheck(InputFileSystem& file_system, const InputSpec& spec)
-      : file_system_(file_system), spec_(spec) {}
+      : file_system_(file_system), spec_(spec), periods_(spec) {}
 
   // An absolute input path. No character of its first `literal_size` bytes is special.
   void add_pattern(const std::string& pattern, size_t literal_size);
@@ -63,6 +64,7 @@ class DeliveryCheck {
 
   InputFileSystem& file_system_;
   const InputSpec& spec_;
+  DirectoryPeriods periods_;                               // of the files of check_files
   mutable std::map<std::string, bool> lacks_time_column_;  // by directory
   std::set<std::string> literal_paths_;
   std::vector<std::vector<std::string>> glob_patterns_;             // as components

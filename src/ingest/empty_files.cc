@@ -18,25 +18,6 @@ constexpr uint64_t kEmptyStreamBytesMax = 512;
 // A header or a Parquet footer.
 constexpr uint64_t kRowlessFileBytesMax = 1 << 20;
 
-// False for "day.csv.done", "SUCCESS.txt" and "errors.log", which accompany a delivery and may be empty.
-// `data_extensions` are those of the files with content.
-bool is_data_file_name(const std::filesystem::path& name, const std::set<std::string>& data_extensions) {
-  constexpr std::string_view kExtensions[] = {"", ".csv", ".tsv", ".psv", ".txt", ".tab", ".dat"};
-  constexpr std::string_view kWords[] = {"done",      "ok",       "ready", "success", "complete",
-                                         "completed", "finished", "flag",  "trg",     "trigger",
-                                         "ctl",       "end",      "lock",  "$folder$"};
-  const auto contains_text = [](const auto& texts, std::string_view text) {
-    return std::ranges::any_of(texts, std::bind_front(is_equal_ignoring_case, text));
-  };
-  const auto is_signal = [&](std::string_view text) {
-    return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
-  };
-  const std::string extension = name.extension();
-  if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
-  return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||
-         get_file_format(name.native()) != FileFormat::kText;
-}
-
 // A fault of the file counts as content, since the reader reports it later.
 bool evaluate_for_valid_file(const auto& predicate) {
   try {
@@ -82,6 +63,33 @@ std::set<uint64_t> list_repeated_sizes(const InputSpec& spec) {
 
 }  // namespace
 
+std::set<std::string> list_data_extensions(const std::map<std::string, ListedFile>& files) {
+  std::set<std::string> data_extensions;
+  if (std::ranges::any_of(files, [](const auto& entry) { return entry.second.size() == 0; })) {
+    for (const auto& [path, file] : files) {
+      if (file.size() > 0) data_extensions.insert(std::filesystem::path(path).extension());
+    }
+  }
+  return data_extensions;
+}
+
+bool is_data_file_name(const std::filesystem::path& name, const std::set<std::string>& data_extensions) {
+  constexpr std::string_view kExtensions[] = {"", ".csv", ".tsv", ".psv", ".txt", ".tab", ".dat"};
+  constexpr std::string_view kWords[] = {"done",      "ok",       "ready", "success", "complete",
+                                         "completed", "finished", "flag",  "trg",     "trigger",
+                                         "ctl",       "end",      "lock",  "$folder$"};
+  const auto contains_text = [](const auto& texts, std::string_view text) {
+    return std::ranges::any_of(texts, std::bind_front(is_equal_ignoring_case, text));
+  };
+  const auto is_signal = [&](std::string_view text) {
+    return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
+  };
+  const std::string extension = name.extension();
+  if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
+  return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||
+         get_file_format(name.native()) != FileFormat::kText;
+}
+
 void reduce_manifest(InputSpec& spec) {
   const std::set<uint64_t> repeated_sizes = list_repeated_sizes(spec);
   std::map<uint64_t, size_t> kept_counts;  // by size
@@ -101,12 +109,7 @@ void mark_empty_files(InputFileSystem& file_system, const InputSpec& spec, Deliv
   InputSpec unfiltered_spec = spec;
   unfiltered_spec.clear_since();
   unfiltered_spec.clear_until();
-  std::set<std::string> data_extensions;
-  if (std::ranges::any_of(files, [](const auto& entry) { return entry.second.size() == 0; })) {
-    for (const auto& [path, file] : files) {
-      if (file.size() > 0) data_extensions.insert(std::filesystem::path(path).extension());
-    }
-  }
+  const std::set<std::string> data_extensions = list_data_extensions(files);
   for (auto& [path, file] : files) {
     if (repeated_sizes.contains(file.size()))
       file.set_has_no_rows(has_no_rows(file_system, unfiltered_spec, file));

@@ -2,7 +2,9 @@
 // among files with headers it is valid only if _SUCCESS or --manifest confirms it.
 #pragma once
 
+#include <filesystem>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -12,6 +14,12 @@ namespace roundtrip {
 
 class DeliveryCheck;
 class InputFileSystem;
+
+// The extensions of the files with content. Empty unless one of `files` has zero bytes.
+std::set<std::string> list_data_extensions(const std::map<std::string, ListedFile>& files);
+
+// False for "day.csv.done", "SUCCESS.txt" and "errors.log", which accompany a delivery and may be empty.
+bool is_data_file_name(const std::filesystem::path& name, const std::set<std::string>& data_extensions);
 
 // Keeps only the entries of the manifest that a listing needs, and at least one, since every node gets it.
 void reduce_manifest(InputSpec& spec);

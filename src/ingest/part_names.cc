@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <cctype>
+#include <regex>
 #include <vector>
 
 #include "ingest/field_text.h"
@@ -83,13 +84,28 @@ std::string remove_time_digits(std::string prefix) {
   return prefix;
 }
 
+std::string find_path_dates(std::string_view text) {
+  static const std::regex date_pattern(
+      R"((?:^|\D)(20\d\d[-_./]?[01]\d[-_./]?[0-3]\d|[0-3]\d[-_.]?[0-3]\d[-_.]?20\d\d|day=\d+))"
+      R"((?!\d|[-_.T ]\d\d[-_:.%]?\d\d))");
+  std::string dates;
+  for (std::cregex_iterator match(text.begin(), text.end(), date_pattern); match != std::cregex_iterator();
+       ++match)
+    dates += match->str(1);
+  return dates;
+}
+
 std::optional<PartName> try_parse_part_name(std::string_view path) {
   const size_t name_begin = path.rfind('/') + 1;
-  for (const std::string_view infix : {"-of-", "_of_", " of ", "of"}) {
-    const size_t number_end = path.rfind(infix);
-    if (number_end == path.npos || number_end <= name_begin) continue;
-    const size_t number_begin = path.find_last_not_of(kDigits, number_end - 1) + 1;
-    const size_t count_begin = number_end + infix.size();
+  // The last "of" between two numbers counts, in any letter case.
+  for (size_t word_begin = path.size(); word_begin-- > name_begin + 1;) {
+    if (!is_equal_ignoring_case(path.substr(word_begin, 2), "of")) continue;
+    const size_t separator_size = std::string_view("-_ .").find(path[word_begin - 1]) == path.npos ? 0 : 1;
+    const size_t number_end = word_begin - separator_size;
+    const size_t count_begin = word_begin + 2 + separator_size;
+    if (count_begin >= path.size() || (separator_size > 0 && path[count_begin - 1] != path[number_end]))
+      continue;
+    const size_t number_begin = path.substr(0, number_end).find_last_not_of(kDigits) + 1;
     const size_t count_end = std::min(path.find_first_not_of(kDigits, count_begin), path.size());
     const std::string_view digits = path.substr(count_begin, count_end - count_begin);
     const std::string_view rest = path.substr(count_end);
@@ -102,7 +118,7 @@ std::optional<PartName> try_parse_part_name(std::string_view path) {
     const bool is_inside_word =
         (!rest.empty() && is_letter(rest[0])) ||
         (!name_prefix.empty() && is_letter(name_prefix.back()) && !has_part_word(name_prefix));
-    if (infix == "of" && is_inside_word) continue;
+    if (separator_size == 0 && is_inside_word) continue;
     const bool is_from_writer = is_writer_name(name_prefix, digits);
     if (!is_from_writer && has_other_meaning(name_prefix, *count, path.substr(count_begin))) continue;
     const std::string_view hash = find_leading_hash(rest);

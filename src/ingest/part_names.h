@@ -23,6 +23,9 @@ struct PartName {
 // stays.
 std::string remove_time_digits(std::string prefix);
 
+// Concatenates the dates in `text`, a part of a path, that no time of day follows.
+std::string find_path_dates(std::string_view text);
+
 // Absent for a name that announces no other files, such as "day-01-of-31.csv".
 std::optional<PartName> try_parse_part_name(std::string_view path);
 

@@ -374,6 +374,93 @@ TEST_F(DeliveryCheckTest, AcceptsACompleteSetWhosePrefixesDiffer) {
   }
 }
 
+TEST_F(DeliveryCheckTest, PartOfAnotherDeliveryDoesNotReplaceAMissingOne) {
+  for (const char* format : {"tx_{}_of_2_2026010{}.csv", "part-{}-of-2.2026-01-0{}.csv",
+                             "tx_{}_of_2_as_of_0{}.01.2026.csv", "tx_2026010{1}_{0}_of_2.csv",
+                             "date=2026-01-0{1}/part-{0}-of-2.csv", "month=1/day={1}/tx_{0}_of_2.csv"}) {
+    SCOPED_TRACE(format);
+    remove_path("in");
+    const auto get_path = [&](int number, int day) {
+      return "in/" + fmt::format(fmt::runtime(format), number, day);
+    };
+    for (const int day : {5, 6}) {
+      for (const int number : {1, 2}) write_file(get_path(number, day), kFirstPart);
+    }
+    EXPECT_EQ(list_path("in").files_size(), 4);
+    remove_path(get_path(2, 5));
+    expect_refusal(get_path(2, 5) + ": the file is missing");
+    remove_path(get_path(1, 6));
+    expect_refusal(get_path(2, 5) + ": the file is missing");
+  }
+  remove_path("in");
+  for (const char* name : {"in/tx_1_of_2_eur.csv", "in/tx_1_of_2_usd.csv", "in/tx_2_of_2_usd.csv"})
+    write_file(name, kFirstPart);
+  expect_refusal("tx_2_of_2_eur.csv: the file is missing");
+}
+
+TEST_F(DeliveryCheckTest, AcceptsACompleteSetWhoseSuffixesDiffer) {
+  for (const auto& [first, second] : {std::pair("_20260105_235959.csv", "_20260106_000007.csv"),
+                                      std::pair("_emea_20260105.csv", "_apac_20260105.csv"),
+                                      std::pair("_1767608100.csv", "_1767608107.csv"),
+                                      std::pair("-AB12.csv", "-3F07.csv"), std::pair(".csv", ".csv.gz")}) {
+    for (const std::string prefix : {"in/tx_", "in/part_"}) {
+      remove_path("in");
+      write_file(prefix + "1_of_2" + first, kFirstPart);
+      write_file(prefix + "2_of_2" + second, kSecondPart);
+      EXPECT_EQ(list_path("in").files_size(), 2) << first;
+    }
+  }
+}
+
+TEST_F(DeliveryCheckTest, EmptyMarkerIsNoPart) {
+  write_file("in/tx_1_of_2.csv", kFirstPart);
+  write_file("in/tx_2_of_2.csv.done", "");
+  expect_refusal("tx_2_of_2.csv: the file is missing");
+  write_file("in/tx_2_of_2.csv", kSecondPart);
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+}
+
+TEST_F(DeliveryCheckTest, PartNamesHaveAnyLetterCase) {
+  for (const char* format :
+       {"TX_PART_{}_OF_3.CSV", "TX-{}-OF-3.CSV", "PART{}OF3.CSV", "Tx {} Of 3.csv", "BANK.TX.{}.OF.3"}) {
+    remove_path("in");
+    const auto get_path = [&](int number) { return "in/" + fmt::format(fmt::runtime(format), number); };
+    for (const int number : {1, 3}) write_file(get_path(number), kFirstPart);
+    expect_refusal(get_path(2) + ": the file is missing");
+    write_file(get_path(2), kSecondPart);
+    EXPECT_EQ(ingest_files().edges.size(), 2);
+  }
+  for (const char* name :
+       {"DAY_1_OF_3.CSV", "TX_1_AS_OF_20260105.CSV", "X1OF3K.CSV", "PROOF_OF_7.CSV", "OF_3", "1_OF"})
+    write_file(std::string("valid/") + name, kFirstPart);
+  EXPECT_EQ(list_path("valid").files_size(), 6);
+}
+
+TEST_F(DeliveryCheckTest, AcceptsADateOrASerialNumberAsTheLastQualifier) {
+  write_file("in/day.csv", kFirstPart);
+  for (const char* name : {"BANK.SEPA.D2026005", "bank.sepa.d2026005", "BANK.SEPA.F7310042",
+                           "day.csv.D2026005", "tx.dat.DE260105", "BANK.TX.FEED0001"}) {
+    write_file(std::string("in/") + name, kSecondPart);
+    EXPECT_EQ(ingest_files().edges.size(), 2) << name;
+    remove_path(std::string("in/") + name);
+  }
+  for (const char* name : {"in/BANK.SEPA.D2026005.6eF5b5dA", "in/BANK.SEPA.6EF5B5DA", "in/b.csv.dF260105",
+                           "in/b.csv.F7310042"}) {
+    write_file(name, kSecondPart);
+    expect_refusal("is still being written");
+    remove_path(name);
+  }
+}
+
+TEST_F(DeliveryCheckTest, ChecksAMonthThatContainsTheBound) {
+  for (const char* name : {"dt=2026-01-01/a.csv.part", "dt=2026-02-01/a.csv"})
+    write_file(std::string("in/") + name, kFirstPart);
+  spec.set_since("2026-01-15");
+  expect_refusal("a.csv is still being written");
+  spec.set_since("2026-02-01");
+  EXPECT_EQ(ingest_files().edges.size(), 1);
+}
+
 TEST_F(DeliveryCheckTest, PartsOfTwoWritersDoNotCompleteEachOther) {
   for (const auto& [first, second] : {std::pair("train", "test"), std::pair("t_20260105", "t_20260106")}) {
     remove_path("in");
@@ -411,7 +498,7 @@ TEST_F(DeliveryCheckTest, NodeCannotRuleOutATimeColumnOnOtherNodes) {
   spec.set_expect_files(2);
   spec.set_since("2026-01-02");
   write_file("in/date=2026-01-01/b.csv.part", kSecondPart);
-  write_file("in/date=2025-01-01/a.csv", kFirstPart);
+  write_file("in/date=2025-12-31/a.csv", kFirstPart);
   EXPECT_EQ(list_path("in").files_size(), 1);
   write_file("in/date=2026-01-01/b.csv", kFirstPart);
   EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "still being written"));
