@@ -4,6 +4,7 @@ from datetime import datetime
 
 import pyarrow
 import pyarrow.parquet
+import pytest
 
 from tests.harness.graphs import write_edges
 
@@ -84,3 +85,48 @@ def test_two_parquet_columns_below_an_unrelated_key_are_read(jobs, tmp_path):
     table = pyarrow.table({"sender": [1, 2], "counterparty": [2, 1]})
     pyarrow.parquet.write_table(table, directory / "part.parquet")
     jobs.check_result(jobs.run_job(directory.parent), [("1", "2"), ("2", "1")])
+
+
+@pytest.mark.parametrize(
+    ("names", "missing_name"),
+    [
+        (
+            ("tx_1_of_2_20260105.csv", "tx_1_of_2_20260106.csv", "tx_2_of_2_20260106.csv"),
+            "tx_2_of_2_20260105.csv",
+        ),
+        (("TX_PART_1_OF_3.CSV", "TX_PART_3_OF_3.CSV"), "TX_PART_2_OF_3.CSV"),
+    ],
+)
+def test_incomplete_series_is_refused(jobs, tmp_path, names, missing_name):
+    for index, name in enumerate(names):
+        write_edges(tmp_path / "in" / name, [(str(index), "9")])
+    assert missing_name in jobs.expect_rejection(tmp_path / "in")
+
+
+@pytest.mark.parametrize(
+    ("starts", "since"),
+    [
+        (("2026-01-01T00:00:00", "2026-02-01T00:00:00"), "2026-01-15"),
+        (("2026-01-05T03:00:00", "2026-01-05T09:00:00", "2026-01-05T15:00:00"), "2026-01-05T06:00:00"),
+    ],
+)
+def test_bound_inside_a_longer_period_is_refused(jobs, tmp_path, starts, since):
+    for index, start in enumerate(starts):
+        write_edges(tmp_path / f"in/dt={start}/part.csv", [(str(index), "9")])
+    assert "inside the directory's period" in jobs.expect_rejection(tmp_path / "in", since=since)
+    assert jobs.run_job(tmp_path / "in", since=starts[1])["edge_count"] == len(starts) - 1
+
+
+def test_name_with_a_julian_date_is_read(jobs, tmp_path):
+    write_edges(tmp_path / "in/BANK.SEPA.D2026005", [("1", "2"), ("2", "1")])
+    jobs.check_result(jobs.run_job(tmp_path / "in"), [("1", "2"), ("2", "1")])
+
+
+@pytest.mark.parametrize(
+    ("directory", "names"), [("source=t24", ("node1", "node2")), ("branch=001", ("sender", "other"))]
+)
+def test_two_parquet_columns_below_a_system_or_a_branch_are_read(jobs, tmp_path, directory, names):
+    (tmp_path / "in" / directory).mkdir(parents=True)
+    table = pyarrow.table([[1, 2], [2, 1]], names=names)
+    pyarrow.parquet.write_table(table, tmp_path / "in" / directory / "part.parquet")
+    jobs.check_result(jobs.run_job(tmp_path / "in"), [("1", "2"), ("2", "1")])
