@@ -16,6 +16,24 @@ constexpr size_t kMissingBytesMin = 2;
 // An integer of fixed size with this many digits is a time or a reference, and no amount.
 constexpr size_t kFixedIntegerDigitCountMin = 8;
 
+// Each country code of the IBAN registry, followed by the size of its IBANs.
+constexpr std::string_view kIbanSizesByCountry =
+    "AD24AE23AL28AT20AZ28BA20BE16BG22BH22BI27BR29BY28CH21CR22CY28CZ24DE22DJ27DK18DO28EE20EG29ES24FI18FK18"
+    "FO18FR27GB22GE22GI23GL18GR27GT28HR21HU28IE22IL23IQ23IS26IT27JO30KW30KZ20LB28LC32LI21LT20LU20LV21LY25"
+    "MC27MD24ME22MK19MN20MR27MT31MU30NI28NL18NO15OM23PK24PL28PS29PT25QA29RO24RS22RU33SA24SC31SD18SE24SI19"
+    "SK24SM27SO23ST25SV28TL23TN24TR26UA29VA22VG24XK20";
+
+// The size of the IBANs of the country whose code starts `id`, minus the size of `id` without spaces.
+// Nothing if `id` does not start with a country code and a digit.
+std::optional<ptrdiff_t> count_missing_iban_characters(std::string_view id) {
+  if (id.size() < 3 || !is_digit(id[2])) return std::nullopt;
+  for (std::string_view rest = kIbanSizesByCountry; !rest.empty(); rest.remove_prefix(4)) {
+    if (is_equal_ignoring_case(rest.substr(0, 2), id.substr(0, 2)))
+      return 10 * (rest[2] - '0') + (rest[3] - '0') - (std::ssize(id) - std::ranges::count(id, ' '));
+  }
+  return std::nullopt;
+}
+
 // Replaces each digit with "0". The integer part of a short number counts as one digit.
 std::string get_value_format(std::string_view value) {
   if (value.starts_with('-')) value.remove_prefix(1);
@@ -34,6 +52,10 @@ bool has_manifest_with_sizes(const InputSpec& spec) {
 
 bool is_truncated_id(std::string_view id, std::span<const std::string_view> values) {
   if (values.size() < kFixedIdCountMin || !std::ranges::all_of(values, has_digit)) return false;
+  const auto is_iban = [](std::string_view value) { return count_missing_iban_characters(value) == 0; };
+  if (const auto missing_count = count_missing_iban_characters(id);
+      missing_count && std::ranges::all_of(values, is_iban))
+    return *missing_count > 0;
   // A word is an account of another kind, unless it starts the other IDs as a country code does.
   if (!has_digit(id) &&
       std::ranges::none_of(values, [&](std::string_view value) { return value.starts_with(id); }))

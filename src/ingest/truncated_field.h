@@ -13,6 +13,7 @@ namespace roundtrip {
 bool has_manifest_with_sizes(const InputSpec& spec);
 
 // The other IDs have digits and one size, and `id` is shorter; or they vary, and it is much shorter than all.
+// Among IBANs, `id` is compared with the size that its country prescribes.
 bool is_truncated_id(std::string_view id, std::span<const std::string_view> values);
 
 // The other values have one format, such as that of a date or of two decimal places, and `value` has only the
