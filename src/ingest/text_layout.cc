@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <regex>
 
 #include "base/error.h"
 #include "ingest/account_spelling.h"
@@ -43,6 +44,33 @@ bool resembles_column_numbers(const TextFields& row, std::span<const std::string
   });
 }
 
+// As in "20260105", "HDR20260105", "2026-01-05 09:30" and "05.01.2026".
+bool is_date(std::string_view field) {
+  constexpr size_t kDateBytesMax = 40;
+  static const std::regex pattern(
+      R"((H|HDR)?(20\d\d[-/.]?(0[1-9]|1[0-2])[-/.]?[0-3]\d|[0-3]\d[-/.][0-3]\d[-/.]20\d\d)([T ].*|\d{4}|\d{6})?)");
+  return field.size() <= kDateBytesMax && std::regex_match(field.begin(), field.end(), pattern);
+}
+
+// Whether `row` is a header record by the date in place of an ID. "20260105" may be an account among
+// integers of that size, so it also needs a record code that no sample row has.
+bool is_dated_header_record(const TextFields& row, const TextLayout& layout, const SampleProfile& profile) {
+  const auto has_date = [&](const TextFields& other) {
+    return std::ranges::any_of(profile.get_ids(other), is_date);
+  };
+  if (!has_date(row) || profile.get_typical_rows().empty() ||
+      std::ranges::any_of(profile.get_typical_rows(), [&](const auto* other) { return has_date(*other); }))
+    return false;
+  const std::string_view code = trim_spaces(row[0]);
+  const bool has_code =
+      (is_control_record_code(code) || (code.size() == 2 && try_parse_unsigned(code).value_or(2) <= 1)) &&
+      profile.holds_for_column(0, [&](std::string_view value) { return value != code; });
+  return (has_code && !is_endpoint_column(0, layout)) ||
+         std::ranges::any_of(profile.get_ids(row), [&](std::string_view id) {
+           return is_date(id) && (id.starts_with('H') || !profile.is_typical_id(id));
+         });
+}
+
 // Whether a field of `row` outside the IDs shows that it is a header or a control record.
 bool has_other_record_type(const TextFields& row, const TextLayout& layout, const SampleProfile& profile) {
   const auto number_column = profile.get_number_column();
@@ -56,10 +84,13 @@ bool has_other_record_type(const TextFields& row, const TextLayout& layout, cons
     return true;
   const std::string_view code = trim_spaces(row[0]);
   if (is_endpoint_column(0, layout) || profile.get_typical_rows().empty()) return false;
+  // Unlike one letter, a code such as "HDR" is no type of transfer. A trailer's code starts no file.
+  if (is_control_record_code(code) && code.size() > 1)
+    return profile.holds_for_column(0, [&](std::string_view value) { return value != code; });
   const std::string_view usual_code = trim_spaces(profile.get_typical_rows()[0]->front());
   // Where record types are numbers, that of a header is the least.
   const auto type = usual_code.size() == 1 ? try_parse_unsigned(code) : std::nullopt;
-  const bool is_header_code = is_control_record_code(code)
+  const bool is_header_code = is_equal_ignoring_case(code, "H")
                                   ? !is_control_record_code(usual_code)
                                   : type && *type <= 1 && type < try_parse_unsigned(usual_code);
   return is_header_code &&
@@ -169,7 +200,9 @@ class LayoutSelector {
       const auto ids = profile.get_ids(row);
       SkippedRow& skipped_row =
           layout.last_skipped_row.emplace(SkippedRow{std::string(line), {ids.begin(), ids.end()}, {}});
-      if (std::ranges::count(ids, "") > 0 || has_other_record_type(row, layout, profile)) continue;
+      if (std::ranges::count(ids, "") > 0 || has_other_record_type(row, layout, profile) ||
+          is_dated_header_record(row, layout, profile))
+        continue;
       std::ranges::copy_if(skipped_row.ids, std::back_inserter(skipped_row.names), [](std::string_view id) {
         return !id.empty() && (!has_digit(id) || starts_like_name(id)) && !find_usual_role(id);
       });
