@@ -1,6 +1,7 @@
 #include "ingest/account_evidence.h"
 
 #include <boost/container_hash/hash.hpp>
+#include <utility>
 
 #include "ingest/account_spelling.h"
 #include "ingest/header_checks.h"
@@ -15,6 +16,7 @@ constexpr ptrdiff_t kNamedAccountCountMin = 8;
 // Likewise with this many sources and as many targets in rows of two words.
 constexpr ptrdiff_t kPairedWordCountMin = 3;
 constexpr size_t kNumberlessRowCountMin = 3;
+constexpr uint64_t kLabeledTransferCountMin = 3;
 
 size_t hash_word(std::string_view word) { return std::hash<std::string_view>()(word); }
 
@@ -74,6 +76,39 @@ void AccountEvidence::add_other_fields(const Row& row) {
   has_decimal_point_ = has_decimal_point_ || (!row.amount.empty() && has_certain_decimal_point(row.amount));
 }
 
+void AccountEvidence::add_first_field(const Row& row) {
+  ++row_number_;
+  const size_t hash = hash_word(row.first_field);
+  if (!could_label_transfer(row.first_field) ||
+      (usage_by_first_field_hash_.size() == kWordCountMax && !usage_by_first_field_hash_.contains(hash)))
+    return;
+  FirstFieldUsage& usage = usage_by_first_field_hash_[hash];
+  const uint64_t batch_row_count = row_number_ - std::exchange(usage.last_row_number, row_number_) - 1;
+  ++usage.row_count;
+  // A batch number, or the row count of the batch or of the section, which may omit one or two control
+  // records per batch.
+  const auto is_count = [&](std::string_view field) {
+    const auto number = try_parse_unsigned(field);
+    if (!number) return false;
+    const auto is_near = [&](uint64_t omitted_count, uint64_t count) {
+      return *number + omitted_count + 1 >= count && *number + omitted_count <= count + 2;
+    };
+    const uint64_t section_row_count = counts_.values[TransferCounts::kSinceHeader];
+    return *number == usage.row_count || (batch_row_count > 0 && is_near(0, batch_row_count)) ||
+           is_near(0, section_row_count) || is_near(usage.row_count, section_row_count) ||
+           is_near(2 * usage.row_count, section_row_count);
+  };
+  const auto has_usual_shape = [&](std::string_view id) {
+    return (profile_.get_shape(id) & (shapes_ | profile_.get_shapes())) != 0;
+  };
+  if (!std::ranges::all_of(row.ids, has_usual_shape) || std::ranges::any_of(row.ids, is_count) ||
+      std::ranges::any_of(row.summands, is_count))
+    return;
+  ++usage.transfer_count;
+  ++labeled_transfer_count_;
+  has_consecutive_labels_ |= usage.row_count > 1 && batch_row_count == 0;
+}
+
 void AccountEvidence::add_row(const Row& row) {
   const SampleProfile::Endpoints& ids = row.ids;
   has_marked_target_ |= starts_with_comment_marker(ids[kTargetColumn]) && !is_missing_value_marker(ids[1]);
@@ -83,6 +118,7 @@ void AccountEvidence::add_row(const Row& row) {
     return counts_.reset_scope(TransferCounts::kSinceHeader);
   }
   add_other_fields(row);
+  add_first_field(row);
   add_numbered_names(ids);
   const std::array forms{profile_.get_id_form(ids[0]), profile_.get_id_form(ids[1])};
   const std::array is_word{profile_.is_label_form(forms[0]), profile_.is_label_form(forms[1])};
@@ -179,6 +215,17 @@ bool AccountEvidence::is_total_by_chance(const TextFields& row) const {
 
 bool AccountEvidence::is_inner_value(std::string_view first_field) const {
   return inner_first_fields_.hashes.contains(hash_word(first_field));
+}
+
+LabelEvidence AccountEvidence::get_label_evidence(std::string_view first_field) const {
+  const auto entry = usage_by_first_field_hash_.find(hash_word(first_field));
+  if (entry == usage_by_first_field_hash_.end() || !is_inner_value(first_field) ||
+      2 * entry->second.transfer_count <= entry->second.row_count)
+    return LabelEvidence::kNone;
+  // A trailer does not follow one with the same label.
+  return has_consecutive_labels_ && labeled_transfer_count_ >= kLabeledTransferCountMin
+             ? LabelEvidence::kTransfer
+             : LabelEvidence::kPossibleTransfer;
 }
 
 bool AccountEvidence::has_inner_row(const SampleProfile::Endpoints& ids) const {

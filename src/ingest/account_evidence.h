@@ -13,6 +13,12 @@
 
 namespace roundtrip {
 
+enum class LabelEvidence : uint8_t {
+  kNone,
+  kPossibleTransfer,  // most rows with the label have IDs of the usual shapes and state no count
+  kTransfer,          // there are several such rows too, of which two with one label are consecutive
+};
+
 class AccountEvidence {
  public:
   // `profile` outlives the evidence.
@@ -50,6 +56,8 @@ class AccountEvidence {
   bool is_inner_value(std::string_view first_field) const;
   // Likewise for a row with `ids`, of which one is a word.
   bool has_inner_row(const SampleProfile::Endpoints& ids) const;
+  // Only after the whole file: whether the word `first_field` is a reference or a type of transfer.
+  LabelEvidence get_label_evidence(std::string_view first_field) const;
   // Whether `number` is within or next to the range of the integers in the first column.
   bool could_be_row_number(uint64_t number) const;
   // Whether several different rows have a word in the number column.
@@ -72,6 +80,12 @@ class AccountEvidence {
     uint64_t total_count = 0;  // of the rows that state a sum or a count
   };
 
+  struct FirstFieldUsage {
+    uint64_t row_count = 0;
+    uint64_t transfer_count = 0;  // of the rows with IDs of the usual shapes and without a count
+    uint64_t last_row_number = 0;
+  };
+
   // Of the rows that are too far from a header and from the end of the file to be trailers.
   struct InnerHashes {
     std::array<std::optional<size_t>, SampleProfile::kBorderRowCountMax> pending;
@@ -84,6 +98,7 @@ class AccountEvidence {
   size_t hash_fields(const TextFields& row) const;
   void add_total_evidence(const Row& row, TotalEvidence evidence);
   void add_other_fields(const Row& row);
+  void add_first_field(const Row& row);
   void add_numbered_names(const SampleProfile::Endpoints& ids);
   bool is_account(const WordUsage& usage) const;
 
@@ -93,6 +108,10 @@ class AccountEvidence {
   boost::unordered_flat_map<size_t, WordUsage> usage_by_hash_;
   InnerHashes inner_first_fields_;
   InnerHashes inner_ids_;
+  boost::unordered_flat_map<size_t, FirstFieldUsage> usage_by_first_field_hash_;
+  uint64_t row_number_ = 0;
+  uint64_t labeled_transfer_count_ = 0;  // the sum of FirstFieldUsage::transfer_count
+  bool has_consecutive_labels_ = false;
   boost::unordered_flat_set<size_t> numberless_source_hashes_;
   std::optional<std::array<uint64_t, 2>> first_number_range_;
   ColumnSums sums_;

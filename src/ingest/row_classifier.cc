@@ -79,7 +79,7 @@ bool continues_sequence(const TextFields& row, std::span<const TextFields* const
 // another value there than in the sample.
 TrailerMarker find_trailer_marker(std::string_view field, std::string_view earlier_field, size_t column,
                                   bool is_endpoint, const SampleProfile& profile) {
-  if (field == earlier_field || profile.is_random_code(field, column) ||
+  if (field == earlier_field || profile.is_random_code(field, column) || is_reference_placeholder(field) ||
       !profile.holds_for_column(column, [&](std::string_view value) { return value != field; }))
     return TrailerMarker::kNone;
   const bool is_numeric = has_digit(earlier_field) && profile.holds_for_column(column, has_digit);
@@ -253,7 +253,7 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
   return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false)
-             ? RowKind::kTrailer
+             ? classify_trailer(row, state.counts)
              : RowKind::kTransfer;
 }
 
@@ -265,12 +265,12 @@ bool RowClassifier::has_transfer_ids(const TextFields& row) const {
   });
 }
 
-RowKind RowClassifier::classify_known_labels(const TextFields& row) const {
+RowKind RowClassifier::classify_known_labels(const TextFields& row) {
   // A control record has counts, sums or dates in place of the IDs. One letter may be a type of transfer.
   const bool has_names_as_ids = trim_spaces(row[0]).size() == 1 && !profile_.has_digit_ids() &&
                                 std::ranges::none_of(profile_.get_ids(row), has_digit);
   if (profile_.has_record_codes() && is_control_record_code(trim_spaces(row[0])) && !has_transfer_ids(row) &&
-      !has_names_as_ids)
+      !has_names_as_ids && !has_label_evidence(row, LabelEvidence::kTransfer))
     return RowKind::kTrailer;
   const auto [source, target] = profile_.get_ids(row);
   const LabelKind source_kind = classify_label(source);
@@ -298,14 +298,27 @@ RowKind RowClassifier::classify_known_labels(const TextFields& row) const {
   return RowKind::kDifferentHeader;
 }
 
+bool RowClassifier::has_ambiguous_label(const TextFields& row) const {
+  const std::string_view label = trim_spaces(row[0]);
+  return (profile_.has_record_codes() ? is_control_record_code(label) : has_digits_in_first_column_) &&
+         could_label_transfer(label) && !contains_total_word(label);
+}
+
+bool RowClassifier::has_label_evidence(const TextFields& row, LabelEvidence evidence_min) {
+  if (!has_ambiguous_label(row)) return false;
+  // No prefix of the file decides this, so the first query reads all of it.
+  return query_evidence([](const AccountEvidence&) { return false; }) ||
+         query_evidence([&](const AccountEvidence& evidence) {
+           return evidence.get_label_evidence(trim_spaces(row[0])) >= evidence_min;
+         });
+}
+
 RowKind RowClassifier::classify_trailer(const TextFields& row, const TransferCounts& counts) {
-  const std::string_view code = trim_spaces(row[0]);
-  if (!profile_.has_record_codes() || code.size() != 1 || !is_control_record_code(code) ||
-      is_equal_ignoring_case(code, "H"))
-    return RowKind::kTrailer;
+  if (!has_ambiguous_label(row)) return RowKind::kTrailer;
+  if (has_label_evidence(row, LabelEvidence::kPossibleTransfer)) return RowKind::kAmbiguous;
   const auto has_account_form = [&](std::string_view id) {
     return classify_id(id) == IdForm::kInteger
-               ? profile_.has_integer_ids()
+               ? profile_.has_integer_ids() && (profile_.has_record_codes() || has_possible_accounts(row))
                : (profile_.get_shape(id) & profile_.get_shapes()) != 0 && !is_total_label(classify_label(id));
   };
   const auto states_count = [&](std::string_view field) {
@@ -671,7 +684,12 @@ bool RowClassifier::is_trailer(const TextFields& row, const TransferCounts& coun
   Rows earlier_rows;
   for (size_t distance = 2; distance <= position && earlier_rows.size() < kEarlierRowCount; ++distance)
     earlier_rows.push_back(&state.recent_rows[position - distance].fields);
-  if (!has_trailer_evidence(row, counts, earlier_rows, is_at_section_end)) return false;
+  const auto has_evidence = [&](size_t first_marker_column) {
+    return has_trailer_evidence(row, counts, earlier_rows, is_at_section_end, first_marker_column);
+  };
+  if (!has_evidence(0) ||
+      (has_ambiguous_label(row) && !has_evidence(1) && has_label_evidence(row, LabelEvidence::kTransfer)))
+    return false;
   // Further earlier rows could only refute the evidence.
   needs_whole_file_ |=
       earlier_rows.size() < kEarlierRowCount && counts.exact_scope_count <= TransferCounts::kSinceHeader;
@@ -679,7 +697,8 @@ bool RowClassifier::is_trailer(const TextFields& row, const TransferCounts& coun
 }
 
 bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCounts& counts,
-                                         const Rows& earlier_rows, bool is_at_section_end) {
+                                         const Rows& earlier_rows, bool is_at_section_end,
+                                         size_t first_marker_column) {
   const auto ids = profile_.get_ids(row);
   std::array<bool, 2> is_unusual{};
   size_t known_count = 0;
@@ -708,7 +727,7 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
 
   const TextFields& earlier_row = earlier_rows.empty() ? *profile_.get_typical_rows()[0] : *earlier_rows[0];
   TrailerMarker marker = TrailerMarker::kNone;
-  for (size_t column = 0; column < (is_at_section_end ? row.size() : 1); ++column) {
+  for (size_t column = first_marker_column; column < (is_at_section_end ? row.size() : 1); ++column) {
     const bool is_endpoint = is_endpoint_column(column, layout_);
     if (!is_at_section_end && is_endpoint) continue;
     const TrailerMarker found = find_trailer_marker(

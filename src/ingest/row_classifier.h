@@ -117,8 +117,13 @@ class RowClassifier {
   RowKind add_row(State& state, TextFields row, std::optional<uint32_t> index,
                   std::vector<RowFinding>& findings);
   RowKind classify_row(const TextFields& row, const State& state);
-  RowKind classify_known_labels(const TextFields& row) const;
-  // For a row with the evidence of a trailer. One letter, as in "T,41,6017", may also be a type of transfer.
+  RowKind classify_known_labels(const TextFields& row);
+  // Whether the first field of `row` is unusual in its column, but could be a reference or a type of
+  // transfer.
+  bool has_ambiguous_label(const TextFields& row) const;
+  bool has_label_evidence(const TextFields& row, LabelEvidence evidence_min);
+  // For a row with the evidence of a trailer. It is ambiguous if it could also be a transfer, as "T,41,6017"
+  // could.
   RowKind classify_trailer(const TextFields& row, const TransferCounts& counts);
   bool is_exempt_from_labels(const SampleProfile::Endpoints& ids) const;
   RowKind classify_unknown_labels(const TextFields& row, const State& state);
@@ -156,8 +161,9 @@ class RowClassifier {
   // `position` is that of `row` among the recent rows of `state`, or their count if it follows them.
   bool is_trailer(const TextFields& row, const TransferCounts& counts, const State& state, size_t position,
                   bool is_at_section_end);
+  // The columns before `first_marker_column` are not searched for a label or a record code.
   bool has_trailer_evidence(const TextFields& row, const TransferCounts& counts, const Rows& earlier_rows,
-                            bool is_at_section_end);
+                            bool is_at_section_end, size_t first_marker_column);
   // Whether a word among the IDs of `row` is a confirmed account, or else the IDs are integers, those of the
   // sample vary in size, and some are at least as long.
   bool has_possible_accounts(const TextFields& row);

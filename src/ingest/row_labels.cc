@@ -62,6 +62,16 @@ bool is_control_record_code(std::string_view text) {
   return contains_name(codes, text);
 }
 
+bool could_label_transfer(std::string_view text) {
+  return !text.empty() && !has_digit(text) && !is_detail_record_code(text) &&
+         !is_equal_ignoring_case(text, "H") && (text.size() == 1 || !is_control_record_code(text));
+}
+
+bool is_reference_placeholder(std::string_view text) {
+  static const std::vector<std::string> words{"notprovided", "not provided", "nonref"};
+  return contains_name(words, text);
+}
+
 bool is_numeric_trailer_code(std::string_view text) {
   return text.size() <= kRecordCodeBytesMax && (text.starts_with('8') || text.starts_with('9')) &&
          try_parse_unsigned(text);

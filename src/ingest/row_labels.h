@@ -26,6 +26,10 @@ inline constexpr size_t kRecordCodeBytesMax = 3;
 // In the first column of a file that has several types of record.
 bool is_detail_record_code(std::string_view text);
 bool is_control_record_code(std::string_view text);
+// Whether the word `text` could mark a trailer as well as a transfer, as "MANUAL" and "T" could.
+bool could_label_transfer(std::string_view text);
+// What ISO 20022 and SWIFT MT messages have in place of a missing reference.
+bool is_reference_placeholder(std::string_view text);
 // Where record types are numbers, those of trailers start with 8 or 9.
 bool is_numeric_trailer_code(std::string_view text);
 

@@ -25,6 +25,8 @@ def insert_row(header, row_format, row):
 RING = make_ring()
 IBAN_RING = make_ring("DE{:020}")
 NAMED_EDGE = ("CASH", "SUSPENSE")
+TYPED_EDGES = [("4100", "6017"), ("6017", "950"), ("950", "4100")]
+SHORT_IBAN_EDGE = (IBAN_RING[0][0], "NO9386011117947")
 EXACT_IDS = ("--ids", "exact")
 SKIP_LINE = ("--skip-lines", "1")
 SKIP_ROW = ("--max-rejected-rows", "1")
@@ -40,6 +42,26 @@ VALID_FILES = {
         insert_row("src,dst,amount\n", "{},{},-3.00\n", "TotalEnergies,Summers,5.00\n"),
         (),
         [*RING, ("TotalEnergies", "Summers")],
+    ),
+    "reference_placeholder_beside_row_count": (
+        insert_row("reference,src,dst\n", "{0}99,{0},{1}\n", "NONREF,150,100000\n"),
+        (),
+        [*RING, ("150", "100000")],
+    ),
+    "types_that_are_record_codes": (
+        insert_row("type,src,dst\n", "D,{},{}\n", format_rows(TYPED_EDGES, "T,{},{}\n") + "D,7000,800\n" * 3),
+        (),
+        [*RING, *TYPED_EDGES, ("7000", "800")],
+    ),
+    "short_last_iban_without_line_end": (
+        "src,dst\n" + format_rows([*IBAN_RING, SHORT_IBAN_EDGE]).rstrip(),
+        (),
+        [*IBAN_RING, SHORT_IBAN_EDGE],
+    ),
+    "skipped_header_record_above_references": (
+        "H,20260105,00000300\n" + format_rows(make_ring("10{}"), "{0}99,{0},{1}\n"),
+        (*SKIP_LINE, "--source-column", "2", "--target-column", "3"),
+        make_ring("10{}"),
     ),
     "skipped_header_record": (
         "H,20260105,20260106\n" + format_rows(make_ring("10{}"), "D,{},{}\n"),

@@ -63,7 +63,50 @@ TEST_F(TextEvidenceTest, KeepsARareWordAmongReferences) {
   EXPECT_EQ(count_edges(text + "NOTPROVIDED,CASH,FEES,5\n77,CASH,100000,5\n" + rows), 302);
   for (const char* row : {"Delsumma,300,3000,1500\n", "Zwischensumme,2000,3000,1500\n"})
     expect_refusal(text + row + rows, "resembles a trailer");
-  expect_refusal(text + "Slut,2000,3000,1500\n", "resembles a trailer");
+  // It could be a transfer, so max_rejected_rows does not skip it.
+  expect_refusal(text + "Slut,2000,3000,1500\n", "could be a trailer", "max_rejected_rows: 9");
+}
+
+TEST_F(TextEvidenceTest, KeepsAReferencePlaceholderBesideTheRowCount) {
+  const std::string rows = format_path("{0}99,{0},{1}0,5\n", 0, 300);
+  const std::string text = "reference,src,dst,amount\n" + rows;
+  for (const char* word : {"NOTPROVIDED", "NONREF"}) {
+    EXPECT_EQ(count_edges(fmt::format("{}{},300,2000000,5\n{}", text, word, rows)), 301);
+    EXPECT_EQ(count_edges(fmt::format("{}{},200000,300000,300\n", text, word)), 301);
+  }
+}
+
+TEST_F(TextEvidenceTest, KeepsAReferenceThatOtherTransfersHave) {
+  const std::string rows = format_path("{0}99,{0},{1}0,950\n", 0, 100);
+  const std::string text = fmt::format(
+      "reference,src,dst,amount\n{0}MANUAL,200000,300000,950\n{0}MANUAL,200001,300000,950\n{0}", rows);
+  const std::string count_row = "MANUAL,302,2000000,950\n";
+  expect_refusal(text + count_row + rows, "could be a trailer", "max_rejected_rows: 9");
+  const std::string end = fmt::format("{0}MANUAL,200002,300000,950\nMANUAL,200003,300000,950\n{0}", rows);
+  EXPECT_EQ(count_edges(text + count_row + end), 105);
+  expect_refusal(text + "Delsumma,302,2000000,950\n" + end, "resembles a trailer");
+}
+
+TEST_F(TextEvidenceTest, TellsTypesOfTransferFromControlRecords) {
+  const std::string header = "type,src,dst,amount\n";
+  const auto format_batches = [](std::string_view last_rows_format) {
+    std::string text;
+    for (int index = 0; index < 5; ++index) {
+      text += format_path("D,{},{}0,950\n", 20 * index, 20 * index + 20);
+      text += fmt::format(fmt::runtime(last_rows_format), 200'000 + index, index + 1);
+    }
+    return text;
+  };
+  const std::string text = header + format_batches("T,{0},300000,950\nT,300000,{0},950\nF,{0},400000,950\n");
+  EXPECT_EQ(count_edges(text), 115);
+  EXPECT_EQ(count_edges(text + "T,41,6017,115\n"), 116);
+  for (const char* row : {"Z,115,6017,950\n", "TRL,200000,300001,115\n"})
+    expect_refusal(text + row, "line 117: the row");
+  for (const char* row_format :
+       {"T,20,{0},950\n", "T,{1},{0},950\n", "T,{0},300000,950\n", "T,{0},300000,20\n"}) {
+    for (const char* end : {"", "D,100000,100002,950\n"})
+      expect_refusal(header + format_batches(row_format) + end, "line 22: the row");
+  }
 }
 
 TEST_F(TextEvidenceTest, KeepsALastMemoWithoutDigits) {
@@ -244,6 +287,39 @@ TEST_F(TextEvidenceTest, SkipsAHeaderRecordOnRequest) {
   EXPECT_EQ(count_edges("node1,node2\n" + users, "skip_lines: 1"), 40);
   expect_refusal("user1,user2\n" + users, "--skip-lines 1", "skip_lines: 1");
   EXPECT_EQ(count_edges("user,shop,price\n" + format_path("u{2},shop,5\n", 0, 40), "skip_lines: 1"), 40);
+}
+
+TEST_F(TextEvidenceTest, SkipsADatedHeaderRecordAboveAnyFirstColumn) {
+  const std::string options = "skip_lines: 1 header: false source_column: '2' target_column: '3'";
+  for (const auto& [line, row_format] : {std::pair("H,20260105,20260106\n", "D,10{0},10{1}\nC,10{0},10{1}\n"),
+                                         {"HDR,260105,000040\n", "{2}77,{0},{1}\n"},
+                                         {"01,20260105,00000040\n", "02,10{0},10{1}\n"},
+                                         {"BANK,ACC100007,2026-01-05\n", "{2}77,ACC{0},ACC{1}\n"}})
+    EXPECT_EQ(count_edges(line + format_path(row_format, 0, 40), options), 40) << line;
+  for (const char* day : {"05", "06"})
+    write_file(fmt::format("parts/{}", day), fmt::format("{}.01.2026,ann\nann,bob\nbob,cy\ncy,ann\n", day));
+  EXPECT_EQ(read_edges(directory.get_path() / "parts", "skip_lines: 1"), "ann>bob bob>cy cy>ann");
+  expect_refusal("77,20260105,10100001\n" + format_path("{2}77,10{0},10{1}\n", 0, 40), "--skip-lines 1",
+                 options);
+  expect_refusal("01,20260105,20260106\n" + format_path("02,20260107,10{1}\n", 0, 40), "--skip-lines 1",
+                 options);
+}
+
+TEST_F(TextEvidenceTest, RefusesToSkipATransferOfTheTypeT) {
+  expect_refusal("T,100007,100002\n" + format_path("D,{},{}\n", 0, 40), "--skip-lines 1",
+                 "skip_lines: 1 header: false source_column: '2' target_column: '3'");
+}
+
+TEST_F(TextEvidenceTest, ComparesALastIbanWithTheSizeOfItsCountry) {
+  const std::string text =
+      "src,dst\n" + format_path("DE89370400440532{},DE89370400440532{}\n", 0, 40) + "DE89370400440532100000,";
+  for (const std::string iban : {"NO9386011117947", "be68 5390 0754 7034", "FR1420041010050500013M02606"}) {
+    EXPECT_EQ(count_edges(text + iban), 41) << iban;
+    expect_refusal(text + iban.substr(0, iban.size() - 1), "cut off");
+  }
+  // A hash may start like an IBAN.
+  expect_refusal("src,dst\n" + format_path("1,a0b1c2d3e4f5a6b7c8d9e0f1a2{}\n", 0, 40) + "1,be68539007547034",
+                 "cut off");
 }
 
 TEST_F(TextEvidenceTest, FindsASkippedAccountInAnyRowOfTheFile) {
