@@ -1,20 +1,18 @@
 #include "ingest/delivery_check.h"
 
 #include <arrow/buffer.h>
-#include <parquet/exception.h>
-#include <parquet/file_reader.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
+#include "ingest/delivery_markers.h"
 #include "ingest/directory_check.h"
 #include "ingest/directory_columns.h"
 #include "ingest/empty_files.h"
@@ -36,7 +34,6 @@ constexpr std::string_view kTransitSuffixes[] = {".part",       ".partial",     
                                                  ".download",   ".opdownload",  ".downloading", ".uploading",
                                                  ".inprogress", ".in-progress", ".incomplete",  ".aria2",
                                                  "_.gstmp",     "._copying_",   ".tmp",         ".temp"};
-constexpr uint64_t kMarkerBytesMax = 256 << 20;
 
 bool is_alphanumeric(char character) {
   return is_digit(character) || ((character | ' ') >= 'a' && (character | ' ') <= 'z');
@@ -269,26 +266,6 @@ std::vector<std::string> list_output_directories(const std::string& path) {
   return directories;
 }
 
-// Null if `file` is no valid Parquet file.
-std::shared_ptr<parquet::FileMetaData> try_read_footer(InputFileSystem& file_system, const ListedFile& file) {
-  try {
-    return parquet::ReadMetaData(file_system.open_file(file));
-  } catch (const parquet::ParquetStatusException& error) {
-    if (!error.status().IsInvalid()) check_read_status(error.status(), file.path());
-  } catch (const parquet::ParquetException&) {
-    return nullptr;
-  }
-  return nullptr;
-}
-
-void add_listed_names(const nlohmann::json& marker, const char* key, const std::string& marker_name,
-                      std::map<std::string, std::string>& marker_names) {
-  if (!marker.is_object() || !marker.contains(key)) return;
-  for (const nlohmann::json& name : marker[key]) {
-    if (name.is_string()) marker_names[name] = marker_name;
-  }
-}
-
 }  // namespace
 
 std::optional<std::string> find_final_name(const std::string& name) {
@@ -493,29 +470,22 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
 // Each _committed_ID of Databricks lists the files that a job added and removed. The removed ones stay until
 // a vacuum.
 void DeliveryCheck::check_commit_markers(const std::string& directory, const Files& files) {
-  std::map<std::string, std::string> added;  // the marker's name, by the file's
-  std::map<std::string, std::string> removed;
+  std::vector<ListedFile> commit_markers;
   for (const auto& [name, entry] : markers_.at(directory)) {
-    const ListedFile& file = entry.file;
-    if (!name.starts_with("_committed_") || entry.type != FileType::File || file.size() == 0 ||
-        file.size() > kMarkerBytesMax)
-      continue;
-    const auto buffer = get_read_result(file_system_.open_file(file)->ReadAt(0, file.size()), file.path());
-    const auto marker = nlohmann::json::parse(std::string_view(*buffer), nullptr, /*allow_exceptions=*/false);
-    add_listed_names(marker, "added", name, added);
-    add_listed_names(marker, "removed", name, removed);
+    if (name.starts_with("_committed_") && entry.type == FileType::File && entry.file.size() > 0)
+      commit_markers.push_back(entry.file);
   }
-  for (const auto& [name, marker_name] : removed) {
-    if (!files.contains(directory + '/' + name)) continue;
+  const auto conflict =
+      find_commit_conflict(file_system_, directory, commit_markers, files,
+                           [&](const std::string& path) { return is_missing(files, path); });
+  if (!conflict) return;
+  if (conflict->is_removed) {
     throw Error(ErrorCode::kInvalidInput,
-                "{}/{}: {} lists the file as removed, so its rows are superseded; run VACUUM, or remove the "
-                "files that "
-                "the marker lists as removed",
-                directory, name, marker_name);
+                "{}: {} lists the file as removed, so its rows are superseded; run VACUUM, or remove the "
+                "files that the marker lists as removed",
+                conflict->path, conflict->marker_name);
   }
-  for (const auto& [name, marker_name] : added) {
-    if (!removed.contains(name)) check_not_missing(files, directory + '/' + name, marker_name + " lists it");
-  }
+  check_not_missing(files, conflict->path, conflict->marker_name + " lists it");
 }
 
 // _metadata has the footers of all parts that have rows.
@@ -523,24 +493,16 @@ void DeliveryCheck::check_parquet_summary(const std::string& directory, const Fi
   const auto marker = markers_.at(directory).find("_metadata");
   if (marker == markers_.at(directory).end() || marker->second.type != FileType::File) return;
   const std::string prefix = directory + '/';
-  const auto summary = try_read_footer(file_system_, marker->second.file);
-  std::set<std::string> part_paths;
-  for (int index = 0; summary != nullptr && index < summary->num_row_groups(); ++index) {
-    const auto group = summary->RowGroup(index);
-    if (group->num_columns() == 0 || group->num_rows() == 0) continue;
-    const std::filesystem::path name = group->ColumnChunk(0)->file_path();
-    // Such a summary does not say where the parts are now.
-    if (name.empty() || name.is_absolute() || name.native().find("://") != std::string::npos) return;
-    part_paths.insert(prefix + name.lexically_normal().native());
-  }
-  if (part_paths.empty()) return;
+  const auto summary =
+      compare_parquet_summary(file_system_, directory, marker->second.file, files,
+                              [&](const std::string& path) { return is_missing(files, path); });
+  if (!summary) return;
   for (auto entry = files.lower_bound(prefix); entry != files.end() && entry->first.starts_with(prefix);
        ++entry) {
     const auto& [path, file] = *entry;
-    if (part_paths.contains(path) || std::ranges::count(list_output_directories(path), directory) == 0 ||
-        !is_parquet_file(file_system_, file))
-      continue;
-    if (const auto footer = try_read_footer(file_system_, file); footer == nullptr || footer->num_rows() == 0)
+    if (summary->listed_paths.contains(path) ||
+        std::ranges::count(list_output_directories(path), directory) == 0 ||
+        !is_parquet_file(file_system_, file) || !has_parquet_rows(file_system_, file))
       continue;
     throw Error(ErrorCode::kInvalidInput,
                 "{}: {}_metadata does not list the file, which may be left from an earlier version of the "
@@ -548,7 +510,7 @@ void DeliveryCheck::check_parquet_summary(const std::string& directory, const Fi
                 "the file, or remove _metadata if the file belongs to the table",
                 path, prefix);
   }
-  for (const std::string& path : part_paths) check_not_missing(files, path, prefix + "_metadata lists it");
+  if (summary->missing_path) check_not_missing(files, *summary->missing_path, prefix + "_metadata lists it");
 }
 
 void DeliveryCheck::check_checksum_files(const Files& files) {

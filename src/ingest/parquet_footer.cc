@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/compute_pool.h"
 #include "base/error.h"
-#include "ingest/input_file.h"
+#include "base/s3_uri.h"
 
 namespace roundtrip {
 namespace {
@@ -31,6 +31,9 @@ constexpr int16_t kSchemaField = 2;     // of FileMetaData
 constexpr int16_t kRowGroupsField = 4;  // of FileMetaData
 constexpr int16_t kColumnsField = 1;    // of RowGroup
 constexpr int16_t kRowCountField = 3;   // of RowGroup
+constexpr int16_t kFilePathField = 1;   // of ColumnChunk
+
+constexpr int32_t kFilePathBytesMax = 1 << 20;
 
 // The memory of a parsed part. Its encoded bytes are read, copied into the part and parsed into strings,
 // which Arrow copies again for the key-value metadata.
@@ -43,20 +46,31 @@ constexpr std::string_view kFooterRemedy = "write the file with fewer columns or
 // Reads a byte range of a file for Thrift, and tells its position.
 class FileRangeTransport : public thrift::transport::TVirtualTransport<FileRangeTransport> {
  public:
-  FileRangeTransport(arrow::io::RandomAccessFile& input, std::string path, int64_t begin, int64_t end)
+  // `on_read` is called before each read of at most `read_bytes`.
+  FileRangeTransport(arrow::io::RandomAccessFile& input, std::string path, int64_t begin, int64_t end,
+                     int64_t read_bytes, std::function<void()> on_read)
       : TVirtualTransport(std::make_shared<thrift::TConfiguration>(INT_MAX, INT_MAX)),
         input_(input),
         path_(std::move(path)),
         position_(begin),
-        end_(end) {}
+        end_(end),
+        read_bytes_(read_bytes),
+        on_read_(std::move(on_read)) {}
 
   int64_t get_position() const { return position_; }
 
+  // The next read fails if this passes the end of the range.
+  void skip_bytes(uint32_t size) {
+    unread_.remove_prefix(std::min<size_t>(size, unread_.size()));
+    position_ += size;
+  }
+
   uint32_t read(uint8_t* output, uint32_t size) {  // NOLINT(readability-identifier-naming): Thrift's name
     if (unread_.empty() && position_ < end_) {
-      ComputePool::run_pending_jobs();
-      buffer_ = get_read_result(input_.ReadAt(position_, std::min(kScanBytes, end_ - position_)), path_);
-      unread_ = std::string_view(*buffer_);
+      on_read_();
+      buffer_.resize(std::min(read_bytes_, end_ - position_));
+      buffer_.resize(get_read_result(input_.ReadAt(position_, buffer_.size(), buffer_.data()), path_));
+      unread_ = buffer_;
     }
     size = unread_.copy(reinterpret_cast<char*>(output), size);
     unread_.remove_prefix(size);
@@ -69,14 +83,32 @@ class FileRangeTransport : public thrift::transport::TVirtualTransport<FileRange
   std::string path_;
   int64_t position_;
   int64_t end_;
-  std::shared_ptr<arrow::Buffer> buffer_;
+  int64_t read_bytes_;
+  std::function<void()> on_read_;
+  // Reused, because the allocator can keep one freed Arrow buffer per read resident.
+  std::string buffer_;
   std::string_view unread_;  // of `buffer_`
 };
 
 using Protocol = thrift::protocol::TCompactProtocolT<FileRangeTransport>;
 
+// Skips a string of any size without allocating it. `string_limit` then applies only to readString.
+class StringSkippingProtocol : public Protocol {
+ public:
+  using Protocol::Protocol;
+
+  uint32_t skip(TType type) { return thrift::protocol::skip(*this, type); }
+
+  uint32_t readBinary(std::string&) {  // NOLINT(readability-identifier-naming): Thrift's name
+    int32_t size = 0;
+    const uint32_t header_bytes = readVarint32(size);
+    trans_->skip_bytes(size);
+    return header_bytes + size;
+  }
+};
+
 // Skips each field for which `try_read_field(id, type)` returns false.
-void read_struct(Protocol& protocol, const auto& try_read_field) {
+void read_struct(auto& protocol, const auto& try_read_field) {
   std::string name;
   protocol.readStructBegin(name);
   while (true) {
@@ -111,10 +143,29 @@ std::string encode_struct_list_header(uint32_t size) {
 
 // 0 unless the file ends with an unencrypted footer that fits it.
 int64_t read_footer_size(arrow::io::RandomAccessFile& input, const std::string& path, int64_t file_size) {
-  const auto tail = get_read_result(input.ReadAt(file_size - kTailBytes, kTailBytes), path);
-  if (tail->size() < kTailBytes || !std::string_view(*tail).ends_with(kMagic)) return 0;
-  const int64_t size = load_unaligned<uint32_t>(tail->data() + kTailBytes - kTrailerBytes);
+  const int64_t tail_bytes = std::min(kTailBytes, file_size);
+  if (tail_bytes < kTrailerBytes) return 0;
+  const auto tail = get_read_result(input.ReadAt(file_size - tail_bytes, tail_bytes), path);
+  if (tail->size() < tail_bytes || !std::string_view(*tail).ends_with(kMagic)) return 0;
+  const int64_t size = load_unaligned<uint32_t>(tail->data() + tail_bytes - kTrailerBytes);
   return size + kTrailerBytes <= file_size ? size : 0;
+}
+
+RowGroupEntry read_row_group_entry(StringSkippingProtocol& protocol) {
+  RowGroupEntry entry;
+  read_struct(protocol, [&](int16_t id, TType type) {
+    if (id == kRowCountField && type == TType::T_I64) return protocol.readI64(entry.row_count) > 0;
+    if (id != kColumnsField || type != TType::T_LIST) return false;
+    const uint32_t chunk_count = read_list_size(protocol);
+    if (chunk_count == 0) return true;
+    std::string& path = entry.file_path.emplace();
+    read_struct(protocol, [&](int16_t chunk_id, TType chunk_type) {
+      return chunk_id == kFilePathField && chunk_type == TType::T_STRING && protocol.readString(path) > 0;
+    });
+    for (uint32_t chunk = 1; chunk < chunk_count; ++chunk) protocol.skip(TType::T_STRUCT);
+    return true;
+  });
+  return entry;
 }
 
 arrow::Result<std::shared_ptr<parquet::FileMetaData>> parse_metadata(const auto& parse) {
@@ -174,7 +225,8 @@ void ParquetFooter::visit_row_groups(
 }
 
 void ParquetFooter::divide_footer(int64_t begin, ReaderBudget& budget) {
-  const auto transport = std::make_shared<FileRangeTransport>(*input_, path_, begin, begin + size_);
+  const auto transport = std::make_shared<FileRangeTransport>(*input_, path_, begin, begin + size_,
+                                                              kScanBytes, ComputePool::run_pending_jobs);
   // Thrift allocates each string that it skips.
   const auto string_bytes_max = static_cast<int32_t>(std::min<uint64_t>(
       budget.get_capacity_bytes() / kMemoryBytesPerEncodedByte, std::min<int64_t>(size_, INT_MAX)));
@@ -241,6 +293,32 @@ std::string ParquetFooter::read_bytes(int64_t begin, int64_t end) const {
   std::string bytes(end - begin, '\0');
   bytes.resize(get_read_result(input_->ReadAt(begin, end - begin, bytes.data()), path_));
   return bytes;
+}
+
+bool try_scan_row_groups(InputFileSystem& file_system, const ListedFile& file,
+                         const std::function<void(const RowGroupEntry&)>& visit) {
+  const std::string& path = file.path();
+  const auto input = file_system.open_file(file);
+  const int64_t file_size = get_read_result(input->GetSize(), path);
+  const int64_t footer_size = read_footer_size(*input, path, file_size);
+  if (footer_size == 0) return false;
+  const int64_t end = file_size - kTrailerBytes;
+  StringSkippingProtocol protocol(
+      std::make_shared<FileRangeTransport>(*input, path, end - footer_size, end,
+                                           is_s3_uri(path) ? kS3ReadBytes : kScanBytes,
+                                           [&] { file_system.report_access(path); }),
+      kFilePathBytesMax, /*container_limit=*/0);
+  try {
+    read_struct(protocol, [&](int16_t id, TType type) {
+      if (id != kRowGroupsField || type != TType::T_LIST) return false;
+      const uint32_t group_count = read_list_size(protocol);
+      for (uint32_t group = 0; group < group_count; ++group) visit(read_row_group_entry(protocol));
+      return true;
+    });
+  } catch (const thrift::TException&) {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace roundtrip

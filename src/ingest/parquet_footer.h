@@ -7,10 +7,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "ingest/input_file.h"
 #include "ingest/reader_budget.h"
 
 namespace roundtrip {
@@ -57,5 +59,16 @@ class ParquetFooter {
   std::string prefix_;
   std::string suffix_;
 };
+
+struct RowGroupEntry {
+  int64_t row_count = 0;
+  // Of the first column chunk, and absent without one. Only a _metadata file has nonempty paths.
+  std::optional<std::string> file_path;
+};
+
+// Calls `visit` for each row group of `file`, in one pass and in constant memory. Returns false, possibly
+// after some calls, if `file` has no valid unencrypted footer. Throws what check_read_status throws.
+bool try_scan_row_groups(InputFileSystem& file_system, const ListedFile& file,
+                         const std::function<void(const RowGroupEntry&)>& visit);
 
 }  // namespace roundtrip

@@ -56,6 +56,11 @@ def check_peak_memory(program, cluster, mebibytes):
     assert program.is_sanitized() or peak_bytes <= mebibytes << 20
 
 
+def check_refusal(cluster, job_name, path, expected_message):
+    result = cluster.client.run("submit", path, "--job", job_name, "--wait", expected_exit_code=2)
+    assert expected_message in result.stdout + result.stderr
+
+
 @pytest.mark.parametrize(
     ("name", "write_file", "size"),
     [
@@ -100,6 +105,43 @@ def test_large_footer_is_read_on_the_smallest_node(program, tmp_path):
     with start_cluster(program, tmp_path / "cluster", 128) as cluster:
         status = cluster.client.submit_job("night", path, wait=True)
         assert (status["rows"]["read"], status["cycle_count"]) == (len(table), CYCLE_COUNT)
+        check_peak_memory(program, cluster, 128)
+
+
+def test_large_parquet_summary_is_checked_on_the_smallest_node(program, tmp_path):
+    """The `_metadata` has 300,000 column chunks, and so has the footer of the part that it omits."""
+    part_count, directory = 100, tmp_path / "input"
+    directory.mkdir()
+    table = make_triangles(30_000)[:ACCOUNT_COUNT]
+    for index in range(98):
+        table = table.append_column(f"attribute_{index}", pyarrow.repeat(index, len(table)))
+    footers = []
+    for index in range(part_count):
+        path = directory / f"part.{index}.parquet"
+        pyarrow.parquet.write_table(table, path, row_group_size=1, metadata_collector=footers)
+        footers[-1].set_file_path(path.name)
+    pyarrow.parquet.write_metadata(table.schema, directory / "_metadata", footers)
+    with start_cluster(program, tmp_path / "cluster", 128) as cluster:
+        assert cluster.client.submit_job("night", directory, wait=True)["cycle_count"] == CYCLE_COUNT
+        check_peak_memory(program, cluster, 128)
+        path.unlink()
+        check_refusal(cluster, "missing", directory, f"{path.name}: the file is missing")
+        whole_table = pyarrow.concat_tables([table] * part_count)
+        pyarrow.parquet.write_table(whole_table, directory / "stale.parquet", row_group_size=1)
+        check_refusal(cluster, "stale", directory, "_metadata does not list the file")
+        check_peak_memory(program, cluster, 128)
+
+
+def test_large_commit_markers_are_checked_on_the_smallest_node(program, tmp_path):
+    (directory := tmp_path / "input").mkdir()
+    pyarrow.parquet.write_table(make_triangles(30_000), directory / "part.parquet")
+    names = [f"part-{index:06}-tid-{'0' * 60}-c000.snappy.parquet" for index in range(400_000)]
+    (directory / "_committed_1").write_text(json.dumps({"added": names, "removed": []}))
+    (directory / "_committed_2").write_text(json.dumps({"added": ["part.parquet"], "removed": names}))
+    with start_cluster(program, tmp_path / "cluster", 128) as cluster:
+        assert cluster.client.submit_job("night", directory, wait=True)["cycle_count"] == CYCLE_COUNT
+        (directory / "_committed_2").write_text(json.dumps({"added": [], "removed": names[:-1]}))
+        check_refusal(cluster, "missing", directory, f"{names[-1]}: the file is missing")
         check_peak_memory(program, cluster, 128)
 
 

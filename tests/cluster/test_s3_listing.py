@@ -288,3 +288,17 @@ def test_wide_footer_is_not_fetched_once_per_column(jobs, server):
     control_request_count, server.request_count = server.request_count, 0
     assert jobs.run_job(PREFIX, since="2026-01-05")["edge_count"] == 40
     assert server.request_count < 2 * control_request_count
+
+
+def test_parquet_summary_is_checked_in_few_requests(jobs, server):
+    sources = list(range(400))
+    columns = {"src": sources, "dst": [source ^ 1 for source in sources]}
+    table, footers = pyarrow.table(columns | {f"attribute_{index}": sources for index in range(150)}), []
+    pyarrow.parquet.write_table(table, part := io.BytesIO(), row_group_size=1, metadata_collector=footers)
+    footers[0].set_file_path("missing.parquet")
+    pyarrow.parquet.write_metadata(table.schema, summary := io.BytesIO(), footers)
+    server.objects["in/_metadata"] = summary.getvalue()
+    server.objects["in/stale.parquet"] = part.getvalue()
+    assert "_metadata does not list the file" in jobs.expect_rejection(PREFIX)
+    # Reading the two footers in parts of 128 KiB would take about 100 requests on each of the three nodes.
+    assert server.request_count < 100

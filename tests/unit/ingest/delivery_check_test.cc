@@ -20,8 +20,8 @@ constexpr const char* kSecondPart = "src,dst\n2,1\n";
 
 class DeliveryCheckTest : public TableFixture {
  protected:
-  // Writes the parts, which are keyed by name, and their _metadata.
-  void write_table(const std::map<std::string, std::string>& parts) {
+  // Writes the parts, which are keyed by name, and their _metadata, whose path it returns.
+  std::string write_table(const std::map<std::string, std::string>& parts) {
     std::shared_ptr<parquet::FileMetaData> summary;
     for (const auto& [name, text] : parts) {
       const auto footer =
@@ -32,7 +32,7 @@ class DeliveryCheckTest : public TableFixture {
     }
     const auto stream = arrow::io::BufferOutputStream::Create().ValueOrDie();
     parquet::WriteMetaDataFile(*summary, stream.get());
-    write_file("in/_metadata", stream->Finish().ValueOrDie()->ToString());
+    return write_file("in/_metadata", stream->Finish().ValueOrDie()->ToString());
   }
 
   FreezeOutcome freeze_nodes(const std::string& manifest) {
@@ -160,6 +160,34 @@ TEST_F(DeliveryCheckTest, ComparesTheFilesWithTheCommitMarkers) {
   expect_refusal("b.csv: the file is missing");
   write_file("in/b.csv", kSecondPart);
   EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}, {"2", "1"}}));
+}
+
+TEST_F(DeliveryCheckTest, IgnoresOtherKeysAndTruncatedCommitMarkers) {
+  write_file("in/a.csv", kFirstPart);
+  write_file("in/_committed_1", R"({"added": ["b.csv"], "removed": ["a.csv", "c.csv"])");
+  write_file("in/_committed_2",
+             R"({"other": {"removed": ["a.csv"]}, "added": [["b.csv"], 7], "x": ["b.csv"]})");
+  write_file("in/_committed_3", R"([{"removed": ["a.csv"]}])");
+  EXPECT_EQ(list_path("in").files_size(), 1);
+  write_file("in/_committed_4", R"({"other": {"x": [1]}, "added": [{"x": []}, null, "c.csv"]})");
+  expect_refusal("c.csv: the file is missing, although _committed_4 lists it");
+}
+
+TEST_F(DeliveryCheckTest, IgnoresAParquetSummaryWithATruncatedFooter) {
+  const std::string summary_path = write_table({{"a.parquet", kFirstPart}, {"b.parquet", kSecondPart}});
+  remove_path("in/b.parquet");
+  expect_refusal("b.parquet: the file is missing");
+  const auto footer = parquet::ParquetFileReader::OpenFile(summary_path)->metadata()->SerializeToString();
+  for (size_t size = 0; size < footer.size(); ++size) {
+    const boost::endian::little_uint32_buf_t encoded_size(size);
+    const std::string trailer(reinterpret_cast<const char*>(encoded_size.data()), sizeof(encoded_size));
+    write_file("in/_metadata", "PAR1" + footer.substr(0, size) + trailer + "PAR1");
+    EXPECT_EQ(list_path("in").files_size(), 1) << size;
+  }
+  for (const char* content : {"", "PAR1", "this is no Parquet file"}) {
+    write_file("in/_metadata", content);
+    EXPECT_EQ(list_path("in").files_size(), 1) << content;
+  }
 }
 
 TEST_F(DeliveryCheckTest, ComparesTheFilesWithTheParquetSummary) {
