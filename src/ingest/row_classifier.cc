@@ -31,6 +31,12 @@ enum class TrailerMarker : uint8_t { kNone, kWeak, kStrong };
 
 bool is_total_label(LabelKind kind) { return kind == LabelKind::kTotal || kind == LabelKind::kPossibleTotal; }
 
+// As "TRL" and "Subtotal". Fast enough to call for every row.
+bool is_trailer_word(std::string_view text) {
+  return (text.size() == kRecordCodeBytesMax && is_control_record_code(text)) ||
+         is_total_label(classify_label(text));
+}
+
 bool resembles_total_label(std::string_view text) {
   return is_total_label(classify_label(text)) ||
          (!has_digit(text) && normalize_column_name(text).find("total") != std::string::npos);
@@ -132,6 +138,8 @@ RowClassifier::RowClassifier(const InputSpec& spec, const TextLayout& layout, co
         profile.holds_for_column(0, [&](std::string_view value) { return value == code; }))
       numeric_record_code_ = code;
   }
+  has_words_in_first_column_ = !is_exact_ && !is_endpoint_column(0, layout) && !has_digits_in_first_column_ &&
+                               !profile.has_record_codes();
   const size_t marked_count = std::ranges::count_if(
       layout.sample_rows, [](const TextFields& row) { return starts_with_comment_marker(row[0]); });
   has_marked_rows_ = 4 * marked_count > 3 * layout.sample_rows.size();
@@ -155,6 +163,7 @@ bool RowClassifier::contains_header_name(uint32_t index) const {
 }
 
 bool RowClassifier::has_suspect_first_field(uint32_t index) const {
+  if (has_words_in_first_column_) return is_trailer_word(trim_spaces(source_.get_field(index, 0)));
   if (is_exact_ || (!profile_.has_record_codes() && !has_digits_in_first_column_)) return false;
   const std::string_view field = trim_spaces(source_.get_field(index, 0));
   if (profile_.has_record_codes()) return !is_detail_record_code(field);
@@ -196,8 +205,8 @@ std::vector<RowFinding> RowClassifier::classify_batch(const RowBatch& batch) {
   uint32_t index = 0;
   // Among integer IDs there is no label, so only the last rows of the batch are of interest.
   if (!batch.columns[kSourceColumn].integers.empty() && part_columns_.size() == 1 &&
-      (is_exact_ ||
-       (profile_.has_integer_ids() && !profile_.has_record_codes() && !has_digits_in_first_column_))) {
+      (is_exact_ || (profile_.has_integer_ids() && !profile_.has_record_codes() &&
+                     !has_digits_in_first_column_ && !has_words_in_first_column_))) {
     index = batch.size - std::min(batch.size, kRecentRowCount);
     state_.counts.add_transfers(index);
     state_.is_below_header = false;
@@ -250,6 +259,7 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (const RowKind kind = classify_known_labels(row); kind != RowKind::kTransfer)
     return kind == RowKind::kTrailer ? classify_trailer(row, state.counts) : kind;
   if (has_stray_delimiter(row)) return RowKind::kStrayDelimiter;
+  if (is_trailer_among_words(row, state.counts)) return RowKind::kTrailer;
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
   return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false)
@@ -270,7 +280,7 @@ RowKind RowClassifier::classify_known_labels(const TextFields& row) {
   const bool has_names_as_ids = trim_spaces(row[0]).size() == 1 && !profile_.has_digit_ids() &&
                                 std::ranges::none_of(profile_.get_ids(row), has_digit);
   if (profile_.has_record_codes() && is_control_record_code(trim_spaces(row[0])) && !has_transfer_ids(row) &&
-      !has_names_as_ids && !has_label_evidence(row, LabelEvidence::kTransfer))
+      !has_names_as_ids && !(has_ambiguous_label(row) && has_label_evidence(row, LabelEvidence::kTransfer)))
     return RowKind::kTrailer;
   const auto [source, target] = profile_.get_ids(row);
   const LabelKind source_kind = classify_label(source);
@@ -301,16 +311,26 @@ RowKind RowClassifier::classify_known_labels(const TextFields& row) {
 bool RowClassifier::has_ambiguous_label(const TextFields& row) const {
   const std::string_view label = trim_spaces(row[0]);
   return (profile_.has_record_codes() ? is_control_record_code(label) : has_digits_in_first_column_) &&
-         could_label_transfer(label) && !contains_total_word(label);
+         could_label_transfer(label) && (label.size() == 1 || !is_control_record_code(label)) &&
+         !contains_total_word(label);
 }
 
 bool RowClassifier::has_label_evidence(const TextFields& row, LabelEvidence evidence_min) {
-  if (!has_ambiguous_label(row)) return false;
   // No prefix of the file decides this, so the first query reads all of it.
   return query_evidence([](const AccountEvidence&) { return false; }) ||
          query_evidence([&](const AccountEvidence& evidence) {
            return evidence.get_label_evidence(trim_spaces(row[0])) >= evidence_min;
          });
+}
+
+bool RowClassifier::is_trailer_among_words(const TextFields& row, const TransferCounts& counts) {
+  const auto states_count = [&](std::string_view id) {
+    return is_row_count(id, counts, /*is_at_section_end=*/false);
+  };
+  // "TLR" may also be a type of transfer.
+  return has_words_in_first_column_ && is_trailer_word(trim_spaces(row[0])) && !has_transfer_ids(row) &&
+         std::ranges::any_of(profile_.get_ids(row), states_count) &&
+         !has_label_evidence(row, LabelEvidence::kPossibleTransfer);
 }
 
 RowKind RowClassifier::classify_trailer(const TextFields& row, const TransferCounts& counts) {
@@ -730,11 +750,13 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
   for (size_t column = first_marker_column; column < (is_at_section_end ? row.size() : 1); ++column) {
     const bool is_endpoint = is_endpoint_column(column, layout_);
     if (!is_at_section_end && is_endpoint) continue;
-    const TrailerMarker found = find_trailer_marker(
-        trim_spaces(row[column]), trim_spaces(earlier_row[column]), column, is_endpoint, profile_);
-    if (found == TrailerMarker::kStrong && is_endpoint &&
-        !profile_.is_known_id(trim_spaces(row[column]), row))
-      return true;
+    const std::string_view field = trim_spaces(row[column]);
+    std::string_view earlier_field = trim_spaces(earlier_row[column]);
+    // A rare word such as "NONREF" does not show the form of its column.
+    if (column == 0 && has_digits_in_first_column_ && !has_digit(earlier_field) && earlier_field != field)
+      earlier_field = trim_spaces(profile_.get_typical_rows()[0]->front());
+    const TrailerMarker found = find_trailer_marker(field, earlier_field, column, is_endpoint, profile_);
+    if (found == TrailerMarker::kStrong && is_endpoint && !profile_.is_known_id(field, row)) return true;
     if (!is_endpoint) marker = std::max(marker, found);
   }
   const bool are_both_unusual = is_unusual[kSourceColumn] && is_unusual[kTargetColumn];

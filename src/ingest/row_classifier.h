@@ -121,6 +121,9 @@ class RowClassifier {
   // Whether the first field of `row` is unusual in its column, but could be a reference or a type of
   // transfer.
   bool has_ambiguous_label(const TextFields& row) const;
+  // Whether the first column holds types or memos, and `row` has a trailer's word there and the row count as
+  // an ID.
+  bool is_trailer_among_words(const TextFields& row, const TransferCounts& counts);
   bool has_label_evidence(const TextFields& row, LabelEvidence evidence_min);
   // For a row with the evidence of a trailer. It is ambiguous if it could also be a transfer, as "T,41,6017"
   // could.
@@ -183,6 +186,7 @@ class RowClassifier {
   bool are_names_distinctive_;
   std::vector<std::array<uint32_t, 2>> part_columns_;  // the source and target column of each part of an ID
   bool has_digits_in_first_column_ = false;            // which is no endpoint
+  bool has_words_in_first_column_ = false;             // which is no endpoint, and has no record codes
   std::string_view numeric_record_code_;               // the constant of the first column, if it could be one
   bool has_marked_rows_ = false;                       // most start with a comment marker
 

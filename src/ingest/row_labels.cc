@@ -64,7 +64,7 @@ bool is_control_record_code(std::string_view text) {
 
 bool could_label_transfer(std::string_view text) {
   return !text.empty() && !has_digit(text) && !is_detail_record_code(text) &&
-         !is_equal_ignoring_case(text, "H") && (text.size() == 1 || !is_control_record_code(text));
+         !is_equal_ignoring_case(text, "H");
 }
 
 bool is_reference_placeholder(std::string_view text) {

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
-from tests.cluster.test_text_rows import AMBIGUOUS_FILES, SKIP_LINE, check_graph, submit_file
+from tests.cluster.test_text_rows import AMBIGUOUS_FILES, SKIP_LINE, check_graph, insert_row, submit_file
 
 
 @mark_known_issue("the transfer has the form of a later header, a trailer or a cut row")
@@ -26,3 +26,10 @@ def test_skip_lines_drops_no_transfer_between_names(jobs, tmp_path):
         return
     assert result.exit_code == 0, result
     check_graph(result, [line.split(",") for line in content.splitlines()])
+
+
+@mark_known_issue("in a column of words, an unknown label looks like another type of transfer")
+def test_subtotal_among_types_is_refused(jobs, tmp_path):
+    content = insert_row("type,src,dst\n", "wire,{},{}\n", "Z,150,6017\n")
+    result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
+    assert result.exit_code == 2, result

@@ -87,6 +87,13 @@ TEST_F(TextEvidenceTest, KeepsAReferenceThatOtherTransfersHave) {
   expect_refusal(text + "Delsumma,302,2000000,950\n" + end, "resembles a trailer");
 }
 
+TEST_F(TextEvidenceTest, FindsATrailerBelowWordsAmongReferences) {
+  const std::string rows = format_path("{0}99,{0},{1}0,950\n", 0, 300);
+  const std::string text = "reference,src,dst,amount\n" + rows +
+                           "NONREF,200000,300000,950\n77,200001,300000,950\nSlut,302,400000,950\n";
+  for (const std::string& end : {rows, std::string()}) expect_refusal(text + end, "line 304: the row");
+}
+
 TEST_F(TextEvidenceTest, TellsTypesOfTransferFromControlRecords) {
   const std::string header = "type,src,dst,amount\n";
   const auto format_batches = [](std::string_view last_rows_format) {
