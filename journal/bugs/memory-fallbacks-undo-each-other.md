@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A worker restarted in the partition phase, and a job that fit failed for memory, also after `resume` | The partitions were compared with the nodes that were up, so their sizes were stored as too large | They are compared only if as many nodes work as the run was planned for |
+| A worker restarted in the partition phase, and a job that fit failed for memory, also after `resume` | The partitions were compared with the nodes that were up, so their sizes were stored as too large | They are compared only if as many nodes work as the run was planned for. That [had a fault of its own](oversized-partitions-commit-while-a-node-is-down.md) |
 | With full disks, a job alternated between `running` and `stalled` without backoff | A small node was brought back for its disk, and omitted again for its memory | It is brought back only if its disk has space |
 | With its input deleted, a job stayed stalled for minutes after its missing node had returned | Each resharding excluded the nodes that found no input, and that change of the membership permitted the next | A resharding that has failed is not repeated until a failover or `resume` |
 

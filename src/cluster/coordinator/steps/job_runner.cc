@@ -174,6 +174,7 @@ void JobRunner::advance_and_monitor_steps(Job& job) {
   } catch (const Error& error) {
     handle_error(job, error);
   }
+  memory_->record_partition_run();
   step_stall_ = job.stall;
   if (!step_ || is_terminal_state(job.record.state())) return;
   if (std::optional<Stall> stall = progress_.check_progress(*step_, job.stall.has_value()))

@@ -19,16 +19,22 @@ constexpr unsigned kUnexplainedStallCountMax = 2;
 
 MemoryPolicy::MemoryPolicy(CoordinatorContext& context, Job& job) : context_(context), job_(job) {
   context.membership.set_node_memory_bytes_min(job.record.memory_fallbacks().node_memory_bytes_min());
+  if (job.record.memory_fallbacks().graph_bytes() != 0) run_node_count_min_ = 0;
 }
 
 MemoryPolicy::~MemoryPolicy() { context_.membership.set_node_memory_bytes_min(0); }
+
+void MemoryPolicy::record_partition_run() {
+  if (job_.record.phase() == PHASE_PARTITION && job_.record.has_pipeline_run())
+    run_node_count_min_ = std::min(run_node_count_min_, job_.record.pipeline_run().node_count());
+}
 
 // Whether a job fits must not depend on the thread count, or on the nodes that were up during its ingest. So
 // it fails for memory only after a try with many small shards.
 bool MemoryPolicy::try_next_fallback(JobPhase failed_phase, const Error& error) {
   if (context_.optional_exclusions.try_lift_exclusions()) return true;
   if (context_.membership.list_work_nodes().empty()) return false;
-  if (try_select_large_nodes()) return true;
+  if (try_select_large_nodes() || try_clear_measured_sizes()) return true;
   if (!job_.record.memory_fallbacks().needs_large_workers()) {
     job_.record.mutable_memory_fallbacks()->set_needs_large_workers(true);
     context_.jobs.commit_memory_fallbacks(job_);
@@ -60,6 +66,25 @@ bool MemoryPolicy::try_select_large_nodes() {
   commit_node_memory_bytes_min(bytes_min);
   for (const NodeIndex node : small_nodes)
     membership.record_warning(node, "it has too little memory to take part in the running job");
+  return true;
+}
+
+// The planner takes measured sizes as a worst case. Those of a run on fewer nodes may therefore refuse a job
+// whose first plan for the present nodes would have fitted.
+bool MemoryPolicy::try_clear_measured_sizes() {
+  MemoryFallbacks& fallbacks = *job_.record.mutable_memory_fallbacks();
+  const ClusterShape shape = Placement(context_.membership, context_.copy_count).get_shape();
+  if (job_.record.phase() != PHASE_PARTITION || fallbacks.graph_bytes() == 0 ||
+      run_node_count_min_ >= shape.node_count || may_search_fit(job_.checkpoint, fallbacks, shape)) {
+    return false;
+  }
+  spdlog::warn("measured_sizes_cleared job={} node_count={}", job_.get_spec().name(), shape.node_count);
+  run_node_count_min_ = UINT32_MAX;
+  // A stored run must keep its plan.
+  context_.jobs.discard_pipeline_run(job_);
+  fallbacks.clear_graph_bytes();
+  fallbacks.clear_skew_bytes();
+  context_.jobs.commit_memory_fallbacks(job_);
   return true;
 }
 

@@ -14,6 +14,8 @@ class MemoryPolicy {
   MemoryPolicy(const MemoryPolicy&) = delete;
   MemoryPolicy& operator=(const MemoryPolicy&) = delete;
 
+  // Call it while each run of the partition phase is in progress.
+  void record_partition_run();
   // Returns whether `failed_phase` should run again. It precedes the job's phase in a recomputation.
   bool try_next_fallback(JobPhase failed_phase, const Error& error);
   // Returns false if no node was omitted for its memory.
@@ -25,11 +27,14 @@ class MemoryPolicy {
 
  private:
   bool try_select_large_nodes();
+  bool try_clear_measured_sizes();
   bool try_start_resharding(JobPhase failed_phase, const Error& error);
   void commit_node_memory_bytes_min(uint64_t bytes);
 
   CoordinatorContext& context_;
   Job& job_;
+  // Of the runs on which the stored GraphSizes may rest. 0 if they precede this object, which costs a run.
+  uint32_t run_node_count_min_ = UINT32_MAX;
   uint64_t resharded_membership_version_ = 0;
   unsigned unexplained_stall_count_ = 0;
   // As when the input was deleted. Another try would exclude the nodes that the job waits for.

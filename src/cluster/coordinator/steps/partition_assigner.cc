@@ -100,9 +100,19 @@ void PartitionAssigner::update_assignment() {
   if (std::exchange(is_coverage_stale_, false)) update_coverage();
 }
 
-bool PartitionAssigner::can_assign_all_partitions() {
-  reset_changed_hosts();
-  return !catch_error([this] { rebalance_partitions(); }) && !memory_stall_;
+bool PartitionAssigner::can_assign_all_partitions(std::span<const NodeIndex> nodes) const {
+  std::vector<PartitionDemand> partitions = describe_partitions(nodes);
+  for (PartitionDemand& partition : partitions) partition.is_loadable = true;
+  std::vector<std::vector<uint32_t>> partitions_by_host(nodes.size());
+  balance_replicas(
+      partitions, nodes.size(),
+      [&](size_t host, uint64_t bytes, uint32_t count) {
+        return plan_slots(nodes[host], bytes, count).worker_count > 0;
+      },
+      partitions_by_host);
+  std::set<uint32_t> assigned;
+  for (const auto& held : partitions_by_host) assigned.insert(held.begin(), held.end());
+  return assigned.size() == partitions.size();
 }
 
 std::set<NodeIndex> PartitionAssigner::list_loading_nodes() const {
@@ -145,7 +155,7 @@ std::vector<NodeIndex> PartitionAssigner::list_live_holders(const BlobRef& piece
 }
 
 std::vector<PartitionDemand> PartitionAssigner::describe_partitions(std::span<const NodeIndex> nodes) const {
-  std::vector<std::optional<size_t>> host_by_node(hosts_.size());
+  std::vector<std::optional<size_t>> host_by_node(context_.membership.size());
   for (size_t host = 0; host < nodes.size(); ++host) host_by_node[nodes[host]] = host;
   std::vector<PartitionDemand> partitions;
   for (const uint64_t bytes : partition_bytes_) partitions.push_back({bytes});

@@ -20,8 +20,9 @@ class PartitionAssigner {
 
   // Reacts to changes of the membership. Throws kOutOfMemory if a partition fits on no node.
   void update_assignment();
-  // Sends no command. The object must not be used afterwards.
-  bool can_assign_all_partitions();
+  // Whether `nodes` have room for one replica of each partition, even if they or the pieces' holders are
+  // down.
+  bool can_assign_all_partitions(std::span<const NodeIndex> nodes) const;
   std::set<NodeIndex> list_loading_nodes() const;
   // When a load last received data or ended while a partition was not served.
   double get_progress_time() const { return progress_time_; }

@@ -25,6 +25,15 @@ std::vector<BlobRef*> list_blobs(JobCheckpoint& result) {
   return blobs;
 }
 
+// The work nodes once all exclusions have ended. A down node counts with the memory in its stored record.
+std::vector<NodeIndex> list_search_nodes(Membership membership, bool includes_down_nodes) {
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    membership[node].is_excluded = false;
+    membership[node].is_up |= includes_down_nodes;
+  }
+  return membership.list_work_nodes();
+}
+
 }  // namespace
 
 std::optional<JobCheckpoint> SyncingPhase::advance_phase() {
@@ -65,29 +74,40 @@ void SyncingPhase::restart_phase() {
   job_.phase_progress = 0;
 }
 
-// The commit fixes the partition count, which rests on estimates. Returns true if the real partitions do not
-// fit the nodes for which they were planned. The next plan then uses their sizes.
+// The commit fixes the partition count, which rests on estimates and on the nodes at the run's start. Returns
+// true if the real partitions do not fit, and must be planned again with their sizes.
 bool SyncingPhase::try_record_oversized_partitions() {
   if (!result_->has_partition() || job_.original_checkpoint != nullptr) return false;
-  const PipelineRun& run = job_.record.pipeline_run();
-  const ClusterShape cluster{run.node_count(), run.thread_count(), run.work_memory_bytes()};
-  // The assignment sees only the nodes that are usable now. The search waits for the others.
-  if (context_.membership.list_work_nodes().size() < run.node_count()) return false;
   Job preview = make_search_preview();
-  if (find_partition_memory_bytes(preview.checkpoint, cluster) <= cluster.work_memory_bytes ||
-      PartitionAssigner(context_, preview).can_assign_all_partitions()) {
+  const PartitionAssigner assigner(context_, preview);
+  if (assigner.can_assign_all_partitions(
+          list_search_nodes(context_.membership, /*includes_down_nodes=*/false)))
+    return false;
+
+  const PipelineRun& run = job_.record.pipeline_run();
+  const ClusterShape cluster = Placement(context_.membership, context_.copy_count).get_shape();
+  const GraphSizes planned = estimate_graph_sizes(job_.checkpoint, job_.record.memory_fallbacks());
+  const GraphSizes measured = measure_graph_sizes(result_->partition(), run.node_count());
+  // The next run would have the same plan.
+  if (measured.graph_bytes <= planned.graph_bytes && measured.skew_bytes <= planned.skew_bytes &&
+      cluster.node_count == run.node_count() && cluster.work_memory_bytes == run.work_memory_bytes()) {
     return false;
   }
-  const GraphSizes planned = estimate_graph_sizes(job_.checkpoint, job_.record.memory_fallbacks());
-  const GraphSizes measured = measure_graph_sizes(result_->partition(), cluster.node_count);
-  if (measured.graph_bytes <= planned.graph_bytes && measured.skew_bytes <= planned.skew_bytes) return false;
+  MemoryFallbacks fallbacks = job_.record.memory_fallbacks();
+  fallbacks.set_graph_bytes(std::max(measured.graph_bytes, fallbacks.graph_bytes()));
+  fallbacks.set_skew_bytes(std::max(measured.skew_bytes, fallbacks.skew_bytes()));
+  // The job must wait for the down nodes either way. With the measured sizes, which the planner takes as a
+  // worst case, it might be refused after their return.
+  if (!may_search_fit(job_.checkpoint, fallbacks, cluster) &&
+      assigner.can_assign_all_partitions(
+          list_search_nodes(context_.membership, /*includes_down_nodes=*/true))) {
+    return false;
+  }
   spdlog::warn("run_discarded job={} cause=\"the partitions do not fit\" graph_bytes={} skew_bytes={}",
                job_.get_spec().name(), measured.graph_bytes, measured.skew_bytes);
   // A stored run must keep its plan.
   context_.jobs.discard_pipeline_run(job_);
-  MemoryFallbacks& fallbacks = *job_.record.mutable_memory_fallbacks();
-  fallbacks.set_graph_bytes(std::max(measured.graph_bytes, fallbacks.graph_bytes()));
-  fallbacks.set_skew_bytes(std::max(measured.skew_bytes, fallbacks.skew_bytes()));
+  *job_.record.mutable_memory_fallbacks() = std::move(fallbacks);
   context_.jobs.commit_memory_fallbacks(job_);
   return true;
 }
