@@ -25,6 +25,8 @@ def test_file_with_changing_attributes_ends_the_job(program, tmp_path, node_loca
 
     def get_final_status():
         status = cluster.client.get_status("job")
+        # A changed node-local file excludes its node briefly, which stalls a job on two nodes.
+        assert node_local or status["state"] != "stalled", status
         return status if status["state"] in ("complete", "failed") else None
 
     thread = threading.Thread(target=change_attributes)

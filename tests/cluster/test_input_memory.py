@@ -65,6 +65,8 @@ def check_refusal(cluster, job_name, path, expected_message):
     ("name", "write_file", "size"),
     [
         ("pages.parquet", write_large_pages, 3_000_000),
+        # Each page is larger than the node's memory.
+        ("huge-pages.parquet", write_large_pages, 5_400_000),
         ("dictionary.parquet", write_large_dictionary, 1_000_000),
         ("window.csv.zst", write_long_window, 3_000_000),
     ],

@@ -1,5 +1,6 @@
 """A flipped bit in a revision in etcd's database, which a Raft snapshot copies to a second member."""
 
+import json
 import os
 import re
 import ssl
@@ -14,6 +15,7 @@ from tests.harness.waiting import wait_until
 # A member that lags by this many entries receives a snapshot.
 ENTRY_COUNT = 10_400
 WRITER_COUNT = 16
+RECOVERY_TIMEOUT_SECONDS = 60
 
 
 def commit_empty_entries(cluster, machine, count):
@@ -24,6 +26,20 @@ def commit_empty_entries(cluster, machine, count):
     with ApiClient(f"https://{get_host(machine)}:{PEER_PORT + 2}", None, context) as etcd:
         while count > 0:
             count -= etcd.send_request("POST", "/v3/kv/deleterange", {"key": "eA=="}).status == 200
+
+
+def advance_log_past_snapshot(cluster):
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        list(
+            executor.map(
+                lambda _: commit_empty_entries(cluster, 0, ENTRY_COUNT // WRITER_COUNT), range(WRITER_COUNT)
+            )
+        )
+
+
+def is_follower(cluster, seed):
+    [member] = json.loads(cluster.run_etcdctl(seed.machine, "endpoint", "status", "--write-out=json"))
+    return member["Status"].get("leader") != member["Status"]["header"]["member_id"]
 
 
 def flip_record_revision(path, job_id, version=-1):
@@ -77,12 +93,7 @@ def test_receiver_of_a_snapshot_repairs_its_flipped_revision(cluster):
     seeds[2].kill()
     job_id = submit_stored_job(seeds[:2])
     submit_waiting_job(seeds[0], "job")
-    with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        list(
-            executor.map(
-                lambda _: commit_empty_entries(cluster, 0, ENTRY_COUNT // WRITER_COUNT), range(WRITER_COUNT)
-            )
-        )
+    advance_log_past_snapshot(cluster)
     # Either may send the snapshot. Nothing reads the superseded record, so neither notices the flip.
     for seed in seeds[:2]:
         flip_record_revision(get_database_path(seed), job_id, version=0)
@@ -90,3 +101,33 @@ def test_receiver_of_a_snapshot_repairs_its_flipped_revision(cluster):
     wait_until(lambda: "database_repaired" in seeds[2].read_log(), "the receiver repairs the snapshot")
     wait_until(seeds[2].is_in_quorum, "the receiver joins")
     assert job_id in cluster.run_etcdctl(2, "get", "--keys-only", f"roundtrip/jobs/{job_id}/record")
+
+
+@run_in_sandbox
+def test_flipped_revision_on_one_disk_does_not_stop_the_cluster(cluster):
+    seeds = cluster.start_seeds()
+    seeds[0].run_job("job")
+    job_id = wait_until(lambda: seeds[0].try_get_json("/v1/jobs/job").get("job_id"), "the job has an ID")
+    seeds[2].kill()
+    advance_log_past_snapshot(cluster)
+    # The admission moves the leadership to this member, which then sends the snapshot.
+    follower = next(seed for seed in seeds[:2] if is_follower(cluster, seed))
+    flip_record_revision(get_database_path(follower), job_id)
+
+    def is_recovered():
+        return (
+            all(seed.is_healthy() for seed in seeds)
+            and seeds[0].try_get_json("/v1/jobs/job").get("cycle_count") == 1
+        )
+
+    seeds[2].start()
+    wait_until(lambda: "member_started" in seeds[2].read_log(), "the lagging seed is admitted")
+    wait_until(
+        lambda: seeds[2].is_in_quorum() or "member_exited" in seeds[2].read_log(), "it has the snapshot"
+    )
+    # etcd reads the revisions when it starts.
+    for seed in seeds:
+        seed.kill()
+    for seed in seeds:
+        seed.start()
+    wait_until(is_recovered, "all seeds are back with the job", RECOVERY_TIMEOUT_SECONDS)
