@@ -93,6 +93,7 @@ bool has_replaced_result; /* since the last restore */
 #endif
 
 #define IS_STORED(segments) ((stored & (segments)) == (segments))
+#define UNLOGGED_SEGMENTS (is_first_run_unlogged -> manifest[0] : 0)
 #define HAS_ONLY_RESULT \
   (IS_COMPLETE && IS_STORED(COMMITTED) && HAS_CURRENT_MANIFEST && ARE_ALL_NODES_UP && !HAS_OTHER_MANIFEST && \
    !HAS_OTHER_RUN)
@@ -184,7 +185,7 @@ end:
        last_result = (IS_COMPLETE -> COMMITTED : last_result);
        /* A result without a manifest stays until another is complete; one with a manifest stays always,
           unless no running node knows of it. Even then it does not displace a whole result. */
-       assert(is_first_run_unlogged || IS_STORED(COMMITTED | last_result | manifest[0] | manifest[1] | manifest[2]));
+       assert(IS_STORED((COMMITTED | last_result | manifest[0] | manifest[1] | manifest[2]) & ~UNLOGGED_SEGMENTS));
        assert(!has_replaced_result || IS_STORED(COMMITTED))
      }
   od
