@@ -3,7 +3,7 @@
     ./dev exec python -m tests.cluster.release_fixture PROGRAM tests/cluster/releases/VERSION.tar.xz
 
 The archive holds `cluster/` without credentials and logs, and what the program reported in `jobs.json`.
-All jobs with one kind of ID have the same answer. It takes about 15 minutes.
+All jobs with one kind of ID have the same answer. It takes about 11 minutes.
 """
 
 import contextlib
@@ -22,14 +22,14 @@ from collections import Counter
 from dataclasses import astuple
 from pathlib import Path
 
-from tests.cluster.jobs import STRATEGIES
+from tests.cluster.jobs import STRATEGIES, UNARCHIVED_JOB_COUNT
 from tests.faults.history import PHASES
 from tests.faults.machine import ShimSettings
 from tests.faults.sandbox import compile_shim
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import assign_ids, draw_graph, write_edges
 from tests.harness.oracle import check_answer, solve_with_networkx
-from tests.harness.program import REPOSITORY_ROOT, Program
+from tests.harness.program import REPOSITORY_ROOT, Program, format_options
 from tests.harness.waiting import wait_until
 
 MAX_LENGTH = 6
@@ -43,13 +43,20 @@ BRIDGE_COUNT = 400
 # Small components, whose vertices fill the last ranges.
 TRIANGLE_COUNT = 1000
 TRY_COUNT_MAX = 10
+# The child tasks that the job `{id_kind}-{strategy}-{name}` must have, by name.
+REQUIRED_TASK_KINDS = {"ranges": {"open_range"}, "slices": {"committed_slice", "open_slice"}}
+# Less than the search of a hub needs, so that both strategies slice it at any speed of the machine.
+SEARCH_MEMORY_BYTES = 32 << 10
 # The cancelled job has enough commits for two compactions.
+COMPACTION_COUNT_MIN = 2
 COMPACTED_RANGE_COUNT = 4000
 COMPACTED_FINISHED_COUNT = 1200
 BLOB_FOOTER_BYTES = 40
 MANIFEST_DELAY_SECONDS = 1.5
 # Phases last long enough to be cancelled, and a search task returns children after its first step.
 THROTTLED = ShimSettings(sync_delay_microseconds=100_000, send_delay_microseconds=25_000)
+# A job with thousands of ranges still lasts long enough to be cancelled.
+LIGHTLY_THROTTLED = ShimSettings(sync_delay_microseconds=10_000, send_delay_microseconds=2_000)
 
 
 @contextlib.contextmanager
@@ -57,6 +64,13 @@ def lock_ports():
     with Path(tempfile.gettempdir(), f"roundtrip-test-{FIRST_PORT}.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
+
+
+def write_shim_settings(path, settings):
+    """Running nodes have mapped `path`, so it is overwritten without truncation."""
+    path.touch()
+    with path.open("r+b") as file:
+        file.write(b"".join(struct.pack("q", value) for value in astuple(settings)))
 
 
 def build_graph(id_kind):
@@ -93,23 +107,41 @@ def build_graph(id_kind):
     return [[(ids[source], ids[target]) for source, target in group] for group in (edges, heavy_edges)]
 
 
-def count_child_tasks(manifest_path):
+def count_child_tasks(manifest_path, segment_bytes):
     """Count the committed and the open child tasks that are slices, or the rest of a range with a segment."""
     content = manifest_path.read_bytes()
     [size] = struct.unpack_from("Q", content, -BLOB_FOOTER_BYTES)
     command = ["protoc", "--decode=roundtrip.JobManifest", "cluster/records.proto"]
     text = subprocess.check_output(command, input=content[:size], cwd=REPOSITORY_ROOT / "src").decode()
+    listed_bytes = sum(map(int, re.findall(r"segment \{.*? size: (\d+)", text, re.DOTALL)))
+    assert listed_bytes == segment_bytes, f"{manifest_path} lists {listed_bytes} of {segment_bytes} bytes"
     open_tasks, counts = {}, Counter()
-    for commit in text.split("\ncommits {")[1:]:
-        fields = {name: int(value) for name, value in re.findall(r"(\w+_id): (\d+)", commit)}
-        if (kind := open_tasks.pop(fields.get("task_id"), None)) and "segment {" in commit:
-            counts[f"committed_{kind}"] += 1
-        for task_id, child in enumerate(commit.split("children {")[1:], fields.get("first_child_id", 0)):
-            if "forward_depth" in child:
-                open_tasks[task_id] = "slice"
-            elif "segment {" in commit and "slice {" not in child:
-                open_tasks[task_id] = "range"
+    for attempt in text.split("\ncommits {")[1:]:
+        has_segment = "segment {" in attempt
+        for commit in attempt.split("joint_commits {"):
+            fields = {name: int(value) for name, value in re.findall(r"(\w+_id): (\d+)", commit)}
+            if (kind := open_tasks.pop(fields.get("task_id"), None)) and has_segment:
+                counts[f"committed_{kind}"] += 1
+            for task_id, child in enumerate(commit.split("children {")[1:], fields.get("first_child_id", 0)):
+                if "forward_depth" in child:
+                    open_tasks[task_id] = "slice"
+                elif has_segment and "end_start" in child and "slice {" not in child:
+                    open_tasks[task_id] = "range"
     return counts + Counter(f"open_{kind}" for kind in open_tasks.values())
+
+
+def count_history_batches(cluster, job_id):
+    """Count the batches of compacted commits that etcd holds for `job_id`."""
+    host, port = cluster.list_nodes()[0].id.rsplit(":", 1)
+    credentials = cluster.data_directory / "credentials"
+    options = format_options(
+        endpoints=f"https://{host}:{int(port) + 2}",
+        cacert=credentials / "ca.pem",
+        cert=credentials / "node.pem",
+        key=credentials / "node-key.pem",
+    )
+    keys = subprocess.check_output(["etcdctl", *options, "get", "--keys-only", "--prefix", ""], text=True)
+    return len(set(re.findall(rf"history/{job_id}/(\w+)/", keys)))
 
 
 def describe_job(cluster, job):
@@ -143,11 +175,12 @@ def advance_search(cluster, job):
     )
     time.sleep(MANIFEST_DELAY_SECONDS)
     paths = cluster.data_directory.glob(f"node-*/blobs/{status['job_id']}+*+manifest-*.blob")
-    return status, count_child_tasks(max(paths, key=lambda path: path.name.split("+")[-1]))
+    manifest_path = max(paths, key=lambda path: path.name.split("+")[-1])
+    return status, count_child_tasks(manifest_path, status["segment_bytes"])
 
 
 def write_job(cluster, job, specification, phase, task_kinds):
-    """Leave the job in `phase`; in the search, with a finished cycle or slices of all `task_kinds`."""
+    """Leave the job in `phase`; in the search, with a finished cycle and child tasks of all `task_kinds`."""
     for _ in range(TRY_COUNT_MAX):
         with cluster.connect_api(cluster.list_nodes()[0]) as api:
             api.send_request("PUT", f"/v1/jobs/{job}", specification)
@@ -156,9 +189,8 @@ def write_job(cluster, job, specification, phase, task_kinds):
         )
         counts = {}
         while status["phase"] == phase:
-            # A range with open slices finishes last, and a release may not slice at all.
-            has_slices = "open_slice" in task_kinds and counts.keys() >= task_kinds
-            if not task_kinds or has_slices or status["cycle_count"]:
+            assert status["state"] == ("complete" if phase == "done" else "cancelled"), status
+            if phase != "search" or (status["cycle_count"] and counts.keys() >= task_kinds):
                 return counts
             status, counts = advance_search(cluster, job)
             print(job, status["finished_range_count"], status["cycle_count"], dict(counts), flush=True)
@@ -177,29 +209,51 @@ def write_history_jobs(cluster, path, id_kind):
     )
     assert status["state"] == "cancelled", status
     yield job, {}
-    for name, range_count in (("small", 5), ("compacted", COMPACTED_FINISHED_COUNT)):
+    for name, range_count in (("compacted", COMPACTED_FINISHED_COUNT), ("small", 5)):
         job = f"{id_kind}-{name}-complete"
         yield job, write_job(cluster, job, specification | {"ranges": range_count}, "done", set())
 
 
-def write_jobs(cluster, input_directory, id_kind):
+def write_jobs(cluster, input_directory, settings_path, id_kind):
     edges, heavy_edges = build_graph(id_kind)
     sparse_path = write_edges(input_directory / f"sparse-{id_kind}.csv", edges)
     heavy_path = write_edges(input_directory / f"heavy-{id_kind}.csv", edges + heavy_edges)
-    for name, strategies, path, range_count, phase, task_kinds in (
-        ("ranges", STRATEGIES, heavy_path, 48, "search", {"open_range"}),
-        ("slices", STRATEGIES, heavy_path, 3, "search", {"committed_slice", "open_slice"}),
-        ("after-ingest", STRATEGIES, sparse_path, 5, "scc", set()),
-        ("after-scc", STRATEGIES, sparse_path, 5, "partition", set()),
-        ("complete", ["join"], sparse_path, 5, "done", set()),
+    for name, strategies, path, range_count, phase in (
+        ("ranges", STRATEGIES, sparse_path, 12, "search"),
+        ("slices", STRATEGIES, sparse_path, 12, "search"),
+        ("heavy", STRATEGIES, heavy_path, 48, "search"),
+        ("after-ingest", STRATEGIES, sparse_path, 5, "scc"),
+        ("after-scc", STRATEGIES, sparse_path, 5, "partition"),
+        ("complete", ["join"], sparse_path, 5, "done"),
     ):
+        task_kinds = REQUIRED_TASK_KINDS.get(name, set())
         for strategy in strategies:
             job = f"{id_kind}-{strategy}-{name}"
             specification = {"inputs": [str(path)], "max_length": MAX_LENGTH, "strategy": strategy}
             specification |= {"partitions": NODE_COUNT, "ranges": range_count}
+            if task_kinds:
+                specification["search_memory_limit"] = SEARCH_MEMORY_BYTES
             yield job, write_job(cluster, job, specification, phase, task_kinds)
     check_answer(cluster.client.read_answer(job), solve_with_networkx(edges, MAX_LENGTH))
+    write_shim_settings(settings_path, LIGHTLY_THROTTLED)
     yield from write_history_jobs(cluster, sparse_path, id_kind)
+    write_shim_settings(settings_path, THROTTLED)
+
+
+def record_histories(cluster, jobs):
+    """Add `is_archived` and `history_batch_count` to each of `jobs`, and assert the expected values."""
+    complete_jobs = [job for job, recorded in jobs.items() if recorded["status"]["state"] == "complete"]
+    archived_jobs = complete_jobs[:-UNARCHIVED_JOB_COUNT]
+    assert archived_jobs, complete_jobs
+    wait_until(
+        lambda: not any(cluster.client.get_status(job)["partitions"] for job in archived_jobs),
+        f"{archived_jobs} are archived",
+    )
+    for job, recorded in jobs.items():
+        batch_count = count_history_batches(cluster, recorded["status"]["job_id"])
+        recorded.update(is_archived=job in archived_jobs, history_batch_count=batch_count)
+        if "compacted" in job and job not in archived_jobs:
+            assert batch_count >= COMPACTION_COUNT_MIN, f"{job} has {batch_count} history batches"
 
 
 def write_fixture(program_path, scratch_directory):
@@ -215,14 +269,15 @@ def write_fixture(program_path, scratch_directory):
     }
     (directory / "cluster" / "cluster.json").write_text(json.dumps(layout))
     settings_path = scratch_directory / "shim-settings"
-    settings_path.write_bytes(b"".join(struct.pack("q", value) for value in astuple(THROTTLED)))
+    write_shim_settings(settings_path, THROTTLED)
     environment = {"LD_PRELOAD": str(compile_shim(scratch_directory)), "FAULT_SHIM_FILE": str(settings_path)}
     with lock_ports(), LocalCluster(Program(program_path, environment), directory / "cluster") as cluster:
         jobs = {
             job: describe_job(cluster, job) | {"id_kind": id_kind, "child_tasks": counts}
             for id_kind in ID_KINDS
-            for job, counts in write_jobs(cluster, scratch_directory / "input", id_kind)
+            for job, counts in write_jobs(cluster, scratch_directory / "input", settings_path, id_kind)
         }
+        record_histories(cluster, jobs)
     (directory / "jobs.json").write_text(json.dumps(jobs))
     return directory
 
@@ -246,6 +301,8 @@ def write_archive(directory, archive_path):
 
 def main():
     program_path, archive_path = map(Path, sys.argv[1:])
+    if archive_path.exists():
+        sys.exit(f"{archive_path} exists, and an archive is never replaced")
     with tempfile.TemporaryDirectory() as scratch_directory:
         write_archive(write_fixture(program_path.resolve(), Path(scratch_directory)), archive_path)
 

@@ -1,14 +1,16 @@
 """Opens the data directories that the released programs wrote; see release_fixture.py."""
 
+import itertools
 import json
 import lzma
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
 
-from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, check_complete
-from tests.cluster.release_fixture import ID_KINDS, MAX_LENGTH, describe_job, lock_ports
+from tests.cluster.jobs import STRATEGIES, UNARCHIVED_JOB_COUNT, check_complete
+from tests.cluster.release_fixture import ID_KINDS, MAX_LENGTH, REQUIRED_TASK_KINDS, describe_job, lock_ports
 from tests.harness.client import parse_components, parse_csv, parse_cycles
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
@@ -16,6 +18,8 @@ from tests.harness.oracle import check_answer, check_fields, check_same_items
 from tests.harness.waiting import wait_until
 
 ARCHIVE_PATHS = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
+# These were written without the check of REQUIRED_TASK_KINDS, and some of their jobs lack child tasks.
+UNCHECKED_ARCHIVE_NAMES = ("a57970d.tar.xz", "888d8f9.tar.xz")
 STORED_KEYS = (
     *("job_id", "state", "phase", "account_count", "edge_count", "component_digest", "partition_count"),
     *("range_count", "finished_ranges", "cycle_count", "cycle_digest", "segment_bytes"),
@@ -33,6 +37,8 @@ def check_stored_job(cluster, job, recorded, expected):
     """The job reads as the release left it, with exactly the cycles of its finished ranges."""
     actual, status = describe_job(cluster, job), recorded["status"]
     check_fields(actual["status"], {key: status[key] for key in STORED_KEYS})
+    if recorded.get("is_archived"):
+        assert not actual["status"]["partitions"]
     if status["phase"] != "scc":
         assert parse_components(cluster.client.run("components", job).stdout) == expected.components
     if "ranks" not in recorded:
@@ -75,6 +81,20 @@ def archive_jobs(cluster, jobs, directory):
     )
     cluster.stop()
     cluster.start()
+
+
+@pytest.mark.parametrize(
+    "archive_path",
+    [path for path in ARCHIVE_PATHS if path.name not in UNCHECKED_ARCHIVE_NAMES],
+    ids=lambda path: path.name,
+)
+def test_archive_has_open_child_ranges_and_slices(archive_path):
+    with tarfile.open(archive_path) as archive:
+        jobs = json.load(archive.extractfile("jobs.json"))
+    for id_kind, strategy, name in itertools.product(ID_KINDS, STRATEGIES, REQUIRED_TASK_KINDS):
+        job = f"{id_kind}-{strategy}-{name}"
+        assert jobs[job]["status"]["cycle_count"], job
+        assert jobs[job]["child_tasks"].keys() >= REQUIRED_TASK_KINDS[name], job
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
