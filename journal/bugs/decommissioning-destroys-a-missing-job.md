@@ -12,8 +12,11 @@ of a complete one.
 A second model found two gaps in that fix. A job that 888d8f9 had completed is logged with the result sequence 0, which an open record has too, so it did not count.
 And the warning gave an ID, which `delete` did not accept. It now gives the name, or the ID if the name is taken, and `decommission --wait` prints it.
 
+It then restored a backup before any node had a `complete-jobs` file, so that nothing showed the completion. No node is now `decommissioned` while jobs
+wait for unreported nodes after a restore.
+
 **Rejected.** Copying those blobs: the coordinator knows neither their IDs nor their checksums, only a digest for each node.
 
 **Cost.** If the manifest is gone for good, decommissioning waits until the operator deletes the job.
 
-**Tests.** `UnimportedResultTest.NoNodeIsDecommissionedUntilTheManifestReturns` and `LostNameTest.MissingJobWhoseNameIsTakenIsDeletedByItsId`.
+**Tests.** `UnimportedResultTest.NoNodeIsDecommissionedUntilTheManifestReturns`, `JobManifestTest.NoNodeIsDecommissionedWhileJobsWaitForTheNodesAfterTheOverride` and `LostNameTest.MissingJobWhoseNameIsTakenIsDeletedByItsId`.

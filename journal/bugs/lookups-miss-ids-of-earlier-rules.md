@@ -2,9 +2,11 @@
 
 **Found by** a model that read the manual against the promises.
 
-**How it showed.** A job of 888d8f9 with `--ids normalized` may hold an ID that ends with `_x000D_`. The new rules remove that suffix, so a lookup of
-the ID, as the job prints it, answered that it is unknown, or for another account (P5).
+**How it showed.** A job of 888d8f9 with `--ids normalized` may hold an ID that ends with `_x000d_`. The new rules remove that suffix, so a lookup of
+the ID answered that it is unknown, or for another account (P5).
 
-**Fix.** An ID that the job holds is used as it is, and only any other is normalized. That costs a further read for an ID that normalization changes.
+**Fix.** If the earlier rules give another form and the job holds it, the lookup uses that. A later job holds no such form.
 
-**Test.** `ComponentTableTest.FindsAStoredAccountThatTheNormalizerWouldChange`.
+**Failed try.** Preferring the ID as it was passed. A model that tested the clients showed that it misses `7_x000D_`, the spelling in the input.
+
+**Tests.** `ComponentTableTest.UsesTheFirstSpellingThatItHolds` and `IdNormalizerTest.AlsoGivesTheFormThatKeepsAnEscapedLineEnd`.

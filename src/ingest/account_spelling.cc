@@ -216,9 +216,10 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
          "--decimal-separator .";
 }
 
-std::string normalize_id_part(std::string_view part, std::string_view decimal_separator) {
+std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
+                              bool keeps_line_end) {
   std::string folded = fold_characters(part);
-  std::string_view id = remove_surroundings(folded);
+  std::string_view id = keeps_line_end ? remove_quoting(trim_spaces(folded)) : remove_surroundings(folded);
   if (decimal_separator != "," || !has_point_groups(id)) id = remove_zero_fraction(id);
   if (decimal_separator != "." || !has_point_groups(id)) {
     if (auto digits = try_remove_digit_groups(id)) return *std::move(digits);
@@ -250,10 +251,10 @@ std::string normalize_id(std::string_view id, const InputSpec& spec) {
       id, spec, [&](std::string_view part) { return normalize_id_part(part, spec.decimal_separator()); });
 }
 
-std::function<std::string(std::string_view id)> make_id_normalizer(const InputSpec& spec) {
+std::function<std::vector<std::string>(std::string_view id)> make_id_normalizer(const InputSpec& spec) {
   if (spec.ids() != kNormalizedIds) return {};
   return [options = extract_id_options(spec)](std::string_view id) {
-    return transform_id_parts(id, options, [&](std::string_view part) {
+    const std::string earlier_form = transform_id_parts(id, options, [&](std::string_view part) {
       if (!find_normalization_fault(part, options.decimal_separator()).empty()) {
         throw Error(
             ErrorCode::kInvalidInput,
@@ -261,8 +262,10 @@ std::function<std::string(std::string_view id)> make_id_normalizer(const InputSp
             "--decimal-separator; write the ID without it",
             quote_excerpt(part));
       }
-      return normalize_id_part(part, options.decimal_separator());
+      return normalize_id_part(part, options.decimal_separator(), /*keeps_line_end=*/true);
     });
+    const std::string form = normalize_id(id, options);
+    return form == earlier_form ? std::vector{form} : std::vector{earlier_form, form};
   };
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ingest/field_text.h"
 #include "ingest/ingest.pb.h"
@@ -68,16 +69,18 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 // Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces, quoting as in '7' or
 // ="7", a zero fraction and group separators. The result may be empty. Invalid UTF-8 is not folded.
 // "1.009" is 1009 unless `decimal_separator` is ".", and "1.000" is 1 unless it is ",".
-std::string normalize_id_part(std::string_view part, std::string_view decimal_separator);
+// `keeps_line_end` gives the form of release 888d8f9, which kept an escaped line end.
+std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
+                              bool keeps_line_end = false);
 // Replaces each part of an ID of the input `spec`.
 std::string transform_id_parts(std::string_view id, const InputSpec& spec,
                                const std::function<std::string(std::string_view part)>& transform_part);
 // Normalizes each part of an ID of the input `spec`.
 std::string normalize_id(std::string_view id, const InputSpec& spec);
 
-// Maps an ID that a user passes to the spelling in the results of the job. Empty unless the job normalizes
-// IDs. It throws kInvalidInput for an ID with two normalized forms.
-std::function<std::string(std::string_view id)> make_id_normalizer(const InputSpec& spec);
+// Maps an ID that a user passes to its possible spellings in the results of the job, the present one last.
+// Empty unless the job normalizes IDs. It throws kInvalidInput for an ID whose point has two readings.
+std::function<std::vector<std::string>(std::string_view id)> make_id_normalizer(const InputSpec& spec);
 // The fields of `spec` that make_id_normalizer reads.
 InputSpec extract_id_options(const InputSpec& spec);
 

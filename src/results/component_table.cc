@@ -208,17 +208,11 @@ std::vector<std::optional<Component>> ComponentTable::find_components(
 std::vector<std::string> ComponentTable::resolve_accounts(std::span<const std::string> accounts) const {
   std::vector<std::string> resolved(accounts.begin(), accounts.end());
   if (!normalize_id_) return resolved;
-  std::vector<size_t> changed_indexes;
-  std::vector<std::string> changed_accounts;
-  for (size_t index = 0; index < accounts.size(); ++index) {
-    resolved[index] = normalize_id_(accounts[index]);
-    if (resolved[index] == accounts[index]) continue;
-    changed_indexes.push_back(index);
-    changed_accounts.push_back(accounts[index]);
-  }
-  const std::vector<std::optional<Component>> components = find_stored_accounts(changed_accounts);
-  for (size_t index = 0; index < components.size(); ++index) {
-    if (components[index]) resolved[changed_indexes[index]] = changed_accounts[index];
+  for (std::string& account : resolved) {
+    const std::vector<std::string> spellings = normalize_id_(account);
+    account = *std::find_if(spellings.begin(), spellings.end() - 1, [this](const std::string& spelling) {
+      return find_stored_accounts({&spelling, 1})[0].has_value();
+    });
   }
   return resolved;
 }

@@ -54,11 +54,11 @@ struct MemberPage {
 // directories if they fit `cache_bytes_max` (16 accounts per byte). A lookup then takes one read.
 class ComponentTable {
  public:
-  using IdNormalizer = std::function<std::string(std::string_view id)>;
+  using IdNormalizer = std::function<std::vector<std::string>(std::string_view id)>;
   static constexpr size_t kDefaultCacheBytes = 2 << 20;
 
   // `shards` is in shard order. `blobs` must outlive the table. `normalize_id`, if set, maps the account of
-  // each lookup to the spelling that the table holds.
+  // each lookup to the spellings that the table may hold, which depend on the release that wrote it.
   ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max = kDefaultCacheBytes,
                  IdNormalizer normalize_id = {});
 
@@ -66,8 +66,7 @@ class ComponentTable {
   std::optional<Component> find_component(std::string_view account) const;
   // One result per element of `accounts`. The reads of different accounts overlap.
   std::vector<std::optional<Component>> find_components(std::span<const std::string> accounts) const;
-  // The spelling that a lookup of each account uses. An ID that the table holds is not normalized, because
-  // an earlier release may have written the table under other rules.
+  // The spelling that a lookup of each account uses: the first that the table holds, or else the last.
   std::vector<std::string> resolve_accounts(std::span<const std::string> accounts) const;
 
   // Up to `count` <= kLargestComponentCountMax components, by descending size and then ascending label.

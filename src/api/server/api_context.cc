@@ -25,17 +25,19 @@ ApiContext::ApiContext(Node& node)
                    get_directory_id((directory / "").parent_path().parent_path())};
 }
 
-PartCluster ApiContext::find_part_cluster() {
-  const NodeInfo& self = node.get_info();
-  PartCluster cluster{part_executor, {{self.address(), self.thread_count()}}};
-  const ClusterStatus status = client.get_cluster_status();
+std::vector<PartNode> list_part_nodes(const ClusterStatus& status, const NodeInfo& self) {
+  std::vector<PartNode> nodes{{self.address(), self.thread_count()}};
   for (const NodeStatus& peer : status.nodes()) {
-    if ((peer.state() == NODE_UP || peer.state() == NODE_DECOMMISSIONING) &&
+    if ((peer.state() == NODE_UP || (peer.state() == NODE_DECOMMISSIONING && peer.is_running())) &&
         peer.info().address() != self.address()) {
-      cluster.nodes.push_back({peer.info().address(), peer.info().thread_count()});
+      nodes.push_back({peer.info().address(), peer.info().thread_count()});
     }
   }
-  return cluster;
+  return nodes;
+}
+
+PartCluster ApiContext::find_part_cluster() {
+  return {part_executor, list_part_nodes(client.get_cluster_status(), node.get_info())};
 }
 
 ResultSnapshot ApiContext::get_results(const std::string& job, bool reachable_only) {

@@ -63,4 +63,7 @@ void query_components(const RouteCall& call, const std::function<void(const JobC
 
 [[noreturn]] void throw_unknown_account(std::string_view job, std::string_view account);
 
+// The nodes that take parts of a bulk request, `self` first.
+std::vector<PartNode> list_part_nodes(const ClusterStatus& status, const NodeInfo& self);
+
 }  // namespace roundtrip

@@ -137,7 +137,7 @@ ServerResponse stream_cycles(const RouteCall& call) {
       if (!reachable_only || error.get_code() != ErrorCode::kUnavailable) throw;
       is_account_unverified = true;
       if (const auto normalize = make_id_normalizer(snapshot.status().spec().input()))
-        options.account = normalize(*options.account);
+        options.account = normalize(*options.account).back();
     }
   }
   ResultSelection selection = select_results(snapshot, reachable_only);

@@ -313,12 +313,19 @@ void ClientRequestHandler::decommission_node(const std::string& address,
   membership.store_record(node);
 }
 
+std::string ClientRequestHandler::describe_unknown_results() const {
+  if (const std::string result = completions_.describe_unimported_result(); !result.empty())
+    return "it may hold a result that the metadata has lost, of " + result;
+  const std::optional<Stall> stall = restore_guard_.find_report_stall();
+  return stall ? stall->reason : "";
+}
+
 CopyShortage ClientRequestHandler::compute_copy_shortage(uint64_t probe_round) const {
   CopyShortage shortage = repairer_.compute_shortage();
   shortage.add_shortage(auditor_.compute_shortage());
   // A manifest that is still unread may add a job.
   if (probe_.has_unconfirmed_node(probe_round) || importer_.is_import_pending() ||
-      !completions_.describe_unimported_result().empty())
+      !describe_unknown_results().empty())
     shortage.add_unknown_shortage(context_.membership.size());
   return shortage;
 }
@@ -331,10 +338,10 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node, const CopyShor
   *status.mutable_load() = member.load;
   status.set_disk_fault(member.disk_fault);
   status.set_warning(member.warning);
+  status.set_is_running(member.is_up);
   if (member.record.is_decommissioned()) {
     status.set_state(shortage.undrained_nodes.contains(node) ? NODE_DECOMMISSIONING : NODE_DECOMMISSIONED);
-    if (const std::string result = completions_.describe_unimported_result(); !result.empty())
-      status.set_warning("it may hold a result that the metadata has lost, of " + result);
+    if (const std::string warning = describe_unknown_results(); !warning.empty()) status.set_warning(warning);
   } else if (probe_.is_unconfirmed(node, probe_round)) {
     status.set_state(NODE_DOWN);
     status.set_warning("it did not answer a ping in time");

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/maintenance/liveness_probe.h"
 #include "cluster/coordinator/maintenance/manifest_importer.h"
 #include "cluster/coordinator/maintenance/repair.h"
+#include "cluster/coordinator/maintenance/restore_guard.h"
 #include "cluster/coordinator/state/job_version.h"
 #include "cluster/coordinator/steps/job_runner.h"
 #include "cluster/coordinator/steps/resubmission_check.h"
@@ -22,14 +23,15 @@ class ClientRequestHandler {
  public:
   ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,
                        const ManifestImporter& importer, JobLoader& loader, const ArchiveAuditor& auditor,
-                       const CompletionRegistry& completions)
+                       const CompletionRegistry& completions, const RestoreGuard& restore_guard)
       : context_(context),
         runner_(runner),
         repairer_(repairer),
         importer_(importer),
         loader_(loader),
         auditor_(auditor),
-        completions_(completions) {}
+        completions_(completions),
+        restore_guard_(restore_guard) {}
 
   void queue_request(ClientRequest request, ClientCallback on_reply);
   // With a `halt_error`, refuses them with kUnavailable instead.
@@ -64,6 +66,8 @@ class ClientRequestHandler {
   void resume_job(Job& job, const JobVersion& version);
   NodeIndex get_node(const std::string& address) const;
   void decommission_node(const std::string& address, const std::string& expected_version);
+  // Why any node may hold a result that repair does not cover; otherwise empty.
+  std::string describe_unknown_results() const;
   CopyShortage compute_copy_shortage(uint64_t probe_round) const;
   NodeStatus make_node_status(NodeIndex node, const CopyShortage& shortage, uint64_t probe_round) const;
   ClusterStatus make_cluster_status(uint64_t probe_round) const;
@@ -75,6 +79,7 @@ class ClientRequestHandler {
   JobLoader& loader_;
   const ArchiveAuditor& auditor_;
   const CompletionRegistry& completions_;
+  const RestoreGuard& restore_guard_;
   LivenessProbe probe_{context_};
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;

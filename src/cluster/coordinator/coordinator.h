@@ -51,7 +51,8 @@ class Coordinator {
   GarbageCollector collector_{context_, importer_, completions_};
   ManifestKeeper manifests_{context_};
   NameReleaser names_{context_};
-  ClientRequestHandler requests_{context_, runner_, repairer_, importer_, loader_, auditor_, completions_};
+  ClientRequestHandler requests_{context_, runner_,  repairer_,    importer_,
+                                 loader_,  auditor_, completions_, restore_guard_};
   double warm_up_end_time_;
   bool has_warm_up_ended_ = false;
   // Set when the metadata is older than what a node has seen. The coordinator then changes nothing.

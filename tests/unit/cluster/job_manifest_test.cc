@@ -268,6 +268,31 @@ TEST_P(UnimportedResultTest, NoNodeIsDecommissionedUntilTheManifestReturns) {
   EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
 }
 
+TEST_F(JobManifestTest, NoNodeIsDecommissionedWhileJobsWaitForTheNodesAfterTheOverride) {
+  auto snapshot = complete_job_and_stop_manifest_holders();
+  snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
+  clear_completion_logs();
+  cluster.restore_metadata(snapshot);
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  for (const auto& [address, node] : cluster.get_nodes()) {
+    if (!node.is_dead) request.set_node(address);
+  }
+  cluster.call_coordinator(request);
+  cluster.run_for(100);
+  const NodeStatus status = cluster.call_coordinator(request).node();
+  EXPECT_EQ(status.state(), NODE_DECOMMISSIONING);
+  EXPECT_THAT(status.warning(), HasSubstr("may have been restored"));
+  EXPECT_TRUE(status.is_running());
+
+  expect_confirmed_result_after_restart();
+  cluster.run_for(30);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+  cluster.get_node(request.node()).is_dead = true;
+  cluster.run_for(30);
+  EXPECT_FALSE(cluster.call_coordinator(request).node().is_running());
+}
+
 TEST_F(JobManifestTest, SeedsThatHaveNotReportedSinceTheOverrideCanBeDecommissionedUntilTheyReturn) {
   for (auto& [address, node] : cluster.get_nodes()) {
     node.info.set_is_metadata_member(true);

@@ -71,7 +71,7 @@ TEST_F(AccountIdsTest, DecimalSeparatorDecidesWhetherAPointSeparatesThousands) {
   EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("--decimal-separator ,"));
   spec.set_decimal_separator(",");
   EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{"1009", "1000"}, {"1000", "1009"}}));
-  EXPECT_EQ(make_id_normalizer(extract_id_options(spec))("1.000"), "1000");
+  EXPECT_THAT(make_id_normalizer(extract_id_options(spec))("1.000"), testing::ElementsAre("1000"));
   spec.set_decimal_separator(".");
   EXPECT_EQ(ingest_edges(edges).edges, (EdgeSet{{"1.009", "1"}, {"1000", "1009"}}));
 }
@@ -165,6 +165,12 @@ TEST_F(AccountIdsTest, ChecksEachPartOfACompositeId) {
   spec.set_ids("normalized");
   EXPECT_EQ(ingest_text(text).edges, (EdgeSet{{"1:2", "1:2"}}));
   EXPECT_EQ(normalize_id("A\\:B:C\uff1aD", spec), "a\\:b:c\\:d");
+}
+
+TEST(IdNormalizerTest, AlsoGivesTheFormThatKeepsAnEscapedLineEnd) {
+  InputSpec spec;
+  spec.set_ids("normalized");
+  EXPECT_THAT(make_id_normalizer(spec)("AB9_x000D_"), testing::ElementsAre("ab9_x000d_", "ab9"));
 }
 
 }  // namespace

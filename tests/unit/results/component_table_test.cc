@@ -44,9 +44,9 @@ TEST_P(ComponentTableTest, FindsEveryAccountAndNoOther) {
   }
 }
 
-TEST_P(ComponentTableTest, FindsAStoredAccountThatTheNormalizerWouldChange) {
+TEST_P(ComponentTableTest, UsesTheFirstSpellingThatItHolds) {
   const auto remove_zeros = [](std::string_view id) {
-    return std::string(id.substr(id.find_first_not_of('0')));
+    return AccountNames{std::string(id), std::string(id.substr(id.find_first_not_of('0')))};
   };
   const ComponentTable normalizing_table(blobs, shards, 0, remove_zeros);
   const AccountNames accounts{"07", "007", "7", "04000"};

@@ -137,6 +137,11 @@ std::optional<Stall> RestoreGuard::find_override_stall() const {
   return make_report_stall(is_worker, 1, kCause);
 }
 
+std::optional<Stall> RestoreGuard::find_report_stall() const {
+  const std::optional<Stall> stall = find_override_stall();
+  return stall ? stall : find_restart_stall();
+}
+
 void RestoreGuard::record_reports() {
   store_report_epochs();
   override_stall_ = find_override_stall();

@@ -30,6 +30,8 @@ class RestoreGuard {
   void record_reports();
   // Returns false if the next job may run.
   bool try_stall_next_job();
+  // The wait for nodes that may have the manifests of a restored cluster.
+  std::optional<Stall> find_report_stall() const;
 
  private:
   void store_report_epochs();
