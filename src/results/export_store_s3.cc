@@ -229,12 +229,16 @@ class S3ExportStore : public ExportStore {
         std::ranges::count(earlier_files, kExportSuccessName, &VisibleFile::name) == 0)
       return;
     const std::string name = get_marker_name(claim);
-    const S3Upload upload = stage_object(name, compute_export_id(claim) + '\n');
-    check_claim(claim);
-    complete_upload(claim, upload);
-    client_.delete_object(name, fmt::format("\"{:032}\"", 0));
-    has_conditional_delete_ = remove_marker_object(claim);
-    if (has_conditional_delete_) return;
+    // An overlapping export may delete the object too.
+    constexpr int kProbeCountMax = 3;
+    for (int probe = 0; probe < kProbeCountMax; ++probe) {
+      const S3Upload upload = stage_object(name, compute_export_id(claim) + '\n');
+      check_claim(claim);
+      complete_upload(claim, upload);
+      client_.delete_object(name, fmt::format("\"{:032}\"", 0));
+      has_conditional_delete_ = remove_marker_object(claim);
+      if (has_conditional_delete_) return;
+    }
     throw Error(ErrorCode::kInvalidInput,
                 "cannot overwrite {}: the S3 server ignores If-Match in a delete, so a delayed request could "
                 "remove the {} of a later export; delete that object yourself, or use a new prefix",

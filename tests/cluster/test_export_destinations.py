@@ -130,6 +130,22 @@ def test_s3_server_that_ignores_if_match_gets_no_delete_of_success(cluster, prox
     check_whole_export(prefix.read_files(), ["job"])
 
 
+def test_s3_server_is_not_blamed_if_another_export_deletes_the_probe(cluster, proxy, prefix):
+    arguments = list_export_arguments("job", prefix)
+    cluster.client.run(*arguments)
+
+    def delete_first_probe(handler, forward):
+        if handler.command == "DELETE" and "If-Match" in handler.headers and "_IN_PROGRESS" in handler.path:
+            proxy.intercept_request = None
+            prefix.file_system.delete_file(handler.path.removeprefix("/"))
+        return forward()
+
+    proxy.intercept_request = delete_first_probe
+    cluster.client.run(*arguments)
+    assert proxy.intercept_request is None
+    check_whole_export(prefix.read_files(), ["job"])
+
+
 def test_s3_server_that_lets_a_delete_win_over_an_older_upload(cluster, proxy, prefix):
     arguments = list_export_arguments("job", prefix)
     cluster.client.run(*arguments)

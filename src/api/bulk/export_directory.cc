@@ -80,6 +80,8 @@ void ExportDirectory::take_ownership(bool overwrite) const {
   hit_crash_point("export.before_revocation");
   for (const std::string& claim : earlier.claims) {
     store_->check_client();
+    // The client's confirmation takes time, in which the other export may have revoked this one.
+    store_->check_claim(claim_);
     store_->revoke_claim(claim);
   }
   store_->discard_revoked_files(claim_);

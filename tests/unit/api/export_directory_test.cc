@@ -110,6 +110,14 @@ TEST_F(ExportDirectoryTest, NoOperationOfASupersededExportHasAnEffect) {
   EXPECT_EQ(file_size(location / "cycles/part-00000.csv"), 4);
 }
 
+TEST_F(ExportDirectoryTest, AnExportThatIsRevokedDuringItsConfirmationDoesNotRevokeItsSuccessor) {
+  const ExportDirectory first = ExportDirectory::claim_directory(location, true);
+  const ExportDirectory second = ExportDirectory::claim_directory(location, true);
+  first.get_store().set_client_check([&] { second.take_ownership(true); });
+  EXPECT_THAT([&] { first.take_ownership(true); }, throws_error(ErrorCode::kConflict));
+  EXPECT_TRUE(second.get_store().has_claim(second.get_claim()));
+}
+
 TEST_F(ExportDirectoryTest, AnExportThatIsSupersededJustBeforeARenameRemovesNothingOfItsSuccessor) {
   // Four renames remove the earlier export, and three publish.
   for (int rename_index = 0; rename_index < 7; ++rename_index) {
