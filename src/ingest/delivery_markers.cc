@@ -7,37 +7,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "base/chunked_stream_buffer.h"
 #include "base/hash.h"
 #include "ingest/parquet_footer.h"
 
 namespace roundtrip {
 namespace {
-
-constexpr uint64_t kMarkerReadBytes = 1 << 20;
-
-class MarkerStreamBuffer : public std::streambuf {
- public:
-  MarkerStreamBuffer(InputFileSystem& file_system, const ListedFile& file)
-      : file_system_(file_system), file_(file), input_(file_system.open_file(file)) {}
-
- protected:
-  int_type underflow() override {
-    block_.resize(std::min(kMarkerReadBytes, file_.size() - offset_));
-    if (block_.empty()) return traits_type::eof();
-    file_system_.report_access(file_.path());
-    const int64_t size = get_read_result(input_->ReadAt(offset_, block_.size(), block_.data()), file_.path());
-    offset_ += size;
-    setg(block_.data(), block_.data(), block_.data() + size);
-    return size == 0 ? traits_type::eof() : traits_type::to_int_type(block_[0]);
-  }
-
- private:
-  InputFileSystem& file_system_;
-  const ListedFile& file_;
-  std::shared_ptr<arrow::io::RandomAccessFile> input_;
-  std::string block_;
-  uint64_t offset_ = 0;  // of the end of `block_`
-};
 
 // Calls `visit` for each name under the keys "added" and "removed". Returns false, possibly after some calls,
 // if `marker` is no JSON object.
@@ -56,7 +31,13 @@ bool try_scan_commit_marker(InputFileSystem& file_system, const std::string& dir
       visit(prefix + value.get_ref<const std::string&>(), key == "removed");
     return false;
   };
-  MarkerStreamBuffer buffer(file_system, marker);
+  const auto input = file_system.open_file(marker);
+  ChunkedStreamBuffer buffer(marker.size(), [&](uint64_t offset, uint64_t size) {
+    file_system.report_access(marker.path());
+    std::string chunk(size, '\0');
+    chunk.resize(get_read_result(input->ReadAt(offset, size, chunk.data()), marker.path()));
+    return chunk;
+  });
   std::istream stream(&buffer);
   return json::parse(stream, should_keep, /*allow_exceptions=*/false).is_object();
 }

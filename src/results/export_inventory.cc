@@ -5,17 +5,22 @@
 #include <parquet/api/reader.h>
 
 #include <algorithm>
+#include <istream>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
 #include "base/bytes.h"
+#include "base/chunked_stream_buffer.h"
 #include "base/error.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr uint64_t kManifestBytesMax = uint64_t{4} << 30;
+// The JSON parser buffers all text from one string or number to the next, and one bit per level of nesting.
+constexpr uint64_t kManifestTokenBytesMax = 4 << 20;
+constexpr size_t kManifestDepthMax = 64;
 constexpr uint64_t kCsvHeaderBytesMax = 1024;
 constexpr uint64_t kParquetTrailerBytes = 8;
 constexpr uint64_t kParquetFooterBytesMax = 64 << 20;
@@ -45,32 +50,102 @@ bool is_temporary_name(const std::string& name) {
 struct ManifestContents {
   enum class Kind : uint8_t { kAbsent, kForeign, kCommitRecord, kManifest };
   Kind kind = Kind::kAbsent;
-  std::set<std::string> part_names;
+  std::set<std::string_view> part_names;  // of the visible files that the manifest lists
+};
+
+// Classifies a manifest.json without building its document, so the memory does not depend on its size.
+class ManifestScanner : public nlohmann::json::json_sax_t {
+ public:
+  explicit ManifestScanner(std::span<const VisibleFile> files) {
+    for (const VisibleFile& file : files) unlisted_names_.insert(file.name);
+  }
+
+  // The bytes that were read since the last string or number.
+  uint64_t buffered_bytes = 0;
+
+  ManifestContents take_contents() {
+    using enum ManifestContents::Kind;
+    if (is_commit_record_) return {kCommitRecord};
+    if (!has_version_ || !has_job_id_ || !has_file_array_ || path_count_ != entry_count_) return {kForeign};
+    return {kManifest, std::move(listed_names_)};
+  }
+
+  bool key(std::string& name) override {
+    buffered_bytes = 0;
+    is_path_value_ = is_in_files_ && depth_ == kEntryDepth + 1 && name == "path";
+    if (depth_ != 1) return true;
+    is_in_files_ = name == "files";
+    is_commit_record_ |= name == "commit_record_version";
+    has_version_ |= name == "manifest_version";
+    has_job_id_ |= name == "job_id";
+    return true;
+  }
+  bool string(std::string& text) override {
+    if (is_path_value_) {
+      ++path_count_;
+      listed_names_.insert(unlisted_names_.extract(text));
+    }
+    return add_token();
+  }
+  bool number_integer(int64_t) override { return add_token(); }
+  bool number_unsigned(uint64_t) override { return add_token(); }
+  bool number_float(double, const std::string&) override { return add_token(); }
+  bool null() override { return add_value(); }
+  bool boolean(bool) override { return add_value(); }
+  bool binary(binary_t&) override { return add_value(); }
+  bool start_object(size_t) override { return add_value() && ++depth_ <= kManifestDepthMax; }
+  bool start_array(size_t) override {
+    has_file_array_ |= is_in_files_ && depth_ == 1;
+    return add_value() && ++depth_ <= kManifestDepthMax;
+  }
+  bool end_object() override {
+    --depth_;
+    return true;
+  }
+  bool end_array() override { return end_object(); }
+  bool parse_error(size_t, const std::string&, const nlohmann::json::exception&) override { return false; }
+
+ private:
+  static constexpr size_t kEntryDepth = 2;  // of the elements of "files"
+
+  bool add_value() {
+    if (is_in_files_ && depth_ == kEntryDepth) ++entry_count_;
+    is_path_value_ = false;
+    return true;
+  }
+  bool add_token() {
+    buffered_bytes = 0;
+    return add_value();
+  }
+
+  std::set<std::string_view> unlisted_names_;
+  std::set<std::string_view> listed_names_;
+  size_t depth_ = 0;  // the number of open objects and arrays
+  uint64_t entry_count_ = 0;
+  uint64_t path_count_ = 0;
+  bool is_in_files_ = false;
+  bool is_path_value_ = false;
+  bool is_commit_record_ = false;
+  bool has_version_ = false;
+  bool has_job_id_ = false;
+  bool has_file_array_ = false;
 };
 
 ManifestContents read_manifest(ExportStore& store, std::span<const VisibleFile> files) {
   using enum ManifestContents::Kind;
-  using nlohmann::json;
   const auto file = std::ranges::find(files, kExportManifestName, &VisibleFile::name);
   if (file == files.end()) return {};
   if (!file->is_regular || file->size > kManifestBytesMax) return {kForeign};
-  // The lists of input files and excluded accounts would take ten times the memory of their text.
-  static const std::set<std::string> kept_keys = {"commit_record_version", "manifest_version", "job_id",
-                                                  "files"};
-  const auto should_keep = [](int depth, json::parse_event_t event, const json& value) {
-    return depth != 1 || event != json::parse_event_t::key || kept_keys.contains(value);
-  };
-  const json manifest =
-      json::parse(store.read_file(file->name, 0, file->size), should_keep, /*allow_exceptions=*/false);
-  if (manifest.contains("commit_record_version")) return {kCommitRecord};
-  if (!manifest.contains("manifest_version") || !manifest.contains("job_id") || !manifest.contains("files"))
-    return {kForeign};
-  ManifestContents contents{kManifest};
-  for (const json& entry : manifest.at("files")) {
-    if (!entry.contains("path") || !entry.at("path").is_string()) return {kForeign};
-    contents.part_names.insert(entry.at("path"));
-  }
-  return contents;
+  ManifestScanner scanner(files);
+  bool has_oversized_token = false;
+  ChunkedStreamBuffer buffer(file->size, [&](uint64_t offset, uint64_t size) {
+    has_oversized_token = scanner.buffered_bytes >= kManifestTokenBytesMax;
+    scanner.buffered_bytes += size;
+    return has_oversized_token ? "" : store.read_file(file->name, offset, size);
+  });
+  std::istream stream(&buffer);
+  if (!nlohmann::json::sax_parse(stream, &scanner) || has_oversized_token) return {kForeign};
+  return scanner.take_contents();
 }
 
 // Joined with commas. Empty if the file is not Parquet.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import secrets
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import psutil
+import pytest
 
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
@@ -16,6 +18,25 @@ from tests.harness.processes import read_peak_rss_bytes
 
 NODE_MEMORY_MIB = 256
 CLIENT_COUNT = 32
+
+
+@pytest.mark.parametrize(
+    ("key", "string_bytes", "string_count", "expected_status"),
+    [("input_files", 100, 1_500_000, 200), ("files", 100, 1_500_000, 409), ("notes", 150_000_000, 1, 409)],
+)
+def test_large_manifest_in_an_export_directory_fits_the_node_memory(
+    program, tmp_path, key, string_bytes, string_count, expected_status
+):
+    (directory := tmp_path / "out").mkdir()
+    manifest = {"manifest_version": 1, "job_id": "1", "files": [], key: ["x" * string_bytes] * string_count}
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="128MiB") as cluster:
+        [node] = cluster.list_nodes()
+        with cluster.connect_api(node) as api:
+            body = {"directory": str(directory), "overwrite": True}
+            response = api.send_request("POST", "/v1/export-claims", body)
+        assert program.is_sanitized() or read_peak_rss_bytes(node.pid) < 128 << 20
+        assert response.status == expected_status, response
 
 
 def test_concurrent_large_answers_fit_the_node_memory(program, tmp_path):
