@@ -19,3 +19,4 @@ directories have the names of a daily table with gaps, and are read as one.
 
 **Test.** `RefusesABoundInsideAnyPeriodOfATable` and `KeyStatesThePeriodOfASingleDirectory` in `time_selection_test.cc`,
 `ChecksAMonthThatContainsTheBound` in `delivery_check_test.cc`, and `test_bound_inside_a_longer_period_is_refused` in `test_table_directories.py`.
+`test_bound_inside_an_unrecognized_period_is_refused` in `test_known_delivery_issues.py` is expected to fail, and shows what is left.

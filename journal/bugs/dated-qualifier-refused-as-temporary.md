@@ -14,3 +14,4 @@ of 0.2%. `--manifest` guards against those.
 
 **Test.** `AcceptsADateOrASerialNumberAsTheLastQualifier` in `delivery_check_test.cc`, and `test_name_with_a_julian_date_is_read` in
 `test_table_directories.py`.
+`test_unfinished_download_with_a_numeric_suffix_is_refused` in `test_known_delivery_issues.py` is expected to fail, and shows the cost.

@@ -19,3 +19,4 @@ They have the names of one valid set, which `AcceptsACompleteSetWhoseSuffixesDif
 
 **Test.** `PartOfAnotherDeliveryDoesNotReplaceAMissingOne`, `PartNamesHaveAnyLetterCase` and `EmptyMarkerIsNoPart` in
 `delivery_check_test.cc`, and `test_incomplete_series_is_refused` in `test_table_directories.py`.
+`test_complementary_incomplete_deliveries_are_refused` in `test_known_delivery_issues.py` is expected to fail, and shows what is left.

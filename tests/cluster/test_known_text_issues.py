@@ -18,9 +18,16 @@ def test_ambiguous_transfer_is_read_by_default(jobs, tmp_path, name):
     check_graph(result, edges)
 
 
-@mark_known_issue("a first transfer between two names that no other row has looks like a header")
-def test_skip_lines_drops_no_transfer_between_names(jobs, tmp_path):
-    content = "ann,bob\ncy,dan\ndan,eve\neve,cy\n"
+@mark_known_issue("the first transfer looks like a header, a header record or a size line")
+@pytest.mark.parametrize(
+    "content",
+    [
+        pytest.param("ann,bob\ncy,dan\ndan,eve\neve,cy\n", id="unique_names"),
+        pytest.param("950,100001\n100001,100002\n100002,100003\n100003,100001\n", id="rare_id_size"),
+        pytest.param("4,3\n1,2\n2,3\n3,1\n", id="size_line_form"),
+    ],
+)
+def test_skip_lines_drops_no_transfer(jobs, tmp_path, content):
     result = submit_file(jobs, tmp_path, content, SKIP_LINE, expected_exit_code=None)
     if result.exit_code == 2:
         return
