@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/crc.hpp>
@@ -132,12 +133,6 @@ std::optional<std::string> find_checksummed_name(const std::string& name) {
   return name.substr(1, name.size() - kSuffix.size() - 1);
 }
 
-// `names` are those of the directory.
-bool is_marker_name(const std::string& name, const std::set<std::string>& names) {
-  if (const auto part_name = find_checksummed_name(name)) return !names.contains(*part_name);
-  return is_hidden_name(name) || find_final_name(name);
-}
-
 // The size of a checksum file and its first CRC-32, which identify a part that was renamed.
 using PartSignature = std::pair<uint64_t, uint32_t>;
 constexpr uint64_t kChecksumHeaderBytes = 8;
@@ -163,8 +158,8 @@ std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_syste
                        boost::endian::load_big_u32(as_bytes(bytes).data() + kChecksumHeaderBytes));
 }
 
-uint64_t compute_checksum_file_size(const ListedFile& file) {
-  const uint64_t chunk_count = (file.size() + kChecksumChunkBytes - 1) / kChecksumChunkBytes;
+uint64_t compute_checksum_file_size(const ListedFile& file, uint64_t chunk_bytes = kChecksumChunkBytes) {
+  const uint64_t chunk_count = (file.size() + chunk_bytes - 1) / chunk_bytes;
   return kChecksumHeaderBytes + chunk_count * sizeof(uint32_t);
 }
 
@@ -173,6 +168,32 @@ PartSignature compute_part_signature(InputFileSystem& file_system, const ListedF
   boost::crc_32_type checksum;
   checksum.process_bytes(chunk.data(), chunk.size());
   return {compute_checksum_file_size(file), checksum.checksum()};
+}
+
+// Whether Hadoop's `checksum_file` was written for other content than that of `part`. False if it has another
+// format. On S3, where each read is a request, only the sizes are compared.
+bool has_checksum_mismatch(InputFileSystem& file_system, const ListedFile& part,
+                           const ListedFile& checksum_file) {
+  constexpr uint64_t kComparedChunkBytesMax = 1 << 20;
+  if (checksum_file.size() < kChecksumHeaderBytes) return false;
+  const auto checksums = file_system.open_file(checksum_file);
+  const auto read_field = [&](uint64_t offset) {
+    std::array<unsigned char, sizeof(uint32_t)> bytes{};
+    get_read_result(checksums->ReadAt(offset, bytes.size(), bytes.data()), checksum_file.path());
+    return boost::endian::load_big_u32(bytes.data());
+  };
+  constexpr uint32_t kMagicNumber = 0x63726300;  // "crc\0"
+  const uint64_t chunk_bytes = read_field(0) == kMagicNumber ? read_field(sizeof(uint32_t)) : 0;
+  if (chunk_bytes == 0) return false;
+  if (checksum_file.size() != compute_checksum_file_size(part, chunk_bytes)) return true;
+  if (part.size() == 0 || is_s3_uri(part.path()) || chunk_bytes > kComparedChunkBytesMax) return false;
+  // A truncation within the last chunk leaves the chunk count unchanged.
+  const uint64_t offset = (part.size() - 1) / chunk_bytes * chunk_bytes;
+  const auto chunk =
+      get_read_result(file_system.open_file(part)->ReadAt(offset, part.size() - offset), part.path());
+  boost::crc_32_type checksum;
+  checksum.process_bytes(chunk->data(), chunk->size());
+  return checksum.checksum() != read_field(checksum_file.size() - sizeof(uint32_t));
 }
 
 // The selected files to which parts may have been renamed or moved. Each stands for at most one part.
@@ -305,13 +326,29 @@ void DeliveryCheck::add_pattern(const std::string& pattern, size_t literal_size)
         split_path(escape_glob(pattern.substr(0, literal_size)) + pattern.substr(literal_size)));
 }
 
+bool DeliveryCheck::is_marker(const std::string& directory, const std::string& name) const {
+  if (is_directory_marker_name(name) || name == "_SUCCESS" || name == "_metadata") return true;
+  const auto is_selected_name = [&](const std::optional<std::string>& other_name) {
+    return other_name && is_selected(directory + '/' + *other_name);
+  };
+  const std::optional<std::string> final_name = find_final_name(name);
+  return is_selected_name(find_checksummed_name(name)) ||
+         (final_name && (is_selected_name(final_name) || is_selected_name(name)));
+}
+
 void DeliveryCheck::add_entries(const std::string& directory, std::span<const PathInfo> entries) {
   std::map<std::string, PathInfo>& markers = markers_[directory];
-  std::set<std::string> names;
-  for (const PathInfo& entry : entries) names.insert(get_file_name(entry.file.path()));
   for (const PathInfo& entry : entries) {
     const std::string name = get_file_name(entry.file.path());
-    if (is_marker_name(name, names)) markers.emplace(name, entry);
+    if (!is_marker(directory, name)) continue;
+    if (find_checksummed_name(name)) checksummed_directories_.insert(directory);
+    markers.emplace(name, entry);
+  }
+  if (!checksummed_directories_.contains(directory)) return;
+  for (const PathInfo& entry : entries) {
+    const auto marker = markers.find(fmt::format(".{}.crc", get_file_name(entry.file.path())));
+    if (marker != markers.end() && marker->second.file.size() == compute_checksum_file_size(entry.file))
+      markers.erase(marker);
   }
 }
 
@@ -320,15 +357,15 @@ const std::map<std::string, PathInfo>& DeliveryCheck::list_markers(const std::st
   std::vector<PathInfo> entries;
   try {
     if (is_s3_uri(directory)) {
-      entries = file_system_.list_directory(directory);
+      entries = file_system_.list_directory(directory, [&](const PathInfo& entry) {
+        return is_marker(directory, get_file_name(entry.file.path()));
+      });
     } else {
       // The other entries are no input, and may be inaccessible or hung mounts.
       file_system_.report_access(directory);
-      std::set<std::string> names;
-      for (const auto& entry : std::filesystem::directory_iterator(directory))
-        names.insert(entry.path().filename());
-      for (const std::string& name : names) {
-        if (!is_marker_name(name, names)) continue;
+      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+        const std::string name = entry.path().filename();
+        if (!is_marker(directory, name)) continue;
         try {
           entries.push_back(file_system_.get_info(directory + '/' + name));
         } catch (const Error& error) {
@@ -411,6 +448,9 @@ void DeliveryCheck::check_files(Files& files) {
         if (entry.type == FileType::Directory) check_not_staging_name(directory, name);
       }
     }
+    // A wildcard also matches an empty component of an S3 key, which is_selected ignores.
+    if (const std::string name = get_file_name(path); find_final_name(name))
+      markers_[get_parent_path(path)].try_emplace(name, PathInfo{FileType::File, file});
   }
   const std::set<std::string> hashed_extensions = list_hashed_extensions(files);
   for (const auto& [directory, markers] : markers_)
@@ -421,6 +461,7 @@ void DeliveryCheck::check_files(Files& files) {
   }
   check_part_counts(files);
   check_checksum_files(files);
+  check_part_checksums(files);
 }
 
 bool DeliveryCheck::has_success_marker(const std::string& path) {
@@ -520,7 +561,9 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
       const std::optional<std::string> part_name = find_checksummed_name(name);
       if (!part_name || entry.type != FileType::File) continue;
       const std::string path = directory + '/' + *part_name;
-      if (!is_missing(files, path) || has_recompressed_file(files, path)) continue;
+      if (!is_missing(files, path) || has_recompressed_file(files, path) ||
+          file_system_.get_info(path).type == FileType::Directory)
+        continue;
       const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
       // Another tool may name it after the stem, as in ".day.crc".
       const auto next = files.lower_bound(path + '.');
@@ -537,6 +580,39 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
           "the checksum file if the part was removed on purpose, or state the files with --manifest",
           path, name);
     }
+  }
+}
+
+// A copy takes .NAME.crc and _SUCCESS before the parts, so an interrupted one leaves a short part beside
+// both.
+void DeliveryCheck::check_part_checksums(const Files& files) {
+  const bool has_manifest = !spec_.manifest().empty();
+  if (has_manifest && std::ranges::all_of(spec_.manifest(), &ManifestEntry::has_size)) return;
+  for (const auto& [path, file] : files) {
+    const std::string directory = get_parent_path(path);
+    if (!checksummed_directories_.contains(directory)) continue;
+    const std::string name = fmt::format(".{}.crc", get_file_name(path));
+    const auto& markers = markers_.at(directory);
+    const auto marker = markers.find(name);
+    if (is_s3_uri(path) &&
+        (marker == markers.end() || marker->second.file.size() == compute_checksum_file_size(file)))
+      continue;
+    try {
+      const PathInfo entry =
+          marker != markers.end() ? marker->second : file_system_.get_info(directory + '/' + name);
+      if (entry.type != FileType::File || !has_checksum_mismatch(file_system_, file, entry.file)) continue;
+    } catch (const Error& error) {
+      // Access may be limited to the parts, and the reader reports an unreadable one.
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+      continue;
+    }
+    if (is_certainly_excluded(files, path)) continue;
+    throw Error(
+        has_manifest || spec_.expect_files() > 0 ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
+        "{}: the file of {} bytes does not match its checksum file {}, so it is truncated or was "
+        "edited; complete the delivery, remove the checksum file if the part was edited on purpose, or "
+        "state the files and their sizes with --manifest",
+        path, file.size(), name);
   }
 }
 

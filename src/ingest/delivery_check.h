@@ -25,7 +25,9 @@ class DeliveryCheck {
 
   // An absolute input path. No character of its first `literal_size` bytes is special.
   void add_pattern(const std::string& pattern, size_t literal_size);
-  // Spares a second listing of `directory`.
+  // Whether the entry `name` of `directory` is evidence about the input. All patterns must have been added.
+  bool is_marker(const std::string& directory, const std::string& name) const;
+  // Spares a second listing of `directory`. `entries` include all its markers.
   void add_entries(const std::string& directory, std::span<const PathInfo> entries);
   // For a directory that lacks a file which a pattern names.
   void add_directory(const std::string& directory) { list_markers(directory); }
@@ -46,7 +48,7 @@ class DeliveryCheck {
  private:
   using Files = std::map<std::string, ListedFile>;
 
-  // The entries that are hidden or in transit, without the checksum files of existing parts.
+  // May omit a checksum file whose size is that for its existing part.
   const std::map<std::string, PathInfo>& list_markers(const std::string& directory);
   // Whether the patterns would select a file at `path`.
   bool is_selected(const std::string& path) const;
@@ -60,6 +62,7 @@ class DeliveryCheck {
   void check_not_mixed(const Files& files, const std::string& first_path, const std::string& path,
                        std::string_view difference) const;
   void check_checksum_files(const Files& files);
+  void check_part_checksums(const Files& files);
   void check_part_counts(const Files& files) const;
 
   InputFileSystem& file_system_;
@@ -69,6 +72,7 @@ class DeliveryCheck {
   std::set<std::string> literal_paths_;
   std::vector<std::vector<std::string>> glob_patterns_;             // as components
   std::map<std::string, std::map<std::string, PathInfo>> markers_;  // by directory and name
+  std::set<std::string> checksummed_directories_;  // that have a checksum file for a selected path
 };
 
 }  // namespace roundtrip

@@ -22,6 +22,9 @@ constexpr std::array kIcebergMetadataPatterns{"v[0-9]*.metadata.json*", "[0-9]*-
                                               "snap-*.avro", "version-hint.text"};
 // Databricks writes _started_ID before a job's files, and _committed_ID after them.
 constexpr std::string_view kStartedPrefix = "_started_";
+constexpr std::string_view kCommittedPrefix = "_committed_";
+constexpr const char* kIcebergDirectoryName = "metadata";
+constexpr std::array kPaimonDirectoryNames{"snapshot", "manifest", "schema"};
 
 struct TableMarker {
   const char* directory_name;
@@ -56,6 +59,13 @@ std::string get_parent_path(const std::string& path) {
   return is_s3_uri(path) && path == get_s3_bucket_uri(path) ? "" : path.substr(0, path.rfind('/'));
 }
 
+bool is_directory_marker_name(const std::string& name) {
+  return matches_any(name, kUncommittedPatterns) || name.starts_with(kStartedPrefix) ||
+         name.starts_with(kCommittedPrefix) || name == kIcebergDirectoryName ||
+         std::ranges::count(kPaimonDirectoryNames, name) > 0 ||
+         std::ranges::count(kTableMarkers, name, &TableMarker::directory_name) > 0;
+}
+
 void check_not_staging_name(const std::string& directory, const std::string& name) {
   if (matches_any(name, kUncommittedPatterns)) throw_uncommitted(directory, name);
 }
@@ -70,7 +80,7 @@ void DirectoryCheck::check_entries(const std::string& directory, std::span<const
   for (const std::string& name : names) {
     if (matches_any(name, kUncommittedPatterns) ||
         (name.starts_with(kStartedPrefix) &&
-         !names.contains("_committed_" + name.substr(kStartedPrefix.size())))) {
+         !names.contains(std::string(kCommittedPrefix) + name.substr(kStartedPrefix.size())))) {
       throw_uncommitted(directory, name);
     }
   }
@@ -110,22 +120,22 @@ void DirectoryCheck::check_not_table(const std::string& directory) {
   for (const TableMarker& marker : kTableMarkers) {
     if (has_subdirectory(directory, marker.directory_name)) throw_table(directory, marker);
   }
-  if (std::ranges::all_of(std::array{"snapshot", "manifest", "schema"},
+  if (std::ranges::all_of(kPaimonDirectoryNames,
                           [&](const char* name) { return has_subdirectory(directory, name); })) {
     throw_table(directory, {"snapshot", "Paimon"});
   }
-  if (!has_subdirectory(directory, "metadata")) return;
-  std::vector<PathInfo> entries;
+  if (!has_subdirectory(directory, kIcebergDirectoryName)) return;
+  bool is_iceberg_table = false;
   try {
-    entries = file_system_.list_directory(directory + "/metadata");
+    file_system_.list_directory(directory + '/' + kIcebergDirectoryName, [&](const PathInfo& entry) {
+      is_iceberg_table =
+          is_iceberg_table || matches_any(get_file_name(entry.file.path()), kIcebergMetadataPatterns);
+      return false;
+    });
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kInvalidInput) throw;
   }
-  for (const PathInfo& entry : entries) {
-    if (matches_any(get_file_name(entry.file.path()), kIcebergMetadataPatterns)) {
-      throw_table(directory, {"metadata", "Iceberg"});
-    }
-  }
+  if (is_iceberg_table) throw_table(directory, {kIcebergDirectoryName, "Iceberg"});
 }
 
 }  // namespace roundtrip

@@ -16,6 +16,9 @@ inline bool is_hidden_name(std::string_view name) { return name.starts_with('.')
 // Empty for a top-level directory and for a bucket.
 std::string get_parent_path(const std::string& path);
 
+// Whether an entry of this name may mark a table, uncommitted output or a commit.
+bool is_directory_marker_name(const std::string& name);
+
 // Throws kInvalidInput if a writer keeps uncommitted files under `name` in `directory`.
 void check_not_staging_name(const std::string& directory, const std::string& name);
 
@@ -24,7 +27,8 @@ class DirectoryCheck {
  public:
   explicit DirectoryCheck(InputFileSystem& file_system) : file_system_(file_system) {}
 
-  // For a directory that files are selected from, even if it has none yet.
+  // For a directory that files are selected from, even if it has none yet. `entries` include all that satisfy
+  // is_directory_marker_name.
   void check_entries(const std::string& directory, std::span<const PathInfo> entries);
   // A path or a glob may start below the root of a table, so each file's ancestors are checked.
   void check_ancestors(const std::string& file_path);

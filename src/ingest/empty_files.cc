@@ -94,9 +94,10 @@ void reduce_manifest(InputSpec& spec) {
   const std::set<uint64_t> repeated_sizes = list_repeated_sizes(spec);
   std::map<uint64_t, size_t> kept_counts;  // by size
   google::protobuf::RepeatedPtrField<ManifestEntry> entries;
+  size_t sizeless_count = 0;
   for (const ManifestEntry& entry : spec.manifest()) {
     if ((entry.has_size() && repeated_sizes.contains(entry.size()) && ++kept_counts[entry.size()] <= 2) ||
-        find_final_name(entry.name()) || entries.empty())
+        (!entry.has_size() && ++sizeless_count == 1) || find_final_name(entry.name()) || entries.empty())
       *entries.Add() = entry;
   }
   spec.mutable_manifest()->Swap(&entries);

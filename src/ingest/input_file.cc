@@ -140,18 +140,20 @@ PathInfo InputFileSystem::get_info(const std::string& path) {
   return info;
 }
 
-std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path) {
+std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path,
+                                                      const EntryPredicate& should_keep) {
   report_access(path);
   std::vector<PathInfo> entries;
   if (is_s3_uri(path)) {
-    entries = get_s3_client(path).list_directory(path, [&] { report_access(path); });
+    entries = get_s3_client(path).list_directory(path, should_keep, [&] { report_access(path); });
     remove_directory_markers(entries);
     return entries;
   }
   // Arrow's local listing omits dangling symbolic links, which would shrink the input silently.
   try {
-    for (const auto& entry : std::filesystem::directory_iterator(path))
-      entries.push_back(get_info(entry.path()));
+    for (const auto& entry : std::filesystem::directory_iterator(path)) {
+      if (PathInfo info = get_info(entry.path()); should_keep(info)) entries.push_back(std::move(info));
+    }
   } catch (const std::filesystem::filesystem_error& error) {
     throw Error(classify_error_number(error.code().value()), "{}: cannot list the directory: {}", path,
                 error.code().message());

@@ -48,6 +48,8 @@ struct PathInfo {
   ListedFile file;  // size and modified_ns are set for a regular file
 };
 
+using EntryPredicate = std::function<bool(const PathInfo&)>;
+
 class S3InputClient;
 
 // Paths are absolute or s3:// URIs. Holds one connection per bucket. Not thread-safe.
@@ -65,8 +67,9 @@ class InputFileSystem {
   // empty. A `path` that ends with a slash is never a file.
   PathInfo get_info(const std::string& path);
   // A dangling symbolic link is listed as NotFound. In S3, a slash at the end of `path` follows an empty
-  // name, as in the directory "a/" of the key "a//b".
-  std::vector<PathInfo> list_directory(const std::string& path);
+  // name, as in the directory "a/" of the key "a//b". Only the entries that satisfy `should_keep` are held in
+  // memory; if it keeps a file, it must keep a directory of the same path.
+  std::vector<PathInfo> list_directory(const std::string& path, const EntryPredicate& should_keep);
   // Throws kInvalidInput for a protected path, as does find_version.
   std::shared_ptr<arrow::io::RandomAccessFile> open_file(const ListedFile& file);
   // The current size, modification time and change token; absent unless `path` is a regular file. Opens the

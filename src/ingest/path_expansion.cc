@@ -2,6 +2,8 @@
 
 #include <arrow/util/utf8.h>
 
+#include <variant>
+
 #include "base/error.h"
 #include "base/s3_uri.h"
 #include "ingest/delivery_check.h"
@@ -65,6 +67,9 @@ SplitPattern unescape_prefix(const std::string& pattern, size_t literal_size) {
   return {prefix + pattern.substr(begin), prefix.size()};
 }
 
+// An existing path, or a glob.
+using ResolvedPattern = std::variant<PathInfo, SplitPattern>;
+
 // Collects the regular files that paths denote.
 class PathExpander {
  public:
@@ -75,20 +80,26 @@ class PathExpander {
         checks_directories_(checks_directories),
         limit_check_(coordinator_memory_bytes) {}
 
-  // Returns the number of files that `pattern` denotes. A path that exists is never read as a glob, and
-  // neither are the first `literal_size` bytes.
-  size_t add_pattern(const std::string& pattern, size_t literal_size) {
-    if (const std::optional<size_t> file_count = try_add_literal_path(pattern)) return *file_count;
+  // A path that exists is never read as a glob, and neither are the first `literal_size` bytes.
+  ResolvedPattern add_pattern(const std::string& pattern, size_t literal_size) {
+    if (std::optional<PathInfo> info = try_add_literal_path(pattern)) return *std::move(info);
     SplitPattern unescaped = unescape_prefix(pattern, literal_size);
     if (unescaped.pattern != pattern) {
-      if (const std::optional<size_t> file_count = try_add_literal_path(unescaped.pattern))
-        return *file_count;
+      if (std::optional<PathInfo> info = try_add_literal_path(unescaped.pattern)) return *std::move(info);
     }
     // As in a shell, a glob that ends with a slash matches only directories.
     if (unescaped.pattern.ends_with('/') && unescaped.literal_size < unescaped.pattern.size())
       unescaped.pattern += '*';
     delivery_check_.add_pattern(unescaped.pattern, unescaped.literal_size);
-    return add_glob(remove_trailing_slashes(unescaped.pattern), unescaped.literal_size, 0);
+    return unescaped;
+  }
+
+  // Returns the number of files that `pattern` denotes. All patterns must have been added, since they decide
+  // which entries of a directory are markers.
+  size_t expand_pattern(const ResolvedPattern& pattern) {
+    if (const auto* info = std::get_if<PathInfo>(&pattern)) return add_path(*info, 0);
+    const auto& glob = std::get<SplitPattern>(pattern);
+    return add_glob(remove_trailing_slashes(glob.pattern), glob.literal_size, 0);
   }
 
   std::map<std::string, ListedFile> take_files() {
@@ -97,13 +108,24 @@ class PathExpander {
   }
 
  private:
-  std::optional<size_t> try_add_literal_path(const std::string& pattern) {
+  std::optional<PathInfo> try_add_literal_path(const std::string& pattern) {
     const std::string path = remove_trailing_slashes(pattern);
     PathInfo info = file_system_.get_info(is_s3_uri(path) && path != pattern ? path + "/" : path);
     info.file.set_path(path);
     if (info.type == FileType::NotFound) return std::nullopt;
     delivery_check_.add_pattern(path, path.size());
-    return add_path(info, 0);
+    return info;
+  }
+
+  // Checks the markers of `directory`, and returns them with the entries that satisfy `is_candidate`.
+  std::vector<PathInfo> list_checked_entries(const std::string& directory,
+                                             const EntryPredicate& is_candidate) {
+    std::vector<PathInfo> entries = file_system_.list_directory(directory, [&](const PathInfo& entry) {
+      return is_candidate(entry) || delivery_check_.is_marker(directory, get_file_name(entry.file.path()));
+    });
+    if (checks_directories_) directory_check_.check_entries(directory, entries);
+    delivery_check_.add_entries(directory, entries);
+    return entries;
   }
 
   // The first `literal_size` bytes of `pattern` are already expanded.
@@ -132,10 +154,13 @@ class PathExpander {
     }
     check_depth(directory, depth);
     const std::string directory_path = directory == "/" ? directory : pattern.substr(0, name_begin - 1);
-    const std::vector<PathInfo> entries = file_system_.list_directory(directory_path);
+    const std::vector<PathInfo> entries = list_checked_entries(directory_path, [&](const PathInfo& entry) {
+      const std::string name = get_file_name(entry.file.path());
+      return name == name_pattern ||
+             ((name_end == pattern.size() || entry.type != FileType::File) &&
+              (!is_hidden_name(name) || is_hidden_name(name_pattern)) && matches_glob(name_pattern, name));
+    });
     size_t file_count = 0;
-    if (checks_directories_) directory_check_.check_entries(directory_path, entries);
-    delivery_check_.add_entries(directory_path, entries);
     if (is_recursive && name_end < pattern.size()) {
       file_count += add_glob(directory + pattern.substr(name_end + 1), directory.size(), depth);
     }
@@ -179,12 +204,12 @@ class PathExpander {
     }
     check_depth(path, depth);
     if (!is_s3_uri(path)) protected_path_check_.check_path(path);
-    const std::vector<PathInfo> entries = file_system_.list_directory(path);
-    if (checks_directories_) directory_check_.check_entries(path, entries);
-    delivery_check_.add_entries(path, entries);
+    const auto is_visible = [](const PathInfo& entry) {
+      return !is_hidden_name(get_file_name(entry.file.path()));
+    };
     size_t file_count = 0;
-    for (const PathInfo& entry : entries) {
-      if (!is_hidden_name(get_file_name(entry.file.path()))) file_count += add_path(entry, depth + 1);
+    for (const PathInfo& entry : list_checked_entries(path, is_visible)) {
+      if (is_visible(entry)) file_count += add_path(entry, depth + 1);
     }
     return file_count;
   }
@@ -207,14 +232,20 @@ std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_syste
   arrow::util::InitializeUTF8();
   DeliveryCheck delivery_check(file_system, spec);
   PathExpander expander(file_system, delivery_check, !accepts_unfinished_delivery, coordinator_memory_bytes);
-  std::string problem;
+  const auto get_pattern = [&](const std::string& path) {
+    return is_s3_uri(path) ? path : std::filesystem::absolute(base_directory / path).string();
+  };
+  std::vector<ResolvedPattern> patterns;
   for (const std::string& path : spec.paths()) {
-    const std::string pattern =
-        is_s3_uri(path) ? path : std::filesystem::absolute(base_directory / path).string();
-    if (expander.add_pattern(pattern, pattern.size() - path.size()) == 0 && !spec.node_local() &&
-        problem.empty()) {
+    const std::string pattern = get_pattern(path);
+    patterns.push_back(expander.add_pattern(pattern, pattern.size() - path.size()));
+  }
+  std::string problem;
+  for (int index = 0; index < spec.paths_size(); ++index) {
+    const std::string& path = spec.paths(index);
+    if (expander.expand_pattern(patterns[index]) == 0 && !spec.node_local() && problem.empty()) {
       problem = fmt::format("{}: {}", path,
-                            file_system.get_info(pattern).type == FileType::Directory
+                            file_system.get_info(get_pattern(path)).type == FileType::Directory
                                 ? "the directory contains no input file"
                                 : "no such file or directory");
     }

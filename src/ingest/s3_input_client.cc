@@ -237,6 +237,7 @@ bool S3InputClient::has_directory(const std::string& directory) const {
 }
 
 std::vector<PathInfo> S3InputClient::list_directory(const std::string& directory,
+                                                    const EntryPredicate& should_keep,
                                                     const std::function<void()>& on_page) const {
   const std::string prefix = directory + '/';
   std::vector<PathInfo> all_entries;
@@ -244,7 +245,7 @@ std::vector<PathInfo> S3InputClient::list_directory(const std::string& directory
     on_page();
     for (PathInfo& entry : entries) {
       // An object with the key of the prefix marks the directory.
-      if (entry.type == FileType::File ? entry.file.path() != prefix : entry.file.path() != directory)
+      if (entry.file.path() != (entry.type == FileType::File ? prefix : directory) && should_keep(entry))
         all_entries.push_back(std::move(entry));
     }
     return true;

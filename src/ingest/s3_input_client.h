@@ -30,7 +30,7 @@ class S3InputClient {
   // From a listing, whose ETags differ from those of a HEAD request on some servers.
   std::optional<ListedFile> find_listed_object(const std::string& path) const;
   bool has_directory(const std::string& directory) const;
-  std::vector<PathInfo> list_directory(const std::string& directory,
+  std::vector<PathInfo> list_directory(const std::string& directory, const EntryPredicate& should_keep,
                                        const std::function<void()>& on_page) const;
   // All reads return one version: that of the last find_object, if it was for this path. Otherwise they fail
   // with a transient error.

@@ -147,6 +147,22 @@ def test_large_commit_markers_are_checked_on_the_smallest_node(program, tmp_path
         check_peak_memory(program, cluster, 128)
 
 
+def test_unselected_directory_entries_take_no_memory(program, tmp_path):
+    """Each kind of entry has 70 MB of paths. Hard links spare the inodes."""
+    directory = tmp_path.joinpath("input", *["d" * 250] * 13)
+    directory.mkdir(parents=True)
+    (directory / "today.csv").write_text("source,target\n1,2\n2,1\n")
+    for kind, name_format in enumerate(("{}.csv", ".{}.csv.crc", "{}.csv.part", "_{}")):
+        (target := tmp_path / f"empty-{kind}").touch()
+        for index in range(20_000):
+            (directory / name_format.format(f"{index:0200}")).hardlink_to(target)
+    with start_cluster(program, tmp_path / "cluster", 128) as cluster:
+        for index, pattern in enumerate(("today.csv", "today*.csv", "**/today.csv")):
+            status = cluster.client.submit_job(f"night-{index}", directory / pattern, wait=True)
+            assert status["cycle_count"] == 1
+        check_peak_memory(program, cluster, 128)
+
+
 def test_default_pages_of_duckdb_are_read_on_the_smallest_node(program, tmp_path):
     """DuckDB writes each column of a row group as one page: here 8 MB for an ID."""
     account_count, path = 60_000, tmp_path / "duckdb.parquet"

@@ -56,6 +56,21 @@ def format_large_object(account):
     return gzip.compress(rows.encode(), compresslevel=0, mtime=0)
 
 
+def test_truncated_part_beside_its_checksum_file_is_refused(jobs, server):
+    """The checksum file has two chunks of 512 bytes."""
+    server.objects = {"in/.a.csv.crc": b"crc\0\0\0\2\0" + bytes(8), "in/_SUCCESS": b""}
+    for path in (PREFIX, f"{PREFIX}/a.csv", f"{PREFIX}/*.csv"):
+        server.objects["in/a.csv"] = CYCLE_ROWS
+        assert "does not match its checksum file" in jobs.expect_rejection(path)
+        server.objects["in/a.csv"] += b"2,1\n" * 150
+        assert jobs.run_job(path)["cycle_count"] == 1
+
+
+def test_file_in_transit_below_an_empty_name_is_refused(jobs, server):
+    server.objects = {"in//a.csv.part": CYCLE_ROWS}
+    assert "still being written" in jobs.expect_rejection(f"{PREFIX}/*/*.part")
+
+
 def test_empty_page_hides_no_directory(jobs, server):
     server.objects = {
         "in/day=1/x/a.csv": b"source,target\n1,2\n",

@@ -6,6 +6,7 @@
 #include <boost/crc.hpp>
 #include <boost/endian/buffers.hpp>
 
+#include "ingest/empty_files.h"
 #include "ingest/input_spec.h"
 #include "unit/ingest/table_fixture.h"
 #include "unit/ingest/text_fixture.h"
@@ -17,6 +18,30 @@ using testing::HasSubstr;
 
 constexpr const char* kFirstPart = "src,dst\n1,2\n";
 constexpr const char* kSecondPart = "src,dst\n2,1\n";
+
+// The content of Hadoop's .NAME.crc.
+std::string encode_checksums(std::string_view content, uint32_t chunk_bytes = 512) {
+  std::string bytes("crc\0", 4);
+  const auto append_field = [&](uint32_t value) {
+    const boost::endian::big_uint32_buf_t field(value);
+    bytes.append(field.data(), field.data() + sizeof(value));
+  };
+  append_field(chunk_bytes);
+  for (size_t offset = 0; offset < content.size(); offset += chunk_bytes) {
+    const std::string_view chunk = content.substr(offset, chunk_bytes);
+    boost::crc_32_type checksum;
+    checksum.process_bytes(chunk.data(), chunk.size());
+    append_field(checksum.checksum());
+  }
+  return bytes;
+}
+
+// 1,208 bytes. Each row has four.
+std::string make_long_part() {
+  std::string content = "src,dst\n";
+  for (int index = 0; index < 300; ++index) content += "2,1\n";
+  return content;
+}
 
 class DeliveryCheckTest : public TableFixture {
  protected:
@@ -300,11 +325,7 @@ TEST_F(DeliveryCheckTest, TellsAHashSuffixFromATemporaryName) {
 
 TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   const auto write_part = [&](const std::string& name, std::string_view content) {
-    boost::crc_32_type checksum;
-    checksum.process_bytes(content.data(), content.size());
-    const boost::endian::big_uint32_buf_t bytes(checksum.checksum());
-    write_file("in/." + name + ".crc",
-               std::string("crc\0\0\0\2\0", 8) + std::string(bytes.data(), bytes.data() + 4));
+    write_file("in/." + name + ".crc", encode_checksums(content));
     return std::filesystem::path(write_file("in/" + name, content));
   };
   write_part("a.csv", kFirstPart);
@@ -327,6 +348,70 @@ TEST_F(DeliveryCheckTest, ChecksumFileAnnouncesItsPart) {
   EXPECT_EQ(list_path("in").files_size(), 3);
   write_file("in/.c.csv.crc", "1c291ca3\n");
   expect_refusal("c.csv: the file is missing");
+}
+
+TEST_F(DeliveryCheckTest, RefusesAPartThatDoesNotMatchItsChecksumFile) {
+  const std::string content = make_long_part();
+  write_file("in/a.csv", kFirstPart);
+  write_file("in/_SUCCESS", "");
+  for (const uint32_t chunk_bytes : {512, 100, 4096}) {
+    write_file("in/.b.csv.crc", encode_checksums(content, chunk_bytes));
+    for (const char* path : {"in", "in/*.csv", "in/b.csv", "*/b.csv", "**/b*"}) {
+      SCOPED_TRACE(fmt::format("{} with chunks of {} bytes", path, chunk_bytes));
+      write_file("in/b.csv", content);
+      EXPECT_NO_THROW(list_path(path));
+      for (const size_t size : {0, 512, 1204, 1212, 2416}) {
+        write_file("in/b.csv", (content + content).substr(0, size));
+        expect_refusal("does not match its checksum file .b.csv.crc", path);
+      }
+    }
+    for (const char* path : {"in/a.csv", "in/a*"}) EXPECT_EQ(list_path(path).files_size(), 1);
+  }
+}
+
+TEST_F(DeliveryCheckTest, IgnoresAChecksumFileOfAnotherFormat) {
+  write_file("in/a.csv", make_long_part());
+  for (const std::string& content : {std::string(), std::string("1c291ca3\n"),
+                                     std::string("crc32 1c291ca3\n"), std::string("crc\0\0\0\0\0", 8)}) {
+    write_file("in/.a.csv.crc", content);
+    EXPECT_EQ(list_path("in").files_size(), 1);
+  }
+  write_file("in/b/c.csv", kFirstPart);
+  write_file("in/.b.crc", encode_checksums(kFirstPart));
+  EXPECT_EQ(list_path("in").files_size(), 2);
+}
+
+TEST_F(DeliveryCheckTest, OnlyStatedSizesOrAFilterOverrideAChecksumFile) {
+  write_file("in/date=2026-01-02/a.csv", kFirstPart);
+  write_file("in/date=2026-01-01/b.csv", kSecondPart);
+  write_file("in/date=2026-01-01/.b.csv.crc", encode_checksums(make_long_part()));
+  const auto expect_wait = [&] {
+    EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "does not match"));
+    spec.Clear();
+  };
+  spec.set_expect_files(2);
+  expect_wait();
+  parse_manifest("12 a.csv\nb.csv\n", spec);
+  reduce_manifest(spec);
+  expect_wait();
+  parse_manifest("12 a.csv\n12 b.csv\n", spec);
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+  spec.Clear();
+  spec.set_since("2026-01-02");
+  EXPECT_NO_THROW(list_path("in"));
+}
+
+TEST_F(DeliveryCheckTest, KeepsTheMarkersOfALaterPattern) {
+  write_file("in/a.csv", kFirstPart);
+  write_file("in/b1.csv", kSecondPart);
+  spec.add_paths("in/a*");
+  for (const auto& [name, message] : {std::pair("in/.b2.csv.crc", "b2.csv: the file is missing"),
+                                      std::pair("in/.b1.csv.crc", "does not match"),
+                                      std::pair("in/b2.csv.part", "b2.csv is still being written")}) {
+    write_file(name, encode_checksums(make_long_part()));
+    EXPECT_THAT([&] { list_path("in/b*.csv"); }, throws_bad_input(message));
+    remove_path(name);
+  }
 }
 
 TEST_F(DeliveryCheckTest, EmptyPartOfAFinishedWriterMayBeDeleted) {
