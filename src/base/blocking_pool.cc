@@ -29,6 +29,12 @@ void BlockingPool::submit_job(std::function<void()> job) {
   job_queued_.notify_one();
 }
 
+bool BlockingPool::is_blocked(std::chrono::milliseconds timeout) const {
+  const std::lock_guard lock(mutex_);
+  return running_job_count_ == thread_count_max_ &&
+         std::chrono::steady_clock::now() > last_start_time_ + timeout;
+}
+
 void BlockingPool::serve_jobs() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -38,10 +44,13 @@ void BlockingPool::serve_jobs() {
     if (is_stopping_) return;
     std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();
+    ++running_job_count_;
+    last_start_time_ = std::chrono::steady_clock::now();
     lock.unlock();
     job();
     job = nullptr;
     lock.lock();
+    --running_job_count_;
   }
 }
 

@@ -2,6 +2,7 @@
 // so an idle node has few.
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -24,16 +25,20 @@ class BlockingPool {
   // `job` must not throw. The caller bounds the number of queued jobs. If the operating system refuses a
   // further thread, the job waits for a running one.
   void submit_job(std::function<void()> job);
+  // Whether every thread that the pool may have has been in its present job for longer than `timeout`.
+  bool is_blocked(std::chrono::milliseconds timeout) const;
 
  private:
   std::optional<Error> try_start_thread();
   void serve_jobs();
 
   const unsigned thread_count_max_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable job_queued_;
   std::deque<std::function<void()>> jobs_;
   size_t idle_thread_count_ = 0;
+  size_t running_job_count_ = 0;
+  std::chrono::steady_clock::time_point last_start_time_;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -105,7 +105,7 @@ const NodeInfo& Node::get_info() const { return state_->services.info; }
 NodeLoad Node::get_load() const { return state_->services.measure_load(); }
 bool Node::is_ready() const {
   const NodeServices& services = state_->services;
-  return services.link.find_route().has_value() && services.disk_health.get_fault().empty() &&
+  return services.link.find_route().has_value() && services.get_disk_fault().empty() &&
          !services.is_metadata_fault_reported && services.get_metadata_fault().empty();
 }
 bool Node::is_coordinator() const {

@@ -42,6 +42,7 @@ class BlobService {
 
   // Discards the unfinished copies that are fenced or have been idle for long.
   void discard_abandoned_uploads();
+  bool are_reads_blocked(std::chrono::milliseconds timeout) const { return read_pool_.is_blocked(timeout); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -29,6 +29,8 @@ struct BlobStoreOptions {
   std::chrono::milliseconds read_hedge_delay{100};
   // An operation fails with kUnavailable after this long without progress from any node.
   std::chrono::milliseconds stall_timeout{60000};
+  // The disk hangs if reads have held all of their threads for this long.
+  std::chrono::milliseconds read_hang_timeout{15000};
   unsigned disk_thread_count_max = 8;  // started on demand
 };
 
@@ -60,6 +62,9 @@ class BlobStore : public BlobSource {
 
   // LocalStore::fence_and_delete, and also frees the unfinished copies of writers that died.
   void fence_and_delete(const std::string& prefix);
+
+  // The cause if hung files keep this node from reading any of its copies, and otherwise empty.
+  std::string get_read_fault() const;
 
  private:
   struct State;

@@ -73,7 +73,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   Heartbeat heartbeat;
   *heartbeat.mutable_info() = services_.info;
   *heartbeat.mutable_load() = services_.measure_load();
-  heartbeat.set_disk_fault(services_.disk_health.get_fault());
+  heartbeat.set_disk_fault(services_.get_disk_fault());
   heartbeat.set_metadata_fault(services_.get_metadata_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
   *heartbeat.mutable_inventory() = inventory_reporter_.make_update(

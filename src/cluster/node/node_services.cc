@@ -100,6 +100,11 @@ void NodeServices::cancel_attempt(const std::string& attempt_id) {
   tasks.end_run(attempt_id);
 }
 
+std::string NodeServices::get_disk_fault() const {
+  const std::string fault = disk_health.get_fault();
+  return fault.empty() ? blobs.get_read_fault() : fault;
+}
+
 NodeLoad NodeServices::measure_load() {
   NodeLoad load;
   measure_process(load);

@@ -25,6 +25,8 @@ class NodeServices {
   // Stops the workers of an attempt or the tasks of a run. Does not block.
   void cancel_attempt(const std::string& attempt_id);
   NodeLoad measure_load();
+  // Empty unless the data disk has failed or hangs.
+  std::string get_disk_fault() const;
 
   const Address address;
   LocalStore local_store;

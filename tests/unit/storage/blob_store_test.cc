@@ -339,6 +339,24 @@ TEST_F(BlobStoreTest, ReadOfAnAttemptIsHedgedPastTheNodesOwnHungDisk) {
   EXPECT_EQ(as_text(read.get()), make_contents(blob.id(), blob.size()));
 }
 
+TEST_F(BlobStoreTest, ReportsAFaultWhileHungReadsHoldAllThreads) {
+  BlobRef blob = write_blob(kSmallBytes, {0, 1});
+  blob.clear_replicas();
+  blob.add_replicas(nodes[0].address);
+  options.read_hang_timeout = 10ms;
+  options.disk_thread_count_max = 1;
+  restart(0);
+  EXPECT_EQ(nodes[0].store->get_read_fault(), "");
+  nodes[0].disk.set_paused(true);
+  auto read = std::async(std::launch::async, [&] { return is_readable(2, blob); });
+  while (nodes[0].store->get_read_fault().empty() && read.wait_for(1ms) != std::future_status::ready)
+    continue;
+  EXPECT_THAT(nodes[0].store->get_read_fault(), testing::HasSubstr("hangs"));
+  nodes[0].disk.set_paused(false);
+  EXPECT_TRUE(read.get());
+  while (!nodes[0].store->get_read_fault().empty()) std::this_thread::sleep_for(1ms);
+}
+
 TEST_F(BlobStoreTest, ReadOfTheOnlyCopyFromAHungDiskTimesOut) {
   BlobRef blob = write_blob(kSmallBytes, {0, 1});
   blob.clear_replicas();

@@ -1,0 +1,13 @@
+# One hung blob file took all of a node's read threads
+
+**Found by** a model that tested the core. Each read of a FIFO in a copy's place kept a thread. The node stayed `up` but served none of its copies, so with
+one other node down a complete job was unreadable, and blobs stayed under-replicated (F4, F7).
+
+**Cause.** The hedge hid the hang from readers, and the disk probe uses its own file.
+
+**Fix.** A node whose read threads have all been held for 15 s reports a disk fault, so it is down and its copies are replaced. A node that starts on such a file
+does not come up, as with any hung disk.
+
+**Rejected.** Refusing reads of a blob while an earlier one is pending. Four reads can start before the first is overdue, and a short limit fails reads on a slow disk.
+
+**Test.** `BlobStoreTest.ReportsAFaultWhileHungReadsHoldAllThreads`.
