@@ -43,6 +43,21 @@ TEST(StrategyPlannerTest, ComparesTheStrategiesAtManyPartitionsToo) {
   EXPECT_EQ(select(40'000'000'000, uint64_t{500} << 20, 50e6), STRATEGY_DFS);
 }
 
+TEST(StrategyPlannerTest, SelectsJoinIfTwoReplicasLeaveNoRoomForAWorker) {
+  const auto select = [](uint64_t hub_bytes) {
+    JobSpec spec;
+    spec.set_max_length(6);
+    PartitionResult graph;
+    graph.mutable_layout()->set_edge_count(300'000'000);
+    graph.mutable_layout()->set_partition_count(22);
+    graph.mutable_layout()->set_cut_edge_share(0.25);
+    graph.add_pieces()->set_memory_bytes(hub_bytes);
+    return select_strategy(spec, graph, {22, 2, uint64_t{4} << 30}, {1, 40e6}).strategy();
+  };
+  EXPECT_EQ(select(1 << 20), STRATEGY_DFS);
+  EXPECT_EQ(select(uint64_t{3} << 30), STRATEGY_JOIN);
+}
+
 TEST(StrategyPlannerTest, KeepsItsChoiceThroughAFailover) {
   SimulatedCluster cluster(6);
   JobClient job(cluster);

@@ -106,7 +106,8 @@ StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph
   if (join_seconds <
       kDfsSearchSecondsMin + kDfsOverheadTaskCount * estimate_task_overhead_seconds(partition_count)) {
     reason += "; the search is short, and join needs fewer round trips";
-  } else if (plan_workers(graph, cluster, partition_count).worker_count < join_slots.worker_count) {
+  } else if (plan_workers(graph, cluster, partition_count).worker_count <
+             std::max(join_slots.worker_count, 1U)) {
     reason += "; the nodes have too little memory for the message buffers of dfs";
   } else if (dfs_seconds < join_seconds) {
     choice.set_strategy(STRATEGY_DFS);
