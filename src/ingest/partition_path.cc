@@ -215,6 +215,16 @@ void apply_table_period(DirectoryTime& time, uint32_t period_seconds) {
   if (period.duration < stated_duration ? !time.has_open_period
                                         : is_within_day && period_seconds >= kDaySeconds)
     return;
+  // A name that states a date and an hour, unlike a timestamp, confines the rows to that date, and a minute
+  // to that hour unless the directories are further apart.
+  const bool has_offset = time.text.find_first_of("+-Z", time.text.find_first_of(" T")) != std::string::npos;
+  if (!time.has_open_period && !has_offset && stated_duration > 0 && period_seconds < kDaySeconds &&
+      stated_duration <= kHourSeconds * kSecondNanoseconds) {
+    const int64_t unit_seconds = period_seconds <= kHourSeconds ? kHourSeconds : kDaySeconds;
+    const int64_t start_seconds = std::llround(period.begin.value / kSecondNanoseconds);
+    const int64_t elapsed_seconds = (start_seconds % unit_seconds + unit_seconds) % unit_seconds;
+    period.duration = std::min(period.duration, (unit_seconds - elapsed_seconds) * kSecondNanoseconds);
+  }
   if (!time.interval->begin.is_iso_8601) {
     time.calendar_period = period;
     return;

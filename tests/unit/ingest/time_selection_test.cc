@@ -286,6 +286,38 @@ TEST_F(TimeSelectionTest, RefusesABoundInsideAnyPeriodOfATable) {
   }
 }
 
+TEST_F(TimeSelectionTest, PeriodOfAnHourDirectoryEndsWithItsDate) {
+  for (const std::string format :
+       {"dt=2026-01-0{}/hour={:02}", "dt=2026-01-0{}/hour={}/minute=30", "year=2026/month=1/day={}/hour={}",
+        "dt=2026-01-0{}T{:02}", "dt=2026010{}{:02}"}) {
+    for (const std::vector<int>& hours : {std::vector{9, 17}, {6, 18}, {1, 5, 9, 13, 17, 21}}) {
+      SCOPED_TRACE(fmt::format("{} from hour {}", format, hours[0]));
+      remove_path("in");
+      for (const int day : {5, 6, 7}) {
+        for (const int hour : hours) {
+          write_file("in/" + fmt::format(fmt::runtime(format), day, hour) + "/a.csv",
+                     fmt::format("src,dst\n{},{}\n", day, hour + 100));
+        }
+      }
+      const bool is_numeric = format == "dt=2026010{}{:02}";
+      spec.set_since(is_numeric ? "2026010600" : "2026-01-06");
+      spec.set_until(is_numeric ? "2026010700" : "2026-01-07");
+      EdgeSet expected_edges;
+      for (const int hour : hours) expected_edges.emplace("6", std::to_string(hour + 100));
+      EXPECT_EQ(ingest_files().edges, expected_edges);
+      spec.set_since(is_numeric ? "2026010622" : "2026-01-06T22:00:00");
+      expect_refusal("inside the directory's period");
+    }
+  }
+}
+
+TEST_F(TimeSelectionTest, PeriodOfAMinuteDirectoryEndsWithItsHour) {
+  write_file("in/dt=2026-01-05/hour=9/minute=45/a.csv", "src,dst\n1,2\n");
+  write_file("in/dt=2026-01-05/hour=10/minute=15/a.csv", "src,dst\n2,3\n");
+  spec.set_since("2026-01-05T10:00:00");
+  EXPECT_EQ(ingest_files().edges, (EdgeSet{{"2", "3"}}));
+}
+
 TEST_F(TimeSelectionTest, KeyStatesThePeriodOfASingleDirectory) {
   spec.set_since("2026-06-03");
   for (const char* key : {"week", "month", "quarter_start"}) {
