@@ -695,10 +695,16 @@ void DeliveryCheck::check_part_counts(const Files& files) const {
     const std::multiset<uint64_t>& all_numbers = numbers_by_name.at(get_name_key(key));
     if (all_numbers.size() == count && std::ranges::adjacent_find(all_numbers) == all_numbers.end()) continue;
     // Padded names usually count from 0, and others from 1.
-    uint64_t number =
+    const uint64_t first_number =
         parts.numbers.contains(count) || (parts.width == 1 && !parts.numbers.contains(0)) ? 1 : 0;
-    while (parts.numbers.contains(number)) ++number;
-    check_not_missing(files, fmt::format("{}{:0{}}{}", prefix, number, parts.width, parts.suffix),
+    const auto format_path = [&](uint64_t number) {
+      return fmt::format("{}{:0{}}{}", prefix, number, parts.width, parts.suffix);
+    };
+    // An empty part that is named like a marker is not in `parts`.
+    uint64_t number = first_number;
+    while (parts.numbers.contains(number) || files.contains(format_path(number))) ++number;
+    if (number - first_number >= count) continue;
+    check_not_missing(files, format_path(number),
                       fmt::format("the names of the other parts state that there are {}", count));
   }
 }

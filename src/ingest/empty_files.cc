@@ -8,6 +8,7 @@
 #include "ingest/field_text.h"
 #include "ingest/file_format.h"
 #include "ingest/input_stream.h"
+#include "ingest/part_names.h"
 #include "ingest/row_reader.h"
 
 namespace roundtrip {
@@ -84,7 +85,9 @@ bool is_data_file_name(const std::filesystem::path& name, const std::set<std::st
   const auto is_signal = [&](std::string_view text) {
     return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
   };
-  const std::string extension = name.extension();
+  // The point in "out.csv-00001-of-00003" starts no extension.
+  const std::optional<PartName> part = try_parse_part_name(name.native());
+  const std::string extension = part && part->suffix.find('.') == part->suffix.npos ? "" : name.extension();
   if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
   return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||
          get_file_format(name.native()) != FileFormat::kText;

@@ -533,6 +533,28 @@ TEST_F(DeliveryCheckTest, EmptyMarkerIsNoPart) {
   EXPECT_EQ(ingest_files().edges.size(), 2);
 }
 
+TEST_F(DeliveryCheckTest, EmptyPartHidesNoMissingOne) {
+  for (const char* format :
+       {"in/out.csv-0000{}-of-00003", "in/v1.out-0000{}-of-00003_eur", "in/tx-0000{}-of-00003_complete"}) {
+    SCOPED_TRACE(format);
+    remove_path("in");
+    const auto get_path = [&](int number) { return fmt::format(fmt::runtime(format), number); };
+    write_file(get_path(0), "1,2\n");
+    write_file(get_path(1), "");
+    expect_refusal(get_path(2) + ": the file is missing");
+    write_file(get_path(2), "2,1\n");
+    EXPECT_EQ(ingest_files().edges.size(), 2);
+  }
+}
+
+TEST_F(DeliveryCheckTest, PointBeforeThePartNumberStartsNoExtension) {
+  write_file("in/out.csv-00001-of-00002", "1,2\n");
+  write_file("in/out.csv-00002-of-00002", "");
+  EXPECT_EQ(ingest_files().edges.size(), 1);
+  write_file("in/out.csv-00001-of-00002", kFirstPart);
+  expect_refusal("the file is empty");
+}
+
 TEST_F(DeliveryCheckTest, PartNamesHaveAnyLetterCase) {
   for (const char* format :
        {"TX_PART_{}_OF_3.CSV", "TX-{}-OF-3.CSV", "PART{}OF3.CSV", "Tx {} Of 3.csv", "BANK.TX.{}.OF.3"}) {
