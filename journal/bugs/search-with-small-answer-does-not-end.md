@@ -45,7 +45,10 @@ start vertex: the first job above, upgraded after 20 seconds, took over 300 CPU 
 
 **Open.** The kernel's behavior remains where the path search is abandoned: if such hubs also have tens of millions of cycles from one
 start vertex, or if many paths end at length k. A tree of small hubs that is deeper than k / 2 is of the second kind. `dfs` then still takes
-several times as long as `join`, since its batches share walks through each other's start vertices.
+several times as long as `join`, since its batches share walks through each other's start vertices. It is also abandoned if
+[a hub's reduced row exceeds its memory](reduced-rows-exceed-the-memory-of-a-frame.md).
 
 **Tests.** `tests/unit/search/path_search_test.cc` compares with brute force and counts slices and bytes. `tests/cluster/test_search_work.py`
-compares CPU times. `test_known_issues.py` has the open case.
+compares CPU times. `SlowJoinTest` guards the first failed try. The test that was meant to do so passed without that fix, as a model that
+tested the core showed: other code had tried the path search before the join, and whether the join deferred anything depended on timing.
+`SlowJoinTest` calls the join directly, and delays its first block by five times the time before it. `test_known_issues.py` has the open case.

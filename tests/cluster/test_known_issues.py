@@ -27,6 +27,27 @@ def test_hub_with_many_cycles_does_not_multiply_the_slices_of_its_chain(program,
         assert measure_cpu_seconds(cluster, "long", path, seconds_max, max_length=16) <= seconds_max
 
 
+@mark_known_issue("the hub's reduced row exceeds its memory, so the path search rereads the hub and gives up")
+def test_hub_with_many_neighbors_on_cycles_does_not_multiply_the_slices_of_its_chain(program, tmp_path):
+    edges = make_bank_chain()
+    for bank, index in itertools.product(range(2), range(400_000)):
+        customer = f"d{bank}x{index}"
+        edges += [(f"main{bank}", customer), (f"fee{bank}", customer), (customer, f"main{bank}")]
+    # With the highest degree, the first bank is the start vertex of the cycles through both.
+    edges += make_reciprocal(("main0", f"e{index}") for index in range(50_000))
+    for index in range(350):
+        edges += [("main0", f"route{index}"), (f"route{index}", "main1")]
+    for index in range(45_000):
+        edges += [("main1", f"payer{index}"), (f"payer{index}", "main0")]
+    path = write_edges(tmp_path / "banks.csv", edges)
+    with LocalCluster(program, tmp_path / "cluster", nodes=3, threads=1, node_memory="128MiB") as cluster:
+        seconds_max = 4 * measure_cpu_seconds(cluster, "dfs", path, max_length=16, strategy="dfs")
+        assert (
+            measure_cpu_seconds(cluster, "join", path, seconds_max, max_length=16, strategy="join")
+            <= seconds_max
+        )
+
+
 @mark_known_issue("the limit of the file list counts fewer copies of a long path than the coordinator holds")
 def test_longest_accepted_file_list_fits_the_node_memory(program, tmp_path):
     for index in range(12_500):

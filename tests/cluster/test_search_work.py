@@ -54,6 +54,40 @@ def test_search_with_a_small_answer_does_not_grow_with_the_maximum_length(progra
         assert cluster.client.get_status("long")["cycle_count"] == 2 * 4 * 40_000 + 3
 
 
+def make_chain_with_shared_customers():
+    """Each shared customer is a path to the second bank, and a neighbor of it that leads to a cycle."""
+    links = itertools.product(("main0", "main1"), (f"shared{index}" for index in range(2000)))
+    return make_bank_chain() + make_reciprocal(links), 2 * 4 * 40_000 + 3 + 2000 * (4 + 1999)
+
+
+def make_chain_with_branches():
+    """Each branch is a path to its bank, and blocks the customers who pay into it."""
+    edges = make_reciprocal((f"main{bank}", f"main{bank + 1}") for bank in range(3))
+    for bank, index in itertools.product(range(4), range(200_000)):
+        customer = f"c{bank}x{index}"
+        edges += [(f"main{bank}", customer), (customer, f"branch{bank}x{index % 600}")]
+    for bank, index in itertools.product(range(4), range(600)):
+        edges.append((f"branch{bank}x{index}", f"main{bank}"))
+        if bank > 0:
+            edges.append((f"main{bank - 1}", f"branch{bank}x{index}"))
+    return edges, 4 * 200_000 + 3 * 601
+
+
+@pytest.mark.parametrize("make_graph", [make_chain_with_shared_customers, make_chain_with_branches])
+def test_hub_with_many_paths_to_it_does_not_multiply_the_work(program, tmp_path, make_graph):
+    edges, expected_cycle_count = make_graph()
+    path = write_edges(tmp_path / "banks.csv", edges)
+    with LocalCluster(program, tmp_path / "cluster", nodes=3, threads=1, node_memory="128MiB") as cluster:
+        seconds_max = CPU_TIME_RATIO_MAX * measure_cpu_seconds(
+            cluster, "short", path, max_length=4, strategy="join"
+        )
+        assert (
+            measure_cpu_seconds(cluster, "long", path, seconds_max, max_length=16, strategy="join")
+            <= seconds_max
+        )
+        assert cluster.client.get_status("long")["cycle_count"] == expected_cycle_count
+
+
 def make_linked_banks(clearing_account_count, bank_count=700):
     links = itertools.product(range(bank_count), range(clearing_account_count))
     customers = itertools.product(range(bank_count), range(bank_count * 5 // 4))

@@ -32,6 +32,7 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kMemoryBytesMin = 4 << 10;
+constexpr size_t kOwnListBytesMin = 512;
 // Of an entry or a pairing, besides BlockLimits::entry_bytes: its references and its longest path.
 constexpr double kBytesPerEntry = 60;
 
@@ -60,7 +61,9 @@ constexpr uint32_t kSampledRowSize = 256;
 
 }  // namespace
 
-// The memory is a quarter each for the rows and the frames, and the rest for reduced rows and the sample.
+// The memory is a quarter each for the rows and the frames, and the rest for reduced rows and the sample. Few
+// vertices of a path are hubs, so the frames share most of their quarter: half for the parts of long rows,
+// and a quarter for the lists from which reduced rows are made.
 PathSearch::PathSearch(const SearchRequest& request, GraphReader& reader, const BlockLimits& block_limits,
                        const WorkBudget& budget, BlockBuilder& blocks, size_t memory_bytes)
     : request_(request),
@@ -69,6 +72,7 @@ PathSearch::PathSearch(const SearchRequest& request, GraphReader& reader, const 
       blocks_(blocks),
       memory_bytes_(std::max(memory_bytes, kMemoryBytesMin)),
       part_size_min_(std::max(memory_bytes_ / 32 / kCycleLengthMax / sizeof(Vertex), 4 * kRareCountMin)),
+      own_list_bytes_(std::max(part_size_min_ * sizeof(Vertex), kOwnListBytesMin)),
       rows_(reader, memory_bytes_ / 4),
       reduced_rows_(memory_bytes_ / 16 * 7),
       free_part_size_(memory_bytes_ / 8 / sizeof(Vertex)) {}
@@ -119,12 +123,11 @@ PathSearch::Outcome PathSearch::visit_vertex(Vertex vertex) {
   const uint64_t initial_step_count = step_count_;
   path_.push_back(vertex);
   Frame& frame = frames_[depth];
-  frame.kept_neighbors.clear();
-  frame.rare_failures.clear();
-  frame.common_failures = {};
-  frame.common_weight_max = {};
-  frame.failure_count = frame.cut_count = 0;
-  if (const ReducedRow* row = depth > 0 ? reduced_rows_.find_row(vertex, path_, depth) : nullptr) {
+  reset_frame(depth);
+  const ReducedRow* const row = depth > 0 ? reduced_rows_.find_row(vertex, path_, depth) : nullptr;
+  if (row != nullptr && row->neighbors.size() <= part_size_min_ + frame.shared_list_bytes / sizeof(Vertex)) {
+    frame.copied_row_bytes =
+        (std::max(row->neighbors.size(), part_size_min_) - part_size_min_) * sizeof(Vertex);
     frame.common_failures = {row->depth_min > 0 ? Outcome::kLengthBit : 0, row->min_vertex, row->path_count,
                              row->repeat_count};
     for (const Vertex blocker : row->blockers)
@@ -137,8 +140,10 @@ PathSearch::Outcome PathSearch::visit_vertex(Vertex vertex) {
     frame.total = {};
     visit_row(frame, depth);
   }
-  if (depth > 0 && mode_ != Mode::kAbandoned && step_count_ - initial_step_count >= kSavedStepsMin)
+  if (frame.is_reducible && mode_ != Mode::kAbandoned && step_count_ - initial_step_count >= kSavedStepsMin)
     add_reduced_rows(frame, depth);
+  release_lists(frame);
+  if (frame.copied_row_bytes > 0) frame.neighbors = {};
   path_.pop_back();
   if (depth > 0) entry_depth_ = std::min(entry_depth_, depth - 1);
 
@@ -191,12 +196,14 @@ void PathSearch::visit_neighbors(Frame& frame, unsigned depth) {
       outcome = visit_vertex(neighbor);
     }
     frame.total.add_outcome(outcome);
+    if (!frame.is_reducible) continue;
     if (!outcome.reaches_start && blocker_depth == 0) {
       outcome.blocker_bits &= (1U << depth) - 1;
       add_failure(frame, neighbor, outcome);
-    } else if (frame.kept_neighbors.size() <= part_size_min_) {
+    } else {
       frame.kept_neighbors.push_back(neighbor);
     }
+    if (frame.get_list_bytes() > own_list_bytes_) enforce_list_limit(frame);
   }
 }
 
@@ -230,37 +237,93 @@ RowCache::Row PathSearch::load_row(unsigned depth) {
 
 // ---- Reduced rows ----
 
-void PathSearch::add_failure(Frame& frame, Vertex neighbor, const Outcome& outcome) const {
+// The lists of the frames before `depth` do not change until the search returns to them.
+void PathSearch::reset_frame(unsigned depth) {
+  Frame& frame = frames_[depth];
+  frame.kept_neighbors.clear();
+  frame.rare_failures.clear();
+  frame.rare_groups.clear();
+  frame.common_failures = {};
+  frame.failure_count = frame.copied_row_bytes = frame.cut_count = frame.common_weight_max = 0;
+  frame.is_reducible = depth > 0;
+  frame.shared_list_bytes = memory_bytes_ / 16;
+  if (depth == 0) return;
+  const Frame& parent = frames_[depth - 1];
+  frame.shared_list_bytes = std::min(parent.shared_list_bytes,
+                                     parent.shared_list_bytes + own_list_bytes_ - parent.get_list_bytes());
+}
+
+// Empties the lists, and frees them unless they are within the frame's own memory.
+void PathSearch::release_lists(Frame& frame) const {
+  frame.kept_neighbors.clear();
+  frame.rare_failures.clear();
+  frame.rare_groups.clear();
+  if (frame.kept_neighbors.capacity() * sizeof(Vertex) +
+          frame.rare_failures.capacity() * sizeof(RareFailure) +
+          frame.rare_groups.capacity() * sizeof(FailureGroup) <=
+      own_list_bytes_)
+    return;
+  frame.kept_neighbors = {};
+  frame.rare_failures = {};
+  frame.rare_groups = {};
+}
+
+// Leaves a quarter of the shared memory to the deeper frames. Rare failures are given up first.
+void PathSearch::enforce_list_limit(Frame& frame) const {
+  const size_t bytes_max =
+      own_list_bytes_ + std::max(frame.shared_list_bytes / 4 * 3, frame.copied_row_bytes);
+  while (frame.get_list_bytes() > bytes_max && !frame.rare_failures.empty()) {
+    merge_failures(frame, frame.rare_failures.size() / 2);
+    frame.rare_failures.shrink_to_fit();
+    frame.rare_groups.shrink_to_fit();
+  }
+  if (frame.get_list_bytes() <= bytes_max) return;
+  frame.is_reducible = false;
+  release_lists(frame);
+}
+
+void PathSearch::add_failure(Frame& frame, Vertex neighbor, const Outcome& outcome) {
   ++frame.failure_count;
-  if (outcome.get_weight() <= frame.common_weight_max) return frame.common_failures.add_outcome(outcome);
-  frame.rare_failures.emplace_back(neighbor, outcome);
-  const size_t rare_count_max =
-      kRareCountMin + std::min(frame.failure_count / kFailuresPerRareFailure, part_size_min_ / 8);
+  const uint32_t weight = outcome.get_weight();
+  if (weight <= frame.common_weight_max) return frame.common_failures.add_outcome(outcome);
+  frame.rare_failures.push_back({neighbor, weight});
+  Array<FailureGroup>& groups = frame.rare_groups;
+  const auto index = static_cast<size_t>(
+      std::ranges::lower_bound(groups, weight, std::greater(), &FailureGroup::weight) - groups.begin());
+  if (index == groups.size() || groups[index].weight != weight) {
+    groups.extend(1);
+    std::copy_backward(groups.begin() + index, groups.end() - 1, groups.end());
+    groups[index] = {weight, 0, {}};
+  }
+  ++groups[index].failure_count;
+  groups[index].outcome.add_outcome(outcome);
+  const size_t rare_count_max = kRareCountMin + frame.failure_count / kFailuresPerRareFailure;
   if (frame.rare_failures.size() >= 2 * rare_count_max) merge_failures(frame, rare_count_max);
 }
 
-// Moves the lightest rare failures, and all of equal weight, to the common ones.
+// Moves the lightest groups of rare failures to the common ones, until at most `rare_count_max` failures are
+// left.
 void PathSearch::merge_failures(Frame& frame, size_t rare_count_max) {
-  const auto get_weight = [](const auto& failure) { return failure.second.get_weight(); };
-  const auto heaviest_common = frame.rare_failures.begin() + static_cast<ptrdiff_t>(rare_count_max);
-  std::ranges::nth_element(frame.rare_failures, heaviest_common, std::greater(), get_weight);
-  frame.common_weight_max = get_weight(*heaviest_common);
-  std::erase_if(frame.rare_failures, [&](const auto& failure) {
-    if (get_weight(failure) > frame.common_weight_max) return false;
-    frame.common_failures.add_outcome(failure.second);
-    return true;
-  });
+  size_t rare_count = frame.rare_failures.size();
+  for (; rare_count > rare_count_max; frame.rare_groups.pop_back()) {
+    const FailureGroup& group = frame.rare_groups.back();
+    frame.common_failures.add_outcome(group.outcome);
+    frame.common_weight_max = group.weight;
+    rare_count -= group.failure_count;
+  }
+  const auto merged = std::ranges::remove_if(
+      frame.rare_failures, [&](RareFailure failure) { return failure.weight <= frame.common_weight_max; });
+  check_invariant(frame.rare_failures.size() - merged.size() == rare_count,
+                  "each rare failure is in one group");
+  frame.rare_failures.resize(rare_count);
 }
 
 void PathSearch::add_reduced_rows(Frame& frame, unsigned depth) {
-  if (frame.kept_neighbors.size() > part_size_min_) return;  // The list is incomplete.
   const size_t kept_count = frame.kept_neighbors.size();
   Outcome all_failures = frame.common_failures;
   if (all_failures.step_count >= kSavedStepsMin) all_failures.step_count = 0;  // The first row saves those.
-  for (const auto& [neighbor, outcome] : frame.rare_failures) {
-    frame.kept_neighbors.push_back(neighbor);
-    all_failures.add_outcome(outcome);
-  }
+  for (const RareFailure failure : frame.rare_failures) frame.kept_neighbors.push_back(failure.neighbor);
+  for (const FailureGroup& group : frame.rare_groups) all_failures.add_outcome(group.outcome);
   add_reduced_row(frame, depth, frame.common_failures);
   frame.kept_neighbors.resize(kept_count);
   add_reduced_row(frame, depth, all_failures);

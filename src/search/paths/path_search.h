@@ -39,7 +39,11 @@ class PathSearch {
 
     void add_outcome(const Outcome& other);
     // Neighbors with a greater weight are more likely to depend on the path or the start vertex.
-    std::pair<int, float> get_weight() const { return {std::popcount(blocker_bits), path_count}; }
+    // Orders by the number of blockers, and then by the leading bits of `path_count`.
+    uint32_t get_weight() const {
+      return static_cast<uint32_t>(std::popcount(blocker_bits)) << 27 |
+             std::bit_cast<uint32_t>(path_count) >> 4;
+    }
 
     // Bit d > 0 if a path has run into the vertex at depth d, and kLengthBit if into the maximum length.
     uint32_t blocker_bits = 0;
@@ -50,18 +54,39 @@ class PathSearch {
     uint64_t step_count = 0;
   };
 
+  struct RareFailure {
+    Vertex neighbor;
+    uint32_t weight;
+  };
+  // The sum of the rare failures of one weight.
+  struct FailureGroup {
+    uint32_t weight;
+    uint32_t failure_count;
+    Outcome outcome;
+  };
+
   // The state of one vertex of the path.
   struct Frame {
+    size_t get_list_bytes() const {
+      return copied_row_bytes + kept_neighbors.size_bytes() + rare_failures.size_bytes() +
+             rare_groups.size_bytes();
+    }
+
     Array<Vertex> neighbors;  // all that are visited, or one part of a long row
     size_t next_index = 0;
     unsigned cut_count = 0;
     Outcome total;
     // The neighbors so far. A reduced row keeps the first kind, may keep the second, and omits the third.
     Array<Vertex> kept_neighbors;
-    std::vector<std::pair<Vertex, Outcome>> rare_failures;
+    Array<RareFailure> rare_failures;
+    Array<FailureGroup> rare_groups;  // by descending weight
     Outcome common_failures;
-    std::pair<int, float> common_weight_max;
+    uint32_t common_weight_max = 0;
     size_t failure_count = 0;
+    bool is_reducible = false;  // whether those three kinds include every neighbor so far
+
+    size_t copied_row_bytes = 0;   // of a reduced row in `neighbors` that exceeds part_size_min_
+    size_t shared_list_bytes = 0;  // that the frames before this one leave to it and the deeper ones
   };
 
   enum class Mode : uint8_t {
@@ -77,7 +102,10 @@ class PathSearch {
   void visit_neighbors(Frame& frame, unsigned depth);
   RowCache::Row load_row(unsigned depth);
 
-  void add_failure(Frame& frame, Vertex neighbor, const Outcome& outcome) const;
+  void reset_frame(unsigned depth);
+  void release_lists(Frame& frame) const;
+  void enforce_list_limit(Frame& frame) const;
+  static void add_failure(Frame& frame, Vertex neighbor, const Outcome& outcome);
   static void merge_failures(Frame& frame, size_t rare_count_max);
   void add_reduced_rows(Frame& frame, unsigned depth);
   void add_reduced_row(const Frame& frame, unsigned depth, const Outcome& omitted);
@@ -94,7 +122,8 @@ class PathSearch {
   const WorkBudget& budget_;
   BlockBuilder& blocks_;
   const size_t memory_bytes_;
-  const size_t part_size_min_;  // also bounds the other lists of a frame
+  const size_t part_size_min_;
+  const size_t own_list_bytes_;  // of each frame, besides Frame::shared_list_bytes
   RowCache rows_;
   ReducedRowTable reduced_rows_;
 

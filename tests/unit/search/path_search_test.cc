@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "search/path_joiner.h"
 #include "search_oracle.h"
 
 namespace roundtrip {
@@ -197,6 +198,85 @@ TEST_P(PathSearchTest, DoesNotSliceATwoWayTree) {
   expect_no_slices(make_tree(20'000, 100), make_options(16, 512 << 10));
 }
 
+// The second bank keeps the shared customers in its reduced row, and each of them is a path to that bank.
+BankGraph make_chain_with_shared_customers(Vertex customer_count, Vertex shared_count) {
+  BankGraph graph = make_bank_chain(4, Route::kFeeAccount, customer_count);
+  for (Vertex i = 0; i < shared_count; ++i, ++graph.vertex_count) {
+    for (const Vertex bank : {0, 1}) graph.add_link(bank, graph.vertex_count);
+  }
+  return graph;
+}
+
+// Customers pay into branches, which the previous bank also pays. Those of the path's branch are rare
+// failures.
+BankGraph make_chain_with_branches(Vertex bank_count, Vertex customer_count, Vertex branch_count) {
+  BankGraph graph(bank_count);
+  for (Vertex bank = 0; bank < bank_count; ++bank) {
+    if (bank > 0) graph.add_link(bank, bank - 1);
+    const Vertex first_branch = graph.vertex_count;
+    for (Vertex i = 0; i < branch_count; ++i, ++graph.vertex_count) {
+      graph.edges.emplace(graph.vertex_count, bank);
+      if (bank > 0) graph.edges.emplace(bank - 1, graph.vertex_count);
+    }
+    for (Vertex i = 0; i < customer_count; ++i, ++graph.vertex_count)
+      graph.edges.insert({{bank, graph.vertex_count}, {graph.vertex_count, first_branch + i % branch_count}});
+  }
+  return graph;
+}
+
+// Of the first bank alone. Brute force would take too long.
+void expect_cycle_count_without_slices(const BankGraph& graph, SearchOptions options,
+                                       uint64_t expected_count) {
+  options.count_only = true;
+  options.tasks.emplace_back().set_end_start(1);
+  options.attempt_count_max = 1;
+  options.quantum_seconds = 1;
+  const SearchOutcome outcome = search_graph(graph.edges, graph.vertex_count, options);
+  const auto& counts = outcome.reported_totals.count_by_length();
+  EXPECT_EQ(outcome.slice_task_count, 0);
+  EXPECT_EQ(std::reduce(counts.begin(), counts.end()), expected_count);
+}
+
+TEST_P(PathSearchTest, DoesNotSliceAHubWithManyKeptNeighbors) {
+  expect_cycle_count_without_slices(make_chain_with_shared_customers(10'000, 300),
+                                    make_options(16, 512 << 10), 2 * 10'000 + 301 * 301);
+}
+
+TEST_P(PathSearchTest, DoesNotSliceAHubWithManyRareFailures) {
+  expect_cycle_count_without_slices(make_chain_with_branches(3, 20'000, 200), make_options(16, 512 << 10),
+                                    20'000 + 201);
+}
+
+// The lists of a hub exceed their memory, or leave too little of it for those of the next hub.
+TEST_P(PathSearchTest, MatchesBruteForceAtTheMemoryLimitOfReducedRows) {
+  constexpr Vertex kBankCount = 3;
+  unsigned compared_count = 0;
+  for (unsigned seed = 0; seed < 48; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto draw = [&](uint64_t count) { return static_cast<Vertex>(random() % count); };
+    const Vertex customer_count = 100 + draw(400);
+    BankGraph graph = make_chain_with_branches(kBankCount, customer_count, 2 + draw(6));
+    // These reach the first bank from the other two, which therefore keep them.
+    for (Vertex count = draw(400); count > 0; --count, ++graph.vertex_count) {
+      graph.edges.insert({{1, graph.vertex_count}, {graph.vertex_count, 0}});
+      if (count % 3 > 0) graph.edges.emplace(2, graph.vertex_count);
+    }
+    for (Vertex count = draw(4); count > 0; --count) {
+      const Vertex source = draw(graph.vertex_count);
+      graph.edges.emplace(source, draw(graph.vertex_count));
+    }
+    SearchOptions options = make_options(5 + seed % 4, size_t{16} << (10 + seed % 3));
+    options.tasks = {make_preferred_range(kBankCount)};
+    options.attempt_count_max = 1;  // The kernel would take minutes in so little memory.
+    const SearchOutcome outcome = search_graph(graph.edges, graph.vertex_count, options);
+    if (outcome.abandoned_task_count > 0) continue;
+    ++compared_count;
+    EXPECT_TRUE(outcome.cycles == list_cycles_by_brute_force(graph.edges, kBankCount, options));
+  }
+  EXPECT_GT(compared_count, 24);
+}
+
 // The slices of an unfinished job have no hint, and divide the layers of the customers.
 TEST_P(PathSearchTest, FinishesTheSlicesOfAnEarlierVersion) {
   std::mt19937_64 random(1);
@@ -233,24 +313,88 @@ TEST_P(PathSearchTest, ReadsTheCustomersOfHubsWithTwoLinksOnlyAFewTimes) {
             kernel_outcome.wire_bytes + kernel_outcome.received_bytes_max);
 }
 
-// Two hubs share their customers, so the cycles are the square of those, and the kernel stores them factored.
+// Vertex 0 shares `customer_count` customers with each of the next `hub_count` vertices. The cycles are the
+// square of those, and the kernel stores them factored.
+BankGraph make_hubs_with_shared_customers(Vertex hub_count, Vertex customer_count) {
+  BankGraph graph(1 + hub_count);
+  for (Vertex i = 0; i < hub_count * customer_count; ++i, ++graph.vertex_count) {
+    for (const Vertex hub : {0U, 1 + i % hub_count}) graph.add_link(hub, graph.vertex_count);
+  }
+  return graph;
+}
+
+// The slices are deferred for lack of memory.
 TEST_P(PathSearchTest, IsTriedOnlyOnceForAStartVertexWithManyCycles) {
   constexpr Vertex kCustomerCount = 1500;
-  BankGraph graph(2 + kCustomerCount);
-  for (Vertex i = 0; i < 2 * kCustomerCount; ++i) graph.add_link(i % 2, 2 + i / 2);
-  const auto count_slice_tasks = [&](size_t memory_bytes, double quantum_seconds) {
-    SearchOptions options = make_options(4, memory_bytes);
-    options.count_only = true;
-    options.quantum_seconds = quantum_seconds;
-    options.tasks.emplace_back().set_end_start(1);
-    const SearchOutcome outcome = search_graph(graph.edges, graph.vertex_count, options);
-    EXPECT_EQ(outcome.reported_totals.count_by_length(3), kCustomerCount * (kCustomerCount - 1));
-    EXPECT_EQ(outcome.abandoned_task_count, outcome.slice_task_count);
-    return outcome.slice_task_count;
-  };
-  EXPECT_GT(count_slice_tasks(32 << 10, 3600), 0);
-  // Whether this defers slices depends on the time of the join relative to that of the steps before it.
-  count_slice_tasks(1 << 20, 1e-9);
+  const BankGraph graph = make_hubs_with_shared_customers(1, kCustomerCount);
+  SearchOptions options = make_options(4, 32 << 10);
+  options.count_only = true;
+  options.tasks.emplace_back().set_end_start(1);
+  const SearchOutcome outcome = search_graph(graph.edges, graph.vertex_count, options);
+  EXPECT_EQ(outcome.reported_totals.count_by_length(3), kCustomerCount * (kCustomerCount - 1));
+  EXPECT_GT(outcome.slice_task_count, 0);
+  EXPECT_EQ(outcome.abandoned_task_count, outcome.slice_task_count);
+}
+
+struct SlowJoinOutcome {
+  std::vector<SearchTask> deferred_tasks;
+  uint64_t row_query_count = 0;  // Only the path search reads rows.
+};
+
+// Runs step 4 of the kernel for vertex 0 of make_hubs_with_shared_customers, and runs out of time in the
+// first block. Each meeting vertex fits a block, so no division of an inner position tries the path search.
+SlowJoinOutcome run_slow_join(Vertex hub_count, Vertex customer_count, const SearchTask& task) {
+  constexpr size_t kMemoryBytes = 2 << 20;
+  constexpr int kFirstBlockTimeRatio = 5;  // Above 4, WorkBudget::count_tasks_for_rest defers any rest.
+  const BankGraph graph = make_hubs_with_shared_customers(hub_count, customer_count);
+  PrunedEdges edges;
+  for (const auto& [source, target] : graph.edges) {
+    if (source != 0 && (target == 0 || target > hub_count)) continue;
+    for (const Direction side : kDirections)
+      edges[side][source == 0 ? 1 : 2].meeting_edges.push_back(make_layer_edge(source, target));
+  }
+  LocalPartitions partitions(graph.edges, graph.vertex_count, 2);
+  SearchRequest request;
+  *request.mutable_layout() = partitions.layout;
+  *request.mutable_task() = task;
+  request.set_min_length(1);
+  request.set_max_length(4);
+  SlowJoinOutcome outcome;
+  MemoryBlobs blobs;
+  run_worker_group({}, blobs, [&](WorkerContext& context) {
+    LocalPartitions::Client client(partitions, 0);
+    GraphReader reader(client, request.layout());
+    const SearchPlanner planner(request, kMemoryBytes, /*account_bytes=*/8, 1, true);
+    const auto start_time = std::chrono::steady_clock::now();
+    WorkBudget budget(context, /*quantum_seconds=*/1e-9);
+    BlockBuilder blocks([&, is_first = true](CycleGraph&) mutable {
+      if (std::exchange(is_first, false))
+        std::this_thread::sleep_for(kFirstBlockTimeRatio * (std::chrono::steady_clock::now() - start_time));
+      return uint64_t{0};
+    });
+    PathFallback fallback(request, reader, planner, budget, blocks);
+    PathJoiner(request, planner, budget, blocks, fallback).write_cycles({0, {2, 2}}, edges);
+    outcome = {budget.get_deferred_tasks(), partitions.row_query_count};
+  });
+  return outcome;
+}
+
+TEST(SlowJoinTest, TriesThePathSearchOnceAndNotInEachDeferredSlice) {
+  const SlowJoinOutcome parent = run_slow_join(24, 500, {});
+  EXPECT_GT(parent.row_query_count, 0);
+  ASSERT_FALSE(parent.deferred_tasks.empty());
+  for (const SearchTask& task : parent.deferred_tasks)
+    EXPECT_EQ(task.path_search_hint(), PATH_SEARCH_HINT_ABANDONED);
+
+  const SlowJoinOutcome child = run_slow_join(24, 500, parent.deferred_tasks[0]);
+  EXPECT_EQ(child.row_query_count, 0);
+  EXPECT_FALSE(child.deferred_tasks.empty());
+}
+
+TEST(SlowJoinTest, DefersNothingIfThePathSearchSucceeds) {
+  const SlowJoinOutcome outcome = run_slow_join(2000, 6, {});
+  EXPECT_GT(outcome.row_query_count, 0);
+  EXPECT_TRUE(outcome.deferred_tasks.empty());
 }
 
 }  // namespace
