@@ -17,6 +17,7 @@ wait for unreported nodes after a restore.
 
 **Rejected.** Copying those blobs: the coordinator knows neither their IDs nor their checksums, only a digest for each node.
 
-**Cost.** If the manifest is gone for good, decommissioning waits until the operator deletes the job.
+**Cost.** If the manifest is gone for good, decommissioning waits until the operator deletes the job. After the override, `--wait` for one removed
+machine returns only once the others are decommissioned too; it prints their addresses.
 
 **Tests.** `UnimportedResultTest.NoNodeIsDecommissionedUntilTheManifestReturns`, `JobManifestTest.NoNodeIsDecommissionedWhileJobsWaitForTheNodesAfterTheOverride` and `LostNameTest.MissingJobWhoseNameIsTakenIsDeletedByItsId`.
