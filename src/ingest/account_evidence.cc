@@ -16,7 +16,6 @@ constexpr ptrdiff_t kNamedAccountCountMin = 8;
 // Likewise with this many sources and as many targets in rows of two words.
 constexpr ptrdiff_t kPairedWordCountMin = 3;
 constexpr size_t kNumberlessRowCountMin = 3;
-constexpr uint64_t kLabeledTransferCountMin = 3;
 
 size_t hash_word(std::string_view word) { return std::hash<std::string_view>()(word); }
 
@@ -79,8 +78,12 @@ void AccountEvidence::add_other_fields(const Row& row) {
 void AccountEvidence::add_first_field(const Row& row) {
   ++row_number_;
   const size_t hash = hash_word(row.first_field);
-  if (!could_label_transfer(row.first_field) ||
-      (usage_by_first_field_hash_.size() == kWordCountMax && !usage_by_first_field_hash_.contains(hash)))
+  if (!could_label_transfer(row.first_field)) {
+    if (!is_control_record_code(row.first_field))
+      unlabeled_shapes_ |= profile_.get_shape(row.ids[0]) | profile_.get_shape(row.ids[1]);
+    return;
+  }
+  if (usage_by_first_field_hash_.size() == kWordCountMax && !usage_by_first_field_hash_.contains(hash))
     return;
   FirstFieldUsage& usage = usage_by_first_field_hash_[hash];
   const uint64_t batch_row_count = row_number_ - std::exchange(usage.last_row_number, row_number_) - 1;
@@ -98,15 +101,16 @@ void AccountEvidence::add_first_field(const Row& row) {
            is_near(0, section_row_count) || is_near(usage.row_count, section_row_count) ||
            is_near(2 * usage.row_count, section_row_count);
   };
+  // `shapes_` includes those of earlier trailers, so it serves only where every row has a label.
+  const ShapeSet usual_shapes =
+      profile_.get_shapes() | (unlabeled_shapes_ != 0 ? unlabeled_shapes_ : shapes_);
   const auto has_usual_shape = [&](std::string_view id) {
-    return (profile_.get_shape(id) & (shapes_ | profile_.get_shapes())) != 0;
+    return (profile_.get_shape(id) & usual_shapes) != 0;
   };
   if (!std::ranges::all_of(row.ids, has_usual_shape) || std::ranges::any_of(row.ids, is_count) ||
       std::ranges::any_of(row.summands, is_count))
     return;
   ++usage.transfer_count;
-  ++labeled_transfer_count_;
-  has_consecutive_labels_ |= usage.row_count > 1 && batch_row_count == 0;
 }
 
 void AccountEvidence::add_row(const Row& row) {
@@ -217,15 +221,10 @@ bool AccountEvidence::is_inner_value(std::string_view first_field) const {
   return inner_first_fields_.hashes.contains(hash_word(first_field));
 }
 
-LabelEvidence AccountEvidence::get_label_evidence(std::string_view first_field) const {
+bool AccountEvidence::could_mark_transfers(std::string_view first_field) const {
   const auto entry = usage_by_first_field_hash_.find(hash_word(first_field));
-  if (entry == usage_by_first_field_hash_.end() || !is_inner_value(first_field) ||
-      2 * entry->second.transfer_count <= entry->second.row_count)
-    return LabelEvidence::kNone;
-  // A trailer does not follow one with the same label.
-  return has_consecutive_labels_ && labeled_transfer_count_ >= kLabeledTransferCountMin
-             ? LabelEvidence::kTransfer
-             : LabelEvidence::kPossibleTransfer;
+  return entry != usage_by_first_field_hash_.end() && is_inner_value(first_field) &&
+         2 * entry->second.transfer_count > entry->second.row_count;
 }
 
 bool AccountEvidence::has_inner_row(const SampleProfile::Endpoints& ids) const {

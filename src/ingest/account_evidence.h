@@ -13,12 +13,6 @@
 
 namespace roundtrip {
 
-enum class LabelEvidence : uint8_t {
-  kNone,
-  kPossibleTransfer,  // most rows with the label have IDs of the usual shapes and state no count
-  kTransfer,          // there are several such rows too, of which two with one label are consecutive
-};
-
 class AccountEvidence {
  public:
   // `profile` outlives the evidence.
@@ -56,8 +50,9 @@ class AccountEvidence {
   bool is_inner_value(std::string_view first_field) const;
   // Likewise for a row with `ids`, of which one is a word.
   bool has_inner_row(const SampleProfile::Endpoints& ids) const;
-  // Only after the whole file: whether the word `first_field` is a reference or a type of transfer.
-  LabelEvidence get_label_evidence(std::string_view first_field) const;
+  // Only after the whole file: whether the word `first_field` could be a reference or a type of transfer,
+  // because most of its rows have IDs of the usual shapes and state no count.
+  bool could_mark_transfers(std::string_view first_field) const;
   // Whether `number` is within or next to the range of the integers in the first column.
   bool could_be_row_number(uint64_t number) const;
   // Whether several different rows have a word in the number column.
@@ -110,8 +105,7 @@ class AccountEvidence {
   InnerHashes inner_ids_;
   boost::unordered_flat_map<size_t, FirstFieldUsage> usage_by_first_field_hash_;
   uint64_t row_number_ = 0;
-  uint64_t labeled_transfer_count_ = 0;  // the sum of FirstFieldUsage::transfer_count
-  bool has_consecutive_labels_ = false;
+  ShapeSet unlabeled_shapes_ = 0;  // of the rows whose first field is no label
   boost::unordered_flat_set<size_t> numberless_source_hashes_;
   std::optional<std::array<uint64_t, 2>> first_number_range_;
   ColumnSums sums_;

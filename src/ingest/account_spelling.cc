@@ -107,8 +107,17 @@ std::string_view remove_quoting(std::string_view id) {
   return id;
 }
 
-std::string_view remove_surroundings(std::string_view id) {
-  return remove_quoting(trim_spaces(remove_escaped_line_end(trim_spaces(id))));
+// Returns a part of `folded`, from which it erases an escaped line end before a closing quote.
+std::string_view remove_surroundings(std::string& folded) {
+  std::string_view id = trim_spaces(remove_escaped_line_end(trim_spaces(folded)));
+  if (id.ends_with('\'') || id.ends_with('"') || id.ends_with('}')) {
+    const std::string_view content = trim_spaces(id.substr(0, id.size() - 1));
+    if (const std::string_view rest = remove_escaped_line_end(content); rest.size() < content.size()) {
+      folded = std::string(rest) + id.back();
+      id = folded;
+    }
+  }
+  return remove_quoting(id);
 }
 
 // The printed form of an IBAN or a card number: "de89 3704 0044 05".
@@ -145,6 +154,7 @@ std::string_view remove_escaped_line_end(std::string_view id) {
     });
     if (suffix == std::end(kSuffixes)) break;
     id.remove_suffix(suffix->size());
+    while (id.ends_with(' ')) id.remove_suffix(1);
   }
   return id;
 }
@@ -155,7 +165,8 @@ std::string_view remove_id_protection(std::string_view id) {
   id = trim_invisible(remove_escaped_line_end(trim_invisible(id)));
   for (const auto& [prefix, suffix] : kAffixes) {
     if (id.starts_with(prefix) && id.substr(prefix.size()).ends_with(suffix))
-      return trim_invisible(id.substr(prefix.size(), id.size() - prefix.size() - suffix.size()));
+      return trim_invisible(remove_escaped_line_end(
+          trim_invisible(id.substr(prefix.size(), id.size() - prefix.size() - suffix.size()))));
   }
   return id;
 }
@@ -209,7 +220,7 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
   // Folding turns other characters into a point, but keeps ASCII as it is.
   const auto may_be_point = [](char character) { return character == '.' || (character & 0x80) != 0; };
   if (!decimal_separator.empty() || std::ranges::none_of(part, may_be_point)) return {};
-  const std::string folded = fold_characters(part);
+  std::string folded = fold_characters(part);
   const std::string_view id = remove_surroundings(folded);
   if (!has_point_groups(id) || remove_zero_fraction(id) == id) return {};
   return "cannot be normalized; pass --decimal-separator , if its point separates thousands, and otherwise "

@@ -54,20 +54,22 @@ std::vector<PartitionValue> list_table_directories(std::string_view path) {
   return parse_partition_values(path.substr(root.native().size()));
 }
 
-// A property of a transfer or of its account, whose codes often have digits.
-bool is_attribute_key(std::string_view key) {
+bool is_account_name(std::string_view name) {
+  return find_usual_role(name).value_or(kTimeColumn) <= kTargetColumn || is_party_name(name) ||
+         is_competing_account_name("", name);
+}
+
+// A property of a transfer or of its account, whose codes often have digits. A longer key, such as
+// "target_entity", could be the endpoint, unless `column_name` is that of an account.
+bool is_attribute_key(std::string_view key, std::string_view column_name) {
   constexpr std::string_view kWords[] = {"branch",  "bank",     "system",  "tenant", "entity",
                                          "country", "currency", "site",    "office", "feed",
                                          "channel", "type",     "product", "scheme"};
   const std::string word = normalize_column_name(key);
   return std::ranges::any_of(kWords, [&](std::string_view entry) {
-    return word.ends_with(entry) || word == std::string(entry) + "id" || word == std::string(entry) + "code";
+    return word == entry || (word.ends_with(entry) && is_account_name(column_name)) ||
+           word == std::string(entry) + "id" || word == std::string(entry) + "code";
   });
-}
-
-bool is_account_name(std::string_view name) {
-  return find_usual_role(name).value_or(kTimeColumn) <= kTargetColumn || is_party_name(name) ||
-         is_competing_account_name("", name);
 }
 
 // Whether `key` names the system that the data comes from. It does above two accounts, or above a pair of
@@ -89,7 +91,7 @@ bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::
   if (is_party_name(directory.key) && is_party_name(other_name) && !is_party_name(column_name)) return true;
   // A table with a row ID, or with one usual endpoint name, has the other endpoint under any name.
   if (is_row_id_name(column_name, other_name)) return !is_grouping_directory(directory);
-  if (!is_other_usual || is_attribute_key(directory.key)) return false;
+  if (!is_other_usual || is_attribute_key(directory.key, column_name)) return false;
   if (is_party_name(directory.key) || find_usual_role(get_first_word(directory.key)) == role) return true;
   // A key with a usual name of the other endpoint, which is a column, is not that of `role`.
   return has_digit(directory.value) && !is_grouping_directory(directory) && !is_account_name(column_name) &&

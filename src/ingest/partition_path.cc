@@ -8,6 +8,7 @@
 #include <cmath>
 #include <filesystem>
 #include <numeric>
+#include <regex>
 
 #include "ingest/column_names.h"
 #include "ingest/time_filter.h"
@@ -105,13 +106,17 @@ bool is_selectable(const DirectoryTime& time, std::string_view option) {
   return option.empty() ? time.is_usual : contains_name(time.keys, option);
 }
 
-// Of a normalized key such as "month" or "weekstart"; 0 if it names no period above a day.
-uint32_t find_key_period_seconds(std::string_view key) {
+// Of a key such as "month" or "week_start"; 0 if it names no period above a day.
+uint32_t find_key_period_seconds(const std::string& name) {
   constexpr std::pair<std::string_view, uint32_t> kPeriods[] = {{"week", kWeekSeconds},
                                                                 {"month", kMonthSeconds},
                                                                 {"quarter", 3 * kMonthSeconds},
                                                                 {"year", 12 * kMonthSeconds}};
-  if (key.find("end") != key.npos || key.find("day") != key.npos) return 0;
+  // "end" and "day" count only as words: not in "calendar_month" or "holiday_week".
+  static const std::regex end_or_day("(^|[^a-z]|week|month|quarter|year)(end|day)", std::regex::icase);
+  const std::string key = normalize_column_name(name);
+  if ((key.find("end") != key.npos || key.find("day") != key.npos) && std::regex_search(name, end_or_day))
+    return 0;
   for (const auto& [word, seconds] : kPeriods) {
     if (key.find(word) != key.npos) return seconds;
   }
@@ -127,7 +132,7 @@ DirectoryTime parse_directory_time(const PartitionValue& directory, std::string_
                      is_usual_time_key(directory.key)};
   if (!time.interval || !time.interval->begin.is_iso_8601) return time;
   const std::string key = normalize_column_name(directory.key);
-  if (const uint32_t seconds = find_key_period_seconds(key); seconds > 0) {
+  if (const uint32_t seconds = find_key_period_seconds(directory.key); seconds > 0) {
     set_period(*time.interval, seconds);
     return time;
   }

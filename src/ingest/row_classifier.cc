@@ -259,7 +259,11 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (const RowKind kind = classify_known_labels(row); kind != RowKind::kTransfer)
     return kind == RowKind::kTrailer ? classify_trailer(row, state.counts) : kind;
   if (has_stray_delimiter(row)) return RowKind::kStrayDelimiter;
-  if (is_trailer_among_words(row, state.counts)) return RowKind::kTrailer;
+  if (is_trailer_among_words(row, state.counts)) {
+    if (!has_count_in_sequence(row, state)) return RowKind::kTrailer;
+    // "ALL" is also a currency.
+    if (classify_label(trim_spaces(row[0])) != LabelKind::kPossibleTotal) return RowKind::kAmbiguous;
+  }
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
   return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false)
@@ -275,12 +279,12 @@ bool RowClassifier::has_transfer_ids(const TextFields& row) const {
   });
 }
 
-RowKind RowClassifier::classify_known_labels(const TextFields& row) {
+RowKind RowClassifier::classify_known_labels(const TextFields& row) const {
   // A control record has counts, sums or dates in place of the IDs. One letter may be a type of transfer.
   const bool has_names_as_ids = trim_spaces(row[0]).size() == 1 && !profile_.has_digit_ids() &&
                                 std::ranges::none_of(profile_.get_ids(row), has_digit);
   if (profile_.has_record_codes() && is_control_record_code(trim_spaces(row[0])) && !has_transfer_ids(row) &&
-      !has_names_as_ids && !(has_ambiguous_label(row) && has_label_evidence(row, LabelEvidence::kTransfer)))
+      !has_names_as_ids)
     return RowKind::kTrailer;
   const auto [source, target] = profile_.get_ids(row);
   const LabelKind source_kind = classify_label(source);
@@ -315,11 +319,11 @@ bool RowClassifier::has_ambiguous_label(const TextFields& row) const {
          !contains_total_word(label);
 }
 
-bool RowClassifier::has_label_evidence(const TextFields& row, LabelEvidence evidence_min) {
+bool RowClassifier::has_label_evidence(const TextFields& row) {
   // No prefix of the file decides this, so the first query reads all of it.
   return query_evidence([](const AccountEvidence&) { return false; }) ||
          query_evidence([&](const AccountEvidence& evidence) {
-           return evidence.get_label_evidence(trim_spaces(row[0])) >= evidence_min;
+           return evidence.could_mark_transfers(trim_spaces(row[0]));
          });
 }
 
@@ -329,13 +333,22 @@ bool RowClassifier::is_trailer_among_words(const TextFields& row, const Transfer
   };
   // "TLR" may also be a type of transfer.
   return has_words_in_first_column_ && is_trailer_word(trim_spaces(row[0])) && !has_transfer_ids(row) &&
-         std::ranges::any_of(profile_.get_ids(row), states_count) &&
-         !has_label_evidence(row, LabelEvidence::kPossibleTransfer);
+         std::ranges::any_of(profile_.get_ids(row), states_count) && !has_label_evidence(row);
+}
+
+bool RowClassifier::has_count_in_sequence(const TextFields& row, const State& state) {
+  if (state.recent_rows.empty()) return false;
+  const std::array previous_row{&state.recent_rows.back().fields};
+  return std::ranges::any_of(std::array{kSourceColumn, kTargetColumn}, [&](ColumnRole role) {
+    const size_t column = profile_.get_id_column(role);
+    return continues_sequence(row, previous_row, column) &&
+           is_row_count(trim_spaces(row[column]), state.counts, /*is_at_section_end=*/false);
+  });
 }
 
 RowKind RowClassifier::classify_trailer(const TextFields& row, const TransferCounts& counts) {
   if (!has_ambiguous_label(row)) return RowKind::kTrailer;
-  if (has_label_evidence(row, LabelEvidence::kPossibleTransfer)) return RowKind::kAmbiguous;
+  if (has_label_evidence(row)) return RowKind::kAmbiguous;
   const auto has_account_form = [&](std::string_view id) {
     return classify_id(id) == IdForm::kInteger
                ? profile_.has_integer_ids() && (profile_.has_record_codes() || has_possible_accounts(row))
@@ -704,12 +717,7 @@ bool RowClassifier::is_trailer(const TextFields& row, const TransferCounts& coun
   Rows earlier_rows;
   for (size_t distance = 2; distance <= position && earlier_rows.size() < kEarlierRowCount; ++distance)
     earlier_rows.push_back(&state.recent_rows[position - distance].fields);
-  const auto has_evidence = [&](size_t first_marker_column) {
-    return has_trailer_evidence(row, counts, earlier_rows, is_at_section_end, first_marker_column);
-  };
-  if (!has_evidence(0) ||
-      (has_ambiguous_label(row) && !has_evidence(1) && has_label_evidence(row, LabelEvidence::kTransfer)))
-    return false;
+  if (!has_trailer_evidence(row, counts, earlier_rows, is_at_section_end)) return false;
   // Further earlier rows could only refute the evidence.
   needs_whole_file_ |=
       earlier_rows.size() < kEarlierRowCount && counts.exact_scope_count <= TransferCounts::kSinceHeader;
@@ -717,8 +725,7 @@ bool RowClassifier::is_trailer(const TextFields& row, const TransferCounts& coun
 }
 
 bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCounts& counts,
-                                         const Rows& earlier_rows, bool is_at_section_end,
-                                         size_t first_marker_column) {
+                                         const Rows& earlier_rows, bool is_at_section_end) {
   const auto ids = profile_.get_ids(row);
   std::array<bool, 2> is_unusual{};
   size_t known_count = 0;
@@ -747,7 +754,7 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
 
   const TextFields& earlier_row = earlier_rows.empty() ? *profile_.get_typical_rows()[0] : *earlier_rows[0];
   TrailerMarker marker = TrailerMarker::kNone;
-  for (size_t column = first_marker_column; column < (is_at_section_end ? row.size() : 1); ++column) {
+  for (size_t column = 0; column < (is_at_section_end ? row.size() : 1); ++column) {
     const bool is_endpoint = is_endpoint_column(column, layout_);
     if (!is_at_section_end && is_endpoint) continue;
     const std::string_view field = trim_spaces(row[column]);

@@ -117,14 +117,16 @@ class RowClassifier {
   RowKind add_row(State& state, TextFields row, std::optional<uint32_t> index,
                   std::vector<RowFinding>& findings);
   RowKind classify_row(const TextFields& row, const State& state);
-  RowKind classify_known_labels(const TextFields& row);
+  RowKind classify_known_labels(const TextFields& row) const;
   // Whether the first field of `row` is unusual in its column, but could be a reference or a type of
   // transfer.
   bool has_ambiguous_label(const TextFields& row) const;
   // Whether the first column holds types or memos, and `row` has a trailer's word there and the row count as
   // an ID.
   bool is_trailer_among_words(const TextFields& row, const TransferCounts& counts);
-  bool has_label_evidence(const TextFields& row, LabelEvidence evidence_min);
+  // Whether an ID of `row` is the row count, and also continues the IDs of the previous row.
+  bool has_count_in_sequence(const TextFields& row, const State& state);
+  bool has_label_evidence(const TextFields& row);
   // For a row with the evidence of a trailer. It is ambiguous if it could also be a transfer, as "T,41,6017"
   // could.
   RowKind classify_trailer(const TextFields& row, const TransferCounts& counts);
@@ -164,9 +166,8 @@ class RowClassifier {
   // `position` is that of `row` among the recent rows of `state`, or their count if it follows them.
   bool is_trailer(const TextFields& row, const TransferCounts& counts, const State& state, size_t position,
                   bool is_at_section_end);
-  // The columns before `first_marker_column` are not searched for a label or a record code.
   bool has_trailer_evidence(const TextFields& row, const TransferCounts& counts, const Rows& earlier_rows,
-                            bool is_at_section_end, size_t first_marker_column);
+                            bool is_at_section_end);
   // Whether a word among the IDs of `row` is a confirmed account, or else the IDs are integers, those of the
   // sample vary in size, and some are at least as long.
   bool has_possible_accounts(const TextFields& row);

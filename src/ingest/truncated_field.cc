@@ -34,6 +34,19 @@ std::optional<ptrdiff_t> count_missing_iban_characters(std::string_view id) {
   return std::nullopt;
 }
 
+bool starts_like_iban(std::string_view id) {
+  const auto is_letter = [](char character) { return (character | ' ') >= 'a' && (character | ' ') <= 'z'; };
+  return id.size() >= 3 && is_letter(id[0]) && is_letter(id[1]) && is_digit(id[2]);
+}
+
+// For a country without a known size, only another IBAN of that country shows that `id` is complete.
+bool could_be_truncated_iban(std::string_view id, std::span<const std::string_view> values) {
+  if (const auto missing_count = count_missing_iban_characters(id)) return *missing_count > 0;
+  return starts_like_iban(id) && std::ranges::none_of(values, [&](std::string_view value) {
+           return is_equal_ignoring_case(value.substr(0, 2), id.substr(0, 2)) && value.size() <= id.size();
+         });
+}
+
 // Replaces each digit with "0". The integer part of a short number counts as one digit.
 std::string get_value_format(std::string_view value) {
   if (value.starts_with('-')) value.remove_prefix(1);
@@ -56,6 +69,9 @@ bool is_truncated_id(std::string_view id, std::span<const std::string_view> valu
   if (const auto missing_count = count_missing_iban_characters(id);
       missing_count && std::ranges::all_of(values, is_iban))
     return *missing_count > 0;
+  if (std::ranges::any_of(values, is_iban) && std::ranges::all_of(values, starts_like_iban) &&
+      could_be_truncated_iban(id, values))
+    return true;
   // A word is an account of another kind, unless it starts the other IDs as a country code does.
   if (!has_digit(id) &&
       std::ranges::none_of(values, [&](std::string_view value) { return value.starts_with(id); }))

@@ -9,7 +9,12 @@ from tests.cluster.test_text_rows import AMBIGUOUS_FILES, SKIP_LINE, check_graph
 @mark_known_issue("the transfer has the form of a later header, a trailer or a cut row")
 @pytest.mark.parametrize(
     "name",
-    ["named_accounts_without_amount", "last_transfer_with_trailer_code", "short_last_id_without_line_end"],
+    [
+        "named_accounts_without_amount",
+        "last_transfer_with_trailer_code",
+        "short_last_id_without_line_end",
+        "types_that_are_record_codes",
+    ],
 )
 def test_ambiguous_transfer_is_read_by_default(jobs, tmp_path, name):
     content, *_, edges = AMBIGUOUS_FILES[name]

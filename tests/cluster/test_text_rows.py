@@ -48,11 +48,6 @@ VALID_FILES = {
         (),
         [*RING, ("150", "100000")],
     ),
-    "types_that_are_record_codes": (
-        insert_row("type,src,dst\n", "D,{},{}\n", format_rows(TYPED_EDGES, "T,{},{}\n") + "D,7000,800\n" * 3),
-        (),
-        [*RING, *TYPED_EDGES, ("7000", "800")],
-    ),
     "short_last_iban_without_line_end": (
         "src,dst\n" + format_rows([*IBAN_RING, SHORT_IBAN_EDGE]).rstrip(),
         (),
@@ -92,6 +87,11 @@ AMBIGUOUS_FILES = {
         "kind,src,dst\n" + format_rows(RING, "D,{},{}\n") + "T,41,6017\n",
         *(SKIP_ROW, 302, EXACT_IDS),
         [*RING, ("41", "6017")],
+    ),
+    "types_that_are_record_codes": (
+        insert_row("type,src,dst\n", "D,{},{}\n", format_rows(TYPED_EDGES, "T,{},{}\n") + "D,7000,800\n" * 3),
+        *(SKIP_ROW, 152, EXACT_IDS),
+        [*RING, *TYPED_EDGES, ("7000", "800")],
     ),
     "short_last_id_without_line_end": (
         gzip.compress(("src,dst\n" + format_rows(RING) + "100000,77").encode()),

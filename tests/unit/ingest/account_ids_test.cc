@@ -171,6 +171,7 @@ TEST(IdNormalizerTest, AlsoGivesTheFormThatKeepsAnEscapedLineEnd) {
   InputSpec spec;
   spec.set_ids("normalized");
   EXPECT_THAT(make_id_normalizer(spec)("AB9_x000D_"), testing::ElementsAre("ab9_x000d_", "ab9"));
+  EXPECT_THAT(make_id_normalizer(spec)("'AB9^M'"), testing::ElementsAre("ab9^m", "ab9"));
 }
 
 }  // namespace

@@ -107,7 +107,9 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
   }
   for (const auto& [header, directory] :
        {std::pair("label,target", "source=A24"), std::pair("sink,label", "source=A24"),
-        std::pair("u,v", "src=24"), std::pair("sender,txn_id", "branch=001")}) {
+        std::pair("u,v", "src=24"), std::pair("sender,txn_id", "branch=001"),
+        std::pair("source,label", "target_entity=B1"), std::pair("source,label", "toBranch=7"),
+        std::pair("source,label", "counterparty_bank=B1")}) {
     write_table(header, directory);
     expect_refusal("the directory key");
   }

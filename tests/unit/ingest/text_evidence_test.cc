@@ -76,14 +76,14 @@ TEST_F(TextEvidenceTest, KeepsAReferencePlaceholderBesideTheRowCount) {
   }
 }
 
-TEST_F(TextEvidenceTest, KeepsAReferenceThatOtherTransfersHave) {
+TEST_F(TextEvidenceTest, NeverSkipsAReferenceThatOtherTransfersHave) {
   const std::string rows = format_path("{0}99,{0},{1}0,950\n", 0, 100);
   const std::string text = fmt::format(
       "reference,src,dst,amount\n{0}MANUAL,200000,300000,950\n{0}MANUAL,200001,300000,950\n{0}", rows);
   const std::string count_row = "MANUAL,302,2000000,950\n";
   expect_refusal(text + count_row + rows, "could be a trailer", "max_rejected_rows: 9");
   const std::string end = fmt::format("{0}MANUAL,200002,300000,950\nMANUAL,200003,300000,950\n{0}", rows);
-  EXPECT_EQ(count_edges(text + count_row + end), 105);
+  expect_refusal(text + count_row + end, "could be a trailer", "max_rejected_rows: 9");
   expect_refusal(text + "Delsumma,302,2000000,950\n" + end, "resembles a trailer");
 }
 
@@ -94,7 +94,7 @@ TEST_F(TextEvidenceTest, FindsATrailerBelowWordsAmongReferences) {
   for (const std::string& end : {rows, std::string()}) expect_refusal(text + end, "line 304: the row");
 }
 
-TEST_F(TextEvidenceTest, TellsTypesOfTransferFromControlRecords) {
+TEST_F(TextEvidenceTest, RefusesTypesOfTransferThatAreRecordCodes) {
   const std::string header = "type,src,dst,amount\n";
   const auto format_batches = [](std::string_view last_rows_format) {
     std::string text;
@@ -105,15 +105,33 @@ TEST_F(TextEvidenceTest, TellsTypesOfTransferFromControlRecords) {
     return text;
   };
   const std::string text = header + format_batches("T,{0},300000,950\nT,300000,{0},950\nF,{0},400000,950\n");
-  EXPECT_EQ(count_edges(text), 115);
-  EXPECT_EQ(count_edges(text + "T,41,6017,115\n"), 116);
-  for (const char* row : {"Z,115,6017,950\n", "TRL,200000,300001,115\n"})
-    expect_refusal(text + row, "line 117: the row");
+  expect_refusal(text, "could be a trailer", "max_rejected_rows: 99");
+  EXPECT_EQ(count_edges(text, "ids: 'exact'"), 115);
   for (const char* row_format :
        {"T,20,{0},950\n", "T,{1},{0},950\n", "T,{0},300000,950\n", "T,{0},300000,20\n"}) {
     for (const char* end : {"", "D,100000,100002,950\n"})
       expect_refusal(header + format_batches(row_format) + end, "line 22: the row");
   }
+}
+
+TEST_F(TextEvidenceTest, FindsTheTrailersOfEveryBatch) {
+  const auto format_batches = [](std::string_view row_format, std::string_view trailers) {
+    std::string text = "record,src,dst,amount\n";
+    for (int index = 0; index < 6; ++index)
+      text += format_path(row_format, 90 * index, 90 * index + 90) + std::string(trailers);
+    return text;
+  };
+  for (const char* row_format : {"D,AC{},AC{},12\n", "D,{2},{1},12\n"})
+    expect_refusal(format_batches(row_format, "T,25,13249,\nT,65,31007,\n"), "a trailer");
+  EXPECT_EQ(count_edges(format_batches("D,AC{},AC{},12\n", "T,20260105,34425.00,\n"), "max_rejected_rows: 6"),
+            540);
+}
+
+TEST_F(TextEvidenceTest, NeverSkipsARowWhoseCountContinuesTheIds) {
+  const std::string text = "currency,src,dst\n" + format_path("EUR,{2},{1}\n", 0, 500);
+  const std::string end = ",500,7500\n" + format_path("EUR,{2},{1}\n", 501, 600);
+  EXPECT_EQ(count_edges(text + "ALL" + end, "max_rejected_rows: 9"), 600);
+  expect_refusal(text + "TRL" + end, "could be a trailer", "max_rejected_rows: 9");
 }
 
 TEST_F(TextEvidenceTest, KeepsALastMemoWithoutDigits) {
@@ -273,10 +291,13 @@ TEST_F(TextEvidenceTest, KeepsSmallGraphsOfNumberedAccounts) {
 
 TEST_F(TextEvidenceTest, ReadsAnEscapedLineEndAsAnInvisibleCharacter) {
   for (const std::string suffix :
-       {"_x000D_", "_x000d_", "\\r", "^M", "_x000A_", "_x000D__x000D_", "\\r\\n"}) {
+       {"_x000D_", "_x000d_", "\\r", "^M", "_x000A_", "_x000D__x000D_", "_x000D_ _x000D_", "\\r\\n"}) {
     expect_remedy(fmt::format("src,dst\n1,2{0}\n2,3{0}\n3,1\n", suffix), "--ids normalized",
                   "ids: 'normalized'", "1>2 2>3 3>1");
     expect_remedy(fmt::format("src,dst\n1,2\n2,{}\n", suffix), "is empty", "max_rejected_rows: 1", "1>2");
+    expect_remedy(fmt::format("src,dst\n'1','2{0}'\n'2','3{0}'\n'3','1{0}'\n", suffix), "--ids normalized",
+                  "ids: 'normalized'", "1>2 2>3 3>1");
+    expect_remedy(fmt::format("src,dst\n1,2\n2,'{}'\n", suffix), "is empty", "max_rejected_rows: 1", "1>2");
   }
   expect_edges("src,dst\n1,2^M\n2,1\n", "1>2^M 2>1", "ids: 'distinct'");
   expect_edges("src,dst\n1,2\n2,2_in\n2_in,1\n", "1>2 2>2_in 2_in>1");
@@ -324,6 +345,13 @@ TEST_F(TextEvidenceTest, ComparesALastIbanWithTheSizeOfItsCountry) {
     EXPECT_EQ(count_edges(text + iban), 41) << iban;
     expect_refusal(text + iban.substr(0, iban.size() - 1), "cut off");
   }
+  // The size of an IBAN of Honduras is not in the table.
+  const std::string unlisted_iban = "HN88CABF00000000000250005469";
+  const std::string mixed_text = text + unlisted_iban + "\nDE89370400440532100001,";
+  EXPECT_EQ(count_edges(mixed_text + "HN88CABF00000000000250005470"), 42);
+  for (const std::string& start : {text, mixed_text})
+    expect_refusal(start + unlisted_iban.substr(0, 25), "cut off");
+  expect_refusal(mixed_text + "DE8937040044053210000", "cut off");
   // A hash may start like an IBAN.
   expect_refusal("src,dst\n" + format_path("1,a0b1c2d3e4f5a6b7c8d9e0f1a2{}\n", 0, 40) + "1,be68539007547034",
                  "cut off");

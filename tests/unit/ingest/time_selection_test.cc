@@ -320,7 +320,7 @@ TEST_F(TimeSelectionTest, PeriodOfAMinuteDirectoryEndsWithItsHour) {
 
 TEST_F(TimeSelectionTest, KeyStatesThePeriodOfASingleDirectory) {
   spec.set_since("2026-06-03");
-  for (const char* key : {"week", "month", "quarter_start"}) {
+  for (const char* key : {"week", "month", "quarter_start", "calendar_month", "holiday_week"}) {
     write_file(fmt::format("{0}/{0}=2026-06-01/a.csv", key), "src,dst\n1,2\n");
     spec.set_time_column(key);
     expect_refusal("inside the directory's period", key);
