@@ -5,8 +5,10 @@ one other node down a complete job was unreadable, and blobs stayed under-replic
 
 **Cause.** The hedge hid the hang from readers, and the disk probe uses its own file.
 
-**Fix.** A node whose read threads have all been held for 15 s reports a disk fault, so it is down and its copies are replaced. A node that starts on such a file
+**Fix.** A node whose read threads have all been held for 30 s, the timeout of a read, reports a disk fault, so it is down and its copies are replaced. A node that starts on such a file
 does not come up, as with any hung disk.
+
+**Failed try.** With 15 s, a model that tested the fix saw nodes go down whose reads took 16 s and succeeded.
 
 **Rejected.** Refusing reads of a blob while an earlier one is pending. Four reads can start before the first is overdue, and a short limit fails reads on a slow disk.
 

@@ -109,7 +109,8 @@ void BlobStore::read_ranges(std::span<const RangeRead> reads) {
 void BlobStore::copy_blob(const BlobRef& blob) { state_->copy_blob(blob); }
 
 std::string BlobStore::get_read_fault() const {
-  const std::chrono::milliseconds timeout = state_->options.read_hang_timeout;
+  // Every read has failed by then, so a disk that is slow but usable is not reported.
+  const std::chrono::milliseconds timeout = state_->options.stall_timeout;
   if (!state_->service.are_reads_blocked(timeout) && !state_->reader.are_local_reads_blocked()) return {};
   return fmt::format("the data disk hangs: reads of copies have held all their threads for {:g} s",
                      std::chrono::duration<double>(timeout).count());

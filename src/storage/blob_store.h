@@ -29,8 +29,6 @@ struct BlobStoreOptions {
   std::chrono::milliseconds read_hedge_delay{100};
   // An operation fails with kUnavailable after this long without progress from any node.
   std::chrono::milliseconds stall_timeout{60000};
-  // The disk hangs if reads have held all of their threads for this long.
-  std::chrono::milliseconds read_hang_timeout{15000};
   unsigned disk_thread_count_max = 8;  // started on demand
 };
 

@@ -18,7 +18,7 @@ class ReplicaReader {
   void read_range(const RangeRead& read, const std::stop_token& stop_token) {
     read_ranges({&read, 1}, stop_token);
   }
-  bool are_local_reads_blocked() const { return local_pool_.is_blocked(options_.read_hang_timeout); }
+  bool are_local_reads_blocked() const { return local_pool_.is_blocked(options_.stall_timeout); }
 
  private:
   class RemoteRead;

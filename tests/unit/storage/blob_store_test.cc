@@ -343,7 +343,7 @@ TEST_F(BlobStoreTest, ReportsAFaultWhileHungReadsHoldAllThreads) {
   BlobRef blob = write_blob(kSmallBytes, {0, 1});
   blob.clear_replicas();
   blob.add_replicas(nodes[0].address);
-  options.read_hang_timeout = 10ms;
+  options.stall_timeout = 10ms;
   options.disk_thread_count_max = 1;
   restart(0);
   EXPECT_EQ(nodes[0].store->get_read_fault(), "");
