@@ -48,6 +48,8 @@ def kill_processes(processes: list[psutil.Process]) -> None:
 
 def find_cluster_processes(data_directory: Path) -> list[psutil.Process]:
     """The nodes and etcd members that were started on a directory below `data_directory`."""
+    # A cached entry of an earlier process with the same ID gets no signal, and the next listing omits it.
+    psutil.process_iter.cache_clear()
     return [
         process
         for process in psutil.process_iter(["name", "cmdline"])
