@@ -3,4 +3,5 @@ add_module(ingest
   PRIVATE roundtrip::results hwy::hwy Arrow::arrow_shared Parquet::parquet_shared PkgConfig::utf8proc
           PkgConfig::thrift PkgConfig::xxhash PkgConfig::zstd
           ${AWS_S3_LIBRARY} ${AWS_CORE_LIBRARY} nlohmann_json::nlohmann_json
-  TEST hwy::hwy Arrow::arrow_shared Parquet::parquet_shared)
+  TEST hwy::hwy Arrow::arrow_shared Parquet::parquet_shared
+  TEST_SHARD_COUNT 8)
