@@ -41,7 +41,7 @@ class Injection:
         if fault.kind == "rolled_back_disk":
             self._machines = self._select_machines()
             self._snapshot = testbed.directory / "disks" / "snapshot"
-            with self._machines[0].pause_processes():
+            with self._machines[0].freeze_disk():
                 self._machines[0].disk.save_snapshot(self._snapshot)
         elif fault.kind in POINT_KINDS:
             self._arm_crash_point()

@@ -67,6 +67,8 @@ class Machine:
         self._shim_settings = ShimSettings()
         # Separate from `lock`, whose holder may be waiting for a process whose disk hangs.
         self._shim_lock = threading.Lock()
+        self._pause_condition = threading.Condition()
+        self._pause_count = 0
         # Whether the disk has failed or hung since the last start of the process.
         self.had_disk_fault = False
         self.configure_shim()
@@ -121,11 +123,30 @@ class Machine:
 
     @contextlib.contextmanager
     def pause_processes(self) -> Iterator[None]:
-        self.send_signal(signal.SIGSTOP)
+        """The end of a pause point does not resume the processes meanwhile."""
+        with self._pause_condition:
+            self._pause_count += 1
         try:
+            self.send_signal(signal.SIGSTOP)
             yield
         finally:
             self.send_signal(signal.SIGCONT)
+            with self._pause_condition:
+                self._pause_count -= 1
+                self._pause_condition.notify_all()
+
+    @contextlib.contextmanager
+    def freeze_disk(self) -> Iterator[None]:
+        """Pause the processes, and wait for their threads, which run on until they handle the signal."""
+
+        def try_stop_threads() -> bool:
+            running = [process for process in self.list_processes() if processes.has_active_thread(process)]
+            processes.send_signal(running, signal.SIGSTOP)
+            return not running
+
+        with self.pause_processes():
+            wait_until(try_stop_threads, f"all threads of {self.id} are stopped", interval_seconds=0.005)
+            yield
 
     def kill(self) -> None:
         """Do nothing to a node that has exited by itself, so that take_exit reports it."""
@@ -168,7 +189,9 @@ class Machine:
             time.sleep(PAUSE_POLL_SECONDS)
             if len(re.findall(PAUSE_POINT_PATTERN, self.read_process_log())) > ended_count:
                 time.sleep(pause_seconds)
-                process.send_signal(signal.SIGCONT)
+                with self._pause_condition:
+                    self._pause_condition.wait_for(lambda: self._pause_count == 0)
+                    process.send_signal(signal.SIGCONT)
                 ended_count += 1
 
     def _reap_process(self) -> int:

@@ -237,7 +237,7 @@ def roll_back_with_lagging_member(testbed: Testbed) -> None:
     """One etcd member is rolled back, one lags and the current one is down, and no write is lost."""
     lagging, rolled_back, current = testbed.machines[:SEED_COUNT]
     snapshot = testbed.directory / "disks" / "snapshot"
-    with rolled_back.pause_processes():
+    with rolled_back.freeze_disk():
         rolled_back.disk.save_snapshot(snapshot)
     lagging.kill()
     testbed.workload.wait_for_progress(testbed.submit_job())

@@ -17,7 +17,7 @@ def get_snapshot_path(machine: Machine) -> Path:
 
 def save_seed_snapshots(testbed: Testbed) -> None:
     for machine in testbed.machines[:SEED_COUNT]:
-        with machine.lock, machine.pause_processes():
+        with machine.lock, machine.freeze_disk():
             replace_directory(machine.disk.directory / "metadata", get_snapshot_path(machine))
 
 

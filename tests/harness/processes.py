@@ -28,6 +28,16 @@ def is_pid_running(pid: int) -> bool:
         return False
 
 
+def has_active_thread(process: psutil.Process) -> bool:
+    """An uninterruptible sleep does not count: a parent stays in it while its vfork child is stopped."""
+    statuses = set()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for thread in process.threads():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                statuses.add(psutil.Process(thread.id).status())
+    return not statuses.isdisjoint((psutil.STATUS_RUNNING, psutil.STATUS_SLEEPING))
+
+
 def get_process_tree(pid: int) -> list[psutil.Process]:
     process = psutil.Process(pid)
     return [process, *process.children(recursive=True)]
