@@ -11,4 +11,4 @@ the start of a window, so its period may still pass midnight.
 
 **Cost.** If a writer puts rows of the next date below `dt=DATE/hour=21`, they are filtered by `DATE`, as in any date directory.
 
-**Test.** `PeriodOfAnHourDirectoryEndsWithItsDate` and `PeriodOfAMinuteDirectoryEndsWithItsHour` in `time_selection_test.cc`.
+**Test.** `PeriodOfAnHourDirectoryEndsWithItsDateUnlessItCouldBeAWindow`. The cost was a wrong answer, so the fix was [narrowed](hour-window-was-cut-at-midnight.md).

@@ -147,7 +147,8 @@ bool is_missing_value_marker(std::string_view id) {
 }
 
 std::string_view remove_escaped_line_end(std::string_view id) {
-  static constexpr std::string_view kSuffixes[] = {"_x000D_", "_x000A_", "\\r", "\\r\\n", "^M"};
+  static constexpr std::string_view kSuffixes[] = {"_x000D_", "_x000A_", R"(\\r)", R"(\\n)", "\\r", "\\n",
+                                                   "\\u000d", "\\u000a", "%0D",    "%0A",    "^M"};
   while (may_have_escaped_line_end(id)) {
     const auto* suffix = std::ranges::find_if(kSuffixes, [&](std::string_view text) {
       return id.size() >= text.size() && is_equal_ignoring_case(id.substr(id.size() - text.size()), text);

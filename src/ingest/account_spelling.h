@@ -31,11 +31,15 @@ constexpr bool may_be_missing_value_marker(std::string_view id) {
 }
 
 // Removes the text that stands for line ends at the end of `id`: "_x000D_" and "_x000A_" from a spreadsheet,
-// "\r", "\r\n" and "^M".
+// "\r" and "\n" with one or two backslashes, their JSON and URL escapes, and "^M".
 std::string_view remove_escaped_line_end(std::string_view id);
 // A necessary condition for a change, fast enough for every row.
 inline bool may_have_escaped_line_end(std::string_view id) {
-  return id.size() >= 2 && (id.back() == '_' || id[id.size() - 2] == '\\' || id[id.size() - 2] == '^');
+  const auto starts_suffix = [id](char character, size_t suffix_size) {
+    return id.size() >= suffix_size && id[id.size() - suffix_size] == character;
+  };
+  return (id.size() >= 2 && id.back() == '_') || starts_suffix('\\', 2) || starts_suffix('^', 2) ||
+         starts_suffix('%', 3) || starts_suffix('\\', 6);
 }
 
 // Removes what exporters put around an ID to keep it text: invisible characters, such as a tab, and quoting

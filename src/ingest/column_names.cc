@@ -178,6 +178,17 @@ bool is_transfer_property_name(std::string_view name) {
                              [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; });
 }
 
+bool are_opposite_endpoint_names(std::string_view name, std::string_view other_name) {
+  const std::vector<std::string> words = split_name_words(name);
+  const std::vector<std::string> other_words = split_name_words(other_name);
+  const auto [word, other_word] = std::ranges::mismatch(words, other_words);
+  if (word == words.end() || other_word == other_words.end()) return false;
+  const ColumnRole role = find_usual_role(*word).value_or(kTimeColumn);
+  const ColumnRole other_role = find_usual_role(*other_word).value_or(kTimeColumn);
+  return role != other_role && std::max(role, other_role) <= kTargetColumn &&
+         std::equal(word + 1, words.end(), other_word + 1, other_words.end());
+}
+
 bool is_competing_account_name(std::string_view usual_name, std::string_view other_name) {
   const std::string usual_word = normalize_column_name(usual_name);
   const std::string other_word = normalize_column_name(other_name);

@@ -38,4 +38,7 @@ bool is_transfer_property_name(std::string_view name);
 // "sender_acct_no" could instead of "sender_name".
 bool is_competing_account_name(std::string_view usual_name, std::string_view other_name);
 
+// Whether the names differ only in a word for the source and one for the target, as "src_ip" and "dst_ip" do.
+bool are_opposite_endpoint_names(std::string_view name, std::string_view other_name);
+
 }  // namespace roundtrip

@@ -62,13 +62,35 @@ std::set<uint64_t> list_repeated_sizes(const InputSpec& spec) {
   return repeated_sizes;
 }
 
+// The point in "out.csv-00001-of-00003" starts no extension.
+std::optional<PartName> try_parse_extensionless_part(std::string_view name) {
+  const std::optional<PartName> part = try_parse_part_name(name);
+  return part && part->suffix.find('.') == part->suffix.npos ? part : std::nullopt;
+}
+
+// Returns "tx.csv" for "tx.csv.20260102" and "tx.csv-00001-of-00003".
+std::filesystem::path remove_trailing_number(std::string_view name) {
+  if (const auto part = try_parse_extensionless_part(name)) name = part->prefix;
+  return name.substr(0, name.find_last_not_of("0123456789._- ") + 1);
+}
+
+// Equal for names whose extensions differ only in a date or a serial number.
+std::string get_extension_pattern(const std::string& name) {
+  const std::filesystem::path base_name = remove_trailing_number(name);
+  std::string pattern = base_name.extension().native() + name.substr(base_name.native().size());
+  std::erase_if(pattern, is_digit);
+  return pattern;
+}
+
 }  // namespace
 
 std::set<std::string> list_data_extensions(const std::map<std::string, ListedFile>& files) {
   std::set<std::string> data_extensions;
   if (std::ranges::any_of(files, [](const auto& entry) { return entry.second.size() == 0; })) {
     for (const auto& [path, file] : files) {
-      if (file.size() > 0) data_extensions.insert(std::filesystem::path(path).extension());
+      if (file.size() == 0) continue;
+      data_extensions.insert(std::filesystem::path(path).extension());
+      data_extensions.insert(get_extension_pattern(get_file_name(path)));
     }
   }
   return data_extensions;
@@ -85,10 +107,15 @@ bool is_data_file_name(const std::filesystem::path& name, const std::set<std::st
   const auto is_signal = [&](std::string_view text) {
     return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
   };
-  // The point in "out.csv-00001-of-00003" starts no extension.
-  const std::optional<PartName> part = try_parse_part_name(name.native());
-  const std::string extension = part && part->suffix.find('.') == part->suffix.npos ? "" : name.extension();
+  const std::string extension = try_parse_extensionless_part(name.native()) ? "" : name.extension();
   if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
+  const std::filesystem::path base_name = remove_trailing_number(name.native());
+  if (data_extensions.contains(get_extension_pattern(name)) && !contains_text(kWords, base_name.native()))
+    return true;
+  if (const std::string base_extension = base_name.extension(); !base_extension.empty()) {
+    if (contains_text(kExtensions, base_extension)) return true;
+    if (is_signal(base_extension) || base_extension == ".log" || base_extension == ".err") return false;
+  }
   return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||
          get_file_format(name.native()) != FileFormat::kText;
 }

@@ -65,7 +65,10 @@ bool is_attribute_key(std::string_view key, std::string_view column_name) {
   constexpr std::string_view kWords[] = {"branch",  "bank",     "system",  "tenant", "entity",
                                          "country", "currency", "site",    "office", "feed",
                                          "channel", "type",     "product", "scheme"};
+  constexpr std::string_view kCompoundKeys[] = {"sourcesystem", "legalentity", "bookingentity",
+                                                "bookingbranch", "reportingentity"};
   const std::string word = normalize_column_name(key);
+  if (std::ranges::count(kCompoundKeys, word) > 0) return true;
   return std::ranges::any_of(kWords, [&](std::string_view entry) {
     return word == entry || (word.ends_with(entry) && is_account_name(column_name)) ||
            word == std::string(entry) + "id" || word == std::string(entry) + "code";
@@ -87,6 +90,9 @@ bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::
   if (is_data_source_key(directory.key, column_name, other_name)) return false;
   if (find_usual_role(directory.key) == role) return true;
   if (is_other_usual && is_party_name(column_name)) return false;
+  if (are_opposite_endpoint_names(directory.key, other_name) &&
+      !are_opposite_endpoint_names(column_name, other_name) && !is_account_name(column_name))
+    return true;
   if (is_competing_account_name(kColumnRoleNames[role], directory.key)) return true;
   if (is_party_name(directory.key) && is_party_name(other_name) && !is_party_name(column_name)) return true;
   // A table with a row ID, or with one usual endpoint name, has the other endpoint under any name.

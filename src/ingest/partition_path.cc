@@ -42,6 +42,10 @@ std::chrono::year_month_day get_start_date(int64_t start_seconds) {
                                                std::chrono::hours(13));
 }
 
+uint32_t get_seconds_of_day(int64_t epoch_seconds) {
+  return (epoch_seconds % kDaySeconds + kDaySeconds) % kDaySeconds;
+}
+
 void set_period(TimeInterval& interval, uint32_t period_seconds) {
   if (period_seconds >= kMonthSeconds) {
     using std::chrono::sys_days;
@@ -220,16 +224,6 @@ void apply_table_period(DirectoryTime& time, uint32_t period_seconds) {
   if (period.duration < stated_duration ? !time.has_open_period
                                         : is_within_day && period_seconds >= kDaySeconds)
     return;
-  // A name that states a date and an hour, unlike a timestamp, confines the rows to that date, and a minute
-  // to that hour unless the directories are further apart.
-  const bool has_offset = time.text.find_first_of("+-Z", time.text.find_first_of(" T")) != std::string::npos;
-  if (!time.has_open_period && !has_offset && stated_duration > 0 && period_seconds < kDaySeconds &&
-      stated_duration <= kHourSeconds * kSecondNanoseconds) {
-    const int64_t unit_seconds = period_seconds <= kHourSeconds ? kHourSeconds : kDaySeconds;
-    const int64_t start_seconds = std::llround(period.begin.value / kSecondNanoseconds);
-    const int64_t elapsed_seconds = (start_seconds % unit_seconds + unit_seconds) % unit_seconds;
-    period.duration = std::min(period.duration, (unit_seconds - elapsed_seconds) * kSecondNanoseconds);
-  }
   if (!time.interval->begin.is_iso_8601) {
     time.calendar_period = period;
     return;
@@ -305,8 +299,11 @@ std::optional<std::pair<std::string, int64_t>> DirectoryPeriods::find_timed_dire
 }
 
 void DirectoryPeriods::add_path(std::string_view path) {
-  if (const auto directory = find_timed_directory(path))
-    tables_[directory->first].start_seconds.insert(directory->second);
+  const auto directory = find_timed_directory(path);
+  if (!directory) return;
+  TableTimes& times = tables_[directory->first];
+  times.start_seconds.insert(directory->second);
+  times.seconds_of_day_min = std::min(times.seconds_of_day_min, get_seconds_of_day(directory->second));
 }
 
 uint32_t DirectoryPeriods::compute_period_seconds(const TableTimes& times) {
@@ -358,7 +355,14 @@ uint32_t DirectoryPeriods::get_period_seconds(std::string_view path) const {
   if (table == tables_.end()) return 0;
   const TableTimes& times = table->second;
   if (!times.period_seconds) times.period_seconds = compute_period_seconds(times);
-  return *times.period_seconds;
+  const uint32_t period_seconds = *times.period_seconds;
+  const uint32_t remaining_seconds = kDaySeconds - get_seconds_of_day(directory->second);
+  if (period_seconds <= remaining_seconds || times.seconds_of_day_min < period_seconds) return period_seconds;
+  // No directory starts where this period would end, as with the hours 9 and 17. So they are no consecutive
+  // windows, and a separate directory of the date confines the rows.
+  std::vector<DirectoryTime> path_times = parse_directory_times(spec_, path);
+  return find_periodic_time(path_times, spec_.time_column())->keys.size() > 1 ? remaining_seconds
+                                                                              : period_seconds;
 }
 
 std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::string_view path,

@@ -36,6 +36,7 @@ class DirectoryPeriods {
   struct TableTimes {
     std::set<int64_t> start_seconds;                 // since the epoch, in each directory's own offset
     mutable std::optional<uint32_t> period_seconds;  // computed on first use
+    uint32_t seconds_of_day_min = UINT32_MAX;        // of `start_seconds`
   };
 
   static uint32_t compute_period_seconds(const TableTimes& times);

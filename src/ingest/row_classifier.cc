@@ -262,11 +262,12 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (is_trailer_among_words(row, state.counts)) {
     if (!has_count_in_sequence(row, state)) return RowKind::kTrailer;
     // "ALL" is also a currency.
-    if (classify_label(trim_spaces(row[0])) != LabelKind::kPossibleTotal) return RowKind::kAmbiguous;
+    if (trim_spaces(row[0]) != "ALL") return RowKind::kAmbiguous;
   }
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
-  return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false)
+  return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false) ||
+                 is_control_record_among_references(row)
              ? classify_trailer(row, state.counts)
              : RowKind::kTransfer;
 }
@@ -334,6 +335,19 @@ bool RowClassifier::is_trailer_among_words(const TextFields& row, const Transfer
   // "TLR" may also be a type of transfer.
   return has_words_in_first_column_ && is_trailer_word(trim_spaces(row[0])) && !has_transfer_ids(row) &&
          std::ranges::any_of(profile_.get_ids(row), states_count) && !has_label_evidence(row);
+}
+
+bool RowClassifier::is_control_record_among_references(const TextFields& row) {
+  const std::string_view code = trim_spaces(row[0]);
+  if (!has_digits_in_first_column_ || !is_control_record_code(code) || profile_.is_random_code(code, 0))
+    return false;
+  if (code.size() > 1) return !has_transfer_ids(row) && !has_label_evidence(row);
+  // One letter may be a value of the column.
+  const auto has_amount_as_id = [&](const TextFields* other) {
+    return std::ranges::count(profile_.get_ids(*other), IdForm::kPunctuatedNumber, classify_id) > 0;
+  };
+  const Rows& typical_rows = profile_.get_typical_rows();
+  return has_amount_as_id(&row) && std::ranges::none_of(typical_rows, has_amount_as_id);
 }
 
 bool RowClassifier::has_count_in_sequence(const TextFields& row, const State& state) {
@@ -782,10 +796,17 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
                                  : states_count(profile_.get_id_column(kSourceColumn)) ||
                                        states_count(profile_.get_id_column(kTargetColumn));
       if (has_count && (is_label || are_both_unusual)) return true;
+      const bool is_control_record = is_label && is_control_record_code(code);
       // Among codes such as "B3", a word such as "A" may be another code.
-      if (are_both_unusual && (has_total_label || (!profile_.holds_for_column(0, starts_like_name) &&
-                                                   !has_possible_accounts(row))))
+      if (are_both_unusual &&
+          (has_total_label || ((is_control_record || !profile_.holds_for_column(0, starts_like_name)) &&
+                               !has_possible_accounts(row))))
         return true;
+      // A trailer just above has reset the count that this one would state.
+      if (is_control_record && counts.values[TransferCounts::kSinceSubtotal] == 0) {
+        if (counts.values[TransferCounts::kSinceHeader] > 0) return true;
+        needs_whole_file_ |= counts.exact_scope_count <= TransferCounts::kSinceHeader;
+      }
     }
     if (profile_.has_integer_ids() || known_count > 0 || (profile_.has_digit_ids() && !are_both_unusual))
       return false;

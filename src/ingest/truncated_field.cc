@@ -39,12 +39,17 @@ bool starts_like_iban(std::string_view id) {
   return id.size() >= 3 && is_letter(id[0]) && is_letter(id[1]) && is_digit(id[2]);
 }
 
-// For a country without a known size, only another IBAN of that country shows that `id` is complete.
-bool could_be_truncated_iban(std::string_view id, std::span<const std::string_view> values) {
-  if (const auto missing_count = count_missing_iban_characters(id)) return *missing_count > 0;
+// Whether `id` starts like an IBAN, and all `values` of its country are longer.
+bool is_shortest_of_country(std::string_view id, std::span<const std::string_view> values) {
   return starts_like_iban(id) && std::ranges::none_of(values, [&](std::string_view value) {
            return is_equal_ignoring_case(value.substr(0, 2), id.substr(0, 2)) && value.size() <= id.size();
          });
+}
+
+// For a country without a known size, only another IBAN of that country shows that `id` is complete.
+bool could_be_truncated_iban(std::string_view id, std::span<const std::string_view> values) {
+  if (const auto missing_count = count_missing_iban_characters(id)) return *missing_count > 0;
+  return is_shortest_of_country(id, values);
 }
 
 // Replaces each digit with "0". The integer part of a short number counts as one digit.
@@ -64,8 +69,13 @@ bool has_manifest_with_sizes(const InputSpec& spec) {
 }
 
 bool is_truncated_id(std::string_view id, std::span<const std::string_view> values) {
-  if (values.size() < kFixedIdCountMin || !std::ranges::all_of(values, has_digit)) return false;
+  if (values.size() < kFixedIdCountMin) return false;
   const auto is_iban = [](std::string_view value) { return count_missing_iban_characters(value) == 0; };
+  // A column of IBANs may also have some domestic numbers or named accounts.
+  if (2 * std::ranges::count_if(values, is_iban) > std::ssize(values) &&
+      count_missing_iban_characters(id) > 0 && is_shortest_of_country(id, values))
+    return true;
+  if (!std::ranges::all_of(values, has_digit)) return false;
   if (const auto missing_count = count_missing_iban_characters(id);
       missing_count && std::ranges::all_of(values, is_iban))
     return *missing_count > 0;

@@ -555,6 +555,26 @@ TEST_F(DeliveryCheckTest, PointBeforeThePartNumberStartsNoExtension) {
   expect_refusal("the file is empty");
 }
 
+TEST_F(DeliveryCheckTest, RefusesAnEmptyFileWithANumberInItsExtension) {
+  for (const char* format : {"in/tx.csv.2026010{}", "in/BANK.SEPA.D202600{}", "in/tx.2026-01-0{}",
+                             "in/tx.csv000{}_part_00", "in/tx.csv_0_{}_0", "in/month_end.2026010{}"}) {
+    SCOPED_TRACE(format);
+    remove_path("in");
+    write_file(fmt::format(fmt::runtime(format), 1), kFirstPart);
+    write_file(fmt::format(fmt::runtime(format), 2), "");
+    expect_refusal("the file is empty");
+  }
+}
+
+TEST_F(DeliveryCheckTest, AcceptsEmptyLogsAndMarkersWithANumber) {
+  write_file("in/out.csv-00000-of-00001", "src,dst\n1,2\n");
+  write_file("in/tx.20260101", "src,dst\n2,1\n");
+  for (const std::string name :
+       {"errors.log-00000-of-00001", "out.done-00000-of-00001", "errors.log.1", "done.20260102"})
+    write_file("in/" + name, "");
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+}
+
 TEST_F(DeliveryCheckTest, PartNamesHaveAnyLetterCase) {
   for (const char* format :
        {"TX_PART_{}_OF_3.CSV", "TX-{}-OF-3.CSV", "PART{}OF3.CSV", "Tx {} Of 3.csv", "BANK.TX.{}.OF.3"}) {

@@ -109,9 +109,18 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
        {std::pair("label,target", "source=A24"), std::pair("sink,label", "source=A24"),
         std::pair("u,v", "src=24"), std::pair("sender,txn_id", "branch=001"),
         std::pair("source,label", "target_entity=B1"), std::pair("source,label", "toBranch=7"),
-        std::pair("source,label", "counterparty_bank=B1")}) {
+        std::pair("source,label", "counterparty_bank=B1"),
+        std::pair("source_entity,label", "target_entity=B1"),
+        std::pair("channel,fromCustomer", "toCustomer=ann"), std::pair("dst_ip,protocol", "src_ip=B1")}) {
     write_table(header, directory);
     expect_refusal("the directory key");
+  }
+  for (const char* header :
+       {"ordering_customer,beneficiary", "drawer,payee", "sender,rcvr", "src_ip,dst_ip"}) {
+    for (const char* directory : {"source_system=T24", "booking_entity=E1", "legal_entity=E1"}) {
+      write_table(header, directory);
+      EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}})) << header << " below " << directory;
+    }
   }
 }
 

@@ -131,7 +131,23 @@ TEST_F(TextEvidenceTest, NeverSkipsARowWhoseCountContinuesTheIds) {
   const std::string text = "currency,src,dst\n" + format_path("EUR,{2},{1}\n", 0, 500);
   const std::string end = ",500,7500\n" + format_path("EUR,{2},{1}\n", 501, 600);
   EXPECT_EQ(count_edges(text + "ALL" + end, "max_rejected_rows: 9"), 600);
-  expect_refusal(text + "TRL" + end, "could be a trailer", "max_rejected_rows: 9");
+  for (const char* label : {"TRL", "SUM", "Count", "All"})
+    expect_refusal(text + label + end, "could be a trailer", "max_rejected_rows: 9");
+}
+
+TEST_F(TextEvidenceTest, FindsControlRecordsAmongReferences) {
+  const auto format_batches = [](std::string_view row_format, std::string_view trailers) {
+    std::string text = "reference,src,dst,amount\n";
+    for (int index = 0; index < 3; ++index)
+      text += format_path(row_format, 300 * index, 300 * index + 300) + std::string(trailers);
+    return text + format_path(row_format, 900, 910);
+  };
+  for (const char* trailers :
+       {"TRL,300,13249,\nTRL,300,31007,\n", "T,300,13249,\nF,300,31007,\n", "T,20260105,18271.00,\n"})
+    EXPECT_EQ(count_edges(format_batches("R{0},{0},{1},12\n", trailers), "max_rejected_rows: 6"), 910);
+  EXPECT_EQ(count_edges(format_batches("R{0},{2},{1},12\n", "TRL,300,13249,\nTRL,300,31007,\n"),
+                        "max_rejected_rows: 6"),
+            910);
 }
 
 TEST_F(TextEvidenceTest, KeepsALastMemoWithoutDigits) {
@@ -290,8 +306,8 @@ TEST_F(TextEvidenceTest, KeepsSmallGraphsOfNumberedAccounts) {
 }
 
 TEST_F(TextEvidenceTest, ReadsAnEscapedLineEndAsAnInvisibleCharacter) {
-  for (const std::string suffix :
-       {"_x000D_", "_x000d_", "\\r", "^M", "_x000A_", "_x000D__x000D_", "_x000D_ _x000D_", "\\r\\n"}) {
+  for (const std::string suffix : {"_x000D_", "_x000d_", "\\r", "^M", "_x000A_", "_x000D__x000D_",
+                                   "_x000D_ _x000D_", "\\r\\n", "\\n", R"(\\r\\n)", "\\u000d", "%0D%0A"}) {
     expect_remedy(fmt::format("src,dst\n1,2{0}\n2,3{0}\n3,1\n", suffix), "--ids normalized",
                   "ids: 'normalized'", "1>2 2>3 3>1");
     expect_remedy(fmt::format("src,dst\n1,2\n2,{}\n", suffix), "is empty", "max_rejected_rows: 1", "1>2");
@@ -352,6 +368,11 @@ TEST_F(TextEvidenceTest, ComparesALastIbanWithTheSizeOfItsCountry) {
   for (const std::string& start : {text, mixed_text})
     expect_refusal(start + unlisted_iban.substr(0, 25), "cut off");
   expect_refusal(mixed_text + "DE8937040044053210000", "cut off");
+  for (const char* account : {"CASH", "4400123456", "GL1001"}) {
+    const std::string start = text + account + "\nDE89370400440532100001,";
+    expect_refusal(start + "DE893704004405321", "cut off");
+    EXPECT_EQ(count_edges(start + "DE89370400440532199999"), 42) << account;
+  }
   // A hash may start like an IBAN.
   expect_refusal("src,dst\n" + format_path("1,a0b1c2d3e4f5a6b7c8d9e0f1a2{}\n", 0, 40) + "1,be68539007547034",
                  "cut off");

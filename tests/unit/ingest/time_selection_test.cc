@@ -286,7 +286,7 @@ TEST_F(TimeSelectionTest, RefusesABoundInsideAnyPeriodOfATable) {
   }
 }
 
-TEST_F(TimeSelectionTest, PeriodOfAnHourDirectoryEndsWithItsDate) {
+TEST_F(TimeSelectionTest, PeriodOfAnHourDirectoryEndsWithItsDateUnlessItCouldBeAWindow) {
   for (const std::string format :
        {"dt=2026-01-0{}/hour={:02}", "dt=2026-01-0{}/hour={}/minute=30", "year=2026/month=1/day={}/hour={}",
         "dt=2026-01-0{}T{:02}", "dt=2026010{}{:02}"}) {
@@ -304,6 +304,16 @@ TEST_F(TimeSelectionTest, PeriodOfAnHourDirectoryEndsWithItsDate) {
       spec.set_until(is_numeric ? "2026010700" : "2026-01-07");
       EdgeSet expected_edges;
       for (const int hour : hours) expected_edges.emplace("6", std::to_string(hour + 100));
+      if (hours[0] != 9 || format.find('/') == format.npos) {
+        expect_refusal("inside the directory's period");
+        const auto format_bound = [&](int day) {
+          return is_numeric ? fmt::format("2026010{}{:02}", day, hours[0])
+                            : fmt::format("2026-01-0{}T{:02}:{}:00", day, hours[0],
+                                          format.ends_with("minute=30") ? "30" : "00");
+        };
+        spec.set_since(format_bound(6));
+        spec.set_until(format_bound(7));
+      }
       EXPECT_EQ(ingest_files().edges, expected_edges);
       spec.set_since(is_numeric ? "2026010622" : "2026-01-06T22:00:00");
       expect_refusal("inside the directory's period");
@@ -311,10 +321,12 @@ TEST_F(TimeSelectionTest, PeriodOfAnHourDirectoryEndsWithItsDate) {
   }
 }
 
-TEST_F(TimeSelectionTest, PeriodOfAMinuteDirectoryEndsWithItsHour) {
+TEST_F(TimeSelectionTest, PeriodOfAMinuteDirectoryMayPassItsHour) {
   write_file("in/dt=2026-01-05/hour=9/minute=45/a.csv", "src,dst\n1,2\n");
   write_file("in/dt=2026-01-05/hour=10/minute=15/a.csv", "src,dst\n2,3\n");
   spec.set_since("2026-01-05T10:00:00");
+  expect_refusal("inside the directory's period");
+  spec.set_since("2026-01-05T10:15:00");
   EXPECT_EQ(ingest_files().edges, (EdgeSet{{"2", "3"}}));
 }
 
