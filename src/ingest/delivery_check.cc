@@ -1,6 +1,7 @@
 #include "ingest/delivery_check.h"
 
 #include <arrow/buffer.h>
+#include <zstd.h>
 
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -133,48 +134,143 @@ std::optional<std::string> find_checksummed_name(const std::string& name) {
   return name.substr(1, name.size() - kSuffix.size() - 1);
 }
 
-// The size of a checksum file and its first CRC-32, which identify a part that was renamed.
-using PartSignature = std::pair<uint64_t, uint32_t>;
+// Identifies a part that was renamed or compressed. The CRC-32 values of an empty part are 0.
+struct PartSignature {
+  uint64_t checksum_file_size = 0;
+  uint32_t first_checksum = 0;
+  uint32_t last_checksum = 0;
+
+  auto operator<=>(const PartSignature&) const = default;
+};
 constexpr uint64_t kChecksumHeaderBytes = 8;
 constexpr uint64_t kChecksumChunkBytes = 512;
+constexpr uint64_t kComparedChunkBytesMax = 1 << 20;
 
-std::string read_first_chunk(InputFileSystem& file_system, const ListedFile& file) {
-  if (file.size() == 0) return "";
-  return get_read_result(file_system.open_file(file)->ReadAt(0, kChecksumChunkBytes), file.path())
+std::string read_chunk(InputFileSystem& file_system, const ListedFile& file, uint64_t offset) {
+  if (offset >= file.size()) return "";
+  return get_read_result(file_system.open_file(file)->ReadAt(offset, kChecksumChunkBytes), file.path())
       ->ToString();
+}
+
+uint32_t compute_crc32(std::string_view bytes) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(bytes.data(), bytes.size());
+  return checksum.checksum();
+}
+
+// 0 if `bytes` ends before the field does.
+uint32_t decode_checksum_field(std::string_view bytes, size_t offset) {
+  if (offset + sizeof(uint32_t) > bytes.size()) return 0;
+  return boost::endian::load_big_u32(as_bytes(bytes).data() + offset);
 }
 
 // Absent if `file` is no checksum file of Hadoop.
 std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_system, const ListedFile& file) {
   std::string bytes;
   try {
-    bytes = read_first_chunk(file_system, file);
+    bytes = read_chunk(file_system, file, 0);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kInvalidInput) throw;
   }
   if (!bytes.starts_with(std::string_view("crc\0", 4))) return std::nullopt;
-  bytes.resize(kChecksumHeaderBytes + sizeof(uint32_t));
-  return PartSignature(file.size(),
-                       boost::endian::load_big_u32(as_bytes(bytes).data() + kChecksumHeaderBytes));
+  if (file.size() <= kChecksumHeaderBytes) return PartSignature{file.size(), 0, 0};
+  return PartSignature{
+      file.size(), decode_checksum_field(bytes, kChecksumHeaderBytes),
+      decode_checksum_field(read_chunk(file_system, file, file.size() - sizeof(uint32_t)), 0)};
 }
 
-uint64_t compute_checksum_file_size(const ListedFile& file, uint64_t chunk_bytes = kChecksumChunkBytes) {
-  const uint64_t chunk_count = (file.size() + chunk_bytes - 1) / chunk_bytes;
+uint64_t compute_checksum_file_size(uint64_t part_bytes, uint64_t chunk_bytes) {
+  const uint64_t chunk_count = (part_bytes + chunk_bytes - 1) / chunk_bytes;
   return kChecksumHeaderBytes + chunk_count * sizeof(uint32_t);
 }
 
-PartSignature compute_part_signature(InputFileSystem& file_system, const ListedFile& file) {
-  const std::string chunk = read_first_chunk(file_system, file);
-  boost::crc_32_type checksum;
-  checksum.process_bytes(chunk.data(), chunk.size());
-  return {compute_checksum_file_size(file), checksum.checksum()};
+uint64_t compute_checksum_file_size(const ListedFile& file, uint64_t chunk_bytes = kChecksumChunkBytes) {
+  return compute_checksum_file_size(file.size(), chunk_bytes);
 }
+
+PartSignature compute_part_signature(InputFileSystem& file_system, const ListedFile& file) {
+  const uint64_t last_offset =
+      file.size() == 0 ? 0 : (file.size() - 1) / kChecksumChunkBytes * kChecksumChunkBytes;
+  return {compute_checksum_file_size(file), compute_crc32(read_chunk(file_system, file, 0)),
+          compute_crc32(read_chunk(file_system, file, last_offset))};
+}
+
+// gzip stores the content size modulo 2^32, so chunk counts are compared modulo this.
+constexpr uint64_t kChunkCountModulus = (uint64_t{1} << 32) / kChecksumChunkBytes;
+
+uint64_t get_wrapped_chunk_count(uint64_t checksum_file_size) {
+  return (checksum_file_size - kChecksumHeaderBytes) / sizeof(uint32_t) % kChunkCountModulus;
+}
+
+// By the content size in the gzip trailer or the zstd header, or kChunkCountModulus if there is none. Several
+// streams or padding make it wrong, so it never proves a mismatch.
+uint64_t read_wrapped_chunk_count(InputFileSystem& file_system, const ListedFile& file) {
+  const bool is_gzip = get_file_format(file.path()) == FileFormat::kGzipText;
+  if (file.size() < sizeof(uint32_t)) return kChunkCountModulus;
+  const std::string bytes = read_chunk(file_system, file, is_gzip ? file.size() - sizeof(uint32_t) : 0);
+  if (bytes.size() < sizeof(uint32_t)) return kChunkCountModulus;
+  const uint64_t size = is_gzip ? boost::endian::load_little_u32(as_bytes(bytes).data())
+                                : ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size == ZSTD_CONTENTSIZE_UNKNOWN || size == ZSTD_CONTENTSIZE_ERROR) return kChunkCountModulus;
+  return get_wrapped_chunk_count(compute_checksum_file_size(size, kChecksumChunkBytes));
+}
+
+// Computes the signatures of compressed files. A listing has one thread, so the decompressed bytes are
+// limited.
+class CompressedSignatureReader {
+ public:
+  explicit CompressedSignatureReader(InputFileSystem& file_system) : file_system_(file_system) {}
+
+  // `has_expected_chunk_count` is by read_wrapped_chunk_count. The result is absent if a limit is reached, or
+  // if `file` cannot be decompressed, which its reader reports.
+  std::optional<PartSignature> try_compute_signature(const ListedFile& file, const PartSignature& expected,
+                                                     bool has_expected_chunk_count,
+                                                     uint64_t chunk_bytes = kChecksumChunkBytes) {
+    const uint64_t expected_bytes = expected.checksum_file_size / sizeof(uint32_t) * chunk_bytes;
+    if (has_expected_chunk_count ? matching_size_bytes_ + expected_bytes > kMatchingSizeBytesMax
+                                 : other_size_bytes_ >= kOtherSizeBytesMax)
+      return std::nullopt;
+    uint64_t& total_bytes = has_expected_chunk_count ? matching_size_bytes_ : other_size_bytes_;
+    PartSignature signature;
+    uint64_t part_bytes = 0;
+    try {
+      InputStream stream(file_system_.open_file(file), file.path(), 0, file.size(),
+                         &file_system_.get_reader_budget());
+      for (bool has_more = true; has_more;) {
+        file_system_.report_access(file.path());
+        block_.resize(0);
+        has_more = stream.try_append(block_, kComparedChunkBytesMax / chunk_bytes * chunk_bytes);
+        const std::string_view bytes = as_text(block_);
+        if (bytes.empty()) break;
+        if (part_bytes == 0) signature.first_checksum = compute_crc32(bytes.substr(0, chunk_bytes));
+        signature.last_checksum = compute_crc32(bytes.substr((bytes.size() - 1) / chunk_bytes * chunk_bytes));
+        part_bytes += bytes.size();
+        total_bytes += bytes.size();
+      }
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+      return std::nullopt;
+    }
+    signature.checksum_file_size = compute_checksum_file_size(part_bytes, chunk_bytes);
+    return signature;
+  }
+
+ private:
+  // For the files that state the expected chunk count, and so can be truncated only within the last chunk.
+  static constexpr uint64_t kMatchingSizeBytesMax = 64 << 20;
+  // For the others. The last file may exceed it, so that a truncated part of any size is detected.
+  static constexpr uint64_t kOtherSizeBytesMax = 256 << 20;
+
+  InputFileSystem& file_system_;
+  Buffer block_;
+  uint64_t matching_size_bytes_ = 0;
+  uint64_t other_size_bytes_ = 0;
+};
 
 // Whether Hadoop's `checksum_file` was written for other content than that of `part`. False if it has another
 // format. On S3, where each read is a request, only the sizes are compared.
 bool has_checksum_mismatch(InputFileSystem& file_system, const ListedFile& part,
                            const ListedFile& checksum_file) {
-  constexpr uint64_t kComparedChunkBytesMax = 1 << 20;
   if (checksum_file.size() < kChecksumHeaderBytes) return false;
   const auto checksums = file_system.open_file(checksum_file);
   const auto read_field = [&](uint64_t offset) {
@@ -196,6 +292,42 @@ bool has_checksum_mismatch(InputFileSystem& file_system, const ListedFile& part,
   return checksum.checksum() != read_field(checksum_file.size() - sizeof(uint32_t));
 }
 
+// As has_checksum_mismatch, for a compressed `part` and the checksum file of `plain_path`.
+bool has_decompressed_mismatch(InputFileSystem& file_system, CompressedSignatureReader& reader,
+                               const ListedFile& part, const std::string& plain_path,
+                               const ListedFile& checksum_file) {
+  const bool has_expected_chunk_count =
+      read_wrapped_chunk_count(file_system, part) == get_wrapped_chunk_count(checksum_file.size());
+  if (has_expected_chunk_count && is_s3_uri(part.path())) return false;
+  // If either exists, `checksum_file` is not that of `part`.
+  for (const std::string& path :
+       {plain_path, fmt::format("{}/.{}.crc", get_parent_path(part.path()), get_file_name(part.path()))}) {
+    if (file_system.get_info(path).type != FileType::NotFound) return false;
+  }
+  const std::optional<PartSignature> expected = try_read_part_signature(file_system, checksum_file);
+  if (!expected) return false;
+  const uint64_t chunk_bytes =
+      decode_checksum_field(read_chunk(file_system, checksum_file, 0), sizeof(uint32_t));
+  if (chunk_bytes == 0 || chunk_bytes > kComparedChunkBytesMax) return false;
+  const auto signature = reader.try_compute_signature(part, *expected, has_expected_chunk_count, chunk_bytes);
+  // A part that was written compressed may have got only its extension afterwards.
+  return signature && signature != expected && has_checksum_mismatch(file_system, part, checksum_file);
+}
+
+// `path`, followed by the target of each symbolic link in the chain that starts there.
+std::vector<std::string> list_link_chain(const InputFileSystem& file_system, const std::string& path) {
+  constexpr size_t kLinkCountMax = 40;  // as in Linux
+  std::vector<std::string> paths{path};
+  while (!is_s3_uri(path) && paths.size() <= kLinkCountMax) {
+    file_system.report_access(paths.back());
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(paths.back(), error);
+    if (error) break;
+    paths.push_back(std::filesystem::path(paths.back()).parent_path() / target);
+  }
+  return paths;
+}
+
 // The selected files to which parts may have been renamed or moved. Each stands for at most one part.
 class RenamedParts {
  public:
@@ -206,7 +338,7 @@ class RenamedParts {
 
   bool try_match_part(const PartSignature& signature) {
     while (!signatures_.extract(signature)) {
-      const auto entry = unread_files_.extract(signature.first);
+      const auto entry = unread_files_.extract(signature.checksum_file_size);
       if (!entry) return false;
       if (!has_checksum_file(entry.mapped()->path()))
         signatures_.insert(compute_part_signature(file_system_, *entry.mapped()));
@@ -225,14 +357,33 @@ class RenamedParts {
         continue;
       Buffer chunk;
       InputStream(file_system_.open_file(file), path, 0, file.size()).try_append(chunk, kChecksumChunkBytes);
-      boost::crc_32_type checksum;
-      checksum.process_bytes(chunk.data(), chunk.size());
-      checksums->second.insert(checksum.checksum());
+      const uint32_t checksum = compute_crc32(as_text(chunk));
+      checksums->second.insert(checksum);
+      compressed_files_[{directory, checksum}].emplace(read_wrapped_chunk_count(file_system_, file), &file);
     }
-    return !checksums->second.extract(signature.second).empty();
+    return !checksums->second.extract(signature.first_checksum).empty() &&
+           may_have_complete_part(directory, signature);
   }
 
  private:
+  // False only if all compressed files with the first chunk of `signature` are known to have other
+  // signatures.
+  bool may_have_complete_part(const std::string& directory, const PartSignature& signature) {
+    auto& candidates = compressed_files_[{directory, signature.first_checksum}];
+    while (!decompressed_signatures_.contains({directory, signature})) {
+      if (candidates.empty()) return false;
+      auto candidate = candidates.find(get_wrapped_chunk_count(signature.checksum_file_size));
+      const bool has_expected_chunk_count = candidate != candidates.end();
+      if (!has_expected_chunk_count) candidate = candidates.begin();
+      const auto candidate_signature =
+          signature_reader_.try_compute_signature(*candidate->second, signature, has_expected_chunk_count);
+      if (!candidate_signature) return true;
+      decompressed_signatures_.emplace(directory, *candidate_signature);
+      candidates.erase(candidate);
+    }
+    return true;
+  }
+
   // Parts of one table may start alike, so a file with a checksum file of its own is no candidate.
   bool has_checksum_file(const std::string& path) const {
     const std::string checksum_path = fmt::format("{}/.{}.crc", get_parent_path(path), get_file_name(path));
@@ -244,6 +395,10 @@ class RenamedParts {
   std::map<std::string, std::multiset<uint32_t>> decompressed_checksums_;  // of first chunks, by directory
   std::multimap<uint64_t, const ListedFile*> unread_files_;  // by the size of their checksum files
   std::multiset<PartSignature> signatures_;
+  CompressedSignatureReader signature_reader_{file_system_};
+  // Those without a signature yet: by directory and first CRC-32, then by read_wrapped_chunk_count.
+  std::map<std::pair<std::string, uint32_t>, std::multimap<uint64_t, const ListedFile*>> compressed_files_;
+  std::set<std::pair<std::string, PartSignature>> decompressed_signatures_;  // with their directories
 };
 
 // Whether `files` has the part at `path` after gzip, gunzip or their like.
@@ -569,7 +724,8 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
       const auto next = files.lower_bound(path + '.');
       if (!signature && next != files.end() && next->first.starts_with(path + '.')) continue;
       // The part of a finished writer had no bytes.
-      if (signature && signature->first == kChecksumHeaderBytes && markers.contains("_SUCCESS")) continue;
+      if (signature && signature->checksum_file_size == kChecksumHeaderBytes && markers.contains("_SUCCESS"))
+        continue;
       if (!renamed_parts) renamed_parts.emplace(file_system_, files);
       if (signature && (renamed_parts->try_match_part(*signature) ||
                         renamed_parts->try_match_compressed_part(directory, *signature)))
@@ -583,30 +739,52 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
   }
 }
 
+std::optional<ListedFile> DeliveryCheck::find_checksum_file(const std::string& part_path) const {
+  const std::string directory = get_parent_path(part_path);
+  const std::string name = fmt::format(".{}.crc", get_file_name(part_path));
+  const auto markers = markers_.find(directory);
+  const bool is_listed = markers != markers_.end() && markers->second.contains(name);
+  if (!is_listed && is_s3_uri(part_path)) return std::nullopt;
+  const PathInfo entry = is_listed ? markers->second.at(name) : file_system_.get_info(directory + '/' + name);
+  return entry.type == FileType::File ? std::optional(entry.file) : std::nullopt;
+}
+
 // A copy takes .NAME.crc and _SUCCESS before the parts, so an interrupted one leaves a short part beside
 // both.
 void DeliveryCheck::check_part_checksums(const Files& files) {
   const bool has_manifest = !spec_.manifest().empty();
   if (has_manifest && std::ranges::all_of(spec_.manifest(), &ManifestEntry::has_size)) return;
+  CompressedSignatureReader signature_reader(file_system_);
   for (const auto& [path, file] : files) {
-    const std::string directory = get_parent_path(path);
-    if (!checksummed_directories_.contains(directory)) continue;
-    const std::string name = fmt::format(".{}.crc", get_file_name(path));
-    const auto& markers = markers_.at(directory);
-    const auto marker = markers.find(name);
-    if (is_s3_uri(path) &&
-        (marker == markers.end() || marker->second.file.size() == compute_checksum_file_size(file)))
+    std::optional<ListedFile> checksum_file;
+    const auto has_mismatch = [&](const std::string& part_path) {
+      try {
+        if (part_path != path || checksummed_directories_.contains(get_parent_path(path))) {
+          checksum_file = find_checksum_file(part_path);
+          if (checksum_file) {
+            return (!is_s3_uri(path) || checksum_file->size() != compute_checksum_file_size(file)) &&
+                   has_checksum_mismatch(file_system_, file, *checksum_file);
+          }
+        }
+        if (!is_compressed_text(get_file_format(path)) || get_file_format(part_path) != get_file_format(path))
+          return false;
+        const std::string plain_path = part_path.substr(0, part_path.rfind('.'));
+        checksum_file = find_checksum_file(plain_path);
+        return checksum_file &&
+               has_decompressed_mismatch(file_system_, signature_reader, file, plain_path, *checksum_file);
+      } catch (const Error& error) {
+        // Access may be limited to the parts, and the reader reports an unreadable one.
+        if (error.get_code() != ErrorCode::kInvalidInput) throw;
+        return false;
+      }
+    };
+    if (std::ranges::none_of(list_link_chain(file_system_, path), has_mismatch) || !checksum_file ||
+        is_certainly_excluded(files, path))
       continue;
-    try {
-      const PathInfo entry =
-          marker != markers.end() ? marker->second : file_system_.get_info(directory + '/' + name);
-      if (entry.type != FileType::File || !has_checksum_mismatch(file_system_, file, entry.file)) continue;
-    } catch (const Error& error) {
-      // Access may be limited to the parts, and the reader reports an unreadable one.
-      if (error.get_code() != ErrorCode::kInvalidInput) throw;
-      continue;
-    }
-    if (is_certainly_excluded(files, path)) continue;
+    const std::string& checksum_path = checksum_file->path();
+    const std::string name = get_parent_path(checksum_path) == get_parent_path(path)
+                                 ? get_file_name(checksum_path)
+                                 : checksum_path;
     throw Error(
         has_manifest || spec_.expect_files() > 0 ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
         "{}: the file of {} bytes does not match its checksum file {}, so it is truncated or was "

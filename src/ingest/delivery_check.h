@@ -50,6 +50,8 @@ class DeliveryCheck {
 
   // May omit a checksum file whose size is that for its existing part.
   const std::map<std::string, PathInfo>& list_markers(const std::string& directory);
+  // Hadoop's .NAME.crc beside `part_path`. On S3, only the markers are searched.
+  std::optional<ListedFile> find_checksum_file(const std::string& part_path) const;
   // Whether the patterns would select a file at `path`.
   bool is_selected(const std::string& path) const;
   bool is_missing(const Files& files, const std::string& path) const;

@@ -1,5 +1,8 @@
 """The README's known issues of file and directory names. Each input is expected to be read, wrongly."""
 
+import gzip
+import zlib
+
 import pytest
 
 from tests.cluster.jobs import create_job_name
@@ -43,3 +46,33 @@ def test_complementary_incomplete_deliveries_are_refused(jobs, tmp_path, labels)
 @pytest.mark.parametrize("suffix", ["73920481", "ab204817"])
 def test_unfinished_download_with_a_numeric_suffix_is_refused(jobs, tmp_path, suffix):
     check_refusal(jobs, tmp_path / "in", ["a.csv", f"b.csv.{suffix}"])
+
+
+def encode_checksums(content):
+    """The content of Hadoop's .NAME.crc."""
+    chunks = (content[offset : offset + 512] for offset in range(0, len(content), 512))
+    return b"crc\0\0\0\2\0" + b"".join(zlib.crc32(chunk).to_bytes(4, "big") for chunk in chunks)
+
+
+@mark_known_issue("a listing decompresses at most 64 MiB of parts that state the expected chunk count")
+def test_large_compressed_part_truncated_in_its_last_chunk_is_refused(jobs, tmp_path):
+    content = b"source,target,memo\n" + (b"1,2," + b"m" * 1019 + b"\n") * (65 << 10)
+    (tmp_path / ".a.csv.crc").write_bytes(encode_checksums(content + b"2,1,m\n"))
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress(content, compresslevel=1))
+    check_refusal(jobs, tmp_path, [])
+
+
+@mark_known_issue("the checksum file is for compressed bytes that no longer exist")
+def test_truncated_decompressed_part_is_refused(jobs, tmp_path):
+    content = b"source,target\n1,2\n"
+    (tmp_path / ".a.csv.gz.crc").write_bytes(encode_checksums(gzip.compress(content + b"2,1\n")))
+    (tmp_path / "a.csv").write_bytes(content)
+    check_refusal(jobs, tmp_path, [])
+
+
+@mark_known_issue("with --expect-files, a checksum file without its part is no evidence")
+def test_truncated_renamed_part_is_refused_with_a_file_count(jobs, tmp_path):
+    content = b"source,target\n" + b"1,2\n" * 200
+    (tmp_path / ".a.csv.crc").write_bytes(encode_checksums(content + b"2,1\n"))
+    (tmp_path / "transfers.csv").write_bytes(content)
+    check_refusal(jobs, tmp_path, [], "--expect-files", "1")

@@ -369,6 +369,114 @@ TEST_F(DeliveryCheckTest, RefusesAPartThatDoesNotMatchItsChecksumFile) {
   }
 }
 
+TEST_F(DeliveryCheckTest, RefusesATruncatedPartThatWasCompressed) {
+  const std::string content = make_long_part();
+  write_file("in/_SUCCESS", "");
+  for (const auto& [type, name] : {std::pair(arrow::Compression::GZIP, "in/b.csv.gz"),
+                                   std::pair(arrow::Compression::ZSTD, "in/b.csv.zst")}) {
+    for (const uint32_t chunk_bytes : {512, 100, 302, 4096}) {
+      write_file("in/.b.csv.crc", encode_checksums(content, chunk_bytes));
+      for (const char* path : {"in", "in/*.csv.*", name}) {
+        SCOPED_TRACE(fmt::format("{} as {} with chunks of {} bytes", name, path, chunk_bytes));
+        for (const std::string& intact_bytes :
+             {compress_text(type, content), compress_text(type, content) + std::string(16, '\0'),
+              compress_text(type, content.substr(0, 700)) + compress_text(type, content.substr(700))}) {
+          write_file(name, intact_bytes);
+          EXPECT_NO_THROW(list_path(path));
+        }
+        for (const size_t size : {0, 512, 1204}) {
+          write_file(name, compress_text(type, content.substr(0, size)));
+          expect_refusal("does not match its checksum file .b.csv.crc", path);
+        }
+      }
+    }
+    spec.set_expect_files(1);
+    EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "does not match"));
+    spec.Clear();
+    remove_path(name);
+  }
+}
+
+TEST_F(DeliveryCheckTest, RefusesATruncatedPartThatWasRenamed) {
+  const std::string content = make_long_part();
+  for (const std::string extension : {".csv", ".csv.gz", ".csv.zst"}) {
+    SCOPED_TRACE(extension);
+    const auto write_part = [&](const std::string& stem, const std::string& text) {
+      const auto type = extension == ".csv.gz" ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
+      write_file(stem + extension, extension == ".csv" ? text : compress_text(type, text));
+    };
+    // All parts have the same first chunk, and two have the same chunk count.
+    write_file("in/.a.csv.crc", encode_checksums(content));
+    write_file("in/.b.csv.crc", encode_checksums(content + "3,1\n"));
+    write_file("in/.c.csv.crc", encode_checksums(content.substr(0, 1024)));
+    write_part("in/x", content.substr(0, 1024));
+    write_part("in/y", content + "3,1\n");
+    write_part("in/z", content);
+    EXPECT_NO_THROW(list_path("in"));
+    for (const size_t size : {512, 1024, 1204}) {
+      write_part("in/z", content.substr(0, size));
+      expect_refusal("a.csv: the file is missing");
+    }
+    for (const char* stem : {"in/x", "in/y", "in/z"}) remove_path(stem + extension);
+  }
+}
+
+TEST_F(DeliveryCheckTest, RefusesALinkToATruncatedPart) {
+  const std::string content = make_long_part();
+  const auto root = std::filesystem::path(write_file("out/.b.csv.crc", encode_checksums(content)))
+                        .parent_path()
+                        .parent_path();
+  std::filesystem::create_directory(root / "in");
+  std::filesystem::create_symlink("../out/b.csv", root / "in/today.csv");
+  std::filesystem::create_symlink(root / "in/today.csv", root / "latest.csv");
+  for (const char* path : {"in", "in/today.csv", "latest.csv"}) {
+    write_file("out/b.csv", content);
+    EXPECT_NO_THROW(list_path(path));
+    for (const size_t size : {512, 1204}) {
+      write_file("out/b.csv", content.substr(0, size));
+      expect_refusal("out/.b.csv.crc, so it is truncated", path);
+    }
+  }
+  remove_path("out/b.csv");
+  std::filesystem::create_symlink("out/b.csv.gz", root / "latest.csv.gz");
+  write_file("out/b.csv.gz", compress_text(arrow::Compression::GZIP, content));
+  EXPECT_NO_THROW(list_path("latest.csv.gz"));
+  write_file("out/b.csv.gz", compress_text(arrow::Compression::GZIP, content.substr(0, 512)));
+  expect_refusal("out/.b.csv.crc, so it is truncated", "latest.csv.gz");
+}
+
+TEST_F(DeliveryCheckTest, AcceptsAPartWhoseChecksumFileIsForOtherBytes) {
+  const std::string content = make_long_part();
+  const std::string compressed = compress_text(arrow::Compression::GZIP, content);
+  for (const char* name : {"in/.a.csv.gz.crc", "in/.b.csv.gz.crc", "in/.c.crc"})
+    write_file(name, encode_checksums(compressed));
+  write_file("in/a.csv", content);
+  write_file("in/b.csv.zst", compress_text(arrow::Compression::ZSTD, content));
+  write_file("in/c.gz", compressed);
+  write_file("in/.d.csv.crc", encode_checksums(kFirstPart));
+  write_file("in/d.csv", kFirstPart);
+  write_file("in/d.csv.gz", compressed);
+  EXPECT_EQ(list_path("in").files_size(), 5);
+  EXPECT_EQ(list_path("in/*.gz").files_size(), 2);
+}
+
+TEST_F(DeliveryCheckTest, RefusesATruncatedPartAfterLargeCompressedParts) {
+  const std::string content(size_t{48} << 20, 'a');
+  const std::string checksums = encode_checksums(content);
+  for (const auto& [type, extension] :
+       {std::pair(arrow::Compression::GZIP, "gz"), std::pair(arrow::Compression::ZSTD, "zst")}) {
+    const std::string compressed = compress_text(type, content);
+    for (int index = 0; index < 8; ++index) {
+      write_file(fmt::format("{}/.{}.csv.crc", extension, index), checksums);
+      write_file(fmt::format("{0}/{1}.csv.{0}", extension, index), compressed);
+    }
+    EXPECT_EQ(list_path(extension).files_size(), 8);
+    write_file(fmt::format("{0}/7.csv.{0}", extension),
+               compress_text(type, std::string_view(content).substr(0, content.size() - 512)));
+    expect_refusal("does not match its checksum file .7.csv.crc", extension);
+  }
+}
+
 TEST_F(DeliveryCheckTest, IgnoresAChecksumFileOfAnotherFormat) {
   write_file("in/a.csv", make_long_part());
   for (const std::string& content : {std::string(), std::string("1c291ca3\n"),
