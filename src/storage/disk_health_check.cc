@@ -47,6 +47,7 @@ void DiskHealthCheck::run_probes(const std::stop_token& stop_token) {
     restart_timer();
     std::string error = find_probe_error(store_);
     if (!error.empty()) error = find_probe_error(store_);  // a single error is no fault
+    if (error.empty()) store_.unlist_hung_copies(options_.hung_read_probe_count);
     record_outcome(std::move(error), probe_after_hang());
   }
 }

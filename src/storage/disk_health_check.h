@@ -20,6 +20,8 @@ struct DiskHealthOptions {
   // writes make it hang again. That doubles the timeout, so that a slow disk cannot restart the same work for
   // ever. An hour without a hang restores it.
   std::chrono::milliseconds slow_probe_duration{2000};
+  // A copy is unreadable if one read of it outlasts this many successful probes.
+  uint32_t hung_read_probe_count = 16;
 };
 
 class DiskHealthCheck {

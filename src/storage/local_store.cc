@@ -14,6 +14,7 @@
 #include "base/catch_error.h"
 #include "base/crash_point.h"
 #include "base/error.h"
+#include "base/scope_exit.h"
 #include "storage/blob_file.h"
 #include "storage/blob_id.h"
 
@@ -333,7 +334,8 @@ bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<
     const std::optional<Copy> copy = find_copy(blob.id());
     if (!copy || copy->size != blob.size() || copy->checksum != blob.checksum()) return false;
     try {
-      read_file(blob.id(), *copy, [&](File& file) { read_verified_range(file, blob, offset, output); });
+      read_file(blob.id(), *copy, {},
+                [&](File& file, const Pace&) { read_verified_range(file, blob, offset, output); });
       return true;
     } catch (const DeviceReadError& error) {
       // The reader then looks for each chunk of the range in every copy.
@@ -348,10 +350,27 @@ bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<
   }
 }
 
-void LocalStore::read_file(const std::string& blob_id, const Copy& copy,
-                           const std::function<void(File&)>& read) {
+void LocalStore::read_file(const std::string& blob_id, const Copy& copy, const Pace& pace,
+                           const std::function<void(File&, const Pace&)>& read) {
+  std::unique_lock lock(mutex_);
+  const auto pending_read = pending_reads_.insert(pending_reads_.end(), {blob_id, copy});
+  lock.unlock();
+  const ScopeExit remove_pending_read([&] {
+    const std::lock_guard guard(mutex_);
+    pending_reads_.erase(pending_read);
+  });
+  const auto set_call_count = [&](std::optional<uint32_t> call_count) {
+    const std::lock_guard guard(mutex_);
+    pending_read->call_count = call_count;
+  };
+  const auto untimed_pace = [&](size_t read_bytes) {
+    set_call_count(std::nullopt);
+    const bool continues = !pace || pace(read_bytes);
+    set_call_count(0);
+    return continues;
+  };
   try {
-    read(*file_system_.open_file(get_path(blob_id, copy.is_listed)));
+    read(*file_system_.open_file(get_path(blob_id, copy.is_listed)), untimed_pace);
   } catch (const ResourceShortage&) {
     throw;
   } catch (const Error& error) {
@@ -390,6 +409,26 @@ void LocalStore::mark_unreadable(const std::string& blob_id, const Copy& copy) {
   if (!unreadable_ids_.insert(blob_id).second) return;
   add_to_digest(blob_id, -digest_blob_id(blob_id));
   retry_schedules_.try_emplace(blob_id);
+}
+
+void LocalStore::unlist_hung_copies(uint32_t call_count_max) {
+  std::vector<PendingRead> hung_reads;
+  std::unique_lock lock(mutex_);
+  for (PendingRead& read : pending_reads_) {
+    if (read.call_count && ++*read.call_count == call_count_max) hung_reads.push_back(read);
+  }
+  lock.unlock();
+  for (const PendingRead& read : hung_reads) {
+    mark_unreadable(read.blob_id, read.copy);
+    spdlog::error("blob_read_hangs blob={}", read.blob_id);
+  }
+}
+
+// A read that has only just started does not count, or frequent ones could prevent every retry.
+bool LocalStore::has_pending_read(const std::string& blob_id, const Copy& copy) const {
+  return std::ranges::any_of(pending_reads_, [&](const PendingRead& read) {
+    return read.blob_id == blob_id && read.copy.generation == copy.generation && read.call_count > 1U;
+  });
 }
 
 bool LocalStore::has_copy(const std::string& blob_id, std::optional<uint64_t> checksum) const {
@@ -500,7 +539,8 @@ bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || !has_copy(blob_id)) return false;
   try {
-    read_file(blob_id, *copy, [&](File& file) { verify_file(file, blob_id, *copy, pace); });
+    read_file(blob_id, *copy, pace,
+              [&](File& file, const Pace& read_pace) { verify_file(file, blob_id, *copy, read_pace); });
   } catch (const Error& error) {
     spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
   }
@@ -510,16 +550,20 @@ bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
 void LocalStore::relist_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || has_copy(blob_id)) return;
+  // A retry would hang too, and block those of the other copies.
+  if (const std::lock_guard lock(mutex_); has_pending_read(blob_id, *copy)) return;
   const std::filesystem::path listed_path = get_path(blob_id, true);
   const std::filesystem::path dropped_path = get_path(blob_id, false);
   // A file that was missing when its copy was dropped returns under its listed name.
   const bool is_renamed = !copy->is_listed && !catch_error([&] { file_system_.open_file(dropped_path); });
   std::optional<BlobRef> blob;
-  const auto verify = [&](File& file) { blob = verify_file(file, blob_id, *copy, pace); };
+  const auto verify = [&](File& file, const Pace& read_pace) {
+    blob = verify_file(file, blob_id, *copy, read_pace);
+  };
   if (copy->is_listed) {
-    read_file(blob_id, *copy, verify);
+    read_file(blob_id, *copy, pace, verify);
   } else {
-    verify(*file_system_.open_file(is_renamed ? dropped_path : listed_path));
+    verify(*file_system_.open_file(is_renamed ? dropped_path : listed_path), pace);
   }
   const BlobClaim claim(*this, blob_id);
   const std::optional<Copy> current = find_copy(blob_id);

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -93,6 +94,9 @@ class LocalStore {
   // Lists the unreadable and the dropped copies again that verify. After each failure, a copy is skipped
   // in twice as many calls, up to a limit.
   void retry_unreadable_copies(const Pace& pace = {});
+  // Makes each copy unreadable of which one read has been pending in `call_count_max` calls. Unlike a
+  // timeout, that count does not grow while the process is paused.
+  void unlist_hung_copies(uint32_t call_count_max);
   // Writes and syncs a small file, and reads it from the device. Throws as FileSystem does.
   // After a success, removes the temporary files whose removal has failed.
   void probe_disk();
@@ -114,6 +118,12 @@ class LocalStore {
     uint32_t remaining_skip_count = 0;
   };
 
+  struct PendingRead {
+    std::string blob_id;
+    Copy copy;
+    std::optional<uint32_t> call_count = 0;  // of unlist_hung_copies; absent during a call of the Pace
+  };
+
   struct UnsyncedCopy {
     BlobRef blob;
     std::unique_ptr<File> file;
@@ -127,7 +137,9 @@ class LocalStore {
   void publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path);
   void remove_temporary_file(const std::filesystem::path& path);
   // Runs `read` on the file of `copy`, and unlists the copy if the file is corrupt, missing or unreadable.
-  void read_file(const std::string& blob_id, const Copy& copy, const std::function<void(File&)>& read);
+  // `read` gets a wrapper of `pace`, whose calls do not count towards a hang.
+  void read_file(const std::string& blob_id, const Copy& copy, const Pace& pace,
+                 const std::function<void(File&, const Pace&)>& read);
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
   void mark_unreadable(const std::string& blob_id, const Copy& copy);
   // Reads the whole file from the device. Returns nothing if `pace` stops it.
@@ -136,6 +148,7 @@ class LocalStore {
   void relist_copy(const std::string& blob_id, const Pace& pace);
 
   // These require `mutex_`.
+  bool has_pending_read(const std::string& blob_id, const Copy& copy) const;
   void add_to_digest(const std::string& blob_id, uint64_t change);
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
 
@@ -150,6 +163,7 @@ class LocalStore {
   std::set<std::string, std::less<>>
       unreadable_ids_;  // their copies keep Copy::is_listed and their file name
   std::map<std::string, RetrySchedule> retry_schedules_;  // of the unreadable and the dropped copies
+  std::list<PendingRead> pending_reads_;
   std::map<std::string, uint64_t, std::less<>> digest_by_job_;
   std::set<std::string, std::less<>> fenced_prefixes_;
   std::set<std::string, std::less<>> claimed_ids_;

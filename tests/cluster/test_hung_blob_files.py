@@ -75,3 +75,28 @@ def test_archived_job_is_read_from_the_only_disk_that_answers(tmp_path):
                 pattern = f"blobs/{statuses[healthy_node]['job_id']}+*.blob"
                 hang_files(cluster.get_data_directory(node), pattern)
             assert client.read_answer(f"job-{healthy_node}") == expected
+
+
+def test_hung_copy_is_replaced(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with NodeCluster(Program(), tmp_path / "cluster", len(NODES)) as cluster:
+        client = cluster.get_client(0)
+        client.submit_job("night", path, wait=True)
+        expected = client.read_answer("night")
+        wait_until(
+            lambda: client.run_json("cluster", "status")["under_replicated_blob_count"] == 0,
+            "all copies exist",
+        )
+        with cluster.connect_api(0, (cluster.credentials / "operator-token").read_text().strip()) as api:
+            segment_id = api.get_json("/v1/jobs/night/segments")["segments"][0]["id"]
+        pattern = f"blobs/{segment_id.replace('/', '+')}.blob"
+
+        def list_holders():
+            return [node for node in NODES if (cluster.get_data_directory(node) / pattern).is_file()]
+
+        holders = list_holders()
+        hang_files(cluster.get_data_directory(holders[0]), pattern)
+        assert cluster.get_client(holders[0]).read_answer("night") == expected
+        wait_until(lambda: len(list_holders()) >= len(holders), "the copy is replaced", timeout_seconds=120)
+        cluster.kill_nodes(holders[1])
+        assert cluster.get_client(holders[0]).read_answer("night") == expected

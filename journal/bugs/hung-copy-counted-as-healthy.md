@@ -1,0 +1,14 @@
+# A hung copy counted as healthy
+
+**Found by** a model that tested the core.
+
+**How it showed.** 100 s after one read of a segment's copy hung, `under_replicated_blob_count` was 0. The loss of the other holder then made a complete job unreadable (F4).
+
+**Cause.** Only a node whose read threads [were all held](hung-blob-file-takes-all-read-threads.md) reported a fault. After one hedge the readers avoid the node, so that did not happen.
+
+**Fix.** The store tracks its pending reads, those of the scrubber too. One that outlasts 16 successful probes of the disk makes its copy unreadable, and so repaired.
+Probes are counted instead of seconds, so that a paused process or a hang of the whole disk unlists nothing.
+
+**Left.** The thread stays blocked. If it is the scrubber's, that node scrubs no further copy until the read ends.
+
+**Test.** `test_hung_copy_is_replaced`.
