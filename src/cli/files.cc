@@ -1,12 +1,15 @@
 #include "cli/files.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/bytes.h"
 #include "ingest/glob_pattern.h"
@@ -16,6 +19,24 @@ namespace roundtrip {
 namespace {
 
 constexpr int kSettingsVersion = 1;
+
+// Opening /dev/stdin instead would rewind a file, fail on a socket and block on a FIFO without a writer.
+std::optional<std::string> try_read_standard_input() {
+  std::string text;
+  std::array<char, 1 << 16> buffer{};
+  while (true) {
+    const ssize_t byte_count = read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (byte_count == 0) return text;
+    if (byte_count > 0) {
+      text.append(buffer.data(), byte_count);
+    } else if (errno == EAGAIN) {
+      pollfd request{.fd = STDIN_FILENO, .events = POLLIN, .revents = 0};
+      if (poll(&request, 1, -1) < 0 && errno != EINTR) return std::nullopt;
+    } else if (errno != EINTR) {
+      return std::nullopt;
+    }
+  }
+}
 
 }  // namespace
 
@@ -30,7 +51,10 @@ std::optional<std::string> try_read_text_file(const std::filesystem::path& path)
 }
 
 std::string read_text_file(const std::filesystem::path& path) {
-  std::optional<std::string> text = try_read_text_file(path == "-" ? "/dev/stdin" : path);
+  static bool was_standard_input_read = false;
+  if (path == "-" && std::exchange(was_standard_input_read, true))
+    throw Error(ErrorCode::kInvalidInput, "only one option can read stdin with '-'");
+  std::optional<std::string> text = path == "-" ? try_read_standard_input() : try_read_text_file(path);
   if (!text) throw Error(ErrorCode::kInvalidInput, "cannot read {}: {}", path.string(), std::strerror(errno));
   return std::move(*text);
 }

@@ -11,7 +11,7 @@
 namespace roundtrip {
 
 std::optional<std::string> try_read_text_file(const std::filesystem::path& path);
-// "-" is stdin. Throws kInvalidInput.
+// "-" is the rest of stdin, which can be read once. Throws kInvalidInput.
 std::string read_text_file(const std::filesystem::path& path);
 
 // A settings file is a JSON object with the keys `format` and `version`. It is replaced atomically and
