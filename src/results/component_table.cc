@@ -208,11 +208,19 @@ std::vector<std::optional<Component>> ComponentTable::find_components(
 std::vector<std::string> ComponentTable::resolve_accounts(std::span<const std::string> accounts) const {
   std::vector<std::string> resolved(accounts.begin(), accounts.end());
   if (!normalize_id_) return resolved;
-  for (std::string& account : resolved) {
-    const std::vector<std::string> spellings = normalize_id_(account);
-    account = *std::find_if(spellings.begin(), spellings.end() - 1, [this](const std::string& spelling) {
-      return find_stored_accounts({&spelling, 1})[0].has_value();
-    });
+  std::vector<std::string> candidates;
+  std::vector<size_t> account_indexes;  // of `candidates`
+  for (size_t index = 0; index < accounts.size(); ++index) {
+    std::vector<std::string> spellings = normalize_id_(accounts[index]);
+    // Normalization is not idempotent, so it may map a stored ID to another account.
+    if (spellings.front() != accounts[index]) spellings.insert(spellings.begin(), accounts[index]);
+    resolved[index] = spellings.back();
+    candidates.insert(candidates.end(), spellings.begin(), spellings.end() - 1);
+    account_indexes.resize(candidates.size(), index);
+  }
+  const std::vector<std::optional<Component>> components = find_stored_accounts(candidates);
+  for (size_t index = candidates.size(); index-- > 0;) {
+    if (components[index]) resolved[account_indexes[index]] = std::move(candidates[index]);
   }
   return resolved;
 }

@@ -66,7 +66,8 @@ class ComponentTable {
   std::optional<Component> find_component(std::string_view account) const;
   // One result per element of `accounts`. The reads of different accounts overlap.
   std::vector<std::optional<Component>> find_components(std::span<const std::string> accounts) const;
-  // The spelling that a lookup of each account uses: the first that the table holds, or else the last.
+  // The spelling that a lookup of each account uses: the first that the table holds of the ID itself and
+  // its normalized spellings, or else the last.
   std::vector<std::string> resolve_accounts(std::span<const std::string> accounts) const;
 
   // Up to `count` <= kLargestComponentCountMax components, by descending size and then ascending label.

@@ -25,6 +25,21 @@ def test_reachable_only_needs_no_component_table(program, tmp_path):
             assert parse_cycles(result.stdout) == expected_cycles
 
 
+def test_reachable_only_refuses_an_id_that_may_be_either_of_two_accounts(program, tmp_path):
+    path = write_edges(tmp_path / "edges.csv", [("1.000,00", "5"), ("5", "1.000,00"), ("1", "1")])
+    with LocalCluster(program, tmp_path / "cluster", nodes=1) as cluster:
+        cluster.client.submit_job("job", path, wait=True, ids="normalized", decimal_separator=".")
+        cluster.stop()
+        for shard_path in cluster.data_directory.glob("*/blobs/*components-*.blob"):
+            shard_path.unlink()
+        cluster.start()
+        command = ("cycles", "job", "--reachable-only", "--account")
+        cluster.client.run(*command, "1.000", expected_exit_code=5)
+        for account, expected_cycles in [("1.0", [("1",)]), ("1.000,00", [("5", "1.000")])]:
+            result = cluster.client.run(*command, account, expected_exit_code=3)
+            assert parse_cycles(result.stdout) == expected_cycles
+
+
 def test_export_of_components_needs_no_segment(program, tmp_path):
     path = write_edges(tmp_path / "edges.csv", [("a", "b"), ("b", "a")])
     with LocalCluster(program, tmp_path / "cluster", nodes=1) as cluster:

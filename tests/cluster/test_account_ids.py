@@ -62,3 +62,13 @@ def test_queries(jobs, cluster, program):
                 sorted(parse_cycles(jobs.client.run("cycles", job, f"--account={account}").stdout))
                 == expected
             )
+
+
+def test_listed_id_is_not_normalized_again(jobs, tmp_path):
+    path = write_input(tmp_path / "input.parquet", [("1.000,00", "5"), ("5", "1.000,00"), ("1", "6")])
+    job = jobs.run_job(path, ids="normalized", decimal_separator=".")["job"]
+    assert set(jobs.client.read_answer(job).components) == {"1.000", "5", "1", "6"}
+    rows = jobs.client.run("component", job, "1.0", "1.000", "1", "1.000,00", "5_x000D_").parse_json()
+    assert [row["component"] for row in rows] == ["1", "5", "1", "5", "5"]
+    assert set(jobs.client.run_json("members", job, "1.000")["members"]) == {"5", "1.000"}
+    assert parse_cycles(jobs.client.run("cycles", job, "--account", "1.000").stdout) == [("5", "1.000")]

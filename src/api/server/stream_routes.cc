@@ -116,6 +116,17 @@ ResultSnapshot get_results_after(const RouteCall& call, JobPhase phase, std::str
   return snapshot;
 }
 
+// The spelling of `account` in the results. Nothing if only the component table can decide it.
+std::optional<std::string> find_unambiguous_spelling(const std::string& account, const InputSpec& spec) {
+  const auto normalize = make_id_normalizer(spec);
+  if (!normalize) return account;
+  const std::vector<std::string> spellings = normalize(account);
+  // "1.000" is then both a spelling of "1" and the normalized form of "1.000,00".
+  const bool may_be_stored = spec.decimal_separator() == "." && (account + ":").find(".000:") != account.npos;
+  if (spellings.size() > 1 || (may_be_stored && spellings.front() != account)) return std::nullopt;
+  return spellings.front();
+}
+
 }  // namespace
 
 ServerResponse stream_cycles(const RouteCall& call) {
@@ -136,8 +147,8 @@ ServerResponse stream_cycles(const RouteCall& call) {
     } catch (const Error& error) {
       if (!reachable_only || error.get_code() != ErrorCode::kUnavailable) throw;
       is_account_unverified = true;
-      if (const auto normalize = make_id_normalizer(snapshot.status().spec().input()))
-        options.account = normalize(*options.account).back();
+      options.account = find_unambiguous_spelling(*options.account, snapshot.status().spec().input());
+      if (!options.account) throw;
     }
   }
   ResultSelection selection = select_results(snapshot, reachable_only);
