@@ -14,7 +14,8 @@ missing nodes for only 30 s; so do submissions, if a node has blobs of an unknow
 **Cost.** After the override, two missing nodes stop all jobs until they are started or decommissioned. After a restart of all
 seeds, they delay an open job by 30 s.
 
-**Left.** After an unnoticed restore with those nodes down for over 30 s, clients can see the second run until they return
+**Left.** After an unnoticed restore with those nodes, and [all that have logged the completion](restore-ignores-a-logged-completion.md), down for over 30 s,
+clients can see the second run until they return
 (`test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers`, expected to fail). Waiting for them without end would break F2. For a
 job that the metadata does not know at all, see [restore-gives-name-away](restore-gives-name-away.md).
 

@@ -105,6 +105,48 @@ def test_restored_seeds_wait_for_the_workers_that_have_the_manifest(cluster, tmp
     assert client.read_answer("night") == expected_answer
 
 
+@pytest.mark.parametrize("restored_path", ["metadata", "."], ids=["metadata", "data_directory"])
+def test_logged_completion_stalls_the_job_until_an_unlisted_node_has_its_manifest(
+    cluster, tmp_path, restored_path
+):
+    client, directory = cluster.get_client(0), tmp_path / "input"
+    write_edges(directory / "first.csv", [("a", "b")])
+    client.submit_job("night", directory, expect_files=2)
+    cluster.kill_nodes(*SEEDS)
+    for seed in SEEDS:
+        replace_directory(cluster.get_data_directory(seed) / restored_path, tmp_path / f"snapshot-{seed}")
+    cluster.start_nodes(*SEEDS)
+    new_worker = cluster.add_node(cluster.credentials)
+    write_edges(tmp_path / "second.csv", [("b", "a")]).rename(directory / "second.csv")
+    client.wait_for_job("night")
+    expected_answer = client.read_answer("night")
+    nodes = (*SEEDS, *WORKERS, new_worker)
+    log_paths = [cluster.get_data_directory(node) / "complete-jobs" for node in nodes]
+    wait_until(lambda: all(path.exists() for path in log_paths), "the nodes log the completion")
+
+    cluster.kill_nodes(*nodes)
+    write_edges(directory / "second.csv", [("x", "y")])
+    for path in list_manifest_paths(cluster):
+        path.rename(cluster.get_data_directory(new_worker) / "blobs" / path.name)
+    for seed in SEEDS:
+        # The seeds may hold every copy of a blob, which the restore of their data directories would destroy.
+        for path in cluster.get_data_directory(seed).glob("blobs/*.blob"):
+            shutil.copy(path, cluster.get_data_directory(WORKERS[0]) / "blobs")
+        replace_directory(tmp_path / f"snapshot-{seed}", cluster.get_data_directory(seed) / restored_path)
+    apply_override(cluster)
+    cluster.start_nodes(*SEEDS, *WORKERS)
+
+    def is_completion_awaited():
+        status = client.get_status("night")
+        assert status["state"] != "complete", "the job ran again"
+        return "lost the completion" in (status.get("reason") or "")
+
+    wait_until(is_completion_awaited, "the job waits for its manifest", TIMEOUT_SECONDS)
+    cluster.start_nodes(new_worker)
+    client.wait_for_job("night")
+    assert client.read_answer("night") == expected_answer
+
+
 def test_restore_does_not_undo_a_deletion_that_many_others_followed(cluster, tmp_path):
     client = cluster.get_client(0)
     client.submit_job("night", write_edges(tmp_path / "input.csv", [("a", "a")]), wait=True)

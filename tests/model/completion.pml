@@ -3,11 +3,14 @@
  *
  * One job runs, records that its result is whole, stores the manifest and completes. A client may cancel and resume
  * it. A manifest's write takes effect at any later time, its holders go down and come back, and the metadata returns
- * to a snapshot, with the operator's override or unnoticed. A run is identified by its number.
+ * to a snapshot, with the operator's override or unnoticed. A run is identified by its number. The nodes log a
+ * completion at any time after its start, and a restore may leave no running node with that log until one returns.
  *
  * Planted bugs:
  *   BUG_COMPLETES_WITHOUT_MANIFEST  the wait for the manifest times out
  *   BUG_RUNS_BEFORE_REPORTS         after the override, the job runs while the manifest's holders are down
+ *   BUG_IGNORES_LOGGED_RUN          the job runs although a running node has logged the completion of another run
+ *   BUG_AWAITS_OWN_RUN              the job waits for the manifest of its own logged completion
  *   BUG_KEEPS_SECOND_RUN            a complete job ignores the manifest of an earlier run
  *   BUG_IMPORTS_CANCELLED_COMPLETION a manifest completes a job that was cancelled while it was written
  */
@@ -34,6 +37,9 @@ byte pending_run[SEQUENCE_MAX + 1];
 byte stored_run[SEQUENCE_MAX + 1];
 /* The manifests up to this sequence are on nodes that are down. */
 byte hidden_sequence;
+/* The runs in the nodes' completion logs, one bit each: in any log, and in those that the coordinator has read. */
+byte logged_runs;
+byte reported_runs;
 
 /* History. The sequences follow the clock, so they rise across a restore. */
 byte sequence;
@@ -59,10 +65,17 @@ byte first_confirmed_sequence;
 #define HAS_NEWER_MANIFEST \
   (IS_NEWER(1) || IS_NEWER(2) || IS_NEWER(3) || IS_NEWER(4) || IS_NEWER(5) || IS_NEWER(6))
 
-#ifdef BUG_RUNS_BEFORE_REPORTS
-#define MAY_RUN (record.state == OPEN && !HAS_NEWER_MANIFEST)
+#if defined(BUG_IGNORES_LOGGED_RUN)
+#define HAS_OTHER_RUN false
+#elif defined(BUG_AWAITS_OWN_RUN)
+#define HAS_OTHER_RUN (reported_runs != 0)
 #else
-#define MAY_RUN (record.state == OPEN && !HAS_NEWER_MANIFEST && !awaits_reports)
+#define HAS_OTHER_RUN (record.completion_sequence == 0 && (reported_runs & ~(1 << record.run_id)) != 0)
+#endif
+#ifdef BUG_RUNS_BEFORE_REPORTS
+#define MAY_RUN (record.state == OPEN && !HAS_NEWER_MANIFEST && !HAS_OTHER_RUN)
+#else
+#define MAY_RUN (record.state == OPEN && !HAS_NEWER_MANIFEST && !HAS_OTHER_RUN && !awaits_reports)
 #endif
 #ifdef BUG_COMPLETES_WITHOUT_MANIFEST
 #define HAS_MANIFEST true
@@ -100,6 +113,8 @@ end:
        :: MAY_RUN && record.run_id == 0 ->
           /* After the override, a confirmed job does not run again. */
           assert(!was_override_used || first_confirmed_sequence == 0);
+          /* Nor does it after any restore, if a running node has logged a completion. */
+          assert(reported_runs == 0 || first_confirmed_sequence == 0);
           run_count++;
           record.run_id = run_count
        :: MAY_RUN && record.run_id != 0 && !IS_COMPLETING && sequence < SEQUENCE_MAX ->
@@ -122,6 +137,10 @@ end:
        :: advance_manifest(4)
        :: advance_manifest(5)
        :: advance_manifest(6)
+       :: record.completion_sequence != 0 ->
+          logged_runs = logged_runs | (1 << record.run_id);
+          reported_runs = reported_runs | (1 << record.run_id)
+       :: reported_runs = logged_runs
        :: hidden_sequence = sequence
        :: hidden_sequence = 0
        :: hidden_sequence == 0 && !HAS_NEWER_MANIFEST -> awaits_reports = false
@@ -132,10 +151,16 @@ end:
           is_restored = true;
           copy_record(snapshot, record);
           if
+          :: reported_runs = 0
+          :: skip
+          fi;
+          if
           :: was_override_used = true; awaits_reports = true
           :: skip
           fi
        fi;
+       /* Only a restore makes a job wait for a logged run. */
+       assert(is_restored || !HAS_OTHER_RUN);
        /* Once its manifest is visible and read, a complete job has the confirmed result. */
        assert(first_confirmed_sequence == 0 || hidden_sequence != 0 || HAS_NEWER_MANIFEST ||
               record.state != COMPLETE || record.run_id == stored_run[first_confirmed_sequence])

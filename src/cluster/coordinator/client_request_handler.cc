@@ -314,7 +314,7 @@ void ClientRequestHandler::decommission_node(const std::string& address,
 }
 
 std::string ClientRequestHandler::describe_unknown_results() const {
-  if (const std::string result = completions_.describe_unimported_result(); !result.empty())
+  if (const std::string result = completions_.describe_unimported_result(importer_); !result.empty())
     return "it may hold a result that the metadata has lost, of " + result;
   const std::optional<Stall> stall = restore_guard_.find_report_stall();
   return stall ? stall->reason : "";

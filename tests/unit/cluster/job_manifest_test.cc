@@ -58,6 +58,12 @@ class JobManifestTest : public testing::Test {
     for (auto& [address, node] : cluster.get_nodes()) node.completed_job_by_id.clear();
   }
 
+  void clear_running_nodes_logs() {
+    for (auto& [address, node] : cluster.get_nodes()) {
+      if (!node.is_dead) node.completed_job_by_id.clear();
+    }
+  }
+
   // The first node is the only seed. It stays down if it is.
   void restart_seed() {
     NodeInfo& info = cluster.get_nodes().begin()->second.info;
@@ -221,6 +227,7 @@ TEST_F(JobManifestTest, NothingRunsAfterTheOverrideUntilTheManifestsAreKnown) {
 
 TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverride) {
   auto snapshot = complete_job_and_stop_manifest_holders();
+  clear_completion_logs();
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
   cluster.restore_metadata(snapshot);
   ClientRequest request;
@@ -229,6 +236,70 @@ TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverrid
     request.set_node(address);
     cluster.call_coordinator(request);
   }
+  JobClient(cluster).expect_exact_completion();
+}
+
+// The restored metadata has the job open and lists no node. The running nodes have logged its completion.
+class LoggedCompletionTest : public JobManifestTest {
+ protected:
+  void SetUp() override {
+    auto snapshot = complete_job_and_stop_manifest_holders();
+    std::erase_if(snapshot.entries,
+                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
+    cluster.restore_metadata(snapshot);
+    expect_stall();
+  }
+
+  void expect_stall() {
+    cluster.run_for(100);
+    EXPECT_EQ(fetch_status().state(), JOB_STALLED);
+    EXPECT_THAT(fetch_status().reason(), HasSubstr("start all nodes"));
+    EXPECT_FALSE(has_run_tasks());
+  }
+};
+
+TEST_F(LoggedCompletionTest, JobStallsUntilItsManifestReturns) {
+  cluster.replace_coordinator();
+  expect_stall();
+  JobClient(cluster).call_action(ACTION_CANCEL);
+  JobClient(cluster).call_action(ACTION_RESUME);
+  expect_stall();
+  expect_confirmed_result_after_restart();
+  EXPECT_FALSE(has_run_tasks());
+}
+
+TEST_F(LoggedCompletionTest, CancellationLetsLaterJobsRunAndKeepsTheResult) {
+  JobClient other(cluster, "other");
+  other.call_action(ACTION_SUBMIT);
+  JobClient(cluster).call_action(ACTION_CANCEL);
+  other.expect_exact_completion();
+  cluster.run_for(30);
+  expect_confirmed_result_after_restart();
+}
+
+TEST_F(LoggedCompletionTest, NameCanBeSubmittedAgainAfterADeletion) {
+  JobClient(cluster).call_action(ACTION_DELETE);
+  JobClient successor(cluster);
+  successor.call_action(ACTION_SUBMIT);
+  successor.expect_exact_completion();
+}
+
+TEST_F(JobManifestTest, CompletionWithoutAResultSequenceIsNotAnotherRun) {
+  run_until_manifest_is_refused();
+  auto snapshot = cluster.take_metadata_snapshot();
+  for (KeyValue& entry : snapshot.entries) {
+    if (!entry.key.ends_with("/record")) continue;
+    JobRecord record;
+    ASSERT_TRUE(record.ParseFromString(entry.value));
+    record.clear_result_sequence();
+    entry.value = record.SerializeAsString();
+  }
+  clear_completion_logs();
+  cluster.restore_metadata(snapshot);
+  cluster.run_for(10);
+  JobClient(cluster).call_action(ACTION_CANCEL);
+  JobClient(cluster).call_action(ACTION_RESUME);
+  set_disks_full(false);
   JobClient(cluster).expect_exact_completion();
 }
 
@@ -404,6 +475,7 @@ TEST_F(JobManifestTest, JobWaitsForALimitedTimeAfterAllSeedsHaveRestarted) {
   restart_seed();
   cluster.run_for(1);
   const auto snapshot = complete_job_and_stop_manifest_holders();
+  clear_completion_logs();
   restart_seed();
   cluster.restore_metadata(snapshot);
   cluster.run_for(25);
@@ -416,6 +488,7 @@ TEST_F(JobManifestTest, FailoverNeitherEndsNorExtendsTheWaitAfterAllSeedsHaveRes
   restart_seed();
   cluster.run_for(1);
   const auto snapshot = complete_job_and_stop_manifest_holders();
+  clear_completion_logs();
   ASSERT_TRUE(cluster.get_nodes().begin()->second.is_responsive());
   restart_seed();
   cluster.restore_metadata(snapshot);
@@ -440,14 +513,18 @@ TEST_F(JobManifestTest, SubmissionDoesNotTakeTheNameOfALostJobAfterAllSeedsHaveR
 }
 
 TEST_F(JobManifestTest, FirstResultReplacesTheRunAfterAnUnnoticedRestore) {
-  cluster.restore_metadata(complete_job_and_stop_manifest_holders());
+  const auto snapshot = complete_job_and_stop_manifest_holders();
+  clear_running_nodes_logs();
+  cluster.restore_metadata(snapshot);
   ++cluster.component_digest;
   JobClient(cluster).expect_exact_completion();
   ASSERT_NE(list_segment_ids(), confirmed_segment_ids);
   expect_confirmed_result_after_restart();
 }
 
-// The restored metadata has the job open, and lists none of the holders of its manifest. The job runs again.
+// The restored metadata has the job open, and lists none of the holders of its manifest. No running node has
+// logged the completion, so the job runs again. Unless `clears_logs` is set, the coordinator learns of it
+// later.
 class LateManifestTest : public JobManifestTest {
  protected:
   void start_second_run(bool clears_logs) {
@@ -455,6 +532,8 @@ class LateManifestTest : public JobManifestTest {
     std::erase_if(snapshot.entries,
                   [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
     if (clears_logs) clear_completion_logs();
+    first_completion_log = get_running_node().completed_job_by_id;
+    clear_running_nodes_logs();
     // One segment has no copy on the stopped nodes.
     for (const std::string& address : stopped_nodes) {
       auto& blobs = cluster.get_node(address).blobs;
@@ -470,6 +549,12 @@ class LateManifestTest : public JobManifestTest {
 
   void complete_second_run(bool clears_logs) {
     start_second_run(clears_logs);
+    if (!clears_logs) {
+      // A node reports the log between the second completion and the next garbage collection.
+      ASSERT_TRUE(JobClient(cluster).wait_for_state(JOB_COMPLETE));
+      get_running_node().completed_job_by_id = first_completion_log;
+      cluster.replace_coordinator();
+    }
     JobClient(cluster).expect_exact_completion();
     cluster.run_for(30);
     second_segment_ids = list_segment_ids();
@@ -488,6 +573,7 @@ class LateManifestTest : public JobManifestTest {
   }
 
   SimulatedCluster::MetadataSnapshot snapshot;
+  decltype(SimulatedNode::completed_job_by_id) first_completion_log;
   std::set<std::string> second_segment_ids;
 };
 
@@ -495,6 +581,66 @@ TEST_F(LateManifestTest, LoggedCompletionKeepsTheFirstRunsBlobs) {
   complete_second_run(/*clears_logs=*/false);
   EXPECT_TRUE(list_copies(cluster).contains(*confirmed_segment_ids.begin()));
   expect_confirmed_result_after_restart();
+}
+
+class LateDecommissionTest : public LateManifestTest {
+ protected:
+  void SetUp() override {
+    complete_second_run(/*clears_logs=*/false);
+    request.set_action(ACTION_DECOMMISSION);
+    request.set_node(get_running_node().info.address());
+    cluster.call_coordinator(request);
+    expect_node_state(NODE_DECOMMISSIONING);
+    EXPECT_THAT(cluster.call_coordinator(request).node().warning(), HasSubstr("delete that job"));
+  }
+
+  void expect_node_state(NodeState expected_state) {
+    cluster.run_for(100);
+    EXPECT_EQ(cluster.call_coordinator(request).node().state(), expected_state);
+  }
+
+  ClientRequest request;
+};
+
+TEST_F(LateDecommissionTest, WaitsForTheManifestOfTheFirstRun) {
+  expect_confirmed_result_after_restart();
+  expect_node_state(NODE_DECOMMISSIONED);
+}
+
+TEST_F(LateDecommissionTest, EndsIfTheManifestShowsThatTheFirstRunIsDamaged) {
+  destroy_blob(*confirmed_segment_ids.begin());
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  expect_node_state(NODE_DECOMMISSIONED);
+}
+
+TEST_F(LateDecommissionTest, EndsIfTheJobIsDeleted) {
+  JobClient(cluster).call_action(ACTION_DELETE);
+  expect_node_state(NODE_DECOMMISSIONED);
+}
+
+TEST_F(LateManifestTest, SecondCompletionOfTheSameCommitsDoesNotBlockDecommissioning) {
+  cluster.ping_delay_seconds = 0.5;
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_until([](const JobStatus& status) {
+    return status.range_count() > 0 && status.finished_range_count() == status.range_count();
+  }));
+  snapshot = complete_job_and_stop_manifest_holders();
+  clear_running_nodes_logs();
+  // Only the manifest is unreachable.
+  for (const std::string& address : stopped_nodes) {
+    for (const auto& blob : cluster.get_node(address).blobs) {
+      if (!is_manifest_id(blob.first)) get_running_node().blobs.insert(blob);
+    }
+  }
+  cluster.restore_metadata(snapshot);
+  JobClient(cluster).expect_exact_completion();
+  expect_confirmed_result_after_restart();
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  request.set_node(*stopped_nodes.begin());
+  cluster.call_coordinator(request);
+  cluster.run_for(100);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
 }
 
 TEST_F(LateManifestTest, CollectedRunNeverReplacesAWholeOne) {

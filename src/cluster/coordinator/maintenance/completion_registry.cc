@@ -116,7 +116,7 @@ bool CompletionRegistry::has_other_run(const Job& job) const {
   return entry->second.size() > entry->second.count(job.record.result_sequence());
 }
 
-std::string CompletionRegistry::describe_unimported_result() const {
+std::string CompletionRegistry::describe_unimported_result(const ManifestImporter& importer) const {
   const bool may_manifest_return = !context_.membership.list_down_addresses().empty();
   const auto describe_deletable_job = [](const std::string& name) {
     return fmt::format("job '{}'; start the nodes that are down, or delete that job to give it up", name);
@@ -132,6 +132,11 @@ std::string CompletionRegistry::describe_unimported_result() const {
       if (job->record.state() != JOB_COMPLETE) return describe_deletable_job(job->get_spec().name());
       // Only an earlier run replaces a complete one.
       if (*logged->second.begin() >= job->record.result_sequence()) continue;
+      // The sequence 0 identifies no run, so an imported manifest may be that run's.
+      const bool may_be_imported = *logged->second.begin() == 0 && job->record.is_imported();
+      // The metadata may not list the holders of that run's manifest.
+      if (!may_be_imported && !importer.has_read_other_run(*job))
+        return describe_deletable_job(job->get_spec().name());
     }
     if (may_manifest_return)
       return fmt::format(

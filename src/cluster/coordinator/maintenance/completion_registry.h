@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/coordinator/context.h"
+#include "cluster/coordinator/maintenance/manifest_importer.h"
 
 namespace roundtrip {
 
@@ -28,7 +29,7 @@ class CompletionRegistry {
   bool has_other_run(const Job& job) const;
   // Names a job whose blobs may form a result that the metadata lacks, and the remedy; otherwise empty.
   // Repair does not cover those blobs before their manifest is imported.
-  std::string describe_unimported_result() const;
+  std::string describe_unimported_result(const ManifestImporter& importer) const;
   // Null if a job of the metadata has the name. A missing job whose name is taken is found by its ID.
   const CompletedJob* find_missing_job(const std::string& name) const;
 

@@ -72,6 +72,11 @@ bool ManifestImporter::is_import_pending() const {
   return !newer_ids_.empty() && transfer_.get_idle_seconds() < kReadSecondsMax;
 }
 
+bool ManifestImporter::has_read_other_run(const Job& job) const {
+  return std::ranges::any_of(other_run_by_id_,
+                             [&](const auto& entry) { return get_job_prefix(entry.first) == job.get_id(); });
+}
+
 bool ManifestImporter::is_read_due(const std::string& blob_id) const {
   const auto retry = retry_time_by_id_.find(blob_id);
   return (retry == retry_time_by_id_.end() || context_.get_time_seconds() >= retry->second) &&
@@ -242,6 +247,12 @@ void ManifestImporter::apply_manifest(const BlobRef& blob, JobManifest& manifest
     spdlog::warn("manifest_diverges blob={}", blob_id);
     retry_time_by_id_[blob_id] = kNoRetryTime;
     return;
+  }
+  // The job has repeated the result of an earlier run. Its sequence ends the wait for this manifest.
+  if (job != nullptr && order == ManifestOrder::kContained && manifest.record().state() == JOB_COMPLETE &&
+      manifest.record().result_sequence() < job->record.result_sequence()) {
+    job->record.set_result_sequence(manifest.record().result_sequence());
+    context_.jobs.commit_verification(*job);
   }
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);

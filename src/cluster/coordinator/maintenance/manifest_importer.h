@@ -22,6 +22,8 @@ class ManifestImporter {
   // Whether an unread or unreported manifest may be newer than the metadata, so that an answer about a job
   // may be outdated.
   bool is_import_pending() const;
+  // Whether the manifest of another complete run of `job` was read, and has not replaced the job's records.
+  bool has_read_other_run(const Job& job) const;
   // Whether a node has listed a manifest that is newer than the metadata, however long its read takes.
   bool has_unread_manifests() const { return !outdated_job_ids_.empty(); }
   bool has_unread_manifest(const Job& job) const { return outdated_job_ids_.contains(job.get_id()); }

@@ -97,6 +97,15 @@ std::optional<Stall> RestoreGuard::find_job_stall(const Job& job) const {
     return make_node_stall(context_.membership, ErrorCode::kUnavailable,
                            "a manifest of the job is newer than the metadata, and has not been read yet");
   }
+  // The metadata may not list the holders of the manifest, so neither a timeout nor decommissioning ends
+  // this.
+  if (job.record.completion_sequence() == 0 && completions_.has_other_run(job) &&
+      !importer_.has_read_other_run(job)) {
+    return make_node_stall(
+        context_.membership, ErrorCode::kUnavailable,
+        "the metadata has lost the completion of the job, and no node that is up has its manifest: start all "
+        "nodes, cancel the job to let later jobs run meanwhile, or delete it to give its result up");
+  }
   return loaded_job_ids_.contains(job.get_id()) ? find_restart_stall() : std::nullopt;
 }
 
