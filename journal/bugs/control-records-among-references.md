@@ -7,7 +7,9 @@
 **Cause.** The first trailer reset the count that the second stated, and references that start with a letter disabled the rule on unusual IDs.
 
 **Fix.** The code of a control record marks a trailer just below another one, or with unusual IDs. That first try still missed a count that
-continued the IDs, and a date that the sample made a known ID. So a code of several letters needs evidence that it marks transfers, and one
+continued the IDs, and a date that the sample made a known ID. So a code of several letters beside the row count needs evidence that it marks transfers, and one
 letter beside an amount as an ID is a trailer.
+
+**Failed try.** Without the count, `TLR,CASH,DE89...` was a trailer (`KeepsTransfersWhoseReferenceIsARecordCode`). A model that tested the fix found this.
 
 **Test.** `TextEvidenceTest.FindsControlRecordsAmongReferences`.

@@ -8,4 +8,6 @@
 
 **Fix.** A majority suffices, unless another ID with that country code is as short.
 
+**Open**, with an expected failure. A column in which IBANs are the minority. Untried: telling IBANs from hashes by their check digits.
+
 **Test.** `TextEvidenceTest.ComparesALastIbanWithTheSizeOfItsCountry`.

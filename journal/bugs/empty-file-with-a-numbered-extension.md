@@ -8,4 +8,6 @@
 
 **Fix.** Extensions are also compared without their digits, and without a trailing number.
 
+**Open**, with an expected failure. `tx.csv.ab` and `tx.csv.01FEB2026`, which resemble `tx.csv.bad`, and a node-local file whose siblings are all on other nodes. Untried: requiring a confirmation for every empty file that is no known marker.
+
 **Test.** `DeliveryCheckTest.RefusesAnEmptyFileWithANumberInItsExtension`.

@@ -8,4 +8,6 @@
 
 **Fix.** A key that differs from a column only in the word for the other endpoint is refused too.
 
+**Open**, with an expected failure. Names without a separate, known word for the endpoint, such as `dstaddr` and `receiving_entity`. No fix was tried.
+
 **Test.** `ParquetLayoutTest.AcceptsTwoColumnsBelowASystemOrABranch`.

@@ -8,4 +8,8 @@
 
 **Fix.** It has both line end characters in each of these notations.
 
+**Failed try.** Ignoring the letter case also removed the null marker `\N` (`NullMarkerIsNoEscapedLineFeed`). A model that tested the fix found this.
+
+**Open**, with an expected failure. `\x0d`, `\015` and `\t`. Untried: refusing any suffix that all targets and no source have.
+
 **Test.** `TextEvidenceTest.ReadsAnEscapedLineEndAsAnInvisibleCharacter`.

@@ -10,5 +10,7 @@
 bound is refused, also for evenly spaced batches such as `hour=06` and `hour=18`, which have the same names as windows.
 The manual also claimed the rule for one `dt=2024011002` per day, which is refused; it now says so.
 
+**Open**, with an expected failure. Windows at 09, 15 and 21 below their date, of which that at 03 never exists. Refusing them would also refuse batches at 09 and 17.
+
 **Test.** `PeriodOfAnHourDirectoryEndsWithItsDateUnlessItCouldBeAWindow` and `PeriodOfAMinuteDirectoryMayPassItsHour`. They replace two tests that
 required the guess.

@@ -6,7 +6,8 @@
 
 **Cause.** Since [an earlier fix](endpoint-key-with-an-attribute-word.md), a key of two words was an attribute only above a known account column.
 
-**Fix.** Five common keys, such as `source_system` and `legal_entity`, are always attributes. Exempting every key without the word of a role
-was rejected: `linked_entity=` above `(source, label)` would give a wrong answer.
+**Fix.** Columns such as `ordering_customer` and `drawer` count as accounts there too.
+
+**Failed try.** Exempting five common keys misread `(purpose, beneficiary)` below `legal_entity=`. A model that tested the fix found this.
 
 **Test.** `ParquetLayoutTest.AcceptsTwoColumnsBelowASystemOrABranch`.

@@ -149,7 +149,8 @@ bool is_missing_value_marker(std::string_view id) {
 std::string_view remove_escaped_line_end(std::string_view id) {
   static constexpr std::string_view kSuffixes[] = {"_x000D_", "_x000A_", R"(\\r)", R"(\\n)", "\\r", "\\n",
                                                    "\\u000d", "\\u000a", "%0D",    "%0A",    "^M"};
-  while (may_have_escaped_line_end(id)) {
+  // "\N" is a missing-value marker, or ends a name such as "DOMAIN\N".
+  while (may_have_escaped_line_end(id) && !id.ends_with("\\N")) {
     const auto* suffix = std::ranges::find_if(kSuffixes, [&](std::string_view text) {
       return id.size() >= text.size() && is_equal_ignoring_case(id.substr(id.size() - text.size()), text);
     });
@@ -231,6 +232,8 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
                               bool keeps_line_end) {
   std::string folded = fold_characters(part);
+  // Folding makes this suffix an escaped line feed.
+  keeps_line_end |= trim_spaces(part).ends_with("\\N");
   std::string_view id = keeps_line_end ? remove_quoting(trim_spaces(folded)) : remove_surroundings(folded);
   if (decimal_separator != "," || !has_point_groups(id)) id = remove_zero_fraction(id);
   if (decimal_separator != "." || !has_point_groups(id)) {

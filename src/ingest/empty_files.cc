@@ -74,10 +74,11 @@ std::filesystem::path remove_trailing_number(std::string_view name) {
   return name.substr(0, name.find_last_not_of("0123456789._- ") + 1);
 }
 
-// Equal for names whose extensions differ only in a date or a serial number.
+// Equal for names whose extensions differ only in a date or a serial number. If the extension is only that
+// number, the whole name counts.
 std::string get_extension_pattern(const std::string& name) {
   const std::filesystem::path base_name = remove_trailing_number(name);
-  std::string pattern = base_name.extension().native() + name.substr(base_name.native().size());
+  std::string pattern = base_name.has_extension() ? name.substr(base_name.stem().native().size()) : name;
   std::erase_if(pattern, is_digit);
   return pattern;
 }
@@ -107,14 +108,18 @@ bool is_data_file_name(const std::filesystem::path& name, const std::set<std::st
   const auto is_signal = [&](std::string_view text) {
     return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
   };
-  const std::string extension = try_parse_extensionless_part(name.native()) ? "" : name.extension();
+  const std::optional<PartName> part = try_parse_extensionless_part(name.native());
+  const std::string extension = part ? "" : name.extension();
   if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
+  // The other parts may be on other nodes.
+  if ((part && part->count > 1) || data_extensions.contains(get_extension_pattern(name))) return true;
   const std::filesystem::path base_name = remove_trailing_number(name.native());
-  if (data_extensions.contains(get_extension_pattern(name)) && !contains_text(kWords, base_name.native()))
-    return true;
   if (const std::string base_extension = base_name.extension(); !base_extension.empty()) {
-    if (contains_text(kExtensions, base_extension)) return true;
-    if (is_signal(base_extension) || base_extension == ".log" || base_extension == ".err") return false;
+    if (contains_text(kExtensions, base_extension) &&
+        (base_extension != ".txt" || !is_signal(base_name.stem().native())))
+      return true;
+    if (part && (is_signal(base_extension) || base_extension == ".log" || base_extension == ".err"))
+      return false;
   }
   return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||
          get_file_format(name.native()) != FileFormat::kText;

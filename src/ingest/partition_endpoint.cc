@@ -65,13 +65,14 @@ bool is_attribute_key(std::string_view key, std::string_view column_name) {
   constexpr std::string_view kWords[] = {"branch",  "bank",     "system",  "tenant", "entity",
                                          "country", "currency", "site",    "office", "feed",
                                          "channel", "type",     "product", "scheme"};
-  constexpr std::string_view kCompoundKeys[] = {"sourcesystem", "legalentity", "bookingentity",
-                                                "bookingbranch", "reportingentity"};
+  constexpr std::string_view kHolderWords[] = {"drawer", "drawee", "sndr", "rcvr"};
   const std::string word = normalize_column_name(key);
-  if (std::ranges::count(kCompoundKeys, word) > 0) return true;
+  const std::string_view last_word = column_name.substr(column_name.find_last_of("_- ") + 1);
+  const bool is_account = is_account_name(column_name) || is_party_name(last_word) ||
+                          std::ranges::count(kHolderWords, normalize_column_name(last_word)) > 0;
   return std::ranges::any_of(kWords, [&](std::string_view entry) {
-    return word == entry || (word.ends_with(entry) && is_account_name(column_name)) ||
-           word == std::string(entry) + "id" || word == std::string(entry) + "code";
+    return word == entry || (word.ends_with(entry) && is_account) || word == std::string(entry) + "id" ||
+           word == std::string(entry) + "code";
   });
 }
 

@@ -267,7 +267,7 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
   return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false) ||
-                 is_control_record_among_references(row)
+                 is_control_record_among_references(row, state.counts)
              ? classify_trailer(row, state.counts)
              : RowKind::kTransfer;
 }
@@ -337,14 +337,26 @@ bool RowClassifier::is_trailer_among_words(const TextFields& row, const Transfer
          std::ranges::any_of(profile_.get_ids(row), states_count) && !has_label_evidence(row);
 }
 
-bool RowClassifier::is_control_record_among_references(const TextFields& row) {
+bool RowClassifier::has_distinctive_id(const TextFields& row) const {
+  return profile_.are_shapes_distinctive() &&
+         std::ranges::any_of(profile_.get_ids(row), [&](std::string_view id) {
+           return classify_id(id) != IdForm::kInteger && has_digit(id) && profile_.is_typical_id(id);
+         });
+}
+
+bool RowClassifier::is_control_record_among_references(const TextFields& row, const TransferCounts& counts) {
   const std::string_view code = trim_spaces(row[0]);
-  if (!has_digits_in_first_column_ || !is_control_record_code(code) || profile_.is_random_code(code, 0))
+  if (!has_digits_in_first_column_ || !is_control_record_code(code) || profile_.is_random_code(code, 0) ||
+      has_distinctive_id(row))
     return false;
-  if (code.size() > 1) return !has_transfer_ids(row) && !has_label_evidence(row);
-  // One letter may be a value of the column.
+  const auto states_count = [&](std::string_view id) {
+    return is_row_count(id, counts, /*is_at_section_end=*/false);
+  };
+  // "TLR" may also be the reference of a transfer.
+  if (code.size() > 1)
+    return std::ranges::any_of(profile_.get_ids(row), states_count) && !has_label_evidence(row);
   const auto has_amount_as_id = [&](const TextFields* other) {
-    return std::ranges::count(profile_.get_ids(*other), IdForm::kPunctuatedNumber, classify_id) > 0;
+    return std::ranges::any_of(profile_.get_ids(*other), is_amount);
   };
   const Rows& typical_rows = profile_.get_typical_rows();
   return has_amount_as_id(&row) && std::ranges::none_of(typical_rows, has_amount_as_id);
@@ -803,7 +815,8 @@ bool RowClassifier::has_trailer_evidence(const TextFields& row, const TransferCo
                                !has_possible_accounts(row))))
         return true;
       // A trailer just above has reset the count that this one would state.
-      if (is_control_record && counts.values[TransferCounts::kSinceSubtotal] == 0) {
+      if (is_control_record && counts.values[TransferCounts::kSinceSubtotal] == 0 && !has_transfer_ids(row) &&
+          !has_distinctive_id(row)) {
         if (counts.values[TransferCounts::kSinceHeader] > 0) return true;
         needs_whole_file_ |= counts.exact_scope_count <= TransferCounts::kSinceHeader;
       }

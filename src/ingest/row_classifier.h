@@ -124,9 +124,11 @@ class RowClassifier {
   // Whether the first column holds types or memos, and `row` has a trailer's word there and the row count as
   // an ID.
   bool is_trailer_among_words(const TextFields& row, const TransferCounts& counts);
-  // Whether the first column holds references, and `row` has the code of a control record there and IDs
-  // unlike those of transfers.
-  bool is_control_record_among_references(const TextFields& row);
+  // Whether an ID of `row` has the form of the other IDs, and not that of a count or a date.
+  bool has_distinctive_id(const TextFields& row) const;
+  // Whether the first column holds references, and `row` has the code of a control record there and the row
+  // count or an amount as an ID.
+  bool is_control_record_among_references(const TextFields& row, const TransferCounts& counts);
   // Whether an ID of `row` is the row count, and also continues the IDs of the previous row.
   bool has_count_in_sequence(const TextFields& row, const State& state);
   bool has_label_evidence(const TextFields& row);

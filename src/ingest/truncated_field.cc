@@ -13,6 +13,7 @@ constexpr size_t kFixedIdCountMin = 3;
 constexpr size_t kFixedIdBytesMin = 4;
 constexpr size_t kValueCountMin = 32;
 constexpr size_t kMissingBytesMin = 2;
+constexpr size_t kAccountCodeBytesMax = 10;
 // An integer of fixed size with this many digits is a time or a reference, and no amount.
 constexpr size_t kFixedIntegerDigitCountMin = 8;
 
@@ -71,9 +72,11 @@ bool has_manifest_with_sizes(const InputSpec& spec) {
 bool is_truncated_id(std::string_view id, std::span<const std::string_view> values) {
   if (values.size() < kFixedIdCountMin) return false;
   const auto is_iban = [](std::string_view value) { return count_missing_iban_characters(value) == 0; };
-  // A column of IBANs may also have some domestic numbers or named accounts.
+  const auto has_same_country = [&](std::string_view value) { return value.starts_with(id.substr(0, 2)); };
+  // A column of IBANs may also have some domestic numbers, or named accounts such as "GL2002".
   if (2 * std::ranges::count_if(values, is_iban) > std::ssize(values) &&
-      count_missing_iban_characters(id) > 0 && is_shortest_of_country(id, values))
+      count_missing_iban_characters(id) > 0 && is_shortest_of_country(id, values) &&
+      (id.size() > kAccountCodeBytesMax || std::ranges::any_of(values, has_same_country)))
     return true;
   if (!std::ranges::all_of(values, has_digit)) return false;
   if (const auto missing_count = count_missing_iban_characters(id);

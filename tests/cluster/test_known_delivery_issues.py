@@ -3,6 +3,8 @@
 import gzip
 import zlib
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from tests.cluster.jobs import create_job_name
@@ -76,3 +78,27 @@ def test_truncated_renamed_part_is_refused_with_a_file_count(jobs, tmp_path):
     (tmp_path / ".a.csv.crc").write_bytes(encode_checksums(content + b"2,1\n"))
     (tmp_path / "transfers.csv").write_bytes(content)
     check_refusal(jobs, tmp_path, [], "--expect-files", "1")
+
+
+@mark_known_issue("without the window at 03:00, the directories look like batches of their date")
+def test_midnight_bound_inside_a_window_of_a_sparse_table_is_refused(jobs, tmp_path):
+    names = [f"dt=2026-01-{day}/hour={hour:02}/part.csv" for day in (14, 15) for hour in (9, 15, 21)]
+    check_refusal(jobs, tmp_path / "in", names, "--since", "2026-01-15")
+
+
+@mark_known_issue("no other file has such an extension, so the file looks like a marker")
+@pytest.mark.parametrize("suffixes", [("aa", "ab"), ("31JAN2026", "01FEB2026")], ids="-".join)
+def test_empty_file_with_a_unique_extension_is_refused(jobs, tmp_path, suffixes):
+    (tmp_path / f"tx.csv.{suffixes[0]}").write_text("src,dst\n1,2\n")
+    (tmp_path / f"tx.csv.{suffixes[1]}").touch()
+    check_refusal(jobs, tmp_path, [])
+
+
+@mark_known_issue("neither the key nor a column has a known word for an endpoint")
+def test_table_partitioned_by_an_endpoint_of_an_unknown_name_is_refused(jobs, tmp_path):
+    directory = tmp_path / "dstaddr=B1"
+    directory.mkdir()
+    pyarrow.parquet.write_table(
+        pyarrow.table({"srcaddr": ["B0"], "protocol": ["tcp"]}), directory / "a.parquet"
+    )
+    check_refusal(jobs, tmp_path, [])

@@ -45,3 +45,19 @@ def test_subtotal_among_types_is_refused(jobs, tmp_path):
     content = insert_row("type,src,dst\n", "wire,{},{}\n", "Z,150,6017\n")
     result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
     assert result.exit_code == 2, result
+
+
+@mark_known_issue("the suffix is not among the known escapes")
+@pytest.mark.parametrize("suffix", [r"\x0d", r"\015", r"\t"])
+def test_unknown_escape_after_every_target_is_refused(jobs, tmp_path, suffix):
+    rows = "".join(f"AC{1000 + index},AC{1000 + (index ^ 1)}{suffix}\n" for index in range(100))
+    result = submit_file(jobs, tmp_path, "src,dst\n" + rows, (), expected_exit_code=None)
+    assert result.exit_code == 2, result
+
+
+@mark_known_issue("the size of an IBAN's country applies only if most IDs are IBANs")
+def test_truncated_iban_among_other_ids_is_refused(jobs, tmp_path):
+    targets = [f"44{index:08}" if index % 4 else f"DE{index:020}" for index in range(100)]
+    rows = "".join(f"44{index + 1:08},{target}\n" for index, target in enumerate(targets))
+    result = submit_file(jobs, tmp_path, f"src,dst\n{rows}4400000001,DE{0:015}", (), expected_exit_code=None)
+    assert result.exit_code == 2, result

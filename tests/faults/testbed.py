@@ -197,7 +197,7 @@ class Testbed:
 
     def flip_blob_bits(self, machine: Machine, generator: random.Random) -> None:
         """Flip one bit in each of the machine's blobs."""
-        with self._disk_lock, machine.pause_processes():
+        with self._disk_lock, machine.freeze_disk():
             paths = machine.disk.list_blob_files()
             for path in paths:
                 flip_bit(path, generator)

@@ -674,11 +674,16 @@ TEST_F(DeliveryCheckTest, RefusesAnEmptyFileWithANumberInItsExtension) {
   }
 }
 
+TEST_F(DeliveryCheckTest, OneOfSeveralPartsIsDataWithoutTheOthers) {
+  EXPECT_TRUE(is_data_file_name("tx.month_end-00001-of-00002", {}));
+  EXPECT_TRUE(is_data_file_name("transfers.log-00001-of-00002", {}));
+}
+
 TEST_F(DeliveryCheckTest, AcceptsEmptyLogsAndMarkersWithANumber) {
   write_file("in/out.csv-00000-of-00001", "src,dst\n1,2\n");
   write_file("in/tx.20260101", "src,dst\n2,1\n");
-  for (const std::string name :
-       {"errors.log-00000-of-00001", "out.done-00000-of-00001", "errors.log.1", "done.20260102"})
+  for (const std::string name : {"errors.log-00000-of-00001", "out.done-00000-of-00001", "errors.log.1",
+                                 "done.20260102", "done.txt.20260102", "tx_done.20260102", "stderr.4711"})
     write_file("in/" + name, "");
   EXPECT_EQ(ingest_files().edges.size(), 2);
 }

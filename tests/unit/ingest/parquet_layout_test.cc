@@ -111,7 +111,8 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
         std::pair("source,label", "target_entity=B1"), std::pair("source,label", "toBranch=7"),
         std::pair("source,label", "counterparty_bank=B1"),
         std::pair("source_entity,label", "target_entity=B1"),
-        std::pair("channel,fromCustomer", "toCustomer=ann"), std::pair("dst_ip,protocol", "src_ip=B1")}) {
+        std::pair("channel,fromCustomer", "toCustomer=ann"), std::pair("dst_ip,protocol", "src_ip=B1"),
+        std::pair("purpose,beneficiary", "legal_entity=E1")}) {
     write_table(header, directory);
     expect_refusal("the directory key");
   }

@@ -150,6 +150,24 @@ TEST_F(TextEvidenceTest, FindsControlRecordsAmongReferences) {
             910);
 }
 
+TEST_F(TextEvidenceTest, KeepsTransfersWhoseReferenceIsARecordCode) {
+  for (const std::string prefix : {"DE89370400440532", ""}) {
+    const std::string format = fmt::format("R{{0}},{0}{{0}},{0}{{1}},12.50\n", prefix);
+    for (const char* start : {"TLR,CASH", "TLR,1010", "FTR,1010", "F,12-3456"}) {
+      const std::string text =
+          fmt::format("reference,src,dst,amount\n{}{},{}100402,99.00\n{}", format_path(format, 0, 400), start,
+                      prefix, format_path(format, 400, 500));
+      EXPECT_EQ(count_edges(text, "max_rejected_rows: 9"), 501) << start << ' ' << prefix;
+    }
+  }
+}
+
+TEST_F(TextEvidenceTest, NullMarkerIsNoEscapedLineFeed) {
+  expect_refusal("src,dst\n1,2\n2,\\N\n", "\\N");
+  expect_edges("src,dst\nCORP\\N,CORP\\A\nCORP\\A,CORP\n", R"(corp\a>corp corp\n>corp\a)",
+               "ids: 'normalized'");
+}
+
 TEST_F(TextEvidenceTest, KeepsALastMemoWithoutDigits) {
   expect_edges("memo,src,dst\ninvoice 11,1,2\ninvoice 12,2,3\nrent,4,5\n", "1>2 2>3 4>5");
 }
@@ -373,6 +391,7 @@ TEST_F(TextEvidenceTest, ComparesALastIbanWithTheSizeOfItsCountry) {
     expect_refusal(start + "DE893704004405321", "cut off");
     EXPECT_EQ(count_edges(start + "DE89370400440532199999"), 42) << account;
   }
+  EXPECT_EQ(count_edges(text + "CASH\nDE89370400440532100001,GL2002"), 42);
   // A hash may start like an IBAN.
   expect_refusal("src,dst\n" + format_path("1,a0b1c2d3e4f5a6b7c8d9e0f1a2{}\n", 0, 40) + "1,be68539007547034",
                  "cut off");
