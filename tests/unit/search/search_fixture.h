@@ -147,6 +147,7 @@ struct SearchOutcome {
   size_t residue_task_count = 0;
   size_t preferred_task_count = 0;  // children, by PathSearchHint
   size_t abandoned_task_count = 0;
+  std::vector<SearchTask> open_tasks;  // after attempt_count_max attempts
 };
 
 inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
@@ -225,6 +226,7 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
     }
   }
   std::ranges::sort(outcome.cycles);
+  outcome.open_tasks = std::move(tasks);
   outcome.wire_bytes = partitions.wire_bytes;
   outcome.row_query_count = partitions.row_query_count;
   return outcome;

@@ -342,6 +342,36 @@ TEST(MessageSearchTest, LeavesTheStartsOfADenseGroupToOtherAttemptsAfterItsQuant
   EXPECT_GE(expect_exact_search(edges, kVertexCount, options).slice_task_count, kVertexCount / 2);
 }
 
+TEST(MessageSearchTest, JoinCompletesTheOpenTasksOfDfs) {
+  size_t open_slice_count = 0;
+  for (unsigned seed = 0; seed < 28; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const unsigned max_length = 2 + seed % 7;
+    const auto vertex_count = static_cast<Vertex>(8 + random() % (max_length < 5 ? 100 : 12));
+    const EdgeSet edges =
+        make_random_graph(random, vertex_count, (max_length < 5 ? 9 : 3) * size_t{vertex_count});
+    SearchOptions options{.max_length = max_length,
+                          .partition_count = 2 + seed % 3,
+                          .send_paths = true,
+                          .allows_path_search = seed % 4 == 0,
+                          .memory_bytes = kTinyMemoryBytes / 4,
+                          .quantum_seconds = 1e-9,
+                          .attempt_count_max = 1 + random() % 12};
+    SearchOutcome outcome = search_graph(edges, vertex_count, options);
+    if (outcome.open_tasks.empty()) continue;
+    open_slice_count += std::ranges::count_if(outcome.open_tasks, &SearchTask::has_slice);
+    options.send_paths = false;
+    options.quantum_seconds = 3600;
+    options.attempt_count_max = SIZE_MAX;
+    options.tasks = outcome.open_tasks;
+    std::ranges::copy(search_graph(edges, vertex_count, options).cycles, std::back_inserter(outcome.cycles));
+    std::ranges::sort(outcome.cycles);
+    EXPECT_EQ(outcome.cycles, expect_exact_search(edges, vertex_count, {.max_length = max_length}).cycles);
+  }
+  EXPECT_GT(open_slice_count, 25);
+}
+
 // Over 60^11 paths leave vertex 0, and one of them closes in time.
 TEST_P(SearchTest, BlocksALayeredGraphWithFewCycles) {
   constexpr Vertex kWidth = 60;

@@ -74,7 +74,8 @@ class JobStore {
 
   // Appends `part` to the checkpoint and enters `phase`, atomically. Releases the blobs that this supersedes.
   void commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase phase);
-  // `checkpoint` differs from the job's only in its blobs. Releases those that it no longer names.
+  // `checkpoint` differs from the job's only in its blobs or its strategy_choice. Releases the blobs that it
+  // no longer names.
   void replace_checkpoint(Job& job, JobCheckpoint checkpoint);
   // `task_id` is open. Returns the ID of the first child.
   TaskId commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results);

@@ -31,6 +31,8 @@ constexpr size_t kThrottledClusterSizeMin = 8;
 constexpr size_t kNodesPerThrottledNode = 16;
 // A step that stalls for longer ends the optional exclusions, whatever the cause.
 constexpr double kExclusionStallSecondsMax = 10;
+// A search keeps dfs during a shorter stall for memory, such as that of a node's restart.
+constexpr double kStrategyFallbackSeconds = 10;
 
 }  // namespace
 
@@ -95,6 +97,7 @@ void JobRunner::stop_job(Job& job) {
   is_recomputing_ = false;
   step_stall_.reset();
   stall_start_time_.reset();
+  strategy_check_time_.reset();
 }
 
 std::unique_ptr<JobStep> JobRunner::create_step(Job& job) {
@@ -150,8 +153,25 @@ bool JobRunner::try_use_omitted_nodes(Job& job) {
   return (lacks_storage || lacks_partition_hosts) && memory_->try_use_small_nodes();
 }
 
+void JobRunner::check_strategy_fallback(Job& job) {
+  if (job.record.phase() != PHASE_SEARCH || is_recomputing_ || !step_stall_ ||
+      step_stall_->code != ErrorCode::kOutOfMemory) {
+    return strategy_check_time_.reset();
+  }
+  const double now = context_.get_time_seconds();
+  if (!strategy_check_time_) strategy_check_time_ = now + kStrategyFallbackSeconds;
+  if (now < *strategy_check_time_) return;
+  strategy_check_time_.reset();
+  if (!memory_->try_fall_back_to_join()) return;
+  step_.reset();
+  step_stall_.reset();
+  job.serving_nodes.clear();
+  insufficient_membership_version_ = 0;
+}
+
 bool JobRunner::advance_job(Job& job) {
   charge_time(job);
+  check_strategy_fallback(job);
   job.stall = step_stall_;
   exclude_slow_nodes(job);
   advance_and_monitor_steps(job);

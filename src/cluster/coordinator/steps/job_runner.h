@@ -23,6 +23,7 @@ class JobRunner {
   void start_job(Job& job);
   void exclude_slow_nodes(Job& job);
   bool try_use_omitted_nodes(Job& job);
+  void check_strategy_fallback(Job& job);
   void charge_time(Job& job);
   std::unique_ptr<JobStep> create_step(Job& job);
   // Returns true if the job has ended.
@@ -42,6 +43,7 @@ class JobRunner {
   bool is_recomputing_ = false;
   std::optional<Stall> step_stall_;  // Job::stall as the step has set it
   std::optional<double> stall_start_time_;
+  std::optional<double> strategy_check_time_;  // set while the search is stalled for memory
   double charged_time_ = 0;
   double cost_commit_time_ = 0;
   bool is_cost_commit_pending_ = false;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/planning/memory_advice.h"
+#include "cluster/coordinator/steps/partition_assigner.h"
 #include "cluster/coordinator/steps/pipeline_plans.h"
 #include "cluster/coordinator/steps/scc_plan.h"
 #include "cluster/memory_plan.h"
@@ -40,7 +41,25 @@ bool MemoryPolicy::try_next_fallback(JobPhase failed_phase, const Error& error) 
     context_.jobs.commit_memory_fallbacks(job_);
     if (failed_phase == PHASE_SCC) return true;
   }
-  return try_start_resharding(failed_phase, error);
+  return failed_phase == PHASE_SEARCH ? try_fall_back_to_join() : try_start_resharding(failed_phase, error);
+}
+
+// A node needs one dfs worker for each of its partitions, but only one join worker. The change is permanent:
+// join runs every task of dfs, but dfs cannot run a task with a start_stride.
+bool MemoryPolicy::try_fall_back_to_join() {
+  if (job_.get_spec().strategy() != STRATEGY_AUTO || job_.get_strategy() != STRATEGY_DFS ||
+      job_.ledger.get_open_tasks().empty()) {
+    return false;
+  }
+  Job preview{.record = job_.record, .checkpoint = job_.checkpoint};
+  StrategyChoice& choice = *preview.checkpoint.mutable_strategy_choice();
+  choice.set_strategy(STRATEGY_JOIN);
+  choice.set_reason("the planner chose dfs, but the usable nodes had too little memory for its workers");
+  if (!PartitionAssigner(context_, preview).can_assign_all_partitions(context_.membership.list_work_nodes()))
+    return false;
+  spdlog::warn("strategy_changed job={} strategy=join", job_.get_spec().name());
+  context_.jobs.replace_checkpoint(job_, std::move(preview.checkpoint));
+  return true;
 }
 
 // The phases take every node to be as small as the smallest, so a cluster can hold more without its smallest

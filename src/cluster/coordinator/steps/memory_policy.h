@@ -1,4 +1,4 @@
-// Decides what follows when the running job lacks memory. The decisions are stored in the job's record, and
+// Decides what follows when the running job lacks memory. The decisions are stored with the job, and
 // use whichever nodes are up.
 #pragma once
 
@@ -20,6 +20,9 @@ class MemoryPolicy {
   bool try_next_fallback(JobPhase failed_phase, const Error& error);
   // Returns false if no node was omitted for its memory.
   bool try_use_small_nodes();
+  // Replaces the planner's choice of dfs by join, if that fits the work nodes. If it returns true, the caller
+  // must destroy the job's SearchScheduler before it advances again.
+  bool try_fall_back_to_join();
   // The earlier shards are tried again. Only a `cause` that waiting cannot remove rules out a further try.
   void cancel_resharding(const Error& cause);
   // Fails the job with the --node-memory that is enough. A resumed job then starts without fallbacks.
