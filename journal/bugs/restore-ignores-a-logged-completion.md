@@ -20,3 +20,6 @@ delete the job and submit it again. Decommissioning the holders no longer makes 
 
 **Tests.** `test_logged_completion_stalls_the_job_until_an_unlisted_node_has_its_manifest`, `LoggedCompletionTest`,
 `JobManifestTest.CompletionWithoutAResultSequenceIsNotAnotherRun` and `tests/model/completion.pml`.
+
+`test_no_lookup_is_answered_from_the_run_before_a_restore` relied on such a second run. It now removes the logs, and tests the caches of a running node
+when the first run returns.

@@ -77,14 +77,28 @@ def test_no_lookup_is_answered_from_the_run_before_a_restore(cluster, tmp_path):
     write_edges(tmp_path / "second.csv", [("x", "y")]).rename(directory / "second.csv")
     client.wait_for_job("night")
     assert client.run_json("component", "night", "b")[0]["component"] == "b"
+    cluster.kill_nodes(*SEEDS, *WORKERS)
+    backup = tmp_path / "first-run"
+    backup.mkdir()
+    for path in cluster.directory.glob("*/blobs/*.blob"):
+        shutil.copy(path, backup)
     restore_seed_snapshots(cluster)
-    # As if the restore had preceded the job's first manifest.
+    # With a manifest or a logged completion, the job would not run again.
     for path in cluster.directory.glob("*/blobs/*manifest*.blob"):
         path.unlink()
+    for path in cluster.directory.glob("*/complete-jobs"):
+        path.unlink()
     write_edges(directory / "second.csv", CYCLE_EDGES[1:])
-    cluster.start_nodes(*SEEDS)
+    cluster.start_nodes(*SEEDS, *WORKERS)
     assert client.wait_for_job("night")["cycle_count"] == 1
     assert client.run_json("component", "night", "b")[0]["component"] == "a"
+
+    # The client's node keeps running, with the second run in its caches, while the first run returns.
+    cluster.kill_nodes(WORKERS[1])
+    shutil.copytree(backup, cluster.get_data_directory(WORKERS[1]) / "blobs", dirs_exist_ok=True)
+    cluster.start_nodes(WORKERS[1])
+    wait_until(lambda: client.get_status("night")["cycle_count"] == 0, "the first run is imported")
+    assert client.run_json("component", "night", "b")[0]["component"] == "b"
 
 
 def test_workers_rejoin_wiped_seeds_that_have_run_a_job(cluster, tmp_path):
