@@ -12,4 +12,11 @@ so that the wait does not begin again after that manifest is collected.
 
 **Cost.** If the manifest is destroyed, decommissioning its holders no longer ends the wait; the operator must delete the job.
 
+**Regressions,** found by a model that tested the fix. An archived job that had run twice counted as under-replicated after each failover, since nothing
+read its other manifest again. An available manifest now suffices until the job is loaded (`ArchivedSecondRunIsNotUnderReplicatedAfterAFailover`).
+
+**Open.** The lowered sequence is only in etcd. After a further restore, the wait is for a manifest that has been collected
+(`test_second_restore_of_a_job_with_two_equal_runs_awaits_no_manifest`, an expected failure). Exempting imported records was rejected, as it brings the loss back.
+Untried: rewriting the current manifest before the first is collected.
+
 **Tests.** `LateDecommissionTest` and `LateManifestTest.SecondCompletionOfTheSameCommitsDoesNotBlockDecommissioning`.

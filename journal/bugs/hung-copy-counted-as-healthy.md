@@ -9,6 +9,9 @@
 **Fix.** The store tracks its pending reads, those of the scrubber too. One that outlasts 16 successful probes of the disk makes its copy unreadable, and so repaired.
 Probes are counted instead of seconds, so that a paused process or a hang of the whole disk unlists nothing.
 
+**Failed try.** A model that tested the fix hung every copy of a blob. Repair then read them again and again, until the nodes had no read thread left.
+Reads of such a copy now fail at once while two are pending (`LocalStoreTest.HungCopyHoldsFewThreads`).
+
 **Left.** The thread stays blocked. If it is the scrubber's, that node scrubs no further copy until the read ends.
 
 **Test.** `test_hung_copy_is_replaced`.

@@ -333,6 +333,10 @@ bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<
   while (true) {
     const std::optional<Copy> copy = find_copy(blob.id());
     if (!copy || copy->size != blob.size() || copy->checksum != blob.checksum()) return false;
+    // Each hung read keeps a thread. A second one is allowed, since the file may be readable again.
+    if (const std::lock_guard lock(mutex_);
+        unreadable_ids_.contains(blob.id()) && count_slow_reads(blob.id(), *copy) > 1)
+      throw Error(ErrorCode::kUnavailable, "earlier reads of the copy of {} hang", blob.id());
     try {
       read_file(blob.id(), *copy, {},
                 [&](File& file, const Pace&) { read_verified_range(file, blob, offset, output); });
@@ -425,8 +429,8 @@ void LocalStore::unlist_hung_copies(uint32_t call_count_max) {
 }
 
 // A read that has only just started does not count, or frequent ones could prevent every retry.
-bool LocalStore::has_pending_read(const std::string& blob_id, const Copy& copy) const {
-  return std::ranges::any_of(pending_reads_, [&](const PendingRead& read) {
+size_t LocalStore::count_slow_reads(const std::string& blob_id, const Copy& copy) const {
+  return std::ranges::count_if(pending_reads_, [&](const PendingRead& read) {
     return read.blob_id == blob_id && read.copy.generation == copy.generation && read.call_count > 1U;
   });
 }
@@ -551,7 +555,7 @@ void LocalStore::relist_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || has_copy(blob_id)) return;
   // A retry would hang too, and block those of the other copies.
-  if (const std::lock_guard lock(mutex_); has_pending_read(blob_id, *copy)) return;
+  if (const std::lock_guard lock(mutex_); count_slow_reads(blob_id, *copy) > 0) return;
   const std::filesystem::path listed_path = get_path(blob_id, true);
   const std::filesystem::path dropped_path = get_path(blob_id, false);
   // A file that was missing when its copy was dropped returns under its listed name.

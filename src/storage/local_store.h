@@ -148,7 +148,7 @@ class LocalStore {
   void relist_copy(const std::string& blob_id, const Pace& pace);
 
   // These require `mutex_`.
-  bool has_pending_read(const std::string& blob_id, const Copy& copy) const;
+  size_t count_slow_reads(const std::string& blob_id, const Copy& copy) const;
   void add_to_digest(const std::string& blob_id, uint64_t change);
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
 

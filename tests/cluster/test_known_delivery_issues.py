@@ -1,4 +1,4 @@
-"""The README's known issues of file and directory names. Each input is expected to be read, wrongly."""
+"""The README's known issues of file and directory names."""
 
 import gzip
 import zlib
@@ -102,3 +102,15 @@ def test_table_partitioned_by_an_endpoint_of_an_unknown_name_is_refused(jobs, tm
         pyarrow.table({"srcaddr": ["B0"], "protocol": ["tcp"]}), directory / "a.parquet"
     )
     check_refusal(jobs, tmp_path, [])
+
+
+@mark_known_issue("the checksum file is compared with the compressed file, not with the renamed part")
+def test_unrelated_compressed_file_beside_a_renamed_part_is_read(jobs, tmp_path):
+    content = b"source,target\n1,2\n"
+    (tmp_path / ".tx.csv.crc").write_bytes(encode_checksums(content))
+    (tmp_path / "new.csv").write_bytes(content)
+    (tmp_path / "tx.csv.gz").write_bytes(gzip.compress(b"source,target\n2,1\n"))
+    result = jobs.client.run(
+        "submit", tmp_path, "--job", create_job_name(), "--wait", expected_exit_code=None
+    )
+    assert result.exit_code == 0, result

@@ -1,9 +1,11 @@
 """Open bugs of the metadata. journal/bugs has a file for each."""
 
+import contextlib
+
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
-from tests.faults.metadata_faults import replace_directory
+from tests.faults.metadata_faults import find_member_directory, replace_directory
 from tests.faults.named_machines import run_in_sandbox
 from tests.faults.test_flipped_revision import get_database_path
 from tests.faults.test_metadata_recovery import SEEDS, WORKERS
@@ -51,3 +53,49 @@ def test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers(tm
             replace_directory(tmp_path / f"backup-{seed}", cluster.get_data_directory(seed))
         cluster.start_nodes(*SEEDS)
         assert client.wait_for_job("night")["cycle_count"] == expected_count
+
+
+# Not strict: the two runs need not have the same commits.
+@pytest.mark.xfail(
+    strict=False, reason="only the restored metadata knew that the collected manifest had the same result"
+)
+def test_second_restore_of_a_job_with_two_equal_runs_awaits_no_manifest(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
+        client, directory = cluster.get_client(0), tmp_path / "input"
+        write_edges(directory / "first.csv", [("a", "b")])
+        client.submit_job("night", directory, expect_files=2)
+        cluster.kill_nodes(*SEEDS)
+        for seed in SEEDS:
+            replace_directory(cluster.get_data_directory(seed), tmp_path / f"backup-{seed}")
+        cluster.start_nodes(*SEEDS)
+        write_edges(tmp_path / "second.csv", [("b", "c")]).rename(directory / "second.csv")
+        client.wait_for_job("night")
+
+        cluster.kill_nodes(*SEEDS, *WORKERS)
+        blob_directory = cluster.get_data_directory(WORKERS[0]) / "blobs"
+        manifests = list(cluster.directory.glob("*/blobs/*manifest*.blob"))
+        first_manifests = [path.replace(blob_directory / path.name) for path in manifests]
+        for seed in SEEDS:
+            replace_directory(tmp_path / f"backup-{seed}", cluster.get_data_directory(seed))
+        cluster.start_nodes(*SEEDS)
+        client.wait_for_job("night")
+        cluster.start_nodes(*WORKERS)
+        wait_until(
+            lambda: not any(path.exists() for path in first_manifests), "the first manifest is collected"
+        )
+
+        cluster.kill_nodes(*SEEDS, *WORKERS)
+        for seed in SEEDS:
+            replace_directory(
+                tmp_path / f"backup-{seed}/metadata", cluster.get_data_directory(seed) / "metadata"
+            )
+        (find_member_directory(cluster.get_data_directory(0)) / "accept-data-loss").touch()
+        cluster.start_nodes(*SEEDS, *WORKERS)
+        client.wait_for_job("night")
+
+        def is_replicated():
+            return client.run_json("cluster", "status")["under_replicated_blob_count"] == 0
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(is_replicated, "all copies exist", timeout_seconds=15)
+        assert is_replicated()

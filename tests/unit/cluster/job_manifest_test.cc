@@ -553,7 +553,7 @@ class LateManifestTest : public JobManifestTest {
       // A node reports the log between the second completion and the next garbage collection.
       ASSERT_TRUE(JobClient(cluster).wait_for_state(JOB_COMPLETE));
       get_running_node().completed_job_by_id = first_completion_log;
-      cluster.replace_coordinator();
+      cluster.restart_node(std::string(get_running_node().info.address()));
     }
     JobClient(cluster).expect_exact_completion();
     cluster.run_for(30);
@@ -641,6 +641,23 @@ TEST_F(LateManifestTest, SecondCompletionOfTheSameCommitsDoesNotBlockDecommissio
   cluster.call_coordinator(request);
   cluster.run_for(100);
   EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+}
+
+TEST_F(LateManifestTest, ArchivedSecondRunIsNotUnderReplicatedAfterAFailover) {
+  complete_second_run(/*clears_logs=*/false);
+  destroy_blob(*confirmed_segment_ids.begin());
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  for (int index = 0; index < 8; ++index) {
+    JobClient later_job(cluster, fmt::format("later-{}", index));
+    later_job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(later_job.wait_for_state(JOB_COMPLETE));
+  }
+  cluster.run_for(100);
+  cluster.replace_coordinator();
+  cluster.run_for(100);
+  ClientRequest request;
+  request.set_action(ACTION_GET_CLUSTER);
+  EXPECT_EQ(cluster.call_coordinator(request).cluster().under_replicated_blob_count(), 0);
 }
 
 TEST_F(LateManifestTest, CollectedRunNeverReplacesAWholeOne) {

@@ -52,6 +52,24 @@ class LocalStoreTest : public testing::Test {
   std::optional<LocalStore> store;
 };
 
+TEST_F(LocalStoreTest, HungCopyHoldsFewThreads) {
+  const BlobRef blob = write_copy(*store, "job/a/hung", 100);
+  disk->set_paused(true);
+  std::vector<std::future<std::string>> reads;
+  bool is_refused = false;
+  while (!is_refused && reads.size() < 50) {
+    reads.push_back(std::async(std::launch::async, [&] { return read_text(blob, 0, 100); }));
+    is_refused = reads.back().wait_for(std::chrono::milliseconds(200)) == std::future_status::ready;
+    for (int call = 0; call < 2; ++call) store->unlist_hung_copies(2);
+  }
+  EXPECT_FALSE(store->has_copy(blob.id()));
+  disk->set_paused(false);
+  EXPECT_THAT([&] { reads.back().get(); }, throws_error(ErrorCode::kUnavailable, "hang"));
+  reads.clear();
+  store->retry_unreadable_copies();
+  EXPECT_TRUE(store->has_copy(blob.id()));
+}
+
 TEST_F(LocalStoreTest, ReadsEveryAlignment) {
   for (const size_t size : {0, 1, 4095, 4096, 4097, 8192, 600'001}) {
     const BlobRef blob = write_copy(*store, fmt::format("job/a/{}", size), size);

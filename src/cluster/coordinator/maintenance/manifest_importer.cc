@@ -73,6 +73,14 @@ bool ManifestImporter::is_import_pending() const {
 }
 
 bool ManifestImporter::has_read_other_run(const Job& job) const {
+  // The manifests of an archived job are read only when it is loaded, as for decommissioning.
+  if (job.has_only_record()) {
+    const std::string prefix = job.get_id() + "/";
+    const std::set<std::string>& ids = context_.catalog.get_uncommitted_ids();
+    if (std::any_of(ids.lower_bound(prefix), ids.lower_bound(get_prefix_end(prefix)),
+                    [this](const std::string& id) { return is_manifest_id(id) && is_blob_available(id); }))
+      return true;
+  }
   return std::ranges::any_of(other_run_by_id_,
                              [&](const auto& entry) { return get_job_prefix(entry.first) == job.get_id(); });
 }
