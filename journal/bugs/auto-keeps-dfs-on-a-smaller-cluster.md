@@ -18,3 +18,6 @@ partition that it holds, so the requirement grows as nodes leave, and no memory 
 
 **Tests.** `StrategyFallbackTest.ContinuesWithJoinWhileNodesStayDown` and `ContinuesWithJoinAfterDecommission` fail without the
 fix. `MessageSearchTest.JoinCompletesTheOpenTasksOfDfs` checks the cycles across the change of strategy.
+
+**Regression,** found by a model that tested the fix. If the coordinator died before the choice was committed, its successor adopted partitions that were sized for
+`join`, and stalled. It now drops adopted partitions until a `dfs` worker fits, so the fallback repeats (`RepeatsAFallbackThatTheMetadataLacks`).

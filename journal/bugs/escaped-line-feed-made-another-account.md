@@ -13,3 +13,5 @@
 **Open**, with an expected failure. `\x0d`, `\015` and `\t`. Untried: refusing any suffix that all targets and no source have.
 
 **Test.** `TextEvidenceTest.ReadsAnEscapedLineEndAsAnInvisibleCharacter`.
+
+**Open regression,** with an expected failure. `CORP\N` and `corp\n` are no longer two spellings of one account. A suffix on every target is more likely, so the fix stays.

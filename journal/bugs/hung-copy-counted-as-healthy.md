@@ -15,3 +15,6 @@ Reads of such a copy now fail at once while two are pending (`LocalStoreTest.Hun
 **Left.** The thread stays blocked. If it is the scrubber's, that node scrubs no further copy until the read ends.
 
 **Test.** `test_hung_copy_is_replaced`.
+
+**Open.** If two reads of every copy never end, the blob stays unreachable until a holder restarts, also once its files are readable
+(`test_copies_are_read_again_although_earlier_reads_never_end`, an expected failure). Untried: further reads on threads outside the pools.

@@ -118,7 +118,7 @@ bool is_data_file_name(const std::filesystem::path& name, const std::set<std::st
     if (contains_text(kExtensions, base_extension) &&
         (base_extension != ".txt" || !is_signal(base_name.stem().native())))
       return true;
-    if (part && (is_signal(base_extension) || base_extension == ".log" || base_extension == ".err"))
+    if ((part && is_signal(base_extension)) || base_extension == ".log" || base_extension == ".err")
       return false;
   }
   return contains_text(kExtensions, extension) || data_extensions.contains(extension) ||

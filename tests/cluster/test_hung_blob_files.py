@@ -100,3 +100,27 @@ def test_hung_copy_is_replaced(tmp_path):
         wait_until(lambda: len(list_holders()) >= len(holders), "the copy is replaced", timeout_seconds=120)
         cluster.kill_nodes(holders[1])
         assert cluster.get_client(holders[0]).read_answer("night") == expected
+
+
+# Not strict: it needs two hung reads on each node.
+@pytest.mark.xfail(strict=False, reason="a copy with two hung reads is not read again before they end")
+def test_copies_are_read_again_although_earlier_reads_never_end(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1) as cluster:
+        client = cluster.get_client(0)
+        client.submit_job("night", path, wait=True)
+        contents = {copy: copy.read_bytes() for copy in cluster.directory.glob("*/blobs/*segment*.blob")}
+        hang_files(cluster.directory, "*/blobs/*segment*.blob")
+        with client.start("cycles", "night"), cluster.get_client(1).start("cycles", "night"):
+            wait_until(
+                lambda: client.run_json("cluster", "status")["unreachable_blob_count"] > 0,
+                "the copies are unlisted",
+            )
+        for copy, content in contents.items():
+            copy.unlink()
+            copy.write_bytes(content)
+        wait_until(
+            lambda: client.run_json("cluster", "status")["unreachable_blob_count"] == 0,
+            "the copies are listed",
+            timeout_seconds=40,
+        )

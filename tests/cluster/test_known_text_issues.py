@@ -61,3 +61,9 @@ def test_truncated_iban_among_other_ids_is_refused(jobs, tmp_path):
     rows = "".join(f"44{index + 1:08},{target}\n" for index, target in enumerate(targets))
     result = submit_file(jobs, tmp_path, f"src,dst\n{rows}4400000001,DE{0:015}", (), expected_exit_code=None)
     assert result.exit_code == 2, result
+
+
+@mark_known_issue("only the lower-case suffix is an escaped line feed")
+def test_ids_that_differ_in_the_case_of_a_final_backslash_n_are_refused(jobs, tmp_path):
+    result = submit_file(jobs, tmp_path, "src,dst\nCORP\\N,ann\nann,corp\\n\n", (), expected_exit_code=None)
+    assert result.exit_code == 2, result

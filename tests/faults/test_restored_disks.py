@@ -84,7 +84,8 @@ def test_no_lookup_is_answered_from_the_run_before_a_restore(cluster, tmp_path):
         shutil.copy(path, backup)
     restore_seed_snapshots(cluster)
     # With a manifest or a logged completion, the job would not run again.
-    for path in cluster.directory.glob("*/blobs/*manifest*.blob"):
+    # If the coordinator collected a blob of the first run, it would not import that run.
+    for path in cluster.directory.glob("*/blobs/*.blob"):
         path.unlink()
     for path in cluster.directory.glob("*/complete-jobs"):
         path.unlink()
@@ -99,6 +100,25 @@ def test_no_lookup_is_answered_from_the_run_before_a_restore(cluster, tmp_path):
     cluster.start_nodes(WORKERS[1])
     wait_until(lambda: client.get_status("night")["cycle_count"] == 0, "the first run is imported")
     assert client.run_json("component", "night", "b")[0]["component"] == "b"
+
+
+def test_open_job_waits_for_the_only_worker_after_all_seeds_restart(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS) + 1) as cluster:
+        client, directory = cluster.get_client(0), tmp_path / "input"
+        write_edges(directory / "first.csv", CYCLE_EDGES[:1])
+        client.submit_job("night", directory, expect_files=2)
+        cluster.kill_nodes(*SEEDS, WORKERS[0])
+        write_edges(directory / "second.csv", CYCLE_EDGES[1:])
+        cluster.start_nodes(*SEEDS)
+
+        def is_waiting():
+            status = client.get_status("night")
+            assert status["state"] != "complete"
+            return "all seeds restarted" in (status["reason"] or "")
+
+        wait_until(is_waiting, "the job waits for the worker")
+        cluster.start_nodes(WORKERS[0])
+        assert client.wait_for_job("night")["cycle_count"] == 1
 
 
 def test_workers_rejoin_wiped_seeds_that_have_run_a_job(cluster, tmp_path):

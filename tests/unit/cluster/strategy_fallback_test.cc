@@ -97,6 +97,19 @@ TEST_P(StrategyFallbackTest, ContinuesWithJoinAfterDecommission) {
   expect_join_completion_after_failover();
 }
 
+TEST_P(StrategyFallbackTest, RepeatsAFallbackThatTheMetadataLacks) {
+  ASSERT_NO_FATAL_FAILURE(start_dfs_search());
+  kill_nodes();
+  set_slowdown(1000);
+  const auto snapshot = cluster.take_metadata_snapshot();
+  ASSERT_EQ(fetch_strategy(), STRATEGY_DFS);
+  ASSERT_TRUE(cluster.run_until([this] { return fetch_strategy() == STRATEGY_JOIN; }, 30));
+  cluster.run_for(1);
+  cluster.restore_metadata(snapshot);
+  set_slowdown(10);
+  expect_join_completion_after_failover();
+}
+
 TEST_P(StrategyFallbackTest, KeepsDfsDuringAShortOutage) {
   ASSERT_NO_FATAL_FAILURE(start_dfs_search());
   kill_nodes();

@@ -682,6 +682,7 @@ TEST_F(DeliveryCheckTest, OneOfSeveralPartsIsDataWithoutTheOthers) {
 TEST_F(DeliveryCheckTest, AcceptsEmptyLogsAndMarkersWithANumber) {
   write_file("in/out.csv-00000-of-00001", "src,dst\n1,2\n");
   write_file("in/tx.20260101", "src,dst\n2,1\n");
+  write_file("in/tx.csv.1", "src,dst\n2,1\n1,2\n");
   for (const std::string name : {"errors.log-00000-of-00001", "out.done-00000-of-00001", "errors.log.1",
                                  "done.20260102", "done.txt.20260102", "tx_done.20260102", "stderr.4711"})
     write_file("in/" + name, "");

@@ -112,8 +112,8 @@ std::optional<Stall> RestoreGuard::find_job_stall(const Job& job) const {
 std::optional<Stall> RestoreGuard::find_restart_stall() const {
   if (context_.get_time_seconds() >= restart_wait_end_time_ || !have_all_seeds_restarted())
     return std::nullopt;
-  return make_report_stall(
-      [](const Member& member) { return member.session == 0; }, context_.copy_count,
+  return find_holder_stall(
+      [](const Member& member) { return member.session == 0; },
       fmt::format("all seeds restarted within the last {} s, possibly with restored metadata",
                   kRestartTimeoutSeconds));
 }
@@ -130,20 +130,22 @@ std::optional<Stall> RestoreGuard::find_unlisted_node_stall() const {
 }
 
 std::optional<Stall> RestoreGuard::find_override_stall() const {
-  constexpr std::string_view kCause = "the metadata may have been restored";
-  const auto is_unreported = [this](const Member& member) {
-    return !has_reported_since_override(member, context_.term);
-  };
+  return find_holder_stall(
+      [this](const Member& member) { return !has_reported_since_override(member, context_.term); },
+      "the metadata may have been restored");
+}
+
+std::optional<Stall> RestoreGuard::find_holder_stall(const std::function<bool(const Member&)>& is_unreported,
+                                                     std::string_view cause) const {
   const auto is_worker = [](const Member& member) { return !member.get_info().is_metadata_member(); };
   // That many nodes can hold every copy of a manifest.
-  if (std::optional<Stall> stall = make_report_stall(is_unreported, context_.copy_count, kCause))
-    return stall;
+  if (std::optional<Stall> stall = make_report_stall(is_unreported, context_.copy_count, cause)) return stall;
   // The restore may have taken the seeds' copies and completion logs too, so one worker must report.
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
     const Member& member = context_.membership[node];
     if (is_worker(member) && (member.is_up || !is_unreported(member))) return std::nullopt;
   }
-  return make_report_stall(is_worker, 1, kCause);
+  return make_report_stall(is_worker, 1, cause);
 }
 
 std::optional<Stall> RestoreGuard::find_report_stall() const {

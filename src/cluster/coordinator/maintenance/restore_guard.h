@@ -40,6 +40,9 @@ class RestoreGuard {
   // Nothing unless at least `node_count_min` nodes match `is_unreported`.
   std::optional<Stall> make_report_stall(const std::function<bool(const Member&)>& is_unreported,
                                          size_t node_count_min, std::string_view cause) const;
+  // Nothing unless the nodes that match `is_unreported` may hold all evidence of a completion.
+  std::optional<Stall> find_holder_stall(const std::function<bool(const Member&)>& is_unreported,
+                                         std::string_view cause) const;
   std::optional<Stall> find_override_stall() const;
   std::optional<Stall> find_restart_stall() const;
   std::optional<Stall> find_unlisted_node_stall() const;

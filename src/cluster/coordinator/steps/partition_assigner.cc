@@ -189,6 +189,11 @@ std::vector<bool> PartitionAssigner::rebalance_partitions() {
       return !partitions[partition].is_loadable || !context_.membership[node].is_usable() ||
              std::erase(held, partition) == 0;
     });
+    if (get_group_size() == 1 || hosts_[node].has_command) continue;
+    // An earlier coordinator may have loaded these for a fallback to join that it did not commit.
+    for (size_t index = held.size(); index-- > 0 && plan_slots(node, held).worker_count == 0;) {
+      if (partitions[held[index]].is_loadable) held.erase(held.begin() + static_cast<ptrdiff_t>(index));
+    }
   }
   balance_replicas(
       partitions, select_host_count(placement.get_shape()),
