@@ -19,4 +19,7 @@ that each split has parsed, and a full read of all shared input beforehand to co
 
 **Cost.** A job fails that would have completed once the changes stopped; `resume` continues it.
 
+**Not a bug.** A failed read of a node-local file excludes its node for 0.25 s, or for 10 s if it repeats. On two nodes the job then shows `stalled`
+with that cause. It does wait for that time, and it continues by itself, so no promise is broken.
+
 **Test.** `test_changing_attributes.py`, and `FileWhoseAttributesKeepChangingIsRefused` in `listing_snapshot_test.cc`.

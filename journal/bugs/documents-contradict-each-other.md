@@ -23,6 +23,4 @@ doubles when a hang recurs after further writes. The first two hangs, and all of
 **Failed try.** The README first took the search's memory, 8 bytes per edge and 16 per account. A model that read the manual found that the
 SCC phase needs more, up to 10 and 76. The README now has that figure, and the sizing table has both.
 
-**Left.** A repeated `submit` exits with 0 once all of its input is gone. docs/input.md says so.
-
 **Tests.** `test_repeated_disk_hang.py` and `DiskHealthCheckTest`. No test compares the pages.

@@ -47,7 +47,9 @@ def test_resubmission_names_the_file_that_differs(jobs, cluster, change, node_lo
     apply_change(directory / name)
     assert str(directory / name) in jobs.client.run(*command, expected_exit_code=2).stderr
     shutil.rmtree(directory)
-    jobs.check_result(jobs.client.run_json(*command), edges)
+    error = jobs.client.run(*command, expected_exit_code=2).stderr
+    assert str(directory / "0.csv") in error and "was removed" in error
+    jobs.check_result(jobs.client.wait_for_job(job), edges)
 
 
 def test_resubmission_of_a_rewritten_file_fails_while_any_node_is_down(private_cluster, tmp_path):

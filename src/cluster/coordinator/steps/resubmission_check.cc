@@ -89,7 +89,7 @@ std::optional<std::string> ResubmissionCheck::find_difference(const Job& job) {
   if (error->get_code() == ErrorCode::kInvalidInput) return error->what();
   if (error->get_code() != ErrorCode::kNotFound) throw_inconclusive(job, error->what());
   check_removal_is_confirmed(job);
-  return "";
+  return compare_shared_input(job.checkpoint.input(), {}).changed;
 }
 
 std::optional<std::string> ResubmissionCheck::find_node_local_difference(const Job& job) {
@@ -111,8 +111,6 @@ std::optional<std::string> ResubmissionCheck::find_node_local_difference(const J
     if (const std::string cause = round_.explain_missing_listing(node); !cause.empty())
       throw_inconclusive(job, cause);
   }
-  if (std::ranges::all_of(listings, [](const auto& entry) { return entry.second.files().empty(); }))
-    return "";
   for (const FrozenFile* file : comparison.missing_files) {
     for (const FileCopy& copy : file->copies()) {
       if (!has_lost_disk(input, membership[membership.find_node(copy.node()).value()]))

@@ -1,5 +1,5 @@
 // Lists the input of a job that is submitted again, so that a result is not returned for other files than it
-// was computed from. Input that is gone altogether is no difference, because it may be deleted after ingest.
+// was computed from.
 #pragma once
 
 #include <memory>
