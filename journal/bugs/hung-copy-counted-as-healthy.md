@@ -12,9 +12,9 @@ Probes are counted instead of seconds, so that a paused process or a hang of the
 **Failed try.** A model that tested the fix hung every copy of a blob. Repair then read them again and again, until the nodes had no read thread left.
 Reads of such a copy now fail at once while two are pending (`LocalStoreTest.HungCopyHoldsFewThreads`).
 
-**Left.** The thread stays blocked. If it is the scrubber's, that node scrubs no further copy until the read ends.
-
 **Test.** `test_hung_copy_is_replaced`.
 
-**Open.** If two reads of every copy never end, the blob stays unreachable until a holder restarts, also once its files are readable
-(`test_copies_are_read_again_although_earlier_reads_never_end`, an expected failure). Untried: further reads on threads outside the pools.
+**A fault of that fix.** Retries waited for a hung read to end. If two reads of every copy never did, the blob stayed unreachable although its files were readable again.
+Retries now run on [threads that nobody waits for](hung-file-blocks-start-and-scrubber.md), and a copy that verifies ignores its earlier reads. A blocked thread cannot be
+reclaimed, so a retry starts only when the latest hung read has a third of the age of the first. The cost: a copy may return half the duration of its hang late.
+The tests are `test_copies_are_read_again_although_earlier_reads_never_end` and `HungFileTest.RetriesBlockFewThreadsAndListTheCopyAgain`.

@@ -15,27 +15,24 @@ constexpr unsigned kCopyThreadCountMax = 4;
 // Frees the unfinished copy of a writer that died, if nobody fences its attempt.
 constexpr std::chrono::minutes kUploadIdleTimeout{30};
 
-// A request handler that runs `handle`, which is `OutgoingMessage(const Request&)`, in `pool`.
-template <class Request>
-RequestHandler make_blocking_handler(BlockingPool& pool, auto handle) {
-  return [&pool, handle](const Message& message, const Responder& responder) {
-    pool.submit_job([handle, request = decode_header<Request>(message), responder] {
-      if (const auto error = catch_error([&] { responder.send_reply(handle(request)); })) {
-        responder.send_error(*error);
-      }
-    });
+// A job that answers a request with `make_reply`, which is `OutgoingMessage()`.
+std::function<void()> make_reply_job(const Responder& responder, auto make_reply) {
+  return [responder, make_reply = std::move(make_reply)] {
+    if (const auto error = catch_error([&] { responder.send_reply(make_reply()); }))
+      responder.send_error(*error);
   };
 }
 
 }  // namespace
 
-BlobService::BlobService(Transport& transport, LocalStore& local_store, unsigned disk_thread_count_max,
+BlobService::BlobService(Transport& transport, LocalStore& local_store, const BlobStoreOptions& options,
                          CopyFunction copy_blob)
     : local_store_(local_store),
       copy_blob_(std::move(copy_blob)),
-      sync_pool_(disk_thread_count_max),
-      write_pool_(disk_thread_count_max),
-      read_pool_((disk_thread_count_max + 1) / 2),
+      sync_pool_(options.disk_thread_count_max),
+      write_pool_(options.disk_thread_count_max),
+      read_pool_({(options.disk_thread_count_max + 1) / 2, options.read_thread_count_max,
+                  options.get_read_hang_timeout()}),
       copy_pool_(kCopyThreadCountMax) {
   transport.register_handler(kWriteBlobPart, [this](Message message, const Responder& responder) {
     auto request = decode_header<WriteBlobPartRequest>(message);
@@ -47,13 +44,17 @@ BlobService::BlobService(Transport& transport, LocalStore& local_store, unsigned
     discard_upload(std::move(message.header));
     responder.send_reply();
   });
-  transport.register_handler(kCopyBlob,
-                             make_blocking_handler<BlobRef>(copy_pool_, [this](const BlobRef& blob) {
-                               copy_blob_(blob);
-                               return OutgoingMessage();
-                             }));
-  const RequestHandler read_handler = make_blocking_handler<ReadBlobPartRequest>(
-      read_pool_, [this](const ReadBlobPartRequest& request) { return read_part(request); });
+  transport.register_handler(kCopyBlob, [this](const Message& message, const Responder& responder) {
+    copy_pool_.submit_job(make_reply_job(responder, [this, blob = decode_header<BlobRef>(message)] {
+      copy_blob_(blob);
+      return OutgoingMessage();
+    }));
+  });
+  const RequestHandler read_handler = [this](const Message& message, const Responder& responder) {
+    const auto request = decode_header<ReadBlobPartRequest>(message);
+    read_pool_.submit_read(request.blob().id(),
+                           make_reply_job(responder, [this, request] { return read_part(request); }));
+  };
   transport.register_handler(kReadBlobPart, read_handler);
   transport.register_handler(kReadSmallBlobPart, read_handler);
 }

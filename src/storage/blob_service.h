@@ -11,7 +11,9 @@
 #include "base/blocking_pool.h"
 #include "net/transport.h"
 #include "storage/blob_rpc.pb.h"
+#include "storage/blob_store.h"
 #include "storage/local_store.h"
+#include "storage/read_pool.h"
 
 namespace roundtrip {
 
@@ -32,7 +34,7 @@ class BlobService {
  public:
   using CopyFunction = std::function<void(const BlobRef&)>;
 
-  BlobService(Transport& transport, LocalStore& local_store, unsigned disk_thread_count_max,
+  BlobService(Transport& transport, LocalStore& local_store, const BlobStoreOptions& options,
               CopyFunction copy_blob);
 
   // The handlers of kWriteBlobPart and kDiscardBlob. A writer on this node calls them directly, which saves
@@ -67,7 +69,7 @@ class BlobService {
   // Separate pools, so that reads never wait for an fsync, nor writes for another node.
   BlockingPool sync_pool_;
   BlockingPool write_pool_;
-  BlockingPool read_pool_;
+  ReadPool read_pool_;
   BlockingPool copy_pool_;
 };
 

@@ -78,8 +78,7 @@ struct BlobStore::State {
   std::stop_source shutdown{};
   NodeSelector write_selector{options};
   ReplicaReader reader{transport, local_store, options};
-  BlobService service{transport, local_store, options.disk_thread_count_max,
-                      [this](const BlobRef& blob) { copy_blob(blob); }};
+  BlobService service{transport, local_store, options, [this](const BlobRef& blob) { copy_blob(blob); }};
 };
 
 BlobStore::BlobStore(Transport& transport, LocalStore& local_store, BlobStoreOptions options)

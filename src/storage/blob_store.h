@@ -30,6 +30,11 @@ struct BlobStoreOptions {
   // An operation fails with kUnavailable after this long without progress from any node.
   std::chrono::milliseconds stall_timeout{60000};
   unsigned disk_thread_count_max = 8;  // started on demand
+  // For reads by other nodes. One blob gets at most half of `disk_thread_count_max`; see ReadPool.
+  unsigned read_thread_count_max = 32;
+
+  // Shorter than `stall_timeout`, so that a reader's next attempt does not queue behind a hung read.
+  std::chrono::milliseconds get_read_hang_timeout() const { return stall_timeout / 3; }
 };
 
 // The view of the store that one attempt's workers on this node share.

@@ -68,7 +68,7 @@ bool DiskHealthCheck::probe_after_hang() {
 void DiskHealthCheck::run_retries(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(options_.probe_interval, stop_token)) {
     if (!get_fault().empty()) continue;
-    store_.retry_unreadable_copies([&](size_t) { return !stop_token.stop_requested(); });
+    store_.retry_unreadable_copies([stop_token](size_t) { return !stop_token.stop_requested(); });
   }
 }
 

@@ -30,6 +30,10 @@ constexpr size_t kVerifyReadBytes = 256 << 10;
 // Bounds of RetrySchedule::interval. Wrong bytes are far less likely to become right than an error is to end.
 constexpr uint32_t kUnreadableRetryIntervalMax = 16;
 constexpr uint32_t kDroppedRetryIntervalMax = 1024;
+// Each read that hangs keeps a thread. The retries of copies with such a read may take half of them.
+constexpr unsigned kBackgroundThreadCountMax = 1024;
+// Such a retry waits until the copy's latest hung read has this part of the age of its first.
+constexpr uint32_t kHungRetryAgeDivisor = 3;
 
 // The entries of a sorted container whose keys lie under `prefix`. '0' is the character after '/'.
 auto find_prefix_range(auto& entries, std::string_view prefix) {
@@ -47,6 +51,12 @@ bool try_remove_file(FileSystem& file_system, const std::filesystem::path& path)
     spdlog::warn("blob_file_not_removed error={:?}", std::string_view(error.what()));
     return false;
   }
+}
+
+std::string parse_blob_id(const std::string& file_name) {
+  std::string blob_id = std::filesystem::path(file_name).stem();
+  std::ranges::replace(blob_id, kFileNameSeparator, '/');
+  return blob_id;
 }
 
 // Throws as read_blob_trailer does, and kCorrupt if the file is not a copy of `blob_id`.
@@ -175,30 +185,43 @@ class LocalStore::Writer : public CopyWriter {
 };
 
 LocalStore::LocalStore(LocalStoreOptions options, FileSystem& file_system)
-    : options_(std::move(options)), file_system_(file_system) {
+    : options_(std::move(options)), file_system_(file_system), background_pool_(kBackgroundThreadCountMax) {
   file_system_.create_directories(options_.directory);
   lock_file_ = file_system_.create_file(options_.directory / "lock");
   if (!lock_file_->try_lock()) {
     throw Error(ErrorCode::kUnavailable, "{} is in use by another process", options_.directory.string());
   }
-  for (const std::string& file_name : file_system_.list_directory(options_.directory)) load_file(file_name);
+  load_files();
   // The previous process may have died between a rename and the directory's sync.
   if (!copies_.empty()) file_system_.sync_directory(options_.directory);
 }
 
-void LocalStore::load_file(const std::string& file_name) {
-  const std::filesystem::path path = options_.directory / file_name;
-  if (file_name.ends_with(kTemporaryExtension)) return remove_temporary_file(path);
-  const bool is_listed = file_name.ends_with(kListedExtension);
-  if (!is_listed && !file_name.ends_with(kDroppedExtension)) return;
-  std::string blob_id = path.stem();
-  std::ranges::replace(blob_id, kFileNameSeparator, '/');
+void LocalStore::load_files() {
+  const auto file_names = std::make_shared<std::vector<std::string>>();
+  for (std::string& file_name : file_system_.list_directory(options_.directory)) {
+    if (file_name.ends_with(kTemporaryExtension)) {
+      remove_temporary_file(options_.directory / file_name);
+    } else if (file_name.ends_with(kListedExtension) || file_name.ends_with(kDroppedExtension)) {
+      file_names->push_back(std::move(file_name));
+    }
+  }
+  const auto read_trailer = [this, file_names](size_t index) {
+    const std::string& file_name = (*file_names)[index];
+    return read_identity(*file_system_.open_file(options_.directory / file_name), parse_blob_id(file_name));
+  };
+  const std::vector<ScannedTrailer> trailers =
+      scan_trailers(background_pool_, file_names->size(), read_trailer, options_.trailer_timeout);
+  for (size_t index = 0; index < trailers.size(); ++index) load_file((*file_names)[index], trailers[index]);
+}
 
+void LocalStore::load_file(const std::string& file_name, const ScannedTrailer& trailer) {
+  const bool is_listed = file_name.ends_with(kListedExtension);
+  const std::string blob_id = parse_blob_id(file_name);
   Copy copy{.is_listed = is_listed, .has_identity = false};
   std::string corruption;
   try {
-    const BlobRef blob = read_identity(*file_system_.open_file(path), blob_id);
-    copy = {.size = blob.size(), .checksum = blob.checksum(), .is_listed = is_listed};
+    if (trailer.error) std::rethrow_exception(trailer.error);
+    copy = {.size = trailer.size, .checksum = trailer.checksum, .is_listed = is_listed};
   } catch (const ResourceShortage&) {
     throw;
   } catch (const Error& error) {
@@ -354,8 +377,31 @@ bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<
   }
 }
 
-void LocalStore::read_file(const std::string& blob_id, const Copy& copy, const Pace& pace,
-                           const std::function<void(File&, const Pace&)>& read) {
+void LocalStore::run_in_background(std::function<void()> task, bool expects_hang) {
+  struct TaskState {
+    std::thread::id thread_id;
+    bool has_ended = false;
+  };
+  const auto state = std::make_shared<TaskState>();
+  background_pool_.submit_job([this, state, task = std::move(task)] {
+    std::unique_lock lock(mutex_);
+    state->thread_id = std::this_thread::get_id();
+    lock.unlock();
+    catch_error(task);
+    lock.lock();
+    state->has_ended = true;
+    background_task_changed_.notify_all();
+  });
+  const auto is_abandoned = [&](const PendingRead& read) {
+    return read.thread_id == state->thread_id && (read.is_hung || (expects_hang && read.is_slow()));
+  };
+  std::unique_lock lock(mutex_);
+  background_task_changed_.wait(
+      lock, [&] { return state->has_ended || std::ranges::any_of(pending_reads_, is_abandoned); });
+}
+
+void LocalStore::track_read(const std::string& blob_id, const Copy& copy, const Pace& pace,
+                            const std::function<void(const Pace&)>& read) {
   std::unique_lock lock(mutex_);
   const auto pending_read = pending_reads_.insert(pending_reads_.end(), {blob_id, copy});
   lock.unlock();
@@ -366,6 +412,7 @@ void LocalStore::read_file(const std::string& blob_id, const Copy& copy, const P
   const auto set_call_count = [&](std::optional<uint32_t> call_count) {
     const std::lock_guard guard(mutex_);
     pending_read->call_count = call_count;
+    pending_read->is_hung = false;
   };
   const auto untimed_pace = [&](size_t read_bytes) {
     set_call_count(std::nullopt);
@@ -373,8 +420,15 @@ void LocalStore::read_file(const std::string& blob_id, const Copy& copy, const P
     set_call_count(0);
     return continues;
   };
+  read(untimed_pace);
+}
+
+void LocalStore::read_file(const std::string& blob_id, const Copy& copy, const Pace& pace,
+                           const std::function<void(File&, const Pace&)>& read) {
   try {
-    read(*file_system_.open_file(get_path(blob_id, copy.is_listed)), untimed_pace);
+    track_read(blob_id, copy, pace, [&](const Pace& read_pace) {
+      read(*file_system_.open_file(get_path(blob_id, copy.is_listed)), read_pace);
+    });
   } catch (const ResourceShortage&) {
     throw;
   } catch (const Error& error) {
@@ -419,20 +473,39 @@ void LocalStore::unlist_hung_copies(uint32_t call_count_max) {
   std::vector<PendingRead> hung_reads;
   std::unique_lock lock(mutex_);
   for (PendingRead& read : pending_reads_) {
-    if (read.call_count && ++*read.call_count == call_count_max) hung_reads.push_back(read);
+    if (!read.call_count || ++*read.call_count != call_count_max) continue;
+    read.is_hung = true;
+    hung_reads.push_back(read);
   }
   lock.unlock();
   for (const PendingRead& read : hung_reads) {
     mark_unreadable(read.blob_id, read.copy);
     spdlog::error("blob_read_hangs blob={}", read.blob_id);
   }
+  background_task_changed_.notify_all();
 }
 
-// A read that has only just started does not count, or frequent ones could prevent every retry.
 size_t LocalStore::count_slow_reads(const std::string& blob_id, const Copy& copy) const {
   return std::ranges::count_if(pending_reads_, [&](const PendingRead& read) {
-    return read.blob_id == blob_id && read.copy.generation == copy.generation && read.call_count > 1U;
+    return read.blob_id == blob_id && read.copy.generation == copy.generation && read.is_slow();
   });
+}
+
+// Only another read shows whether a file is readable again, since those that hang may never end. The growing
+// intervals keep the number of blocked threads logarithmic in the duration of the hang.
+bool LocalStore::is_retry_deferred(const std::string& blob_id) const {
+  const uint64_t generation = copies_.at(blob_id).generation;
+  std::vector<uint32_t> call_counts;
+  bool has_hung_read = false;
+  for (const PendingRead& read : pending_reads_) {
+    if (read.copy.generation != generation || !read.is_slow()) continue;
+    call_counts.push_back(read.call_count.value_or(0));
+    has_hung_read |= read.is_hung;
+  }
+  if (call_counts.empty()) return false;
+  const auto [age_min, age_max] = std::ranges::minmax(call_counts);
+  return !has_hung_read || age_min < age_max / kHungRetryAgeDivisor ||
+         pending_reads_.size() >= kBackgroundThreadCountMax / 2;
 }
 
 bool LocalStore::has_copy(const std::string& blob_id, std::optional<uint64_t> checksum) const {
@@ -542,24 +615,22 @@ std::optional<BlobRef> LocalStore::verify_file(File& file, const std::string& bl
 bool LocalStore::verify_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || !has_copy(blob_id)) return false;
-  try {
-    read_file(blob_id, *copy, pace,
-              [&](File& file, const Pace& read_pace) { verify_file(file, blob_id, *copy, read_pace); });
-  } catch (const Error& error) {
-    spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error.what()));
-  }
+  run_in_background([this, blob_id, copy = *copy, pace] {
+    const std::optional<Error> error = catch_error([&] {
+      read_file(blob_id, copy, pace,
+                [&](File& file, const Pace& read_pace) { verify_file(file, blob_id, copy, read_pace); });
+    });
+    if (error) spdlog::warn("blob_scrub_failed blob={} error={:?}", blob_id, std::string_view(error->what()));
+  });
   return has_copy(blob_id);
 }
 
 void LocalStore::relist_copy(const std::string& blob_id, const Pace& pace) {
   const std::optional<Copy> copy = find_copy(blob_id);
   if (!copy || has_copy(blob_id)) return;
-  // A retry would hang too, and block those of the other copies.
-  if (const std::lock_guard lock(mutex_); count_slow_reads(blob_id, *copy) > 0) return;
   const std::filesystem::path listed_path = get_path(blob_id, true);
   const std::filesystem::path dropped_path = get_path(blob_id, false);
-  // A file that was missing when its copy was dropped returns under its listed name.
-  const bool is_renamed = !copy->is_listed && !catch_error([&] { file_system_.open_file(dropped_path); });
+  bool is_renamed = false;
   std::optional<BlobRef> blob;
   const auto verify = [&](File& file, const Pace& read_pace) {
     blob = verify_file(file, blob_id, *copy, read_pace);
@@ -567,7 +638,11 @@ void LocalStore::relist_copy(const std::string& blob_id, const Pace& pace) {
   if (copy->is_listed) {
     read_file(blob_id, *copy, pace, verify);
   } else {
-    verify(*file_system_.open_file(is_renamed ? dropped_path : listed_path), pace);
+    track_read(blob_id, *copy, pace, [&](const Pace& read_pace) {
+      // A file that was missing when its copy was dropped returns under its listed name.
+      is_renamed = !catch_error([&] { file_system_.open_file(dropped_path); });
+      verify(*file_system_.open_file(is_renamed ? dropped_path : listed_path), read_pace);
+    });
   }
   const BlobClaim claim(*this, blob_id);
   const std::optional<Copy> current = find_copy(blob_id);
@@ -583,7 +658,7 @@ void LocalStore::retry_unreadable_copies(const Pace& pace) {
   std::vector<std::string> due_ids;
   std::unique_lock lock(mutex_);
   for (auto& [blob_id, schedule] : retry_schedules_) {
-    if (schedule.remaining_skip_count-- > 0) continue;
+    if (is_retry_deferred(blob_id) || schedule.remaining_skip_count-- > 0) continue;
     schedule.interval = std::clamp(
         2 * schedule.interval, 1U,
         unreadable_ids_.contains(blob_id) ? kUnreadableRetryIntervalMax : kDroppedRetryIntervalMax);
@@ -593,7 +668,11 @@ void LocalStore::retry_unreadable_copies(const Pace& pace) {
   lock.unlock();
   for (const std::string& blob_id : due_ids) {
     if (pace && !pace(0)) return;
-    catch_error([&] { relist_copy(blob_id, pace); });
+    const std::optional<Copy> copy = find_copy(blob_id);
+    lock.lock();
+    const bool expects_hang = copy && count_slow_reads(blob_id, *copy) > 0;
+    lock.unlock();
+    run_in_background([this, blob_id, pace] { relist_copy(blob_id, pace); }, expects_hang);
   }
 }
 

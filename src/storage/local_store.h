@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <list>
@@ -16,10 +17,13 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
+#include "base/blocking_pool.h"
 #include "storage/blob.pb.h"
 #include "storage/file_system.h"
+#include "storage/trailer_scan.h"
 
 namespace roundtrip {
 
@@ -29,6 +33,8 @@ struct LocalStoreOptions {
   uint64_t reserve_bytes = kDiskReserveBytes;
   // Writes also throw kDiskFull rather than exceed this total.
   uint64_t stored_bytes_max = UINT64_MAX;
+  // At the start, a copy is unreadable if the read of its trailer takes longer.
+  std::chrono::milliseconds trailer_timeout{10000};
 };
 
 struct LocalStoreStatus {
@@ -87,12 +93,13 @@ class LocalStore {
   void fence_and_delete(const std::string& prefix);
   bool is_fenced(std::string_view blob_id) const;
 
-  // Called before each read with the size of the previous one. Returns false to stop early.
+  // Called before each read with the size of the previous one. Returns false to stop early. The next two
+  // methods do not wait for a read that hangs, so a copy of it may be called after they have returned.
   using Pace = std::function<bool(size_t read_bytes)>;
   // Verifies one copy from the device. Returns false if it is absent, dropped or unreadable.
   bool verify_copy(const std::string& blob_id, const Pace& pace = {});
   // Lists the unreadable and the dropped copies again that verify. After each failure, a copy is skipped
-  // in twice as many calls, up to a limit.
+  // in twice as many calls, up to a limit. While reads of it hang, the intervals grow without a limit.
   void retry_unreadable_copies(const Pace& pace = {});
   // Makes each copy unreadable of which one read has been pending in `call_count_max` calls. Unlike a
   // timeout, that count does not grow while the process is paused.
@@ -122,6 +129,11 @@ class LocalStore {
     std::string blob_id;
     Copy copy;
     std::optional<uint32_t> call_count = 0;  // of unlist_hung_copies; absent during a call of the Pace
+    bool is_hung = false;
+    std::thread::id thread_id = std::this_thread::get_id();
+
+    // A read that has only just started is not, or frequent ones could prevent every retry.
+    bool is_slow() const { return call_count > 1U; }
   };
 
   struct UnsyncedCopy {
@@ -130,14 +142,21 @@ class LocalStore {
   };
 
   std::shared_ptr<const UnsyncedCopy> find_unsynced_copy(const std::string& blob_id) const;
-  void load_file(const std::string& file_name);
+  void load_files();
+  void load_file(const std::string& file_name, const ScannedTrailer& trailer);
   std::filesystem::path get_path(std::string blob_id, bool is_listed) const;
   uint64_t get_available_bytes() const;
   std::optional<Copy> find_copy(const std::string& blob_id) const;
   void publish_copy(const BlobRef& blob, const std::filesystem::path& temporary_path);
   void remove_temporary_file(const std::filesystem::path& path);
+  // Runs `task` on another thread. Returns when it has ended or its read hangs, or with `expects_hang` as
+  // soon as its read is slow. Ignores its errors.
+  void run_in_background(std::function<void()> task, bool expects_hang = false);
+  // Runs `read` as a PendingRead. It gets a wrapper of `pace`, whose calls do not count towards a hang.
+  void track_read(const std::string& blob_id, const Copy& copy, const Pace& pace,
+                  const std::function<void(const Pace&)>& read);
   // Runs `read` on the file of `copy`, and unlists the copy if the file is corrupt, missing or unreadable.
-  // `read` gets a wrapper of `pace`, whose calls do not count towards a hang.
+  // The read is tracked.
   void read_file(const std::string& blob_id, const Copy& copy, const Pace& pace,
                  const std::function<void(File&, const Pace&)>& read);
   void drop_copy(const std::string& blob_id, const Copy& copy, std::string_view reason);
@@ -149,6 +168,7 @@ class LocalStore {
 
   // These require `mutex_`.
   size_t count_slow_reads(const std::string& blob_id, const Copy& copy) const;
+  bool is_retry_deferred(const std::string& blob_id) const;
   void add_to_digest(const std::string& blob_id, uint64_t change);
   void set_copy(const std::string& blob_id, std::optional<Copy> copy);
 
@@ -173,6 +193,8 @@ class LocalStore {
   std::condition_variable unsynced_copy_removed_;
   LocalStoreStatus status_;
   uint64_t generation_count_ = 0;
+  std::condition_variable background_task_changed_;
+  BlockingPool background_pool_;  // last, because its jobs use the other members
 };
 
 }  // namespace roundtrip

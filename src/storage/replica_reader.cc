@@ -211,17 +211,18 @@ class ReplicaReader::RemoteRead {
 
 void ReplicaReader::start_local_read(const RangeRead& read, std::stop_token cancellation,
                                      CallCallback on_result) {
-  local_pool_.submit_job([this, blob = *read.blob, offset = read.offset, size = read.output.size(),
-                          cancellation = std::move(cancellation), on_result = std::move(on_result)] {
-    if (cancellation.stop_requested()) return;
-    CallResult result;
-    result.error = catch_error([&] {
-      result.reply.body.resize(size);
-      if (!local_store_.try_read_range(blob, offset, result.reply.body))
-        throw Error(ErrorCode::kNotFound, "the node has no copy with checksum {:016x}", blob.checksum());
-    });
-    on_result(std::move(result));
-  });
+  local_pool_.submit_read(
+      read.blob->id(), [this, blob = *read.blob, offset = read.offset, size = read.output.size(),
+                        cancellation = std::move(cancellation), on_result = std::move(on_result)] {
+        if (cancellation.stop_requested()) return;
+        CallResult result;
+        result.error = catch_error([&] {
+          result.reply.body.resize(size);
+          if (!local_store_.try_read_range(blob, offset, result.reply.body))
+            throw Error(ErrorCode::kNotFound, "the node has no copy with checksum {:016x}", blob.checksum());
+        });
+        on_result(std::move(result));
+      });
 }
 
 void ReplicaReader::read_ranges(std::span<const RangeRead> reads, const std::stop_token& stop_token) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/blocking_pool.h"
 #include "storage/peer_calls.h"
+#include "storage/read_pool.h"
 
 namespace roundtrip {
 
@@ -32,7 +32,7 @@ class ReplicaReader {
   LocalStore& local_store_;
   const BlobStoreOptions& options_;
   NodeSelector selector_;
-  BlockingPool local_pool_{kLocalThreadCountMax};
+  ReadPool local_pool_{{kLocalThreadCountMax / 2, kLocalThreadCountMax, options_.get_read_hang_timeout()}};
 };
 
 }  // namespace roundtrip

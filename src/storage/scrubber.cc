@@ -14,7 +14,7 @@ using std::chrono::nanoseconds;
 constexpr uint64_t kBytesPerSecondMax = 8 << 20;
 
 void scrub_store(const std::stop_token& stop_token, LocalStore& store, nanoseconds period) {
-  const auto pace = [&](size_t read_bytes) {
+  const auto pace = [stop_token](size_t read_bytes) {
     const nanoseconds delay(std::max(read_bytes, kChunkBytes) * std::nano::den / kBytesPerSecondMax);
     return sleep_unless_stopped(delay, stop_token);
   };

@@ -1,5 +1,6 @@
 """Jobs complete and results stay readable while reads of some copies hang."""
 
+import contextlib
 import dataclasses
 import os
 import signal
@@ -15,6 +16,7 @@ from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 NODES = range(3)
+SHARED_READ_THREAD_COUNT = 4
 
 
 def hang_files(directory, pattern):
@@ -24,6 +26,19 @@ def hang_files(directory, pattern):
         # Opening a FIFO without a writer blocks.
         path.unlink()
         os.mkfifo(path)
+
+
+def wait_for_event(cluster, node, event, count=1):
+    log = cluster.get_data_directory(node) / "node.log"
+    wait_until(
+        lambda: log.read_text().count(event) >= count, f"node {node} logs {event}", timeout_seconds=120
+    )
+
+
+def terminate_node(cluster, node):
+    process = psutil.Process(cluster.get_pid(node))
+    process.terminate()
+    assert process.wait(timeout=120) == 0
 
 
 # The SCC phase runs on one of the shard's two holders.
@@ -102,8 +117,6 @@ def test_hung_copy_is_replaced(tmp_path):
         assert cluster.get_client(holders[0]).read_answer("night") == expected
 
 
-# Not strict: it needs two hung reads on each node.
-@pytest.mark.xfail(strict=False, reason="a copy with two hung reads is not read again before they end")
 def test_copies_are_read_again_although_earlier_reads_never_end(tmp_path):
     path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
     with NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1) as cluster:
@@ -124,3 +137,67 @@ def test_copies_are_read_again_although_earlier_reads_never_end(tmp_path):
             "the copies are listed",
             timeout_seconds=40,
         )
+
+
+def test_node_starts_beside_a_hung_copy_and_serves_the_others(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with NodeCluster(Program(), tmp_path / "cluster", 1, seed_count=1, single_copy=True) as cluster:
+        client = cluster.get_client(0)
+        hung_id = client.submit_job("hung", path, wait=True)["job_id"]
+        client.submit_job("intact", path, wait=True)
+        expected = client.read_answer("intact")
+        cluster.kill_nodes(0)
+        hang_files(cluster.get_data_directory(0), f"blobs/{hung_id}+*segment*.blob")
+        cluster.spawn_nodes(0)
+        wait_for_event(cluster, 0, "api_listening", count=2)
+        wait_until(
+            lambda: client.run("status", "intact", expected_exit_code=None).exit_code == 0,
+            "a coordinator answers",
+        )
+        assert client.read_answer("intact") == expected
+        terminate_node(cluster, 0)
+
+
+def test_node_exits_on_sigterm_while_its_start_hangs(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1) as cluster:
+        cluster.kill_nodes(1)
+        hang_files(cluster.get_data_directory(1), "term")
+        (lock := cluster.get_data_directory(1) / "blobs/lock").unlink()
+        cluster.spawn_nodes(1)
+        wait_until(lock.exists, "the node has installed its signal handler and opened its store")
+        terminate_node(cluster, 1)
+
+
+def test_scrubber_continues_past_a_hung_copy(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1, scrub_period=1) as cluster:
+        client, directory = cluster.get_client(0), cluster.get_data_directory(1)
+        hung_id, corrupt_id = (
+            client.submit_job(job, path, wait=True)["job_id"] for job in ("hung", "corrupt")
+        )
+        # A copy that the scrubber finds missing would be dropped instead.
+        os.mkfifo(fifo := tmp_path / "fifo")
+        fifo.replace(next(directory.glob(f"blobs/{hung_id}+*segment*.blob")))
+        wait_for_event(cluster, 1, "blob_read_hangs")
+        next(directory.glob(f"blobs/{corrupt_id}+*segment*.blob")).write_bytes(b"corrupt")
+        wait_for_event(cluster, 1, f"blob_copy_dropped blob={corrupt_id}")
+
+
+def test_many_reads_of_a_hung_copy_leave_the_last_copies_of_other_blobs_readable(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with (
+        NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1) as cluster,
+        contextlib.ExitStack() as readers,
+    ):
+        client = cluster.get_client(0)
+        hung_id = client.submit_job("hung", path, wait=True)["job_id"]
+        client.submit_job("intact", path, wait=True)
+        expected = client.read_answer("intact")
+        hang_files(cluster.get_data_directory(1), f"blobs/{hung_id}+*segment*.blob")
+        for copy in cluster.get_data_directory(0).glob("blobs/*segment*.blob"):
+            copy.unlink()
+        for _ in range(SHARED_READ_THREAD_COUNT + 2):
+            readers.enter_context(client.start("cycles", "hung"))
+        wait_for_event(cluster, 1, "blob_read_hangs", count=SHARED_READ_THREAD_COUNT)
+        readers.close()
+        assert client.read_answer("intact") == expected

@@ -138,6 +138,10 @@ struct NodeCommand {
     spdlog::set_formatter(create_log_formatter());
     spdlog::set_level(spdlog::level::from_str(log_level));
     intercept_termination_signals();
+    // The start may block on a file that hangs.
+    std::jthread start_watchdog([](const std::stop_token& stop_token) {
+      if (poll_termination_signal(stop_token)) schedule_forced_exit(ExitCode::kSuccess);
+    });
     const NodeOptions options = make_options(invocation.connection);
     register_node_state(options.data_directory, invocation.connection.credentials_directory);
     SeedAddressWatch seed_watch;
@@ -153,6 +157,7 @@ struct NodeCommand {
       spdlog::warn("node_access_not_recorded error={:?}", error.what());
     }
     spdlog::info("api_listening endpoint={} version={}", endpoint, ROUNDTRIP_VERSION);
+    start_watchdog = {};
     const int signal_number = wait_for_termination_signal(seed_watch.get_restart_token());
     schedule_forced_exit(signal_number == 0 ? ExitCode::kUnreachable : ExitCode::kSuccess);
     if (signal_number == 0) {

@@ -344,7 +344,7 @@ TEST_F(BlobStoreTest, ReportsAFaultWhileHungReadsHoldAllThreads) {
   blob.clear_replicas();
   blob.add_replicas(nodes[0].address);
   options.stall_timeout = 10ms;
-  options.disk_thread_count_max = 1;
+  options.read_thread_count_max = 1;
   restart(0);
   EXPECT_EQ(nodes[0].store->get_read_fault(), "");
   nodes[0].disk.set_paused(true);
