@@ -41,8 +41,10 @@ listing and the planning gained nothing. The coordinator holds seven to eight ti
 before and must still run, peak at 648 to 738 MiB on a node of 512 (666 before, in one run). The named memory is twice the estimate. The
 plan of the graph does not subtract the list, and one directory is listed whole before its files count.
 
-**Jobs too large to archive (open).** An archive is one metadata record with the job's specification, so a job with over 512 KiB of input paths stays loaded. It needs a
-stored format that keeps the paths elsewhere, which was not tried.
+**Jobs too large to archive.** An archive was one metadata record with the job's specification, so a job with over 512 KiB of input paths stayed loaded. From format
+version 8 on, over 64 KiB of paths have keys of their own, with a checksum in the record. The cost is one read from etcd for each such job in a status or a list of jobs.
+Taking the paths from the manifest was rejected: a list would load every job, and fail while one manifest is unreachable.
+The tests are `test_job_with_many_input_paths_is_archived` and `archived_paths_test.cc`.
 
 **Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
 `test_known_issues.py` has one expected failure for each open part.

@@ -4,6 +4,7 @@ import random
 import shutil
 
 from tests.cluster.jobs import UNARCHIVED_JOB_COUNT, JobRunner
+from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
 from tests.harness.oracle import solve_by_brute_force
 from tests.harness.waiting import wait_until
@@ -43,3 +44,20 @@ def test_job_stays_exact_when_it_is_compacted_archived_and_repaired(private_clus
             "every copy is restored",
         )
     check_after_failover()
+
+
+def test_job_with_many_input_paths_is_archived(program, tmp_path):
+    path = write_edges(tmp_path.joinpath(*["d" * 250] * 14, "transfers.csv"), [("a", "b"), ("b", "a")])
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1) as cluster:
+        client = cluster.client
+        expected = client.submit_job("long", *[path] * 200, wait=True)
+        for index in range(5):
+            client.submit_job(f"short-{index}", path, wait=True)
+        wait_until(lambda: not client.get_status("short-0")["partitions"], "a later job is archived")
+        assert not client.get_status("long")["partitions"]
+        resubmitted = client.submit_job("long", *[path] * 200)
+        for status in (client.get_status("long"), client.run_json("jobs")["jobs"][0], resubmitted):
+            assert (status["job_id"], status["specification"]) == (
+                expected["job_id"],
+                expected["specification"],
+            )

@@ -9,7 +9,6 @@ from tests.cluster.test_search_work import CPU_TIME_RATIO_MAX, make_bank_chain, 
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
-from tests.harness.waiting import wait_until
 
 LONG_PATH = "/".join(["d" * 250] * 14)
 
@@ -55,15 +54,3 @@ def test_longest_accepted_file_list_fits_the_node_memory(program, tmp_path):
     with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="256MiB") as cluster:
         cluster.client.run("submit", tmp_path / LONG_PATH, "--job", "job", "--wait", expected_exit_code=None)
         assert processes.read_peak_rss_bytes(cluster.list_nodes()[0].pid) <= 256 << 20
-
-
-@mark_known_issue("an archive is one metadata record, which has the job's input paths")
-def test_job_with_many_input_paths_is_archived(program, tmp_path):
-    path = write_edges(tmp_path / LONG_PATH / "transfers.csv", [("a", "b"), ("b", "a")])
-    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1) as cluster:
-        client = cluster.client
-        client.submit_job("long", *[path] * 200, wait=True)
-        for index in range(5):
-            client.submit_job(f"short-{index}", path, wait=True)
-        wait_until(lambda: not client.get_status("short-0")["partitions"], "a later job is archived")
-        assert not client.get_status("long")["partitions"]

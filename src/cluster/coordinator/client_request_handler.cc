@@ -171,10 +171,15 @@ void ClientRequestHandler::answer_request(const WaitingRequest& waiting, std::op
   } catch (const Error& thrown) {
     error = thrown;
   }
-  context_.environment.confirm_writes(
-      [on_reply = waiting.on_reply, error, reply = std::move(reply)]() mutable {
-        on_reply(std::move(error), std::move(reply));
-      });
+  const auto send_reply = [&environment = context_.environment, on_reply = waiting.on_reply](
+                              std::optional<Error> final_error, ClientReply final_reply) {
+    environment.confirm_writes(
+        [on_reply, error = std::move(final_error), reply = std::move(final_reply)]() mutable {
+          on_reply(std::move(error), std::move(reply));
+        });
+  };
+  if (error || waiting.request.omits_input_paths()) return send_reply(std::move(error), std::move(reply));
+  loader_.add_archived_paths(std::move(reply), send_reply);
 }
 
 void ClientRequestHandler::check_missing_job(const std::string& name) const {

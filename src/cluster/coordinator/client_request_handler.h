@@ -17,8 +17,6 @@
 
 namespace roundtrip {
 
-using ClientCallback = std::function<void(std::optional<Error> error, ClientReply reply)>;
-
 class ClientRequestHandler {
  public:
   ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,

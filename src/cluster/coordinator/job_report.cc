@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/coordinator/state/archived_paths.h"
 #include "ingest/account_spelling.h"
 #include "ingest/input_warnings.h"
 
@@ -149,7 +150,9 @@ std::optional<JobArchive> try_make_job_archive(const CoordinatorContext& context
   JobArchive archive;
   list_finished_intervals(job.ledger, *archive.mutable_status() = make_job_summary(context, job));
   archive.set_commit_count(job.ledger.get_commit_count());
-  return archive.ByteSizeLong() <= kArchiveBytesMax ? std::optional(archive) : std::nullopt;
+  JobArchive stored = archive;
+  extract_archived_paths(stored);
+  return stored.ByteSizeLong() <= kArchiveBytesMax ? std::optional(archive) : std::nullopt;
 }
 
 JobStatus make_job_status(const CoordinatorContext& context, const Job& job) {
@@ -209,7 +212,8 @@ ClientReply make_job_page(CoordinatorContext& context, const ClientRequest& requ
     if (request.omits_input_paths())
       google::protobuf::RepeatedPtrField<std::string>().Swap(
           status.mutable_spec()->mutable_input()->mutable_paths());
-    page_bytes += status.ByteSizeLong();
+    page_bytes +=
+        status.ByteSizeLong() + (request.omits_input_paths() ? 0 : job->record.archive().path_bytes());
     previous_sequence = sequence;
   }
   return reply;

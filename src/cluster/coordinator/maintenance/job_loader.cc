@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/catch_error.h"
+#include "cluster/coordinator/state/archived_paths.h"
 #include "cluster/coordinator/state/manifest.h"
 
 namespace roundtrip {
@@ -59,6 +60,52 @@ bool JobLoader::request_job(Job& job) {
   if (load.error && load.request_time < load.retry_time) throw Error(*load.error);
   read_manifest(job, load);
   return false;
+}
+
+void JobLoader::add_archived_paths(ClientReply reply, const ClientCallback& on_complete) {
+  struct PendingReply {
+    ClientReply reply;
+    std::optional<Error> error{};
+    size_t step_count = 1;
+  };
+  const auto pending = std::make_shared<PendingReply>(std::move(reply));
+  const auto finish_step = [pending, on_complete] {
+    if (--pending->step_count == 0) on_complete(pending->error, std::move(pending->reply));
+  };
+  const auto read_paths = [&](JobStatus& status) {
+    Job* job = context_.jobs.find_job_by_id(status.job_id());
+    if (job == nullptr || job->record.archive().path_bytes() == 0) return;
+    ++pending->step_count;
+    const auto on_read = [this, pending, finish_step, job, generation = job->generation,
+                          input = status.mutable_spec()->mutable_input()](std::span<const KeyValue> entries) {
+      // The node repeats a request that fails with kUnavailable.
+      if (job->generation != generation) {
+        pending->error =
+            Error(ErrorCode::kUnavailable, "job {} changed while its input paths were read", job->get_id());
+      } else if (const auto error =
+                     catch_error([&] { restore_archived_paths(job->record, entries, *input); })) {
+        pending->error = Error(ErrorCode::kUnavailable, "{}", error->what());
+        repair_archived_paths(*job);
+      }
+      finish_step();
+    };
+    context_.environment.read_prefix(get_paths_prefix(job->get_id()), on_read);
+  };
+  if (pending->reply.status().has_spec()) read_paths(*pending->reply.mutable_status());
+  if (pending->reply.has_jobs()) {
+    for (JobStatus& status : *pending->reply.mutable_jobs()->mutable_jobs()) read_paths(status);
+  }
+  finish_step();
+}
+
+// The first call only starts to read the manifest.
+void JobLoader::repair_archived_paths(Job& job) {
+  if (catch_error([&] { request_job(job); }) || !job.is_loaded) return;
+  spdlog::error("archived_paths_repaired job_id={}", job.get_id());
+  JobArchive archive = job.record.archive();
+  *archive.mutable_status()->mutable_spec()->mutable_input()->mutable_paths() =
+      job.get_spec().input().paths();
+  context_.jobs.archive_job(job, archive);
 }
 
 bool JobLoader::try_make_room(const Job& job) {

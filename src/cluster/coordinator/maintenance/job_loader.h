@@ -15,6 +15,8 @@ namespace roundtrip {
 // The memory and the time that loading an archived job takes, in task commits.
 uint64_t estimate_load_cost(const Job& job);
 
+using ClientCallback = std::function<void(std::optional<Error> error, ClientReply reply)>;
+
 class JobLoader {
  public:
   JobLoader(CoordinatorContext& context, JobRunner& runner) : context_(context), runner_(runner) {}
@@ -23,6 +25,8 @@ class JobLoader {
   // Returns Job::is_loaded. Repeat the call for as long as the job is needed. Throws if its manifest cannot
   // be read.
   bool request_job(Job& job);
+  // Reads the input paths that the statuses of archived jobs in `reply` lack, and passes it on.
+  void add_archived_paths(ClientReply reply, const ClientCallback& on_complete);
 
  private:
   struct Load {
@@ -39,6 +43,7 @@ class JobLoader {
     CallbackGuard guard;
   };
 
+  void repair_archived_paths(Job& job);
   bool try_make_room(const Job& job);
   Load& start_load(Job& job);
   void unload_job(Job& job);

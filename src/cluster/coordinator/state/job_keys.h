@@ -6,8 +6,9 @@
 //   jobs/JOB_ID/data/ledger/BATCH_COUNT/PART the LedgerSnapshot after the batches that the record counts
 //   jobs/JOB_ID/data/task/ID                 a CommitBatch after that snapshot, which begins with task ID
 //   history/JOB_ID/BATCH/PART                a CommitBatch; valid if the record counts it
+//   history/paths/JOB_ID/PART                an InputSpec with only the paths; see archived_paths.h
 //
-// An archived or deleted job has only its record.
+// An archived job has only its record and its paths, and a deleted job only its record.
 #pragma once
 
 #include <fmt/format.h>
@@ -41,6 +42,9 @@ inline std::string get_snapshot_prefix(const std::string& job_id, uint32_t batch
 inline std::string get_task_prefix(const std::string& job_id) { return get_data_prefix(job_id) + "task/"; }
 inline std::string get_history_prefix(const std::string& job_id) {
   return fmt::format("{}{}/", kHistoryKeyPrefix, job_id);
+}
+inline std::string get_paths_prefix(const std::string& job_id) {
+  return fmt::format("{}paths/{}/", kHistoryKeyPrefix, job_id);
 }
 // Covers kBatchesPerPage batches, among them `batch_index`.
 inline std::string get_page_prefix(const std::string& job_id, uint32_t batch_index) {

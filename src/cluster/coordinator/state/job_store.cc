@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/catch_error.h"
 #include "base/hash.h"
+#include "cluster/coordinator/state/archived_paths.h"
 #include "cluster/coordinator/state/name_history.h"
 #include "cluster/coordinator/state/stored_record.h"
 #include "cluster/job_spec.h"
@@ -17,9 +18,9 @@ namespace roundtrip {
 namespace {
 
 // Version 2 added replaced checkpoints, 3 the blob of excluded accounts, 4 joint commits, 5 strided
-// tasks, commit batches and archives, 6 the checksums and the commit count in the record, and 7 the name's
-// history and the result sequence. Each is a superset of the one before.
-constexpr uint32_t kFormatVersion = 7;
+// tasks, commit batches and archives, 6 the checksums and the commit count in the record, 7 the name's
+// history and the result sequence, and 8 an archive's separate paths. Each is a superset of the one before.
+constexpr uint32_t kFormatVersion = 8;
 constexpr uint32_t kFirstChecksumFormatVersion = 6;
 constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
@@ -29,8 +30,13 @@ constexpr size_t kReasonBytesMax = 4096;
 constexpr size_t kSnapshotEntriesPerCommit = 16;
 constexpr int kBatchCommitCountMax = 2048;
 
-Transaction make_data_deletion(const std::string& job_id) {
+// Of the keys that a manifest replaces.
+Transaction make_archive_deletion(const std::string& job_id) {
   return Transaction().delete_prefix(get_data_prefix(job_id)).delete_prefix(get_history_prefix(job_id));
+}
+
+Transaction make_data_deletion(const std::string& job_id) {
+  return make_archive_deletion(job_id).delete_prefix(get_paths_prefix(job_id));
 }
 
 void clear_data_counts(JobRecord& record) {
@@ -114,6 +120,11 @@ JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, Job& job) {
 
 // The specification, as far as damaged entries still have it.
 JobSpec find_spec(std::span<const KeyValue> entries, const std::string& job_id, const JobRecord& record) {
+  if (record.archive().path_bytes() > 0) {
+    JobSpec spec;
+    spec.set_name(record.archive().status().spec().name());
+    return spec;
+  }
   if (record.has_archive()) return record.archive().status().spec();
   std::string bytes;
   JobCheckpoint checkpoint;
@@ -291,10 +302,11 @@ void JobStore::unload_job(Job& archived_job) {
 
 void JobStore::archive_job(Job& job, const JobArchive& archive) {
   *job.record.mutable_archive() = archive;
+  queue_parts(get_paths_prefix(job.get_id()), extract_archived_paths(*job.record.mutable_archive()));
   clear_data_counts(job.record);
   job.recent_commits = {};
   job.chunk_checksums.clear();
-  queue_record(job, "archive", make_data_deletion(job.get_id()));
+  queue_record(job, "archive", make_archive_deletion(job.get_id()));
   spdlog::info("job_archived job={} job_id={}", archive.status().spec().name(), job.get_id());
 }
 
@@ -731,6 +743,15 @@ void JobStore::queue_chunks(Job& job, const JobCheckpoint& part) {
   }
 }
 
+void JobStore::queue_parts(const std::string& prefix, const std::string& bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kChunkBytesMax) {
+    environment_.queue_transaction(
+        Transaction().put_value(fmt::format("{}{:04x}", prefix, offset / kChunkBytesMax),
+                                bytes.substr(offset, kChunkBytesMax)),
+        "history_write");
+  }
+}
+
 // Writes the whole checkpoint from the record's first_chunk_index on. The input comes last, for
 // discard_input.
 void JobStore::queue_checkpoint(Job& job) {
@@ -763,14 +784,7 @@ void JobStore::compact_commits(Job& job, std::string_view step) {
   // An interrupted compaction may have left more parts.
   for (const auto& [prefix, bytes] : values)
     environment_.queue_transaction(Transaction().delete_prefix(prefix), "history_write");
-  for (const auto& [prefix, bytes] : values) {
-    for (size_t offset = 0; offset < bytes.size(); offset += kChunkBytesMax) {
-      environment_.queue_transaction(
-          Transaction().put_value(fmt::format("{}{:04x}", prefix, offset / kChunkBytesMax),
-                                  bytes.substr(offset, kChunkBytesMax)),
-          "history_write");
-    }
-  }
+  for (const auto& [prefix, bytes] : values) queue_parts(prefix, bytes);
   job.record.set_history_batch_count(batch_count);
   queue_record(job, step, std::move(replacement));
 }

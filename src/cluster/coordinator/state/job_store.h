@@ -64,7 +64,7 @@ class JobStore {
   // The job must be loaded.
   JobManifest make_manifest(const Job& job) const;
 
-  // Deletes all keys of a complete job but its record. Its manifest must be current.
+  // Deletes all keys of a complete job but its record and its input paths. Its manifest must be current.
   void archive_job(Job& job, const JobArchive& archive);
   void commit_audit(Job& archived_job, uint64_t copy_digest, uint32_t copy_count);
   // `contents` is an archived job's replayed manifest, and otherwise has the ledger after the job's batches.
@@ -122,6 +122,7 @@ class JobStore {
   void clear_pipeline_run(Job& job);
   void apply_task_commit(Job& job, const TaskCommit& commit);
   void queue_chunks(Job& job, const JobCheckpoint& part);
+  void queue_parts(const std::string& prefix, const std::string& bytes);
   void queue_checkpoint(Job& job);
   void compact_commits(Job& job, std::string_view step);
   // `transaction` commits together with the record.
