@@ -8,6 +8,13 @@
 
 **Fix.** A majority suffices, unless another ID with that country code is as short.
 
-**Open**, with an expected failure. A column in which IBANs are the minority. Untried: telling IBANs from hashes by their check digits.
+**A minority of IBANs** still passed. A last ID without a line end that could start an IBAN is now compared with both endpoints of the whole file (`IbanEvidence`).
+It is cut if the file has a real IBAN, by its check digits or as one of three of that country, and no codes of which the ID could be another.
+The test is `TextEvidenceTest.FindsATruncatedIbanByAnyIbanOfTheFile`.
+
+**Cost.** Such a file is scanned once more. A complete file with IBANs is refused if it has no final line end and ends with its only code of that form, such as one VAT number.
+
+**No fix is possible** in a file without other IBANs, or with similar codes. `DE136695976` is the start of an IBAN and also a complete VAT number, so a file of domestic
+numbers or of VAT numbers that ends with it is the same bytes whether it is cut or complete.
 
 **Test.** `TextEvidenceTest.ComparesALastIbanWithTheSizeOfItsCountry`.

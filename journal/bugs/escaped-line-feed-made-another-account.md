@@ -10,8 +10,11 @@
 
 **Failed try.** Ignoring the letter case also removed the null marker `\N` (`NullMarkerIsNoEscapedLineFeed`). A model that tested the fix found this.
 
-**Open**, with an expected failure. `\x0d`, `\015` and `\t`. Untried: refusing any suffix that all targets and no source have.
+Other notations, such as `\x0d`, are [found as a suffix](unknown-suffix-lost-all-cycles.md).
 
 **Test.** `TextEvidenceTest.ReadsAnEscapedLineEndAsAnInvisibleCharacter`.
 
-**Open regression,** with an expected failure. `CORP\N` and `corp\n` are no longer two spellings of one account. A suffix on every target is more likely, so the fix stays.
+**Regression.** `CORP\N` and `corp\n` were then two accounts, without an error, because only the second lost its ending.
+The spelling check now compares `corp\n` both with and without it. `--ids normalized` cannot merge it with both `CORP\N` and `corp`, which are two accounts.
+So if the input has both endings, that option runs the spelling check, and fails for two accounts that differ only in `\N`. 888d8f9 merged the first pair.
+`test_ids_that_differ_in_the_case_of_a_final_backslash_n_are_refused` in `test_text_rows.py` is the test.

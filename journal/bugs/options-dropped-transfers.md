@@ -12,7 +12,7 @@
 Files of named accounts whose skipped headers have different unusual names need `--ids exact`.
 
 **No trace.** `ann,bob` above `cy,dan`, with neither name in another row and no other file that starts differently, is the same as the header
-`von,an` above `cy,dan`. The option is obeyed; `tests/cluster/test_known_text_issues.py` has that file as an expected failure.
+`von,an` above `cy,dan`. The option [is obeyed](skip-lines-drops-an-atypical-first-transfer.md).
 
 **Tests.** In `TextEvidenceTest`: `SkipsAHeaderRecordOnRequest`, `FindsASkippedAccountInAnyRowOfTheFile` and `ComparesTheSkippedLinesOfAllFiles`.
 `TextAmbiguityTest.RejectsACommentThatCouldBeATransfer`, which had expected the transfer to be skipped. `tests/cluster/test_text_rows.py`.

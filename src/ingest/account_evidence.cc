@@ -115,12 +115,14 @@ void AccountEvidence::add_first_field(const Row& row) {
 
 void AccountEvidence::add_row(const Row& row) {
   const SampleProfile::Endpoints& ids = row.ids;
+  labels_.add_row(row.first_field, ids);
   has_marked_target_ |= starts_with_comment_marker(ids[kTargetColumn]) && !is_missing_value_marker(ids[1]);
   if (profile_.are_header_names(ids)) {
     inner_first_fields_.pending = inner_ids_.pending = {};
     sums_.start_section();
     return counts_.reset_scope(TransferCounts::kSinceHeader);
   }
+  for (const std::string_view id : ids) ibans_.add_id(id);
   add_other_fields(row);
   add_first_field(row);
   add_numbered_names(ids);

@@ -9,14 +9,16 @@
 #include <string_view>
 
 #include "ingest/column_sums.h"
+#include "ingest/label_evidence.h"
 #include "ingest/sample_profile.h"
+#include "ingest/truncated_field.h"
 
 namespace roundtrip {
 
 class AccountEvidence {
  public:
   // `profile` outlives the evidence.
-  explicit AccountEvidence(const SampleProfile& profile) : profile_(profile) {}
+  explicit AccountEvidence(const SampleProfile& profile) : profile_(profile), labels_(profile) {}
 
   struct Row {
     SampleProfile::Endpoints ids;
@@ -61,6 +63,8 @@ class AccountEvidence {
   bool has_marked_target() const { return has_marked_target_; }
   // Whether an amount shows that the point is decimal.
   bool has_decimal_point() const { return has_decimal_point_; }
+  const LabelEvidence& get_labels() const { return labels_; }
+  const IbanEvidence& get_ibans() const { return ibans_; }
 
  private:
   struct WordUsage {
@@ -98,6 +102,8 @@ class AccountEvidence {
   bool is_account(const WordUsage& usage) const;
 
   const SampleProfile& profile_;
+  LabelEvidence labels_;
+  IbanEvidence ibans_;
   TransferCounts counts_;
   ShapeSet shapes_ = 0;  // of the rows without a word
   boost::unordered_flat_map<size_t, WordUsage> usage_by_hash_;

@@ -5,6 +5,7 @@
 
 #include "ingest/account_spelling.h"
 #include "ingest/id_labels.h"
+#include "ingest/id_suffixes.h"
 
 namespace roundtrip {
 namespace {
@@ -61,7 +62,9 @@ uint32_t find_id_features(std::string_view id) {
 
 void count_column(const ColumnValues& values, const RowBatch& batch, ColumnFormCounts& counts) {
   counts.mutable_feature_counts()->resize(kFeatureCount, 0);
+  EndingCounts& endings = *counts.mutable_endings();
   if (!values.integers.empty()) {
+    endings.set_id_count(endings.id_count() + values.integers.size());
     // The size of an integer matters only in a column with padded IDs of one size.
     const auto [least, greatest] = std::ranges::minmax(values.integers);
     counts.set_id_count(counts.id_count() + values.integers.size());
@@ -77,8 +80,10 @@ void count_column(const ColumnValues& values, const RowBatch& batch, ColumnFormC
     while (ignored_row != batch.ignored_rows.end() && *ignored_row < index) ++ignored_row;
     if (ignored_row != batch.ignored_rows.end() && *ignored_row == index) continue;
     const std::string_view id = trim_spaces(values.texts[index]);
+    if (id.empty() || is_missing_value_marker(id)) continue;
+    count_id_ending(id, endings);
     // A name such as CASH is in no form.
-    if (!has_digit(id) || is_missing_value_marker(id)) continue;
+    if (!has_digit(id)) continue;
     ++id_count;
     sizes |= uint64_t{1} << id.size() % 64;
     for (uint32_t features = find_id_features(id); features != 0; features &= features - 1)
@@ -95,8 +100,9 @@ FormSummary& get_summary(ColumnForms& forms, int part) {
 
 // `counts` are those of a whole column.
 void summarize_column(const ColumnFormCounts& counts, ColumnForms& forms) {
-  if (counts.id_count() == 0) return;
   FormSummary& summary = get_summary(forms, counts.column() / 2);
+  summarize_endings(counts.endings(), counts.column() % 2 == kTargetColumn, *summary.mutable_endings());
+  if (counts.id_count() == 0) return;
   for (int index = 0; index < kFeatureCount; ++index) {
     const uint64_t count = counts.feature_counts(index);
     const uint32_t feature = 1 << index;
@@ -138,6 +144,7 @@ ColumnForms summarize_all_columns(const ColumnForms& forms) {
     ColumnFormCounts& sum = entry->second;
     sum.set_id_count(sum.id_count() + counts.id_count());
     sum.set_sizes(sum.sizes() | counts.sizes());
+    add_ending_counts(*sum.mutable_endings(), counts.endings());
     for (int index = 0; index < kFeatureCount; ++index)
       sum.set_feature_counts(index, sum.feature_counts(index) + counts.feature_counts(index));
   }
@@ -199,6 +206,7 @@ void add_column_forms(ColumnForms& sum, const ColumnForms& part) {
     summary.set_padded_sizes(summary.padded_sizes() | added.padded_sizes());
     summary.set_large_column_features(summary.large_column_features() | added.large_column_features());
     summary.set_exceptional_features(summary.exceptional_features() | added.exceptional_features());
+    add_ending_summary(*summary.mutable_endings(), added.endings());
     if (added.has_label_on_one_endpoint()) summary.set_has_label_on_one_endpoint(true);
   }
 }
@@ -217,8 +225,17 @@ std::vector<LabelledPart> list_labelled_parts(const ColumnForms& forms) {
     const FormSummary& summary = total.summaries(index);
     if ((find_part_conflicts(summary) & kLabelFeature) != 0)
       parts.push_back({static_cast<uint32_t>(index), summary.has_label_on_one_endpoint()});
+    if (auto endings = list_conflicting_endings(summary.endings()); !endings.empty())
+      parts.push_back({static_cast<uint32_t>(index), /*is_on_one_endpoint=*/true, std::move(endings)});
   }
   return parts;
+}
+
+bool has_line_feeds_in_both_cases(const ColumnForms& forms) {
+  const ColumnForms total = summarize_all_columns(forms);
+  return std::ranges::any_of(total.summaries(), [](const FormSummary& summary) {
+    return summary.endings().has_kept_line_feed() && summary.endings().has_removed_line_feed();
+  });
 }
 
 std::string remove_id_features(std::string_view id, uint32_t features, const InputSpec& spec) {

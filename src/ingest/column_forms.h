@@ -34,9 +34,14 @@ uint32_t find_conflicting_features(const ColumnForms& forms);
 struct LabelledPart {
   uint32_t index;
   bool is_on_one_endpoint;  // of some file, as the label of customers who pay merchants would be
+  std::vector<std::string> endings = {};  // if not empty, the label is a suffix of id_suffixes.h
 };
-// Likewise, the parts of the IDs that have a label of id_labels.h in one column and none in another.
+// Likewise, the parts of the IDs that have a label of id_labels.h, or a suffix, in one column and none in
+// another.
 std::vector<LabelledPart> list_labelled_parts(const ColumnForms& forms);
+
+// Whether some ID ends with "\N" and another with "\n", which normalization treats differently.
+bool has_line_feeds_in_both_cases(const ColumnForms& forms);
 
 // The normalized form of an ID of the input `spec`, without the set `features`.
 std::string remove_id_features(std::string_view id, uint32_t features, const InputSpec& spec);

@@ -10,6 +10,10 @@
 namespace roundtrip {
 
 inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
+inline bool is_ascii_letter(char character) { return (character | ' ') >= 'a' && (character | ' ') <= 'z'; }
+inline bool is_ascii_alphanumeric(char character) {
+  return is_digit(character) || is_ascii_letter(character);
+}
 
 inline bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
 

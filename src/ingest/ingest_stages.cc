@@ -187,8 +187,9 @@ class IngestPlanner {
       check_no_bank_conflict(parse_stage_results<IngestTaskResult>(stages[next_index++]), input);
     }
 
-    const bool may_have_spellings = parameters.spec().ids().empty() &&
-                                    (input.transfers().has_text_ids() || input.spelling_features() != 0);
+    const bool may_have_spellings = parameters.spec().ids().empty()
+                                        ? input.transfers().has_text_ids() || input.spelling_features() != 0
+                                        : has_line_feeds_in_both_cases(input.column_forms());
     const uint32_t form_features = find_conflicting_features(input.column_forms());
     const std::vector<LabelledPart> labelled_parts = list_labelled_parts(input.column_forms());
     parameters.set_may_check_spellings(may_have_spellings || form_features != 0 || !labelled_parts.empty());
@@ -223,7 +224,10 @@ class IngestPlanner {
     for (const Comparison& comparison : comparisons) {
       const auto& [ignored_features, labelled_part] = comparison;
       parameters.set_ignored_id_features(ignored_features);
-      if (labelled_part) parameters.set_labelled_part(labelled_part->index);
+      if (labelled_part) {
+        parameters.set_labelled_part(labelled_part->index);
+        parameters.mutable_id_endings()->Assign(labelled_part->endings.begin(), labelled_part->endings.end());
+      }
       const uint32_t route_index = next_index++;
       if (stages.size() == route_index) {
         StagePlan stage =

@@ -140,6 +140,15 @@ RowClassifier::RowClassifier(const InputSpec& spec, const TextLayout& layout, co
   }
   has_words_in_first_column_ = !is_exact_ && !is_endpoint_column(0, layout) && !has_digits_in_first_column_ &&
                                !profile.has_record_codes();
+  if (has_words_in_first_column_ && profile.has_integer_ids()) {
+    LabelEvidence labels(profile);
+    for (const TextFields& row : layout.sample_rows)
+      labels.add_row(trim_spaces(row[0]), profile.get_ids(row));
+    sample_transfer_shapes_ = labels.get_transfer_shapes();
+    for (const TextFields& row : layout.sample_rows) {
+      if (labels.has_repeated_counts(trim_spaces(row[0]))) sample_subtotal_label_ = trim_spaces(row[0]);
+    }
+  }
   const size_t marked_count = std::ranges::count_if(
       layout.sample_rows, [](const TextFields& row) { return starts_with_comment_marker(row[0]); });
   has_marked_rows_ = 4 * marked_count > 3 * layout.sample_rows.size();
@@ -163,7 +172,13 @@ bool RowClassifier::contains_header_name(uint32_t index) const {
 }
 
 bool RowClassifier::has_suspect_first_field(uint32_t index) const {
-  if (has_words_in_first_column_) return is_trailer_word(trim_spaces(source_.get_field(index, 0)));
+  if (has_words_in_first_column_) {
+    const auto get_value = [&](uint32_t column) { return trim_spaces(source_.get_field(index, column)); };
+    const std::string_view label = get_value(0);
+    return is_trailer_word(label) ||
+           could_be_subtotal(label, {get_value(profile_.get_id_column(kSourceColumn)),
+                                     get_value(profile_.get_id_column(kTargetColumn))});
+  }
   if (is_exact_ || (!profile_.has_record_codes() && !has_digits_in_first_column_)) return false;
   const std::string_view field = trim_spaces(source_.get_field(index, 0));
   if (profile_.has_record_codes()) return !is_detail_record_code(field);
@@ -266,9 +281,12 @@ RowKind RowClassifier::classify_row(const TextFields& row, const State& state) {
   }
   if (const RowKind kind = classify_unknown_labels(row, state); kind != RowKind::kTransfer) return kind;
   if (state.is_below_header && is_subheader(row)) return RowKind::kSubheader;
-  return is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false) ||
-                 is_control_record_among_references(row, state.counts)
-             ? classify_trailer(row, state.counts)
+  if (is_trailer(row, state.counts, state, state.recent_rows.size(), /*is_at_section_end=*/false) ||
+      is_control_record_among_references(row, state.counts))
+    return classify_trailer(row, state.counts);
+  return is_subtotal_among_words(row, state.counts) ||
+                 could_be_second_trailer(row, state.counts, /*is_at_section_end=*/false)
+             ? RowKind::kAmbiguous
              : RowKind::kTransfer;
 }
 
@@ -335,6 +353,73 @@ bool RowClassifier::is_trailer_among_words(const TextFields& row, const Transfer
   // "TLR" may also be a type of transfer.
   return has_words_in_first_column_ && is_trailer_word(trim_spaces(row[0])) && !has_transfer_ids(row) &&
          std::ranges::any_of(profile_.get_ids(row), states_count) && !has_label_evidence(row);
+}
+
+bool RowClassifier::has_unusual_count(const SampleProfile::Endpoints& ids, ShapeSet shapes) const {
+  return std::ranges::any_of(ids, [&](std::string_view id) {
+    return (get_id_shape(id, IdForm::kInteger) & shapes) == 0 &&
+           try_parse_unsigned(id).value_or(UINT64_MAX) <= file_row_count_max_;
+  });
+}
+
+bool RowClassifier::could_be_subtotal(std::string_view label, const SampleProfile::Endpoints& ids) const {
+  if (sample_transfer_shapes_ == 0) return false;
+  if (label == sample_subtotal_label_) return true;
+  const auto is_unusual = [&](std::string_view id) {
+    return (profile_.get_shape(id) & sample_transfer_shapes_) == 0;
+  };
+  return has_unusual_count(ids, sample_transfer_shapes_) &&
+         (are_distinctive_shapes(sample_transfer_shapes_) || std::ranges::all_of(ids, is_unusual));
+}
+
+bool RowClassifier::is_subtotal_among_words(const TextFields& row, const TransferCounts& counts) {
+  const std::string_view label = trim_spaces(row[0]);
+  const auto ids = profile_.get_ids(row);
+  const auto is_number = [](std::string_view id) { return try_parse_unsigned(id) || is_amount(id); };
+  const auto is_known = [&](std::string_view id) { return profile_.is_known_id(id, row); };
+  const auto may_state_count = [&](std::string_view id) {
+    return counts.exact_scope_count < counts.values.size() || counts.contains_count(id);
+  };
+  if (!could_be_subtotal(label, ids) || !std::ranges::all_of(ids, is_number) ||
+      std::ranges::none_of(ids, may_state_count) ||
+      (std::ranges::all_of(ids, is_known) && !has_unusual_count(ids, sample_transfer_shapes_)))
+    return false;
+  // The start of the file usually shows this, so that a split needs no exact row count.
+  const auto shows_transfer = [&](const AccountEvidence& evidence) {
+    const LabelEvidence& labels = evidence.get_labels();
+    return labels.has_row_without_count(label) ||
+           (label != sample_subtotal_label_ && !has_unusual_count(ids, labels.get_transfer_shapes()));
+  };
+  const auto states_count = [&](std::string_view id) {
+    return is_row_count(id, counts, /*is_at_section_end=*/false);
+  };
+  if (query_evidence(shows_transfer) || std::ranges::none_of(ids, states_count)) return false;
+  const bool has_values = has_transfer_values(row);
+  return query_evidence([&](const AccountEvidence& evidence) {
+    return evidence.get_labels().marks_subtotals(label, ids, has_values);
+  });
+}
+
+bool RowClassifier::could_be_second_trailer(const TextFields& row, const TransferCounts& counts,
+                                            bool is_at_section_end) {
+  const std::string_view code = trim_spaces(row[0]);
+  // Among words, one letter is rather a type of transfer, and so is "TLR" in a complete transfer.
+  if (is_exact_ || counts.values[TransferCounts::kSinceSubtotal] > 0 || is_endpoint_column(0, layout_) ||
+      !is_control_record_code(code) || profile_.is_random_code(code, 0) ||
+      (has_words_in_first_column_ &&
+       (!is_trailer_word(code) || (has_transfer_values(row) && has_transfer_ids(row)))) ||
+      is_exempt_from_labels(profile_.get_ids(row)))
+    return false;
+  if (counts.values[TransferCounts::kSinceHeader] == 0 &&
+      counts.exact_scope_count > TransferCounts::kSinceHeader)
+    return false;
+  if (query_evidence(
+          [&](const AccountEvidence& evidence) { return evidence.get_labels().marks_transfer(code); }))
+    return false;
+  needs_whole_file_ |= counts.values[TransferCounts::kSinceHeader] == 0;
+  return is_at_section_end || query_evidence([&](const AccountEvidence& evidence) {
+           return evidence.get_labels().follows_inner_trailer(code, profile_.get_ids(row));
+         });
 }
 
 bool RowClassifier::has_distinctive_id(const TextFields& row) const {
@@ -528,6 +613,11 @@ bool RowClassifier::has_all_numbers(const TextFields& row) const {
   return true;
 }
 
+bool RowClassifier::has_transfer_values(const TextFields& row) const {
+  const auto column = profile_.get_number_column();
+  return column && has_digit(row[*column]) && has_all_numbers(row);
+}
+
 bool RowClassifier::has_total_evidence(const TextFields& row, TotalEvidence evidence_min) {
   return query_evidence(
       [&](const AccountEvidence& evidence) { return evidence.get_total_evidence(row) >= evidence_min; });
@@ -686,6 +776,7 @@ RowKind RowClassifier::classify_last_row(const State& state, size_t position) {
   const RecentRow& row = state.recent_rows[position];
   const bool has_evidence = is_trailer(row.fields, row.counts, state, position, /*is_at_section_end=*/true);
   if (has_evidence) return classify_trailer(row.fields, row.counts);
+  if (could_be_second_trailer(row.fields, row.counts, /*is_at_section_end=*/true)) return RowKind::kAmbiguous;
   // A closing balance is neither a sum of the rows nor larger than their amounts.
   const bool has_summary_name = std::ranges::any_of(profile_.get_ids(row.fields), [](std::string_view id) {
     return has_word_suffix(id, {"balance", "saldo", "total", "totals", "summe"});
@@ -908,6 +999,14 @@ bool RowClassifier::is_row_count(std::string_view field, const TransferCounts& c
   return false;
 }
 
+bool RowClassifier::is_truncated_iban(std::string_view id) {
+  return could_start_iban(id) && !query_evidence([&](const AccountEvidence& evidence) {
+           return evidence.get_ibans().has_similar_codes(id);
+         }) &&
+         query_evidence(
+             [&](const AccountEvidence& evidence) { return evidence.get_ibans().is_truncated_iban(id); });
+}
+
 bool RowClassifier::is_last_field_truncated(uint32_t index) {
   if (is_exact_ || needs_whole_file_ || last_transfer_index_ != index) return false;
   const TextFields& row = state_.recent_rows.back().fields;
@@ -922,10 +1021,16 @@ bool RowClassifier::is_last_field_truncated(uint32_t index) {
     if (is_endpoint && std::ranges::count(profile_.get_ids(other), field) > 0) return false;
     values.push_back(trim_spaces(other[column]));
   }
-  if (!(is_endpoint ? is_truncated_id(field, values) : is_truncated_value(field, values))) return false;
-  needs_whole_file_ |=
-      !state_.recent_rows.full() && state_.counts.exact_scope_count <= TransferCounts::kSinceHeader;
-  return true;
+  const bool is_id_column =
+      column == profile_.get_id_column(kSourceColumn) || column == profile_.get_id_column(kTargetColumn);
+  const bool is_truncated = is_endpoint
+                                ? is_truncated_id(field, values) || (is_id_column && is_truncated_iban(field))
+                                : is_truncated_value(field, values);
+  // The rows of an earlier split could refute the verdict, or make IBANs the majority of `values`.
+  needs_whole_file_ |= (is_truncated || (is_endpoint && could_start_iban(field))) &&
+                       !state_.recent_rows.full() &&
+                       state_.counts.exact_scope_count <= TransferCounts::kSinceHeader;
+  return is_truncated;
 }
 
 }  // namespace roundtrip

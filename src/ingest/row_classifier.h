@@ -124,6 +124,14 @@ class RowClassifier {
   // Whether the first column holds types or memos, and `row` has a trailer's word there and the row count as
   // an ID.
   bool is_trailer_among_words(const TextFields& row, const TransferCounts& counts);
+  // A necessary condition for is_subtotal_among_words, by the sample alone. Fast enough for every row.
+  bool could_be_subtotal(std::string_view label, const SampleProfile::Endpoints& ids) const;
+  // Whether one of `ids` could be a row count, and has none of `shapes`.
+  bool has_unusual_count(const SampleProfile::Endpoints& ids, ShapeSet shapes) const;
+  // Whether the first column holds types or memos, and the file uses that of `row` only beside row counts.
+  bool is_subtotal_among_words(const TextFields& row, const TransferCounts& counts);
+  // Whether `row` follows a trailer, and has a code of a control record that no transfer of the file has.
+  bool could_be_second_trailer(const TextFields& row, const TransferCounts& counts, bool is_at_section_end);
   // Whether an ID of `row` has the form of the other IDs, and not that of a count or a date.
   bool has_distinctive_id(const TextFields& row) const;
   // Whether the first column holds references, and `row` has the code of a control record there and the row
@@ -152,6 +160,8 @@ class RowClassifier {
   bool has_column_value(const TextFields& row) const;
   // Whether `row` has a digit in each column outside the IDs in which all typical rows have one.
   bool has_all_numbers(const TextFields& row) const;
+  // Whether it also has an amount or a time.
+  bool has_transfer_values(const TextFields& row) const;
   // For a row that has_unconfirmed_word.
   bool has_total_evidence(const TextFields& row, TotalEvidence evidence_min);
   // Whether all fields are like "node1" or "_c0", and unlike the values of their columns.
@@ -180,6 +190,8 @@ class RowClassifier {
   bool is_coded_row_count(std::string_view id, bool is_other_id_unusual, const TransferCounts& counts,
                           const Rows& earlier_rows);
   bool is_row_count(std::string_view field, const TransferCounts& counts, bool is_at_section_end);
+  // For the ID `id` that ends the file.
+  bool is_truncated_iban(std::string_view id);
   bool query_evidence(const RowSource::EvidencePredicate& predicate);
 
   const InputSpec& spec_;
@@ -195,6 +207,9 @@ class RowClassifier {
   bool has_words_in_first_column_ = false;             // which is no endpoint, and has no record codes
   std::string_view numeric_record_code_;               // the constant of the first column, if it could be one
   bool has_marked_rows_ = false;                       // most start with a comment marker
+  // The LabelEvidence of the sample, if the first column has words and the IDs are integers.
+  ShapeSet sample_transfer_shapes_ = 0;
+  std::optional<std::string_view> sample_subtotal_label_;
 
   State state_;
   std::optional<uint32_t> last_transfer_index_;  // in the last batch

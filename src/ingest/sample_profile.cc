@@ -115,6 +115,12 @@ ShapeSet get_id_shape(std::string_view id, IdForm form) {
                                                   : static_cast<size_t>(form));
 }
 
+bool are_distinctive_shapes(ShapeSet shapes) {
+  const ShapeSet sizes = shapes >> kIntegerShapeShift;
+  return shapes != 0 &&
+         (sizes == 0 || (std::has_single_bit(sizes) && (sizes >> kDistinctiveDigitCountMin) != 0));
+}
+
 SampleProfile::SampleProfile(const TextLayout& layout)
     : layout_(layout), id_columns_{*layout.columns[kSourceColumn], *layout.columns[kTargetColumn]} {
   select_id_columns();
@@ -281,6 +287,11 @@ std::vector<std::vector<const TextFields*>> SampleProfile::list_sections() {
         2 * number_count < rows.size() &&
         std::ranges::any_of(
             ids, [&](std::string_view id) { return counts.contains_count(id) || is_amount(id); });
+    const std::string_view code = trim_spaces(row[0]);
+    const bool is_second_trailer = counts.values[TransferCounts::kSinceSubtotal] == 0 &&
+                                   counts.values[TransferCounts::kSinceHeader] > 0 &&
+                                   !is_endpoint_column(0, layout_) && code.size() > 1 &&
+                                   is_control_record_code(code);
     const LabelKind kind = classify_label(ids[kSourceColumn]);
     if (contains_name(layout_.header, ids[0]) && contains_name(layout_.header, ids[1]) &&
         !std::ranges::all_of(ids, [](std::string_view id) { return classify_id(id) == IdForm::kInteger; })) {
@@ -290,8 +301,8 @@ std::vector<std::vector<const TextFields*>> SampleProfile::list_sections() {
                (std::ranges::none_of(row, has_digit) || (have_values && has_only_names(row))) &&
                !contains_random_code(row, sections[0])) {
       break;  // It may be a header with other columns, so the rows below it show nothing.
-    } else if (has_total || first_fields.is_outlier(trim_spaces(row[0])) || kind == LabelKind::kRule ||
-               kind == LabelKind::kTotal || kind == LabelKind::kType ||
+    } else if (has_total || is_second_trailer || first_fields.is_outlier(trim_spaces(row[0])) ||
+               kind == LabelKind::kRule || kind == LabelKind::kTotal || kind == LabelKind::kType ||
                (has_record_codes_ && !is_detail_record_code(trim_spaces(row[0])))) {
       counts.reset_scope(TransferCounts::kSinceSubtotal);
     } else {
@@ -347,11 +358,7 @@ bool SampleProfile::are_header_names(const Endpoints& ids) const {
 
 bool SampleProfile::has_integer_ids() const { return (shapes_ >> kIntegerShapeShift) != 0; }
 
-bool SampleProfile::are_shapes_distinctive() const {
-  const ShapeSet sizes = shapes_ >> kIntegerShapeShift;
-  return shapes_ != 0 &&
-         (sizes == 0 || (std::has_single_bit(sizes) && (sizes >> kDistinctiveDigitCountMin) != 0));
-}
+bool SampleProfile::are_shapes_distinctive() const { return are_distinctive_shapes(shapes_); }
 
 bool SampleProfile::is_typical_id(std::string_view id) const {
   return (get_shape(id) & shapes_) != 0 && id.size() >= id_bytes_min_ && id.size() <= id_bytes_max_;

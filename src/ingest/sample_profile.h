@@ -31,6 +31,8 @@ bool is_amount(std::string_view field);
 using ShapeSet = uint64_t;
 ShapeSet get_id_shape(std::string_view id, IdForm form);
 inline ShapeSet get_id_shape(std::string_view id) { return get_id_shape(id, classify_id(id)); }
+// Whether a count or a sum is unlikely to have one of `shapes`.
+bool are_distinctive_shapes(ShapeSet shapes);
 
 // The transfer counts that a subtotal or a trailer may state.
 struct TransferCounts {

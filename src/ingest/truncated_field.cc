@@ -1,6 +1,7 @@
 #include "ingest/truncated_field.h"
 
 #include <algorithm>
+#include <bit>
 #include <string>
 
 #include "ingest/field_text.h"
@@ -16,6 +17,14 @@ constexpr size_t kMissingBytesMin = 2;
 constexpr size_t kAccountCodeBytesMax = 10;
 // An integer of fixed size with this many digits is a time or a reference, and no amount.
 constexpr size_t kFixedIntegerDigitCountMin = 8;
+
+constexpr size_t kCountryCodeBytes = 2;
+constexpr size_t kIbanBytesMin = 15;
+constexpr size_t kPrintedIbanBytesMax = 42;
+// Codes of one kind, such as VAT numbers, differ in size by up to this much.
+constexpr size_t kCodeSizeDifferenceMax = 4;
+// With this many codes, a prefix that all of them have is no coincidence.
+constexpr uint64_t kFixedPrefixCountMin = 8;
 
 // Each country code of the IBAN registry, followed by the size of its IBANs.
 constexpr std::string_view kIbanSizesByCountry =
@@ -36,8 +45,7 @@ std::optional<ptrdiff_t> count_missing_iban_characters(std::string_view id) {
 }
 
 bool starts_like_iban(std::string_view id) {
-  const auto is_letter = [](char character) { return (character | ' ') >= 'a' && (character | ' ') <= 'z'; };
-  return id.size() >= 3 && is_letter(id[0]) && is_letter(id[1]) && is_digit(id[2]);
+  return id.size() >= 3 && is_ascii_letter(id[0]) && is_ascii_letter(id[1]) && is_digit(id[2]);
 }
 
 // Whether `id` starts like an IBAN, and all `values` of its country are longer.
@@ -51,6 +59,31 @@ bool is_shortest_of_country(std::string_view id, std::span<const std::string_vie
 bool could_be_truncated_iban(std::string_view id, std::span<const std::string_view> values) {
   if (const auto missing_count = count_missing_iban_characters(id)) return *missing_count > 0;
   return is_shortest_of_country(id, values);
+}
+
+// ISO 7064 MOD 97-10. `iban` has at least four characters, which are letters, digits and spaces.
+bool has_valid_check_digits(std::string_view iban) {
+  int remainder = 0;
+  for (size_t index = 0; index < iban.size(); ++index) {
+    const char character = iban[(index + 4) % iban.size()];
+    if (is_digit(character)) remainder = (10 * remainder + character - '0') % 97;
+    if (is_ascii_letter(character)) remainder = (100 * remainder + (character | ' ') - 'a' + 10) % 97;
+  }
+  return remainder == 1;
+}
+
+bool has_only_iban_characters(std::string_view id) {
+  return std::ranges::all_of(
+      id, [](char character) { return is_ascii_alphanumeric(character) || character == ' '; });
+}
+
+// Whether one of the `sizes` of the codes with `prefix` fits `id`. Bit N of `sizes` stands for N bytes.
+bool has_similar_size(std::string_view id, std::string_view prefix, uint64_t sizes) {
+  const bool has_same_letter_case =
+      std::ranges::all_of(prefix, is_ascii_letter) && (prefix[0] & ' ') == (id[0] & ' ');
+  const size_t difference_max = has_same_letter_case ? kCodeSizeDifferenceMax : 0;
+  const size_t size_min = id.size() - std::min(id.size(), difference_max);
+  return size_min + std::countr_zero(sizes >> size_min) <= id.size() + difference_max;
 }
 
 // Replaces each digit with "0". The integer part of a short number counts as one digit.
@@ -103,6 +136,52 @@ bool is_truncated_value(std::string_view value, std::span<const std::string_view
   return start.size() < format.size() && format.starts_with(start) &&
          std::ranges::all_of(
              values, [&](std::string_view other) { return get_value_format(other) == format; });
+}
+
+bool could_start_iban(std::string_view id) {
+  if (id.size() <= kCountryCodeBytes) return !id.empty() && std::ranges::all_of(id, is_ascii_letter);
+  return count_missing_iban_characters(id) > 0 && (id.size() == 3 || is_digit(id[3])) &&
+         id.size() <= kPrintedIbanBytesMax && has_only_iban_characters(id);
+}
+
+void IbanEvidence::add_id(std::string_view id) {
+  if (id.size() > kPrintedIbanBytesMax || std::ranges::none_of(id, is_ascii_letter) ||
+      !has_only_iban_characters(id) || (id.size() > kCountryCodeBytes + 1 && !has_digit(id)))
+    return;
+  PrefixUsage& usage = usage_by_prefix_[std::string(id.substr(0, kCountryCodeBytes))];
+  if (id.size() >= kIbanBytesMin && starts_like_iban(id) && count_missing_iban_characters(id) == 0) {
+    ++usage.iban_count;
+    usage.has_valid_iban = usage.has_valid_iban || (is_digit(id[3]) && has_valid_check_digits(id));
+  } else {
+    ++usage.code_count;
+    usage.code_sizes |= uint64_t{1} << id.size();
+  }
+}
+
+bool IbanEvidence::has_similar_codes(std::string_view id) const {
+  size_t prefix_count = 0;
+  for (const auto& [prefix, usage] : usage_by_prefix_) {
+    if (prefix != id.substr(0, kCountryCodeBytes)) {
+      prefix_count += has_similar_size(id, prefix, usage.code_sizes);
+    } else if (usage.code_count > 1) {  // `id` itself is one
+      return true;
+    }
+  }
+  return prefix_count > 1;
+}
+
+bool IbanEvidence::is_truncated_iban(std::string_view id) const {
+  bool has_iban = false;
+  for (const auto& [prefix, usage] : usage_by_prefix_) {
+    if (prefix != id.substr(0, kCountryCodeBytes) && usage.code_count < kFixedPrefixCountMin &&
+        has_similar_size(id, prefix, usage.code_sizes))
+      return false;
+    // Masked IBANs have wrong check digits.
+    has_iban |= prefix.starts_with(id.substr(0, kCountryCodeBytes))
+                    ? usage.has_valid_iban || usage.iban_count >= kFixedIdCountMin
+                    : usage.has_valid_iban && id.size() > kAccountCodeBytesMax;
+  }
+  return has_iban && !has_similar_codes(id);
 }
 
 }  // namespace roundtrip

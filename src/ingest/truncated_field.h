@@ -2,7 +2,9 @@
 // column. `values` are those of other rows. Pure.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "ingest/ingest.pb.h"
@@ -19,5 +21,30 @@ bool is_truncated_id(std::string_view id, std::span<const std::string_view> valu
 // The other values have one format, such as that of a date or of two decimal places, and `value` has only the
 // start of it.
 bool is_truncated_value(std::string_view value, std::span<const std::string_view> values);
+
+// Whether `id` could be the start of a longer IBAN.
+bool could_start_iban(std::string_view id);
+
+// What the IDs of a whole file show about a last ID that could_start_iban, however rare IBANs are in it. A
+// code is an ID of ASCII letters, digits and spaces that is no integer, no longer word and no IBAN.
+class IbanEvidence {
+ public:
+  void add_id(std::string_view id);
+
+  // Whether the file has codes of which `id` could be another. Further IDs do not revoke that.
+  bool has_similar_codes(std::string_view id) const;
+  // Only after the whole file, which ends with `id`.
+  bool is_truncated_iban(std::string_view id) const;
+
+ private:
+  struct PrefixUsage {
+    uint64_t iban_count = 0;  // of the IDs with the size of that country
+    bool has_valid_iban = false;
+    uint64_t code_count = 0;
+    uint64_t code_sizes = 0;  // bit N is set if a code has N bytes
+  };
+
+  boost::unordered_flat_map<std::string, PrefixUsage> usage_by_prefix_;  // the first two bytes
+};
 
 }  // namespace roundtrip

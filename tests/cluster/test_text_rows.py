@@ -171,3 +171,45 @@ def test_invalid_file_is_refused(submit_content, name):
     content, options, line_number = INVALID_FILES[name]
     message = submit_content(content, options, expected_exit_code=2).stderr
     assert f"line {line_number}:" in message, message
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        pytest.param("ann,bob\ncy,dan\ndan,eve\neve,cy\n", id="unique_names"),
+        pytest.param("950,100001\n100001,100002\n100002,100003\n100003,100001\n", id="rare_id_size"),
+        pytest.param("4,3\n1,2\n2,3\n3,1\n", id="size_line_form"),
+    ],
+)
+def test_skip_lines_skips_a_line_that_could_be_a_title(submit_content, content):
+    result = submit_content(content, SKIP_LINE, expected_exit_code=0)
+    check_graph(result, [line.split(",") for line in content.splitlines()[1:]])
+
+
+def test_subtotal_among_types_is_refused(submit_content):
+    content = insert_row("type,src,dst\n", "wire,{},{}\n", "Z,150,6017\n")
+    assert "line 152:" in submit_content(content, (), expected_exit_code=2).stderr
+
+
+def test_second_trailer_with_ordinary_ids_is_refused(submit_content):
+    content = insert_row("reference,src,dst\n", "R{0},{0},{1}\n", "TRL,150,6017\nTRL,385050,412007\n")
+    assert "line 153:" in submit_content(content, ("--max-rejected-rows", "9"), expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize("suffix", [r"\x0d", r"\015", r"\t"])
+def test_unknown_escape_after_every_target_is_refused(submit_content, suffix):
+    rows = "".join(f"AC{1000 + index},AC{1000 + (index ^ 1)}{suffix}\n" for index in range(100))
+    assert "in different forms" in submit_content("src,dst\n" + rows, (), expected_exit_code=2).stderr
+
+
+def test_truncated_iban_among_other_ids_is_refused(submit_content):
+    targets = [f"44{index:08}" if index % 4 else f"DE{index:020}" for index in range(100)]
+    rows = "".join(f"44{index + 1:08},{target}\n" for index, target in enumerate(targets))
+    result = submit_content(f"src,dst\n{rows}4400000001,DE{0:015}", (), expected_exit_code=2)
+    assert "cut off" in result.stderr
+
+
+@pytest.mark.parametrize("options", [(), ("--ids", "normalized")])
+def test_ids_that_differ_in_the_case_of_a_final_backslash_n_are_refused(submit_content, options):
+    result = submit_content("src,dst\nCORP\\N,ann\nann,corp\\n\n", options, expected_exit_code=2)
+    assert "letter case" in result.stderr

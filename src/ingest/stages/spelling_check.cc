@@ -12,6 +12,7 @@
 #include "ingest/column_forms.h"
 #include "ingest/exclusion_set.h"
 #include "ingest/id_labels.h"
+#include "ingest/id_suffixes.h"
 #include "ingest/stages/key_chunks.h"
 
 namespace roundtrip {
@@ -62,13 +63,33 @@ std::string describe_form_conflict(const Spelling& first, const Spelling& second
       quote_spelling(first.id), quote_spelling(second.id));
 }
 
+std::string describe_line_feed_conflict(const Spelling& first, const Spelling& second) {
+  return fmt::format(
+      R"(the account IDs {} and {} could be one account, because --ids normalized removes a final "\n" as an )"
+      R"(escaped line feed but keeps a final "\N", and the input has both; export the IDs in one letter case and )"
+      "without line ends, or pass --ids distinct",
+      quote_spelling(first.id), quote_spelling(second.id));
+}
+
 // Calls `visit(form)` for each form in which `id` is compared. "1.000" has two, unless an option decides.
 void visit_compared_forms(std::string_view id, const IngestParameters& parameters, auto visit) {
   const InputSpec& spec = parameters.spec();
   if (const uint32_t features = parameters.ignored_id_features(); features != 0)
     return visit(remove_id_features(id, features, spec));
+  if (spec.ids() == kNormalizedIds) {
+    // `id` is normalized, so it ends with "\n" only if the input has "\N".
+    return visit(transform_id_parts(
+        id, spec, [](std::string_view part) { return std::string(remove_escaped_line_end(part)); }));
+  }
   const std::string form = normalize_id(id, spec);
   visit(form);
+  // "corp\n" is a spelling of both "corp" and "CORP\N".
+  if (id.find("\\n") != id.npos) {
+    const std::string literal_form = transform_id_parts(id, spec, [&](std::string_view part) {
+      return normalize_id_part(part, spec.decimal_separator(), /*keeps_line_end=*/true);
+    });
+    if (literal_form != form) visit(literal_form);
+  }
   if (!spec.decimal_separator().empty() || id.find(".000") == id.npos) return;
   const std::string other_form =
       transform_id_parts(id, spec, [](std::string_view part) { return normalize_id_part(part, ","); });
@@ -106,7 +127,9 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
     if (group.size() < 2 || group.begin()->is_excluded) continue;
     SpellingConflict conflict;
     conflict.set_normalized_hash(normalized_hash);
-    const auto describe = parameters.ignored_id_features() != 0 ? describe_form_conflict : describe_conflict;
+    const auto describe = parameters.ignored_id_features() != 0       ? describe_form_conflict
+                          : parameters.spec().ids() == kNormalizedIds ? describe_line_feed_conflict
+                                                                      : describe_conflict;
     conflict.set_description(describe(*group.begin(), *group.rbegin()));
     return conflict;
   }
@@ -185,6 +208,11 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
     writer.commit(shard, output + sizeof(hash) + 1);
   };
   const auto write_spelling = [&](AccountView account, AccountKey key, bool is_excluded) {
+    if (!parameters.id_endings().empty()) {
+      for (const auto& [form, label_kind] : list_suffix_forms(account.to_string(), parameters))
+        write_record(compute_form_hash(form), key, static_cast<uint8_t>(label_kind));
+      return;
+    }
     if (parameters.has_labelled_part()) {
       const auto [form, label_kind] =
           remove_part_label(account.to_string(), parameters.labelled_part(), parameters.spec());

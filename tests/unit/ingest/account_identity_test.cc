@@ -279,6 +279,33 @@ TEST_F(AccountIdentityTest, RefusesALabelOnAWholeColumn) {
   expect_refusal("in different forms");
 }
 
+TEST_F(AccountIdentityTest, RefusesASuffixOnAWholeColumn) {
+  for (const std::string suffix : {R"(\x0d\x0a)", R"(\t\r)", "=0D", "<CR>", "_x0009_", "#015", "`r"}) {
+    for (const std::string id : {"AC{}", "u{}@bank2.com"}) {
+      SCOPED_TRACE(id + suffix);
+      const std::string path = write_file("a.csv", format_ring(id, id + suffix) + "AC1000,AC1001\n");
+      spec.set_ids("normalized");
+      EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("in different forms"));
+      spec.clear_ids();
+      EXPECT_THAT([&] { ingest_splits(split_evenly(path, 7)); }, throws_bad_input("in different forms"));
+    }
+  }
+  for (const std::string& text : {format_ring("'AC{}'", R"('AC{}\t')"), format_ring(R"(AC{}\t)", "AC{}"),
+                                  std::string("src,dst\nann,bob\\t\nbob,cy\\t\ncy,ann")})
+    EXPECT_THAT([&] { ingest_text(text); }, throws_bad_input("in different forms")) << text;
+  write_file("in/a.csv", format_ring("AC{}", "AC{}", 3, 60));
+  write_file("in/b", convert_to_parquet(format_ring("AC{}", R"(AC{}\015)", 0, 3)));
+  expect_refusal("in different forms");
+}
+
+TEST_F(AccountIdentityTest, AcceptsASuffixThatMarksAKindOfAccount) {
+  for (const char* target : {"AC{}-01", "AC{}_savings", R"(BC{}\t)"})
+    EXPECT_EQ(ingest_text(format_ring("AC{}", target)).summary.account_count(), 120) << target;
+  write_file("in/a.csv", format_ring("AC{}", "AC{}#2"));
+  write_file("in/b.csv", format_ring("AC{}#2", "AC{}", 0, 9) + format_ring("AC{}", "AC{}").substr(8));
+  EXPECT_EQ(ingest_files().summary.account_count(), 120);
+}
+
 TEST_F(AccountIdentityTest, AcceptsALabelThatMarksAKindOfAccount) {
   const auto format_payments = [](std::string_view label) {
     std::string text = "src,dst\n";

@@ -162,6 +162,68 @@ TEST_F(TextEvidenceTest, KeepsTransfersWhoseReferenceIsARecordCode) {
   }
 }
 
+TEST_F(TextEvidenceTest, FindsATruncatedIbanByAnyIbanOfTheFile) {
+  const std::string iban = "DE89370400440532013000";
+  for (const char* format : {"44{},44{}\n", "AC{},AC{}\n"}) {
+    const std::string rows = "src,dst\n" + format_path(format, 0, 300);
+    const std::string text =
+        rows + "DE02120300000000202051,44100000\n" + format_path(format, 300, 310) + "44100000,";
+    for (const size_t size : {1, 2, 3, 8, 17, 21}) expect_refusal(text + iban.substr(0, size), "cut off");
+    expect_refusal(text + "FR1420041010050", "cut off");
+    EXPECT_EQ(count_edges(text + iban), 312);
+    EXPECT_EQ(count_edges(text + "GL200200"), 312);
+    EXPECT_EQ(count_edges(text + "DE811907980\n44100001,DE136695976"), 313);
+    EXPECT_EQ(count_edges(rows + "44100001,DE136695976"), 301);
+  }
+}
+
+TEST_F(TextEvidenceTest, RefusesASecondTrailerUnlessTransfersHaveItsCode) {
+  for (const char* format : {"R{0},{0},{1}\n", "D,{},{}\n", "wire,{},{}\n"}) {
+    const std::string text =
+        "kind,src,dst\n" + format_path(format, 0, 300) + "TRL,300,6017\nTLR,385050,412007\n";
+    const std::string rows = format_path(format, 300, 310);
+    for (const std::string& end : {std::string(), rows, rows + "TRL,10,385051\nTLR,385052,412008\n"})
+      expect_refusal(text + end, "could be a trailer", "max_rejected_rows: 9");
+    EXPECT_EQ(count_edges(fmt::format("{0}{1}TLR,100007,100003\n{1}", text, rows), "max_rejected_rows: 1"),
+              312);
+  }
+}
+
+TEST_F(TextEvidenceTest, KeepsPairsOfTrailersOutOfTheSample) {
+  const std::string rows = format_random_codes("wire,{2},{3}\n");
+  const size_t batch_bytes = 20 * (rows.find('\n') + 1);
+  std::string text = "type,src,dst\n";
+  for (size_t index = 0; index < 5; ++index)
+    text += rows.substr(index * batch_bytes, batch_bytes) +
+            fmt::format("TRL,20,7584{}\nFTR,A7B8C9D0,E1F2G3H4\n", index);
+  expect_refusal(text, "could be a trailer", "max_rejected_rows: 10");
+}
+
+TEST_F(TextEvidenceTest, RefusesAnUnknownLabelThatOnlyRowCountsFollow) {
+  // Three rows divide 1,200 transfers evenly.
+  const auto format_batches = [](std::string_view format, const std::array<const char*, 3>& rows) {
+    std::string text = format.ends_with("50\n") ? "type,src,dst,amount\n" : "type,src,dst\n";
+    for (int index = 0; index < 3; ++index)
+      text += format_path(format, 300 * index, 300 * index + 300) + rows[index];
+    return text + format_path(format, 900, 1200);
+  };
+  const char* format = "wire,{},{}\n";
+  const char* amount_format = "wire,{},{},12.50\n";
+  for (const std::string& text :
+       {format_batches(format, {"Z,300,6017\n", "", ""}),
+        format_batches(format, {"Z,300,385050\n", "Z,600,770100\n", ""}),
+        format_batches(amount_format, {"Z,300,6017,\n", "", ""}),
+        format_batches(amount_format, {"Z,300,1,37.50\n", "Z,300,2,37.50\n", ""})}) {
+    expect_refusal(text, "could be a trailer", "max_rejected_rows: 9");
+    EXPECT_THAT([&] { ingest_splits(split_evenly(write_file("input.csv", text), 7)); },
+                throws_bad_input("line 302"));
+  }
+  EXPECT_EQ(count_edges(format_batches(format, {"fee,300,6017\n", "fee,17,100004\n", ""})), 1202);
+  EXPECT_EQ(count_edges(format_batches(format, {"fee,300,6017\n", "tax,417,100004\n", ""})), 1202);
+  EXPECT_EQ(count_edges(format_batches(format, {"fee,300,100004\n", "", ""})), 1201);
+  EXPECT_EQ(count_edges(format_batches(amount_format, {"fee,300,6017,3.00\n", "", ""})), 1201);
+}
+
 TEST_F(TextEvidenceTest, NullMarkerIsNoEscapedLineFeed) {
   expect_refusal("src,dst\n1,2\n2,\\N\n", "\\N");
   expect_edges("src,dst\nCORP\\N,CORP\\A\nCORP\\A,CORP\n", R"(corp\a>corp corp\n>corp\a)",
