@@ -14,9 +14,13 @@ colon, so dates, numbers and `hour=` or `minute=` directories had the same fault
 **Cost.** Sparse days that are all the first of a month, or on one weekday, need a bound at the start of that period. The fixture of
 `NodeCannotRuleOutATimeColumnOnOtherNodes` had only two days, both 1 January; one is now 31 December, with the same assertions.
 
-**Left.** A single directory shows no period. Periods of ten days, months that are named by their last day, and months beside daily
-directories have the names of a daily table with gaps, and are read as one.
+**Second fix.** Ten days, half months, months that are named by another day than their first, and months beside daily directories were still read as
+days. A daily table with gaps fits them only by chance, so they are periods too. A month's last day names that calendar month. Sparse days that fit need a bound
+at the start of such a period, and one exists between any two directories.
+
+**No fix is possible** for a single directory, or two that are neither first nor last days. `dt=2026-01-01` of a monthly table without a time column has the
+name and the bytes of one day of a daily table, and a job for that day is the most usual one. `test_undetectable_faults.py` has it.
 
 **Test.** `RefusesABoundInsideAnyPeriodOfATable` and `KeyStatesThePeriodOfASingleDirectory` in `time_selection_test.cc`,
 `ChecksAMonthThatContainsTheBound` in `delivery_check_test.cc`, and `test_bound_inside_a_longer_period_is_refused` in `test_table_directories.py`.
-`test_bound_inside_an_unrecognized_period_is_refused` in `test_known_delivery_issues.py` is expected to fail, and shows what is left.
+`test_bound_inside_a_calendar_period_is_refused` there shows the second fix.

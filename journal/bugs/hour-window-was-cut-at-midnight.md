@@ -10,7 +10,8 @@
 bound is refused, also for evenly spaced batches such as `hour=06` and `hour=18`, which have the same names as windows.
 The manual also claimed the rule for one `dt=2024011002` per day, which is refused; it now says so.
 
-**Open**, with an expected failure. Windows at 09, 15 and 21 below their date, of which that at 03 never exists. Refusing them would also refuse batches at 09 and 17.
+**No fix is possible** for windows at 09, 15 and 21 below their date, of which that at 03 never exists. Without a time column they have the names and the bytes of
+three daily batches, for which midnight is the usual bound. `test_batches_of_a_date_end_at_midnight` in `test_undetectable_faults.py` has those.
 
 **Test.** `PeriodOfAnHourDirectoryEndsWithItsDateUnlessItCouldBeAWindow` and `PeriodOfAMinuteDirectoryMayPassItsHour`. They replace two tests that
 required the guess.

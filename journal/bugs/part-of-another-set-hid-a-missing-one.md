@@ -14,9 +14,10 @@ between points. An empty `tx_2_of_2.csv.done` no longer counts as a part.
 
 **Cost.** One set whose parts have different dates without a time of day needs `--manifest`.
 
-**Left.** Two deliveries that each lack exactly the other's parts, if their names have a time of day, a word, or a date such as `260105`.
-They have the names of one valid set, which `AcceptsACompleteSetWhoseSuffixesDiffer` shows.
+**No fix is possible** for two deliveries that each lack exactly the other's parts, if their names differ in a time of day, a word, or a date such as `260105`.
+A writer that names each part by its own time, currency or serial number delivers `tx_eur_1_of_2.csv` and `tx_usd_2_of_2.csv`, or `tx_260105_1_of_2.csv` and
+`tx_260106_2_of_2.csv`, as one complete set, with any rows and times. Every rule gives both inputs one verdict. A refusal would fail that writer's
+intact deliveries, while the fault needs two losses that are exactly complementary. `test_undetectable_faults.py` has the valid sets.
 
 **Test.** `PartOfAnotherDeliveryDoesNotReplaceAMissingOne`, `PartNamesHaveAnyLetterCase` and `EmptyMarkerIsNoPart` in
 `delivery_check_test.cc`, and `test_incomplete_series_is_refused` in `test_table_directories.py`.
-`test_complementary_incomplete_deliveries_are_refused` in `test_known_delivery_issues.py` is expected to fail, and shows what is left.

@@ -13,8 +13,10 @@ states all sizes; neither a name nor a count shows a cut, so those jobs stall.
 
 **Cost.** Each listing opens a local part and its checksum file once more. A part that was edited on purpose needs its `.crc` removed.
 
-**Left.** On S3 only the sizes are compared, since the last chunk would take further requests for each part in each listing. A cut
-within the last chunk passes there. A cut at a multiple of 512 bytes, as a buffered copy leaves it, does not.
+**On S3** the first fix compared only the sizes, since the last chunk takes further requests for each part in each listing. A cut within the last
+chunk passed. The listing now sets `ListedFile::deferred_check`, and the one task that reads the end of the part compares the last chunk. That costs five requests for each
+text part with a `.crc`, once and in parallel. Parquet needs none, since a cut removes its footer. The input is frozen by then, so a mismatch fails
+the job also with `--expect-files`. `test_part_truncated_in_its_last_chunk_is_refused` in `test_s3_listing.py` shows it.
 
 **Test.** `RefusesAPartThatDoesNotMatchItsChecksumFile`, `IgnoresAChecksumFileOfAnotherFormat` and `OnlyStatedSizesOrAFilterOverrideAChecksumFile` in
 `delivery_check_test.cc`, and `test_truncated_part_beside_its_checksum_file_is_refused` in `test_s3_listing.py`.

@@ -4,8 +4,10 @@
 
 **How it showed.** `tx.csv` was renamed, and its `.tx.csv.crc` stayed beside an unrelated `tx.csv.gz`. The job failed with exit code 2.
 
-**Cause.** The check of a compressed part does not ask whether a renamed file matches the checksum file.
+**Cause.** The check of a compressed part did not ask whether a renamed file matches the checksum file.
 
-**Open.** The earlier bug was a wrong answer, so its fix stays. Untried: calling `RenamedParts::try_match_part` first.
+**Fix.** It asks before it refuses the file or defers the check. The renamed part may be compressed too.
 
-**Test.** `test_unrelated_compressed_file_beside_a_renamed_part_is_read`, an expected failure.
+**Cost.** Two short reads of each such checksum file, if a text file beside it has none.
+
+**Test.** `test_unrelated_compressed_file_beside_a_renamed_part_is_read` in `test_checksum_files.py`.

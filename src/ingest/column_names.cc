@@ -179,13 +179,22 @@ bool is_transfer_property_name(std::string_view name) {
 }
 
 bool are_opposite_endpoint_names(std::string_view name, std::string_view other_name) {
+  const auto are_opposite_words = [](std::string_view word, std::string_view other_word) {
+    const ColumnRole role = find_usual_role(word).value_or(kTimeColumn);
+    const ColumnRole other_role = find_usual_role(other_word).value_or(kTimeColumn);
+    return role != other_role && std::max(role, other_role) <= kTargetColumn;
+  };
+  // No separator follows the word in "srcaddr".
+  for (size_t size = 1; size < name.size() && other_name.ends_with(name.substr(name.size() - size)); ++size) {
+    if (are_opposite_words(name.substr(0, name.size() - size),
+                           other_name.substr(0, other_name.size() - size)))
+      return true;
+  }
   const std::vector<std::string> words = split_name_words(name);
   const std::vector<std::string> other_words = split_name_words(other_name);
   const auto [word, other_word] = std::ranges::mismatch(words, other_words);
   if (word == words.end() || other_word == other_words.end()) return false;
-  const ColumnRole role = find_usual_role(*word).value_or(kTimeColumn);
-  const ColumnRole other_role = find_usual_role(*other_word).value_or(kTimeColumn);
-  return role != other_role && std::max(role, other_role) <= kTargetColumn &&
+  return are_opposite_words(*word, *other_word) &&
          std::equal(word + 1, words.end(), other_word + 1, other_words.end());
 }
 

@@ -1,18 +1,17 @@
 #include "ingest/delivery_check.h"
 
-#include <arrow/buffer.h>
 #include <zstd.h>
 
-#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
-#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <filesystem>
 #include <ranges>
+#include <regex>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/s3_uri.h"
 #include "ingest/delivery_markers.h"
 #include "ingest/directory_check.h"
@@ -22,6 +21,7 @@
 #include "ingest/file_format.h"
 #include "ingest/glob_pattern.h"
 #include "ingest/input_stream.h"
+#include "ingest/part_checksums.h"
 #include "ingest/part_names.h"
 #include "ingest/partition_path.h"
 #include "ingest/row_reader.h"
@@ -88,6 +88,24 @@ bool has_numbered_suffix(std::string_view name) {
          std::ranges::none_of(name, [](char character) { return character >= 'a' && character <= 'z'; });
 }
 
+// The final name, if the suffix of `name` is a number that could be a serial number as well as random.
+std::optional<std::string> find_name_before_number(const std::string& name) {
+  std::string final_name = name;
+  if (name.starts_with('.') || !try_remove_random_suffix(final_name) || !has_numbered_suffix(name))
+    return std::nullopt;
+  return final_name;
+}
+
+// Whether the number at the end of `name` is padded with zeros, or has the form of a date or a time of day.
+bool ends_with_date_or_counter(const std::string& name) {
+  static const std::regex pattern(fmt::format(
+      R"([a-fA-F]*(00\d+|0\d{{3,4}}|{year}({month}({day})?|[0-3]\d\d)?|({day}{month}|{month}{day})({year}|[23]\d)|)"
+      R"([23]\d{month}({day}(\d\d?)?)?|[23]\d[0-3]\d\d|{month}{day}{hour}[0-5]\d|{hour}[0-5]\d00))",
+      fmt::arg("year", R"((19|20)\d\d)"), fmt::arg("month", "(0[1-9]|1[0-2])"),
+      fmt::arg("day", R"((0[1-9]|[12]\d|3[01]))"), fmt::arg("hour", R"(([01]\d|2[0-3]))")));
+  return std::regex_match(name.substr(name.rfind('.') + 1), pattern);
+}
+
 // The extensions, such as ".csv", of which several files have a hash suffix and none has its final name.
 std::set<std::string> list_hashed_extensions(const std::map<std::string, ListedFile>& files) {
   std::map<std::string, size_t> counts;
@@ -126,68 +144,6 @@ std::optional<bool> find_time_column(InputFileSystem& file_system, InputSpec spe
   return std::nullopt;
 }
 
-// Hadoop keeps the checksums of each part in .NAME.crc.
-std::optional<std::string> find_checksummed_name(const std::string& name) {
-  constexpr std::string_view kSuffix = ".crc";
-  if (!name.starts_with('.') || !name.ends_with(kSuffix) || name.size() <= kSuffix.size() + 1)
-    return std::nullopt;
-  return name.substr(1, name.size() - kSuffix.size() - 1);
-}
-
-// Identifies a part that was renamed or compressed. The CRC-32 values of an empty part are 0.
-struct PartSignature {
-  uint64_t checksum_file_size = 0;
-  uint32_t first_checksum = 0;
-  uint32_t last_checksum = 0;
-
-  auto operator<=>(const PartSignature&) const = default;
-};
-constexpr uint64_t kChecksumHeaderBytes = 8;
-constexpr uint64_t kChecksumChunkBytes = 512;
-constexpr uint64_t kComparedChunkBytesMax = 1 << 20;
-
-std::string read_chunk(InputFileSystem& file_system, const ListedFile& file, uint64_t offset) {
-  if (offset >= file.size()) return "";
-  return get_read_result(file_system.open_file(file)->ReadAt(offset, kChecksumChunkBytes), file.path())
-      ->ToString();
-}
-
-uint32_t compute_crc32(std::string_view bytes) {
-  boost::crc_32_type checksum;
-  checksum.process_bytes(bytes.data(), bytes.size());
-  return checksum.checksum();
-}
-
-// 0 if `bytes` ends before the field does.
-uint32_t decode_checksum_field(std::string_view bytes, size_t offset) {
-  if (offset + sizeof(uint32_t) > bytes.size()) return 0;
-  return boost::endian::load_big_u32(as_bytes(bytes).data() + offset);
-}
-
-// Absent if `file` is no checksum file of Hadoop.
-std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_system, const ListedFile& file) {
-  std::string bytes;
-  try {
-    bytes = read_chunk(file_system, file, 0);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kInvalidInput) throw;
-  }
-  if (!bytes.starts_with(std::string_view("crc\0", 4))) return std::nullopt;
-  if (file.size() <= kChecksumHeaderBytes) return PartSignature{file.size(), 0, 0};
-  return PartSignature{
-      file.size(), decode_checksum_field(bytes, kChecksumHeaderBytes),
-      decode_checksum_field(read_chunk(file_system, file, file.size() - sizeof(uint32_t)), 0)};
-}
-
-uint64_t compute_checksum_file_size(uint64_t part_bytes, uint64_t chunk_bytes) {
-  const uint64_t chunk_count = (part_bytes + chunk_bytes - 1) / chunk_bytes;
-  return kChecksumHeaderBytes + chunk_count * sizeof(uint32_t);
-}
-
-uint64_t compute_checksum_file_size(const ListedFile& file, uint64_t chunk_bytes = kChecksumChunkBytes) {
-  return compute_checksum_file_size(file.size(), chunk_bytes);
-}
-
 PartSignature compute_part_signature(InputFileSystem& file_system, const ListedFile& file) {
   const uint64_t last_offset =
       file.size() == 0 ? 0 : (file.size() - 1) / kChecksumChunkBytes * kChecksumChunkBytes;
@@ -223,16 +179,15 @@ class CompressedSignatureReader {
 
   // `has_expected_chunk_count` is by read_wrapped_chunk_count. The result is absent if a limit is reached, or
   // if `file` cannot be decompressed, which its reader reports.
-  std::optional<PartSignature> try_compute_signature(const ListedFile& file, const PartSignature& expected,
-                                                     bool has_expected_chunk_count,
-                                                     uint64_t chunk_bytes = kChecksumChunkBytes) {
-    const uint64_t expected_bytes = expected.checksum_file_size / sizeof(uint32_t) * chunk_bytes;
+  std::optional<PartSummary> try_summarize_part(const ListedFile& file, uint64_t checksum_file_size,
+                                                bool has_expected_chunk_count,
+                                                uint64_t chunk_bytes = kChecksumChunkBytes) {
+    const uint64_t expected_bytes = checksum_file_size / sizeof(uint32_t) * chunk_bytes;
     if (has_expected_chunk_count ? matching_size_bytes_ + expected_bytes > kMatchingSizeBytesMax
                                  : other_size_bytes_ >= kOtherSizeBytesMax)
       return std::nullopt;
     uint64_t& total_bytes = has_expected_chunk_count ? matching_size_bytes_ : other_size_bytes_;
-    PartSignature signature;
-    uint64_t part_bytes = 0;
+    PartSummary summary(chunk_bytes);
     try {
       InputStream stream(file_system_.open_file(file), file.path(), 0, file.size(),
                          &file_system_.get_reader_budget());
@@ -240,19 +195,14 @@ class CompressedSignatureReader {
         file_system_.report_access(file.path());
         block_.resize(0);
         has_more = stream.try_append(block_, kComparedChunkBytesMax / chunk_bytes * chunk_bytes);
-        const std::string_view bytes = as_text(block_);
-        if (bytes.empty()) break;
-        if (part_bytes == 0) signature.first_checksum = compute_crc32(bytes.substr(0, chunk_bytes));
-        signature.last_checksum = compute_crc32(bytes.substr((bytes.size() - 1) / chunk_bytes * chunk_bytes));
-        part_bytes += bytes.size();
-        total_bytes += bytes.size();
+        summary.append_content(as_text(block_));
+        total_bytes += block_.size();
       }
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
       return std::nullopt;
     }
-    signature.checksum_file_size = compute_checksum_file_size(part_bytes, chunk_bytes);
-    return signature;
+    return summary;
   }
 
  private:
@@ -267,139 +217,27 @@ class CompressedSignatureReader {
   uint64_t other_size_bytes_ = 0;
 };
 
-// Whether Hadoop's `checksum_file` was written for other content than that of `part`. False if it has another
-// format. On S3, where each read is a request, only the sizes are compared.
-bool has_checksum_mismatch(InputFileSystem& file_system, const ListedFile& part,
-                           const ListedFile& checksum_file) {
-  if (checksum_file.size() < kChecksumHeaderBytes) return false;
-  const auto checksums = file_system.open_file(checksum_file);
-  const auto read_field = [&](uint64_t offset) {
-    std::array<unsigned char, sizeof(uint32_t)> bytes{};
-    get_read_result(checksums->ReadAt(offset, bytes.size(), bytes.data()), checksum_file.path());
-    return boost::endian::load_big_u32(bytes.data());
-  };
-  constexpr uint32_t kMagicNumber = 0x63726300;  // "crc\0"
-  const uint64_t chunk_bytes = read_field(0) == kMagicNumber ? read_field(sizeof(uint32_t)) : 0;
-  if (chunk_bytes == 0) return false;
-  if (checksum_file.size() != compute_checksum_file_size(part, chunk_bytes)) return true;
-  if (part.size() == 0 || is_s3_uri(part.path()) || chunk_bytes > kComparedChunkBytesMax) return false;
-  // A truncation within the last chunk leaves the chunk count unchanged.
-  const uint64_t offset = (part.size() - 1) / chunk_bytes * chunk_bytes;
-  const auto chunk =
-      get_read_result(file_system.open_file(part)->ReadAt(offset, part.size() - offset), part.path());
-  boost::crc_32_type checksum;
-  checksum.process_bytes(chunk->data(), chunk->size());
-  return checksum.checksum() != read_field(checksum_file.size() - sizeof(uint32_t));
-}
+enum class ChecksumVerdict : uint8_t { kAccepted, kMismatch, kDeferred };
 
-// As has_checksum_mismatch, for a compressed `part` and the checksum file of `plain_path`.
-bool has_decompressed_mismatch(InputFileSystem& file_system, CompressedSignatureReader& reader,
-                               const ListedFile& part, const std::string& plain_path,
-                               const ListedFile& checksum_file) {
+// Compares a compressed `part` with the checksum file of `plain_path`.
+ChecksumVerdict compare_decompressed_part(InputFileSystem& file_system, CompressedSignatureReader& reader,
+                                          const ListedFile& part, const std::string& plain_path,
+                                          const ListedFile& checksum_file) {
   const bool has_expected_chunk_count =
       read_wrapped_chunk_count(file_system, part) == get_wrapped_chunk_count(checksum_file.size());
-  if (has_expected_chunk_count && is_s3_uri(part.path())) return false;
+  if (has_expected_chunk_count && is_s3_uri(part.path())) return ChecksumVerdict::kDeferred;
   // If either exists, `checksum_file` is not that of `part`.
-  for (const std::string& path :
-       {plain_path, fmt::format("{}/.{}.crc", get_parent_path(part.path()), get_file_name(part.path()))}) {
-    if (file_system.get_info(path).type != FileType::NotFound) return false;
+  for (const std::string& path : {plain_path, get_checksum_path(part.path())}) {
+    if (file_system.get_info(path).type != FileType::NotFound) return ChecksumVerdict::kAccepted;
   }
-  const std::optional<PartSignature> expected = try_read_part_signature(file_system, checksum_file);
-  if (!expected) return false;
-  const uint64_t chunk_bytes =
-      decode_checksum_field(read_chunk(file_system, checksum_file, 0), sizeof(uint32_t));
-  if (chunk_bytes == 0 || chunk_bytes > kComparedChunkBytesMax) return false;
-  const auto signature = reader.try_compute_signature(part, *expected, has_expected_chunk_count, chunk_bytes);
-  // A part that was written compressed may have got only its extension afterwards.
-  return signature && signature != expected && has_checksum_mismatch(file_system, part, checksum_file);
+  const std::optional<uint64_t> chunk_bytes = try_read_chunk_size(file_system, checksum_file);
+  if (!chunk_bytes) return ChecksumVerdict::kAccepted;
+  const auto summary =
+      reader.try_summarize_part(part, checksum_file.size(), has_expected_chunk_count, *chunk_bytes);
+  if (!summary) return ChecksumVerdict::kDeferred;
+  return summary->matches_compressed_part(file_system, part, checksum_file) ? ChecksumVerdict::kAccepted
+                                                                            : ChecksumVerdict::kMismatch;
 }
-
-// `path`, followed by the target of each symbolic link in the chain that starts there.
-std::vector<std::string> list_link_chain(const InputFileSystem& file_system, const std::string& path) {
-  constexpr size_t kLinkCountMax = 40;  // as in Linux
-  std::vector<std::string> paths{path};
-  while (!is_s3_uri(path) && paths.size() <= kLinkCountMax) {
-    file_system.report_access(paths.back());
-    std::error_code error;
-    const std::filesystem::path target = std::filesystem::read_symlink(paths.back(), error);
-    if (error) break;
-    paths.push_back(std::filesystem::path(paths.back()).parent_path() / target);
-  }
-  return paths;
-}
-
-// The selected files to which parts may have been renamed or moved. Each stands for at most one part.
-class RenamedParts {
- public:
-  RenamedParts(InputFileSystem& file_system, const std::map<std::string, ListedFile>& files)
-      : file_system_(file_system), files_(files) {
-    for (const auto& [path, file] : files) unread_files_.emplace(compute_checksum_file_size(file), &file);
-  }
-
-  bool try_match_part(const PartSignature& signature) {
-    while (!signatures_.extract(signature)) {
-      const auto entry = unread_files_.extract(signature.checksum_file_size);
-      if (!entry) return false;
-      if (!has_checksum_file(entry.mapped()->path()))
-        signatures_.insert(compute_part_signature(file_system_, *entry.mapped()));
-    }
-    return true;
-  }
-
-  // For a part that was also compressed. Its size is then unknown, so only its own directory counts.
-  bool try_match_compressed_part(const std::string& directory, const PartSignature& signature) {
-    const auto [checksums, is_new] = decompressed_checksums_.try_emplace(directory);
-    for (auto entry = files_.lower_bound(directory + '/');
-         is_new && entry != files_.end() && entry->first.starts_with(directory + '/'); ++entry) {
-      const auto& [path, file] = *entry;
-      if (get_parent_path(path) != directory || !is_compressed_text(get_file_format(path)) ||
-          file.size() == 0 || has_checksum_file(path) || has_checksum_file(path.substr(0, path.rfind('.'))))
-        continue;
-      Buffer chunk;
-      InputStream(file_system_.open_file(file), path, 0, file.size()).try_append(chunk, kChecksumChunkBytes);
-      const uint32_t checksum = compute_crc32(as_text(chunk));
-      checksums->second.insert(checksum);
-      compressed_files_[{directory, checksum}].emplace(read_wrapped_chunk_count(file_system_, file), &file);
-    }
-    return !checksums->second.extract(signature.first_checksum).empty() &&
-           may_have_complete_part(directory, signature);
-  }
-
- private:
-  // False only if all compressed files with the first chunk of `signature` are known to have other
-  // signatures.
-  bool may_have_complete_part(const std::string& directory, const PartSignature& signature) {
-    auto& candidates = compressed_files_[{directory, signature.first_checksum}];
-    while (!decompressed_signatures_.contains({directory, signature})) {
-      if (candidates.empty()) return false;
-      auto candidate = candidates.find(get_wrapped_chunk_count(signature.checksum_file_size));
-      const bool has_expected_chunk_count = candidate != candidates.end();
-      if (!has_expected_chunk_count) candidate = candidates.begin();
-      const auto candidate_signature =
-          signature_reader_.try_compute_signature(*candidate->second, signature, has_expected_chunk_count);
-      if (!candidate_signature) return true;
-      decompressed_signatures_.emplace(directory, *candidate_signature);
-      candidates.erase(candidate);
-    }
-    return true;
-  }
-
-  // Parts of one table may start alike, so a file with a checksum file of its own is no candidate.
-  bool has_checksum_file(const std::string& path) const {
-    const std::string checksum_path = fmt::format("{}/.{}.crc", get_parent_path(path), get_file_name(path));
-    return file_system_.get_info(checksum_path).type != FileType::NotFound;
-  }
-
-  InputFileSystem& file_system_;
-  const std::map<std::string, ListedFile>& files_;
-  std::map<std::string, std::multiset<uint32_t>> decompressed_checksums_;  // of first chunks, by directory
-  std::multimap<uint64_t, const ListedFile*> unread_files_;  // by the size of their checksum files
-  std::multiset<PartSignature> signatures_;
-  CompressedSignatureReader signature_reader_{file_system_};
-  // Those without a signature yet: by directory and first CRC-32, then by read_wrapped_chunk_count.
-  std::map<std::pair<std::string, uint32_t>, std::multimap<uint64_t, const ListedFile*>> compressed_files_;
-  std::set<std::pair<std::string, PartSignature>> decompressed_signatures_;  // with their directories
-};
 
 // Whether `files` has the part at `path` after gzip, gunzip or their like.
 bool has_recompressed_file(const std::map<std::string, ListedFile>& files, const std::string& path) {
@@ -443,6 +281,210 @@ std::vector<std::string> list_output_directories(const std::string& path) {
 }
 
 }  // namespace
+
+// The selected files to which parts may have been renamed or moved. Each stands for at most one part.
+class DeliveryCheck::RenamedParts {
+ public:
+  RenamedParts(const DeliveryCheck& delivery, Files& files)
+      : delivery_(delivery), file_system_(delivery.file_system_), files_(files) {}
+
+  bool try_match_part(const PartSignature& signature) {
+    while (!signatures_.extract(signature)) {
+      const auto entry = get_unread_files().extract(signature.checksum_file_size);
+      if (!entry) return false;
+      if (!delivery_.has_checksum_file(entry.mapped()->path()))
+        signatures_.insert(compute_part_signature(file_system_, *entry.mapped()));
+    }
+    matched_signatures_.insert(signature);
+    return true;
+  }
+
+  // For a part that was also compressed. Its size is then unknown, so only its own directory counts.
+  // With `is_moved`, `directory` is another one, where a read task would not find the checksum file.
+  bool try_match_compressed_part(const std::string& directory, const PartSignature& signature,
+                                 bool is_moved = false) {
+    CandidateGroup* group = find_group(directory, signature);
+    if (group == nullptr || group->unmatched_count == 0 ||
+        !may_have_complete_part(*group, signature, is_moved))
+      return false;
+    --group->unmatched_count;
+    matched_signatures_.insert(signature);
+    return true;
+  }
+
+  // Whether a selected text file of `directory` has no checksum file under its own name.
+  bool has_candidate(const std::string& directory) {
+    const auto [entry, is_new] = directories_.try_emplace(directory);
+    for (auto file = files_.lower_bound(directory + '/');
+         is_new && file != files_.end() && file->first.starts_with(directory + '/'); ++file) {
+      if (get_parent_path(file->first) == directory && is_candidate(file->second))
+        entry->second.ungrouped_files.push_back(&file->second);
+    }
+    return !entry->second.ungrouped_files.empty() || !entry->second.groups.empty();
+  }
+
+  bool has_first_chunk(const std::string& directory, const PartSignature& signature) {
+    return find_group(directory, signature) != nullptr;
+  }
+
+  // Those in which a candidate has the first chunk of `signature`. Reads the first chunk of every candidate.
+  std::vector<std::string> list_directories(const PartSignature& signature) {
+    if (!directories_by_checksum_) {
+      directories_by_checksum_.emplace();
+      for (const std::string& directory : std::views::keys(delivery_.markers_)) {
+        find_group(directory, signature);
+        for (const uint32_t checksum : std::views::keys(directories_.at(directory).groups))
+          (*directories_by_checksum_)[checksum].push_back(directory);
+      }
+    }
+    return (*directories_by_checksum_)[signature.first_checksum];
+  }
+
+  // A file of `directory` that has only the start of the part of `checksum_file`, or null. Call it after all
+  // matches.
+  const ListedFile* find_truncated_part(const std::string& directory, const ListedFile& checksum_file,
+                                        const PartSignature& signature) {
+    CandidateGroup* group = find_group(directory, signature);
+    if (group == nullptr) return nullptr;
+    for (const ListedFile* file : std::exchange(group->plain_files, {})) {
+      const PartSummary summary(file_system_, *file);
+      if (!matched_signatures_.contains(summary.compute_signature())) add_summary(*group, *file, summary);
+    }
+    std::erase_if(group->summaries,
+                  [&](const auto& entry) { return matched_signatures_.contains(entry.first); });
+    for (const auto& [file, summary] : std::views::values(group->summaries)) {
+      if (summary.is_prefix_of_part(file_system_, checksum_file) &&
+          !summary.is_continued_by(file_system_, checksum_file, read_next_files(*file)))
+        return file;
+    }
+    return nullptr;
+  }
+
+ private:
+  // The candidates of one directory that have the same first chunk.
+  struct CandidateGroup {
+    std::vector<const ListedFile*> plain_files;
+    std::multimap<uint64_t, ListedFile*> compressed_files;  // without a summary, by read_wrapped_chunk_count
+    size_t unmatched_count = 0;                             // of all its compressed files
+    bool has_deferred_check = false;
+    std::map<PartSignature, std::pair<const ListedFile*, PartSummary>> summaries;
+    std::set<PartSignature> complete_signatures;  // in place of their summaries
+  };
+  struct DirectoryCandidates {
+    std::vector<ListedFile*> ungrouped_files;
+    std::map<uint32_t, CandidateGroup> groups;  // by the CRC-32 of the first chunk
+  };
+
+  static void add_summary(CandidateGroup& group, const ListedFile& file, const PartSummary& summary) {
+    group.summaries.try_emplace(summary.compute_signature(), &file, summary);
+  }
+
+  std::multimap<uint64_t, const ListedFile*>& get_unread_files() {
+    if (!unread_files_) {
+      unread_files_.emplace();
+      for (const auto& [path, file] : files_) unread_files_->emplace(compute_checksum_file_size(file), &file);
+    }
+    return *unread_files_;
+  }
+
+  // Parts of one table may start alike, so a file with a checksum file of its own is no candidate. A
+  // truncated Parquet file lacks its footer.
+  bool is_candidate(const ListedFile& file) const {
+    const std::string& path = file.path();
+    const FileFormat format = get_file_format(path);
+    return file.size() > 0 && format != FileFormat::kParquet && !delivery_.has_checksum_file(path) &&
+           !(is_compressed_text(format) && delivery_.has_checksum_file(path.substr(0, path.rfind('.'))));
+  }
+
+  // After decompression. Empty if `file` is invalid, which its reader reports.
+  std::string read_first_chunk(const ListedFile& file) {
+    try {
+      if (!is_compressed_text(get_file_format(file.path()))) return read_chunk(file_system_, file, 0);
+      Buffer chunk;
+      InputStream(file_system_.open_file(file), file.path(), 0, file.size())
+          .try_append(chunk, kChecksumChunkBytes);
+      return std::string(as_text(chunk));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+      return "";
+    }
+  }
+
+  // The start of the files that follow `file`, in the order in which `split` names its output.
+  std::string read_next_files(const ListedFile& file) {
+    std::string bytes;
+    for (auto next = files_.upper_bound(file.path());
+         next != files_.end() && bytes.size() < kChecksumChunkBytes; ++next)
+      bytes += read_first_chunk(next->second);
+    return bytes;
+  }
+
+  CandidateGroup* find_group(const std::string& directory, const PartSignature& signature) {
+    if (!has_candidate(directory)) return nullptr;
+    auto& [ungrouped_files, groups] = directories_.at(directory);
+    for (ListedFile* file : std::exchange(ungrouped_files, {})) {
+      CandidateGroup& group = groups[compute_crc32(read_first_chunk(*file))];
+      if (is_compressed_text(get_file_format(file->path()))) {
+        group.compressed_files.emplace(read_wrapped_chunk_count(file_system_, *file), file);
+        ++group.unmatched_count;
+      } else {
+        group.plain_files.push_back(file);
+      }
+    }
+    const auto entry = groups.find(signature.first_checksum);
+    return entry == groups.end() ? nullptr : &entry->second;
+  }
+
+  // False only if all compressed files of `group` are known to have other signatures.
+  bool may_have_complete_part(CandidateGroup& group, const PartSignature& signature, bool is_moved) {
+    auto& candidates = group.compressed_files;
+    while (!group.complete_signatures.contains(signature) && group.summaries.erase(signature) == 0) {
+      if (candidates.empty()) return group.has_deferred_check;
+      const uint64_t chunk_count = get_wrapped_chunk_count(signature.checksum_file_size);
+      const bool has_expected_chunk_count = candidates.contains(chunk_count);
+      ListedFile& file =
+          *candidates
+               .extract(has_expected_chunk_count ? candidates.lower_bound(chunk_count) : candidates.begin())
+               .mapped();
+      // A new reader has no limit for its first file.
+      const auto summary = is_moved
+                               ? CompressedSignatureReader(file_system_).try_summarize_part(file, 0, false)
+                               : signature_reader_.try_summarize_part(file, signature.checksum_file_size,
+                                                                      has_expected_chunk_count);
+      if (!summary) {
+        defer_checks(group, file, signature);
+        return true;
+      }
+      add_summary(group, file, *summary);
+    }
+    group.complete_signatures.insert(signature);
+    return true;
+  }
+
+  // `file` is the likeliest part for `signature`, but any unmatched file of `group` may be a truncated one.
+  void defer_checks(CandidateGroup& group, ListedFile& file, const PartSignature& signature) {
+    const auto defer_check = [&](const ListedFile& candidate) {
+      files_.at(candidate.path())
+          .mutable_deferred_check()
+          ->set_source(DeferredChecksumCheck::ORPHANED_CHECKSUM_FILES);
+    };
+    defer_check(file);
+    file.mutable_deferred_check()->set_expected_last_checksum(signature.last_checksum);
+    if (std::exchange(group.has_deferred_check, true)) return;
+    for (const ListedFile* candidate : std::views::values(group.compressed_files)) defer_check(*candidate);
+    for (const auto& [candidate, summary] : std::views::values(group.summaries)) defer_check(*candidate);
+  }
+
+  const DeliveryCheck& delivery_;
+  InputFileSystem& file_system_;
+  Files& files_;
+  std::optional<std::multimap<uint64_t, const ListedFile*>> unread_files_;  // by checksum file size
+  std::multiset<PartSignature> signatures_;  // of the stored bytes of the other files, until they are matched
+  std::set<PartSignature> matched_signatures_;
+  std::map<std::string, DirectoryCandidates> directories_;
+  std::optional<std::map<uint32_t, std::vector<std::string>>> directories_by_checksum_;
+  CompressedSignatureReader signature_reader_{file_system_};
+};
 
 std::optional<std::string> find_final_name(const std::string& name) {
   const std::string lower_name = boost::to_lower_copy(name, std::locale::classic());
@@ -491,19 +533,30 @@ bool DeliveryCheck::is_marker(const std::string& directory, const std::string& n
          (final_name && (is_selected_name(final_name) || is_selected_name(name)));
 }
 
+bool DeliveryCheck::examine_name(const std::string& directory, const std::string& name) {
+  if (is_marker(directory, name)) return true;
+  if (numbered_paths_.size() < 2 && find_name_before_number(name))
+    numbered_paths_.insert(directory + '/' + name);
+  if (const auto part_name = find_checksummed_name(name); part_name && !is_hidden_name(*part_name))
+    unselected_checksum_directories_.insert(directory);
+  return false;
+}
+
 void DeliveryCheck::add_entries(const std::string& directory, std::span<const PathInfo> entries) {
   std::map<std::string, PathInfo>& markers = markers_[directory];
   for (const PathInfo& entry : entries) {
     const std::string name = get_file_name(entry.file.path());
-    if (!is_marker(directory, name)) continue;
+    if (!examine_name(directory, name)) continue;
     if (find_checksummed_name(name)) checksummed_directories_.insert(directory);
     markers.emplace(name, entry);
   }
   if (!checksummed_directories_.contains(directory)) return;
   for (const PathInfo& entry : entries) {
     const auto marker = markers.find(fmt::format(".{}.crc", get_file_name(entry.file.path())));
-    if (marker != markers.end() && marker->second.file.size() == compute_checksum_file_size(entry.file))
-      markers.erase(marker);
+    if (marker == markers.end() || marker->second.file.size() != compute_checksum_file_size(entry.file))
+      continue;
+    checksummed_path_hashes_.insert(compute_checksum(as_bytes(entry.file.path())));
+    markers.erase(marker);
   }
 }
 
@@ -513,26 +566,19 @@ const std::map<std::string, PathInfo>& DeliveryCheck::list_markers(const std::st
   try {
     if (is_s3_uri(directory)) {
       entries = file_system_.list_directory(directory, [&](const PathInfo& entry) {
-        return is_marker(directory, get_file_name(entry.file.path()));
+        return examine_name(directory, get_file_name(entry.file.path()));
       });
     } else {
       // The other entries are no input, and may be inaccessible or hung mounts.
-      file_system_.report_access(directory);
-      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-        const std::string name = entry.path().filename();
-        if (!is_marker(directory, name)) continue;
+      file_system_.visit_local_names(directory, [&](const std::string& name) {
+        if (!examine_name(directory, name)) return;
         try {
           entries.push_back(file_system_.get_info(directory + '/' + name));
         } catch (const Error& error) {
           if (error.get_code() != ErrorCode::kInvalidInput) throw;
         }
-      }
+      });
     }
-  } catch (const std::filesystem::filesystem_error& error) {
-    if (error.code() != std::errc::permission_denied &&
-        error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory)
-      throw Error(ErrorCode::kUnavailable, "{}: cannot list the directory: {}", directory,
-                  error.code().message());
   } catch (const Error& error) {
     // Access may be limited to the input's own files.
     if (error.get_code() != ErrorCode::kInvalidInput) throw;
@@ -610,13 +656,21 @@ void DeliveryCheck::check_files(Files& files) {
   const std::set<std::string> hashed_extensions = list_hashed_extensions(files);
   for (const auto& [directory, markers] : markers_)
     check_files_in_transit(directory, hashed_extensions, files);
+  check_single_numbered_file(files);
   for (const auto& [directory, markers] : markers_) {
     check_commit_markers(directory, files);
     check_parquet_summary(directory, files);
   }
   check_part_counts(files);
-  check_checksum_files(files);
-  check_part_checksums(files);
+  if (!spec_.manifest().empty() && std::ranges::all_of(spec_.manifest(), &ManifestEntry::has_size)) return;
+  add_unselected_checksum_files(files);
+  RenamedParts renamed_parts(*this, files);
+  check_checksum_files(files, renamed_parts);
+  check_part_checksums(files, renamed_parts);
+  check_renamed_parts(files, renamed_parts);
+  for (auto& [path, file] : files) {
+    if (file.has_deferred_check() && is_certainly_excluded(files, path)) file.clear_deferred_check();
+  }
 }
 
 bool DeliveryCheck::has_success_marker(const std::string& path) {
@@ -650,17 +704,37 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
       files.erase(path);
       continue;
     }
-    // A job that states its files waits. Neither a count nor a size tells an outdated file from its
-    // replacement.
-    const bool is_waiting = !spec_.manifest().empty() || spec_.expect_files() > 0;
-    throw Error(
-        is_waiting ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
-        "{}: the name shows that {} is still being written, or that its transfer has failed; let it finish, "
-        "rename the file if it is complete, or remove it if it is a leftover{}",
-        path, *final_name,
-        may_be_hash ? "; if the suffix is a hash, pass the file's own path, or state it with --manifest"
-                    : "");
+    throw_file_in_transit(path, *final_name, may_be_hash ? "hash" : "");
   }
+}
+
+// Serial numbers come in series, so a single one among files with final names may be a random suffix.
+void DeliveryCheck::check_single_numbered_file(const Files& files) const {
+  if (numbered_paths_.size() != 1 || !spec_.manifest().empty()) return;
+  const std::string& path = *numbered_paths_.begin();
+  const std::filesystem::path final_path = path.substr(0, path.rfind('.'));
+  const std::string extension = final_path.extension();
+  if (literal_paths_.contains(path) || extension.empty() || ends_with_date_or_counter(path) ||
+      (!files.contains(path) && !is_selected(final_path)) || is_certainly_excluded(files, path) ||
+      std::ranges::none_of(std::views::keys(files),
+                           [&](const std::string& other) { return other.ends_with(extension); }))
+    return;
+  throw_file_in_transit(path, final_path.filename(), "serial number");
+}
+
+void DeliveryCheck::throw_file_in_transit(const std::string& path, const std::string& final_name,
+                                          std::string_view suffix_kind) const {
+  // A job that states its files waits. Neither a count nor a size tells an outdated file from its
+  // replacement.
+  throw Error(
+      has_stated_files() ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
+      "{}: the name shows that {} is still being written, or that its transfer has failed; let it finish, "
+      "rename the file if it is complete, or remove it if it is a leftover{}",
+      path, final_name,
+      suffix_kind.empty()
+          ? ""
+          : fmt::format("; if the suffix is a {}, pass the file's own path, or state it with --manifest",
+                        suffix_kind));
 }
 
 // Each _committed_ID of Databricks lists the files that a job added and removed. The removed ones stay until
@@ -709,8 +783,24 @@ void DeliveryCheck::check_parquet_summary(const std::string& directory, const Fi
   if (summary->missing_path) check_not_missing(files, *summary->missing_path, prefix + "_metadata lists it");
 }
 
-void DeliveryCheck::check_checksum_files(const Files& files) {
-  std::optional<RenamedParts> renamed_parts;
+// The patterns need not select the name that a part had before it was renamed or compressed.
+void DeliveryCheck::add_unselected_checksum_files(Files& files) {
+  for (const std::string& directory : unselected_checksum_directories_) {
+    RenamedParts renamed_parts(*this, files);
+    if (!renamed_parts.has_candidate(directory)) continue;
+    visit_orphaned_checksum_files(file_system_, directory, [&](const ListedFile& file) {
+      const std::string name = get_file_name(file.path());
+      if (markers_[directory].contains(name)) return;
+      if (!has_recompressed_file(files, directory + '/' + *find_checksummed_name(name))) {
+        const std::optional<PartSignature> signature = try_read_part_signature(file_system_, file);
+        if (!signature || !renamed_parts.has_first_chunk(directory, *signature)) return;
+      }
+      markers_[directory].emplace(name, PathInfo{FileType::File, file});
+    });
+  }
+}
+
+void DeliveryCheck::check_checksum_files(const Files& files, RenamedParts& renamed_parts) {
   for (const auto& [directory, markers] : markers_) {
     for (const auto& [name, entry] : markers) {
       const std::optional<std::string> part_name = find_checksummed_name(name);
@@ -726,9 +816,8 @@ void DeliveryCheck::check_checksum_files(const Files& files) {
       // The part of a finished writer had no bytes.
       if (signature && signature->checksum_file_size == kChecksumHeaderBytes && markers.contains("_SUCCESS"))
         continue;
-      if (!renamed_parts) renamed_parts.emplace(file_system_, files);
-      if (signature && (renamed_parts->try_match_part(*signature) ||
-                        renamed_parts->try_match_compressed_part(directory, *signature)))
+      if (signature && (renamed_parts.try_match_part(*signature) ||
+                        renamed_parts.try_match_compressed_part(directory, *signature)))
         continue;
       throw Error(
           ErrorCode::kInvalidInput,
@@ -749,48 +838,111 @@ std::optional<ListedFile> DeliveryCheck::find_checksum_file(const std::string& p
   return entry.type == FileType::File ? std::optional(entry.file) : std::nullopt;
 }
 
+bool DeliveryCheck::has_checksum_file(const std::string& part_path) const {
+  const auto markers = markers_.find(get_parent_path(part_path));
+  return checksummed_path_hashes_.contains(compute_checksum(as_bytes(part_path))) ||
+         (markers != markers_.end() && markers->second.contains(get_file_name(get_checksum_path(part_path))));
+}
+
+void DeliveryCheck::throw_checksum_mismatch(const ListedFile& part, const ListedFile& checksum_file) const {
+  throw Error(has_stated_files() ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput, "{}",
+              format_checksum_mismatch(part, checksum_file.path()));
+}
+
 // A copy takes .NAME.crc and _SUCCESS before the parts, so an interrupted one leaves a short part beside
 // both.
-void DeliveryCheck::check_part_checksums(const Files& files) {
-  const bool has_manifest = !spec_.manifest().empty();
-  if (has_manifest && std::ranges::all_of(spec_.manifest(), &ManifestEntry::has_size)) return;
+void DeliveryCheck::check_part_checksums(Files& files, RenamedParts& renamed_parts) {
   CompressedSignatureReader signature_reader(file_system_);
-  for (const auto& [path, file] : files) {
+  for (auto& [path, file] : files) {
     std::optional<ListedFile> checksum_file;
+    const auto defer_check = [&](DeferredChecksumCheck::Source source) {
+      file.mutable_deferred_check()->set_source(source);
+    };
+    const auto has_decompressed_mismatch = [&](const std::string& plain_path) {
+      checksum_file = find_checksum_file(plain_path);
+      if (!checksum_file) return false;
+      const ChecksumVerdict verdict =
+          compare_decompressed_part(file_system_, signature_reader, file, plain_path, *checksum_file);
+      if (verdict == ChecksumVerdict::kAccepted) return false;
+      // `file` may be unrelated to a part that was renamed. A deferred verdict is that of an intact part too,
+      // so it does not justify a search in other directories.
+      const std::string directory = get_parent_path(plain_path);
+      const auto signature = verdict == ChecksumVerdict::kMismatch || renamed_parts.has_candidate(directory)
+                                 ? try_read_part_signature(file_system_, *checksum_file)
+                                 : std::nullopt;
+      if (signature && renamed_parts.try_match_part(*signature)) return false;
+      if (signature && renamed_parts.try_match_compressed_part(directory, *signature)) {
+        // That match may rest on the first chunk alone.
+        defer_check(DeferredChecksumCheck::ORPHANED_CHECKSUM_FILES);
+        return false;
+      }
+      defer_check(DeferredChecksumCheck::PLAIN_NAME_CHECKSUM_FILE);
+      return verdict == ChecksumVerdict::kMismatch;
+    };
     const auto has_mismatch = [&](const std::string& part_path) {
       try {
         if (part_path != path || checksummed_directories_.contains(get_parent_path(path))) {
           checksum_file = find_checksum_file(part_path);
-          if (checksum_file) {
-            return (!is_s3_uri(path) || checksum_file->size() != compute_checksum_file_size(file)) &&
-                   has_checksum_mismatch(file_system_, file, *checksum_file);
+          if (checksum_file &&
+              (!is_s3_uri(path) || checksum_file->size() != compute_checksum_file_size(file)))
+            return has_checksum_mismatch(file_system_, file, *checksum_file);
+          // On S3 each read is a request. A truncated Parquet file lacks its footer.
+          if (is_s3_uri(path) && has_checksum_file(path)) {
+            if (get_file_format(path) != FileFormat::kParquet)
+              defer_check(DeferredChecksumCheck::OWN_CHECKSUM_FILE);
+            return false;
           }
         }
-        if (!is_compressed_text(get_file_format(path)) || get_file_format(part_path) != get_file_format(path))
-          return false;
-        const std::string plain_path = part_path.substr(0, part_path.rfind('.'));
-        checksum_file = find_checksum_file(plain_path);
-        return checksum_file &&
-               has_decompressed_mismatch(file_system_, signature_reader, file, plain_path, *checksum_file);
+        return is_compressed_text(get_file_format(path)) &&
+               get_file_format(part_path) == get_file_format(path) &&
+               has_decompressed_mismatch(part_path.substr(0, part_path.rfind('.')));
       } catch (const Error& error) {
         // Access may be limited to the parts, and the reader reports an unreadable one.
         if (error.get_code() != ErrorCode::kInvalidInput) throw;
         return false;
       }
     };
-    if (std::ranges::none_of(list_link_chain(file_system_, path), has_mismatch) || !checksum_file ||
-        is_certainly_excluded(files, path))
-      continue;
-    const std::string& checksum_path = checksum_file->path();
-    const std::string name = get_parent_path(checksum_path) == get_parent_path(path)
-                                 ? get_file_name(checksum_path)
-                                 : checksum_path;
-    throw Error(
-        has_manifest || spec_.expect_files() > 0 ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
-        "{}: the file of {} bytes does not match its checksum file {}, so it is truncated or was "
-        "edited; complete the delivery, remove the checksum file if the part was edited on purpose, or "
-        "state the files and their sizes with --manifest",
-        path, file.size(), name);
+    if (std::ranges::any_of(list_link_chain(file_system_, path), has_mismatch) && checksum_file &&
+        !is_certainly_excluded(files, path))
+      throw_checksum_mismatch(file, *checksum_file);
+  }
+}
+
+// A part that the job does not require may be absent, but no selected file may be only its start.
+void DeliveryCheck::check_renamed_parts(const Files& files, RenamedParts& renamed_parts) {
+  // With each directory that may have the part.
+  std::vector<std::tuple<std::string, const ListedFile*, PartSignature>> unmatched_files;
+  for (const auto& [directory, markers] : markers_) {
+    for (const auto& [name, entry] : markers) {
+      const std::optional<std::string> part_name = find_checksummed_name(name);
+      if (!part_name || entry.type != FileType::File) continue;
+      const std::string path = directory + '/' + *part_name;
+      if (files.contains(path)) continue;
+      const bool is_recompressed = has_recompressed_file(files, path);
+      // The first kind has checksums of bytes that no longer exist, and the second is already matched.
+      if (is_recompressed ? is_compressed_text(get_file_format(path)) : is_missing(files, path)) continue;
+      const bool may_be_moved =
+          !is_recompressed && is_selected(path) && !is_in_excluded_partition(files, path);
+      if (!may_be_moved && !renamed_parts.has_candidate(directory)) continue;
+      const std::optional<PartSignature> signature = try_read_part_signature(file_system_, entry.file);
+      if (!signature || (!may_be_moved && !renamed_parts.has_first_chunk(directory, *signature)) ||
+          renamed_parts.try_match_part(*signature) ||
+          renamed_parts.try_match_compressed_part(directory, *signature))
+        continue;
+      const std::vector<std::string> directories =
+          may_be_moved ? renamed_parts.list_directories(*signature) : std::vector{directory};
+      if (std::ranges::any_of(directories, [&](const std::string& other) {
+            return renamed_parts.try_match_compressed_part(other, *signature, /*is_moved=*/true);
+          }))
+        continue;
+      for (const std::string& other : directories)
+        unmatched_files.emplace_back(other, &entry.file, *signature);
+    }
+  }
+  for (const auto& [directory, checksum_file, signature] : unmatched_files) {
+    const ListedFile* part = renamed_parts.find_truncated_part(directory, *checksum_file, signature);
+    if (part != nullptr && !is_certainly_excluded(files, part->path()))
+      throw_checksum_mismatch(*part, *checksum_file);
   }
 }
 

@@ -83,6 +83,55 @@ std::string get_extension_pattern(const std::string& name) {
   return pattern;
 }
 
+constexpr std::string_view kExtensions[] = {"", ".csv", ".tsv", ".psv", ".txt", ".tab", ".dat"};
+
+bool contains_text(std::span<const std::string_view> texts, std::string_view text) {
+  return std::ranges::any_of(texts, std::bind_front(is_equal_ignoring_case, text));
+}
+
+bool is_signal(std::string_view text) {
+  constexpr std::string_view kWords[] = {"done",      "ok",       "ready", "success", "complete",
+                                         "completed", "finished", "flag",  "trg",     "trigger",
+                                         "ctl",       "end",      "lock",  "$folder$"};
+  return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
+}
+
+bool has_format_extension(const std::filesystem::path& name) {
+  return name.has_extension() && (contains_text(kExtensions, name.extension().native()) ||
+                                  get_file_format(name.native()) != FileFormat::kText);
+}
+
+// Equal for the files of a series whose extensions are labels, as in "tx.csv.aa" and "tx.csv.ab". That is the
+// extension before the label, or else the stem with the label's form. Absent if the extension is a number, or
+// that of a format, a marker, a log or a file of rejected rows.
+std::optional<std::string> find_series_key(const std::string& path) {
+  constexpr std::string_view kWords[] = {
+      "log",     "err",      "error", "errors", "stderr", "stdout",    "bad",    "rej",      "reject",
+      "rejects", "rejected", "dsc",   "ack",    "sent",   "processed", "loaded", "uploaded", "rdy",
+      "fin",     "eof",      "eot",   "flg",    "lck",    "sem",       "marker", "touch"};
+  const std::filesystem::path name = get_file_name(path);
+  std::string label = name.extension();
+  const std::string word = remove_trailing_number(label).native();
+  if (word.empty() || has_format_extension(name) || is_signal(word) || contains_text(kWords, word.substr(1)))
+    return std::nullopt;
+  if (has_format_extension(name.stem())) return name.stem().extension();
+  std::string stem = name.stem();
+  std::erase_if(stem, is_digit);
+  for (char& character : label) character = is_digit(character) ? '0' : 'a';
+  return stem + '/' + label;
+}
+
+// Whether the file at `path` has a name such as "tx.csv.ab", and no "tx.csv" for which it could be a marker.
+bool is_label_without_data_file(const std::map<std::string, ListedFile>& files, const std::string& path) {
+  const std::string stem_path = path.substr(0, path.rfind('.'));
+  if (!has_format_extension(stem_path)) return false;
+  for (auto entry = files.lower_bound(stem_path); entry != files.end() && entry->first.starts_with(stem_path);
+       ++entry) {
+    if (entry->second.size() > 0) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::set<std::string> list_data_extensions(const std::map<std::string, ListedFile>& files) {
@@ -98,16 +147,6 @@ std::set<std::string> list_data_extensions(const std::map<std::string, ListedFil
 }
 
 bool is_data_file_name(const std::filesystem::path& name, const std::set<std::string>& data_extensions) {
-  constexpr std::string_view kExtensions[] = {"", ".csv", ".tsv", ".psv", ".txt", ".tab", ".dat"};
-  constexpr std::string_view kWords[] = {"done",      "ok",       "ready", "success", "complete",
-                                         "completed", "finished", "flag",  "trg",     "trigger",
-                                         "ctl",       "end",      "lock",  "$folder$"};
-  const auto contains_text = [](const auto& texts, std::string_view text) {
-    return std::ranges::any_of(texts, std::bind_front(is_equal_ignoring_case, text));
-  };
-  const auto is_signal = [&](std::string_view text) {
-    return contains_text(kWords, text.substr(text.find_last_of("._-") + 1));
-  };
   const std::optional<PartName> part = try_parse_extensionless_part(name.native());
   const std::string extension = part ? "" : name.extension();
   if (is_signal(name.native()) || (extension == ".txt" && is_signal(name.stem().native()))) return false;
@@ -146,10 +185,26 @@ void mark_empty_files(InputFileSystem& file_system, const InputSpec& spec, Deliv
   unfiltered_spec.clear_since();
   unfiltered_spec.clear_until();
   const std::set<std::string> data_extensions = list_data_extensions(files);
+  std::map<std::string, bool> has_series_content;  // by the series keys of the empty files
+  for (const auto& [path, file] : files) {
+    if (const auto key = file.size() == 0 ? find_series_key(path) : std::nullopt)
+      has_series_content[*key] = false;
+  }
+  for (const auto& [path, file] : files) {
+    const auto key = file.size() == 0 || has_series_content.empty() ? std::nullopt : find_series_key(path);
+    if (key && has_series_content.contains(*key)) has_series_content[*key] = true;
+  }
+  const auto is_in_series = [&](const std::string& path) {
+    const std::optional<std::string> key = find_series_key(path);
+    // The other files of the series may be on other nodes.
+    return key &&
+           (has_series_content[*key] || (spec.node_local() && is_label_without_data_file(files, path)));
+  };
   for (auto& [path, file] : files) {
     if (repeated_sizes.contains(file.size()))
       file.set_has_no_rows(has_no_rows(file_system, unfiltered_spec, file));
-    if (!has_no_content(file_system, file) || !is_data_file_name(get_file_name(path), data_extensions))
+    if (!has_no_content(file_system, file) ||
+        (!is_data_file_name(get_file_name(path), data_extensions) && !is_in_series(path)))
       continue;
     file.set_is_unconfirmed_empty(!delivery.is_certainly_excluded(files, path) &&
                                   !delivery.has_success_marker(path));

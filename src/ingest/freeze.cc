@@ -52,6 +52,7 @@ FrozenInput merge_copies(const InputSpec& spec, const Listings& listings) {
       frozen->set_content_hash(file.content_hash());
       frozen->set_has_no_rows(frozen->has_no_rows() || file.has_no_rows());
       if (file.is_unconfirmed_empty() && spec.manifest().empty()) frozen->set_is_unconfirmed_empty(true);
+      if (file.has_deferred_check()) *frozen->mutable_deferred_check() = file.deferred_check();
       add_file_copy(*frozen, spec.node_local() ? node : "", file);
     }
     if (!spec.node_local()) {

@@ -161,6 +161,19 @@ std::vector<PathInfo> InputFileSystem::list_directory(const std::string& path,
   return entries;
 }
 
+void InputFileSystem::visit_local_names(const std::string& directory,
+                                        const std::function<void(const std::string&)>& visit) const {
+  report_access(directory);
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) visit(entry.path().filename());
+  } catch (const std::filesystem::filesystem_error& error) {
+    if (error.code() != std::errc::permission_denied &&
+        error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory)
+      throw Error(ErrorCode::kUnavailable, "{}: cannot list the directory: {}", directory,
+                  error.code().message());
+  }
+}
+
 std::shared_ptr<arrow::io::RandomAccessFile> InputFileSystem::open_file(const ListedFile& file) {
   const std::string& path = file.path();
   report_access(path);

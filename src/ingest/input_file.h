@@ -70,6 +70,9 @@ class InputFileSystem {
   // name, as in the directory "a/" of the key "a//b". Only the entries that satisfy `should_keep` are held in
   // memory; if it keeps a file, it must keep a directory of the same path.
   std::vector<PathInfo> list_directory(const std::string& path, const EntryPredicate& should_keep);
+  // Accesses none of the entries. Visits nothing if `directory` is absent or may not be listed.
+  void visit_local_names(const std::string& directory,
+                         const std::function<void(const std::string&)>& visit) const;
   // Throws kInvalidInput for a protected path, as does find_version.
   std::shared_ptr<arrow::io::RandomAccessFile> open_file(const ListedFile& file);
   // The current size, modification time and change token; absent unless `path` is a regular file. Opens the

@@ -96,6 +96,7 @@ InputListing list_versions(InputFileSystem& file_system, const ListInputRequest&
         throw Error(ErrorCode::kUnavailable, "{}: the file was removed while the input was listed", path);
       version->set_is_unconfirmed_empty(file.is_unconfirmed_empty() && version->size() == file.size());
       version->set_has_no_rows(file.has_no_rows() && version->size() == file.size());
+      if (file.has_deferred_check()) *version->mutable_deferred_check() = file.deferred_check();
       file = *std::move(version);
       std::error_code error;
       const auto canonical_path = std::filesystem::canonical(path, error);

@@ -135,10 +135,7 @@ void check_no_partition_endpoint(const InputSpec& spec, const std::string& path,
         find_usual_role(name) == role)
       continue;
     if (const auto key = find_endpoint_key(path, role, name, names[*columns[1 - role]])) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "the {0} could be the column {1} or the directory key {2}; pass --{0}-column if it is the "
-                  "column, and otherwise write the table without partitioning it by an account",
-                  kColumnRoleNames[role], quote_excerpt(name), quote_excerpt(*key));
+      throw Error(ErrorCode::kInvalidInput, "{}", format_endpoint_ambiguity(role, quote_excerpt(name), *key));
     }
   }
 }

@@ -1,8 +1,12 @@
 #include "ingest/partition_endpoint.h"
 
 #include <algorithm>
+#include <cctype>
 #include <filesystem>
+#include <ranges>
+#include <set>
 
+#include "base/error.h"
 #include "ingest/column_names.h"
 #include "ingest/partition_path.h"
 #include "ingest/time_filter.h"
@@ -59,17 +63,21 @@ bool is_account_name(std::string_view name) {
          is_competing_account_name("", name);
 }
 
+bool is_account_or_holder_name(std::string_view name) {
+  constexpr std::string_view kHolderWords[] = {"drawer", "drawee", "sndr", "rcvr"};
+  const std::string_view last_word = name.substr(name.find_last_of("_- ") + 1);
+  return is_account_name(name) || is_party_name(last_word) ||
+         std::ranges::count(kHolderWords, normalize_column_name(last_word)) > 0;
+}
+
 // A property of a transfer or of its account, whose codes often have digits. A longer key, such as
 // "target_entity", could be the endpoint, unless `column_name` is that of an account.
 bool is_attribute_key(std::string_view key, std::string_view column_name) {
   constexpr std::string_view kWords[] = {"branch",  "bank",     "system",  "tenant", "entity",
                                          "country", "currency", "site",    "office", "feed",
                                          "channel", "type",     "product", "scheme"};
-  constexpr std::string_view kHolderWords[] = {"drawer", "drawee", "sndr", "rcvr"};
   const std::string word = normalize_column_name(key);
-  const std::string_view last_word = column_name.substr(column_name.find_last_of("_- ") + 1);
-  const bool is_account = is_account_name(column_name) || is_party_name(last_word) ||
-                          std::ranges::count(kHolderWords, normalize_column_name(last_word)) > 0;
+  const bool is_account = is_account_or_holder_name(column_name);
   return std::ranges::any_of(kWords, [&](std::string_view entry) {
     return word == entry || (word.ends_with(entry) && is_account) || word == std::string(entry) + "id" ||
            word == std::string(entry) + "code";
@@ -105,6 +113,87 @@ bool could_hold_endpoint(const PartitionValue& directory, ColumnRole role, std::
          find_usual_role(get_first_word(directory.key)) != find_usual_role(other_name);
 }
 
+// Whether `name` is that of the counterpart of `other_name`, as "node2" is of "node1", "dstaddr" of
+// "srcaddr", and "parent_txn" of "txn".
+bool is_counterpart_name(std::string_view name, std::string_view other_name) {
+  if (is_account_or_holder_name(name) || are_opposite_endpoint_names(name, other_name)) return true;
+  const std::string word = normalize_column_name(name);
+  const std::string other_word = normalize_column_name(other_name);
+  for (const std::string_view relation : {"other", "parent"}) {
+    if (word.starts_with(relation) || other_word.starts_with(relation)) return true;
+  }
+  return word.substr(0, word.size() - 1) == other_word.substr(0, other_word.size() - 1);
+}
+
+// A bit for each of digits, letters and punctuation that `value` has.
+unsigned get_character_classes(std::string_view value) {
+  unsigned classes = 0;
+  for (const char character : value)
+    classes |= is_digit(character) ? 1 : std::ispunct(static_cast<unsigned char>(character)) != 0 ? 4 : 2;
+  return classes;
+}
+
+using ValueSet = std::set<std::string>;
+
+// The distinct endpoints of the first rows, by role. Empty if each row has `key_value` as an endpoint, so
+// that its directory only repeats what the file has.
+std::array<ValueSet, 2> sample_endpoints(const RowBatch& batch, const std::string& key_value) {
+  constexpr size_t kRowCountMax = 4096;
+  std::array<ValueSet, 2> samples;
+  bool is_key_in_all_rows = true;
+  for (uint32_t index = 0; index < std::min(batch.size, kRowCountMax); ++index) {
+    if (std::ranges::binary_search(batch.ignored_rows, index)) continue;
+    bool is_key_in_row = false;
+    for (const ColumnRole role : {kSourceColumn, kTargetColumn}) {
+      const ColumnValues& values = batch.columns[role];
+      std::string value = values.integers.empty() ? std::string(trim_spaces(values.texts[index]))
+                                                  : std::to_string(values.integers[index]);
+      is_key_in_row |= value == key_value;
+      samples[role].insert(std::move(value));
+    }
+    is_key_in_all_rows &= is_key_in_row;
+  }
+  return is_key_in_all_rows ? std::array<ValueSet, 2>() : samples;
+}
+
+// As in "from=1000/to=2000".
+bool is_range_key(std::span<const PartitionValue> directories, std::string_view key) {
+  return (key == "from" || key == "to") &&
+         std::ranges::count(directories, key == "to" ? "from" : "to", &PartitionValue::key) > 0;
+}
+
+// Whether `key_value` resembles the `accounts` of one endpoint at least as much as `column_values` do.
+bool is_competing_value(const std::string& key_value, const ValueSet& column_values,
+                        const ValueSet& accounts) {
+  // Most accounts have fewer counterparties, and one file of the table suffices for a refusal.
+  constexpr size_t kDistinctCountMin = 16;
+  std::set<std::pair<unsigned, size_t>> account_forms;
+  for (const std::string& account : accounts)
+    account_forms.emplace(get_character_classes(account), account.size());
+  // 1 for the character classes of an account, 2 if the sizes also differ by less than a factor of two, and 3
+  // if they are equal.
+  const auto compute_similarity = [&](const std::string& value) {
+    int similarity = 0;
+    for (const auto& [classes, size] : account_forms) {
+      if (classes != get_character_classes(value)) continue;
+      if (size == value.size()) return 3;
+      similarity = std::max(similarity, size < 2 * value.size() && value.size() < 2 * size ? 2 : 1);
+    }
+    return similarity;
+  };
+  const int key_similarity = compute_similarity(key_value);
+  if (key_similarity == 0) return false;
+  const int column_similarity = std::ranges::max(column_values | std::views::transform(compute_similarity));
+  // The first rows of a sorted column have only its shortest IDs, so equal sizes are not required here.
+  if (column_similarity >= std::min(key_similarity, 2) &&
+      std::min(accounts.size(), column_values.size()) >= kDistinctCountMin)
+    return false;
+  if (key_similarity != column_similarity) return key_similarity > column_similarity;
+  const size_t shared_count = std::ranges::count_if(
+      column_values, [&](const std::string& value) { return accounts.contains(value); });
+  return 3 * shared_count < std::max(accounts.size(), column_values.size());
+}
+
 }  // namespace
 
 bool starts_with_party_name(std::string_view name) {
@@ -125,6 +214,37 @@ std::optional<std::string> find_endpoint_key(std::string_view path, ColumnRole r
       return directory.key;
   }
   return std::nullopt;
+}
+
+std::string format_endpoint_ambiguity(ColumnRole role, std::string_view column, std::string_view key) {
+  return fmt::format(
+      "the {0} could be the column {1} or the directory key {2}; pass --{0}-column if it is the "
+      "column, and otherwise write the table without partitioning it by an account",
+      kColumnRoleNames[role], column, quote_excerpt(key));
+}
+
+void check_endpoint_values(const InputSpec& spec, const ColumnChoice& choice, const RowBatch& batch) {
+  const std::array<std::string_view, 2> names{choice.source_name(), choice.target_name()};
+  for (const ColumnRole role : {kTargetColumn, kSourceColumn}) {
+    if (!(role == kSourceColumn ? spec.source_column() : spec.target_column()).empty() ||
+        find_usual_role(names[role]) == role)
+      continue;
+    const std::vector<PartitionValue> directories = list_table_directories(choice.path());
+    for (const PartitionValue& directory : directories) {
+      const bool is_candidate = could_hold_endpoint(directory, role, names[role], names[1 - role]) ||
+                                (choice.has_names() && !is_counterpart_name(names[role], names[1 - role]));
+      if (!is_candidate || is_grouping_directory(directory) || is_range_key(directories, directory.key))
+        continue;
+      const std::array<ValueSet, 2> samples = sample_endpoints(batch, directory.value);
+      const bool is_named_endpoint = are_opposite_endpoint_names(directory.key, names[1 - role]) &&
+                                     !is_counterpart_name(names[role], names[1 - role]);
+      if (!is_named_endpoint && !is_competing_value(directory.value, samples[role], samples[1 - role]))
+        continue;
+      const std::string column = choice.has_names() ? quote_excerpt(names[role]) : std::to_string(role + 1);
+      throw Error(ErrorCode::kInvalidInput, "{}: {}", choice.path(),
+                  format_endpoint_ambiguity(role, column, directory.key));
+    }
+  }
 }
 
 }  // namespace roundtrip

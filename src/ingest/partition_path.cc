@@ -24,6 +24,10 @@ constexpr uint32_t kDaySeconds = 24 * kHourSeconds;
 constexpr uint32_t kWeekSeconds = 7 * kDaySeconds;
 // A multiple of this period stands for as many calendar months.
 constexpr uint32_t kMonthSeconds = 31 * kDaySeconds;
+// Added to a period of months that is named by its last day.
+constexpr uint32_t kLastDayFlag = 1;
+// These periods divide a month, whose last one ends with it.
+constexpr uint32_t kMonthPartSeconds[] = {15 * kDaySeconds, 10 * kDaySeconds};
 
 // One directory, or several that state the parts of one time.
 struct DirectoryTime {
@@ -47,13 +51,62 @@ uint32_t get_seconds_of_day(int64_t epoch_seconds) {
 }
 
 void set_period(TimeInterval& interval, uint32_t period_seconds) {
-  if (period_seconds >= kMonthSeconds) {
-    using std::chrono::sys_days;
-    const auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
-    const sys_days end_day = date + std::chrono::months(period_seconds / kMonthSeconds);
-    period_seconds = (end_day - sys_days(date)).count() * kDaySeconds;
+  using std::chrono::sys_days;
+  const bool is_month_part = std::ranges::count(kMonthPartSeconds, period_seconds) > 0;
+  if (period_seconds >= kMonthSeconds || is_month_part) {
+    auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
+    const std::chrono::months months(period_seconds / kMonthSeconds);
+    const auto next_month_start = date.year() / date.month() / 1 + std::chrono::months(1);
+    if (period_seconds % kMonthSeconds == kLastDayFlag) {
+      interval.begin.value -=
+          (sys_days(date) - sys_days(next_month_start - months)).count() * (kDaySeconds * kSecondNanoseconds);
+      date = next_month_start - months;
+    }
+    if (!is_month_part) {
+      period_seconds = (sys_days(date + months) - sys_days(date)).count() * kDaySeconds;
+    } else if (static_cast<unsigned>(date.day()) * kDaySeconds + period_seconds >= kMonthSeconds) {
+      period_seconds = (sys_days(next_month_start) - sys_days(date)).count() * kDaySeconds;
+    }
   }
   interval.duration = period_seconds * kSecondNanoseconds;
+}
+
+// The longest period of months, or part of a month, that all of `starts` fit. They are at least a day apart.
+// 0 if there is none.
+uint32_t find_calendar_period(const std::set<int64_t>& starts) {
+  const auto first_date = get_start_date(*starts.begin());
+  uint32_t month_count = 12;
+  std::set<unsigned> days;
+  bool has_only_last_days = true;
+  for (const int64_t start : starts) {
+    const auto date = get_start_date(start);
+    month_count = std::gcd(month_count, (date.month() - first_date.month()).count());
+    days.insert(static_cast<unsigned>(date.day()));
+    has_only_last_days &= date == date.year() / date.month() / std::chrono::last;
+  }
+  if (days == std::set{1U}) return month_count * kMonthSeconds;
+  if (has_only_last_days) return month_count * kMonthSeconds + kLastDayFlag;
+  // Two days of a daily table could fit the other periods by chance.
+  if (starts.size() < 3 || *days.rbegin() > 28) return 0;
+  if (days.size() == 1) return month_count * kMonthSeconds;
+  for (const uint32_t period : kMonthPartSeconds) {
+    if (std::ranges::all_of(days, [&](unsigned day) { return (day - 1) * kDaySeconds % period == 0; }))
+      return period;
+  }
+  return 0;
+}
+
+// Whether `start`, which is among `starts`, is the first of a month, the only one of that month, and a month
+// away from a neighbor. Compaction leaves such directories beside daily ones.
+bool is_compacted_month(const std::set<int64_t>& starts, int64_t start) {
+  const auto date = get_start_date(start);
+  if (date.day() != std::chrono::day(1)) return false;
+  constexpr std::chrono::months kMonth(1);
+  if (const auto next = starts.upper_bound(start);
+      next != starts.end() && get_start_date(*next) <= date + kMonth)
+    return get_start_date(*next) == date + kMonth;
+  const auto entry = starts.lower_bound(start);
+  return entry != starts.begin() && get_start_date(*std::prev(entry)) == date - kMonth;
 }
 
 // The index of the first directory from `begin` on with one of `keys` and a numeric value.
@@ -337,12 +390,7 @@ uint32_t DirectoryPeriods::compute_period_seconds(const TableTimes& times) {
     }
     return compute_divisor(kDaySeconds, [&](int64_t start) { return start - first_start; });
   }
-  if (std::ranges::all_of(starts,
-                          [](int64_t start) { return get_start_date(start).day() == std::chrono::day(1); })) {
-    return kMonthSeconds * compute_divisor(12, [&](int64_t start) {
-             return (get_start_date(start).month() - get_start_date(first_start).month()).count();
-           });
-  }
+  if (const uint32_t period = find_calendar_period(starts); period > 0) return period;
   for (const uint32_t period : {2 * kWeekSeconds, kWeekSeconds}) {
     if (fits_period(period)) return period;
   }
@@ -356,6 +404,8 @@ uint32_t DirectoryPeriods::get_period_seconds(std::string_view path) const {
   const TableTimes& times = table->second;
   if (!times.period_seconds) times.period_seconds = compute_period_seconds(times);
   const uint32_t period_seconds = *times.period_seconds;
+  if (period_seconds == kDaySeconds && is_compacted_month(times.start_seconds, directory->second))
+    return kMonthSeconds;
   const uint32_t remaining_seconds = kDaySeconds - get_seconds_of_day(directory->second);
   if (period_seconds <= remaining_seconds || times.seconds_of_day_min < period_seconds) return period_seconds;
   // No directory starts where this period would end, as with the hours 9 and 17. So they are no consecutive

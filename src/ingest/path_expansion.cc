@@ -121,7 +121,7 @@ class PathExpander {
   std::vector<PathInfo> list_checked_entries(const std::string& directory,
                                              const EntryPredicate& is_candidate) {
     std::vector<PathInfo> entries = file_system_.list_directory(directory, [&](const PathInfo& entry) {
-      return is_candidate(entry) || delivery_check_.is_marker(directory, get_file_name(entry.file.path()));
+      return is_candidate(entry) || delivery_check_.examine_name(directory, get_file_name(entry.file.path()));
     });
     if (checks_directories_) directory_check_.check_entries(directory, entries);
     delivery_check_.add_entries(directory, entries);

@@ -5,7 +5,10 @@
 namespace roundtrip {
 
 TextWindow::TextWindow(InputFileSystem& file_system, const ListedFile& file)
-    : budget_(file_system.get_reader_budget()), listed_(file), file_(file_system.open_file(file)) {}
+    : budget_(file_system.get_reader_budget()),
+      listed_(file),
+      file_(file_system.open_file(file)),
+      part_check_(DecompressedPartCheck::try_create(file_system, file)) {}
 
 void TextWindow::open_range(uint64_t begin, uint64_t end) {
   stream_.emplace(file_, listed_.path(), begin, end, &budget_);
@@ -23,6 +26,7 @@ std::string_view TextWindow::peek_text(size_t size) {
     buffer_.resize(kept_size);
     position_ = 0;
     is_range_buffered_ = !stream_->try_append(buffer_, size + 1 - kept_size);
+    if (part_check_) part_check_->append_content(as_text(buffer_).substr(kept_size), is_range_buffered_);
     if (is_range_buffered_ && is_last_range_ && !buffer_.empty() && buffer_.back() != '\n') {
       has_added_line_end_ = buffer_.back() != '\r';
       buffer_.push_back('\n');

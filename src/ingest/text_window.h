@@ -6,6 +6,7 @@
 
 #include "ingest/input_file.h"
 #include "ingest/input_stream.h"
+#include "ingest/part_checksums.h"
 
 namespace roundtrip {
 
@@ -46,6 +47,7 @@ class TextWindow {
   ListedFile listed_;
   std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::optional<InputStream> stream_;
+  std::optional<DecompressedPartCheck> part_check_;  // of a compressed file, which has only one range
   bool is_range_buffered_ = false;
   bool is_last_range_ = false;
   bool has_added_line_end_ = false;

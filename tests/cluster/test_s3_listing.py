@@ -14,6 +14,7 @@ import pyarrow.parquet
 import pytest
 
 from tests.cluster.jobs import JobRunner
+from tests.cluster.test_checksum_files import LAST_ROW, MISMATCH, encode_checksums, format_part
 from tests.harness.cluster import LocalCluster
 from tests.harness.s3_mock import CUT_RESPONSE, LIST_OPERATION, start_s3_mock
 from tests.harness.waiting import wait_until
@@ -58,11 +59,42 @@ def format_large_object(account):
 
 def test_truncated_part_beside_its_checksum_file_is_refused(jobs, server):
     """The checksum file has two chunks of 512 bytes."""
-    server.objects = {"in/.a.csv.crc": b"crc\0\0\0\2\0" + bytes(8), "in/_SUCCESS": b""}
+    server.objects = {"in/.a.csv.crc": encode_checksums(CYCLE_ROWS + b"2,1\n" * 150), "in/_SUCCESS": b""}
     for path in (PREFIX, f"{PREFIX}/a.csv", f"{PREFIX}/*.csv"):
         server.objects["in/a.csv"] = CYCLE_ROWS
         assert "does not match its checksum file" in jobs.expect_rejection(path)
         server.objects["in/a.csv"] += b"2,1\n" * 150
+        assert jobs.run_job(path)["cycle_count"] == 1
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz", "renamed.csv", "renamed.csv.gz"])
+def test_part_truncated_in_its_last_chunk_is_refused(jobs, server, name):
+    encode = gzip.compress if name.endswith(".gz") else bytes
+    server.objects = {"in/.a.csv.crc": encode_checksums(format_part())}
+    for path in (PREFIX, f"{PREFIX}/{name}", f"{PREFIX}/*{name[-5:]}"):
+        server.objects[f"in/{name}"] = encode(format_part())
+        assert jobs.run_job(path)["cycle_count"] == 1
+        server.objects[f"in/{name}"] = encode(format_part().removesuffix(LAST_ROW))
+        assert "checksum file .a.csv.crc" in jobs.expect_rejection(path)
+
+
+def test_last_chunk_of_a_split_part_is_compared_once(jobs, server):
+    content, requested_keys = format_part(b"m" * 100, row_count=100_000), []
+    server.objects = {"in/.a.csv.crc": encode_checksums(content), "in/a.csv": content}
+    server.on_request = lambda operation, key: requested_keys.append(key)
+    assert jobs.run_job(PREFIX)["cycle_count"] == 1
+    # A comparison takes four requests. A task may run twice, but the three nodes make six listings.
+    assert requested_keys.count("in/.a.csv.crc") < 18
+    server.objects["in/a.csv"] = content.removesuffix(LAST_ROW)
+    assert MISMATCH in jobs.expect_rejection(PREFIX)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz"])
+def test_checksum_file_may_be_unreadable(jobs, server, name):
+    content = gzip.compress(format_part()) if name.endswith(".gz") else format_part()
+    server.objects = {"in/.a.csv.crc": encode_checksums(format_part()), f"in/{name}": content}
+    server.on_request = lambda operation, key: 403 if key.endswith(".a.csv.crc") else None
+    for path in (PREFIX, f"{PREFIX}/{name}"):
         assert jobs.run_job(path)["cycle_count"] == 1
 
 

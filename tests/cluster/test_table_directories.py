@@ -2,6 +2,7 @@
 
 from datetime import datetime
 
+import duckdb
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -130,3 +131,140 @@ def test_two_parquet_columns_below_a_system_or_a_branch_are_read(jobs, tmp_path,
     table = pyarrow.table([[1, 2], [2, 1]], names=names)
     pyarrow.parquet.write_table(table, tmp_path / "in" / directory / "part.parquet")
     jobs.check_result(jobs.run_job(tmp_path / "in"), [("1", "2"), ("2", "1")])
+
+
+@pytest.mark.parametrize(
+    ("dates", "inner_bound", "second_start"),
+    [
+        pytest.param(("2026-01-01", "2026-01-11", "2026-01-21"), "2026-01-05", "2026-01-11", id="ten_days"),
+        pytest.param(
+            ("2026-01-21", "2026-02-01", "2026-02-11"), "2026-01-31", "2026-02-01", id="eleven_days"
+        ),
+        pytest.param(
+            ("2026-02-16", "2026-03-01", "2026-03-16"), "2026-02-28", "2026-03-01", id="half_months"
+        ),
+        pytest.param(("2026-01-31", "2026-02-28"), "2026-01-15", "2026-02-01", id="last_days_of_months"),
+        pytest.param(("20260131", "20260228"), "20260115", "20260201", id="numeric_last_days"),
+        pytest.param(("2026-03-31", "2026-06-30"), "2026-02-01", "2026-04-01", id="last_days_of_quarters"),
+        pytest.param(
+            ("2026-01-25", "2026-02-25", "2026-03-25"), "2026-02-01", "2026-02-25", id="one_day_of_months"
+        ),
+        pytest.param(
+            ("2026-01-01", "2026-02-01", "2026-02-02"), "2026-01-15", "2026-02-01", id="month_beside_days"
+        ),
+    ],
+)
+def test_bound_inside_a_calendar_period_is_refused(jobs, tmp_path, dates, inner_bound, second_start):
+    for index, date in enumerate(dates):
+        write_edges(tmp_path / f"dt={date}/part.csv", [(str(index), "9")])
+    assert jobs.run_job(tmp_path, since=second_start)["edge_count"] == len(dates) - 1
+    assert jobs.run_job(tmp_path, until=second_start)["edge_count"] == 1
+    for option in ("since", "until"):
+        assert "inside the directory's period" in jobs.expect_rejection(tmp_path, **{option: inner_bound})
+
+
+def test_days_beside_compacted_months_are_days(jobs, tmp_path):
+    for index, date in enumerate(("2025-12-01", "2026-01-01", "2026-02-01", "2026-02-02", "2026-03-01")):
+        write_edges(tmp_path / f"dt={date}/part.csv", [(str(index), "9")])
+    assert jobs.run_job(tmp_path, since="2026-02-02", until="2026-03-02")["edge_count"] == 2
+
+
+def write_partitioned_table(directory, names, rows, options):
+    """The last of `names` is the directory key."""
+    table = pyarrow.table(list(zip(*rows, strict=True)), names=names)
+    connection = duckdb.connect(config={"threads": 1})
+    connection.register("transfers", table)
+    connection.sql(f"""copy transfers to '{directory}' (partition_by ("{names[-1]}"), {options})""")
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+@pytest.mark.parametrize(
+    ("names", "accounts", "attribute"),
+    [
+        (("srcaddr", "protocol", "dstaddr"), ("10.0.0.1", "10.0.0.2"), "tcp"),
+        (("srcaddr", "protocol", "dstaddr"), (6, 7), 6),
+        (("source", "label", "entity"), ("B0", "B1"), "rent"),
+        (("source", "label", "bank"), ("ann", "bob"), "rent"),
+        (("label", "target", "entity"), (4101, 4102), 1),
+        (("zahler", "zweck", "empfaenger"), ("anna", "bernd"), "miete"),
+    ],
+)
+def test_table_partitioned_by_an_endpoint_of_any_name_is_refused(
+    jobs, tmp_path, file_format, names, accounts, attribute
+):
+    rows = [(account, attribute, other) for account, other in (accounts, accounts[::-1])]
+    write_partitioned_table(tmp_path, names, rows, f"format {file_format}")
+    assert f'directory key "{names[-1]}"' in jobs.expect_rejection(tmp_path, "--header")
+    assert (
+        jobs.run_job(tmp_path, "--header", source_column=1, target_column=2, ids="exact")["edge_count"] == 2
+    )
+
+
+def test_headerless_table_partitioned_by_its_target_is_refused(jobs, tmp_path):
+    write_partitioned_table(
+        tmp_path, ("src", "cents", "dst"), [(4101, 1250, 4102), (4102, 1700, 4101)], "header false"
+    )
+    assert 'directory key "dst"' in jobs.expect_rejection(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("key_value", "edges"),
+    [
+        pytest.param("de", [("K100", "K200")], id="key_of_another_kind"),
+        pytest.param(7, [(410100, 410200)], id="shorter_key"),
+        pytest.param(7, [(1, 2), (2, 3)], id="shared_accounts"),
+        pytest.param(700, [(100 + index, 200 + index) for index in range(16)], id="many_accounts"),
+        pytest.param(7, [(7, 1), (7, 2), (7, 3), (4, 7)], id="key_in_every_row"),
+    ],
+)
+def test_values_show_that_a_key_is_no_endpoint(jobs, tmp_path, key_value, edges):
+    write_partitioned_table(
+        tmp_path, ("von", "nach", "mandant"), [(*edge, key_value) for edge in edges], "format parquet"
+    )
+    assert jobs.run_job(tmp_path)["edge_count"] == len(edges)
+
+
+@pytest.mark.parametrize(
+    ("name", "empty_name"),
+    [
+        ("tx.csv.aa", "tx.csv.ab"),
+        ("tx.csv.31JAN2026", "tx.csv.01FEB2026"),
+        ("a.csv.emea", "b.csv.us"),
+        ("BANK.SEPA.EUR", "BANK.SEPA.USD"),
+    ],
+)
+def test_empty_file_of_a_series_with_labels_is_refused(jobs, tmp_path, name, empty_name):
+    (tmp_path / name).write_text("src,dst\n1,2\n")
+    for marker in (
+        "tx.csv.done",
+        "tx.csv.bad",
+        "tx.csv.log.1",
+        "BANK.SEPA.EOT",
+        "export.fertig",
+        f"{name}.fertig",
+    ):
+        (tmp_path / marker).touch()
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+    (tmp_path / empty_name).touch()
+    assert f"{empty_name}: the file is empty" in jobs.expect_rejection(tmp_path)
+    (tmp_path / "_SUCCESS").touch()
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+
+
+@pytest.mark.parametrize("suffix", ["73920481", "ab204817"])
+def test_single_numeric_suffix_among_final_names_is_refused(jobs, tmp_path, suffix):
+    write_edges(tmp_path / "a.csv", [("1", "2")])
+    path = write_edges(tmp_path / f"b.csv.{suffix}", [("2", "1")])
+    for pattern in (tmp_path, tmp_path / "*.csv"):
+        assert "b.csv is still being written" in jobs.expect_rejection(pattern)
+    assert jobs.run_job(tmp_path / "a.csv")["edge_count"] == 1
+    assert jobs.run_job(tmp_path / "a.csv", path)["edge_count"] == 2
+    write_edges(tmp_path / "c.csv.51837264", [("2", "3")])
+    assert jobs.run_job(tmp_path)["edge_count"] == 3
+
+
+@pytest.mark.parametrize("suffix", ["00000017", "31012026", "01312026", "26013123", "D2026031", "de202601"])
+def test_single_date_or_padded_counter_among_final_names_is_read(jobs, tmp_path, suffix):
+    write_edges(tmp_path / "a.csv", [("1", "2")])
+    write_edges(tmp_path / f"a.csv.{suffix}", [("2", "1")])
+    assert jobs.run_job(tmp_path)["cycle_count"] == 1

@@ -7,6 +7,8 @@
 #include "ingest/file_version_check.h"
 #include "ingest/input_file.h"
 #include "ingest/input_warnings.h"
+#include "ingest/part_checksums.h"
+#include "ingest/partition_endpoint.h"
 #include "ingest/partition_reader.h"
 #include "ingest/row_filter.h"
 #include "ingest/stages/bank_check.h"
@@ -41,6 +43,8 @@ std::vector<InputSplit> list_splits(const TaskContext& context, const IngestPara
     split.mutable_file()->set_modified_ns(copy->modified_ns());
     split.mutable_file()->set_change_token(copy->change_token());
     split.mutable_file()->set_inode(copy->inode());
+    if (range.file().has_deferred_check())
+      *split.mutable_file()->mutable_deferred_check() = range.file().deferred_check();
     split.set_directory_period_seconds(range.directory_period_seconds());
     split.set_begin(range.begin());
     split.set_end(is_unsplit ? range.file().size() : range.end());
@@ -101,6 +105,7 @@ class SplitScanner {
   // Returns false if the task must stop reading.
   bool try_read_split(const InputSplit& split) {
     const uint64_t split_bytes = split.end() - split.begin();
+    if (split.end() == split.file().size()) check_stored_part(file_system_, split.file());
     const auto reader = reader_factory_.open_reader(
         split.file().path(), split.directory_period_seconds(), [&](const InputSpec& spec) {
           return open_split_reader(file_system_, spec, split, &is_parquet_split_);
@@ -108,9 +113,13 @@ class SplitScanner {
     const uint64_t previous_read_count = result_.rows().read();
     const std::optional<ColumnChoice> choice = reader->get_column_choice();
     if (choice) add_column_choice(*result_.mutable_column_choices(), *choice);
+    // The first split of a Parquet file may have no row group.
+    bool is_first_batch = split.begin() == 0 || is_parquet_split_;
     while (const RowBatch* batch = reader->read_batch()) {
       context_.throw_if_cancelled();
       ComputePool::run_pending_jobs();
+      if (choice && batch->size > 0 && std::exchange(is_first_batch, false))
+        check_endpoint_values(spec_, *choice, *batch);
       const FilteredBatch& filtered = filter_.filter_batch(*batch);
       count_rows(*batch, filtered);
       add_rejected_rows(split, *reader, *batch, filtered);

@@ -674,6 +674,15 @@ TEST_F(DeliveryCheckTest, RefusesAnEmptyFileWithANumberInItsExtension) {
   }
 }
 
+TEST_F(DeliveryCheckTest, SeriesOfAnEmptyFileMayBeOnOtherNodes) {
+  write_file("in/tx.csv.ab", "");
+  EXPECT_FALSE(list_path("in").files(0).is_unconfirmed_empty());
+  spec.set_node_local(true);
+  EXPECT_TRUE(list_path("in").files(0).is_unconfirmed_empty());
+  write_file("in/tx.csv", kFirstPart);
+  EXPECT_FALSE(list_path("in").files(1).is_unconfirmed_empty());
+}
+
 TEST_F(DeliveryCheckTest, OneOfSeveralPartsIsDataWithoutTheOthers) {
   EXPECT_TRUE(is_data_file_name("tx.month_end-00001-of-00002", {}));
   EXPECT_TRUE(is_data_file_name("transfers.log-00001-of-00002", {}));
