@@ -48,14 +48,16 @@ struct ClusterClient::State {
         } catch (const Error& error) {
           if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kAborted) throw;
           // A last call that only ran into the deadline must not hide the coordinator's refusal.
-          if (last_error.empty() || Clock::now() < deadline) last_error = error.what();
+          if (last_error.empty() || Clock::now() < deadline)
+            last_error =
+                fmt::format("the request to coordinator {} failed: {}", route->address, error.what());
         }
       } else {
-        last_error = link.get_last_error();
+        last_error = "no coordinator serves this node: " + link.get_last_error();
       }
       deadline = std::min(deadline, Clock::now() + kCoordinatorCallTimeout);
     } while (sleep_unless_stopped(kRetryDelay, link.get_shutdown_token()) && Clock::now() < deadline);
-    throw Error(ErrorCode::kUnavailable, "no coordinator answers: {}", last_error);
+    throw Error(ErrorCode::kUnavailable, "{}", last_error);
   }
 
   void visit_pages(ClientRequest request, const std::function<void(const ClientReply&)>& visit) {

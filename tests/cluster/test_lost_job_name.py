@@ -67,6 +67,13 @@ def test_name_stays_taken_until_the_manifest_returns(lost_job):
     assert client.get_status(NAME)["job_id"] == lost_job.job_id
 
 
+def test_refusal_is_attributed_to_the_coordinator(lost_job):
+    lost_job.restart_without_metadata()
+    message = lost_job.cluster.client.run("status", NAME, expected_exit_code=5).stderr
+    assert "the metadata has lost the complete job" in message
+    assert "the request to coordinator" in message and "no coordinator" not in message
+
+
 def test_delete_frees_the_name_of_a_job_without_a_manifest(lost_job):
     lost_job.restart_without_metadata()
     lost_job.cluster.client.run("delete", NAME)
