@@ -10,22 +10,24 @@ coordinator was elected, although the third disk was intact.
 behind a future revision, and panics at the next write of that key. Two such members agree with each other, and were only ever
 suspected, so each kept trying its own data.
 
-**Fix**, in two parts.
+**Fix**, in three parts.
 
 - The framing is redundant, so the supervisor corrects it before every start and after a snapshot (`revision_repair.h`). That covers
   the revision, `mod_revision`, field tags, a deletion's revision and mark, and the keys of branch pages. No data is discarded, so it
   does not matter which member has the newest commits.
 - For other damage, a suspected member still reports its log. If the usable member's log is the most advanced of all, it refills the others.
+- If that member lags, only the damaged members' logs have the last entries, and their etcd cannot run to send them. The supervisors transfer
+  them instead, while all members are stopped, and the receiver appends them to its write-ahead log.
 
 **Rejected.** Refilling from the third member regardless of the logs loses the commits that it missed; `tests/model/start_rule.pml`
 shows that. The first test waited for the race, and never hit it.
 
 **Cost.** Every start and every received snapshot reads the database once more.
 
-**Left.** If the damage is uncorrectable and the usable member lags, only the damaged members' logs have the last entries, and their
-etcd cannot run to send them. The members then wait for the override. A flip in the *key* of a deletion is not corrected, because
+**Left.** If the usable member lags by more than the most advanced log's files hold, the members wait for the override. Where no other log has those entries, they
+exist only in the broken databases, so nothing can restore them. Joining the files of two sources is not implemented. A flip in the *key* of a deletion is not corrected, because
 nothing repeats it. The deleted entry then reappears, which the audit and the [job's record](../../docs/cluster.md#damaged-records) check.
 
 **Tests.** `tests/unit/metadata/revision_repair_test.cc`, `tests/faults/test_flipped_revision.py`, and
-`AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead`. The open case is an expected failure in
-`tests/faults/test_known_metadata_issues.py`.
+`AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead`. For the transfer: `LogTransferTest`,
+`ALaggingUsableMemberCopiesOnlyTheMostAdvancedLog` and `test_two_uncorrectable_databases_beside_a_lagging_member_need_no_operator`.

@@ -1,5 +1,5 @@
 // Finds the end of a stopped etcd member's Raft log. etcd itself tells that only while it runs, and by then
-// it votes.
+// it votes. Also copies entries between stopped members, for one whose etcd cannot run.
 #pragma once
 
 #include <filesystem>
@@ -16,6 +16,15 @@ namespace roundtrip {
 // member. Throws kCorrupt for any other invalid content.
 LogSummary read_log_summary(const std::filesystem::path& log_directory,
                             std::span<const Address> peer_addresses);
+
+// About 2 MiB of entries from `first_index` on, and at least two if the log has them. Empty if the files lack
+// that entry. Throws as read_log_summary does.
+LogPage read_log_page(const std::filesystem::path& log_directory, uint64_t first_index);
+
+// Durably does what a Raft follower does with `page`: keeps the entries that the log has, and replaces those
+// that conflict. Returns false, and changes nothing, if the log lacks the page's first entry or a committed
+// entry conflicts. Throws as read_log_summary and FileSystem do.
+bool try_append_log_page(const std::filesystem::path& log_directory, const LogPage& page);
 
 // Creates a log without entries. etcd starts on it as that member, without the lookup of every member's name
 // with which it would learn the IDs. Throws as FileSystem does.

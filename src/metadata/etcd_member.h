@@ -54,6 +54,7 @@ class EtcdMember {
   bool has_received_damaged_database();
   // Requires a member without data. See write_empty_log.
   void create_empty_log(uint64_t etcd_cluster_id, uint64_t etcd_member_id) const;
+  const std::filesystem::path& get_log_directory() const { return log_directory_; }
 
   bool has_override() const;
   void remove_override() const;

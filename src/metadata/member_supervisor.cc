@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/random_id.h"
 #include "base/sleep.h"
+#include "metadata/etcd_log.h"
 #include "metadata/fenced_store.h"
 #include "metadata/term_succession.h"
 #include "net/host_resolver.h"
@@ -148,6 +149,10 @@ bool MemberSupervisor::try_start(Admission& admission) {
     return false;
   }
   set_wait_reason(decision.wait_reason + describe_obstacles(collection));
+  if (decision.log_transfer) {
+    advance_log_transfer(reports, *decision.log_transfer);
+    return false;
+  }
   if (const StartPlan* plan = find_current_plan(reports, member_index_, report_.stop_id())) {
     if (std::ranges::count(plan->start_order(), member_index_) > 0) {
       return is_next_to_start(*plan, reports, member_index_) && try_start_under_plan();
@@ -157,15 +162,42 @@ bool MemberSupervisor::try_start(Admission& admission) {
   return is_quorum_possible(reports) && try_start_by_admission(reports, admission);
 }
 
-bool MemberSupervisor::try_start_as_planner(const MemberReports& reports, StartPlan plan) {
-  const bool is_permitted = confirm_permission([&] {
+void MemberSupervisor::advance_log_transfer(const MemberReports& reports, const LogTransfer& transfer) {
+  board_.serve_log_page(member_index_, report_.stop_id(), [this](uint64_t first_index) {
+    return read_log_page(member_.get_log_directory(), first_index);
+  });
+  if (transfer.receiver_index != member_index_) return;
+  LogPageRequest request;
+  request.set_member_index(transfer.source_index);
+  request.set_stop_id(reports[transfer.source_index]->stop_id());
+  request.set_first_index(std::max(last_copied_index_, report_.log().commit_index()));
+  LogPage page;
+  catch_error([&] { page = board_.fetch_log_page(request, stop_token_); });
+  if (page.entries().empty() || !confirm_reports(reports)) return;
+  last_copied_index_ = 0;
+  if (!try_append_log_page(member_.get_log_directory(), page)) {
+    throw Error(ErrorCode::kConflict, "its log and that of member {} differ from index {} on",
+                transfer.source_index, request.first_index());
+  }
+  last_copied_index_ = request.first_index() + page.entries_size() - 1;
+  spdlog::warn("metadata.log_copied member={} source={} last_index={}", member_index_, transfer.source_index,
+               last_copied_index_);
+  publish_stopped_state();
+}
+
+// As confirm_permission, for a second collection that equals `reports`.
+bool MemberSupervisor::confirm_reports(const MemberReports& reports) {
+  return confirm_permission([&] {
     MemberReports second_reports = collect_reports().reports;
     second_reports[member_index_] = reports[member_index_];
     return std::ranges::equal(reports, second_reports, [](const auto& first, const auto& second) {
       return first && second ? is_same_message(*first, *second) : !first && !second;
     });
   });
-  if (!is_permitted) return false;
+}
+
+bool MemberSupervisor::try_start_as_planner(const MemberReports& reports, StartPlan plan) {
+  if (!confirm_reports(reports)) return false;
   plan.set_id(generate_random_id());
   start_planned_member(plan);
   return true;
@@ -378,6 +410,7 @@ bool MemberSupervisor::check_health() {
   if (!std::exchange(has_joined_, true)) member_.mark_joined(status.member_id);
   exit_cause_.clear();
   exit_count_ = 0;
+  last_copied_index_ = 0;
   if (member_.has_override()) catch_error([&] { apply_override(client); });
   set_wait_reason(status.alarms.empty() ? "" : "etcd reports " + status.alarms);
 

@@ -37,6 +37,8 @@ class MemberSupervisor {
   void wait_until_started();
   void publish_stopped_state();
   bool try_start(Admission& admission);
+  void advance_log_transfer(const MemberReports& reports, const LogTransfer& transfer);
+  bool confirm_reports(const MemberReports& reports);
   bool try_start_as_planner(const MemberReports& reports, StartPlan plan);
   bool try_start_under_plan();
   bool try_start_by_admission(const MemberReports& reports, Admission& admission);
@@ -84,6 +86,7 @@ class MemberSupervisor {
   // Since when the override has been present while a member is unreachable.
   std::optional<std::chrono::steady_clock::time_point> override_time_;
   bool is_address_unconfirmed_ = false;  // at the last attempt to take a new member ID
+  uint64_t last_copied_index_ = 0;       // the next page of a log transfer starts with this entry
 
   mutable std::mutex mutex_;
   MemberStatus status_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
 #include "base/random_id.h"
@@ -16,7 +17,16 @@ namespace {
 constexpr RpcMethod<MemberReportRequest, MemberReport> kGetMemberReport{{300, "metadata.get_member_report"}};
 constexpr RpcMethod<MemberReportRequest, MemberReport> kRelayMemberReport{
     {301, "metadata.relay_member_report"}};
+constexpr RpcMethod<LogPageRequest, LogPage> kGetLogPage{{302, "metadata.get_log_page"}};
 constexpr std::chrono::milliseconds kReportTimeout{1000};
+constexpr std::chrono::milliseconds kLogPageTimeout{10000};
+
+// An I/O thread must not read files, so the supervisor fills `page` between two equal requests.
+struct RequestedPage {
+  uint64_t stop_id = 0;
+  uint64_t first_index = 0;
+  std::optional<LogPage> page;
+};
 
 }  // namespace
 
@@ -25,6 +35,7 @@ struct ReportBoard::Published {
   MemberReports reports;
   std::mutex mutex;
   const uint64_t incarnation = generate_random_id();
+  std::map<unsigned, RequestedPage> requested_page_by_member;
 };
 
 ReportBoard::ReportBoard(Transport& transport, std::vector<std::string> seeds)
@@ -37,6 +48,16 @@ ReportBoard::ReportBoard(Transport& transport, std::vector<std::string> seeds)
     MemberReport pending_report;
     pending_report.set_is_pending(true);
     return published->reports.at(request.member_index()).value_or(pending_report);
+  });
+  register_rpc(transport, kGetLogPage, [published = published_](const LogPageRequest& request) {
+    const std::lock_guard lock(published->mutex);
+    RequestedPage& requested = published->requested_page_by_member[request.member_index()];
+    if (requested.stop_id != request.stop_id() || requested.first_index != request.first_index())
+      requested = {request.stop_id(), request.first_index()};
+    if (!requested.page) return LogPage();
+    LogPage page = std::move(*requested.page);
+    published->requested_page_by_member.erase(request.member_index());
+    return page;
   });
   register_rpc(
       transport, kRelayMemberReport,
@@ -76,6 +97,23 @@ bool ReportBoard::is_unreachable_for_all(unsigned member_index, const std::stop_
   const Collection collection = request_reports(member_index, stop_token);
   return collection.pending_indexes.empty() &&
          std::ranges::none_of(collection.reports, &std::optional<MemberReport>::has_value);
+}
+
+LogPage ReportBoard::fetch_log_page(const LogPageRequest& request, const std::stop_token& stop_token) {
+  return call_rpc(transport_, published_->seeds[request.member_index()], kGetLogPage, request,
+                  {kLogPageTimeout, stop_token});
+}
+
+void ReportBoard::serve_log_page(unsigned member_index, uint64_t stop_id,
+                                 const std::function<LogPage(uint64_t)>& read_page) {
+  std::unique_lock lock(published_->mutex);
+  const RequestedPage& requested = published_->requested_page_by_member[member_index];
+  if (requested.stop_id != stop_id || requested.page) return;
+  const uint64_t first_index = requested.first_index;
+  lock.unlock();
+  LogPage page = read_page(first_index);
+  lock.lock();
+  published_->requested_page_by_member[member_index] = {stop_id, first_index, std::move(page)};
 }
 
 ReportBoard::Collection ReportBoard::request_reports(std::optional<unsigned> relayed_index,

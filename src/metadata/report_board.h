@@ -1,6 +1,7 @@
 // Publishes the reports of this node's supervisors, and collects those of all members. Thread-safe.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -35,6 +36,14 @@ class ReportBoard {
   bool is_address_confirmed(unsigned member_index, const std::stop_token& stop_token);
   // Whether no member that answers reaches `member_index`.
   bool is_unreachable_for_all(unsigned member_index, const std::stop_token& stop_token);
+
+  // The page is empty until that member's supervisor has called serve_log_page, so the caller repeats the
+  // request. Throws as call_rpc does.
+  LogPage fetch_log_page(const LogPageRequest& request, const std::stop_token& stop_token);
+  // Calls `read_page` with the first index of a pending request for this member and `stop_id`, if there is
+  // one.
+  void serve_log_page(unsigned member_index, uint64_t stop_id,
+                      const std::function<LogPage(uint64_t)>& read_page);
 
  private:
   struct Published;

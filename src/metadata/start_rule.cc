@@ -138,6 +138,25 @@ std::optional<StartDecision> try_plan_refill(const MemberReports& reports, uint6
   return std::cmp_less(kept_log_count, quorum_size) ? std::nullopt : std::optional(decision);
 }
 
+std::optional<LogTransfer> find_log_transfer(const MemberReports& reports, uint64_t cluster_id) {
+  for (const uint32_t receiver_index : list_indexes(reports)) {
+    const LogSummary& receiver_log = reports[receiver_index]->log();
+    if (receiver_log.condition() != LogSummary::READABLE) continue;
+    for (const uint32_t source_index : list_indexes(reports)) {
+      const LogSummary& source_log = reports[source_index]->log().intact_log();
+      if (source_log.etcd_cluster_id() != receiver_log.etcd_cluster_id() || source_log.first_index() == 0 ||
+          source_log.first_index() > receiver_log.commit_index()) {
+        continue;
+      }
+      MemberReports next_reports = reports;
+      next_reports[receiver_index]->mutable_log()->set_last_term(source_log.last_term());
+      next_reports[receiver_index]->mutable_log()->set_last_index(source_log.last_index());
+      if (try_plan_refill(next_reports, cluster_id)) return LogTransfer{source_index, receiver_index};
+    }
+  }
+  return std::nullopt;
+}
+
 StartDecision decide_restart(const MemberReports& reports, std::span<const std::string> seeds) {
   const size_t quorum_size = get_quorum_size(reports.size());
   const bool is_overridden = std::ranges::any_of(reports, accepts_data_loss);
@@ -158,6 +177,13 @@ StartDecision decide_restart(const MemberReports& reports, std::span<const std::
   const size_t usable_count = reports.size() - std::ranges::count_if(reports, is_unusable);
   if (!is_overridden && usable_count < quorum_size) {
     if (std::optional<StartDecision> decision = try_plan_refill(reports, cluster_id)) return *decision;
+    if (const std::optional<LogTransfer> transfer = find_log_transfer(reports, cluster_id)) {
+      return {{},
+              fmt::format("a majority has no usable metadata, so member {} is copying the log of member {}",
+                          transfer->receiver_index, transfer->source_index),
+              /*lacks_usable_logs=*/true,
+              transfer};
+    }
     return {
         {},
         fmt::format("acknowledged writes may be lost, so an operator must decide: a majority has no usable "

@@ -19,12 +19,19 @@ using MemberReports = std::vector<std::optional<MemberReport>>;
 
 inline size_t get_quorum_size(size_t member_count) { return member_count / 2 + 1; }
 
+// The source has the most advanced log, but no usable database. The receiver has one, and needs that log.
+struct LogTransfer {
+  unsigned source_index = 0;
+  unsigned receiver_index = 0;
+};
+
 struct StartDecision {
   std::optional<StartPlan> plan;  // without its id
   std::string wait_reason;        // set if there is no plan
   // Whether the wait is for usable logs, and not for members to answer or to act. Also set with a plan that
   // needs a member without a log, whose etcd has failed.
   bool lacks_usable_logs = false;
+  std::optional<LogTransfer> log_transfer;  // set if there is no plan, but will be one after this transfer
 };
 
 // A deterministic function of `reports`. `seeds` supplies the members' names for wait_reason.

@@ -131,3 +131,43 @@ def test_flipped_revision_on_one_disk_does_not_stop_the_cluster(cluster):
     for seed in seeds:
         seed.start()
     wait_until(is_recovered, "all seeds are back with the job", RECOVERY_TIMEOUT_SECONDS)
+
+
+@run_in_sandbox
+def test_two_uncorrectable_databases_beside_a_lagging_member_need_no_operator(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    job_id = submit_waiting_job(seeds[0], "job")
+    for seed in seeds[:2]:
+        seed.kill()
+    for seed in seeds[:2]:
+        get_database_path(seed).write_bytes(b"x" * 65536)
+    for seed in seeds:
+        seed.start()
+    wait_until(
+        lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
+    )
+    assert "an operator must decide" not in seeds[2].read_log()
+    status = wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "a coordinator answers")
+    assert status["job_id"] == job_id
+
+
+@run_in_sandbox
+def test_lagging_member_copies_a_log_that_has_passed_a_snapshot(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    advance_log_past_snapshot(cluster)
+    job_id = submit_waiting_job(seeds[0], "job")
+    for seed in seeds[:2]:
+        seed.kill()
+    for seed in seeds[:2]:
+        get_database_path(seed).write_bytes(b"x" * 65536)
+    for seed in seeds:
+        seed.start()
+    wait_until(
+        lambda: all(seed.is_healthy() for seed in seeds), "all seeds are back", RECOVERY_TIMEOUT_SECONDS
+    )
+    assert "metadata.log_copied" in seeds[2].read_log()
+    assert (
+        wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "a coordinator answers")["job_id"] == job_id
+    )

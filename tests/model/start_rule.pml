@@ -97,6 +97,12 @@ hidden byte loop_index;
 #define MAY_REFILL (COUNT(HAS_LOG) >= 2 && LAST_USABLE_POSITION == LAST_LOG_POSITION)
 #endif
 
+#ifdef BUG_NO_LOG_TRANSFER
+#define IS_LOG_SOURCE(member) false
+#else
+#define IS_LOG_SOURCE(member) (IS_SUSPECTED(member) && position[member] == LAST_LOG_POSITION)
+#endif
+
 #ifdef BUG_NO_STOP_WITHOUT_LEADER
 #define IS_ADMISSION_BLOCKED false
 #else
@@ -104,9 +110,7 @@ hidden byte loop_index;
 #endif
 
 #define CAN_COMPARE (COUNT(IS_RUNNING) == 0 && COUNT(IS_DATABASE_AHEAD) == 0)
-#define IS_OPERATOR_NEEDED \
-  (COUNT(IS_USABLE) < 2 && \
-   (COUNT(HAS_DATA) == 0 || COUNT(HAS_LOG) < 2 || LAST_USABLE_POSITION < LAST_LOG_POSITION))
+#define IS_OPERATOR_NEEDED (COUNT(IS_USABLE) < 2 && (COUNT(HAS_DATA) == 0 || COUNT(HAS_LOG) < 2))
 
 inline append_entry(leader) {
   entries[leader] = entries[leader] | (1 << entry_count);
@@ -184,6 +188,15 @@ inline make_plan(self, member, other) {
   start_member(self)
 }
 
+/* The source's files are assumed to reach back to the receiver's commit index. */
+inline copy_log(receiver, source) {
+  CAN_COMPARE && !has_override && COUNT(IS_USABLE) < 2 && HAS_DATA(receiver) && IS_LOG_SOURCE(source) &&
+  position[receiver] < position[source] ->
+  entries[receiver] = entries[source];
+  position[receiver] = position[source];
+  term[receiver] = MAX(term[receiver], position[source] / 16)
+}
+
 /* rejoin.pml has the steps of an admission. */
 inline admit_member(member, leader, follower) {
   !is_running[member] && IS_REACHABLE(member) && CAN_REPLICATE(leader, follower) ->
@@ -218,6 +231,8 @@ end:
   :: d_step { COUNT(IS_RUNNING) == 0 && IS_DATABASE_AHEAD(self) -> condition[self] = behind_database }
   :: d_step { make_plan(self, NEXT(self), PREVIOUS(self)) }
   :: d_step { make_plan(self, PREVIOUS(self), NEXT(self)) }
+  :: d_step { copy_log(self, NEXT(self)) }
+  :: d_step { copy_log(self, PREVIOUS(self)) }
   :: d_step { is_planned[self] -> start_member(self) }
   :: d_step { planner == self && COUNT(IS_EXPECTED) == COUNT(IS_RUNNING) -> planner = NONE }
   :: d_step { admit_member(self, NEXT(self), PREVIOUS(self)) }

@@ -93,6 +93,26 @@ TEST(StartRule, AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead) {
   EXPECT_TRUE(decide_start({suspected, usable, discarded}, kSeeds).lacks_usable_logs);
 }
 
+TEST(StartRule, ALaggingUsableMemberCopiesOnlyTheMostAdvancedLog) {
+  MemberReports reports = {make_suspected(3, 10), make_stopped(3, 9), make_suspected(3, 11)};
+  reports[0]->mutable_log()->mutable_intact_log()->set_first_index(1);
+  reports[1]->mutable_log()->set_commit_index(7);
+  LogSummary& source_log = *reports[2]->mutable_log()->mutable_intact_log();
+  for (const uint64_t first_index : {0, 8}) {
+    source_log.set_first_index(first_index);
+    EXPECT_FALSE(decide_start(reports, kSeeds).log_transfer);
+    EXPECT_THAT(decide_start(reports, kSeeds).wait_reason, HasSubstr("an operator must decide"));
+  }
+  source_log.set_first_index(7);
+  const StartDecision decision = decide_start(reports, kSeeds);
+  EXPECT_FALSE(decision.plan);
+  ASSERT_TRUE(decision.log_transfer);
+  EXPECT_EQ(decision.log_transfer->source_index, 2);
+  EXPECT_EQ(decision.log_transfer->receiver_index, 1);
+  reports[0].reset();
+  EXPECT_FALSE(decide_start(reports, kSeeds).log_transfer);
+}
+
 TEST(StartRule, AFailingMemberYieldsUnlessOnlyItHasTheMostAdvancedLog) {
   MemberReport failing = make_stopped(2, 8);
   failing.set_exit_count(1);

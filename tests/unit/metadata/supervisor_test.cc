@@ -218,9 +218,19 @@ TEST(EtcdMember, FindsTheCauseOfAnExitThatIsMissingFromTheLogFile) {
 TEST(Supervisor, RetriesTheDataOfAMajorityAfterUnexplainedExits) {
   SeedCluster cluster({.wraps_etcd = true});
   prepare_lagging_member(cluster, 0, 1);
+  for (const unsigned index : {0, 1, 2}) cluster.set_etcd_failure(index, "exit 2");
+  cluster.start_nodes({0, 1, 2});
+  cluster.wait_for_reason(2, "no member has usable metadata");
+  for (const unsigned index : {0, 1, 2}) cluster.set_etcd_failure(index, "");
+  expect_all_members_have(cluster, kNewestValues);
+}
+
+TEST(Supervisor, LaggingMemberStartsWithTheLogOfAMajorityThatKeepsExiting) {
+  SeedCluster cluster({.wraps_etcd = true});
+  prepare_lagging_member(cluster, 0, 1);
   for (const unsigned index : {0, 1}) cluster.set_etcd_failure(index, "exit 2");
   cluster.start_nodes({0, 1, 2});
-  cluster.wait_for_reason(2, "an operator must decide");
+  cluster.wait_for_reason(2, "etcd is starting");
   for (const unsigned index : {0, 1}) cluster.set_etcd_failure(index, "");
   expect_all_members_have(cluster, kNewestValues);
 }
