@@ -15,6 +15,8 @@ listed. The later submission always kept a name, because names are reused after 
 - After the override, jobs wait for a listed worker even if it is the only one, since the seeds' copies may be gone too.
 - Requests wait 5 s after the override, for nodes that the metadata does not list. The two waits of 30 s store their end, so a
   failover no longer ends them.
+- A restore from file copies is [detected](restore-reruns-complete-job.md), and then no job is accepted before every listed node has reported
+  (`test_name_of_a_job_that_a_file_backup_lacks_is_refused`).
 
 **Earlier try.** The first fix lowered the later job's `submit_sequence` only if the present metadata had accepted it, which a second
 loss erased. It also refused submissions while a node had blobs of an unknown job, but only for 30 s, because such blobs name no job
@@ -24,7 +26,8 @@ and may be garbage. That remains for jobs that no log names. A list of members o
 to each coordinator. 5 s more after the override. A renamed job is listed before the one that took its name.
 
 **Left, and why.** If the seeds' whole disks return to a time before the job, every node that was up when it completed is down, and
-the metadata lists none of those, the running nodes' disks are byte for byte those of a cluster in which the job never ran. That cluster must accept the name. So the
+either the metadata lists none of those or the disks were restored as snapshots, the running nodes' disks are byte for byte those of a cluster in which the job never ran: a new
+cluster if the disks were lost, and one whose workers did not survive a power loss otherwise. Their clocks and messages are the same too. That cluster must accept the name without an operator (F2). So the
 name answers with the new job until a holder of the manifest returns. The same holds beyond the last 1,024 complete jobs. A job
 that an earlier release accepted has no list, and keeps the name after a second loss.
 

@@ -44,6 +44,8 @@ DATABASE_FIELDS: dict[str, Callable[[bytes], list[tuple[int, int]]]] = {
     "job_key": lambda content: find_pattern_bits(content, rb"roundtrip/(j)ob", 0),
     "revision_key": lambda content: find_pattern_bits(content, REVISION_KEY + rb"\n.roundtrip/job", 7),
 }
+# The supervisor corrects only these in place.
+REVISION_FIELDS = ("term_revision", "revision_key")
 
 
 def flip_database_field(member_directory: Path, field: str) -> None:
@@ -61,3 +63,13 @@ def replace_directory(source: Path, destination: Path) -> None:
     if destination.exists():
         shutil.rmtree(destination)
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+
+
+def restore_disk_snapshot(source: Path, data_directory: Path) -> None:
+    """As replace_directory, but the seed keeps a valid directory stamp, as on a restored block device."""
+    stamp_path = data_directory / "directory-stamp"
+    saved_path = data_directory.with_name(f"{data_directory.name}-stamp")
+    stamp_path.touch()
+    stamp_path.rename(saved_path)
+    replace_directory(source, data_directory)
+    saved_path.replace(stamp_path)

@@ -11,6 +11,7 @@ import pytest
 from tests.cluster.jobs import draw_sample_edges
 from tests.faults.metadata_faults import (
     DATABASE_FIELDS,
+    REVISION_FIELDS,
     find_member_directory,
     flip_database_field,
     replace_directory,
@@ -87,7 +88,7 @@ def has_same_entries(cluster, *seeds):
     return False
 
 
-def require_repair(cluster, damage_member, is_overwritten_by_election=False):
+def require_repair(cluster, damage_member, is_overwritten_by_election=False, is_correctable=False):
     client = cluster.get_client(WORKERS[0])
     expected, status = client.read_answer("first"), client.run_json("cluster", "status")
     victim = int(status["coordinator"] == cluster.get_address(0))
@@ -99,8 +100,10 @@ def require_repair(cluster, damage_member, is_overwritten_by_election=False):
 
     def is_repaired():
         is_discarded = (member_directory / "data.discarded").exists()
+        is_corrected = "database_repaired" in read_log(cluster, victim)
+        assert is_correctable or not is_corrected, "only a revision can be corrected in place"
         # A correction in place must restore every value and revision.
-        if "database_repaired" in read_log(cluster, victim) and not is_discarded:
+        if is_corrected and not is_discarded:
             return has_same_entries(cluster, victim, 1 - victim)
         return is_discarded or (is_overwritten_by_election and get_epoch(cluster) > status["epoch"])
 
@@ -112,7 +115,12 @@ def require_repair(cluster, damage_member, is_overwritten_by_election=False):
 
 @pytest.mark.parametrize("field", DATABASE_FIELDS)
 def test_member_with_a_flipped_bit_is_refilled(cluster, field):
-    require_repair(cluster, lambda directory: flip_database_field(directory, field), field.startswith("term"))
+    require_repair(
+        cluster,
+        lambda directory: flip_database_field(directory, field),
+        field.startswith("term"),
+        field in REVISION_FIELDS,
+    )
 
 
 @pytest.mark.parametrize("subdirectory", ["data", "."])

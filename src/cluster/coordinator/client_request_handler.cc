@@ -322,7 +322,7 @@ std::string ClientRequestHandler::describe_unknown_results() const {
   if (const std::string result = completions_.describe_unimported_result(importer_); !result.empty())
     return "it may hold a result that the metadata has lost, of " + result;
   const std::optional<Stall> stall = restore_guard_.find_report_stall();
-  return stall ? stall->reason : "";
+  return stall ? "it may hold the last copy of a blob, because " + stall->reason : "";
 }
 
 CopyShortage ClientRequestHandler::compute_copy_shortage(uint64_t probe_round) const {

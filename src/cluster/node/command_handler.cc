@@ -127,7 +127,9 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kDeleteBlobs:
       return delete_blobs(command.delete_blobs());
     case NodeCommand::kLogCompletions:
-      return services_.completion_log.append_jobs(command.log_completions());
+      services_.completion_log.append_jobs(command.log_completions());
+      if (services_.directory_stamp) services_.directory_stamp->try_replace_file();
+      return;
     case NodeCommand::kWriteBlob:
       if (auto blob = uploads_.write_part(command.write_blob(), command.term().epoch()))
         *reply.mutable_blob() = std::move(*blob);

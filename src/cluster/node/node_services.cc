@@ -38,8 +38,19 @@ TransportOptions make_transport_options(const NodeOptions& options, const Addres
           .io_thread_count = select_io_thread_count(options.thread_count)};
 }
 
-NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard) {
+bool is_seed(const NodeOptions& options, const Address& address) {
+  return std::ranges::find(options.seeds, format_address(address)) != options.seeds.end();
+}
+
+std::unique_ptr<DirectoryStamp> open_directory_stamp(const NodeOptions& options, const Address& address) {
+  if (!is_seed(options, address) || !options.etcd_endpoints.empty()) return nullptr;
+  return std::make_unique<DirectoryStamp>(options.data_directory / "directory-stamp");
+}
+
+NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard,
+                       const DirectoryStamp* directory_stamp) {
   NodeInfo info;
+  if (directory_stamp != nullptr) info.set_directory_id(directory_stamp->get_directory_id());
   info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0 && !term_guard.is_cluster_unknown());
   info.set_address(format_address(address));
   info.set_incarnation(generate_random_id());
@@ -53,7 +64,7 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
   for (std::string& key : list_machine_keys(options, address)) info.add_machine_keys(std::move(key));
   info.set_thread_count(options.thread_count);
   info.set_memory_bytes(options.memory_bytes);
-  info.set_is_metadata_member(std::ranges::find(options.seeds, info.address()) != options.seeds.end());
+  info.set_is_metadata_member(is_seed(options, address));
   info.set_volume(identify_volume(options, info));
   return info;
 }
@@ -68,8 +79,9 @@ NodeServices::NodeServices(const NodeOptions& options)
       term_guard(options.data_directory / "term"),
       deletion_log(options.data_directory / "deleted-jobs"),
       completion_log(options.data_directory / "complete-jobs"),
+      directory_stamp(open_directory_stamp(options, address)),
       transport(make_transport_options(options, address, credentials)),
-      info(describe_node(options, address, term_guard)),
+      info(describe_node(options, address, term_guard, directory_stamp.get())),
       blobs(transport, local_store,
             {.copy_count = options.copy_count,
              .is_node_live = [this](const std::string& node) { return link.is_node_live(node); },

@@ -5,6 +5,7 @@
 #include "cluster/node/completion_log.h"
 #include "cluster/node/coordinator_link.h"
 #include "cluster/node/deletion_log.h"
+#include "cluster/node/directory_stamp.h"
 #include "cluster/node/task_host.h"
 #include "cluster/node/term_guard.h"
 #include "cluster/node/worker_host.h"
@@ -36,6 +37,7 @@ class NodeServices {
   TermGuard term_guard;
   DeletionLog deletion_log;
   CompletionLog completion_log;
+  const std::unique_ptr<DirectoryStamp> directory_stamp;  // null unless the node stores an etcd member
   CoordinatorLink link;
   Transport transport;
   const NodeInfo info;

@@ -166,8 +166,11 @@ TEST(UnverifiedRecord, ChangedArchiveIsReplacedFromTheManifest) {
     if (record.has_archive()) record.mutable_archive()->mutable_status()->mutable_totals()->set_digest(1);
   });
   ASSERT_EQ(archive_count, 1);
+  cluster.sent_commands.clear();
   cluster.restore_metadata(snapshot);
   cluster.run_for(5);
+  EXPECT_TRUE(std::ranges::any_of(cluster.sent_commands,
+                                  [](const auto& sent) { return sent.second.has_invalidate_job_cache(); }));
   JobClient(cluster, "first").expect_exact_completion();
 }
 

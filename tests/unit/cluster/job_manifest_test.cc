@@ -239,6 +239,77 @@ TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverrid
   JobClient(cluster).expect_exact_completion();
 }
 
+TEST_F(JobManifestTest, DecommissioningTheMissingNodesDoesNotEndTheStallOfALoggedCompletion) {
+  auto snapshot = complete_job_and_stop_manifest_holders();
+  snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
+  cluster.restore_metadata(snapshot);
+  ClientRequest request;
+  request.set_action(ACTION_DECOMMISSION);
+  for (const std::string& address : stopped_nodes) {
+    request.set_node(address);
+    cluster.call_coordinator(request);
+  }
+  cluster.run_for(200);
+  EXPECT_EQ(fetch_status().state(), JOB_STALLED);
+  EXPECT_THAT(fetch_status().reason(), HasSubstr("lost the completion"));
+  expect_confirmed_result_after_restart();
+  EXPECT_FALSE(has_run_tasks());
+}
+
+// The first three nodes are seeds with directory IDs. The last two are down, and the job is cancelled.
+class DirectoryIdTest : public JobManifestTest {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 3; ++index) change_directory_id(index);
+    cluster.run_for(5);
+    get_node(6).is_dead = get_node(7).is_dead = true;
+    job.call_action(ACTION_SUBMIT);
+    job.call_action(ACTION_CANCEL);
+  }
+
+  SimulatedNode& get_node(int index) { return std::next(cluster.get_nodes().begin(), index)->second; }
+  void restart_node(int index) { cluster.restart_node(std::string(get_node(index).info.address())); }
+
+  void change_directory_id(int index) {
+    NodeInfo& info = get_node(index).info;
+    info.set_is_metadata_member(true);
+    info.set_directory_id(info.directory_id() + 1);
+    restart_node(index);
+  }
+
+  void expect_stall(int missing_node_count) {
+    JobClient(cluster).call_action(ACTION_RESUME);
+    cluster.run_for(200);
+    EXPECT_THAT(fetch_status().reason(), HasSubstr("may have been restored"));
+    EXPECT_EQ(fetch_status().missing_nodes_size(), missing_node_count);
+  }
+};
+
+TEST_F(DirectoryIdTest, NewIdsOnMostSeedsStallJobsUntilEveryNodeHasReported) {
+  change_directory_id(0);
+  get_node(1).is_dead = get_node(2).is_dead = true;
+  cluster.replace_coordinator();
+  expect_stall(4);
+  change_directory_id(1);
+  expect_stall(3);
+  cluster.replace_coordinator();
+  restart_node(6);
+  restart_node(7);
+  expect_stall(1);
+  restart_node(2);
+  JobClient(cluster).expect_exact_completion();
+}
+
+TEST_F(DirectoryIdTest, ReplacingOneSeedAtATimeStallsNoJob) {
+  for (int index = 0; index < 3; ++index) {
+    change_directory_id(index);
+    cluster.replace_coordinator();
+    cluster.run_for(5);
+  }
+  job.call_action(ACTION_RESUME);
+  job.expect_exact_completion();
+}
+
 // The restored metadata has the job open and lists no node. The running nodes have logged its completion.
 class LoggedCompletionTest : public JobManifestTest {
  protected:
@@ -641,6 +712,26 @@ TEST_F(LateManifestTest, SecondCompletionOfTheSameCommitsDoesNotBlockDecommissio
   cluster.call_coordinator(request);
   cluster.run_for(100);
   EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+
+  // A further restore loses whatever the metadata has recorded about the two runs.
+  cluster.restore_metadata(snapshot);
+  cluster.call_coordinator(request);
+  cluster.run_for(100);
+  EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+  request.set_action(ACTION_GET_CLUSTER);
+  EXPECT_EQ(cluster.call_coordinator(request).cluster().under_replicated_blob_count(), 0);
+}
+
+TEST_F(LateManifestTest, ImportInvalidatesTheJobCachesOfTheRunningNodes) {
+  complete_second_run(/*clears_logs=*/false);
+  const std::string running_address(get_running_node().info.address());
+  cluster.sent_commands.clear();
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  cluster.run_for(30);
+  ASSERT_EQ(list_segment_ids(), confirmed_segment_ids);
+  EXPECT_TRUE(std::ranges::any_of(cluster.sent_commands, [&](const auto& sent) {
+    return sent.first == running_address && sent.second.has_invalidate_job_cache();
+  }));
 }
 
 TEST_F(LateManifestTest, ArchivedSecondRunIsNotUnderReplicatedAfterAFailover) {

@@ -256,12 +256,6 @@ void ManifestImporter::apply_manifest(const BlobRef& blob, JobManifest& manifest
     retry_time_by_id_[blob_id] = kNoRetryTime;
     return;
   }
-  // The job has repeated the result of an earlier run. Its sequence ends the wait for this manifest.
-  if (job != nullptr && order == ManifestOrder::kContained && manifest.record().state() == JOB_COMPLETE &&
-      manifest.record().result_sequence() < job->record.result_sequence()) {
-    job->record.set_result_sequence(manifest.record().result_sequence());
-    context_.jobs.commit_verification(*job);
-  }
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);
     cancel_predecessor(manifest);

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/maintenance/restore_guard.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/coordinator/item_list.h"
 #include "metadata/term_succession.h"
 
@@ -9,10 +11,15 @@ namespace {
 // A restore that loses no epoch looks like a power loss, after which jobs must continue without an operator.
 constexpr double kRestartTimeoutSeconds = 30;
 
+bool has_new_directory_id(const NodeRecord& record) {
+  return record.info().directory_id() != 0 && record.info().directory_id() != record.known_directory_id();
+}
+
 }  // namespace
 
 bool has_reported_since_override(const Member& member, const CoordinatorTerm& term) {
-  return term.epoch() < member.record.report_epoch() + kSkippedEpochCount;
+  return !member.record.is_report_required() &&
+         term.epoch() < member.record.report_epoch() + kSkippedEpochCount;
 }
 
 bool is_override_new(const CoordinatorContext& context) {
@@ -48,12 +55,50 @@ void RestoreGuard::record_loaded_state() {
   for (const Job* job : context_.jobs.list_jobs()) loaded_job_ids_.insert(job->get_id());
 }
 
+// A majority of new IDs is outside the failure model, so the wait that follows needs no timeout.
+void RestoreGuard::check_directory_ids() {
+  Membership& membership = context_.membership;
+  size_t seed_count = 0;
+  size_t changed_count = 0;
+  size_t unchanged_count = 0;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    const NodeRecord& record = membership[node].record;
+    if (!record.info().is_metadata_member()) continue;
+    ++seed_count;
+    if (has_new_directory_id(record) && record.known_directory_id() != 0) {
+      ++changed_count;
+    } else if (membership[node].session > 0) {
+      ++unchanged_count;
+    }
+  }
+  const bool is_restored = 2 * changed_count > seed_count;
+  is_restore_suspected_ = !is_restored && changed_count > 0 && unchanged_count == 0;
+  // The unreported seeds may complete a majority.
+  if (!is_restored && changed_count > 0 && 2 * unchanged_count < seed_count) return;
+  if (is_restored) require_all_reports();
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    NodeRecord& record = membership[node].record;
+    if (!has_new_directory_id(record)) continue;
+    record.set_known_directory_id(record.info().directory_id());
+    membership.store_record(node);
+  }
+}
+
+void RestoreGuard::require_all_reports() {
+  spdlog::warn("seed_directories_restored node_count={}", context_.membership.size());
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    context_.membership[node].record.set_is_report_required(true);
+    context_.membership.store_record(node);
+  }
+}
+
 void RestoreGuard::store_report_epochs() {
   if (importer_.has_unread_manifests()) return;
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
     Member& member = context_.membership[node];
     if (!member.is_up || has_reported_since_override(member, context_.term)) continue;
     member.record.set_report_epoch(context_.term.epoch());
+    member.record.clear_is_report_required();
     member.record.set_override_wait_end_unix_ms(override_wait_end_unix_ms_);
     context_.membership.store_record(node);
   }
@@ -131,21 +176,25 @@ std::optional<Stall> RestoreGuard::find_unlisted_node_stall() const {
 
 std::optional<Stall> RestoreGuard::find_override_stall() const {
   return find_holder_stall(
-      [this](const Member& member) { return !has_reported_since_override(member, context_.term); },
+      [this](const Member& member) {
+        return !has_reported_since_override(member, context_.term) ||
+               (is_restore_suspected_ && member.session == 0);
+      },
       "the metadata may have been restored");
 }
 
 std::optional<Stall> RestoreGuard::find_holder_stall(const std::function<bool(const Member&)>& is_unreported,
                                                      std::string_view cause) const {
-  const auto is_worker = [](const Member& member) { return !member.get_info().is_metadata_member(); };
   // That many nodes can hold every copy of a manifest.
   if (std::optional<Stall> stall = make_report_stall(is_unreported, context_.copy_count, cause)) return stall;
-  // The restore may have taken the seeds' copies and completion logs too, so one worker must report.
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    const Member& member = context_.membership[node];
-    if (is_worker(member) && (member.is_up || !is_unreported(member))) return std::nullopt;
-  }
-  return make_report_stall(is_worker, 1, cause);
+  // The restore may have taken the seeds' copies and completion logs too, and the other workers may have been
+  // down at the completion. A seed's disk is assumed to be as old as the others, unless those are known
+  // copies.
+  const auto may_be_only_holder = [&](const Member& member) {
+    return is_unreported(member) &&
+           (!member.get_info().is_metadata_member() || member.record.is_report_required());
+  };
+  return make_report_stall(may_be_only_holder, 1, cause);
 }
 
 std::optional<Stall> RestoreGuard::find_report_stall() const {
@@ -154,6 +203,7 @@ std::optional<Stall> RestoreGuard::find_report_stall() const {
 }
 
 void RestoreGuard::record_reports() {
+  check_directory_ids();
   store_report_epochs();
   override_stall_ = find_override_stall();
   std::optional<Stall> stall = find_restart_stall();

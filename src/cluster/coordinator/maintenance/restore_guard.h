@@ -12,7 +12,8 @@
 
 namespace roundtrip {
 
-// Also true if the operator has never used the override.
+// Also true if the operator has never used the override. A restore of most seeds' data directories from
+// copies counts as an override.
 bool has_reported_since_override(const Member& member, const CoordinatorTerm& term);
 // Whether the operator has used the override, and no node's report has been recorded since.
 bool is_override_new(const CoordinatorContext& context);
@@ -34,6 +35,8 @@ class RestoreGuard {
   std::optional<Stall> find_report_stall() const;
 
  private:
+  void check_directory_ids();
+  void require_all_reports();
   void store_report_epochs();
   void end_restart_wait();
   bool have_all_seeds_restarted() const;
@@ -57,6 +60,8 @@ class RestoreGuard {
   // 0 for a seed whose restart began a wait of an earlier coordinator that has not ended.
   std::map<NodeIndex, uint64_t> stored_incarnation_by_seed_;
   bool has_restart_wait_ended_ = false;
+  // Every seed that has reported has a new directory ID, but they are not a majority yet.
+  bool is_restore_suspected_ = false;
   std::set<std::string> loaded_job_ids_;
   std::optional<Stall> override_stall_;
   Job* stalled_job_ = nullptr;

@@ -82,7 +82,9 @@ ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job) {
   const uint64_t common_count = count_common_commits(manifest, job.ledger);
   const bool has_all_commits = std::cmp_equal(common_count, manifest.commits_size());
   if (record.state() == JOB_COMPLETE) {
-    const bool is_same_run = has_all_commits && job.checkpoint.has_partition() &&
+    // Runs with equal commits can have different blobs, and the nodes' logs list each by its sequence.
+    const bool is_same_run = record.result_sequence() == job.record.result_sequence() && has_all_commits &&
+                             job.checkpoint.has_partition() &&
                              has_same_graph(manifest.checkpoint(), job.checkpoint);
     // If the metadata has the start of this completion, it also has its outcome, which may be a cancellation.
     if (is_same_run && (is_job_complete || record.state_sequence() <= job.record.completion_sequence()))
