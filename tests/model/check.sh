@@ -14,8 +14,11 @@ check_variant() {
   rm -rf "$directory" && mkdir -p "$directory" && cd "$directory"
   cp "$model_directory/$model.pml" .
   spin "-P$compiler -E -x c -D$variant" -a "$model.pml" > spin.log
-  "$compiler" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
-  ./pan -m1000000 -w24 > pan.log || true
+  # The compilation and the hash table's allocation dominate the time of a small model.
+  local optimization=-O2 hash_bit_count=24
+  if grep -q '^#define HAS_FEW_STATES' "$model.pml"; then optimization=-O0 hash_bit_count=20; fi
+  "$compiler" "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
+  ./pan -m1000000 "-w$hash_bit_count" > pan.log || true
   if [[ $variant == CORRECT ]]; then
     # A search that hit the depth or memory limit also reports no errors.
     grep -q 'errors: 0' pan.log && ! grep -qE 'too small|not completed|MEMLIM' pan.log &&
