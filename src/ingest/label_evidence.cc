@@ -42,13 +42,17 @@ std::optional<uint64_t> LabelEvidence::find_stated_count(const Endpoints& ids, c
   return std::nullopt;
 }
 
+void LabelEvidence::record_second_trailer(const PendingRow& inner_row) {
+  if (inner_row.second_trailer_hash && second_trailer_hashes_.size() < kLabelCountMax)
+    second_trailer_hashes_.insert(*inner_row.second_trailer_hash);
+}
+
 void LabelEvidence::add_pending_row(PendingRow row) {
   if (const std::optional<PendingRow> inner_row = pending_rows_.front()) {
     if (const auto entry = usage_by_hash_.find(inner_row->label_hash); entry != usage_by_hash_.end()) {
       entry->second.has_inner_row = true;
     }
-    if (inner_row->second_trailer_hash && second_trailer_hashes_.size() < kLabelCountMax)
-      second_trailer_hashes_.insert(*inner_row->second_trailer_hash);
+    record_second_trailer(*inner_row);
   }
   std::shift_left(pending_rows_.begin(), pending_rows_.end(), 1);
   pending_rows_.back() = row;
@@ -78,12 +82,13 @@ void LabelEvidence::add_row(std::string_view label, const Endpoints& ids) {
   if (usage_by_hash_.size() < (count || is_control_code ? 2 : 1) * kLabelCountMax ||
       usage_by_hash_.contains(hash))
     usage_by_hash_[hash] = usage;
+  follows_transfer_ = resembles_transfer && !is_control_code;
+  if (follows_transfer_ && pending_rows_.back()) record_second_trailer(*pending_rows_.back());
   add_pending_row({hash, is_second_trailer ? std::optional(hash_row(label, ids)) : std::nullopt});
 
   count || is_second_trailer ? counts_.reset_scope(TransferCounts::kSinceSubtotal) : counts_.add_transfers(1);
   if (!count) transfer_shapes_ |= shapes;
   previous_numbers_ = {try_parse_unsigned(ids[0]), try_parse_unsigned(ids[1])};
-  follows_transfer_ = resembles_transfer && !is_control_code;
 }
 
 LabelEvidence::Usage LabelEvidence::get_usage(std::string_view label) const {

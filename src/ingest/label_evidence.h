@@ -35,8 +35,8 @@ class LabelEvidence {
 
   // Whether a row with `label` resembles a transfer and follows one. Further rows do not revoke that.
   bool marks_transfer(std::string_view label) const { return get_usage(label).marks_transfer; }
-  // Whether a row with the code of a control record and `ids` follows no transfer, and is too far from the
-  // end of its section to be a trailer.
+  // Whether a row with the code of a control record and `ids` follows no transfer, and does not end its
+  // section.
   bool follows_inner_trailer(std::string_view code, const Endpoints& ids) const;
 
  private:
@@ -58,6 +58,7 @@ class LabelEvidence {
   // The ID of the next row that equals a count of the rows above it. `usage` is that of its label.
   std::optional<uint64_t> find_stated_count(const Endpoints& ids, const Usage& usage) const;
   void add_pending_row(PendingRow row);
+  void record_second_trailer(const PendingRow& inner_row);
 
   const SampleProfile& profile_;
   boost::unordered_flat_map<size_t, Usage> usage_by_hash_;

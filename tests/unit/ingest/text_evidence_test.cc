@@ -182,7 +182,8 @@ TEST_F(TextEvidenceTest, RefusesASecondTrailerUnlessTransfersHaveItsCode) {
     const std::string text =
         "kind,src,dst\n" + format_path(format, 0, 300) + "TRL,300,6017\nTLR,385050,412007\n";
     const std::string rows = format_path(format, 300, 310);
-    for (const std::string& end : {std::string(), rows, rows + "TRL,10,385051\nTLR,385052,412008\n"})
+    for (const std::string& end :
+         {std::string(), format_path(format, 300, 301), rows, rows + "TRL,10,385051\nTLR,385052,412008\n"})
       expect_refusal(text + end, "could be a trailer", "max_rejected_rows: 9");
     EXPECT_EQ(count_edges(fmt::format("{0}{1}TLR,100007,100003\n{1}", text, rows), "max_rejected_rows: 1"),
               312);
