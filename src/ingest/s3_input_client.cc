@@ -15,6 +15,7 @@
 #include "base/hash.h"
 #include "base/s3_uri.h"
 #include "results/s3_client_factory.h"
+#include "results/s3_listing_cursor.h"
 
 namespace roundtrip {
 namespace {
@@ -196,8 +197,11 @@ std::optional<ListedFile> S3InputClient::find_object(const std::string& path, bo
   }
   check_read_status(convert_outcome(outcome, "HeadObject"), path);
   const model::HeadObjectResult& result = outcome.GetResult();
-  if (result.GetContentLength() == 0 && result.GetContentType().starts_with("application/x-directory"))
+  // A server may answer for a directory, with this type or an empty ETag.
+  if (result.GetContentLength() == 0 &&
+      (result.GetContentType().starts_with("application/x-directory") || result.GetETag() == R"("")")) {
     return std::nullopt;
+  }
   ListedFile file =
       make_listed_file(path, result.GetContentLength(), result.GetLastModified(), result.GetETag());
   last_found_object_ = result.GetETag().empty() ? ListedFile() : file;
@@ -218,7 +222,7 @@ bool S3InputClient::is_listing_denied(const std::string& path) const {
 
 std::optional<ListedFile> S3InputClient::find_listed_object(const std::string& path) const {
   std::optional<ListedFile> file;
-  list_pages(path, kPageKeyCountMax, [&](std::vector<PathInfo> entries) {
+  list_pages(path, [&](std::vector<PathInfo> entries) {
     for (PathInfo& entry : entries) {
       if (entry.type == FileType::File && entry.file.path() == path) file = std::move(entry.file);
     }
@@ -229,7 +233,7 @@ std::optional<ListedFile> S3InputClient::find_listed_object(const std::string& p
 
 bool S3InputClient::has_directory(const std::string& directory) const {
   bool has_entry = false;
-  list_pages(directory + '/', 1, [&](const std::vector<PathInfo>& entries) {
+  list_pages(directory + '/', [&](const std::vector<PathInfo>& entries) {
     has_entry = !entries.empty();
     return !has_entry;
   });
@@ -241,7 +245,7 @@ std::vector<PathInfo> S3InputClient::list_directory(const std::string& directory
                                                     const std::function<void()>& on_page) const {
   const std::string prefix = directory + '/';
   std::vector<PathInfo> all_entries;
-  list_pages(prefix, kPageKeyCountMax, [&](std::vector<PathInfo> entries) {
+  list_pages(prefix, [&](std::vector<PathInfo> entries) {
     on_page();
     for (PathInfo& entry : entries) {
       // An object with the key of the prefix marks the directory.
@@ -258,12 +262,14 @@ std::shared_ptr<arrow::io::RandomAccessFile> S3InputClient::open_object(const Li
       client_, file, last_found_object_.path() == file.path() ? last_found_object_.change_token() : 0);
 }
 
-void S3InputClient::list_pages(const std::string& prefix, int key_count_max,
+void S3InputClient::list_pages(const std::string& prefix,
                                const std::function<bool(std::vector<PathInfo>)>& visit_page) const {
   const std::string root = std::string(get_s3_bucket_uri(prefix)) + '/';
   model::ListObjectsV2Request request;
-  request.WithBucket(get_bucket_name(prefix)).WithDelimiter("/").WithMaxKeys(key_count_max);
+  // Delete markers may fill a smaller page, which a server then reports as an empty listing.
+  request.WithBucket(get_bucket_name(prefix)).WithDelimiter("/").WithMaxKeys(kPageKeyCountMax);
   if (prefix != root) request.SetPrefix(get_object_key(prefix));
+  S3ListingCursor cursor(request);
   while (true) {
     const auto outcome = send_until_whole(
         request, [this](const auto& sent) { return client_->ListObjectsV2(sent); },
@@ -272,24 +278,23 @@ void S3InputClient::list_pages(const std::string& prefix, int key_count_max,
     if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET &&
         !has_listed_page_)
       return;
+    if (cursor.is_end_check_refused(outcome)) return;
     check_read_status(convert_outcome(outcome, "ListObjectsV2"), prefix);
     has_listed_page_ = true;
     const model::ListObjectsV2Result& page = outcome.GetResult();
     std::vector<PathInfo> entries;
     for (const model::Object& object : page.GetContents()) {
+      if (!cursor.is_new_key(object.GetKey())) continue;
       entries.push_back({FileType::File, make_listed_file(root + object.GetKey(), object.GetSize(),
                                                           object.GetLastModified(), object.GetETag())});
     }
     for (const model::CommonPrefix& common_prefix : page.GetCommonPrefixes()) {
       const std::string& key = common_prefix.GetPrefix();
+      if (!cursor.is_new_key(key)) continue;
       entries.push_back({FileType::Directory, {}});
       entries.back().file.set_path(root + key.substr(0, key.size() - 1));
     }
-    if (!visit_page(std::move(entries)) || !page.GetIsTruncated()) return;
-    const std::string& token = page.GetNextContinuationToken();
-    if (token.empty() || token == request.GetContinuationToken())
-      throw Error(ErrorCode::kUnavailable, "{}: a truncated listing has no new continuation token", prefix);
-    request.WithContinuationToken(token).WithMaxKeys(kPageKeyCountMax);
+    if (!visit_page(std::move(entries)) || !cursor.advance_request(page)) return;
   }
 }
 

@@ -39,7 +39,7 @@ class S3InputClient {
  private:
   // Passes each page of the keys and common prefixes that start with `prefix` to `visit_page`, until that
   // returns false.
-  void list_pages(const std::string& prefix, int key_count_max,
+  void list_pages(const std::string& prefix,
                   const std::function<bool(std::vector<PathInfo>)>& visit_page) const;
 
   std::shared_ptr<Aws::S3::S3Client> client_;

@@ -19,6 +19,7 @@
 #include "base/error.h"
 #include "base/s3_uri.h"
 #include "results/s3_client_factory.h"
+#include "results/s3_listing_cursor.h"
 
 namespace roundtrip {
 namespace {
@@ -103,18 +104,19 @@ std::map<std::string, S3Object> ExportS3Client::list_objects(std::string_view na
   std::map<std::string, S3Object> objects;
   model::ListObjectsV2Request request;
   request.WithBucket(bucket_).WithPrefix(key_prefix_ + std::string(name_prefix));
+  S3ListingCursor cursor(request);
   while (true) {
     auto outcome =
         send_until_confirmed([&] { return client_->ListObjectsV2(request); },
                              [](const auto& result) { return !result.GetName().empty(); }, location_);
+    if (cursor.is_end_check_refused(outcome)) return objects;
     const auto page = take_result(outcome, "ListObjectsV2", location_);
     for (const model::Object& object : page.GetContents()) {
       if (object.GetKey().ends_with('/')) continue;  // a directory marker
       objects[object.GetKey().substr(key_prefix_.size())] = {static_cast<uint64_t>(object.GetSize()),
                                                              object.GetETag()};
     }
-    if (!page.GetIsTruncated()) return objects;
-    request.SetContinuationToken(page.GetNextContinuationToken());
+    if (!cursor.advance_request(page)) return objects;
   }
 }
 

@@ -111,6 +111,20 @@ def test_s3_overwrite_removes_only_what_an_export_wrote(cluster, prefix):
     check_whole_export(prefix.read_files(), ["job"])
 
 
+def test_s3_server_that_flags_an_incomplete_page_as_the_last(cluster, proxy, prefix):
+    def keep_first_key(handler, forward):
+        status, body, headers = forward()
+        if "list-type=2" not in handler.path:
+            return status, body, headers
+        return status, re.sub(rb"</Contents>.*</Contents>", b"</Contents>", body, flags=re.DOTALL), {}
+
+    arguments = list_export_arguments("job", prefix)
+    cluster.client.run(*arguments)
+    proxy.intercept_request = keep_first_key
+    cluster.client.run(*arguments)
+    check_whole_export(prefix.read_files(), ["job"])
+
+
 def test_s3_server_that_ignores_if_match_gets_no_delete_of_success(cluster, proxy, prefix):
     def delete_unconditionally(handler, forward):
         if handler.command != "DELETE" or "If-Match" not in handler.headers:

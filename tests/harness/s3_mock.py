@@ -5,6 +5,7 @@ import hashlib
 import http.server
 import threading
 from collections.abc import Callable, Iterator
+from typing import Literal
 from urllib.parse import parse_qsl, unquote
 from xml.sax.saxutils import escape
 
@@ -25,6 +26,10 @@ class S3Mock(http.server.ThreadingHTTPServer):
         self.empty_page_prefixes: set[str] = set()
         # The HTTP status of an error for every listing request that has a continuation token.
         self.later_page_status: int | None = None
+        # The number of delete markers before the keys of a prefix. As in SeaweedFS, they shorten its first
+        # page, which is then flagged as the last, and HEAD answers for that directory.
+        self.delete_marker_counts: dict[str, int] = {}
+        self.start_after_support: Literal["honored", "ignored", "refused"] = "honored"
         # Appended to the ETags of listings.
         self.listed_etag_suffix = ""
         # Gets the operation (GET, HEAD or LIST_OPERATION) and the key or prefix before each request is
@@ -45,8 +50,9 @@ class S3Mock(http.server.ThreadingHTTPServer):
     def format_listing(self, query: dict[str, str]) -> bytes:
         prefix = query.get("prefix", "")
         elements = {}  # by key or common prefix
+        start_key = query.get("start-after", "") if self.start_after_support == "honored" else ""
         for key, content in sorted(self.objects.items()):
-            if not key.startswith(prefix):
+            if not key.startswith(prefix) or key <= start_key:
                 continue
             name, slash, _ = key.removeprefix(prefix).partition("/")
             elements[prefix + name + slash] = (
@@ -60,6 +66,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         begin = int(query.get("continuation-token", 0))
         end = begin + (0 if is_empty_page else int(query.get("max-keys", 1000)))
         page = list(elements.values())[begin:end]
+        if prefix in self.delete_marker_counts and not start_key:
+            page, end = page[: max(0, end - self.delete_marker_counts[prefix])], len(elements)
         header = (
             f"<KeyCount>{len(page)}</KeyCount><IsTruncated>{str(end < len(elements)).lower()}</IsTruncated>"
         )
@@ -103,6 +111,10 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
             return self.send_reply(
                 error_status, f"<Error><Code>{self.server.error_code}</Code></Error>".encode()
             )
+        if "start-after" in query and self.server.start_after_support == "refused":
+            return self.send_reply(501, b"<Error><Code>NotImplemented</Code></Error>")
+        if f"{key}/" in self.server.delete_marker_counts:
+            return self.send_reply(200, b"", {"Last-Modified": "Mon, 05 Jan 2026 10:00:00 GMT", "ETag": '""'})
         if not key:
             return self.send_reply(200, self.server.format_listing(query))
         content = self.server.objects.get(key)
