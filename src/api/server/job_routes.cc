@@ -33,6 +33,13 @@ std::string bind_job_version(const RouteCall& call) {
   if (age <= kPromptAgeMax) return text;
   const auto now = floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch();
   JobVersion version = parse_job_version(text);
+  // The sequence number stays ahead after a clock was corrected, and then does not tell when the job changed.
+  if (std::cmp_greater(version.state_sequence, (now + kAgeErrorMax).count())) {
+    throw Error(ErrorCode::kUnavailable,
+                "the request has waited for {} ms, and the clocks cannot tell whether job '{}' has changed "
+                "since; repeat it, or send if_version",
+                age.count(), call.subject);
+  }
   version.state_sequence = std::min<uint64_t>(version.state_sequence, (now - age + kAgeErrorMax).count());
   return format_job_version(version);
 }
