@@ -252,6 +252,25 @@ def test_search_that_times_out_on_a_paused_node_is_repeated(private_cluster, tmp
         page.wait_for_text("It is on 1 cycle")
 
 
+def test_failed_search_is_repeated_when_another_node_returns(private_cluster, tmp_path):
+    job = JobRunner(private_cluster.client, tmp_path).check_graph([("a", "b"), ("b", "a")])
+    with start_browser(tmp_path / "profile") as browser:
+        page = StatusPage(browser, private_cluster)
+        nodes = private_cluster.list_nodes()
+        other_node = next(node for node in nodes if not node.is_coordinator and node.id != page.node.id)
+        other_node.send_signal(signal.SIGSTOP)
+        page.open_link("")
+        browser.submit_text("#token", private_cluster.read_token("read-only"))
+        open_complete_job(page, job)
+        page.wait_for_text(f"{len(nodes) - 1} of {len(nodes)} nodes up")
+        # The state in which a search is left by its timeout.
+        browser.evaluate_script(
+            "void (shownSearch = { account: 'a', job: shownJob, shouldRetry: true, repeatTime: Infinity })"
+        )
+        other_node.send_signal(signal.SIGCONT)
+        page.wait_for_text("It is on 1 cycle")
+
+
 def test_error_of_a_later_job_is_not_shown_with_the_earlier_one(jobs, page, tmp_path):
     job = open_complete_job(page, jobs.check_graph([("a", "b"), ("b", "a")]))
     page.browser.evaluate_script(
