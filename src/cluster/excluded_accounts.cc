@@ -1,5 +1,8 @@
 #include "cluster/excluded_accounts.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
@@ -12,6 +15,17 @@ constexpr size_t kInlineListBytesMax = 1024;
 
 uint64_t compute_list_checksum(const InputSpec& spec) {
   return compute_checksum(as_bytes(encode_excluded_accounts(spec)));
+}
+
+// Without map fields, equal messages have equal encodings. The order of a manifest has no meaning.
+std::string encode_canonical_spec(JobSpec spec) {
+  auto& manifest = *spec.mutable_input()->mutable_manifest();
+  std::sort(manifest.pointer_begin(), manifest.pointer_end(),
+            [](const ManifestEntry* left, const ManifestEntry* right) {
+              return std::forward_as_tuple(left->name(), left->has_size(), left->size()) <
+                     std::forward_as_tuple(right->name(), right->has_size(), right->size());
+            });
+  return spec.SerializeAsString();
 }
 
 }  // namespace
@@ -55,8 +69,7 @@ bool matches_submitted_spec(const JobCheckpoint& checkpoint, JobSpec spec) {
   // Version 0.1.0 stored join for a job that named no strategy.
   if (spec.strategy() == STRATEGY_AUTO && checkpoint.spec().strategy() == STRATEGY_JOIN)
     spec.set_strategy(STRATEGY_JOIN);
-  // Without map fields, equal messages have equal encodings.
-  return checkpoint.spec().SerializeAsString() == spec.SerializeAsString();
+  return encode_canonical_spec(checkpoint.spec()) == encode_canonical_spec(std::move(spec));
 }
 
 }  // namespace roundtrip

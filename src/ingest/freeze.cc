@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 #include <tuple>
 
 #include "base/error.h"
@@ -101,6 +102,26 @@ ManifestPairing pair_manifest_entries(const InputSpec& spec, const FrozenInput& 
   return pairing;
 }
 
+// Empty unless a file has the name of `missing_entry` and a size that no entry of that name states.
+std::string describe_other_size(const InputSpec& spec, const FrozenInput& input,
+                                const ManifestEntry& missing_entry) {
+  std::set<uint64_t> stated_sizes;
+  for (const ManifestEntry& entry : spec.manifest()) {
+    if (entry.name() != missing_entry.name()) continue;
+    if (!entry.has_size()) return "";
+    stated_sizes.insert(entry.size());
+  }
+  for (const FrozenFile& file : input.files()) {
+    for (const FileCopy& copy : file.copies()) {
+      if (stated_sizes.contains(file.size()) || !copy.path().ends_with('/' + missing_entry.name())) continue;
+      return fmt::format(
+          "; {} has {} bytes: if it is complete, `delete` the job and submit it with a new manifest",
+          copy.path(), file.size());
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 void add_file_copy(FrozenFile& file, const std::string& node, const ListedFile& listed) {
@@ -144,6 +165,7 @@ FreezeOutcome freeze_input(const InputSpec& spec, const Listings& listings) {
     reason +=
         fmt::format("; manifest entry {:?}{} is missing", missing_entry->name(),
                     missing_entry->has_size() ? fmt::format(" of {} bytes", missing_entry->size()) : "");
+    reason += describe_other_size(spec, input, *missing_entry);
   }
   return {.wait_reason = std::move(reason)};
 }

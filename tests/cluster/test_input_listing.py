@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from tests.cluster.jobs import JobRunner
+from tests.cluster.jobs import JobRunner, create_job_name
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.waiting import wait_until
@@ -83,6 +83,15 @@ def test_expected_count_waits_for_a_node_that_is_down(nodes):
     outdated_path.unlink()
     nodes.start_nodes(2)
     assert client.wait_for_job("night")["cycle_count"] == 1
+
+
+def test_resubmission_accepts_a_reordered_manifest(jobs, tmp_path):
+    paths = [write_edges(tmp_path / f"{index}.csv", [(index, index)]) for index in ("1001", "1002")]
+    job, job_ids = create_job_name(), set()
+    for lines in ("1001.csv\n1002.csv\n", "1002.csv\n1001.csv\n"):
+        (tmp_path / "manifest").write_text(lines)
+        job_ids.add(jobs.client.submit_job(job, *paths, manifest=tmp_path / "manifest", wait=True)["job_id"])
+    assert len(job_ids) == 1
 
 
 def test_satisfied_manifest_needs_no_other_node(nodes, tmp_path):

@@ -119,6 +119,13 @@ TEST_F(ListingTest, WaitsForEveryManifestEntry) {
   EXPECT_THAT(freeze_nodes().wait_reason, HasSubstr("\"1.csv\" of 4 bytes is missing"));
 }
 
+TEST_F(ListingTest, NamesTheRemedyForAFileOfAnotherSizeThanItsManifestEntry) {
+  parse_manifest("4 1.csv", spec);
+  write_file("a/1.csv", "10,20\n");
+  EXPECT_THAT(freeze_nodes().wait_reason,
+              HasSubstr("1.csv has 6 bytes: if it is complete, `delete` the job"));
+}
+
 TEST_F(ListingTest, FinalCheckTellsAChangeFromARemoval) {
   const std::filesystem::path path = directory.get_path() / "a.csv";
   std::ofstream(path) << "1,2\n";
