@@ -14,7 +14,7 @@
 | Six files from `zstd --long` | 256 | 521 | 222 | |
 | Eight streams, a `verify` and an export beside a job | 128 | 147 | 123 | See below |
 | A million files | 256 | not run | 98, refused after 7 s | The list had no limit by memory |
-| A million files | 2,048, then 1,200 | 1,601 | 1,530 | **Open**, see below; 1,200 MiB is now refused |
+| A million files | 2,048, then 1,200 | 1,601 | 1,530 | See below; 1,200 MiB is now refused |
 | The export of that job | the same | 1,572 | 1,335 | The manifest was a tree of JSON values |
 
 **Blocks.** The partition phase counts the ranked accounts by the length of their IDs. A worker sizes its entries by the mean over a block
@@ -35,11 +35,23 @@ outside the shares. Most of the excess was code: an idle node had 39 MiB of prog
 for the whole idle process. It now unmaps those of the libraries once, and 14 MiB do not return. That lowers the resident size, but not what a cgroup counts, which
 could always reclaim them. The cost: beside a job, a node searches for an account on one thread. An export to S3 beside a job was not measured.
 
-**The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. Removing
-one copy of the list gained only 70 MiB: the peak is at its commit, when the listing and two copies exist, and the heap stays fragmented. Trimming the heap after the
-listing and the planning gained nothing. The coordinator holds seven to eight times the size of long paths, and the estimate counts four: 90,000 paths of 850 bytes, which ran
-before and must still run, peak at 648 to 738 MiB on a node of 512 (666 before, in one run). The named memory is twice the estimate. The
-plan of the graph does not subtract the list, and one directory is listed whole before its files count.
+**The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. It held seven to
+eight times the size of long paths, and the estimate counted four. The commit, the manifest, the planner and the export now each hold one copy fewer, and the heap is trimmed
+after each pass of a listing and around the planning. The estimate counts 5.5 times the path, which includes the previous job's list.
+
+| Input, on one node | Node | First job | Second job, after an export and a repeated `submit` |
+|---|--:|--:|--:|
+| 20,000 paths of 3,500 bytes, before the fix | 2,048 | 616 | 1,051 |
+| The same, after it | 498 | 423 | 500 |
+| 90,000 paths of 780 bytes | 622 | 497 | 738 |
+| A million paths of 40 bytes | default | 1,279 | not run |
+
+The cost is that more lists are refused, such as those 90,000 paths on a node of 512. A factor of nine covered the second jobs too, but refused lists that fit, such as the
+20,000 paths on that node.
+
+Open: the third row, whose second job peaked at 627 in another run, probably because freed memory stays in the arenas of other threads. The plan of the graph does not subtract
+the list either: 5,200 long paths raised an ingest from 196 to 276 on a node of 256. That needs a work memory that varies by job, on which the coordinator and its node agree,
+and was not tried.
 
 **Jobs too large to archive.** An archive was one metadata record with the job's specification, so a job with over 512 KiB of input paths stayed loaded. From format
 version 8 on, over 64 KiB of paths have keys of their own, with a checksum in the record. The cost is one read from etcd for each such job in a status or a list of jobs.
@@ -47,7 +59,7 @@ Taking the paths from the manifest was rejected: a list would load every job, an
 The tests are `test_job_with_many_input_paths_is_archived` and `archived_paths_test.cc`.
 
 **Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
-`test_known_issues.py` has one expected failure for each open part.
+`test_known_issues.py` has an expected failure for a second job with a long list and a large graph.
 
 **Faults of the fix**, from a model that reviewed it. The only node that could read a file was omitted after two restarts, and the job failed. A
 decommissioned larger node turned a file's refusal into one with too low a figure. `MemoryFallbackTest` has a test for each.

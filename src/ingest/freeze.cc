@@ -38,7 +38,7 @@ std::map<std::string, std::vector<std::string>> find_paths_to_hash(const Listing
 
 FrozenInput merge_copies(const InputSpec& spec, const Listings& listings) {
   FrozenInput input;
-  std::map<std::tuple<uint64_t, uint64_t, std::string, std::optional<std::string>>, FrozenFile*>
+  std::map<std::tuple<uint64_t, uint64_t, std::string_view, std::optional<std::string>>, FrozenFile*>
       distinct_files;
   for (const auto& [node, listing] : listings) {
     for (const ListedFile& file : listing.files()) {

@@ -21,6 +21,7 @@
 #include "ingest/column_agreement.h"
 #include "ingest/column_forms.h"
 #include "ingest/empty_files.h"
+#include "ingest/input_limits.h"
 #include "ingest/input_warnings.h"
 #include "ingest/partition_path.h"
 #include "ingest/plan.h"
@@ -350,13 +351,19 @@ StagePlanner make_ingest_planner(InputSpec spec, const FrozenInput& input, Inges
     const uint64_t row_count = estimate_row_count(input);
     options.shard_count = select_task_count(options.shape, row_count, row_count * kShardMemoryBytesPerRow);
   }
-  const std::vector<ReadArguments> read_tasks = plan_read_tasks(input, options.shape);
-  return make_ingest_planner(std::move(spec), read_tasks, std::move(options));
+  release_list_memory(input.files_size());
+  std::vector<ReadArguments> read_tasks = plan_read_tasks(input, options.shape);
+  StagePlanner planner =
+      make_ingest_planner(std::move(spec), std::exchange(read_tasks, {}), std::move(options));
+  release_list_memory(input.files_size());
+  return planner;
 }
 
 StagePlanner make_ingest_planner(InputSpec spec, const std::vector<ReadArguments>& read_tasks,
                                  IngestOptions options) {
-  return IngestPlanner(std::move(spec), read_tasks, std::move(options));
+  // Copies of the result share the planner, which has every path.
+  return std::bind_front(&IngestPlanner::operator(), std::make_shared<const IngestPlanner>(
+                                                         std::move(spec), read_tasks, std::move(options)));
 }
 
 IngestSummary merge_ingest_stages(std::span<const StageResults> stages) {

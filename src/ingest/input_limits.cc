@@ -1,19 +1,27 @@
 #include "ingest/input_limits.h"
 
+#include <malloc.h>
+
 #include "base/divider.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
-// The peak of a coordinator that lists, stores and plans an input of small files.
-constexpr uint64_t kBaseMemoryBytes = 48 * kMebibyte;
-constexpr uint64_t kMemoryBytesPerFile = 1400;
-constexpr uint64_t kMemoryBytesPerPathByte = 4;
-// Leaves room for the graph, and for the list of the previous job.
+// The peak of a coordinator that lists, stores and plans an input of small files, beside the previous job's
+// list of the same size.
+constexpr uint64_t kBaseMemoryBytes = 90 * kMebibyte;
+constexpr uint64_t kMemoryBytesPerFile = 1800;
+constexpr double kMemoryBytesPerPathByte = 5.5;
+// Leaves room for the graph.
 constexpr uint64_t kAdviceFactor = 2;
+constexpr uint64_t kReleasedFileCountMin = 1000;
 
 }  // namespace
+
+void release_list_memory(uint64_t file_count) {
+  if (file_count >= kReleasedFileCountMin) malloc_trim(0);
+}
 
 void InputLimitCheck::add_paths(uint64_t file_count, uint64_t path_bytes) {
   file_count_ += file_count;
@@ -43,7 +51,8 @@ void InputLimitCheck::check_memory() const {
 }
 
 uint64_t InputLimitCheck::estimate_memory_bytes() const {
-  return kBaseMemoryBytes + file_count_ * kMemoryBytesPerFile + path_bytes_ * kMemoryBytesPerPathByte;
+  return kBaseMemoryBytes + file_count_ * kMemoryBytesPerFile +
+         static_cast<uint64_t>(static_cast<double>(path_bytes_) * kMemoryBytesPerPathByte);
 }
 
 }  // namespace roundtrip

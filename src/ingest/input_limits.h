@@ -26,6 +26,10 @@ class ListMemoryError : public InputLimitError {
   uint64_t path_bytes = 0;
 };
 
+// Call it after freeing a copy of a list of `file_count` files. The heap would keep that memory, and neither
+// other threads nor large buffers reuse it.
+void release_list_memory(uint64_t file_count);
+
 class InputLimitCheck {
  public:
   // `node_memory_bytes` is the coordinator's --node-memory, or 0 for no limit.

@@ -11,6 +11,7 @@
 #include "base/s3_uri.h"
 #include "ingest/directory_columns.h"
 #include "ingest/input_file.h"
+#include "ingest/input_limits.h"
 #include "ingest/path_expansion.h"
 
 namespace roundtrip {
@@ -107,6 +108,8 @@ InputListing list_versions(InputFileSystem& file_system, const ListInputRequest&
     add_to_digest(file, *listing.mutable_digest());
     *listing.add_files() = std::move(file);
   }
+  canonical_paths.clear();
+  release_list_memory(listing.files_size());
   return listing;
 }
 

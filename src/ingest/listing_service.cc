@@ -90,7 +90,12 @@ void ListingService::start_listing(const ListInputRequest& request) {
   }
   if (listings_.size() >= kListingCountMax)
     throw Error(ErrorCode::kUnavailable, "cannot start a listing beside the {} that run", listings_.size());
-  pool_.submit_job([this, request, listing] { run_listing(request, *listing); });
+  pool_.submit_job([this, request, listing = std::shared_ptr(listing)]() mutable {
+    run_listing(request, *listing);
+    const uint64_t file_count = listing->result.files_size();
+    listing.reset();
+    release_list_memory(file_count);
+  });
   listings_.emplace(request.listing_id(), listing);
 }
 
@@ -118,6 +123,7 @@ void ListingService::run_listing(const ListInputRequest& request, Listing& listi
     }
   });
 
+  release_list_memory(result.files_size());
   std::unique_lock lock(mutex_);
   listing.result = std::move(result);
   listing.error = std::move(error);

@@ -178,12 +178,28 @@ def test_default_pages_of_duckdb_are_read_on_the_smallest_node(program, tmp_path
         check_peak_memory(program, cluster, 128)
 
 
-@pytest.mark.parametrize("node_local", [False, True])
-def test_refusal_of_a_long_file_list_names_enough_memory(program, tmp_path, node_local):
-    file_count, directory = 7000, tmp_path.joinpath("input", *["d" * 250] * 14)
+def write_long_paths(directory, file_count):
+    directory = directory.joinpath(*["d" * 250] * 14)
     directory.mkdir(parents=True)
     for index in range(file_count):
         (directory / f"{index}.csv").write_text(f"source,target\n{index},{index ^ 1}\n")
+    return directory
+
+
+# The limit is about 8,000 of these files.
+@pytest.mark.parametrize(("file_count", "exit_code"), [(7500, 0), (12_500, 2)])
+def test_file_lists_of_successive_jobs_fit_or_are_refused(program, tmp_path, file_count, exit_code):
+    directory = write_long_paths(tmp_path / "input", file_count)
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="256MiB") as cluster:
+        for job in ("first", "second"):
+            cluster.client.run("submit", directory, "--job", job, "--wait", expected_exit_code=exit_code)
+        check_peak_memory(program, cluster, 256)
+
+
+@pytest.mark.parametrize("node_local", [False, True])
+def test_refusal_of_a_long_file_list_names_enough_memory(program, tmp_path, node_local):
+    file_count = 7000
+    directory = write_long_paths(tmp_path / "input", file_count)
     options = ["--node-local", "--expect-files", file_count] if node_local else []
     submission = ["submit", directory, "--job", "night", "--wait", *options]
     with start_cluster(program, tmp_path / "small", 128) as cluster:

@@ -5,12 +5,11 @@ import itertools
 import pytest
 
 from tests.cluster.test_hub_shapes import make_reciprocal
+from tests.cluster.test_input_memory import write_long_paths
 from tests.cluster.test_search_work import CPU_TIME_RATIO_MAX, make_bank_chain, measure_cpu_seconds
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
-
-LONG_PATH = "/".join(["d" * 250] * 14)
 
 
 def mark_known_issue(reason):
@@ -47,10 +46,12 @@ def test_hub_with_many_neighbors_on_cycles_does_not_multiply_the_slices_of_its_c
         )
 
 
-@mark_known_issue("the limit of the file list counts fewer copies of a long path than the coordinator holds")
-def test_longest_accepted_file_list_fits_the_node_memory(program, tmp_path):
-    for index in range(12_500):
-        write_edges(tmp_path / LONG_PATH / f"{index}.csv", [(index, index ^ 1)])
-    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="256MiB") as cluster:
-        cluster.client.run("submit", tmp_path / LONG_PATH, "--job", "job", "--wait", expected_exit_code=None)
+@mark_known_issue("the plan of the graph does not subtract the list of input files")
+def test_long_file_list_beside_a_large_graph_fits_the_node_memory(program, tmp_path):
+    directory = write_long_paths(tmp_path / "input", 7500)
+    program.run("generate", tmp_path / "graph", "--vertices", 2_000_000, "--edges", 30_000_000)
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=2, node_memory="256MiB") as cluster:
+        cluster.client.run("submit", directory, "--job", "previous", "--wait", expected_exit_code=None)
+        submission = ["submit", directory, tmp_path / "graph", "--job", "job", "--max-length", 2, "--wait"]
+        cluster.client.run(*submission, expected_exit_code=None)
         assert processes.read_peak_rss_bytes(cluster.list_nodes()[0].pid) <= 256 << 20

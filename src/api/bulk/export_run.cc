@@ -65,9 +65,12 @@ class TableWriter {
 // `manifest` has an empty list of input files. As JSON values they would take four times their text.
 std::string format_manifest(const Json& manifest, const FrozenInput& input) {
   constexpr std::string_view kListStart = "\n  \"input_files\": [";
+  constexpr size_t kEntryOverheadBytes = 64;
   const std::string envelope = format_json(manifest, 2);
   const size_t list_end = envelope.find(kListStart) + kListStart.size();
   std::string text = envelope.substr(0, list_end);
+  // Growing would hold the text twice.
+  text.reserve(envelope.size() + input.ByteSizeLong() + kEntryOverheadBytes * input.files_size());
   for (const FrozenFile& file : input.files()) {
     if (file.copies().empty()) continue;
     const FileCopy& copy = file.copies(0);

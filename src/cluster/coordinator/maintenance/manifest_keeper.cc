@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <tuple>
 #include <utility>
 
+#include "base/scope_exit.h"
 #include "cluster/coordinator/planning/placement.h"
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/excluded_accounts.h"
@@ -21,6 +23,19 @@ constexpr double kStallSeconds = 10;
 Stall make_manifest_stall(const Membership& membership, ErrorCode code, std::string_view cause) {
   return make_node_stall(membership, code,
                          fmt::format("the job is complete once its manifest is stored: {}", cause));
+}
+
+// The manifest borrows the list of input files, of which a copy may not fit the memory.
+std::string serialize_manifest(const JobStore& jobs, Job& job) {
+  JobManifest manifest;
+  FrozenInput* input = job.checkpoint.release_input();
+  const ScopeExit return_input([&] {
+    std::ignore = manifest.mutable_checkpoint()->release_input();
+    job.checkpoint.set_allocated_input(input);
+  });
+  manifest = jobs.make_manifest(job);
+  manifest.mutable_checkpoint()->set_allocated_input(input);
+  return manifest.SerializeAsString();
 }
 
 }  // namespace
@@ -81,7 +96,7 @@ void ManifestKeeper::write_manifest(Job& job) {
   const std::string attempt_id = context_.open_attempt();
   auto [node, command] =
       plan_blob_write(placement, context_.environment.generate_random_id(), job.get_id() + "/" + attempt_id,
-                      get_manifest_name(job), context_.jobs.make_manifest(job).SerializeAsString());
+                      get_manifest_name(job), serialize_manifest(context_.jobs, job));
 
   const auto on_end = [this, &job, generation = job.generation, attempt_id](
                           const std::optional<Error>& error, const BlobRef& blob, const std::string&) {

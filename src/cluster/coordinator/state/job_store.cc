@@ -491,8 +491,9 @@ void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase p
   job.record.set_phase(phase);
   job.phase_progress = 0;
   clear_pipeline_run(job);
-  apply_checkpoint(job, part);
+  // In this order, the serialized part is freed before the part is copied.
   queue_chunks(job, part);
+  apply_checkpoint(job, part);
   queue_record(job, "phase_commit");
   spdlog::info("job_checkpoint job={} phase={}", job.get_spec().name(), get_phase_name(phase));
 }
