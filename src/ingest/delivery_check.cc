@@ -491,6 +491,11 @@ std::optional<std::string> find_final_name(const std::string& name) {
   for (const std::string_view suffix : kTransitSuffixes) {
     if (!lower_name.ends_with(suffix) || name.size() == suffix.size()) continue;
     std::string final_name = name.substr(0, name.size() - suffix.size());
+    // Dask names its parts 0.part, 1.part and so on. A longer number may be the date of a download.
+    constexpr size_t kPartIndexSizeMax = 5;
+    if (suffix == ".part" && final_name.size() <= kPartIndexSizeMax &&
+        std::ranges::all_of(final_name, is_digit))
+      return std::nullopt;
     if (suffix == ".partial") try_remove_random_suffix(final_name);
     return final_name.substr(final_name.starts_with('.') ? 1 : 0);
   }

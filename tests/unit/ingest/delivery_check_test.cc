@@ -99,6 +99,14 @@ TEST_F(DeliveryCheckTest, RefusesAFileInTransit) {
   EXPECT_EQ(ingest_files().summary.rows().read(), 3);
 }
 
+TEST_F(DeliveryCheckTest, ReadsPartsThatAreNamedByTheirIndex) {
+  write_file("in/0.part", kFirstPart);
+  write_file("in/1.part", kSecondPart);
+  EXPECT_EQ(ingest_files().edges.size(), 2);
+  write_file("in/20260105.part", kSecondPart);
+  expect_refusal("20260105 is still being written", "in");
+}
+
 TEST_F(DeliveryCheckTest, WaitsForAStatedFileInTransit) {
   write_file("in/day1.csv", kFirstPart);
   const std::filesystem::path path = write_file("in/day2.csv.part", kSecondPart);
