@@ -244,6 +244,26 @@ def test_export_ends_with_its_command(clusters, destination, point, signal_numbe
         check_whole_export(files, ["fresh"])
 
 
+@pytest.mark.parametrize("cause", ["timeout", "SIGINT"])
+@pytest.mark.parametrize("store", ["path", "s3"])
+def test_paused_node_keeps_the_earlier_export_after_the_command_has_ended(clusters, destination, cause):
+    # A shell's background job ignores SIGINT, and the command would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    expected_files = destination.read_files()
+    node_process = restart_node(clusters["stale"], "pause", "before_takeover,export.before_release")
+    with clusters["stale"].client.start(*list_export_arguments("stale", destination)) as command:
+        wait_for_fault(node_process, "pause")
+        if cause == "SIGINT":
+            command.send_signal(signal.SIGINT)
+        command.wait(timeout=clusters["stale"].program.timeout_seconds)
+    node_process.resume()
+    wait_for_fault(node_process, "pause")
+    files = destination.read_files(is_visible_only=True)
+    node_process.resume()
+    assert files == expected_files
+    assert command.returncode == (-signal.SIGINT if cause == "SIGINT" else 5)
+
+
 @pytest.mark.parametrize("point", ["after_parts", "before_removal", "before_manifest", "before_success"])
 @pytest.mark.parametrize("store", ["path", "s3"])
 def test_killed_export_behind_a_proxy_changes_nothing(clusters, destination, point):

@@ -99,6 +99,19 @@ def test_large_readers_take_turns(program, tmp_path, extension, write_file, size
         check_peak_memory(program, cluster, 256)
 
 
+def test_categorical_ids_fit_the_node_memory(program, tmp_path):
+    """pandas and Polars store the Arrow type of a categorical column: a dictionary of strings."""
+    account_count, path = 2_100_000, tmp_path / "categorical.parquet"
+    sources = pyarrow.array(f"DE{index:020}" for index in range(account_count))
+    targets = sources.take([index // 3 * 3 + (index + 1) % 3 for index in range(account_count)])
+    columns = {"source": sources.dictionary_encode(), "target": targets.dictionary_encode()}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path)
+    with start_cluster(program, tmp_path / "cluster", 512) as cluster:
+        status = cluster.client.submit_job("night", path, max_length=3, wait=True)
+        assert status["cycle_count"] == account_count // 3
+        check_peak_memory(program, cluster, 512)
+
+
 def test_large_footer_is_read_on_the_smallest_node(program, tmp_path):
     table = make_triangles(30_000)
     for index in range(150):

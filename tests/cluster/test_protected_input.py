@@ -17,7 +17,18 @@ def test_credentials_are_refused(jobs, cluster, tmp_path, name, create_link):
     if create_link:
         create_link(path, tmp_path / "transfers.csv")
         path = tmp_path / "transfers.csv"
-    assert REFUSAL in jobs.expect_rejection(path)
+    message = jobs.expect_rejection(path)
+    assert not any(line[:16] in message for line in path.read_text().splitlines() if len(line) >= 16)
+    assert REFUSAL in message
+
+
+def test_no_line_of_the_ca_key_is_quoted_as_a_bad_row(jobs, cluster):
+    path = cluster.data_directory / "credentials/ca-key.pem"
+    message = jobs.expect_rejection(
+        path, skip_lines=1, no_header=True, delimiter=",", source_column=1, target_column=2
+    )
+    assert path.read_text().splitlines()[1][:16] not in message
+    assert REFUSAL in message
 
 
 def test_every_file_that_a_node_stores_is_refused(private_cluster, tmp_path):

@@ -132,7 +132,8 @@ def test_bucket_name_cannot_select_another_server(jobs, server):
     job = jobs.run_job(PREFIX)["job"]
     with start_s3_mock() as other_server:
         location = f"s3://transfers?scheme=http&endpoint_override=127.0.0.1:{other_server.server_port}/in"
-        assert "bucket name" in jobs.expect_rejection(location)
+        message = jobs.expect_rejection(location)
+        assert other_server.request_count == 0 and "bucket name" in message
         assert "bucket name" in jobs.client.run("export", job, location, expected_exit_code=2).stderr
         assert other_server.request_count == 0
 

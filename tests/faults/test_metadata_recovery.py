@@ -95,11 +95,13 @@ def test_restored_seeds_wait_for_the_workers_that_have_the_manifest(cluster, tmp
         replace_directory(tmp_path / f"snapshot-{seed}", cluster.get_data_directory(seed) / "metadata")
     apply_override(cluster)
     cluster.start_nodes(*SEEDS)
-    wait_until(
-        lambda: "may have been restored" in (client.get_status("night").get("reason") or ""),
-        "the job waits for the workers",
-        TIMEOUT_SECONDS,
-    )
+
+    def are_workers_awaited():
+        status = client.get_status("night")
+        assert status["state"] != "complete", "the job ran again"
+        return "may have been restored" in (status.get("reason") or "")
+
+    wait_until(are_workers_awaited, "the job waits for the workers", TIMEOUT_SECONDS)
     cluster.start_nodes(*WORKERS)
     client.wait_for_job("night")
     assert client.read_answer("night") == expected_answer
