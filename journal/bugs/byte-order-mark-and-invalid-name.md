@@ -8,4 +8,5 @@
 
 **Fix.** The file is read like `--manifest` and `--exclude-accounts`. Every route checks its path's variable for UTF-8.
 
-**Test.** The last two tests of `test_option_values.py`.
+**Test.** `test_accounts_file_may_have_a_byte_order_mark_and_any_line_end` and `test_name_that_is_not_utf8_is_invalid_input`
+in `test_option_values.py`.

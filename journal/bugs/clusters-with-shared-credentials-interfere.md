@@ -17,4 +17,5 @@ seeds than the stored term's waits 20 s for a vacancy.
 **Cost.** The seeds of an external etcd can no longer be changed in a rolling restart.
 
 **Tests.** `test_restored_copy_stays_apart_from_the_original` and `test_nodes_of_a_former_cluster_stay_out` in
-`tests/faults/test_node_identity.py`; `RefusesAPeerWithOtherSeeds`; the last two tests in `member_identity_test.cc`.
+`tests/faults/test_node_identity.py`; `RefusesAPeerWithOtherSeeds`; `tests/faults/test_shared_credentials.py`;
+`DataOfOtherSeedsIsKeptAndNeverStarted` and `AClientReachesOnlyTheMemberOfItsOwnSeeds` in `member_identity_test.cc`.

@@ -24,4 +24,4 @@ the sources. The first is a valid graph in which no account both sends and recei
 **Cost.** One more pass over the bytes of each text ID, unless `--ids` is `distinct` or `exact`; integer columns need only their range.
 
 **Test.** `RefusesWholeColumnsInDifferentForms` and the three tests after it in `account_identity_test.cc`, `RefusesALabelOnAWholeColumn`, and
-`AcceptsALabelThatMarksAKindOfAccount` for the twin.
+`AcceptsALabelThatMarksAKindOfAccount` for the twin. `test_binary_ids.py` has the Parquet columns.

@@ -10,4 +10,5 @@ With `--ids normalized`, `12.000` meant 12 in the list, in lookups, and in the i
 **Fix.** Excluded rows have their own count. Entries that are rounded, in double quotes or ambiguous are refused. One function decides
 whether an ID can be normalized, for rows, entries and lookups. By default `12.000` now conflicts with both `12` and `12000`.
 
-**Test.** The last three tests of `account_identity_test.cc`.
+**Test.** `WarnsAboutUnmatchedExclusionsBesideAnotherFilter`, `RefusesExclusionsThatCannotMatch` and
+`NeverGuessesWhetherAPointSeparatesThousands` in `account_identity_test.cc`.

@@ -30,6 +30,6 @@ that is suspended for over 300 s at that point loses its export. With a round tr
 6 ms, and a long cut in that time leaves neither export.
 
 **Tests.** `test_export_ends_with_its_command`, `test_killed_export_behind_a_proxy_changes_nothing`,
-`test_terminated_command_revokes_its_s3_claim_through_another_node`,
+`test_terminated_command_revokes_its_s3_claim_through_another_node`, `test_paused_node_keeps_the_earlier_export_after_the_command_has_ended`,
 `test_second_request_with_the_claim_of_a_paused_export`, `test_s3_server_that_ignores_if_match_gets_no_delete_of_success`.
 The keepalive for HTTP clients has no test in the suite. It was tried once in a network namespace: with the client's packets dropped for 18 s, nothing was published.

@@ -13,4 +13,5 @@ A replica of a file without rows can satisfy a second entry only if that states 
 
 **Cost.** One more read of the first rows of those files.
 
-**Test.** The last two tests of `delivery_check_test.cc`, and `test_nightly_manifest.py`.
+**Test.** `ManifestCountsIdenticalFilesWithoutRows` and `CopyNeverStandsInForAMissingFile`
+in `delivery_check_test.cc`, and `test_nightly_manifest.py`.

@@ -14,4 +14,4 @@ stop the start. A held lock is `unavailable`, exit code 5.
 **Limit.** A file whose inode is damaged cannot be replaced or removed before `fsck`. Repair uses another node if there is one.
 
 **Tests.** `UnreadableCopyTest.StoreOpensWithAFileThatCannotBeOpened` and the two after it;
-`PosixLocalStoreTest.PersistsCopiesAndLocksItsDirectory`.
+`PosixLocalStoreTest.PersistsCopiesAndLocksItsDirectory`; `test_locked_directory.py`.

@@ -58,7 +58,8 @@ version 8 on, over 64 KiB of paths have keys of their own, with a checksum in th
 Taking the paths from the manifest was rejected: a list would load every job, and fail while one manifest is unreachable.
 The tests are `test_job_with_many_input_paths_is_archived` and `archived_paths_test.cc`.
 
-**Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
+**Tests.** `test_block_size.py`, `test_input_memory.py`, `test_api_memory.py`, `test_request_memory.py`,
+`reader_budget_test.cc`, `part_executor_test.cc` and `text_output_test.cc`.
 `test_known_issues.py` has an expected failure for a second job with a long list and a large graph.
 
 **Faults of the fix**, from a model that reviewed it. The only node that could read a file was omitted after two restarts, and the job failed. A

@@ -15,4 +15,5 @@ other seeds is refused in the handshake.
 
 **Cost.** Each worker without `--advertise` resolves the seeds every 10 s.
 
-**Tests.** The last three in `tests/faults/test_node_identity.py`.
+**Tests.** `test_worker_advertises_an_address_on_which_it_listens`, `test_seed_does_not_become_a_worker` and
+`test_replacement_that_starts_before_its_record_becomes_the_seed` in `tests/faults/test_node_identity.py`.

@@ -18,7 +18,8 @@ record of a node that was down during the upgrade a second machine.
 
 **Limit.** Containers that advertise an address each look like machines, and need `--machine`.
 
-**Tests.** The first two in `tests/faults/test_node_identity.py`, and `tests/unit/cluster/failure_domains_test.cc`.
+**Tests.** `test_nodes_of_one_machine_share_a_failure_domain` and `test_private_addresses_of_containers_do_not_decide_the_failure_domain`
+in `tests/faults/test_node_identity.py`, and `tests/unit/cluster/failure_domains_test.cc`.
 
 **A later find.** A model that reviewed the fix ran a seed with a floating address and a worker with the private one on one machine. They were
 two domains, because the network stack's key held the advertised address. It now holds the local one; see

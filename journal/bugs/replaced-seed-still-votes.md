@@ -22,5 +22,6 @@ A replacement of a powered-off node is `up` up to 2.5 s later.
 **Limit.** A comparison of logs has no quorum that could change the membership. If it must start an empty or copied
 directory, that keeps the old ID.
 
-**Tests.** `tests/unit/metadata/member_identity_test.cc`, three tests in `election_test.cc`,
+**Tests.** `tests/unit/metadata/member_identity_test.cc`, `TwoProcessesWithOneAddressDoNotDeposeEachOtherRepeatedly` and
+`IneligibleCoordinatorResignsAndDoesNotCampaign` in `election_test.cc`,
 `test_replaced_seed_neither_votes_nor_counts_as_the_node` in `tests/faults/test_node_identity.py`, and `tests/model/replacement.pml`.

@@ -11,4 +11,5 @@
 A database is compared with all logs, not only its own: etcd applies committed entries while it is still writing them to its log, so a
 crash can leave that gap on a healthy member.
 
-**Tests.** `tests/faults/test_seed_backups.py`, which follows the manual, and two tests in `start_rule_test.cc`.
+**Tests.** `tests/faults/test_seed_backups.py`, which follows the manual, and `ADatabaseMayBeAheadOfItsOwnLogButNotOfAllLogs` and
+`OverrideReplacesOnlyDataThatIsProvenInconsistent` in `start_rule_test.cc`.

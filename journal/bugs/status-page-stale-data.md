@@ -13,7 +13,9 @@ is counted, links keep the focus, long names wrap, and labels have equal vertica
 
 **Considered.** A short timeout for the refresh would never load a long list of jobs.
 
-**Test.** The last four tests of `test_status_page.py`.
+**Test.** In `test_status_page.py`: `test_unusable_token_shows_the_form_and_no_old_data`,
+`test_paused_node_is_reported_in_view_and_the_search_is_repeated`, `test_error_of_a_later_job_is_not_shown_with_the_earlier_one` and
+`test_layout_with_a_long_name_and_a_long_cycle`.
 
 The first fix of the search that timed out did not work, as a model that tested the clients found: the numeric code of a timeout passed for an
 API error, so the search was still pending when the page reset its backoff. The test had assigned the state after a timeout instead of waiting for one.

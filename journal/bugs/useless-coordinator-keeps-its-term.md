@@ -14,4 +14,5 @@ timeout, by counting silence only while the thread runs, and by limits that doub
 **Cost.** A log line is handed to another thread. An outage of etcd for over 15 s now ends the epoch and its running attempts.
 
 **Tests.** `tests/unit/cli/log_writer_test.cc`, `tests/unit/cluster/term_watchdog_test.cc`,
-`CoordinatorWhoseHeartbeatsCommitUnconfirmedIsReplaced`, and the second and third test in `tests/faults/test_seed_availability.py`.
+`CoordinatorWhoseHeartbeatsCommitUnconfirmedIsReplaced`, `test_blocked_log.py`, and `test_no_node_is_healthy_without_a_quorum` and
+`test_coordinator_that_no_seed_reaches_is_replaced` in `tests/faults/test_seed_availability.py`.

@@ -1,0 +1,52 @@
+# Regression tests without their fixes
+
+A model checked whether the product bugs that were first listed for 888d8f9 have tests that fail without the fix, and for the bug's reason.
+The files in `bugs/` about later finds were not checked. Most tests ran once.
+
+## Method
+
+1. The cluster and fault tests ran with the program of 888d8f9, through `ROUNDTRIP_PROGRAM`.
+2. The unit tests were compiled against the sources of 888d8f9, with the newer protocol fields removed from the simulated cluster.
+3. Where a test needs a newer interface, the fix was disabled in the current sources, one at a time. So was each fix of the status page.
+4. Where an early assertion or a wait for a new log message hid a later part, a temporary copy of the test ran without it.
+
+Pass `-o tmp_path_retention_policy=none` to such a run: the directories of the failed tests took 29 GB.
+
+## Tests that were missing
+
+Each fails with 888d8f9 and passes now.
+
+| File in `bugs/` | Part | Test |
+|---|---|---|
+| `clusters-with-shared-credentials-interfere.md` | A ping to a reused address; a restored external etcd | `test_shared_credentials.py` |
+| `columns-in-different-forms-lost-cycles.md` | Two binary types of Parquet | `test_binary_ids.py` |
+| `export-outlives-its-command.md` | SIGINT; exit code 5 on S3 | `test_paused_node_keeps_the_earlier_export_after_the_command_has_ended`, except its timeout on a path, which 888d8f9 passes |
+| `job-reads-node-credentials.md` | A line of the CA key | `test_no_line_of_the_ca_key_is_quoted_as_a_bad_row` |
+| `node-does-not-start-on-one-bad-file.md` | The exit code for a held lock | `test_locked_directory.py` |
+| `node-exceeds-its-memory.md` | Queued exclusion lists; result snapshots; categorical IDs | `test_request_memory.py`, `test_categorical_ids_fit_the_node_memory` |
+| `useless-coordinator-keeps-its-term.md` | A blocked log on a real node | `test_blocked_log.py` |
+
+The tests of `restore-reruns-complete-job.md`, `job-reads-node-credentials.md` and `s3-bucket-name-selects-server.md` failed only for lack of
+a new message. They now assert the fault first.
+
+## Not shown
+
+Every other listed part has a test that failed for its reason.
+
+| File in `bugs/` | Gap |
+|---|---|
+| `restore-leaves-no-coordinator.md` | The test of a file copy fails only because no seed names the cause. Without that wait 888d8f9 passes it, and also passed a try with the three databases copied at different times. No test reproduces the missing coordinator |
+| `node-exceeds-its-memory.md` | No test measures the peak of readers and an export beside a job. Three causes are shown: the idle size, the download buffers and the share of an account's search |
+| `thread-limit-use-after-free.md` | The pools' tests fail. No test covers an attempt whose workers cannot all start |
+| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes |
+| `stale-record-stores-both-copies-on-one-node.md`, `replaced-seed-still-votes.md` | Only the unit tests show the fault. Those on real nodes fail for lack of a log message |
+| `valid-exports-fail.md` | For two users, only the permissions of a table's directory are shown |
+
+These named tests pass with 888d8f9. Other tests show their bugs.
+
+| File in `bugs/` | Test |
+|---|---|
+| `job-without-manifest.md` | `test_manifest_of_several_parts_rebuilds_its_job` |
+| `node-does-not-start-on-one-bad-file.md` | `CopyWhoseTrailerCannotBeReadAtTheStartIsReplaceable` |
+| `read-error-drops-last-copy.md` | `ReadsFromCopiesThatHaveReadErrorsInDifferentChunks` |
+| `search-with-small-answer-does-not-end.md` | `test_second_link_of_each_hub_does_not_multiply_the_work[dfs]` |
