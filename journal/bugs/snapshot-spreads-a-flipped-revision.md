@@ -31,3 +31,6 @@ nothing repeats it. The deleted entry then reappears, which the audit and the [j
 **Tests.** `tests/unit/metadata/revision_repair_test.cc`, `tests/faults/test_flipped_revision.py`, and
 `AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead`. For the transfer: `LogTransferTest`,
 `ALaggingUsableMemberCopiesOnlyTheMostAdvancedLog` and `test_two_uncorrectable_databases_beside_a_lagging_member_need_no_operator`.
+
+The lag beyond the log files is open: `test_two_uncorrectable_databases_need_no_operator_after_their_logs_were_purged` is expected to fail. The purged entries
+then exist only in the two damaged databases, so nothing intact is left to copy.

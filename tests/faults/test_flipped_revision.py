@@ -18,14 +18,14 @@ WRITER_COUNT = 16
 RECOVERY_TIMEOUT_SECONDS = 60
 
 
-def commit_empty_entries(cluster, machine, count):
+def commit_empty_entries(cluster, machine, count, encoded_key="eA=="):
     credentials = cluster.directory / "credentials"
     context = ssl.create_default_context(cafile=credentials / "ca.pem")
     context.check_hostname = False
     context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
     with ApiClient(f"https://{get_host(machine)}:{PEER_PORT + 2}", None, context) as etcd:
         while count > 0:
-            count -= etcd.send_request("POST", "/v3/kv/deleterange", {"key": "eA=="}).status == 200
+            count -= etcd.send_request("POST", "/v3/kv/deleterange", {"key": encoded_key}).status == 200
 
 
 def advance_log_past_snapshot(cluster):

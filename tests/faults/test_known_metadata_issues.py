@@ -1,12 +1,21 @@
 """Open bugs of the metadata. journal/bugs has a file for each."""
 
+import pytest
+
 from tests.cluster.test_known_issues import mark_known_issue
 from tests.faults.metadata_faults import restore_disk_snapshot
+from tests.faults.named_machines import run_in_sandbox
+from tests.faults.test_flipped_revision import (
+    advance_log_past_snapshot,
+    commit_empty_entries,
+    get_database_path,
+)
 from tests.faults.test_metadata_recovery import SEEDS, WORKERS
 from tests.faults.test_restored_seed_directories import complete_job_after_backup, restore_seeds
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.program import Program
+from tests.harness.waiting import wait_until
 
 
 @mark_known_issue("a restore of disk snapshots cannot be told from a power loss")
@@ -17,3 +26,25 @@ def test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers(tm
         restore_seeds(cluster, restore_disk_snapshot)
         cluster.start_nodes(*SEEDS)
         assert cluster.get_client(0).wait_for_job("night")["cycle_count"] == expected_count
+
+
+@pytest.mark.xfail(strict=True, reason="no log file has the entries that the only usable database lacks")
+@run_in_sandbox
+def test_two_uncorrectable_databases_need_no_operator_after_their_logs_were_purged(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    # 150 MB fill two log files.
+    commit_empty_entries(cluster, 0, 200, encoded_key="eHh4" * 250_000)
+    advance_log_past_snapshot(cluster)
+    first_files = [seed.get_member_directory() / f"data/member/wal/{0:016}-{0:016}.wal" for seed in seeds[:2]]
+    wait_until(lambda: not any(path.exists() for path in first_files), "etcd purges the first log file")
+    for seed in seeds[:2]:
+        seed.kill()
+    for seed in seeds[:2]:
+        get_database_path(seed).write_bytes(b"x" * 65536)
+    for seed in seeds:
+        seed.start()
+    wait_until(
+        lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
+    )
+    assert "an operator must decide" not in seeds[2].read_log()
