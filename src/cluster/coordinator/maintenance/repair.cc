@@ -30,6 +30,12 @@ constexpr size_t kQueuedCountMax = 10000;
 constexpr size_t kSelectionsPerCallMax = 64;
 constexpr double kRetrySecondsMin = 0.5;
 constexpr double kRetrySecondsMax = 30;
+// A copy is overdue after this time plus that of its transfer at this rate. Each overdue copy of the blob
+// doubles the sum, because the source may be the slow end.
+constexpr double kOverdueSeconds = 30;
+constexpr double kCopyBytesPerSecondMin = 2e6;
+// A target with this many overdue copies gets no further one, because each blocks one of its threads.
+constexpr size_t kOverdueCopiesPerTargetMax = 4;
 // A copy may be missing from an inventory that was taken while it was written, so a loss must last this many
 // heartbeat intervals.
 constexpr double kLossConfirmationIntervals = 4;
@@ -171,6 +177,7 @@ void Repairer::scan_catalog() {
   scanned_catalog_version_ = context_.catalog.get_version();
   scanned_shortage_version_ = context_.catalog.get_shortage_version();
   scan_nodes();
+  mark_overdue_copies();
   for (Queue* queue : {&urgent_queue_, &top_up_queue_, &retry_queue_}) queue->ids.clear();
   std::erase_if(draining_attempt_ids_,
                 [this](const std::string& id) { return !context_.progress_by_attempt.contains(id); });
@@ -210,12 +217,12 @@ void Repairer::scan_blob(const std::string& id, const CatalogEntry& entry, Scan&
       previous && previous.mapped().had_intact_source == has_intact_source) {
     failure = &failure_by_id_.insert(std::move(previous)).position->second;
   }
-  const bool is_copying = copying_ids_.contains(id);
+  const bool is_copying = has_timely_copy(id);
   // By decommissioning a node that is down, the operator gives up its disk.
   const auto is_given_up = [this](const CatalogEntry::Copy& copy) {
     return context_.membership[copy.node].record.is_decommissioned();
   };
-  if (!has_intact_source && (failure != nullptr || (!has_source && !is_copying)) &&
+  if (!has_intact_source && (failure != nullptr || (!has_source && !running_copies_by_id_.contains(id))) &&
       std::ranges::all_of(entry.copies, is_given_up)) {
     scan.irreparable_ids.push_back(id);
   }
@@ -226,6 +233,8 @@ void Repairer::scan_blob(const std::string& id, const CatalogEntry& entry, Scan&
   const bool is_due =
       is_urgent || (!is_job_running && count_copies(entry, kTopUpGraceSeconds).expected < full_count);
   if (!is_due || !has_source || !has_target(entry)) return;
+  if (!is_copying && !overdue_targets_.empty() && !select_target(id, entry, list_intact_sources(id, entry)))
+    return;
   if (failure != nullptr || !has_intact_source) {
     const double retry_time = failure == nullptr ? 0 : failure->retry_time;
     if (!is_copying && retry_time <= context_.get_time_seconds())
@@ -335,12 +344,48 @@ std::optional<NodeIndex> Repairer::select_target(const std::string& id, const Ca
   std::optional<NodeIndex> best;
   std::pair<bool, uint64_t> best_score;
   for (const NodeIndex node : is_from_memory ? intact_sources : usable_nodes_) {
-    if (!can_store_copy(node, entry)) continue;
+    if (!can_store_copy(node, entry) || !can_start_copy(id, node)) continue;
     const std::pair score(has_failed ? node != failure->second.last_target : is_preferred(node),
                           mix_bits(seed + node));
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(node, score);
   }
   return best;
+}
+
+void Repairer::mark_overdue_copies() {
+  const double now = context_.get_time_seconds();
+  for (auto& [id, copies] : running_copies_by_id_) {
+    for (auto& [target, copy] : copies) {
+      if (copy.queue == nullptr || now < copy.deadline) continue;
+      --copy.queue->copy_count_by_target[target];
+      copy.queue = nullptr;
+      overdue_targets_.insert(target);
+      spdlog::warn("repair_overdue blob={} node={}", id, context_.membership[target].get_address());
+    }
+  }
+}
+
+bool Repairer::has_timely_copy(const std::string& id) const {
+  const auto copies = running_copies_by_id_.find(id);
+  return copies != running_copies_by_id_.end() &&
+         std::ranges::any_of(copies->second, [](const auto& entry) { return entry.second.queue != nullptr; });
+}
+
+bool Repairer::can_start_copy(const std::string& id, NodeIndex target) const {
+  const auto copies = running_copies_by_id_.find(id);
+  return (copies == running_copies_by_id_.end() || !copies->second.contains(target)) &&
+         overdue_targets_.count(target) < kOverdueCopiesPerTargetMax;
+}
+
+void Repairer::remove_running_copy(const std::string& id, NodeIndex target) {
+  RunningCopiesByTarget& copies = running_copies_by_id_.at(id);
+  if (Queue* queue = copies.at(target).queue) {
+    --queue->copy_count_by_target[target];
+  } else {
+    overdue_targets_.erase(overdue_targets_.find(target));
+  }
+  copies.erase(target);
+  if (copies.empty()) running_copies_by_id_.erase(id);
 }
 
 void Repairer::start_copies(Queue& queue) {
@@ -370,12 +415,15 @@ void Repairer::start_copies(Queue& queue) {
 }
 
 void Repairer::start_copy(const BlobRef& blob, NodeIndex target, bool has_intact_source, Queue& queue) {
-  copying_ids_.insert(blob.id());
+  RunningCopiesByTarget& copies = running_copies_by_id_[blob.id()];
+  const double timeout_seconds =
+      (kOverdueSeconds + static_cast<double>(blob.size()) / kCopyBytesPerSecondMin) *
+      std::exp2(copies.size());
+  copies[target] = {.queue = &queue, .deadline = context_.get_time_seconds() + timeout_seconds};
   ++queue.copy_count_by_target[target];
-  const auto on_reply = [this, id = blob.id(), target, has_intact_source, &queue](
-                            const std::optional<Error>& error, const CommandReply&) {
-    copying_ids_.erase(id);
-    --queue.copy_count_by_target[target];
+  const auto on_reply = [this, id = blob.id(), target, has_intact_source](const std::optional<Error>& error,
+                                                                          const CommandReply&) {
+    remove_running_copy(id, target);
     if (!error) {
       failure_by_id_.erase(id);
       return context_.catalog.add_copy(id, target);

@@ -15,7 +15,8 @@ namespace roundtrip {
 struct CopyShortage {
   uint64_t under_replicated_count = 0;
   uint64_t unreachable_count = 0;
-  uint64_t pending_count = 0;  // blobs whose next copy is queued or in progress, and has not failed before
+  uint64_t pending_count =
+      0;  // blobs whose next copy is queued or in progress, and is neither failed nor overdue
   // They may hold a blob that lacks copies elsewhere.
   std::set<NodeIndex> undrained_nodes;
 
@@ -59,6 +60,14 @@ class Repairer {
     std::map<NodeIndex, unsigned> copy_count_by_target{};
   };
 
+  // A copy command without a reply. A node that is up may hang on one file, so an overdue copy no longer
+  // blocks its blob or its queue. It may be merely slow, so it continues and counts if it finishes.
+  struct RunningCopy {
+    Queue* queue;  // null once the copy is overdue
+    double deadline;
+  };
+  using RunningCopiesByTarget = std::map<NodeIndex, RunningCopy>;
+
   // The failed copies of one blob. Either end may be at fault, so the blob waits and not the target.
   struct Failure {
     unsigned count = 0;
@@ -91,6 +100,10 @@ class Repairer {
   bool has_target(const CatalogEntry& entry) const;
   std::optional<NodeIndex> select_target(const std::string& id, const CatalogEntry& entry,
                                          const std::vector<NodeIndex>& intact_sources) const;
+  void mark_overdue_copies();
+  bool has_timely_copy(const std::string& id) const;
+  bool can_start_copy(const std::string& id, NodeIndex target) const;
+  void remove_running_copy(const std::string& id, NodeIndex target);
   void start_copies(Queue& queue);
   void start_copy(const BlobRef& blob, NodeIndex target, bool has_intact_source, Queue& queue);
 
@@ -109,7 +122,8 @@ class Repairer {
   Queue urgent_queue_{2};  // blobs with fewer copies than they require
   Queue top_up_queue_{2};
   Queue retry_queue_{1};  // blobs whose last copy failed, or that have only damaged sources
-  std::set<std::string> copying_ids_;
+  std::map<std::string, RunningCopiesByTarget> running_copies_by_id_;
+  std::multiset<NodeIndex> overdue_targets_;  // one element per overdue copy
   std::map<std::string, Failure> failure_by_id_;
   std::map<std::string, double> irreparable_time_by_id_;  // since when
   std::set<std::string> draining_attempt_ids_;

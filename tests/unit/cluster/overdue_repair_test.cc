@@ -1,0 +1,64 @@
+// Repair with copy commands that hang or are slow, on nodes that stay up.
+#include <gmock/gmock.h>
+
+#include "unit/cluster/job_client.h"
+
+namespace roundtrip {
+namespace {
+
+class OverdueRepairTest : public testing::Test {
+ protected:
+  OverdueRepairTest() {
+    job.spec.set_range_count(60);
+    job.call_action(ACTION_SUBMIT);
+    job.expect_exact_completion();
+    cluster.run_for(5);
+    cluster.sent_commands.clear();
+    cluster.get_node("node-001:1").is_dead = true;
+  }
+
+  bool wait_for_two_copies(int timeout_seconds) {
+    const auto has_two_copies = [](const auto& entry) { return entry.second.size() >= 2; };
+    for (int second = 0; second < timeout_seconds; ++second) {
+      cluster.run_for(1);
+      if (std::ranges::all_of(list_copies(cluster), has_two_copies)) return true;
+    }
+    return false;
+  }
+  std::multiset<std::string> list_requested_ids(const std::string& target) const {
+    std::multiset<std::string> ids;
+    for (const auto& [address, command] : cluster.sent_commands) {
+      if (address == target && command.has_copy_blob()) ids.insert(command.copy_blob().id());
+    }
+    return ids;
+  }
+
+  SimulatedCluster cluster{4, 1};
+  JobClient job{cluster};
+};
+
+TEST_F(OverdueRepairTest, HungCopyIsRepeatedOnAnotherNode) {
+  unsigned copy_count = 0;
+  cluster.is_command_hung = [&](const NodeCommand& command) {
+    return command.has_copy_blob() && ++copy_count == 1;
+  };
+  EXPECT_TRUE(wait_for_two_copies(60));
+}
+
+TEST_F(OverdueRepairTest, TargetWhoseCopiesAllHangGetsFewAndBlocksNoBlob) {
+  cluster.get_node("node-002:1").copy_delay_seconds = 1e6;
+  EXPECT_TRUE(wait_for_two_copies(120));
+  EXPECT_THAT(list_requested_ids("node-002:1").size(), testing::AllOf(testing::Gt(0), testing::Le(8)));
+}
+
+TEST_F(OverdueRepairTest, SlowCopiesFinishAndNoTargetGetsOneTwice) {
+  for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 100;
+  EXPECT_TRUE(wait_for_two_copies(20000));
+  for (const auto& [address, node] : cluster.get_nodes()) {
+    const std::multiset<std::string> ids = list_requested_ids(address);
+    EXPECT_EQ(std::ranges::adjacent_find(ids), ids.end()) << address;
+  }
+}
+
+}  // namespace
+}  // namespace roundtrip
