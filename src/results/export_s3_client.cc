@@ -136,11 +136,14 @@ std::optional<std::string> ExportS3Client::read_object(std::string_view name, ui
   return bytes;
 }
 
+void ExportS3Client::delete_object(std::string_view name) const {
+  auto outcome = client_->DeleteObject(make_request<model::DeleteObjectRequest>(name));
+  if (!has_error(outcome, S3Errors::NO_SUCH_KEY)) take_result(outcome, "DeleteObject", location_);
+}
+
 void ExportS3Client::delete_object(std::string_view name, const std::string& etag) const {
   auto outcome = client_->DeleteObject(make_request<model::DeleteObjectRequest>(name).WithIfMatch(etag));
-  if (has_error(outcome, HttpResponseCode::NOT_IMPLEMENTED)) {
-    outcome = client_->DeleteObject(make_request<model::DeleteObjectRequest>(name));
-  }
+  if (has_error(outcome, HttpResponseCode::NOT_IMPLEMENTED)) return delete_object(name);
   if (has_error(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
       has_error(outcome, S3Errors::NO_SUCH_KEY)) {
     return;

@@ -41,6 +41,8 @@ class ExportS3Client {
   // Reads at most `size` bytes from `offset` on, or with a `size` of 0 the whole object, which must not be
   // empty.
   std::optional<std::string> read_object(std::string_view name, uint64_t offset = 0, uint64_t size = 0) const;
+  // Does nothing if the object is absent.
+  void delete_object(std::string_view name) const;
   // Does nothing if the object is absent or its ETag is not `etag`.
   void delete_object(std::string_view name, const std::string& etag) const;
 

@@ -25,6 +25,7 @@ namespace {
 constexpr size_t kUploadPartBytes = 10 << 20;
 // A large export has thousands of objects, and a request for one takes 0.1 s or more.
 constexpr size_t kParallelRequestCount = 16;
+constexpr int kPassCountMax = 3;  // of the deletes of an earlier export
 
 // One entry of the commit record, and a StagedFile's `staging_id`.
 std::string encode_upload(const S3Upload& upload) {
@@ -229,13 +230,16 @@ class S3ExportStore : public ExportStore {
         std::ranges::count(earlier_files, kExportSuccessName, &VisibleFile::name) == 0)
       return;
     const std::string name = get_marker_name(claim);
+    const std::string wrong_etag = fmt::format("\"{:032}\"", 0);
+    // Throws if deletes are denied, before there is an object that would stay.
+    client_.delete_object(name, wrong_etag);
     // An overlapping export may delete the object too.
     constexpr int kProbeCountMax = 3;
     for (int probe = 0; probe < kProbeCountMax; ++probe) {
       const S3Upload upload = stage_object(name, compute_export_id(claim) + '\n');
       check_claim(claim);
       complete_upload(claim, upload);
-      client_.delete_object(name, fmt::format("\"{:032}\"", 0));
+      client_.delete_object(name, wrong_etag);
       has_conditional_delete_ = remove_marker_object(claim);
       if (has_conditional_delete_) return;
     }
@@ -267,15 +271,10 @@ class S3ExportStore : public ExportStore {
     // Also shows that `earlier_files` has no file of a successor.
     check_claim(claim);
 
+    remove_earlier_success(claim, earlier_files);
     std::vector<VisibleFile> other_files;
     for (const VisibleFile& file : earlier_files) {
-      if (file.name == kExportSuccessName) {
-        hit_crash_point("export.before_removal");
-        check_claim(claim);
-        delete_file(file);
-      } else if (file.name != kExportManifestName) {
-        other_files.push_back(file);
-      }
+      if (file.name != kExportSuccessName && file.name != kExportManifestName) other_files.push_back(file);
     }
     hit_crash_point("export.before_commit_record");
     complete_upload(claim, record_upload);
@@ -310,10 +309,25 @@ class S3ExportStore : public ExportStore {
     client_.delete_object(file.name, file.version);
   }
 
+  // Returns only if a read finds no `_SUCCESS`: its delete may be refused, or `earlier_files` may omit it.
+  void remove_earlier_success(const std::string& claim, std::span<const VisibleFile> earlier_files) {
+    const auto file = std::ranges::find(earlier_files, kExportSuccessName, &VisibleFile::name);
+    for (int pass = 0; pass < kPassCountMax; ++pass) {
+      if (file != earlier_files.end()) {
+        hit_crash_point("export.before_removal");
+        check_claim(claim);
+        delete_file(*file);
+      }
+      if (!client_.read_object(kExportSuccessName, 0, 1)) return;
+    }
+    check_claim(claim);
+    throw Error(ErrorCode::kConflict, "{}/{} could not be deleted, so the earlier export is unchanged",
+                get_location(), kExportSuccessName);
+  }
+
   // A server may refuse a conditional delete, or omit an object from one listing. The caller's commit record
   // is in place, so each listed part is an earlier export's if the claim is still valid afterwards.
   void remove_earlier_files(const std::string& claim, std::vector<VisibleFile> files) {
-    constexpr int kPassCountMax = 3;
     for (int pass = 0; pass < kPassCountMax && !files.empty(); ++pass) {
       visit_in_parallel(std::span<const VisibleFile>(files), [&](const VisibleFile& file) {
         hit_crash_point("export.before_removal");
@@ -325,13 +339,15 @@ class S3ExportStore : public ExportStore {
     }
   }
 
-  // Returns whether it existed.
+  // Returns whether it existed. A bucket policy may require the condition, and a server may refuse it. No
+  // other export writes this key, so a delete without one is safe.
   bool remove_marker_object(const std::string& claim) const {
-    const std::map<std::string, S3Object> objects = client_.list_objects(get_marker_name(claim));
-    for (const auto& [name, object] : objects) {
-      if (name == get_marker_name(claim)) client_.delete_object(name, object.etag);
-    }
-    return objects.contains(get_marker_name(claim));
+    const std::string name = get_marker_name(claim);
+    const std::map<std::string, S3Object> objects = client_.list_objects(name);
+    if (!objects.contains(name)) return false;
+    client_.delete_object(name, objects.at(name).etag);
+    if (client_.read_object(name)) client_.delete_object(name);
+    return true;
   }
 
   // While `claim` exists nobody aborts its uploads, so a missing one has been completed.
