@@ -63,9 +63,12 @@ std::vector<std::string_view> split_lines(std::string_view text, std::string_vie
   }
   std::vector<std::string_view> lines;
   for (; !text.empty(); text.remove_prefix(find_next_line(text))) {
-    // Files that were concatenated have a byte order mark on later lines too.
-    if (const auto line = trim_spaces(remove_byte_order_mark(get_first_line(text))); !line.empty())
-      lines.push_back(line);
+    // Files that were concatenated have a byte order mark on later lines too, and several after an empty
+    // file.
+    std::string_view line = get_first_line(text);
+    while (remove_byte_order_mark(line).size() < line.size()) line = remove_byte_order_mark(line);
+    line = trim_spaces(line);
+    if (!line.empty()) lines.push_back(line);
   }
   return lines;
 }

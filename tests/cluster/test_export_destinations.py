@@ -5,6 +5,7 @@ import copy
 import dataclasses
 import itertools
 import json
+import os
 import re
 import subprocess
 import threading
@@ -125,6 +126,12 @@ def test_s3_server_that_flags_an_incomplete_page_as_the_last(cluster, proxy, pre
     check_whole_export(prefix.read_files(), ["job"])
 
 
+def test_s3_prefix_that_is_not_utf8_is_refused(cluster, prefix):
+    location = prefix.location + os.fsdecode(b"/m\xe4rz")
+    result = cluster.client.run("export", "job", location, expected_exit_code=None)
+    assert (result.exit_code, "not UTF-8" in result.stderr) == (2, True)
+
+
 def test_s3_server_that_ignores_if_match_gets_no_delete_of_success(cluster, proxy, prefix):
     def delete_unconditionally(handler, forward):
         if handler.command != "DELETE" or "If-Match" not in handler.headers:
@@ -150,8 +157,9 @@ def test_s3_server_is_not_blamed_if_another_export_deletes_the_probe(cluster, pr
 
     def delete_first_probe(handler, forward):
         if handler.command == "DELETE" and "If-Match" in handler.headers and "_IN_PROGRESS" in handler.path:
-            proxy.intercept_request = None
-            prefix.file_system.delete_file(handler.path.removeprefix("/"))
+            with contextlib.suppress(FileNotFoundError):
+                prefix.file_system.delete_file(handler.path.removeprefix("/"))
+                proxy.intercept_request = None
         return forward()
 
     proxy.intercept_request = delete_first_probe
@@ -183,6 +191,41 @@ def test_s3_server_that_refuses_one_conditional_delete_of_a_part(cluster, proxy,
 
     def refuse_first_delete(handler, forward):
         if handler.command != "DELETE" or "If-Match" not in handler.headers or "/part-" not in handler.path:
+            return forward()
+        proxy.intercept_request = None
+        return 412, b"<Error><Code>PreconditionFailed</Code></Error>", {}
+
+    proxy.intercept_request = refuse_first_delete
+    cluster.client.run(*arguments)
+    assert proxy.intercept_request is None
+    check_whole_export(prefix.read_files(), ["job"])
+
+
+@pytest.mark.parametrize(("status", "code"), [(412, "PreconditionFailed"), (403, "AccessDenied")])
+def test_s3_server_that_refuses_conditional_deletes_keeps_the_earlier_export(
+    cluster, proxy, prefix, status, code
+):
+    def refuse_delete(handler, forward):
+        if handler.command != "DELETE" or "uploadId" in handler.path:
+            return forward()
+        if status == 412 and "If-Match" not in handler.headers:
+            return forward()
+        return status, f"<Error><Code>{code}</Code></Error>".encode(), {}
+
+    proxy.intercept_request = refuse_delete
+    arguments = list_export_arguments("job", prefix)
+    cluster.client.run(*arguments)
+    files = prefix.read_files()
+    cluster.client.run(*arguments, expected_exit_code=2)
+    assert prefix.read_files() == files
+
+
+def test_s3_server_that_refuses_one_conditional_delete_of_success(cluster, proxy, prefix):
+    arguments = list_export_arguments("job", prefix)
+    cluster.client.run(*arguments)
+
+    def refuse_first_delete(handler, forward):
+        if handler.command != "DELETE" or not handler.path.endswith("/_SUCCESS"):
             return forward()
         proxy.intercept_request = None
         return 412, b"<Error><Code>PreconditionFailed</Code></Error>", {}

@@ -1,6 +1,7 @@
 """The command line takes each value literally, and refuses an empty one."""
 
 import itertools
+import os
 
 import pytest
 
@@ -104,3 +105,30 @@ def test_empty_job_name_is_refused(jobs):
     job = jobs.check_graph(TRIANGLE)["job"]
     for arguments in (("component", "", job, "a"), ("delete", "")):
         assert "must not be empty" in jobs.client.run(*arguments, expected_exit_code=2).stderr
+
+
+def test_argument_that_is_not_utf8_names_no_other_account_or_file(jobs, tmp_path):
+    invalid_name, replaced_name = os.fsdecode(b"M\xf6ller"), "M\ufffdller"
+    path = write_edges(tmp_path / f"{replaced_name}.csv", [(replaced_name, "b"), ("b", replaced_name)])
+    job = jobs.run_job(path)["job"]
+    for arguments in (
+        ("component", job, "b", invalid_name),
+        ("submit", tmp_path / f"{invalid_name}.csv", "--job", create_job_name()),
+    ):
+        result = jobs.client.run(*arguments, expected_exit_code=None)
+        assert (result.exit_code, "not UTF-8" in result.stderr) == (2, True)
+    jobs.client.run("component", job, replaced_name)
+
+
+def test_accounts_file_may_have_consecutive_byte_order_marks(jobs, tmp_path):
+    job = jobs.check_graph(TRIANGLE)["job"]
+    (path := tmp_path / "accounts.txt").write_text("\ufeff\ufeffa\n\ufeff\ufeff\ufeffb\n\ufeff\ufeff")
+    rows = jobs.client.run("component", job, "--accounts-file", path).parse_json()
+    assert [row["account"] for row in rows] == ["a", "b"]
+
+
+def test_empty_accounts_file_requires_a_known_job(jobs, tmp_path):
+    job = jobs.check_graph(TRIANGLE)["job"]
+    (path := tmp_path / "accounts.txt").touch()
+    assert jobs.client.run("component", job, "--accounts-file", path).parse_json() == []
+    jobs.client.run("component", create_job_name(), "--accounts-file", path, expected_exit_code=4)

@@ -5,6 +5,7 @@
 
 #include "api/protocol/coverage_headers.h"
 #include "api/protocol/directory_id.h"
+#include "base/catch_error.h"
 #include "cli/termination.h"
 #include "net/tls_context.h"
 
@@ -58,6 +59,18 @@ RequestTarget make_job_target(const std::string& job, const std::string& operati
   RequestTarget target{{"v1", "jobs", job}, std::move(parameters)};
   if (!operation.empty()) target.path_segments.push_back(operation);
   return target;
+}
+
+void validate_request_encoding(const Json& value) {
+  for (std::vector pending_values{&value}; !pending_values.empty();) {
+    const Json& current = *pending_values.back();
+    pending_values.pop_back();
+    if (current.is_structured()) {
+      for (const Json& element : current) pending_values.push_back(&element);
+    } else if (current.is_string() && catch_error([&] { std::ignore = current.dump(); })) {
+      throw Error(ErrorCode::kInvalidInput, "the argument {:?} is not UTF-8", current.get<std::string>());
+    }
+  }
 }
 
 ApiClient::ApiClient(ApiAccess access) : access_(std::move(access)) {

@@ -45,6 +45,10 @@ struct ApiCall {
 RequestTarget make_job_target(const std::string& job, const std::string& operation = {},
                               QueryParameters parameters = {});
 
+// Throws kInvalidInput if a string in the request body `value` is not UTF-8. format_json would replace its
+// invalid bytes, and so name another account or file.
+void validate_request_encoding(const Json& value);
+
 enum class NodeHealth : uint8_t { kUnreachable, kNotReady, kReady };
 
 // Not thread-safe. An error response is thrown as ApiError; if no node answers, the error is kUnavailable.

@@ -60,6 +60,7 @@ void revoke_s3_claim(const ApiAccess& access, const std::string& location, const
 
 // This process needs no S3 credentials, so a node creates the claim, and any node can revoke it.
 Json export_to_s3(ApiClient& client, const std::string& job, const std::string& location, Json body) {
+  validate_request_encoding(body);
   client.discover_endpoints();
   const Json claim_body = {{"directory", location}, {"overwrite", body.at("overwrite")}};
   const std::string claim = post_once(client, {{"v1", "export-claims"}}, claim_body).at("claim");

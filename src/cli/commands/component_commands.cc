@@ -27,7 +27,9 @@ std::optional<Json> try_look_up_accounts(ApiClient& client, const std::string& j
                                          const std::vector<std::string>& accounts) {
   std::string first_job_id;
   Json rows = Json::array();
-  for (auto next = accounts.begin(); next != accounts.end();) {
+  auto next = accounts.begin();
+  // Without accounts, one empty batch checks the job.
+  do {
     Json batch = Json::array();
     for (size_t bytes = 0;
          next != accounts.end() && batch.size() < kBatchAccountCountMax && bytes < kBatchAccountBytesMax;
@@ -35,6 +37,7 @@ std::optional<Json> try_look_up_accounts(ApiClient& client, const std::string& j
       batch.push_back(*next);
       bytes += next->size();
     }
+    validate_request_encoding(batch);
     const Json answers = client.fetch_json({.method = "POST",
                                             .target = make_job_target(job, "component"),
                                             .body = format_json({{"accounts", batch}})});
@@ -42,7 +45,7 @@ std::optional<Json> try_look_up_accounts(ApiClient& client, const std::string& j
     if (rows.empty()) first_job_id = job_id;
     if (job_id != first_job_id) return std::nullopt;
     rows.insert(rows.end(), answers.begin(), answers.end());
-  }
+  } while (next != accounts.end());
   return std::make_optional(std::move(rows));
 }
 

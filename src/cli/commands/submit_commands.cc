@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Json submit_job(ApiClient& client, const std::string& job, const Json& specification) {
+  validate_request_encoding(specification);
   return client.fetch_json({.method = "PUT",
                             .target = client.bind_to_version(make_job_target(job)),
                             .body = format_json(specification),
