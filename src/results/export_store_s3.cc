@@ -231,8 +231,9 @@ class S3ExportStore : public ExportStore {
       return;
     const std::string name = get_marker_name(claim);
     const std::string wrong_etag = fmt::format("\"{:032}\"", 0);
-    // Throws if deletes are denied, before there is an object that would stay.
-    client_.delete_object(name, wrong_etag);
+    // Throws if deletes are denied, before there is an object that would stay. A bucket policy may require
+    // the condition, with which a versioned bucket of SeaweedFS takes 13 s for an absent key.
+    if (catch_error([&] { client_.delete_object(name); })) client_.delete_object(name, wrong_etag);
     // An overlapping export may delete the object too.
     constexpr int kProbeCountMax = 3;
     for (int probe = 0; probe < kProbeCountMax; ++probe) {

@@ -157,9 +157,8 @@ def test_s3_server_is_not_blamed_if_another_export_deletes_the_probe(cluster, pr
 
     def delete_first_probe(handler, forward):
         if handler.command == "DELETE" and "If-Match" in handler.headers and "_IN_PROGRESS" in handler.path:
-            with contextlib.suppress(FileNotFoundError):
-                prefix.file_system.delete_file(handler.path.removeprefix("/"))
-                proxy.intercept_request = None
+            proxy.intercept_request = None
+            prefix.file_system.delete_file(handler.path.removeprefix("/"))
         return forward()
 
     proxy.intercept_request = delete_first_probe
