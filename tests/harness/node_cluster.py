@@ -29,7 +29,8 @@ class NodeCluster:
         self.directory = directory.resolve()
         self.credentials = self.directory / "credentials"
         self.peer_ports: list[int] = []
-        self._node_count, self._seed_count, self._options = node_count, seed_count, options
+        self.seed_indices = list(range(seed_count))  # a change applies to the nodes that start after it
+        self._node_count, self._options = node_count, options
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._resources = contextlib.ExitStack()
         self.directory.mkdir(exist_ok=True)
@@ -103,7 +104,7 @@ class NodeCluster:
     def _spawn_node(self, index: int, credentials: Path) -> None:
         options = format_options(
             data_dir=self.get_data_directory(index),
-            seeds=",".join(map(self.get_address, range(self._seed_count))),
+            seeds=",".join(map(self.get_address, self.seed_indices)),
             listen=f"0.0.0.0:{self.peer_ports[index]}",
             advertise="127.0.0.1",
             credentials=credentials,

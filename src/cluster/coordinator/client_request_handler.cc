@@ -304,7 +304,7 @@ void ClientRequestHandler::decommission_node(const std::string& address,
   }
   // Jobs wait for a seed that has not reported since the override, and it may be lost permanently.
   const bool is_awaited = !member.is_up && !has_reported_since_override(member, context_.term);
-  if (member.get_info().is_metadata_member() && !is_awaited) {
+  if (membership.is_seed(member) && !is_awaited) {
     throw Error(ErrorCode::kConflict, "node {} is a seed; replace its machine and keep its address instead",
                 address);
   }

@@ -30,6 +30,8 @@ class CoordinatorEnvironment {
   virtual void send_command(const std::string& node, const NodeCommand& command, double timeout_seconds,
                             CommandCallback on_reply) = 0;
   virtual LinkStatus get_link_status(const std::string& node) = 0;
+  // Whether the present --seeds has `node`. The default suits a cluster whose seeds never change.
+  virtual bool is_in_seed_list(const std::string& /*node*/) const { return true; }
 
   // Queued transactions commit in order, each fenced by the epoch; if one cannot, the epoch ends and no later
   // one commits. The coordinator therefore changes its state at once, and delays every effect that must not

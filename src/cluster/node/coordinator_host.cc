@@ -34,9 +34,10 @@ void report_damage(FencedStore& store) {
 
 class CoordinatorHost::Environment : public CoordinatorEnvironment {
  public:
-  Environment(Transport& transport, FencedStore& store, bool is_store_repaired,
-              std::shared_ptr<EventQueue<Event>> events)
+  Environment(Transport& transport, std::span<const std::string> seeds, FencedStore& store,
+              bool is_store_repaired, std::shared_ptr<EventQueue<Event>> events)
       : transport_(transport),
+        seeds_(seeds),
         store_(store),
         is_store_repaired_(is_store_repaired),
         stop_token_(store.get_stop_token()),
@@ -64,6 +65,9 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
   }
   LinkStatus get_link_status(const std::string& node) override {
     return transport_.get_peers().get_link_status(node);
+  }
+  bool is_in_seed_list(const std::string& node) const override {
+    return std::ranges::find(seeds_, node) != seeds_.end();
   }
 
   void queue_transaction(Transaction transaction, std::string_view step) override {
@@ -101,6 +105,7 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
 
  private:
   Transport& transport_;
+  const std::span<const std::string> seeds_;
   FencedStore& store_;
   const bool is_store_repaired_;
   const std::stop_token stop_token_;
@@ -112,6 +117,7 @@ class CoordinatorHost::Environment : public CoordinatorEnvironment {
 CoordinatorHost::CoordinatorHost(Transport& transport, const MetadataOptions& options, unsigned copy_count)
     : transport_(transport),
       copy_count_(copy_count),
+      seeds_(options.seeds),
       watchdog_(options.seeds, transport.get_address(), !options.external_endpoints.empty()),
       metadata_(std::make_unique<MetadataService>(add_watchdog(options, watchdog_), transport)) {
   register_rpc(transport, kLocateMethod, [this](const CoordinatorTerm& node_term) {
@@ -239,7 +245,7 @@ void CoordinatorHost::run_term(FencedStore& store) {
   if (const auto reason = find_rollback_reason(store)) return refuse_until_deposed(store, *reason);
   rollback_guard_.check_node_terms(store);
   const auto events = std::make_shared<EventQueue<Event>>();
-  Environment environment(transport_, store, is_store_repaired, events);
+  Environment environment(transport_, seeds_, store, is_store_repaired, events);
   Coordinator coordinator(environment, store.get_term(), store.get_failed_predecessor(), copy_count_,
                           store.read_prefix(kNodeKeyPrefix), store.read_prefix(kJobKeyPrefix));
   const auto publish_events = [&](std::shared_ptr<EventQueue<Event>> published) {

@@ -46,6 +46,7 @@ class CoordinatorHost {
 
   Transport& transport_;
   const unsigned copy_count_;
+  const std::vector<std::string> seeds_;
   mutable std::mutex mutex_;
   TermWatchdog watchdog_;
   std::unique_ptr<MetadataService> metadata_;

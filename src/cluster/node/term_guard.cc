@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/random_id.h"
 #include "metadata/term_succession.h"
 #include "storage/file_system.h"
 
@@ -24,21 +25,49 @@ struct StoredTerm {
 };
 static_assert(sizeof(StoredTerm) == 32);
 
+constexpr uint64_t kDiskIdMagicAndVersion = 0x01'4B534944'5452;  // "RTDISK", version 1
+
+// Follows StoredTerm, where earlier releases ignore it.
+struct StoredDiskId {
+  uint64_t magic_and_version = kDiskIdMagicAndVersion;
+  uint64_t disk_id = 0;
+  uint64_t checksum = 0;
+
+  uint64_t compute_checksum() const { return mix_bits(mix_bits(magic_and_version) + disk_id); }
+};
+static_assert(sizeof(StoredDiskId) == 24);
+
+uint64_t read_disk_id(File& file) {
+  if (file.get_size() < sizeof(StoredTerm) + sizeof(StoredDiskId)) return 0;
+  Buffer bytes(sizeof(StoredDiskId));
+  file.read_at(sizeof(StoredTerm), bytes);
+  const auto stored = load_unaligned<StoredDiskId>(bytes.data());
+  const bool is_valid =
+      stored.magic_and_version == kDiskIdMagicAndVersion && stored.checksum == stored.compute_checksum();
+  return is_valid ? stored.disk_id : 0;
+}
+
 }  // namespace
 
 TermGuard::TermGuard(std::filesystem::path path) : path_(std::move(path)) {
   try {
     Buffer bytes(sizeof(StoredTerm));
-    get_posix_file_system().open_file(path_)->read_at(0, bytes);
+    const std::unique_ptr<File> file = get_posix_file_system().open_file(path_);
+    file->read_at(0, bytes);
     const auto stored = load_unaligned<StoredTerm>(bytes.data());
     if (stored.magic_and_version != kMagicAndVersion || stored.checksum != stored.compute_checksum()) {
       throw Error(ErrorCode::kCorrupt, "{} has an unknown format or a wrong checksum", path_.string());
     }
+    disk_id_ = read_disk_id(*file);
     highest_term_.set_cluster_id(stored.cluster_id);
     highest_term_.set_epoch(saved_epoch_ = stored.epoch);
   } catch (const Error& error) {
     is_cluster_unknown_ = error.get_code() != ErrorCode::kNotFound;
-    if (is_cluster_unknown_) spdlog::warn("term_unreadable error={:?}", error.what());
+    if (is_cluster_unknown_) {
+      spdlog::warn("term_unreadable error={:?}", error.what());
+    } else {
+      disk_id_ = generate_random_id();
+    }
   }
 }
 
@@ -63,6 +92,9 @@ void TermGuard::save_term() {
   stored.checksum = stored.compute_checksum();
   Buffer bytes;
   append_value(bytes, stored);
+  StoredDiskId stored_id{.disk_id = disk_id_};
+  stored_id.checksum = stored_id.compute_checksum();
+  append_value(bytes, stored_id);
   try {
     replace_file(get_posix_file_system(), path_, bytes);
     saved_epoch_ = term.epoch();

@@ -21,6 +21,9 @@ class TermGuard {
   CoordinatorTerm get_highest_term() const;
   // True from finding the file unreadable until save_term. Only a cluster that lists the node may admit it.
   bool is_cluster_unknown() const { return is_cluster_unknown_; }
+  // Drawn when the file is missing, and kept by restarts and copies of the data directory. 0 if the file was
+  // damaged, or written by a release without this ID.
+  uint64_t get_disk_id() const { return disk_id_; }
   // Call it when a coordinator has accepted a heartbeat. Writes the highest term unless it is saved already;
   // a failure is logged. For one thread.
   void save_term();
@@ -30,6 +33,7 @@ class TermGuard {
   mutable std::mutex mutex_;
   CoordinatorTerm highest_term_;
   std::atomic<bool> is_cluster_unknown_ = false;
+  uint64_t disk_id_ = 0;
   uint64_t saved_epoch_ = 0;
   uint64_t failed_epoch_ = 0;  // of the last logged failure
 };

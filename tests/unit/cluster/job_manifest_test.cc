@@ -300,6 +300,19 @@ TEST_F(DirectoryIdTest, NewIdsOnMostSeedsStallJobsUntilEveryNodeHasReported) {
   JobClient(cluster).expect_exact_completion();
 }
 
+TEST_F(DirectoryIdTest, FormerSeedsDoNotCountTowardTheMajority) {
+  for (int index = 3; index < 6; ++index) change_directory_id(index);
+  cluster.run_for(5);
+  for (int index = 0; index < 3; ++index) {
+    get_node(index).is_dead = true;
+    cluster.former_seeds.insert(get_node(index).info.address());
+  }
+  change_directory_id(3);
+  change_directory_id(4);
+  cluster.replace_coordinator();
+  expect_stall(5);
+}
+
 TEST_F(DirectoryIdTest, ReplacingOneSeedAtATimeStallsNoJob) {
   for (int index = 0; index < 3; ++index) {
     change_directory_id(index);
@@ -809,6 +822,100 @@ TEST_F(LateManifestTest, FirstRunWaitsForItsLastBlob) {
   EXPECT_EQ(list_segment_ids(), second_segment_ids);
   stopped_nodes = holders;
   expect_confirmed_result_after_restart();
+}
+
+// The manifest of the confirmed run is readable. The holders of one of its segments are down, and the
+// restored metadata does not list them.
+class LateSegmentTest : public LateManifestTest {
+ protected:
+  void complete_job_and_stop_segment_holders() {
+    JobClient(cluster).expect_exact_completion();
+    cluster.run_for(5);
+    confirmed_segment_ids = list_segment_ids();
+    const auto copies = list_copies(cluster);
+    stopped_nodes = copies.at(*confirmed_segment_ids.begin());
+    for (const std::string& address : stopped_nodes) cluster.get_node(address).is_dead = true;
+    for (const auto& [id, holders] : copies) {
+      if (!is_manifest_id(id)) continue;
+      const SimulatedNode& holder = cluster.get_node(*holders.begin());
+      get_running_node().blobs.emplace(id, holder.blobs.at(id));
+      get_running_node().manifest_contents.emplace(id, holder.manifest_contents.at(id));
+    }
+    std::erase_if(snapshot.entries,
+                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
+  }
+
+  // The restored metadata has the job open, with commits that the confirmed run lacks.
+  void restore_other_commits() {
+    job.call_action(ACTION_SUBMIT);
+    const auto first_snapshot = cluster.take_metadata_snapshot();
+    ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+    snapshot = cluster.take_metadata_snapshot();
+    cluster.restore_metadata(first_snapshot);
+    complete_job_and_stop_segment_holders();
+    cluster.sent_commands.clear();
+    cluster.restore_metadata(snapshot);
+  }
+
+  void expect_stall() {
+    for (int epoch = 0; epoch < 2; ++epoch) {
+      cluster.run_for(100);
+      EXPECT_THAT(fetch_status().reason(), HasSubstr("lost the completion"));
+      cluster.replace_coordinator();
+    }
+    EXPECT_FALSE(has_run_tasks());
+  }
+
+  void expect_decommissioning_to_wait_for_holders() {
+    ClientRequest request;
+    request.set_action(ACTION_DECOMMISSION);
+    request.set_node(get_running_node().info.address());
+    cluster.call_coordinator(request);
+    cluster.run_for(100);
+    EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONING);
+    expect_confirmed_result_after_restart();
+    cluster.run_for(100);
+    EXPECT_EQ(cluster.call_coordinator(request).node().state(), NODE_DECOMMISSIONED);
+  }
+};
+
+TEST_F(LateSegmentTest, JobWithOtherCommitsStallsUntilTheResultIsReachable) {
+  restore_other_commits();
+  expect_stall();
+  expect_decommissioning_to_wait_for_holders();
+}
+
+TEST_F(LateSegmentTest, JobStallsIfRepairHasMovedTheSegmentToAnUnlistedNode) {
+  restore_other_commits();
+  SimulatedNode& new_holder = cluster.add_node("new-machine");
+  new_holder.is_dead = true;
+  for (const std::string& address : stopped_nodes) {
+    new_holder.blobs.merge(cluster.get_node(address).blobs);
+    new_holder.manifest_contents.merge(cluster.get_node(address).manifest_contents);
+    cluster.restart_node(address, /*is_wiped=*/true);
+  }
+  stopped_nodes = {new_holder.info.address()};
+  expect_stall();
+  expect_confirmed_result_after_restart();
+}
+
+TEST_F(LateSegmentTest, DecommissioningWaitsForTheFirstOfTwoRuns) {
+  job.call_action(ACTION_SUBMIT);
+  snapshot = cluster.take_metadata_snapshot();
+  complete_job_and_stop_segment_holders();
+  // The job runs again on nodes that have neither the first manifest nor its log entry.
+  std::vector<std::string> informed_nodes;
+  for (auto& [address, node] : cluster.get_nodes()) {
+    if (!std::exchange(node.is_dead, true)) informed_nodes.push_back(address);
+  }
+  for (int index = 0; index < 3; ++index)
+    cluster.add_node(cluster.get_nodes().begin()->second.info.machine());
+  cluster.restore_metadata(snapshot);
+  JobClient(cluster).expect_exact_completion();
+  for (const std::string& address : informed_nodes) cluster.restart_node(address);
+  cluster.run_for(30);
+  ASSERT_NE(list_segment_ids(), confirmed_segment_ids);
+  expect_decommissioning_to_wait_for_holders();
 }
 
 TEST_F(JobManifestTest, JobDoesNotRunWhileItsNewerManifestIsUnreadable) {

@@ -54,6 +54,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   }
 
   double history_read_seconds = 0;
+  std::set<std::string> former_seeds;
   // The tasks of ingest and partition report that their input needs more memory on a smaller node.
   uint64_t input_node_memory_bytes = 0;
   // The commands sent so far, by node.
@@ -78,6 +79,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
     const SimulatedNode& node = get_node(address);
     return {node.is_responsive() ? 0 : INFINITY, node.is_dead};
   }
+  bool is_in_seed_list(const std::string& address) const override { return !former_seeds.contains(address); }
   void queue_transaction(Transaction transaction, std::string_view step) override;
   void confirm_writes(std::function<void()> on_confirmed) override;
   void read_prefix(std::string prefix, std::function<void(std::span<const KeyValue>)> on_read) override;

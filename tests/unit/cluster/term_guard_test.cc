@@ -34,6 +34,24 @@ TEST(TermGuardTest, RefusesEarlierEpochsAndOtherClustersAfterARestart) {
   EXPECT_TRUE(TermGuard(path).is_cluster_unknown());
 }
 
+TEST(TermGuardTest, DrawsADiskIdOnlyIfTheFileIsMissing) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "term";
+  TermGuard guard(path);
+  guard.accept_term(make_term(7, 3));
+  guard.save_term();
+  EXPECT_NE(guard.get_disk_id(), 0);
+  EXPECT_EQ(TermGuard(path).get_disk_id(), guard.get_disk_id());
+
+  std::fstream(path, std::ios::in | std::ios::out).seekp(40) << "damaged!";
+  // The second size is that of the releases without the ID.
+  for (const size_t file_bytes : {56, 32}) {
+    resize_file(path, file_bytes);
+    EXPECT_EQ(TermGuard(path).get_disk_id(), 0);
+    EXPECT_EQ(TermGuard(path).get_highest_term().epoch(), 3);
+  }
+}
+
 TEST(TermGuardTest, RepeatsAFailedWrite) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "term";

@@ -116,6 +116,17 @@ bool CompletionRegistry::has_other_run(const Job& job) const {
   return entry->second.size() > entry->second.count(job.record.result_sequence());
 }
 
+bool CompletionRegistry::are_other_runs_damaged(const Job& job, const ManifestImporter& importer) const {
+  const auto entry = result_sequences_by_job_.find(job.get_id());
+  if (entry == result_sequences_by_job_.end()) return true;
+  const JobRecord& record = job.record;
+  return std::ranges::all_of(entry->second, [&](uint64_t sequence) {
+    // The sequence 0 identifies no run, so an imported manifest may be that run's.
+    const bool is_earlier = sequence < record.result_sequence() && (sequence != 0 || !record.is_imported());
+    return (record.state() == JOB_COMPLETE && !is_earlier) || importer.is_run_damaged(job, sequence);
+  });
+}
+
 std::string CompletionRegistry::describe_unimported_result(const ManifestImporter& importer) const {
   const bool may_manifest_return = !context_.membership.list_down_addresses().empty();
   const auto describe_deletable_job = [](const std::string& name) {
@@ -132,11 +143,8 @@ std::string CompletionRegistry::describe_unimported_result(const ManifestImporte
       if (job->record.state() != JOB_COMPLETE) return describe_deletable_job(job->get_spec().name());
       // Only an earlier run replaces a complete one.
       if (*logged->second.begin() >= job->record.result_sequence()) continue;
-      // The sequence 0 identifies no run, so an imported manifest may be that run's.
-      const bool may_be_imported = *logged->second.begin() == 0 && job->record.is_imported();
-      // The metadata may not list the holders of that run's manifest.
-      if (!may_be_imported && !importer.has_read_other_run(*job))
-        return describe_deletable_job(job->get_spec().name());
+      // The metadata may not list the holders of that run's manifest or blobs.
+      if (!are_other_runs_damaged(*job, importer)) return describe_deletable_job(job->get_spec().name());
     }
     if (may_manifest_return)
       return fmt::format(

@@ -27,6 +27,9 @@ class CompletionRegistry {
   bool has_blobs_of_unnamed_job() const;
   // Whether a node has logged a completion of `job` that is not the one in its record.
   bool has_other_run(const Job& job) const;
+  // Whether ManifestImporter::is_run_damaged holds for every logged run that would replace the records of
+  // `job`.
+  bool are_other_runs_damaged(const Job& job, const ManifestImporter& importer) const;
   // Names a job whose blobs may form a result that the metadata lacks, and the remedy; otherwise empty.
   // Repair does not cover those blobs before their manifest is imported.
   std::string describe_unimported_result(const ManifestImporter& importer) const;

@@ -72,17 +72,20 @@ bool ManifestImporter::is_import_pending() const {
   return !newer_ids_.empty() && transfer_.get_idle_seconds() < kReadSecondsMax;
 }
 
-bool ManifestImporter::has_read_other_run(const Job& job) const {
-  // The manifests of an archived job are read only when it is loaded, as for decommissioning.
-  if (job.has_only_record()) {
-    const std::string prefix = job.get_id() + "/";
-    const std::set<std::string>& ids = context_.catalog.get_uncommitted_ids();
-    if (std::any_of(ids.lower_bound(prefix), ids.lower_bound(get_prefix_end(prefix)),
-                    [this](const std::string& id) { return is_manifest_id(id) && is_blob_available(id); }))
-      return true;
+bool ManifestImporter::is_run_damaged(const Job& job, uint64_t result_sequence) const {
+  for (const auto& [id, run] : other_run_by_id_) {
+    if (get_job_prefix(id) != job.get_id() || run.result_sequence != result_sequence) continue;
+    return !run.unavailable_blob_id.empty() && !is_blob_available(run.unavailable_blob_id) &&
+           std::ranges::all_of(run.holder_addresses, [this](const std::string& address) {
+             return context_.membership.find_node(address).has_value();
+           });
   }
-  return std::ranges::any_of(other_run_by_id_,
-                             [&](const auto& entry) { return get_job_prefix(entry.first) == job.get_id(); });
+  // The manifests of an archived job are read only when it is loaded, as for decommissioning.
+  if (!job.has_only_record()) return false;
+  const std::string prefix = job.get_id() + "/";
+  const std::set<std::string>& ids = context_.catalog.get_uncommitted_ids();
+  return std::any_of(ids.lower_bound(prefix), ids.lower_bound(get_prefix_end(prefix)),
+                     [this](const std::string& id) { return is_manifest_id(id) && is_blob_available(id); });
 }
 
 bool ManifestImporter::is_read_due(const std::string& blob_id) const {
@@ -98,9 +101,11 @@ bool ManifestImporter::is_blob_available(const std::string& blob_id) const {
 
 ManifestImporter::OtherRun ManifestImporter::inspect_other_run(const JobManifest& manifest,
                                                                bool is_earlier) const {
-  OtherRun run{is_earlier};
+  OtherRun run{is_earlier, manifest.record().result_sequence()};
   const auto check_blob = [&](const BlobRef& blob, BlobKind, uint32_t) {
-    if (!is_blob_available(blob.id())) run.unavailable_blob_id = blob.id();
+    if (is_blob_available(blob.id())) return;
+    run.unavailable_blob_id = blob.id();
+    run.holder_addresses.insert(blob.replicas().begin(), blob.replicas().end());
   };
   visit_result_blobs(replay_manifest(manifest), check_blob);
   if (manifest.checkpoint().has_exclusions())

@@ -22,8 +22,9 @@ class ManifestImporter {
   // Whether an unread or unreported manifest may be newer than the metadata, so that an answer about a job
   // may be outdated.
   bool is_import_pending() const;
-  // Whether the manifest of another complete run of `job` was read, and has not replaced the job's records.
-  bool has_read_other_run(const Job& job) const;
+  // Whether the manifest of the run of `job` with `result_sequence` was read, and names a blob that no node
+  // that is up has, although the membership lists all nodes to which such blobs were written.
+  bool is_run_damaged(const Job& job, uint64_t result_sequence) const;
   // Whether a node has listed a manifest that is newer than the metadata, however long its read takes.
   bool has_unread_manifests() const { return !outdated_job_ids_.empty(); }
   bool has_unread_manifest(const Job& job) const { return outdated_job_ids_.contains(job.get_id()); }
@@ -34,7 +35,9 @@ class ManifestImporter {
   // A complete run of a job that is complete with another run, or has commits of one.
   struct OtherRun {
     bool is_earlier = false;
-    std::string unavailable_blob_id;  // one of its result, when its manifest was read; empty if none
+    uint64_t result_sequence = 0;
+    std::string unavailable_blob_id;         // one of its result, when its manifest was read; empty if none
+    std::set<std::string> holder_addresses;  // that the manifest names for the blobs that were unavailable
   };
 
   bool is_blob_available(const std::string& blob_id) const;

@@ -63,7 +63,7 @@ void RestoreGuard::check_directory_ids() {
   size_t unchanged_count = 0;
   for (NodeIndex node = 0; node < membership.size(); ++node) {
     const NodeRecord& record = membership[node].record;
-    if (!record.info().is_metadata_member()) continue;
+    if (!membership.is_seed(membership[node])) continue;
     ++seed_count;
     if (has_new_directory_id(record) && record.known_directory_id() != 0) {
       ++changed_count;
@@ -137,6 +137,13 @@ std::optional<Stall> RestoreGuard::make_report_stall(const std::function<bool(co
   return stall;
 }
 
+// A run that began before the other completion was known continues if that result appears destroyed. No run
+// begins on this evidence, because repair may have moved the missing blob to nodes that are not listed.
+bool RestoreGuard::may_continue_second_run(const Job& job) const {
+  return context_.running_job == &job && context_.membership.list_down_addresses().empty() &&
+         completions_.are_other_runs_damaged(job, importer_);
+}
+
 std::optional<Stall> RestoreGuard::find_job_stall(const Job& job) const {
   if (importer_.has_unread_manifest(job)) {
     return make_node_stall(context_.membership, ErrorCode::kUnavailable,
@@ -145,11 +152,11 @@ std::optional<Stall> RestoreGuard::find_job_stall(const Job& job) const {
   // The metadata may not list the holders of the manifest, so neither a timeout nor decommissioning ends
   // this.
   if (job.record.completion_sequence() == 0 && completions_.has_other_run(job) &&
-      !importer_.has_read_other_run(job)) {
-    return make_node_stall(
-        context_.membership, ErrorCode::kUnavailable,
-        "the metadata has lost the completion of the job, and no node that is up has its manifest: start all "
-        "nodes, cancel the job to let later jobs run meanwhile, or delete it to give its result up");
+      !may_continue_second_run(job)) {
+    return make_node_stall(context_.membership, ErrorCode::kUnavailable,
+                           "the metadata has lost the completion of the job, and its manifest or a blob of "
+                           "its result is on no node that is up: start all nodes, cancel the job to let "
+                           "later jobs run meanwhile, or delete it to give its result up");
   }
   return loaded_job_ids_.contains(job.get_id()) ? find_restart_stall() : std::nullopt;
 }
@@ -192,7 +199,7 @@ std::optional<Stall> RestoreGuard::find_holder_stall(const std::function<bool(co
   // copies.
   const auto may_be_only_holder = [&](const Member& member) {
     return is_unreported(member) &&
-           (!member.get_info().is_metadata_member() || member.record.is_report_required());
+           (!context_.membership.is_seed(member) || member.record.is_report_required());
   };
   return make_report_stall(may_be_only_holder, 1, cause);
 }

@@ -49,6 +49,7 @@ class RestoreGuard {
   std::optional<Stall> find_override_stall() const;
   std::optional<Stall> find_restart_stall() const;
   std::optional<Stall> find_unlisted_node_stall() const;
+  bool may_continue_second_run(const Job& job) const;
   std::optional<Stall> find_job_stall(const Job& job) const;
 
   CoordinatorContext& context_;

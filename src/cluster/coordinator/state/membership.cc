@@ -79,6 +79,10 @@ NodeIndex Membership::find_or_add_node(const std::string& address) {
   return entry->second;
 }
 
+bool Membership::is_seed(const Member& member) const {
+  return member.get_info().is_metadata_member() && environment_.is_in_seed_list(member.get_address());
+}
+
 std::vector<NodeIndex> Membership::list_usable_nodes() const {
   std::map<std::string_view, std::map<std::string_view, NodeIndex>> nodes_by_machine;
   for (NodeIndex node = 0; node < size(); ++node) {
@@ -168,10 +172,11 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
   member.heartbeat_time = environment_.get_time_seconds();
   if (member.get_info().incarnation() != info.incarnation()) {
     mark_down(node, "it restarted");
+    // A machine that replaces a decommissioned one may reuse its address.
+    if (info.has_new_disk() || has_replaced_disk(info, member.get_info().disk_id()))
+      member.record.set_is_decommissioned(false);
     *member.record.mutable_info() = info;
     if (!info.machine_keys().empty()) update_failure_domains(members_);
-    // A machine that replaces a decommissioned one may reuse its address.
-    if (info.has_new_disk()) member.record.set_is_decommissioned(false);
     member.load.Clear();
     member.warning.clear();
     if (member.session > 0 &&

@@ -20,6 +20,12 @@ inline constexpr double kHeartbeatIntervalSecondsMin = 0.2;
 // Valid within one epoch.
 using NodeIndex = uint32_t;
 
+// Whether the node has started with an empty data directory since it reported `earlier_disk_id`. Only such a
+// start draws an ID, so `earlier_disk_id` may be 0.
+inline bool has_replaced_disk(const NodeInfo& info, uint64_t earlier_disk_id) {
+  return info.disk_id() != 0 && info.disk_id() != earlier_disk_id;
+}
+
 struct Member {
   NodeRecord record;
   NodeLoad load;
@@ -69,6 +75,8 @@ class Membership {
   std::optional<NodeIndex> find_node(const std::string& address) const;
   // A new node is down.
   NodeIndex find_or_add_node(const std::string& address);
+  // False for a former seed, although its record says `is_metadata_member` until it reports again.
+  bool is_seed(const Member& member) const;
 
   // Changes whenever a node comes up, goes down, or becomes usable or unusable.
   uint64_t get_version() const { return version_; }

@@ -1,0 +1,19 @@
+# A replaced disk was recognized only until its node restarted
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A worker was decommissioned, a backup was saved, and a new machine took the address and was rebooted. After the restore it was
+`decommissioned`, got no work, and its node-local files were not listed (O6, P9).
+
+**Cause.** Only `has_new_disk` cleared the flag, and it holds only in a disk's first process. The model that fixed it found the same mistake in the check
+of a repeated `submit`: after a reboot of the replacement, the files that were lost with the old disk counted as removed, and the command exited with 2.
+
+**Fix.** A node that starts without a `term` draws a disk ID, stores it in that file and reports it. The node's record and each job's listing keep the ID,
+and another ID means another disk. The seeds' directory ID does not suit, because it also changes when a directory is copied.
+
+**Cost.** 24 bytes in `term`, which earlier releases ignore.
+
+**Left.** A data directory that an earlier release created or ran has no ID, and nothing else in it tells it from its predecessor's.
+
+**Tests.** `test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worker`,
+`test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart` and `TermGuardTest.DrawsADiskIdOnlyIfTheFileIsMissing`.

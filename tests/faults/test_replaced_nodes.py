@@ -1,0 +1,72 @@
+"""A node's stored record describes a disk or a list of seeds that has been replaced since."""
+
+import shutil
+
+from tests.faults.metadata_faults import replace_directory
+from tests.harness.etcd_server import EtcdServer
+from tests.harness.graphs import write_edges
+from tests.harness.node_cluster import NodeCluster
+from tests.harness.program import Program
+from tests.harness.waiting import wait_until
+
+
+def get_node_state(cluster, index):
+    nodes = cluster.get_client(index).run_json("cluster", "status")["nodes"]
+    return next(node["state"] for node in nodes if node["id"] == cluster.get_address(index))
+
+
+def restart_node(cluster, index):
+    wait_until((cluster.get_data_directory(index) / "term").exists, "the term is saved")
+    cluster.kill_nodes(index)
+    cluster.start_nodes(index)
+
+
+def replace_and_restart_node(cluster, index):
+    cluster.kill_nodes(index)
+    shutil.rmtree(cluster.get_data_directory(index))
+    cluster.start_nodes(index)
+    restart_node(cluster, index)
+
+
+def test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worker(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        metadata_directory = cluster.get_data_directory(0) / "metadata"
+        cluster.get_client(0).run("cluster", "decommission", cluster.get_address(2), "--wait")
+        restart_node(cluster, 2)
+        assert get_node_state(cluster, 2) == "decommissioned"
+        cluster.kill_nodes(0, 1, 2)
+        replace_directory(metadata_directory, tmp_path / "backup")
+        cluster.start_nodes(0, 1)
+        replace_and_restart_node(cluster, 2)
+        cluster.kill_nodes(0, 1, 2)
+        replace_directory(tmp_path / "backup", metadata_directory)
+        cluster.start_nodes(0, 1, 2)
+        assert get_node_state(cluster, 2) == "up"
+
+
+def test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        client = cluster.get_client(0)
+        write_edges(cluster.get_data_directory(1) / "input/first.csv", [("a", "b")])
+        write_edges(cluster.get_data_directory(2) / "input/second.csv", [("b", "a")])
+        job_id = client.submit_job("night", "input", node_local=True, expect_files=2, wait=True)["job_id"]
+        replace_and_restart_node(cluster, 2)
+        assert client.submit_job("night", "input", node_local=True, expect_files=2)["job_id"] == job_id
+
+
+def test_destroyed_former_seed_can_be_decommissioned(tmp_path):
+    with (
+        EtcdServer(tmp_path / "etcd") as etcd,
+        NodeCluster(Program(), tmp_path / "cluster", 4, seed_count=1, etcd_endpoints=etcd.url) as cluster,
+    ):
+        client = cluster.get_client(1)
+        client.run("cluster", "status")
+        cluster.kill_nodes(0, 1, 2, 3)
+        cluster.seed_indices = [1]
+        cluster.start_nodes(1, 2, 3)
+        refusal = client.run("cluster", "decommission", cluster.get_address(1), expected_exit_code=2)
+        assert "is a seed" in refusal.stderr
+        client.run("cluster", "decommission", cluster.get_address(0), "--wait")
+        write_edges(cluster.get_data_directory(2) / "input.csv", [("a", "b"), ("b", "a")])
+        status = client.submit_job("night", "input.csv", node_local=True, expect_files=1, wait=True)
+        assert status["cycle_count"] == 1
