@@ -36,12 +36,16 @@ constexpr uint64_t kPageCacheResidentBytesMax = 32'768 * kHugePageBytes;
 // Bridges the pause between the peaks of two phases.
 constexpr std::chrono::seconds kPageRetentionTime{3};
 
+}  // namespace
+
 // Linking and initializing the libraries maps more of their pages than the memory plan has for all code, and
 // few are used again. The pages are unmodified, so those fault back in from the kernel's page cache.
 void unmap_library_pages() {
   const auto unmap_object = [](dl_phdr_info* object, size_t, void*) {
     const auto page_bytes = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
-    if (!std::string_view(object->dlpi_name).starts_with('/')) return 0;
+    // The program itself has no name, and the kernel's object no path.
+    const std::string_view name = object->dlpi_name;
+    if (!name.empty() && !name.starts_with('/')) return 0;
     for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
       const uintptr_t address = object->dlpi_addr + segment.p_vaddr;
@@ -53,8 +57,6 @@ void unmap_library_pages() {
   };
   dl_iterate_phdr(unmap_object, nullptr);
 }
-
-}  // namespace
 
 void configure_process(unsigned thread_count, uint64_t memory_bytes) {
   const unsigned arena_count = std::min(thread_count, kArenaCountMax);
