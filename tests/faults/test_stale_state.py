@@ -113,7 +113,7 @@ def test_delayed_unversioned_requests_on_open_connections(cluster, tmp_path):
             client.run(command, job)
         client.submit_job("replaced", path, **options)
         node.send_signal(signal.SIGCONT)
-        assert [connection.getresponse().status for connection in connections] == [409, 409, 200, 409, 200]
+        assert [connection.getresponse().status for connection in connections] == [409, 409, 503, 409, 200]
     is_cancelled = {job["job"]: job["state"] == "cancelled" for job in client.run_json("jobs")["jobs"]}
     assert is_cancelled == {"replaced": False, "resumed": False, "cancelled": True, "unchanged": True}
 

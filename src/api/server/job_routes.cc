@@ -22,7 +22,9 @@ void log_request(std::string_view event, const RouteCall& call) {
 
 // A proxy may keep the connection open after its client has left. A delayed request without `if_version` is
 // therefore bound to the time of its arrival: a version's sequence number is at least the Unix time in ms.
-std::string bind_job_version(const RouteCall& call) {
+// A superseded request is `unavailable` unless the coordinator `reports_conflict`, because a clock that was
+// set back has the same effect as a later command.
+std::string bind_job_version(const RouteCall& call, bool reports_conflict = true) {
   // A prompt request does not depend on the difference between the clocks of this node and the coordinator.
   constexpr std::chrono::milliseconds kPromptAgeMax{200};
   // The kernel counts the age in timer ticks.
@@ -34,7 +36,8 @@ std::string bind_job_version(const RouteCall& call) {
   const auto now = floor<std::chrono::milliseconds>(std::chrono::system_clock::now()).time_since_epoch();
   JobVersion version = parse_job_version(text);
   // The sequence number stays ahead after a clock was corrected, and then does not tell when the job changed.
-  if (std::cmp_greater(version.state_sequence, (now + kAgeErrorMax).count())) {
+  const std::chrono::milliseconds change_time_max = (reports_conflict ? now : now - age) + kAgeErrorMax;
+  if (std::cmp_greater(version.state_sequence, change_time_max.count())) {
     throw Error(ErrorCode::kUnavailable,
                 "the request has waited for {} ms, and the clocks cannot tell whether job '{}' has changed "
                 "since; repeat it, or send if_version",
@@ -119,8 +122,8 @@ ServerResponse cancel_job(const RouteCall& call) {
 
 ServerResponse resume_job(const RouteCall& call) {
   log_request("resume_requested", call);
-  return make_json_response(
-      describe_job(call.context.client.resume_job(call.subject, bind_job_version(call))));
+  return make_json_response(describe_job(
+      call.context.client.resume_job(call.subject, bind_job_version(call, /*reports_conflict=*/false))));
 }
 
 ServerResponse verify_job(const RouteCall& call) {
