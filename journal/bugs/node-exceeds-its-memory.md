@@ -35,6 +35,8 @@ outside the shares. Most of the excess was code: an idle node had 39 MiB of prog
 for the whole idle process. It now unmaps those of the libraries once, and 14 MiB do not return. That lowers the resident size, but not what a cgroup counts, which
 could always reclaim them. The cost: beside a job, a node searches for an account on one thread. An export to S3 beside a job was not measured.
 
+A copied program still idled at 40.3 MiB, because more of its own pages were mapped. Unmapping those too, and once more after the start, gives 38.9.
+
 **The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. It held seven to
 eight times the size of long paths, and the estimate counted four. The commit, the manifest, the planner and the export now each hold one copy fewer, and the heap is trimmed
 after each pass of a listing and around the planning. The estimate counts 5.5 times the path, which includes the previous job's list.

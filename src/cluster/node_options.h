@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ struct NodeOptions {
   // The failure domain. By default, nodes that advertise one host or share a network stack are one, and so
   // are all loopback addresses.
   std::string machine;
+  // See LocalStoreOptions::on_close.
+  std::function<void()> on_store_close = [] {};
 };
 
 }  // namespace roundtrip

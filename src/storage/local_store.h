@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "base/blocking_pool.h"
+#include "base/scope_exit.h"
 #include "storage/blob.pb.h"
 #include "storage/file_system.h"
 #include "storage/trailer_scan.h"
@@ -35,6 +36,8 @@ struct LocalStoreOptions {
   uint64_t stored_bytes_max = UINT64_MAX;
   // At the start, a copy is unreadable if the read of its trailer takes longer.
   std::chrono::milliseconds trailer_timeout{10000};
+  // Called before the destructor, or a constructor that fails, waits for reads that may hang.
+  std::function<void()> on_close = [] {};
 };
 
 struct LocalStoreStatus {
@@ -194,7 +197,8 @@ class LocalStore {
   LocalStoreStatus status_;
   uint64_t generation_count_ = 0;
   std::condition_variable background_task_changed_;
-  BlockingPool background_pool_;  // last, because its jobs use the other members
+  BlockingPool background_pool_;  // after the members that its jobs use
+  ScopeExit<std::function<void()>> close_notification_{options_.on_close};
 };
 
 }  // namespace roundtrip

@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 import os
 import signal
+import socket
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
@@ -166,6 +168,20 @@ def test_node_exits_on_sigterm_while_its_start_hangs(tmp_path):
         cluster.spawn_nodes(1)
         wait_until(lock.exists, "the node has installed its signal handler and opened its store")
         terminate_node(cluster, 1)
+
+
+def test_failed_start_exits_beside_a_hung_copy(tmp_path):
+    path = write_edges(tmp_path / "input.csv", [("a", "b"), ("b", "a")])
+    with NodeCluster(Program(), tmp_path / "cluster", 2, seed_count=1) as cluster:
+        cluster.get_client(0).submit_job("job", path, wait=True)
+        cluster.kill_nodes(1)
+        hang_files(cluster.get_data_directory(1), "blobs/*segment*.blob")
+        url = urlsplit(cluster.get_endpoint(1))
+        with socket.create_server((url.hostname, url.port)):
+            cluster.spawn_nodes(1)
+            process = psutil.Process(cluster.get_pid(1))
+            wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE, "the node exits")
+        assert process.wait() == 5
 
 
 def test_scrubber_continues_past_a_hung_copy(tmp_path):

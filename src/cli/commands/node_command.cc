@@ -125,6 +125,8 @@ struct NodeCommand {
     options.etcd_endpoints = etcd_endpoints;
     options.cores = cores;
     options.machine = machine;
+    // A start that has failed must exit, so that it is repeated.
+    options.on_store_close = [] { schedule_forced_exit(ExitCode::kUnreachable); };
     return options;
   }
 

@@ -74,7 +74,9 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
 
 NodeServices::NodeServices(const NodeOptions& options)
     : address(select_advertised_address(options)),
-      local_store({.directory = options.data_directory / "blobs", .stored_bytes_max = options.disk_bytes}),
+      local_store({.directory = options.data_directory / "blobs",
+                   .stored_bytes_max = options.disk_bytes,
+                   .on_close = options.on_store_close}),
       scrubber(local_store, options.scrub_period),
       credentials(issue_node_credentials(options, address)),
       term_guard(options.data_directory / "term"),
