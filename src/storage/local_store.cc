@@ -355,15 +355,23 @@ bool LocalStore::try_read_range(const BlobRef& blob, uint64_t offset, std::span<
   }
   while (true) {
     const std::optional<Copy> copy = find_copy(blob.id());
-    if (!copy || copy->size != blob.size() || copy->checksum != blob.checksum()) return false;
+    if (!copy) return false;
+    bool is_same_blob = copy->size == blob.size() && copy->checksum == blob.checksum();
+    const bool needs_trailer = copy->is_listed && !copy->has_identity;
+    if (!is_same_blob && !needs_trailer) return false;
     // Each hung read keeps a thread. A second one is allowed, since the file may be readable again.
     if (const std::lock_guard lock(mutex_);
         unreadable_ids_.contains(blob.id()) && count_slow_reads(blob.id(), *copy) > 1)
       throw Error(ErrorCode::kUnavailable, "earlier reads of the copy of {} hang", blob.id());
     try {
-      read_file(blob.id(), *copy, {},
-                [&](File& file, const Pace&) { read_verified_range(file, blob, offset, output); });
-      return true;
+      read_file(blob.id(), *copy, {}, [&](File& file, const Pace&) {
+        if (needs_trailer) {
+          const BlobRef stored = read_identity(file, blob.id());
+          is_same_blob = stored.size() == blob.size() && stored.checksum() == blob.checksum();
+        }
+        if (is_same_blob) read_verified_range(file, blob, offset, output);
+      });
+      return is_same_blob;
     } catch (const DeviceReadError& error) {
       // The reader then looks for each chunk of the range in every copy.
       throw Error(ErrorCode::kCorrupt, "{}", error.what());

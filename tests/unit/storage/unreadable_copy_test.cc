@@ -137,6 +137,18 @@ TEST_F(UnreadableCopyTest, CopyWhoseTrailerCannotBeReadAtTheStartIsReplaceable) 
   expect_listed_copy();
 }
 
+TEST_F(UnreadableCopyTest, CopyThatWasUnreadableAtTheStartServesReadsBeforeItsRetry) {
+  disk.damaged_path = path;
+  restart_store();
+  std::vector<uint8_t> bytes(blob.size());
+  EXPECT_THROW(store->try_read_range(blob, 0, bytes), Error);
+  disk.damaged_path.clear();
+  EXPECT_TRUE(store->try_read_range(blob, 0, bytes));
+  BlobRef other_blob = blob;
+  other_blob.set_checksum(blob.checksum() + 1);
+  EXPECT_FALSE(store->try_read_range(other_blob, 0, bytes));
+}
+
 TEST_F(UnreadableCopyTest, FileThatCannotBeRemovedPreventsNeitherTheStartNorOtherDeletions) {
   disk.damaged_path = "/blobs/99.tmp";
   disk.create_file(disk.damaged_path);

@@ -82,8 +82,10 @@ void LossHandler::explain_stall(Stall& stall) const {
   if (segment_count > 0) {
     stall.code = ErrorCode::kCorrupt;
     stall.reason += fmt::format(
-        "; every copy of {} segments is destroyed, and a committed segment is never recomputed: restore a "
-        "disk, or delete the job and submit it again",
+        "; every copy of {} segments is destroyed or cannot be read now, and a committed segment is never "
+        "recomputed: the job continues when a disk recovers or is restored; only otherwise delete the job "
+        "and "
+        "submit it again",
         segment_count);
   }
 }
