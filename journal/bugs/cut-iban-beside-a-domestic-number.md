@@ -14,6 +14,9 @@ The test is `TextEvidenceTest.FindsATruncatedIbanByAnyIbanOfTheFile`.
 
 **Cost.** Such a file is scanned once more. A complete file with IBANs is refused if it has no final line end and ends with its only code of that form, such as one VAT number.
 
+**One BIC** such as `DEUTDEFF500` hid a cut inside a German IBAN, as a model that tested this fix found: any code with the same two letters counted as similar. For a last ID of
+15 bytes or more, which is longer than a VAT number, a code that is more than four bytes shorter no longer counts. The same test covers it.
+
 **No fix is possible** in a file without other IBANs, or with similar codes. `DE136695976` is the start of an IBAN and also a complete VAT number, so a file of domestic
 numbers or of VAT numbers that ends with it is the same bytes whether it is cut or complete.
 

@@ -10,17 +10,16 @@
 **Cost.** The first field of each row is now read in files whose first column holds words. The time was not measured.
 
 **Unknown labels**, such as `Z`, made up nearly all remaining files. One ID that equals the row count is no evidence, because that happens by chance. `LabelEvidence` therefore
-asks whether every row of the file with that label states a row count, and for two further signs: an ID of a size that no transfer of the file has, or a repetition.
+asks whether every row of the file with that label states a row count, and whether [chance is excluded](valid-rows-refused-as-subtotals.md).
 The job then fails, and `--max-rejected-rows` does not skip the row. The test is `TextEvidenceTest.RefusesAnUnknownLabelThatOnlyRowCountsFollow`.
 
-This costs a look at the size of both IDs in each row of such a file. A very rare short ID among IDs of one size makes the job scan the file again, and may make it read each file in one task.
-A valid `fee,150,6017` without an amount is refused if it is row 151, the only `fee`, and the only row with IDs of these sizes.
+This costs a look at the size of both IDs in each row of such a file. A very rare short ID among IDs of one size makes the job scan the first 25,000 rows again.
 
-**No fix is possible** for a single row with fewer signs. `Z,150,6017` among integers from 1 to 9999, `Z,150,385050` among those of six digits, and `Z,150,6017,12.50` are
+**No fix is possible** for a single row with fewer signs. `Z,150,6017` among integers from 1 to 9999, the same among those of six digits, and `Z,150,6017,12.50` are
 each an ordinary transfer of a rare type from the account 150. A file with small IDs has about one row whose ID is its row count.
 
 **Open**, with an expected failure, are repeated subtotals among integers of varying size, if the first 256 lines have fewer than two and an ID has a usual size. Only the exact row count at every row
-would show them, so every valid file of that kind would have to be read in one task.
+would show them, so every valid file of that kind would have to be read in one task. Also open are subtotals that are too few to exclude chance, or start after 25,000 rows; `test_subtotal_among_types_is_refused` is the expected failure.
 
 **Tests.** `TextEvidenceTest.FindsATrailerBelowWordsAmongReferences`; the scenarios `ControlRecordAmongTypes`, `SubtotalAmongTypes` and
 `TypeThatIsAControlCode` of `TextVerdictPropertyTest`.

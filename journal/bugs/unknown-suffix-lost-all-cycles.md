@@ -13,6 +13,10 @@ and otherwise a third of all accounts.
 **Failed try.** Counting every column refused 4 of 404 generated valid inputs of many small files, where a column has only `hr\ann` or `AC1025|EUR` by chance.
 A column of fewer than ten IDs now counts only if it has the ending twice and the other endpoint has it nowhere.
 
+**A file of two rows**, the last without the suffix, disabled the check for the whole input, as a model that tested this fix found: its column counted as mixed. Such a column now
+has one exception like the others, if the ending is that of an escape sequence. Another ending, such as `#2`, may mark a kind of account there.
+The test is `AccountIdentityTest.RefusesAnEscapeSuffixBesideAFileOfTwoRows`.
+
 **No fix is possible** for a suffix of letters and digits, or a qualifier. The rows `AC1000,AC1000-01` are also those of accounts that pay into their subaccounts.
 
 **Open**, with an expected failure. Whether a column mixes an ending is recorded in 64 classes, so the source `corp\u10` hides `\x0d`, and other punctuation may by chance.

@@ -49,6 +49,11 @@ IdLabelKind classify_suffix(std::string_view suffix) {
                                                                           : IdLabelKind::kOther;
 }
 
+// As in "\x0d", "<CR>" and "&#13;".
+bool is_escape_ending(std::string_view ending) {
+  return classify_suffix(ending) == IdLabelKind::kAccount || ending == ">" || ending == ";";
+}
+
 }  // namespace
 
 void count_id_ending(std::string_view id, EndingCounts& counts) {
@@ -80,10 +85,10 @@ void add_ending_counts(EndingCounts& sum, const EndingCounts& part) {
 void summarize_endings(const EndingCounts& counts, bool is_target, EndingSummary& summary) {
   if (counts.id_count() == 0) return;
   uint64_t mixed_classes = counts.classes();
-  // The last row may lack its line end.
-  const uint64_t exception_count_max =
-      std::max<uint64_t>(counts.id_count() > 2 ? 1 : 0, counts.id_count() / kIdsPerException);
   for (const auto& [ending, count] : counts.counts_by_ending()) {
+    // The last row may lack its line end. Any other ending on one of two IDs marks a kind of account.
+    const uint64_t exception_count_max = std::max<uint64_t>(
+        counts.id_count() > 2 || is_escape_ending(ending) ? 1 : 0, counts.id_count() / kIdsPerException);
     if (counts.counts_by_ending().size() > kEndingCountMax || count + exception_count_max < counts.id_count())
       continue;
     add_common_ending(ending, summary);

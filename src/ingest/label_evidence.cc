@@ -15,8 +15,12 @@ constexpr uint64_t kStatedCountMin = 3;
 constexpr uint64_t kLargeCountMin = 8;
 // An ID this close to that of the previous row continues a sequence.
 constexpr uint64_t kSequenceStepMax = 2;
-// A sign is an ID of a shape that no transfer has, or a further row with the label and a large count.
-constexpr uint64_t kSubtotalSignCountMin = 2;
+// An ID of a transfer equals the row count N with a probability of at most about kCountCandidateCount / N.
+constexpr double kCountCandidateCount = 4;
+// Per label and file. An input may have a million files.
+constexpr double kMatchProbabilityMax = 1e-9;
+// Subtotals must start within this many rows, which any split can scan.
+constexpr uint64_t kPrefixRowCount = 25'000;
 
 size_t hash_label(std::string_view label) { return std::hash<std::string_view>()(label); }
 
@@ -75,6 +79,8 @@ void LabelEvidence::add_row(std::string_view label, const Endpoints& ids) {
 
   ++usage.row_count;
   usage.large_count_row_count += count >= kLargeCountMin;
+  usage.prefix_row_count += row_index_ < kPrefixRowCount;
+  if (count) usage.match_probability *= std::min(1.0, kCountCandidateCount / static_cast<double>(*count));
   usage.next_row_index = ++row_index_;
   usage.has_row_without_count |= !count;
   usage.marks_transfer |= resembles_transfer && follows_transfer_;
@@ -100,8 +106,10 @@ bool LabelEvidence::follows_inner_trailer(std::string_view code, const Endpoints
   return second_trailer_hashes_.contains(hash_row(code, ids));
 }
 
-bool LabelEvidence::has_row_without_count(std::string_view label) const {
-  return get_usage(label).has_row_without_count;
+bool LabelEvidence::excludes_subtotals(std::string_view label, bool is_incomplete) const {
+  const Usage usage = get_usage(label);
+  return usage.has_row_without_count ||
+         (row_index_ >= kPrefixRowCount && usage.prefix_row_count < (is_incomplete ? 1U : 2U));
 }
 
 bool LabelEvidence::has_repeated_counts(std::string_view label) const {
@@ -109,13 +117,14 @@ bool LabelEvidence::has_repeated_counts(std::string_view label) const {
   return !usage.has_row_without_count && usage.large_count_row_count > 1;
 }
 
-bool LabelEvidence::marks_subtotals(std::string_view label, const Endpoints& ids, bool has_values) const {
+bool LabelEvidence::marks_subtotals(std::string_view label, const Endpoints& ids, bool is_incomplete) const {
   const Usage usage = get_usage(label);
-  if (usage.has_row_without_count || !usage.has_inner_row || (has_values && usage.row_count == 1))
-    return false;
-  const uint64_t unusual_id_count = std::ranges::count_if(
-      ids, [&](std::string_view id) { return (profile_.get_shape(id) & transfer_shapes_) == 0; });
-  return unusual_id_count + std::max<uint64_t>(usage.large_count_row_count, 1) - 1 >= kSubtotalSignCountMin;
+  if (excludes_subtotals(label, is_incomplete) || !usage.has_inner_row) return false;
+  const auto is_unusual = [&](std::string_view id) {
+    return (profile_.get_shape(id) & transfer_shapes_) == 0;
+  };
+  return usage.match_probability <= kMatchProbabilityMax ||
+         (is_incomplete && std::ranges::all_of(ids, is_unusual));
 }
 
 }  // namespace roundtrip

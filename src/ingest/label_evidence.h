@@ -24,14 +24,15 @@ class LabelEvidence {
 
   // Of the rows in which no ID is a row count. The set only grows.
   ShapeSet get_transfer_shapes() const { return transfer_shapes_; }
-  // Whether a row with `label` has no row count as an ID. Further rows do not revoke that.
-  bool has_row_without_count(std::string_view label) const;
+  // Whether a row with `label` has no row count as an ID, or the start of the file has too few rows with it.
+  // Further rows do not revoke that. `is_incomplete` is as in marks_subtotals.
+  bool excludes_subtotals(std::string_view label, bool is_incomplete) const;
   // Whether several rows have `label`, and each has a row count as an ID.
   bool has_repeated_counts(std::string_view label) const;
   // Only after the whole file: whether the rows with `label` state row counts, and not by chance, and one is
-  // too far from the end of its section to be a trailer. `ids` are those of one of them, and `has_values` is
-  // whether that row has the amount or time of a transfer.
-  bool marks_subtotals(std::string_view label, const Endpoints& ids, bool has_values) const;
+  // too far from the end of its section to be a trailer. `ids` are those of one of them, and `is_incomplete`
+  // is whether that row lacks a field of a transfer.
+  bool marks_subtotals(std::string_view label, const Endpoints& ids, bool is_incomplete) const;
 
   // Whether a row with `label` resembles a transfer and follows one. Further rows do not revoke that.
   bool marks_transfer(std::string_view label) const { return get_usage(label).marks_transfer; }
@@ -43,7 +44,9 @@ class LabelEvidence {
   struct Usage {
     uint64_t row_count = 0;
     uint64_t large_count_row_count = 0;
-    uint64_t next_row_index = 0;  // after the last row with the label
+    uint64_t prefix_row_count = 0;  // among the first kPrefixRowCount rows
+    double match_probability = 1;   // that transfers state all these row counts by chance
+    uint64_t next_row_index = 0;    // after the last row with the label
     bool has_row_without_count = false;
     bool has_inner_row = false;
     bool marks_transfer = false;

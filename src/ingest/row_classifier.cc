@@ -384,19 +384,22 @@ bool RowClassifier::is_subtotal_among_words(const TextFields& row, const Transfe
       std::ranges::none_of(ids, may_state_count) ||
       (std::ranges::all_of(ids, is_known) && !has_unusual_count(ids, sample_transfer_shapes_)))
     return false;
+  // The row has an amount in place of an ID, or no value beside its IDs.
+  const bool is_incomplete =
+      std::ranges::any_of(ids, is_amount) ||
+      (profile_.get_number_column() && std::ranges::count_if(row, has_digit) == std::ssize(ids));
   // The start of the file usually shows this, so that a split needs no exact row count.
   const auto shows_transfer = [&](const AccountEvidence& evidence) {
     const LabelEvidence& labels = evidence.get_labels();
-    return labels.has_row_without_count(label) ||
+    return labels.excludes_subtotals(label, is_incomplete) ||
            (label != sample_subtotal_label_ && !has_unusual_count(ids, labels.get_transfer_shapes()));
   };
   const auto states_count = [&](std::string_view id) {
     return is_row_count(id, counts, /*is_at_section_end=*/false);
   };
   if (query_evidence(shows_transfer) || std::ranges::none_of(ids, states_count)) return false;
-  const bool has_values = has_transfer_values(row);
   return query_evidence([&](const AccountEvidence& evidence) {
-    return evidence.get_labels().marks_subtotals(label, ids, has_values);
+    return evidence.get_labels().marks_subtotals(label, ids, is_incomplete);
   });
 }
 

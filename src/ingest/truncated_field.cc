@@ -154,6 +154,7 @@ void IbanEvidence::add_id(std::string_view id) {
     usage.has_valid_iban = usage.has_valid_iban || (is_digit(id[3]) && has_valid_check_digits(id));
   } else {
     ++usage.code_count;
+    usage.repeated_code_sizes |= usage.code_sizes & uint64_t{1} << id.size();
     usage.code_sizes |= uint64_t{1} << id.size();
   }
 }
@@ -164,7 +165,10 @@ bool IbanEvidence::has_similar_codes(std::string_view id) const {
     if (prefix != id.substr(0, kCountryCodeBytes)) {
       prefix_count += has_similar_size(id, prefix, usage.code_sizes);
     } else if (usage.code_count > 1) {  // `id` itself is one
-      return true;
+      const uint64_t other_sizes =
+          (usage.code_sizes & ~(uint64_t{1} << id.size())) | usage.repeated_code_sizes;
+      // A much shorter code, such as a BIC or a VAT number, is of another kind than an ID as long as an IBAN.
+      if (id.size() < kIbanBytesMin || other_sizes >> (id.size() - kCodeSizeDifferenceMax) != 0) return true;
     }
   }
   return prefix_count > 1;

@@ -41,7 +41,8 @@ class IbanEvidence {
     uint64_t iban_count = 0;  // of the IDs with the size of that country
     bool has_valid_iban = false;
     uint64_t code_count = 0;
-    uint64_t code_sizes = 0;  // bit N is set if a code has N bytes
+    uint64_t code_sizes = 0;           // bit N is set if a code has N bytes
+    uint64_t repeated_code_sizes = 0;  // likewise, if several have
   };
 
   boost::unordered_flat_map<std::string, PrefixUsage> usage_by_prefix_;  // the first two bytes

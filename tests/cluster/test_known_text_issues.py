@@ -3,7 +3,7 @@
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
-from tests.cluster.test_text_rows import AMBIGUOUS_FILES, check_graph, submit_file
+from tests.cluster.test_text_rows import AMBIGUOUS_FILES, check_graph, insert_row, submit_file
 
 
 @mark_known_issue("the transfer has the form of a later header, a trailer or a cut row")
@@ -21,6 +21,13 @@ def test_ambiguous_transfer_is_read_by_default(jobs, tmp_path, name):
     result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
     assert result.exit_code == 0, result
     check_graph(result, edges)
+
+
+@mark_known_issue("a transfer of a rare type has the row count as an ID by chance")
+def test_subtotal_among_types_is_refused(jobs, tmp_path):
+    content = insert_row("type,src,dst\n", "wire,{},{}\n", "Z,150,6017\n")
+    result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
+    assert result.exit_code == 2, result
 
 
 @mark_known_issue("only the exact row count at every row would show these subtotals")

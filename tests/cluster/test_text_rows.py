@@ -186,9 +186,15 @@ def test_skip_lines_skips_a_line_that_could_be_a_title(submit_content, content):
     check_graph(result, [line.split(",") for line in content.splitlines()[1:]])
 
 
-def test_subtotal_among_types_is_refused(submit_content):
-    content = insert_row("type,src,dst\n", "wire,{},{}\n", "Z,150,6017\n")
+def test_repeated_subtotals_among_types_are_refused(submit_content):
+    batch = format_rows(RING[:150], "wire,{},{}\n")
+    content = "type,src,dst\n" + f"{batch}Z,150,6017\n" * 6 + batch
     assert "line 152:" in submit_content(content, (), expected_exit_code=2).stderr
+
+
+def test_rare_type_whose_id_equals_the_row_count_is_a_transfer(submit_content):
+    content = insert_row("type,src,dst\n", "wire,{},{}\n", "sweep,150,200\n")
+    check_graph(submit_content(content, (), expected_exit_code=0), [*RING, ("150", "200")])
 
 
 def test_second_trailer_with_ordinary_ids_is_refused(submit_content):

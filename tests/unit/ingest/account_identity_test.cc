@@ -298,6 +298,19 @@ TEST_F(AccountIdentityTest, RefusesASuffixOnAWholeColumn) {
   expect_refusal("in different forms");
 }
 
+TEST_F(AccountIdentityTest, RefusesAnEscapeSuffixBesideAFileOfTwoRows) {
+  const auto write_files = [&](const std::string& suffix) {
+    write_file("in/a.csv", format_ring("AC{}", "AC{}" + suffix));
+    write_file("in/b.csv", "src,dst\nAC3000,AC3001" + suffix + "\nAC3001,AC3000\n");
+  };
+  for (const char* suffix : {R"(\x0d)", "=0D", "<CR>"}) {
+    write_files(suffix);
+    expect_refusal("in different forms");
+  }
+  write_files("#2");
+  EXPECT_EQ(ingest_files().summary.account_count(), 123);
+}
+
 TEST_F(AccountIdentityTest, AcceptsASuffixThatMarksAKindOfAccount) {
   for (const char* target : {"AC{}-01", "AC{}_savings", R"(BC{}\t)"})
     EXPECT_EQ(ingest_text(format_ring("AC{}", target)).summary.account_count(), 120) << target;

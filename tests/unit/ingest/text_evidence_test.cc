@@ -170,6 +170,9 @@ TEST_F(TextEvidenceTest, FindsATruncatedIbanByAnyIbanOfTheFile) {
         rows + "DE02120300000000202051,44100000\n" + format_path(format, 300, 310) + "44100000,";
     for (const size_t size : {1, 2, 3, 8, 17, 21}) expect_refusal(text + iban.substr(0, size), "cut off");
     expect_refusal(text + "FR1420041010050", "cut off");
+    expect_refusal(text + "DEUTDEFF500\n44100001," + iban.substr(0, 17), "cut off");
+    EXPECT_EQ(count_edges(text + "DEUTDEFF500\n44100001,DE136695976"), 313);
+    EXPECT_EQ(count_edges(text + "DE98ZZZ09999999999\n44100001,DE79ZZZ01234567890"), 313);
     EXPECT_EQ(count_edges(text + iban), 312);
     EXPECT_EQ(count_edges(text + "GL200200"), 312);
     EXPECT_EQ(count_edges(text + "DE811907980\n44100001,DE136695976"), 313);
@@ -201,20 +204,24 @@ TEST_F(TextEvidenceTest, KeepsPairsOfTrailersOutOfTheSample) {
 }
 
 TEST_F(TextEvidenceTest, RefusesAnUnknownLabelThatOnlyRowCountsFollow) {
-  // Three rows divide 1,200 transfers evenly.
-  const auto format_batches = [](std::string_view format, const std::array<const char*, 3>& rows) {
+  // Each of `rows` follows 300 of the transfers, of which there are at least 1,200.
+  const auto format_batches = [](std::string_view format, const std::vector<const char*>& rows) {
     std::string text = format.ends_with("50\n") ? "type,src,dst,amount\n" : "type,src,dst\n";
-    for (int index = 0; index < 3; ++index)
-      text += format_path(format, 300 * index, 300 * index + 300) + rows[index];
-    return text + format_path(format, 900, 1200);
+    int begin = 0;
+    for (const char* row : rows) {
+      text += format_path(format, begin, begin + 300) + row;
+      begin += 300;
+    }
+    return text + format_path(format, begin, std::max(begin + 300, 1200));
   };
   const char* format = "wire,{},{}\n";
   const char* amount_format = "wire,{},{},12.50\n";
   for (const std::string& text :
-       {format_batches(format, {"Z,300,6017\n", "", ""}),
-        format_batches(format, {"Z,300,385050\n", "Z,600,770100\n", ""}),
-        format_batches(amount_format, {"Z,300,6017,\n", "", ""}),
-        format_batches(amount_format, {"Z,300,1,37.50\n", "Z,300,2,37.50\n", ""})}) {
+       {format_batches(format, {"Z,300,60.17\n"}),
+        format_batches(format, {"Z,300,385050\n", "Z,600,770100\n", "Z,900,815000\n", "Z,1200,902000\n",
+                                "Z,1500,990000\n"}),
+        format_batches(amount_format, {"Z,300,6017,\n"}),
+        format_batches(amount_format, std::vector<const char*>(5, "Z,300,1,37.50\n"))}) {
     expect_refusal(text, "could be a trailer", "max_rejected_rows: 9");
     EXPECT_THAT([&] { ingest_splits(split_evenly(write_file("input.csv", text), 7)); },
                 throws_bad_input("line 302"));
@@ -223,6 +230,20 @@ TEST_F(TextEvidenceTest, RefusesAnUnknownLabelThatOnlyRowCountsFollow) {
   EXPECT_EQ(count_edges(format_batches(format, {"fee,300,6017\n", "tax,417,100004\n", ""})), 1202);
   EXPECT_EQ(count_edges(format_batches(format, {"fee,300,100004\n", "", ""})), 1201);
   EXPECT_EQ(count_edges(format_batches(amount_format, {"fee,300,6017,3.00\n", "", ""})), 1201);
+  EXPECT_EQ(count_edges(format_batches(format, {"sweep,300,200\n"})), 1201);
+  EXPECT_EQ(count_edges(format_batches(format, {"fee,300,100004\n", "fee,300,100009\n"})), 1202);
+}
+
+TEST_F(TextEvidenceTest, ReadsARareShortIdWithoutAnUnsplitRestart) {
+  for (const auto& [header, amount] : {std::pair("type,src,dst,amount", ",12.50"), {"type,src,dst", ""}}) {
+    // The short ID is beyond the prefix that a split scans for evidence.
+    const std::string batch = format_path(fmt::format("wire,{{}},{{}}{}\n", amount), 0, 300);
+    std::string rows;
+    while (rows.size() < 20 << 20) rows += batch;
+    const std::string path = write_file(
+        "input.csv", fmt::format("{0}\n{1}{3}fee,100007,4711{2}\n{1}", header, rows, amount, batch));
+    EXPECT_EQ(ingest_splits(split_evenly(path, 4)).stages.size(), ingest_path(path).stages.size()) << header;
+  }
 }
 
 TEST_F(TextEvidenceTest, NullMarkerIsNoEscapedLineFeed) {
