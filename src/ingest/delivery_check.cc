@@ -96,6 +96,13 @@ std::optional<std::string> find_name_before_number(const std::string& name) {
   return final_name;
 }
 
+// The extension of `name` without its digits, which may count the files of one series.
+std::string get_extension_key(const std::string& name) {
+  std::string extension = std::filesystem::path(name).extension();
+  std::erase_if(extension, is_digit);
+  return extension;
+}
+
 // Whether the number at the end of `name` is padded with zeros, or has the form of a date or a time of day.
 bool ends_with_date_or_counter(const std::string& name) {
   static const std::regex pattern(fmt::format(
@@ -354,7 +361,7 @@ class DeliveryCheck::RenamedParts {
                   [&](const auto& entry) { return matched_signatures_.contains(entry.first); });
     for (const auto& [file, summary] : std::views::values(group->summaries)) {
       if (summary.is_prefix_of_part(file_system_, checksum_file) &&
-          !summary.is_continued_by(file_system_, checksum_file, read_next_files(*file)))
+          !is_continued_by_next_files(*file, summary, checksum_file))
         return file;
     }
     return nullptr;
@@ -397,12 +404,11 @@ class DeliveryCheck::RenamedParts {
   }
 
   // After decompression. Empty if `file` is invalid, which its reader reports.
-  std::string read_first_chunk(const ListedFile& file) {
+  std::string read_first_chunk(const ListedFile& file, uint64_t size = kChecksumChunkBytes) {
     try {
-      if (!is_compressed_text(get_file_format(file.path()))) return read_chunk(file_system_, file, 0);
+      if (!is_compressed_text(get_file_format(file.path()))) return read_chunk(file_system_, file, 0, size);
       Buffer chunk;
-      InputStream(file_system_.open_file(file), file.path(), 0, file.size())
-          .try_append(chunk, kChecksumChunkBytes);
+      InputStream(file_system_.open_file(file), file.path(), 0, file.size()).try_append(chunk, size);
       return std::string(as_text(chunk));
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
@@ -410,13 +416,28 @@ class DeliveryCheck::RenamedParts {
     }
   }
 
-  // The start of the files that follow `file`, in the order in which `split` names its output.
-  std::string read_next_files(const ListedFile& file) {
+  // The start of the files that follow `file`, in the order in which `split` names its output, each without
+  // a leading `header`. With `requires_equal_size`, "chunk-2" and not "chunk-10" follows "chunk-1".
+  std::string read_next_files(const ListedFile& file, std::string_view header, bool requires_equal_size) {
     std::string bytes;
     for (auto next = files_.upper_bound(file.path());
-         next != files_.end() && bytes.size() < kChecksumChunkBytes; ++next)
-      bytes += read_first_chunk(next->second);
+         next != files_.end() && bytes.size() < kChecksumChunkBytes; ++next) {
+      if (requires_equal_size && next->first.size() != file.path().size()) continue;
+      const std::string start = read_first_chunk(next->second, header.size() + kChecksumChunkBytes);
+      bytes += start.substr(start.starts_with(header) ? header.size() : 0);
+    }
     return bytes;
+  }
+
+  // Whether `file`, which has `summary`, is the first of several into which a part was split.
+  bool is_continued_by_next_files(const ListedFile& file, const PartSummary& summary,
+                                  const ListedFile& checksum_file) {
+    const auto is_continued = [&](std::string_view header) {
+      return summary.is_continued_by(file_system_, checksum_file, read_next_files(file, header, false)) ||
+             summary.is_continued_by(file_system_, checksum_file, read_next_files(file, header, true));
+    };
+    const std::string start = read_first_chunk(file, kHeaderBytesMax);
+    return is_continued("") || is_continued(start.substr(0, start.find('\n') + 1));
   }
 
   CandidateGroup* find_group(const std::string& directory, const PartSignature& signature) {
@@ -540,8 +561,10 @@ bool DeliveryCheck::is_marker(const std::string& directory, const std::string& n
 
 bool DeliveryCheck::examine_name(const std::string& directory, const std::string& name) {
   if (is_marker(directory, name)) return true;
-  if (numbered_paths_.size() < 2 && find_name_before_number(name))
-    numbered_paths_.insert(directory + '/' + name);
+  if (const auto final_name = find_name_before_number(name)) {
+    std::set<std::string>& paths = numbered_paths_[get_extension_key(*final_name)];
+    if (paths.size() < 2) paths.insert(directory + '/' + name);
+  }
   if (const auto part_name = find_checksummed_name(name); part_name && !is_hidden_name(*part_name))
     unselected_checksum_directories_.insert(directory);
   return false;
@@ -715,16 +738,19 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
 
 // Serial numbers come in series, so a single one among files with final names may be a random suffix.
 void DeliveryCheck::check_single_numbered_file(const Files& files) const {
-  if (numbered_paths_.size() != 1 || !spec_.manifest().empty()) return;
-  const std::string& path = *numbered_paths_.begin();
-  const std::filesystem::path final_path = path.substr(0, path.rfind('.'));
-  const std::string extension = final_path.extension();
-  if (literal_paths_.contains(path) || extension.empty() || ends_with_date_or_counter(path) ||
-      (!files.contains(path) && !is_selected(final_path)) || is_certainly_excluded(files, path) ||
-      std::ranges::none_of(std::views::keys(files),
-                           [&](const std::string& other) { return other.ends_with(extension); }))
-    return;
-  throw_file_in_transit(path, final_path.filename(), "serial number");
+  if (!spec_.manifest().empty()) return;
+  for (const std::set<std::string>& paths : std::views::values(numbered_paths_)) {
+    if (paths.size() != 1) continue;
+    const std::string& path = *paths.begin();
+    const std::filesystem::path final_path = path.substr(0, path.rfind('.'));
+    const std::string extension = final_path.extension();
+    if (literal_paths_.contains(path) || extension.empty() || ends_with_date_or_counter(path) ||
+        (!files.contains(path) && !is_selected(final_path)) || is_certainly_excluded(files, path) ||
+        std::ranges::none_of(std::views::keys(files),
+                             [&](const std::string& other) { return other.ends_with(extension); }))
+      continue;
+    throw_file_in_transit(path, final_path.filename(), "serial number");
+  }
 }
 
 void DeliveryCheck::throw_file_in_transit(const std::string& path, const std::string& final_name,

@@ -87,7 +87,8 @@ class DeliveryCheck {
   DirectoryPeriods periods_;                               // of the files of check_files
   mutable std::map<std::string, bool> lacks_time_column_;  // by directory
   std::set<std::string> literal_paths_;
-  std::set<std::string> numbered_paths_;  // the first two such as "day.csv.73920481", selected or not
+  // By the extension before the number, the first two paths such as "day.csv.73920481", selected or not.
+  std::map<std::string, std::set<std::string>> numbered_paths_;
   std::vector<std::vector<std::string>> glob_patterns_;             // as components
   std::map<std::string, std::map<std::string, PathInfo>> markers_;  // by directory and name
   std::set<std::string> checksummed_directories_;          // that have a checksum file for a selected path

@@ -101,6 +101,14 @@ bool has_format_extension(const std::filesystem::path& name) {
                                   get_file_format(name.native()) != FileFormat::kText);
 }
 
+// Whether `extension` is a suffix of `split`, has a digit as a date does, or is a major currency. Another
+// word may be the type of a file, as ".out" and ".chk" are.
+bool is_series_label(std::string_view extension) {
+  constexpr std::string_view kCurrencies[] = {".eur", ".usd", ".gbp", ".chf", ".jpy", ".cny", ".cad", ".aud",
+                                              ".nzd", ".hkd", ".sgd", ".sek", ".dkk", ".pln", ".czk", ".inr"};
+  return extension.size() <= 3 || has_digit(extension) || contains_text(kCurrencies, extension);
+}
+
 // Equal for the files of a series whose extensions are labels, as in "tx.csv.aa" and "tx.csv.ab". That is the
 // extension before the label, or else the stem with the label's form. Absent if the extension is a number, or
 // that of a format, a marker, a log or a file of rejected rows.
@@ -115,6 +123,7 @@ std::optional<std::string> find_series_key(const std::string& path) {
   if (word.empty() || has_format_extension(name) || is_signal(word) || contains_text(kWords, word.substr(1)))
     return std::nullopt;
   if (has_format_extension(name.stem())) return name.stem().extension();
+  if (!is_series_label(label)) return std::nullopt;
   std::string stem = name.stem();
   std::erase_if(stem, is_digit);
   for (char& character : label) character = is_digit(character) ? '0' : 'a';

@@ -7,6 +7,7 @@
 #include <boost/endian/conversion.hpp>
 #include <deque>
 #include <filesystem>
+#include <mutex>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -19,9 +20,6 @@ namespace roundtrip {
 namespace {
 
 using arrow::fs::FileType;
-
-// A prefix of this size is longer than a header, whatever its line ends.
-constexpr uint64_t kHeaderBytesMax = 64 << 10;
 
 // 0 if `bytes` ends before the field does.
 uint32_t decode_checksum_field(std::string_view bytes, size_t offset) {
@@ -45,6 +43,40 @@ std::optional<ListedFile> find_readable_file(InputFileSystem& file_system, const
     return std::nullopt;
   }
 }
+
+// As read_chunk, but empty if access is denied, which HEAD does not show for an archived object.
+std::string read_checksum_file_start(InputFileSystem& file_system, const ListedFile& file) {
+  try {
+    return read_chunk(file_system, file, 0);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    return "";
+  }
+}
+
+// The names of the checksum files that the read tasks of this process have found, so that one search of a
+// directory serves all its parts. An entry may be stale, so the caller reads the file again. Thread-safe.
+class ChecksumNameCache {
+ public:
+  std::optional<std::string> find_name(const PartSignature& signature) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = names_.find(signature);
+    return entry == names_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  // Evicts all earlier entries if they exceed kEntryCountMax.
+  void add_names(std::map<PartSignature, std::string> names) {
+    const std::scoped_lock lock(mutex_);
+    if (names_.size() <= kEntryCountMax) names.merge(names_);
+    names_ = std::move(names);
+  }
+
+ private:
+  static constexpr size_t kEntryCountMax = 1 << 15;
+
+  std::mutex mutex_;
+  std::map<PartSignature, std::string> names_;
+};
 
 // Two listings cost fewer requests than one for each part.
 void visit_orphaned_checksum_objects(InputFileSystem& file_system, const std::string& directory,
@@ -92,12 +124,7 @@ uint32_t compute_crc32(std::string_view bytes) {
 }
 
 std::optional<PartSignature> try_read_part_signature(InputFileSystem& file_system, const ListedFile& file) {
-  std::string bytes;
-  try {
-    bytes = read_chunk(file_system, file, 0);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kInvalidInput) throw;
-  }
+  const std::string bytes = read_checksum_file_start(file_system, file);
   if (!bytes.starts_with(std::string_view("crc\0", 4))) return std::nullopt;
   if (file.size() <= kChecksumHeaderBytes) return PartSignature{file.size(), 0, 0};
   return PartSignature{
@@ -115,7 +142,7 @@ uint64_t compute_checksum_file_size(const ListedFile& file, uint64_t chunk_bytes
 }
 
 std::optional<uint64_t> try_read_chunk_size(InputFileSystem& file_system, const ListedFile& file) {
-  const std::string header = read_chunk(file_system, file, 0, kChecksumHeaderBytes);
+  const std::string header = read_checksum_file_start(file_system, file);
   const uint64_t chunk_bytes = decode_checksum_field(header, sizeof(uint32_t));
   if (!header.starts_with(std::string_view("crc\0", 4)) || chunk_bytes == 0 ||
       chunk_bytes > kComparedChunkBytesMax)
@@ -251,8 +278,14 @@ bool PartSummary::is_continued_by(InputFileSystem& file_system, const ListedFile
 void check_stored_part(InputFileSystem& file_system, const ListedFile& part) {
   if (part.deferred_check().source() != DeferredChecksumCheck::OWN_CHECKSUM_FILE) return;
   const auto checksum_file = find_readable_file(file_system, get_checksum_path(part.path()));
-  if (checksum_file && has_checksum_mismatch(file_system, part, *checksum_file))
-    throw Error(ErrorCode::kInvalidInput, "{}", format_checksum_mismatch(part, checksum_file->path()));
+  try {
+    if (!checksum_file || !has_checksum_mismatch(file_system, part, *checksum_file)) return;
+  } catch (const Error& error) {
+    // Access may be limited to the parts, and the reader reports an unreadable one.
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    return;
+  }
+  throw Error(ErrorCode::kInvalidInput, "{}", format_checksum_mismatch(part, checksum_file->path()));
 }
 
 std::optional<DecompressedPartCheck> DecompressedPartCheck::try_create(InputFileSystem& file_system,
@@ -287,14 +320,25 @@ void DecompressedPartCheck::append_content(std::string_view bytes, bool is_last)
 void DecompressedPartCheck::check_renamed_part() const {
   const PartSignature signature = summary_.compute_signature();
   if (signature.last_checksum == part_.deferred_check().expected_last_checksum()) return;
-  bool is_complete = false;
+  static ChecksumNameCache cache;
+  const std::string directory = get_parent_path(part_.path());
+  if (const auto name = cache.find_name(signature)) {
+    const auto file = find_readable_file(*file_system_, directory + '/' + *name);
+    if (file && try_read_part_signature(*file_system_, *file) == signature) return;
+  }
+  std::map<PartSignature, std::string> names;
   std::optional<std::string> checksum_path;  // of a longer part
-  visit_orphaned_checksum_files(*file_system_, get_parent_path(part_.path()), [&](const ListedFile& file) {
-    is_complete = is_complete || (file.size() == signature.checksum_file_size &&
-                                  try_read_part_signature(*file_system_, file) == signature);
-    if (!is_complete && !checksum_path && summary_.is_prefix_of_part(*file_system_, file))
+  visit_orphaned_checksum_files(*file_system_, directory, [&](const ListedFile& file) {
+    const std::optional<PartSignature> file_signature = try_read_part_signature(*file_system_, file);
+    if (!file_signature) return;
+    names.emplace(*file_signature, get_file_name(file.path()));
+    if (!names.contains(signature) && !checksum_path &&
+        file_signature->first_checksum == signature.first_checksum &&
+        summary_.is_prefix_of_part(*file_system_, file))
       checksum_path = file.path();
   });
+  const bool is_complete = names.contains(signature);
+  cache.add_names(std::move(names));
   if (!is_complete && checksum_path)
     throw Error(ErrorCode::kInvalidInput, "{}", format_checksum_mismatch(part_, *checksum_path));
 }

@@ -15,6 +15,8 @@ namespace roundtrip {
 inline constexpr uint64_t kChecksumHeaderBytes = 8;
 inline constexpr uint64_t kChecksumChunkBytes = 512;
 inline constexpr uint64_t kComparedChunkBytesMax = 1 << 20;
+// A prefix of this size is longer than a header, whatever its line ends.
+inline constexpr uint64_t kHeaderBytesMax = 64 << 10;
 
 // NAME, if `name` is .NAME.crc.
 std::optional<std::string> find_checksummed_name(const std::string& name);

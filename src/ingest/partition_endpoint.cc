@@ -125,6 +125,15 @@ bool is_counterpart_name(std::string_view name, std::string_view other_name) {
   return word.substr(0, word.size() - 1) == other_word.substr(0, other_word.size() - 1);
 }
 
+// Whether `key` is an attribute whatever its values are. A bank or an entity may be the endpoint that a file
+// with one usual endpoint name lacks.
+bool is_certain_attribute_key(std::string_view key, std::string_view column_name,
+                              std::string_view other_name) {
+  const std::string word = normalize_column_name(key);
+  return is_attribute_key(key, column_name) &&
+         (!find_usual_role(other_name) || (!word.starts_with("bank") && !word.starts_with("entity")));
+}
+
 // A bit for each of digits, letters and punctuation that `value` has.
 unsigned get_character_classes(std::string_view value) {
   unsigned classes = 0;
@@ -185,7 +194,7 @@ bool is_competing_value(const std::string& key_value, const ValueSet& column_val
   if (key_similarity == 0) return false;
   const int column_similarity = std::ranges::max(column_values | std::views::transform(compute_similarity));
   // The first rows of a sorted column have only its shortest IDs, so equal sizes are not required here.
-  if (column_similarity >= std::min(key_similarity, 2) &&
+  if ((key_similarity < 2 || column_similarity >= 2) &&
       std::min(accounts.size(), column_values.size()) >= kDistinctCountMin)
     return false;
   if (key_similarity != column_similarity) return key_similarity > column_similarity;
@@ -232,7 +241,8 @@ void check_endpoint_values(const InputSpec& spec, const ColumnChoice& choice, co
     const std::vector<PartitionValue> directories = list_table_directories(choice.path());
     for (const PartitionValue& directory : directories) {
       const bool is_candidate = could_hold_endpoint(directory, role, names[role], names[1 - role]) ||
-                                (choice.has_names() && !is_counterpart_name(names[role], names[1 - role]));
+                                (choice.has_names() && !is_counterpart_name(names[role], names[1 - role]) &&
+                                 !is_certain_attribute_key(directory.key, names[role], names[1 - role]));
       if (!is_candidate || is_grouping_directory(directory) || is_range_key(directories, directory.key))
         continue;
       const std::array<ValueSet, 2> samples = sample_endpoints(batch, directory.value);

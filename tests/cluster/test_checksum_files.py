@@ -101,6 +101,19 @@ def test_part_may_be_split_if_the_job_states_its_files(jobs, tmp_path, size):
     assert jobs.run_job(tmp_path, expect_files=2)["cycle_count"] == 1
 
 
+@pytest.mark.parametrize("extension", [".csv", ".csv.gz"])
+@pytest.mark.parametrize("header", [HEADER, LONG_HEADER], ids=["short_header", "long_header"])
+def test_part_may_be_split_into_files_with_a_header_each(jobs, tmp_path, extension, header):
+    rows = [b"%d,%d,m\n" % (index, index ^ 1) for index in range(1000, 2200)]
+    (tmp_path / ".a.csv.crc").write_bytes(encode_checksums(header + b"".join(rows)))
+    for index in range(12):
+        content = header + b"".join(rows[100 * index : 100 * (index + 1)])
+        write_part(tmp_path / f"chunk-{index + 1}{extension}", content)
+    assert jobs.run_job(tmp_path / "chunk-*")["cycle_count"] == 600
+    write_part(tmp_path / f"chunk-1{extension}", header + b"".join(rows[:99]))
+    assert MISMATCH in jobs.expect_rejection(tmp_path / "chunk-*")
+
+
 def test_sample_of_an_existing_part_is_read(jobs, tmp_path):
     (tmp_path / ".a.csv.crc").write_bytes(encode_checksums(format_part()))
     write_part(tmp_path / "a.csv", format_part())

@@ -14,7 +14,7 @@ import pyarrow.parquet
 import pytest
 
 from tests.cluster.jobs import JobRunner
-from tests.cluster.test_checksum_files import LAST_ROW, MISMATCH, encode_checksums, format_part
+from tests.cluster.test_checksum_files import LAST_ROW, LONG_HEADER, MISMATCH, encode_checksums, format_part
 from tests.harness.cluster import LocalCluster
 from tests.harness.s3_mock import CUT_RESPONSE, LIST_OPERATION, start_s3_mock
 from tests.harness.waiting import wait_until
@@ -96,6 +96,27 @@ def test_checksum_file_may_be_unreadable(jobs, server, name):
     server.on_request = lambda operation, key: 403 if key.endswith(".a.csv.crc") else None
     for path in (PREFIX, f"{PREFIX}/{name}"):
         assert jobs.run_job(path)["cycle_count"] == 1
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz"])
+def test_checksum_file_may_be_archived(jobs, server, name):
+    content = gzip.compress(format_part()) if name.endswith(".gz") else format_part()
+    server.objects = {"in/.a.csv.crc": encode_checksums(format_part()), f"in/{name}": content}
+    server.on_request = lambda operation, key: 403 if operation == "GET" and key.endswith(".crc") else None
+    assert jobs.run_job(PREFIX)["cycle_count"] == 1
+
+
+def test_renamed_parts_with_one_first_chunk_share_a_search(jobs, server):
+    """The parts exceed the 64 MiB that a listing decompresses, and their names have the reverse order."""
+    part_count, requests = 80, []
+    server.objects = {}
+    for index in range(part_count):
+        content = format_part(b"m" * 1017 + b"%02d" % index, LONG_HEADER, row_count=2048)
+        server.objects[f"in/.part-{index:02}.csv.crc"] = encode_checksums(content)
+        server.objects[f"in/tx-{part_count - index:02}.csv.gz"] = gzip.compress(content, compresslevel=1)
+    server.on_request = lambda operation, key: requests.append((operation, key))
+    assert jobs.run_job(PREFIX)["cycle_count"] == 1
+    assert 0 < requests.count((LIST_OPERATION, "in/")) < part_count
 
 
 def test_file_in_transit_below_an_empty_name_is_refused(jobs, server):

@@ -268,3 +268,35 @@ def test_single_date_or_padded_counter_among_final_names_is_read(jobs, tmp_path,
     write_edges(tmp_path / "a.csv", [("1", "2")])
     write_edges(tmp_path / f"a.csv.{suffix}", [("2", "1")])
     assert jobs.run_job(tmp_path)["cycle_count"] == 1
+
+
+def test_rotated_log_does_not_hide_a_numbered_download(jobs, tmp_path):
+    write_edges(tmp_path / "a.csv", [("1", "2")])
+    write_edges(tmp_path / "b.csv.73920481", [("2", "1")])
+    (tmp_path / "export.log.20260105").write_text("started\n")
+    assert "b.csv is still being written" in jobs.expect_rejection(tmp_path / "*.csv")
+
+
+@pytest.mark.parametrize(
+    ("name", "marker"),
+    [("TX_20260105.out", "TX_20260105.chk"), ("tx.edges", "tx.stamp"), ("BANK.SEPA.UNL", "BANK.SEPA.IND")],
+)
+def test_marker_may_have_an_extension_as_long_as_that_of_the_data(jobs, tmp_path, name, marker):
+    (tmp_path / name).write_text("src,dst\n1,2\n")
+    (tmp_path / marker).touch()
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("names", "rows"),
+    [
+        (("buyer", "seller", "branch"), [(4101, 5202, 1001)]),
+        (("lender", "borrower", "bank"), [(4101, 5202, 1001)]),
+        (("sender", "empfaenger", "branch"), [(4101, 5202, 1001)]),
+        (("von", "nach", "currency"), [("ATM", "K100", "CHF")]),
+        (("von", "nach", "mandant"), [(f"41010001{index}", f"K{index}", "001") for index in range(10, 26)]),
+    ],
+)
+def test_attribute_key_that_resembles_an_account_is_no_endpoint(jobs, tmp_path, names, rows):
+    write_partitioned_table(tmp_path, names, rows, "format parquet")
+    assert jobs.run_job(tmp_path)["edge_count"] == len(rows)
