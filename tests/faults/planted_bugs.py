@@ -165,7 +165,7 @@ PLANTED_BUGS = {
         [
             (
                 "cluster/coordinator/client_request_handler.cc",
-                "context_.environment.confirm_writes(\n      [on_reply",
+                "environment.confirm_writes(\n        [on_reply",
                 "std::invoke([on_reply",
             )
         ],

@@ -43,6 +43,17 @@ TEST_F(ArchivedPathsTest, LaterCoordinatorReportsThePathsAndDeletesThemWithTheJo
   EXPECT_TRUE(cluster.read_entries(prefix).empty());
 }
 
+TEST_F(ArchivedPathsTest, ConcurrentStatusesShareOneRead) {
+  ClientRequest request;
+  request.set_action(ACTION_GET_STATUS);
+  request.set_job_name(job.spec.name());
+  cluster.history_read_seconds = 1;
+  cluster.prefix_read_count = 0;
+  for (int index = 0; index < 8; ++index) cluster.send_request(request);
+  EXPECT_EQ(job.fetch_status().spec().input().paths_size(), 200);
+  EXPECT_EQ(cluster.prefix_read_count, 1);
+}
+
 TEST_F(ArchivedPathsTest, LostPartIsRestoredFromTheManifest) {
   auto snapshot = cluster.take_metadata_snapshot();
   std::erase_if(snapshot.entries, [&](const KeyValue& entry) { return entry.key == prefix + "0001"; });

@@ -144,6 +144,7 @@ void SimulatedCluster::confirm_writes(std::function<void()> on_confirmed) {
 
 void SimulatedCluster::read_prefix(std::string prefix,
                                    std::function<void(std::span<const KeyValue>)> on_read) {
+  ++prefix_read_count;
   const auto read = [this, prefix = std::move(prefix), on_read = std::move(on_read), epoch = term_.epoch()] {
     if (epoch == term_.epoch()) on_read(read_entries(prefix));
   };

@@ -54,6 +54,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   }
 
   double history_read_seconds = 0;
+  size_t prefix_read_count = 0;
   std::set<std::string> former_seeds;
   // The tasks of ingest and partition report that their input needs more memory on a smaller node.
   uint64_t input_node_memory_bytes = 0;

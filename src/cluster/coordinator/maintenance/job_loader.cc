@@ -89,13 +89,26 @@ void JobLoader::add_archived_paths(ClientReply reply, const ClientCallback& on_c
       }
       finish_step();
     };
-    context_.environment.read_prefix(get_paths_prefix(job->get_id()), on_read);
+    read_stored_paths(*job, on_read);
   };
   if (pending->reply.status().has_spec()) read_paths(*pending->reply.mutable_status());
   if (pending->reply.has_jobs()) {
     for (JobStatus& status : *pending->reply.mutable_jobs()->mutable_jobs()) read_paths(status);
   }
   finish_step();
+}
+
+// Concurrent requests share one read, or their queue would delay every other read of the metadata.
+void JobLoader::read_stored_paths(const Job& job, ReadCallback on_read) {
+  const std::pair<std::string, uint64_t> key(job.get_id(), job.generation);
+  std::vector<ReadCallback>& callbacks = path_callbacks_[key];
+  callbacks.push_back(std::move(on_read));
+  if (callbacks.size() > 1) return;
+  context_.environment.read_prefix(get_paths_prefix(job.get_id()),
+                                   [this, key](std::span<const KeyValue> entries) {
+                                     const auto waiting = path_callbacks_.extract(key);
+                                     for (const ReadCallback& callback : waiting.mapped()) callback(entries);
+                                   });
 }
 
 // The first call only starts to read the manifest.

@@ -43,6 +43,9 @@ class JobLoader {
     CallbackGuard guard;
   };
 
+  using ReadCallback = std::function<void(std::span<const KeyValue>)>;
+
+  void read_stored_paths(const Job& job, ReadCallback on_read);
   void repair_archived_paths(Job& job);
   bool try_make_room(const Job& job);
   Load& start_load(Job& job);
@@ -57,6 +60,8 @@ class JobLoader {
   JobRunner& runner_;
   // The jobs that are being loaded, and the archived ones in memory.
   std::map<std::string, Load> load_by_job_;
+  // By job ID and Job::generation.
+  std::map<std::pair<std::string, uint64_t>, std::vector<ReadCallback>> path_callbacks_;
   double scan_time_ = 0;
 };
 
