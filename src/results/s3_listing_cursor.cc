@@ -17,8 +17,9 @@ bool S3ListingCursor::is_end_check_refused(const model::ListObjectsV2Outcome& ou
 
 bool S3ListingCursor::is_new_key(const std::string& key) const {
   const std::string& start_key = request_.GetStartAfter();
-  return key > start_key &&
-         !(request_.DelimiterHasBeenSet() && start_key.ends_with('/') && key.starts_with(start_key));
+  const bool is_common_prefix =
+      request_.DelimiterHasBeenSet() && start_key.ends_with('/') && start_key != request_.GetPrefix();
+  return key > start_key && !(is_common_prefix && key.starts_with(start_key));
 }
 
 bool S3ListingCursor::advance_request(const model::ListObjectsV2Result& page) {

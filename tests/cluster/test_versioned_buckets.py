@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.cluster.test_known_issues import mark_known_issue
 from tests.cluster.test_s3_listing import CYCLE_ROWS, PREFIX, cluster, jobs, server
 
 __all__ = ["cluster", "jobs", "server"]
@@ -13,6 +14,19 @@ def test_delete_markers_hide_no_part(jobs, server, marker_count):
     server.delete_marker_counts = {"in/day/": marker_count}
     for pattern in ("", "/day", "/*/*.csv"):
         assert jobs.run_job(PREFIX + pattern)["cycle_count"] == 5, pattern
+
+
+def test_page_with_only_the_directory_marker_hides_no_part(jobs, server):
+    server.objects = {"in/": b"", "in/a.csv": CYCLE_ROWS}
+    server.delete_marker_counts = {"in/": 999}
+    assert jobs.run_job(PREFIX)["cycle_count"] == 1
+
+
+@mark_known_issue("the server's answer equals that for a prefix without keys")
+def test_whole_page_of_delete_markers_hides_no_part(jobs, server):
+    server.objects = {"in/a.csv": b"1001,1001\n", "in/day/a.csv": b"1002,1002\n"}
+    server.delete_marker_counts = {"in/day/": 1000}
+    assert jobs.run_job(PREFIX)["cycle_count"] == 2
 
 
 def test_delete_markers_hide_no_table_log(jobs, server):
