@@ -1,18 +1,25 @@
 """The backup and restore procedures of docs/operations.md, and the override."""
 
+import base64
 import contextlib
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
 
 from tests.faults.metadata_faults import replace_directory
-from tests.faults.named_machines import SEEDS, run_in_sandbox
-from tests.harness.api import REQUEST_ERRORS
+from tests.faults.named_machines import PEER_PORT, SEEDS, run_in_sandbox
+from tests.faults.network import get_host
+from tests.harness.api import REQUEST_ERRORS, ApiClient
 from tests.harness.etcd_server import EtcdServer
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
+from tests.harness.processes import has_active_thread
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
@@ -44,6 +51,35 @@ def wait_for_job_ids(seeds):
         return seeds[0].try_get_json("/v1/jobs")
 
     return {job["job"]: job["job_id"] for job in wait_until(list_jobs, "a coordinator answers")["jobs"]}
+
+
+def append_log_entries(seed, entry_count, value):
+    """Write `value` to an unused key of etcd at least `entry_count` times."""
+    credentials = seed.cluster.directory / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    context.check_hostname = False
+    context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+    body = {"key": base64.b64encode(b"unused").decode(), "value": base64.b64encode(value).decode()}
+    with ApiClient(f"https://{get_host(seed.machine)}:{PEER_PORT + 2}", None, context) as gateway:
+
+        def try_put_key():
+            with contextlib.suppress(*REQUEST_ERRORS):
+                return gateway.send_request("POST", "/v3/kv/put", body).status == 200
+            return False
+
+        for _ in range(entry_count):
+            wait_until(try_put_key, "etcd confirms the write")
+
+
+def advance_database(seed):
+    """Add at least 800 entries to the applied index in the seed's database file."""
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(lambda _: append_log_entries(seed, 40, b"padding"), range(20)))
+    path = seed.get_member_directory() / "data/member/snap/db"
+    # The pages of the second marker are written only after the commit of the first.
+    for index in range(2):
+        append_log_entries(seed, 1, marker := f"marker-{seed.machine}-{index}".encode())
+        wait_until(lambda: marker in path.read_bytes(), "the database has the marker")
 
 
 @run_in_sandbox
@@ -105,6 +141,43 @@ def test_file_copy_of_running_seeds_asks_for_the_override_which_works(cluster):
     )
     (seeds[1].get_member_directory() / "accept-data-loss").touch()
     wait_until(lambda: seeds[0].try_get_json("/v1/jobs/job").get("cycle_count") == 1, "the job is back")
+
+
+@run_in_sandbox
+def test_override_elects_a_coordinator_after_a_restore_of_databases_far_ahead_of_their_logs(cluster):
+    """A member that starts on such data skips each new entry up to its database's applied index.
+
+    Retried writes soon close a gap of a few entries, so the gaps are 800, 1,600 and 2,400 entries.
+    """
+    seeds = cluster.start_seeds()
+    seeds[0].run_job("job")
+    wait_until(lambda: any(cluster.directory.glob("*/blobs/*manifest*.blob")), "a manifest is stored")
+    backup_by_directory = {}
+
+    def back_up_directory(seed, name):
+        directory = seed.get_member_directory() / "data/member" / name
+        backup_by_directory[directory] = cluster.directory / f"{name}-{seed.machine}"
+        etcd = psutil.Process(seed.get_etcd_pid())
+        etcd.suspend()
+        wait_until(lambda: not has_active_thread(etcd), "etcd is stopped")
+        replace_directory(directory, backup_by_directory[directory])
+        etcd.resume()
+
+    for seed in seeds:
+        back_up_directory(seed, "wal")
+    for seed in seeds:
+        advance_database(seed)
+        back_up_directory(seed, "snap")
+    for seed in seeds:
+        seed.kill()
+    for directory, backup in backup_by_directory.items():
+        replace_directory(backup, directory)
+    (seeds[1].get_member_directory() / "accept-data-loss").touch()
+    for seed in seeds:
+        seed.start()
+    wait_until(lambda: seeds[0].try_get_json("/v1/jobs"), "a coordinator answers")
+    wait_until(lambda: seeds[0].try_get_json("/v1/jobs/job").get("cycle_count") == 1, "the job is back")
+    seeds[0].run_job("later")
 
 
 @run_in_sandbox

@@ -1,35 +1,19 @@
 #include "base/blocking_pool.h"
 
 #include <gtest/gtest.h>
-#include <pthread.h>
 
 #include <atomic>
 #include <latch>
 
 #include "base/compute_pool.h"
+#include "unit/support/default_stack_size.h"
 
 namespace roundtrip {
 namespace {
 
 // No thread can start in its scope, because no stack of the default size can be allocated.
-class ThreadStartFailure {
- public:
-  ThreadStartFailure() {
-    pthread_getattr_default_np(&original_);
-    pthread_attr_t attributes;
-    pthread_attr_init(&attributes);
-    pthread_attr_setstacksize(&attributes, size_t{1} << 60);
-    pthread_setattr_default_np(&attributes);
-    pthread_attr_destroy(&attributes);
-  }
-  ThreadStartFailure(const ThreadStartFailure&) = delete;
-  ~ThreadStartFailure() {
-    pthread_setattr_default_np(&original_);
-    pthread_attr_destroy(&original_);
-  }
-
- private:
-  pthread_attr_t original_;
+struct ThreadStartFailure {
+  ScopedDefaultStackSize stack_size{size_t{1} << 60};
 };
 
 TEST(BlockingPoolTest, RunsEveryJobOnceIfNoFurtherThreadStarts) {

@@ -1,0 +1,61 @@
+"""A node's peak memory while clients read the results of one job and another job runs."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import write_edges
+from tests.harness.processes import read_peak_rss_bytes
+
+NODE_MEMORY_MIB = 128
+
+
+def store_results(program, directory, account_count, node_memory_mib):
+    """Complete the job `stored`, whose cycles are pairs of accounts with IDs of 1,000 bytes."""
+    generator = random.Random(1)
+    accounts = [generator.randbytes(500).hex() for _ in range(account_count)]
+    edges = [(account, accounts[index ^ 1]) for index, account in enumerate(accounts)]
+    path = write_edges(directory / "pairs.csv", edges)
+    options = {"nodes": 1, "threads": 1, "node_memory": f"{node_memory_mib}MiB"}
+    with LocalCluster(program, directory / "cluster", **options) as cluster:
+        cluster.client.submit_job("stored", path, ids="exact", wait=True)
+    return accounts
+
+
+def check_readers_beside_job(program, directory, routes):
+    """One client for each of `routes` repeats its request until the second job has ended."""
+    program.run("generate", directory / "graph", "--edges", "300000", "--threads", "1")
+    options = {"nodes": 1, "threads": 4, "node_memory": f"{NODE_MEMORY_MIB}MiB"}
+    with LocalCluster(program, directory / "cluster", **options) as cluster:
+        [node] = cluster.list_nodes()
+
+        def repeat_request(route):
+            with cluster.connect_api(node) as api:
+                while True:
+                    if route == "export":
+                        cluster.client.run("export", "stored", directory / "export", "--overwrite")
+                    elif route == "verify":
+                        cluster.client.run("verify", "stored")
+                    else:
+                        assert api.send_request("GET", f"/v1/jobs/stored/{route}").status == 200
+                    if submission.done():
+                        return
+
+        with ThreadPoolExecutor(1 + len(routes)) as pool:
+            submission = pool.submit(
+                cluster.client.submit_job, "second", directory / "graph", max_length=3, wait=True
+            )
+            list(pool.map(repeat_request, routes))
+        assert submission.result()["state"] == "complete"
+        assert program.is_sanitized() or read_peak_rss_bytes(node.pid) <= NODE_MEMORY_MIB << 20
+
+
+def test_table_streams_beside_a_job_fit_the_node_memory(program, tmp_path):
+    store_results(program, tmp_path, account_count=60_000, node_memory_mib=1024)
+    check_readers_beside_job(program, tmp_path, ["ranks"] * 6 + ["components"])
+
+
+def test_streams_verification_and_export_beside_a_job_fit_the_node_memory(program, tmp_path):
+    accounts = store_results(program, tmp_path, account_count=8000, node_memory_mib=NODE_MEMORY_MIB)
+    streams = ["ranks", "components", "cycles", f"cycles?account={accounts[0]}"]
+    check_readers_beside_job(program, tmp_path, [*streams, *streams, "verify", "export"])
