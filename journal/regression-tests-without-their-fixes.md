@@ -24,10 +24,27 @@ Each fails with 888d8f9 and passes now.
 | `job-reads-node-credentials.md` | A line of the CA key | `test_no_line_of_the_ca_key_is_quoted_as_a_bad_row` |
 | `node-does-not-start-on-one-bad-file.md` | The exit code for a held lock | `test_locked_directory.py` |
 | `node-exceeds-its-memory.md` | Queued exclusion lists; result snapshots; categorical IDs | `test_request_memory.py`, `test_categorical_ids_fit_the_node_memory` |
+| `node-exceeds-its-memory.md` | The peak of rank streams beside a job | `test_table_streams_beside_a_job_fit_the_node_memory` |
+| `restore-leaves-no-coordinator.md` | A file copy of running seeds | `test_override_elects_a_coordinator_after_a_restore_of_databases_far_ahead_of_their_logs` |
 | `useless-coordinator-keeps-its-term.md` | A blocked log on a real node | `test_blocked_log.py` |
 
 The tests of `restore-reruns-complete-job.md`, `job-reads-node-credentials.md` and `s3-bucket-name-selects-server.md` failed only for lack of
 a new message. They now assert the fault first.
+
+A second model read those three changes: each keeps every earlier assertion and timeout. It also saw `test_job_with_many_input_paths_is_archived`
+fail with 888d8f9 because the job stays loaded, and the new `WorkerHostTest` hang without the abort of the attempt.
+
+## Races
+
+These bugs first showed in only some runs. By reading, each has a test that fixes the order of events. The second model did not run them again.
+
+| File in `bugs/` | Race | Test |
+|---|---|---|
+| `replaced-seed-still-votes.md` | Two processes depose each other | `TwoProcessesWithOneAddressDoNotDeposeEachOtherRepeatedly` |
+| `seed-is-up-without-its-member.md` | A seed is up before it has rejoined | `test_seed_is_down_until_its_member_has_rejoined`, which holds the member's port |
+| `exclusion-stops-job.md` | A throttled node has the only replica | `ThrottledNodeWithTheOnlyReplicaKeepsItsCells` |
+| `disk-projection-stalls-small-job.md` | A hub is extrapolated | `HubAtTheHeadOfARangeStallsNoJobThatFits` |
+| `full-disks-stall-job.md` | Three of five disks are full | One case of `TwoFailureDomainsWithSpaceSuffice`. Only the failure of the whole test was recorded |
 
 ## Not shown
 
@@ -35,10 +52,9 @@ Every other listed part has a test that failed for its reason.
 
 | File in `bugs/` | Gap |
 |---|---|
-| `restore-leaves-no-coordinator.md` | The test of a file copy fails only because no seed names the cause. Without that wait 888d8f9 passes it, and also passed a try with the three databases copied at different times. No test reproduces the missing coordinator |
-| `node-exceeds-its-memory.md` | No test measures the peak of readers and an export beside a job. Three causes are shown: the idle size, the download buffers and the share of an account's search |
-| `thread-limit-use-after-free.md` | The pools' tests fail. No test covers an attempt whose workers cannot all start |
-| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes |
+| `restore-leaves-no-coordinator.md` | Members that skip entries are shown. No test reaches the later stage, in which they apply entries again and disagree |
+| `node-exceeds-its-memory.md` | The peak with cycle streams, a `verify` and an export has a test, but 888d8f9 passes it too. With the results of a larger node, both versions exceed the limit, and no test has that case |
+| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes; its file has a failed try |
 | `stale-record-stores-both-copies-on-one-node.md`, `replaced-seed-still-votes.md` | Only the unit tests show the fault. Those on real nodes fail for lack of a log message |
 | `valid-exports-fail.md` | For two users, only the permissions of a table's directory are shown |
 

@@ -12,3 +12,6 @@ the nodes that answer a probe, since a part fails after four nodes that the coor
 **Cost.** One more round of probes with the option.
 
 **Test.** `tests/cluster/test_account_cycles_in_outage.py`.
+
+The probe has no test. A try cut the reading node off from eight workers that the coordinator still reached. 888d8f9 passed it, because the
+seed relayed those links.

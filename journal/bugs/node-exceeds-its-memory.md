@@ -37,6 +37,11 @@ could always reclaim them. The cost: beside a job, a node searches for an accoun
 
 A copied program still idled at 40.3 MiB, because more of its own pages were mapped. Unmapping those too, and once more after the start, gives 38.9.
 
+`test_reader_memory.py` measures a node of 128 MiB beside a job. Rank and component streams of 60,000 IDs of 1,000 bytes took it to 183 to 187 with 888d8f9, and take it to 65 to 70 now.
+
+Open: a `verify` and an export of 100,000 such IDs, computed when the node had 2 GiB, took it to 143 and 156 in two runs. Probably the blocks keep the size that the larger
+node gave them. No fix was tried. With 8,000 IDs computed at 128 MiB, eight streams, a `verify` and an export peak at 77 to 83.
+
 **The file list (open in part).** The coordinator refuses a list whose estimate exceeds its memory, and counts the remaining files without storing them. It held seven to
 eight times the size of long paths, and the estimate counted four. The commit, the manifest, the planner and the export now each hold one copy fewer, and the heap is trimmed
 after each pass of a listing and around the planning. The estimate counts 5.5 times the path, which includes the previous job's list.

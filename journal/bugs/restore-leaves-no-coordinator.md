@@ -13,3 +13,7 @@ crash can leave that gap on a healthy member.
 
 **Tests.** `tests/faults/test_seed_backups.py`, which follows the manual, and `ADatabaseMayBeAheadOfItsOwnLogButNotOfAllLogs` and
 `OverrideReplacesOnlyDataThatIsProvenInconsistent` in `start_rule_test.cc`.
+
+`test_override_elects_a_coordinator_after_a_restore_of_databases_far_ahead_of_their_logs` puts the databases 800 to 2,400 entries ahead.
+With 888d8f9 the writes then timed out, and no coordinator answered in 300 s despite the override. That version passed a try with gaps of
+one small job each, probably because retried writes close them.

@@ -12,7 +12,8 @@ cannot all start is aborted.
 
 **Cost.** An idle node has one thread in each pool. Running a refused job on the caller's thread was rejected: that is often a network thread.
 
-**Test.** `BlockingPoolTest`, which makes thread creation fail through the default stack size.
+**Test.** `BlockingPoolTest`, which makes thread creation fail through the default stack size. `WorkerHostTest` also limits the address
+space, so that only some workers start, and hangs without the abort. Sanitizer builds omit it.
 
 A model that tested the fix found that one worker at its limit still failed an export, because a refused thread was an internal error. It is now
 `unavailable`, so another node takes the part (`ApiErrorTest`).
