@@ -6,8 +6,10 @@
 
 **Cause.** Every name with the suffix `.part` counted as a file in transit.
 
-**Fix.** Up to five digits before that suffix are a part's index.
+**Failed try.** Accepting any name of up to five digits before that suffix. A model that tested it had an unfinished `03.part` beside `01` and `02` read as complete.
 
-**Cost.** An unfinished download of a file whose whole name is such a number is read, as in 888d8f9.
+**Fix.** Such names are complete only if the input has part 0 of that directory, and no file there whose whole name is a number.
+
+**Cost.** Downloads of files that are numbered from 0 are read while none of them has finished, as in 888d8f9.
 
 **Test.** `DeliveryCheckTest.ReadsPartsThatAreNamedByTheirIndex`.

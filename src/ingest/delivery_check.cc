@@ -287,6 +287,21 @@ std::vector<std::string> list_output_directories(const std::string& path) {
   return directories;
 }
 
+// Whether `name` is a number of the characters `digits` before `suffix`.
+bool is_number_name(std::string_view name, std::string_view suffix, std::string_view digits = "0123456789") {
+  const size_t digit_count = std::min(name.find_first_not_of(digits), name.size());
+  return digit_count > 0 && name.substr(digit_count) == suffix;
+}
+
+// Dask names its complete parts 0.part, 1.part and so on. Downloads would lose that suffix.
+bool has_dask_parts(const std::string& directory, const std::map<std::string, PathInfo>& markers,
+                    const std::map<std::string, ListedFile>& files) {
+  return std::ranges::any_of(markers,
+                             [](const auto& entry) { return is_number_name(entry.first, ".part", "0"); }) &&
+         std::none_of(files.lower_bound(directory + "/0"), files.lower_bound(directory + "/:"),
+                      [](const auto& entry) { return is_number_name(get_file_name(entry.first), ""); });
+}
+
 }  // namespace
 
 // The selected files to which parts may have been renamed or moved. Each stands for at most one part.
@@ -512,11 +527,6 @@ std::optional<std::string> find_final_name(const std::string& name) {
   for (const std::string_view suffix : kTransitSuffixes) {
     if (!lower_name.ends_with(suffix) || name.size() == suffix.size()) continue;
     std::string final_name = name.substr(0, name.size() - suffix.size());
-    // Dask names its parts 0.part, 1.part and so on. A longer number may be the date of a download.
-    constexpr size_t kPartIndexSizeMax = 5;
-    if (suffix == ".part" && final_name.size() <= kPartIndexSizeMax &&
-        std::ranges::all_of(final_name, is_digit))
-      return std::nullopt;
     if (suffix == ".partial") try_remove_random_suffix(final_name);
     return final_name.substr(final_name.starts_with('.') ? 1 : 0);
   }
@@ -712,7 +722,9 @@ bool DeliveryCheck::has_success_marker(const std::string& path) {
 
 void DeliveryCheck::check_files_in_transit(const std::string& directory,
                                            const std::set<std::string>& hashed_extensions, Files& files) {
+  const bool is_dask_output = has_dask_parts(directory, markers_.at(directory), files);
   for (const auto& [name, entry] : markers_.at(directory)) {
+    if (is_dask_output && is_number_name(name, ".part")) continue;
     const std::optional<std::string> final_name = find_final_name(name);
     if (!final_name || entry.type != FileType::File ||
         std::ranges::count(spec_.manifest(), name, &ManifestEntry::name) > 0)

@@ -54,6 +54,20 @@ def test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart(
         assert client.submit_job("night", "input", node_local=True, expect_files=2)["job_id"] == job_id
 
 
+def test_new_disk_id_does_not_excuse_a_removed_file_beside_others(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        directory = cluster.get_data_directory(2)
+        write_edges(directory / "input/first.csv", [("a", "b")])
+        path = write_edges(directory / "input/second.csv", [("b", "a")])
+        command = ["submit", "input", "--job", "night", "--node-local", "--expect-files", 2, "--wait"]
+        cluster.get_client(0).run(*command)
+        cluster.kill_nodes(2)
+        (directory / "term").unlink()
+        path.unlink()
+        cluster.start_nodes(2)
+        assert "second.csv" in cluster.get_client(0).run(*command, expected_exit_code=2).stderr
+
+
 def test_destroyed_former_seed_can_be_decommissioned(tmp_path):
     with (
         EtcdServer(tmp_path / "etcd") as etcd,

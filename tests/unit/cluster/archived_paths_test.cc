@@ -50,7 +50,7 @@ TEST_F(ArchivedPathsTest, ConcurrentStatusesShareOneRead) {
   cluster.history_read_seconds = 1;
   cluster.prefix_read_count = 0;
   for (int index = 0; index < 8; ++index) cluster.send_request(request);
-  EXPECT_EQ(job.fetch_status().spec().input().paths_size(), 200);
+  EXPECT_EQ(job.fetch_status().spec().input().paths_size(), job.spec.input().paths_size());
   EXPECT_EQ(cluster.prefix_read_count, 1);
 }
 

@@ -48,6 +48,21 @@ class PlacementTest : public testing::Test {
   Membership membership{environment};
 };
 
+using DiskIdTest = PlacementTest;
+
+TEST_F(DiskIdTest, OnlyAnotherDiskEndsADecommissioning) {
+  const NodeIndex node = membership.find_or_add_node("0");
+  membership.decommission_node(node);
+  NodeInfo info;
+  info.set_address("0");
+  for (const uint64_t disk_id : {7, 0, 7, 8}) {
+    info.set_incarnation(info.incarnation() + 1);
+    info.set_disk_id(disk_id);
+    membership.record_heartbeat(node, info);
+    EXPECT_EQ(membership[node].record.is_decommissioned(), disk_id != 8) << info.incarnation();
+  }
+}
+
 TEST_F(PlacementTest, PutsCopiesOnDifferentMachines) {
   add_nodes("aaabbb");
   EXPECT_THAT(Placement(membership, 2).place_copies(1), ElementsAre("1", "4"));

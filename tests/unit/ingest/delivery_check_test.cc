@@ -103,8 +103,10 @@ TEST_F(DeliveryCheckTest, ReadsPartsThatAreNamedByTheirIndex) {
   write_file("in/0.part", kFirstPart);
   write_file("in/1.part", kSecondPart);
   EXPECT_EQ(ingest_files().edges.size(), 2);
-  write_file("in/20260105.part", kSecondPart);
-  expect_refusal("20260105 is still being written", "in");
+  write_file("in/2", kSecondPart);
+  expect_refusal("0 is still being written", "in");
+  for (const char* path : {"in/0.part", "in/2"}) remove_path(path);
+  expect_refusal("1 is still being written", "in");
 }
 
 TEST_F(DeliveryCheckTest, WaitsForAStatedFileInTransit) {

@@ -172,10 +172,15 @@ void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const st
   member.heartbeat_time = environment_.get_time_seconds();
   if (member.get_info().incarnation() != info.incarnation()) {
     mark_down(node, "it restarted");
-    // A machine that replaces a decommissioned one may reuse its address.
-    if (info.has_new_disk() || has_replaced_disk(info, member.get_info().disk_id()))
+    // A machine that replaces a decommissioned one may reuse its address. A record that was made from a
+    // manifest has no incarnation, and describes no disk.
+    const uint64_t earlier_disk_id = member.get_info().disk_id();
+    if (info.has_new_disk() ||
+        (member.get_info().incarnation() != 0 && has_replaced_disk(info, earlier_disk_id)))
       member.record.set_is_decommissioned(false);
     *member.record.mutable_info() = info;
+    // The node may have failed to read its ID.
+    if (info.disk_id() == 0) member.record.mutable_info()->set_disk_id(earlier_disk_id);
     if (!info.machine_keys().empty()) update_failure_domains(members_);
     member.load.Clear();
     member.warning.clear();

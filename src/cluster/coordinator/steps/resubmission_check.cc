@@ -115,7 +115,10 @@ std::optional<std::string> ResubmissionCheck::find_node_local_difference(const J
   }
   for (const FrozenFile* file : comparison.missing_files) {
     for (const FileCopy& copy : file->copies()) {
-      if (!has_lost_disk(input, membership[membership.find_node(copy.node()).value()]))
+      // The input may be on another volume than the data directory.
+      const bool has_other_files =
+          listings.contains(copy.node()) && !listings.at(copy.node()).files().empty();
+      if (has_other_files || !has_lost_disk(input, membership[membership.find_node(copy.node()).value()]))
         return fmt::format("{} on node {} was removed", copy.path(), copy.node());
     }
   }
