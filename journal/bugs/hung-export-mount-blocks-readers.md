@@ -16,6 +16,13 @@ longer. The renames of the commit have no timeout, because an abandoned one coul
 
 **Test.** `test_node_with_a_hung_mount_is_left_out_and_still_serves_readers`.
 
+**A hang during the commit** was examined by a model, once each at `before_removal`, `before_publication`, `before_manifest` and `before_success`, with a FUSE mount without a server on the asked node.
+The command waits silently for as long as the mount hangs: it was observed for 350 s, and exited with 5 when the mount failed. The node stayed `up`, and served statuses, streams,
+lookups, `verify`, a job and an export to another directory. SIGTERM ended the command, and `--overwrite` through another node then succeeded. No guarantee was broken, so there is no test, and no timeout was tried.
+
+If the command's own mount hangs too, it ends 20 s after SIGTERM without revoking its claim. The confirmed rename could then [follow its end](export-outlives-its-command.md). That was
+not shown, because this mount fails its calls and never completes them.
+
 **Measured**, for all changes to the export together: `export --overwrite` of 9.4M cycles to a local directory, on three nodes of
 one thread, in alternating runs at a load average near 60 on 32 cores.
 

@@ -60,6 +60,20 @@ Open: the third row, whose second job peaked at 627 in another run, probably bec
 the list either: 5,200 long paths raised an ingest from 196 to 276 on a node of 256. That needs a work memory that varies by job, on which the coordinator and its node agree,
 and was not tried.
 
+**The lists of earlier jobs (open)**, found by a model that read the manual. The limit counts one job's list, but a failed or cancelled job keeps its own until it is deleted.
+With 3,000 paths of 3,500 bytes on a node of 256, each failed job added about 12, the 15th exceeded the node's memory, and the 22nd reached 350. Without a failure, 22 jobs about 6 s apart
+reached 289 and 361 in two runs. A pause of 75 s freed memory, which fits the time for which an archived job stays loaded.
+
+No fix was tried. `InputLimitCheck` could count the lists of all loaded jobs, and archiving could drop a job's list at once.
+`test_file_lists_of_failed_jobs_fit_the_node_memory` is expected to fail. The complete jobs have no test, because their peak depends on the machine's speed.
+
+**The list of jobs (open)**, found by a model that tested the archiving. With 40 jobs that each named 3 MB of input paths, one `GET /v1/jobs` took a worker of 256 from 59 to 357 and 387,
+and four concurrent ones to over 600. The status page polls that route. `ClusterClient::list_jobs` merges all pages, with their paths, before the reply starts. Reading the 40 statuses
+one by one peaked at 62.
+
+No fix was tried. The node could send each page as it arrives. Omitting the paths would change the documented reply.
+`test_list_of_jobs_with_long_input_paths_fits_the_node_memory` is expected to fail.
+
 **Jobs too large to archive.** An archive was one metadata record with the job's specification, so a job with over 512 KiB of input paths stayed loaded. From format
 version 8 on, over 64 KiB of paths have keys of their own, with a checksum in the record. The cost is one read from etcd for each such job in a status or a list of jobs.
 Taking the paths from the manifest was rejected: a list would load every job, and fail while one manifest is unreachable.

@@ -13,7 +13,12 @@ and another ID means another disk. The seeds' directory ID does not suit, becaus
 
 **Cost.** 24 bytes in `term`, which earlier releases ignore.
 
-**Left.** A data directory that an earlier release created or ran has no ID, and nothing else in it tells it from its predecessor's.
+**Open.** A data directory that an earlier release created or ran has no ID, nor has one whose `term` was damaged. A restore leaves such a replacement `decommissioned`.
+No fix was tried. Drawing an ID at the upgrade would not do, because the decommissioned disk would get a new one too, and return to service. Other evidence, such as the creation time
+of the directory, was not examined.
+
+`test_restore_does_not_decommission_a_replacement_without_a_disk_id` is expected to fail; it truncates `term` to the earlier format. The remedy is to stop the node, delete `term` and start it,
+as `test_deleting_term_recommissions_a_replacement_without_a_disk_id` does.
 
 **Tests.** `test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worker`,
 `test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart` and `TermGuardTest.DrawsADiskIdOnlyIfTheFileIsMissing`.

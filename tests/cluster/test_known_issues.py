@@ -6,10 +6,12 @@ import pytest
 
 from tests.cluster.test_hub_shapes import make_reciprocal
 from tests.cluster.test_input_memory import write_long_paths
+from tests.cluster.test_long_lists import LONG_PATH, write_pair_files
 from tests.cluster.test_search_work import CPU_TIME_RATIO_MAX, make_bank_chain, measure_cpu_seconds
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
+from tests.harness.node_cluster import NodeCluster
 
 
 def mark_known_issue(reason):
@@ -55,3 +57,30 @@ def test_long_file_list_beside_a_large_graph_fits_the_node_memory(program, tmp_p
         submission = ["submit", directory, tmp_path / "graph", "--job", "job", "--max-length", 2, "--wait"]
         cluster.client.run(*submission, expected_exit_code=None)
         assert processes.read_peak_rss_bytes(cluster.list_nodes()[0].pid) <= 256 << 20
+
+
+@mark_known_issue("a failed job keeps its list of input files, and the limit counts only the new job's")
+def test_file_lists_of_failed_jobs_fit_the_node_memory(program, tmp_path):
+    directory = write_long_paths(tmp_path / "input", 1200)
+    (directory / "0.csv").write_text("source,target\n1,2\n3,\n4,5\n")
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1, node_memory="128MiB") as cluster:
+        [node] = cluster.list_nodes()
+        # The paths of 40 jobs alone have over 160 MiB.
+        for index in range(40):
+            cluster.client.run("submit", directory, "--job", f"night-{index}", "--wait", expected_exit_code=2)
+            assert processes.read_peak_rss_bytes(node.pid) <= 128 << 20, f"after {index + 1} jobs"
+
+
+@mark_known_issue("the asked node merges all pages of the list, with their input paths, before it replies")
+def test_list_of_jobs_with_long_input_paths_fits_the_node_memory(program, tmp_path):
+    [path] = write_pair_files(tmp_path / LONG_PATH, [0])
+    # The first job waits for a second file, so the others stay queued and need little disk space.
+    specification = {"inputs": [str(path)] * 1100, "expect_files": 2}
+    names = [f"night-{index}" for index in range(16)]
+    with NodeCluster(program, tmp_path / "cluster", 2, seed_count=1, node_memory="128MiB") as cluster:
+        token = (cluster.credentials / "operator-token").read_text().strip()
+        with cluster.connect_api(0, token) as api:
+            for name in names:
+                assert api.send_request("PUT", f"/v1/jobs/{name}", specification).status == 200
+        assert [job["job"] for job in cluster.get_client(1).run_json("jobs")["jobs"]] == names
+        assert processes.read_peak_rss_bytes(cluster.get_pid(1)) <= 128 << 20

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
-from tests.faults.metadata_faults import restore_disk_snapshot
+from tests.faults.metadata_faults import replace_directory, restore_disk_snapshot
 from tests.faults.named_machines import run_in_sandbox
 from tests.faults.test_flipped_revision import (
     advance_log_past_snapshot,
@@ -11,7 +11,16 @@ from tests.faults.test_flipped_revision import (
     get_database_path,
 )
 from tests.faults.test_metadata_recovery import SEEDS, WORKERS
-from tests.faults.test_restored_seed_directories import complete_job_after_backup, restore_seeds
+from tests.faults.test_replaced_nodes import (
+    get_node_state,
+    restore_metadata_after_replacement_without_disk_id,
+)
+from tests.faults.test_restored_seed_directories import (
+    back_up_seeds,
+    complete_job_after_backup,
+    restore_seeds,
+    start_seeds_in_epoch,
+)
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.program import Program
@@ -26,6 +35,34 @@ def test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers(tm
         restore_seeds(cluster, restore_disk_snapshot)
         cluster.start_nodes(*SEEDS)
         assert cluster.get_client(0).wait_for_job("night")["cycle_count"] == expected_count
+
+
+@mark_known_issue("a restored backup without directory IDs counts as the first start after the upgrade")
+def test_name_of_a_job_that_a_file_backup_without_directory_ids_lacks_is_refused(tmp_path):
+    cluster = NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS))
+    # A seed that cannot create this file reports no directory ID, as in the earlier releases.
+    # Their archives in tests/cluster/releases list no worker.
+    blocked_paths = [cluster.get_data_directory(seed) / "directory-stamp.new" for seed in SEEDS]
+    for blocked_path in blocked_paths:
+        blocked_path.mkdir(parents=True)
+    with cluster:
+        client, path = cluster.get_client(0), write_edges(tmp_path / "input.csv", [("a", "a")])
+        client.submit_job("earlier", path, wait=True)
+        for blocked_path in blocked_paths:
+            blocked_path.rmdir()
+        back_up_seeds(cluster)
+        status = client.submit_job("night", path, wait=True)
+        cluster.kill_nodes(*SEEDS, *WORKERS)
+        restore_seeds(cluster, replace_directory)
+        start_seeds_in_epoch(cluster, status["epoch"])
+        client.run("submit", "--job", "night", path, expected_exit_code=5)
+
+
+@mark_known_issue("a term file without a disk ID does not tell the replacement from the decommissioned node")
+def test_restore_does_not_decommission_a_replacement_without_a_disk_id(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        restore_metadata_after_replacement_without_disk_id(cluster)
+        assert get_node_state(cluster, 2) == "up"
 
 
 @pytest.mark.xfail(strict=True, reason="no log file has the entries that the only usable database lacks")

@@ -1,13 +1,17 @@
 """A node's stored record describes a disk or a list of seeds that has been replaced since."""
 
+import os
 import shutil
 
 from tests.faults.metadata_faults import replace_directory
+from tests.faults.test_restored_seed_directories import start_seeds_in_epoch
 from tests.harness.etcd_server import EtcdServer
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
+
+TERM_WITHOUT_DISK_ID_BYTES = 32
 
 
 def get_node_state(cluster, index):
@@ -42,6 +46,47 @@ def test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worke
         replace_directory(tmp_path / "backup", metadata_directory)
         cluster.start_nodes(0, 1, 2)
         assert get_node_state(cluster, 2) == "up"
+
+
+def stop_node_and_remove_disk_id(cluster, index):
+    """Leave the node's `term` as the releases without disk IDs wrote it."""
+    path = cluster.get_data_directory(index) / "term"
+    wait_until(path.exists, "the term is saved")
+    cluster.kill_nodes(index)
+    os.truncate(path, TERM_WITHOUT_DISK_ID_BYTES)
+
+
+def restore_metadata_after_replacement_without_disk_id(cluster):
+    """Node 2 is decommissioned in the backup, and has been replaced since."""
+    metadata_directory, backup = (
+        cluster.get_data_directory(0) / "metadata",
+        cluster.directory.parent / "backup",
+    )
+    cluster.get_client(0).run("cluster", "decommission", cluster.get_address(2), "--wait")
+    cluster.kill_nodes(0, 1, 2)
+    replace_directory(metadata_directory, backup)
+    shutil.rmtree(cluster.get_data_directory(2))
+    cluster.start_nodes(0, 1, 2)
+    epoch = cluster.get_client(2).run_json("cluster", "status")["epoch"]
+    stop_node_and_remove_disk_id(cluster, 2)
+    cluster.kill_nodes(0, 1)
+    replace_directory(backup, metadata_directory)
+    start_seeds_in_epoch(cluster, epoch)
+    cluster.start_nodes(1, 2)
+
+
+def test_deleting_term_recommissions_a_replacement_without_a_disk_id(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        restore_metadata_after_replacement_without_disk_id(cluster)
+        cluster.kill_nodes(2)
+        (cluster.get_data_directory(2) / "term").unlink()
+        cluster.start_nodes(2)
+        wait_until(lambda: get_node_state(cluster, 2) == "up", "the replacement is up")
+        restart_node(cluster, 2)
+        write_edges(cluster.get_data_directory(2) / "input.csv", [("a", "b"), ("b", "a")])
+        client = cluster.get_client(0)
+        status = client.submit_job("night", "input.csv", node_local=True, expect_files=1, wait=True)
+        assert status["cycle_count"] == 1
 
 
 def test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart(tmp_path):

@@ -40,10 +40,10 @@ def restore_seeds(cluster, restore_directory, subdirectory="."):
 
 def start_seeds_in_epoch(cluster, epoch_min):
     """A returning worker that knows a later epoch would stop the cluster until the override."""
-    cluster.start_nodes(*SEEDS)
+    cluster.start_nodes(*cluster.seed_indices)
     while (cluster.get_client(0).run_json("cluster", "status")["epoch"] or 0) < epoch_min:
-        cluster.kill_nodes(*SEEDS)
-        cluster.start_nodes(*SEEDS)
+        cluster.kill_nodes(*cluster.seed_indices)
+        cluster.start_nodes(*cluster.seed_indices)
 
 
 def complete_job_after_backup(cluster, second_edge):

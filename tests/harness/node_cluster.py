@@ -110,8 +110,7 @@ class NodeCluster:
             credentials=credentials,
             machine=f"machine-{index}",
             threads=1,
-            node_memory="512MiB",
-            **self._options,
+            **{"node_memory": "512MiB", **self._options},
         )
         self.get_data_directory(index).mkdir(exist_ok=True)
         with (self.get_data_directory(index) / "node.log").open("a") as log:
