@@ -30,6 +30,8 @@ constexpr milliseconds kStartTimeoutStep{1000};
 constexpr milliseconds kStatusTimeout{1000};
 // How long a member that is only suspected of damage waits for an operator before its data is tried again.
 constexpr milliseconds kSuspicionTimeout{5000};
+// Trying its data again interrupts a log transfer, so it also waits this long after each copied page.
+constexpr milliseconds kLogTransferTimeout{30000};
 // A seed that is starting or slow must not be left out by the override.
 constexpr milliseconds kOverrideDelay{5000};
 // How long a new cluster waits for the nodes' terms before it applies the override.
@@ -136,10 +138,12 @@ bool MemberSupervisor::try_start(Admission& admission) {
     return false;
   }
   StartDecision decision = decide_start(reports, layout_.seeds);
+  if (decision.log_transfer) record_transfer_progress(reports[decision.log_transfer->receiver_index]->log());
+  const bool is_transfer_active = decision.log_transfer && Clock::now() < transfer_deadline_;
   // The failures of several members may share a cause that has ended. Reporting the log as it is on the disk
   // is always safe; a restart of the node has the same effect.
-  if (decision.lacks_usable_logs && Clock::now() > stopped_state_time_ + kSuspicionTimeout &&
-      member_.try_withdraw_suspicion()) {
+  if (decision.lacks_usable_logs && !is_transfer_active &&
+      Clock::now() > stopped_state_time_ + kSuspicionTimeout && member_.try_withdraw_suspicion()) {
     publish_stopped_state();
     return false;
   }
@@ -160,6 +164,11 @@ bool MemberSupervisor::try_start(Admission& admission) {
     admission.set_old_term(plan->last_term());
   }
   return is_quorum_possible(reports) && try_start_by_admission(reports, admission);
+}
+
+void MemberSupervisor::record_transfer_progress(const LogSummary& receiver_log) {
+  if (std::exchange(receiver_last_index_, receiver_log.last_index()) != receiver_log.last_index())
+    transfer_deadline_ = Clock::now() + kLogTransferTimeout;
 }
 
 void MemberSupervisor::advance_log_transfer(const MemberReports& reports, const LogTransfer& transfer) {

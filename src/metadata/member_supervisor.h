@@ -37,6 +37,7 @@ class MemberSupervisor {
   void wait_until_started();
   void publish_stopped_state();
   bool try_start(Admission& admission);
+  void record_transfer_progress(const LogSummary& receiver_log);
   void advance_log_transfer(const MemberReports& reports, const LogTransfer& transfer);
   bool confirm_reports(const MemberReports& reports);
   bool try_start_as_planner(const MemberReports& reports, StartPlan plan);
@@ -87,6 +88,9 @@ class MemberSupervisor {
   std::optional<std::chrono::steady_clock::time_point> override_time_;
   bool is_address_unconfirmed_ = false;  // at the last attempt to take a new member ID
   uint64_t last_copied_index_ = 0;       // the next page of a log transfer starts with this entry
+  // The end of the receiver's log in a transfer, and when the transfer counts as stalled unless that changes.
+  uint64_t receiver_last_index_ = 0;
+  std::chrono::steady_clock::time_point transfer_deadline_;
 
   mutable std::mutex mutex_;
   MemberStatus status_;

@@ -1,5 +1,6 @@
 """A flipped bit in a revision in etcd's database, which a Raft snapshot copies to a second member."""
 
+import base64
 import json
 import os
 import re
@@ -171,3 +172,34 @@ def test_lagging_member_copies_a_log_that_has_passed_a_snapshot(cluster):
     assert (
         wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "a coordinator answers")["job_id"] == job_id
     )
+
+
+@run_in_sandbox
+def test_damaged_members_do_not_interrupt_a_long_log_transfer(cluster):
+    seeds = cluster.start_seeds()
+    seeds[2].kill()
+    submit_waiting_job(seeds[0], "first")
+    # About 28 pages.
+    commit_empty_entries(cluster, 0, 600, base64.b64encode(b"x" * 100_000).decode())
+    job_id = submit_waiting_job(seeds[0], "job")
+    for seed in seeds[:2]:
+        seed.kill()
+    for seed in seeds[:2]:
+        get_database_path(seed).write_bytes(b"x" * 65536)
+    for seed in seeds:
+        seed.start()
+
+    def count_pages():
+        return seeds[2].read_log().count("metadata.log_copied")
+
+    def count_retries():
+        return sum(seed.read_log().count("log=readable") for seed in seeds[:2])
+
+    wait_until(count_pages, "the transfer begins", RECOVERY_TIMEOUT_SECONDS)
+    retry_count = count_retries()
+    wait_until(lambda: count_pages() >= 25 or count_retries() > retry_count, "25 pages are copied", 180)
+    assert count_pages() >= 25, "a damaged member tried its database again"
+    status = wait_until(
+        lambda: seeds[2].try_get_json("/v1/jobs/job"), "a coordinator answers", RECOVERY_TIMEOUT_SECONDS
+    )
+    assert status["job_id"] == job_id

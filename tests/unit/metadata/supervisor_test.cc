@@ -225,6 +225,18 @@ TEST(Supervisor, RetriesTheDataOfAMajorityAfterUnexplainedExits) {
   expect_all_members_have(cluster, kNewestValues);
 }
 
+TEST(Supervisor, RetriesSuspectedDataWhileAnOperatorMustDecide) {
+  SeedCluster cluster({.wraps_etcd = true});
+  prepare_lagging_member(cluster, 0, 1);
+  // With only two logs left, no refill may discard that of member 0.
+  cluster.wipe_disk(1);
+  cluster.set_etcd_failure(0, "exit 2");
+  cluster.start_nodes({0, 1, 2});
+  cluster.wait_for_reason(2, "an operator must decide");
+  cluster.set_etcd_failure(0, "");
+  expect_all_members_have(cluster, kNewestValues);
+}
+
 TEST(Supervisor, LaggingMemberStartsWithTheLogOfAMajorityThatKeepsExiting) {
   SeedCluster cluster({.wraps_etcd = true});
   prepare_lagging_member(cluster, 0, 1);
