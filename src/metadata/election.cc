@@ -115,6 +115,7 @@ void Election::run_candidate(const std::stop_token& stop_token) {
 std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_token& stop_token) {
   while (wait_for_vacancy(stop_token)) {
     CoordinatorTerm term = make_next_term(term_entry_, options_.node);
+    if (term.seed_digest() == 0 && term.epoch() > kSkippedEpochCount) term.set_is_override_untracked(true);
     term.set_seed_digest(options_.seed_digest);
     std::string failed_predecessor =
         heartbeat_revision_ == 0 || term_entry_.revision == 0 ? "" : parse_term(term_entry_.value).node();

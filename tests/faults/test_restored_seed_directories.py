@@ -121,12 +121,16 @@ def test_worker_that_missed_the_completion_does_not_end_the_wait(cluster, tmp_pa
 
 def test_second_restore_of_a_job_with_two_equal_runs_awaits_no_manifest(cluster):
     client = cluster.get_client(0)
-    epoch = complete_job_after_backup(cluster, ("b", "c"))["epoch"]
+    first_status = complete_job_after_backup(cluster, ("b", "c"))
     blob_directory = cluster.get_data_directory(WORKERS[0]) / "blobs"
     first_manifests = [path.replace(blob_directory / path.name) for path in list_manifest_paths(cluster)]
     restore_seeds(cluster, restore_disk_snapshot)
-    start_seeds_in_epoch(cluster, epoch)
-    client.wait_for_job("night")
+    start_seeds_in_epoch(cluster, first_status["epoch"])
+    second_status = client.wait_for_job("night")
+    # Commits are compared by task, segment ID and digest, and a run without cycles has no segments.
+    assert first_status["cycle_count"] == second_status["cycle_count"] == 0
+    for field in ("range_count", "cycle_digest", "edge_count", "component_digest"):
+        assert second_status[field] == first_status[field], field
     cluster.start_nodes(*WORKERS)
 
     def is_first_manifest_processed():

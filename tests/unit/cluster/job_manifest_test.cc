@@ -718,6 +718,7 @@ TEST_F(LateManifestTest, SecondCompletionOfTheSameCommitsDoesNotBlockDecommissio
   }
   cluster.restore_metadata(snapshot);
   JobClient(cluster).expect_exact_completion();
+  ASSERT_EQ(list_segment_ids(), confirmed_segment_ids);
   expect_confirmed_result_after_restart();
   ClientRequest request;
   request.set_action(ACTION_DECOMMISSION);

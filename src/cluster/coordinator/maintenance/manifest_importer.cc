@@ -11,6 +11,7 @@
 #include "cluster/coordinator/maintenance/restore_guard.h"
 #include "cluster/coordinator/state/manifest.h"
 #include "cluster/job_status.h"
+#include "metadata/term_succession.h"
 
 namespace roundtrip {
 namespace {
@@ -24,6 +25,22 @@ constexpr double kReadSecondsMax = 3;
 // The reads of one manifest that follow each other at once, from its holders in turn, while the clients wait.
 constexpr size_t kImmediateReadCountMax = 4;
 constexpr double kNoRetryTime = std::numeric_limits<double>::infinity();
+
+template <class Visitor>
+void visit_manifest_blobs(const JobManifest& manifest, const Visitor& visit_blob) {
+  visit_result_blobs(replay_manifest(manifest), visit_blob);
+  if (manifest.checkpoint().has_exclusions())
+    visit_blob(manifest.checkpoint().exclusions().blob(), BlobKind::kExclusions, 0);
+}
+
+// Those nodes may have the manifests of further jobs that the metadata lacks.
+void store_unreported_holders(CoordinatorContext& context, const JobManifest& manifest) {
+  if (context.term.epoch() < kSkippedEpochCount) return;
+  visit_manifest_blobs(manifest, [&](const BlobRef& blob, BlobKind, uint32_t) {
+    for (const std::string& address : blob.replicas())
+      store_unreported_node(context, context.membership.find_or_add_node(address));
+  });
+}
 
 }  // namespace
 
@@ -107,9 +124,7 @@ ManifestImporter::OtherRun ManifestImporter::inspect_other_run(const JobManifest
     run.unavailable_blob_id = blob.id();
     run.holder_addresses.insert(blob.replicas().begin(), blob.replicas().end());
   };
-  visit_result_blobs(replay_manifest(manifest), check_blob);
-  if (manifest.checkpoint().has_exclusions())
-    check_blob(manifest.checkpoint().exclusions().blob(), BlobKind::kExclusions, 0);
+  visit_manifest_blobs(manifest, check_blob);
   return run;
 }
 
@@ -263,6 +278,7 @@ void ManifestImporter::apply_manifest(const BlobRef& blob, JobManifest& manifest
   }
   if (order == ManifestOrder::kNewer) {
     if (job != nullptr) runner_.stop_job(*job);
+    store_unreported_holders(context_, manifest);
     cancel_predecessor(manifest);
     context_.jobs.resolve_name_conflict(manifest);
     if (job != nullptr || !try_import_as_archived(blob, manifest)) context_.jobs.import_job(manifest);

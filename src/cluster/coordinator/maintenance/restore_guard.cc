@@ -29,6 +29,12 @@ bool is_override_new(const CoordinatorContext& context) {
   return context.term.epoch() >= kSkippedEpochCount;
 }
 
+void store_unreported_node(CoordinatorContext& context, NodeIndex node) {
+  const Member& member = context.membership[node];
+  if (!member.is_record_stored && !has_reported_since_override(member, context.term))
+    context.membership.store_record(node);
+}
+
 // The wall clock only carries the end of a wait to the next coordinator, and cannot extend it.
 void RestoreGuard::record_loaded_state() {
   Membership& membership = context_.membership;
@@ -181,13 +187,32 @@ std::optional<Stall> RestoreGuard::find_unlisted_node_stall() const {
   return stall;
 }
 
+bool RestoreGuard::has_any_worker_reported() const {
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (!context_.membership.is_seed(member) &&
+        (member.is_up || has_reported_since_override(member, context_.term))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::optional<Stall> RestoreGuard::find_override_stall() const {
-  return find_holder_stall(
-      [this](const Member& member) {
-        return !has_reported_since_override(member, context_.term) ||
-               (is_restore_suspected_ && member.session == 0);
-      },
-      "the metadata may have been restored");
+  constexpr std::string_view kCause = "the metadata may have been restored";
+  const auto is_unreported_since_restore = [this](const Member& member) {
+    return member.record.is_report_required() || (is_restore_suspected_ && member.session == 0);
+  };
+  // Loading an archived job adds its former holders without records, at any time after the override.
+  const auto is_unreported = [&](const Member& member) {
+    return is_unreported_since_restore(member) ||
+           (member.is_record_stored && !has_reported_since_override(member, context_.term));
+  };
+  if (!context_.term.is_override_untracked() || !has_any_worker_reported())
+    return find_holder_stall(is_unreported, kCause);
+  // Every node may have reported before the upgrade, so one failed worker must not stop the jobs.
+  const std::optional<Stall> stall = make_report_stall(is_unreported, context_.copy_count, kCause);
+  return stall ? stall : find_holder_stall(is_unreported_since_restore, kCause);
 }
 
 std::optional<Stall> RestoreGuard::find_holder_stall(const std::function<bool(const Member&)>& is_unreported,
@@ -212,6 +237,9 @@ std::optional<Stall> RestoreGuard::find_report_stall() const {
 void RestoreGuard::record_reports() {
   check_directory_ids();
   store_report_epochs();
+  if (context_.get_time_seconds() < override_wait_end_time_ && !context_.term.is_override_untracked()) {
+    for (NodeIndex node = 0; node < context_.membership.size(); ++node) store_unreported_node(context_, node);
+  }
   override_stall_ = find_override_stall();
   std::optional<Stall> stall = find_restart_stall();
   if (!stall) end_restart_wait();

@@ -17,6 +17,9 @@ namespace roundtrip {
 bool has_reported_since_override(const Member& member, const CoordinatorTerm& term);
 // Whether the operator has used the override, and no node's report has been recorded since.
 bool is_override_new(const CoordinatorContext& context);
+// Stores the record of `node` if it has none and has not reported since the override. Jobs then wait for it,
+// also after a failover.
+void store_unreported_node(CoordinatorContext& context, NodeIndex node);
 
 class RestoreGuard {
  public:
@@ -46,6 +49,7 @@ class RestoreGuard {
   // Nothing unless the nodes that match `is_unreported` may hold all evidence of a completion.
   std::optional<Stall> find_holder_stall(const std::function<bool(const Member&)>& is_unreported,
                                          std::string_view cause) const;
+  bool has_any_worker_reported() const;
   std::optional<Stall> find_override_stall() const;
   std::optional<Stall> find_restart_stall() const;
   std::optional<Stall> find_unlisted_node_stall() const;

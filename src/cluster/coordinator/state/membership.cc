@@ -52,13 +52,16 @@ void update_failure_domains(Members& members) {
 void Membership::load_records(std::span<const KeyValue> entries) {
   for (const KeyValue& entry : entries) {
     const auto record = parse_record<NodeRecord>(entry.key, entry.value);
-    members_[find_or_add_node(record.info().address())].record = record;
+    Member& member = members_[find_or_add_node(record.info().address())];
+    member.record = record;
+    member.is_record_stored = true;
   }
   update_failure_domains(members_);
 }
 
 void Membership::store_record(NodeIndex node) {
-  const Member& member = members_[node];
+  Member& member = members_[node];
+  member.is_record_stored = true;
   environment_.queue_transaction(Transaction().put_value(std::string(kNodeKeyPrefix) + member.get_address(),
                                                          member.record.SerializeAsString()),
                                  "node_record");

@@ -28,6 +28,8 @@ inline bool has_replaced_disk(const NodeInfo& info, uint64_t earlier_disk_id) {
 
 struct Member {
   NodeRecord record;
+  // False for a node that is known only as a holder of a blob. The next coordinator may not list it.
+  bool is_record_stored = false;
   NodeLoad load;
   LinkLoad link_load;
   ServingState serving;
