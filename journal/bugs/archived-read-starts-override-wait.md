@@ -15,3 +15,4 @@ Ignoring all holders without a record was rejected: after a loss of the metadata
 **Cost.** After a loss of the metadata, every removed worker that an imported manifest names must be decommissioned once more. Before, that depended on which jobs were loaded.
 
 **Tests.** `OverrideWaitTest.ReadingAnArchivedJobDoesNotStartAWaitForItsFormerHolder` and `OverrideWaitTest.FailoverDoesNotEndTheWaitForAHolderInAnImportedManifest`.
+On running nodes: `test_reading_an_archived_job_of_a_removed_worker_stops_no_job`.

@@ -15,3 +15,4 @@ Treating every node as reported was rejected, because the override may directly 
 
 **Tests.** `OverrideWaitTest.OneDownWorkerStopsJobsOnlyAfterATrackedOverride`, `OverrideWaitTest.TwoDownNodesStopJobsAfterAnUntrackedOverride` and
 `Election.OverrideOfAnEarlierReleaseIsUntrackedUntilTheNextOverride`.
+On data of that release: `test_upgrade_after_an_override_does_not_wait_for_one_worker`.
