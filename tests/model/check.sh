@@ -7,7 +7,8 @@ model_directory=$(cd "$(dirname "$0")" && pwd)
 output_directory=$model_directory/../../build/model
 compiler=${CC:-gcc}
 
-# check_variant MODEL VARIANT, where VARIANT is CORRECT or a BUG_ macro.
+# check_variant MODEL VARIANT, where VARIANT is CORRECT, a BUG_ macro or a KNOWN_VIOLATION_ macro. The last admits
+# a scenario in which the product's own rule violates an assertion.
 check_variant() {
   local model=$1 variant=$2
   local directory=$output_directory/$model-$variant
@@ -33,7 +34,7 @@ check_variant() {
 
 process_ids=()
 for path in "$model_directory"/*.pml; do
-  for variant in CORRECT $(grep -oE 'BUG_[A-Z_]+' "$path" | sort -u); do
+  for variant in CORRECT $(grep -oE '(BUG|KNOWN_VIOLATION)_[A-Z_]+' "$path" | sort -u); do
     check_variant "$(basename "$path" .pml)" "$variant" &
     process_ids+=($!)
   done
