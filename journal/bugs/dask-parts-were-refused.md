@@ -8,7 +8,11 @@
 
 **Failed try.** Accepting any name of up to five digits before that suffix. A model that tested it had an unfinished `03.part` beside `01` and `02` read as complete.
 
-**Fix.** Such names are complete only if the input has part 0 of that directory, and no file there whose whole name is a number.
+The next try required part 0, and no file whose whole name is a number. Another model had `00.part` beside `01.csv` read, and `20260105.part` beside Dask's parts.
+
+**Fix.** Names of up to five digits are complete only if the input has part 0 of that directory, and no other name there starts with a digit.
+
+**Open.** With `--node-local`, a node that lacks part 0 cannot tell its part from a download, so the job stalls. Judging the union of the listings was not tried.
 
 **Cost.** Downloads of files that are numbered from 0 are read while none of them has finished, as in 888d8f9.
 

@@ -21,4 +21,4 @@ of the directory, was not examined.
 as `test_deleting_term_recommissions_a_replacement_without_a_disk_id` does.
 
 **Tests.** `test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worker`,
-`test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart` and `TermGuardTest.DrawsADiskIdOnlyIfTheFileIsMissing`.
+(the part on a repeated `submit` was [undone](disk-id-was-trusted-too-far.md)) and `TermGuardTest.DrawsADiskIdOnlyIfTheFileIsMissing`.

@@ -287,19 +287,19 @@ std::vector<std::string> list_output_directories(const std::string& path) {
   return directories;
 }
 
-// Whether `name` is a number of the characters `digits` before `suffix`.
-bool is_number_name(std::string_view name, std::string_view suffix, std::string_view digits = "0123456789") {
-  const size_t digit_count = std::min(name.find_first_not_of(digits), name.size());
-  return digit_count > 0 && name.substr(digit_count) == suffix;
+// Dask names its complete parts 0.part, 1.part and so on. A longer number may be the date of a download.
+bool is_dask_name(std::string_view name, std::string_view digits = "0123456789") {
+  constexpr size_t kDigitCountMax = 5;
+  const size_t digit_count = name.find_first_not_of(digits);
+  return digit_count > 0 && digit_count <= kDigitCountMax && name.substr(digit_count) == ".part";
 }
 
-// Dask names its complete parts 0.part, 1.part and so on. Downloads would lose that suffix.
+// Any other name that starts with a digit may be a finished download of the same series.
 bool has_dask_parts(const std::string& directory, const std::map<std::string, PathInfo>& markers,
                     const std::map<std::string, ListedFile>& files) {
-  return std::ranges::any_of(markers,
-                             [](const auto& entry) { return is_number_name(entry.first, ".part", "0"); }) &&
-         std::none_of(files.lower_bound(directory + "/0"), files.lower_bound(directory + "/:"),
-                      [](const auto& entry) { return is_number_name(get_file_name(entry.first), ""); });
+  return std::ranges::any_of(markers, [](const auto& entry) { return is_dask_name(entry.first, "0"); }) &&
+         std::all_of(files.lower_bound(directory + "/0"), files.lower_bound(directory + "/:"),
+                     [](const auto& entry) { return is_dask_name(get_file_name(entry.first)); });
 }
 
 }  // namespace
@@ -724,7 +724,7 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
                                            const std::set<std::string>& hashed_extensions, Files& files) {
   const bool is_dask_output = has_dask_parts(directory, markers_.at(directory), files);
   for (const auto& [name, entry] : markers_.at(directory)) {
-    if (is_dask_output && is_number_name(name, ".part")) continue;
+    if (is_dask_output && is_dask_name(name)) continue;
     const std::optional<std::string> final_name = find_final_name(name);
     if (!final_name || entry.type != FileType::File ||
         std::ranges::count(spec_.manifest(), name, &ManifestEntry::name) > 0)

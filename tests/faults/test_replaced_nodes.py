@@ -89,14 +89,17 @@ def test_deleting_term_recommissions_a_replacement_without_a_disk_id(tmp_path):
         assert status["cycle_count"] == 1
 
 
-def test_repeated_submit_accepts_files_lost_with_a_disk_after_a_further_restart(tmp_path):
+def test_repeated_submit_names_a_missing_file_after_a_replaced_node_has_restarted(tmp_path):
+    """The file may have been restored and removed since the replacement."""
     with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
         client = cluster.get_client(0)
         write_edges(cluster.get_data_directory(1) / "input/first.csv", [("a", "b")])
         write_edges(cluster.get_data_directory(2) / "input/second.csv", [("b", "a")])
         job_id = client.submit_job("night", "input", node_local=True, expect_files=2, wait=True)["job_id"]
         replace_and_restart_node(cluster, 2)
-        assert client.submit_job("night", "input", node_local=True, expect_files=2)["job_id"] == job_id
+        command = ["submit", "input", "--job", "night", "--node-local", "--expect-files", 2]
+        assert "second.csv" in client.run(*command, expected_exit_code=2).stderr
+        assert client.wait_for_job("night")["job_id"] == job_id
 
 
 def test_new_disk_id_does_not_excuse_a_removed_file_beside_others(tmp_path):

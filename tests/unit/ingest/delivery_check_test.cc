@@ -103,9 +103,12 @@ TEST_F(DeliveryCheckTest, ReadsPartsThatAreNamedByTheirIndex) {
   write_file("in/0.part", kFirstPart);
   write_file("in/1.part", kSecondPart);
   EXPECT_EQ(ingest_files().edges.size(), 2);
-  write_file("in/2", kSecondPart);
-  expect_refusal("0 is still being written", "in");
-  for (const char* path : {"in/0.part", "in/2"}) remove_path(path);
+  for (const char* path : {"in/2", "in/2.csv", "in/20260105.part"}) {
+    write_file(path, kSecondPart);
+    expect_refusal("is still being written", "in");
+    remove_path(path);
+  }
+  remove_path("in/0.part");
   expect_refusal("1 is still being written", "in");
 }
 

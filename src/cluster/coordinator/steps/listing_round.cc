@@ -155,7 +155,6 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   }
   ListingDigest& digest = digests_[node] = page.digest();
   digest.set_node(member.get_address());
-  digest.set_disk_id(member.get_info().disk_id());
   digest.set_incarnation(member.get_info().incarnation());
   if (!is_duplicate) listings_[member.get_address()] = std::move(pending.listing);
   pending_listings_.erase(node);

@@ -33,8 +33,6 @@ std::string find_recent_status_change(const Job& job, const InputListing& listin
 // Whether the node has started with an empty disk since it listed `input`.
 bool has_lost_disk(const FrozenInput& input, const Member& member) {
   const ListingDigest* digest = find_frozen_digest(input, member.get_address());
-  if (digest != nullptr && digest->has_disk_id() && has_replaced_disk(member.get_info(), digest->disk_id()))
-    return true;
   return member.get_info().has_new_disk() &&
          (digest == nullptr || digest->incarnation() != member.get_info().incarnation());
 }
