@@ -17,3 +17,4 @@ The next try required part 0, and no file whose whole name is a number. Another 
 **Cost.** Downloads of files that are numbered from 0 are read while none of them has finished, as in 888d8f9.
 
 **Test.** `DeliveryCheckTest.ReadsPartsThatAreNamedByTheirIndex`.
+`test_node_local_dask_parts_are_read` is expected to fail.
