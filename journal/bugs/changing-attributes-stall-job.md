@@ -13,6 +13,9 @@ ended because a node-local file had a new change token.
 of one node-local file fail the job. So does a file of which only the token changes in each of a listing's three attempts. An upload changes the
 size or the time, and a recursive `chmod` each file once, so the listing still waits for those.
 
+The test later failed once under load: if only the listing for the new frozen input saw the changes, its refusal was taken for an unfinished delivery, and the job
+stalled for a second. It now fails there too, as `InputChecksTest.ChangingAttributesFailTheListingOfANewFrozenInput` shows.
+
 **Not done.** The job could go on if the contents were shown to be the same. `chmod` and a write whose modification time is restored
 leave the same `stat`, and equal hashes before and after a read do not show what was read between them. A proof needs a hash of the very bytes
 that each split has parsed, and a full read of all shared input beforehand to compare it with.

@@ -204,10 +204,7 @@ InputListing list_input(const ListInputRequest& request, const std::filesystem::
   }
   // An upload ends, and so does a recursive chmod, which changes each file once.
   if (!touched_paths.empty()) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{}: the file or its attributes keep changing while it is listed, with the same size and "
-                "modification time",
-                *touched_paths.begin());
+    throw Error(ErrorCode::kInvalidInput, "{}: {}", *touched_paths.begin(), kChangingAttributesCause);
   }
   throw Error(ErrorCode::kUnavailable, "the input files keep changing while they are listed");
 }

@@ -8,6 +8,10 @@
 
 namespace roundtrip {
 
+// Ends the message of a refusal of a listing that waiting for a delivery does not resolve.
+inline constexpr std::string_view kChangingAttributesCause =
+    "the file or its attributes keep changing while it is listed, with the same size and modification time";
+
 // Lists the result of expand_input_paths in path order, each file once, and throws what that throws. Throws
 // kUnavailable if the input keeps changing. Blocks for as long as it takes to read the files to hash, so it
 // must not run on a network thread. `on_access` is that of InputFileSystem.

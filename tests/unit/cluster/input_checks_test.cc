@@ -6,6 +6,7 @@
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "cluster/coordinator/steps/resubmission_check.h"
 #include "ingest/freeze.h"
+#include "ingest/listing.h"
 #include "unit/support/throws_error.h"
 
 namespace roundtrip {
@@ -21,6 +22,7 @@ struct InputView {
   double ready_time = 0;  // until which its listing runs
   std::optional<ErrorCode> check_error_code;
   bool has_file_in_transit = false;
+  std::string error_message;
 };
 
 class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
@@ -103,6 +105,7 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     const InputView& view = views.at(std::stoi(node));
     CommandReply reply;
     *reply.mutable_listing() = make_listing(view);
+    reply.set_error_message(view.error_message);
     if (view.file_count == 0) reply.set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
     if (command.has_list_input()) listing_ids.insert(command.list_input().listing_id());
     if (view.has_file_in_transit && !command.list_input().accepts_unfinished_delivery())
@@ -167,6 +170,17 @@ TEST_F(InputChecksTest, NextCoordinatorContinuesTheListing) {
   context.jobs.change_state(*job, JOB_QUEUED);
   freeze_job_input();
   EXPECT_EQ(listing_ids.size(), 2);
+}
+
+TEST_F(InputChecksTest, ChangingAttributesFailTheListingOfANewFrozenInput) {
+  freeze_job_input();
+  // Only the second listing is refused.
+  views.fill({.change_token = 100,
+              .has_file_in_transit = true,
+              .error_message = std::string(kChangingAttributesCause)});
+  InputConfirmation confirmation(context, *job, {});
+  EXPECT_THAT([&] { poll_until([&] { return confirmation.poll_completion() || job->stall; }); },
+              throws_error(ErrorCode::kInvalidInput, "attributes keep changing"));
 }
 
 TEST_F(InputChecksTest, NewFileInTransitDelaysOnlyANewFrozenInput) {

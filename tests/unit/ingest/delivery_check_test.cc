@@ -105,7 +105,7 @@ TEST_F(DeliveryCheckTest, ReadsPartsThatAreNamedByTheirIndex) {
   EXPECT_EQ(ingest_files().edges.size(), 2);
   for (const char* path : {"in/2", "in/2.csv", "in/20260105.part"}) {
     write_file(path, kSecondPart);
-    expect_refusal("is still being written", "in");
+    expect_refusal("0 is still being written", "in");
     remove_path(path);
   }
   remove_path("in/0.part");

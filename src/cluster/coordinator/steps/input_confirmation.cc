@@ -5,6 +5,7 @@
 #include "cluster/coordinator/steps/input_freezer.h"
 #include "ingest/freeze.h"
 #include "ingest/input_comparison.h"
+#include "ingest/listing.h"
 
 namespace roundtrip {
 namespace {
@@ -28,7 +29,9 @@ bool InputConfirmation::poll_completion() {
   }
   const bool has_ended = round_->poll_completion();
   if (const std::optional<Error> error = has_ended ? round_->find_error() : round_->find_stall()) {
-    if (error->get_code() != ErrorCode::kUnavailable && !is_replacing_input_) throw_changed(error->what());
+    const bool awaits_delivery =
+        is_replacing_input_ && !std::string_view(error->what()).ends_with(kChangingAttributesCause);
+    if (error->get_code() != ErrorCode::kUnavailable && !awaits_delivery) throw_changed(error->what());
     job_.stall = make_node_stall(context_.membership, ErrorCode::kUnavailable, error->what());
     if (has_ended) {
       round_.reset();
