@@ -18,7 +18,7 @@ def test_second_hang_of_a_disk_is_reported_as_soon_as_the_first(program, tmp_pat
 
     def set_disk_fault(fault):
         with settings_path.open("r+b") as file:
-            file.write(struct.pack("5q", *dataclasses.astuple(ShimSettings(disk_fault=fault))))
+            file.write(struct.pack("6q", *dataclasses.astuple(ShimSettings(disk_fault=fault))))
 
     with LocalCluster(program, tmp_path / "cluster", nodes=4, threads=1) as cluster:
         worker = cluster.list_nodes()[-1]

@@ -34,6 +34,7 @@ class ShimSettings:
     send_delay_microseconds: int = 0
     blocks_segments: int = False
     disk_fault: int = 0  # a DiskFault of disk_faults.py
+    segment_release_nanoseconds: int = 0
 
 
 class Machine:
@@ -84,7 +85,7 @@ class Machine:
         with self._shim_lock, self._shim_path.open("r+b") as file:
             self._shim_settings = replace(self._shim_settings, **changes)
             self.had_disk_fault |= bool(self._shim_settings.disk_fault)
-            file.write(struct.pack("5q", *vars(self._shim_settings).values()))
+            file.write(struct.pack("6q", *vars(self._shim_settings).values()))
 
     def start(self, crash_point: str = "", pause_seconds: float = 0) -> None:
         """Start the node unless it has been started. `crash_point` is NAME:N,...; see base/crash_point.h.

@@ -401,7 +401,12 @@ def interrupt_heavy_starts(testbed: Testbed) -> None:
     """Nodes fail while the heaviest start is committed in part, and after dfs has spilled messages."""
     is_join = testbed.setup.strategy == "join"
 
+    def configure_shims(**changes: int) -> None:
+        for machine in testbed.machines:
+            machine.configure_shim(**changes)
+
     def is_partly_committed() -> bool:
+        request_nanoseconds = time.monotonic_ns()
         target = f"/v1/jobs/{testbed.clients.jobs[-1]}"
         status = json.loads(testbed.recorder.fetch_response(testbed.endpoints[0], "GET", target, None)[1])
         if not status.get("estimate"):
@@ -409,18 +414,26 @@ def interrupt_heavy_starts(testbed: Testbed) -> None:
         assert all(first > 0 for first, _ in status["finished_ranges"]), f"rank 0 is finished: {status}"
         heaviest = status["estimate"]["heaviest_accounts"][0]
         spilled_bytes = status["phase_costs"]["search"]["spilled_bytes"]
-        return bool(heaviest["committed_cycle_count"] and (is_join or spilled_bytes))
+        if heaviest["committed_cycle_count"] and (is_join or spilled_bytes):
+            return True
+        # The search advances by one round of segments per status, however slow the replies are.
+        configure_shims(segment_release_nanoseconds=request_nanoseconds)
+        return False
 
     generator = random.Random(testbed.setup.seed)
     for kind, target in (
         ("kill", "partition_holder" if is_join else "cell_leader"),
         ("power_loss", "coordinator"),
     ):
+        configure_shims(blocks_segments=True)
         job = testbed.reach_progress(PHASES.index("partition"))
         set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
         testbed.workload.wait_until(is_partly_committed, "rank 0 is committed in part, after a spill")
         set_sync_delay(testbed, testbed.setup.sync_delay_microseconds)
-        Injection(testbed, Fault(kind, target, 0, 1, generator.randrange(1 << 32))).run_fault(job)
+        fault = Fault(kind, target, 0, 1, generator.randrange(1 << 32))
+        with Injection(testbed, fault).apply_fault(job):
+            configure_shims(blocks_segments=False)
+            time.sleep(fault.duration_seconds)
         testbed.wait_until_healthy(job)
         testbed.workload.wait_for_progress(job)
 

@@ -33,6 +33,8 @@ struct Settings {
   int64_t send_delay_microseconds;
   int64_t blocks_segments;
   int64_t disk_fault;
+  // `blocks_segments` exempts the calls that began before this time of the monotonic clock.
+  int64_t segment_release_nanoseconds;
 };
 
 // A deadline below this value is on the monotonic clock, which counts from the boot.
@@ -142,7 +144,13 @@ int fsync(int descriptor) {
 
 // A copy of a segment exists once its temporary file has been renamed.
 int rename(const char* source, const char* target) {
-  while (settings->blocks_segments && strstr(target, "+segment")) sleep_microseconds(kPollMicroseconds);
+  struct timespec start;
+  clock_gettime(CLOCK_MONOTONIC, &start);
+  const int64_t start_nanoseconds = start.tv_sec * INT64_C(1000000000) + start.tv_nsec;
+  while (settings->blocks_segments && start_nanoseconds >= settings->segment_release_nanoseconds &&
+         strstr(target, "+segment")) {
+    sleep_microseconds(kPollMicroseconds);
+  }
   return apply_disk_fault(source, 1) ? -1 : CALL_NEXT(rename, source, target);
 }
 
