@@ -18,7 +18,7 @@ longer. The renames of the commit have no timeout, because an abandoned one coul
 
 **A hang during the commit** was examined by a model, once each at `before_removal`, `before_publication`, `before_manifest` and `before_success`, with a FUSE mount without a server on the asked node.
 The command waits silently for as long as the mount hangs: it was observed for 350 s, and exited with 5 when the mount failed. The node stayed `up`, and served statuses, streams,
-lookups, `verify`, a job and an export to another directory. SIGTERM ended the command, and `--overwrite` through another node then succeeded. No guarantee was broken, so there is no test, and no timeout was tried.
+lookups, `verify`, a job and an export to another directory. SIGTERM ended the command, and `--overwrite` through another node then succeeded. That wait is [an open bug](export-waits-on-a-hung-commit.md).
 
 If the command's own mount hangs too, it ends 20 s after SIGTERM without revoking its claim. The confirmed rename could then [follow its end](export-outlives-its-command.md). That was
 not shown, because this mount fails its calls and never completes them.

@@ -393,3 +393,30 @@ def test_node_with_a_hung_mount_is_left_out_and_still_serves_readers(program, tm
         assert command.returncode == 0 and (result_directory / "out/_SUCCESS").exists(), stderr
         for arguments in (("cycles", "job", "--account", "job", "--reachable-only"), ("verify", "dense")):
             cluster.get_node_client(worker).run(*arguments)
+
+
+class ExportDidNotEndError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ExportDidNotEndError, reason="the renames of the commit have no timeout"
+)
+def test_export_ends_if_the_mount_hangs_in_its_commit(program, tmp_path):
+    require_mount("true")
+    (result_directory := tmp_path / "results").mkdir()
+    with start_cluster_with_job(program, tmp_path, "job") as cluster:
+        armed_cluster = copy.copy(cluster)
+        armed_cluster.program = arm_client(cluster.client, "pause", "before_manifest").program
+        remount_for_node(armed_cluster, cluster.list_nodes()[0], "true")
+        [node] = cluster.list_nodes()
+        with cluster.client.start("export", "job", result_directory / "out") as command:
+            wait_for_fault(psutil.Process(node.pid), "pause")
+            with hang_mount(node.pid, result_directory):
+                psutil.Process(node.pid).resume()
+                try:
+                    # The rename, its undo, the check of the claim and its revocation may take 20 s each.
+                    _, stderr = command.communicate(timeout=100)
+                except subprocess.TimeoutExpired:
+                    raise ExportDidNotEndError from None
+        assert command.returncode == 5, stderr
