@@ -1,7 +1,7 @@
 # Regression tests without their fixes
 
 A model checked whether the product bugs that were first listed for 888d8f9 have tests that fail without the fix, and for the bug's reason.
-The files in `bugs/` about later finds were not checked. Most tests ran once.
+Of the later finds, only [three](#later-unit-tests) were checked. Most tests ran once.
 
 ## Method
 
@@ -33,6 +33,15 @@ a new message. They now assert the fault first.
 
 A second model read those three changes: each keeps every earlier assertion and timeout. It also saw `test_job_with_many_input_paths_is_archived`
 fail with 888d8f9 because the job stays loaded, and the new `WorkerHostTest` hang without the abort of the attempt.
+
+## Later unit tests
+
+| Test | Disabled | Failure |
+|---|---|---|
+| `DiskIdTest.OnlyAnotherDiskEndsADecommissioning` | A reported ID of 0 keeps the stored one | The decommissioning ends at the third start |
+| The same | A record that never reported is not compared | It ends at the first start |
+| `ArchivedPathsTest.ConcurrentStatusesShareOneRead` | The shared read | The read count is 9 |
+| `ListingTest.NamesTheRemedyForAFileOfAnotherSizeThanItsManifestEntry` | `describe_other_size` | The reason ends with "is missing" |
 
 ## Races
 
