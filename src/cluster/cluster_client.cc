@@ -14,6 +14,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
+// For a coordinator that is busy with long metadata values.
+constexpr std::chrono::seconds kExtendedCallTimeoutMax = 4 * kCoordinatorCallTimeout;
 // The coordinator ends a check whose listing makes no progress.
 constexpr std::chrono::hours kInputCheckTimeout{24};
 constexpr std::chrono::milliseconds kInputCheckRetryDelay{500};
@@ -35,9 +37,11 @@ struct ClusterClient::State {
     const Clock::time_point wait_end = Clock::now() + wait;
     // The timeout counts from the first failure, so a long wait does not hide an outage.
     Clock::time_point deadline = wait_end + kCoordinatorCallTimeout;
+    std::chrono::seconds timeout = kCoordinatorCallTimeout;
     std::string last_error;
     do {
       const Clock::time_point now = Clock::now();
+      const uint64_t transfer_count = link.get_large_transfer_count();
       if (const std::optional<CoordinatorLink::Route> route = link.find_route()) {
         request.set_wait_seconds(
             std::chrono::duration<double>(std::min(wait_end, deadline - kCoordinatorCallTimeout) - now)
@@ -55,7 +59,16 @@ struct ClusterClient::State {
       } else {
         last_error = "no coordinator serves this node: " + link.get_last_error();
       }
-      deadline = std::min(deadline, Clock::now() + kCoordinatorCallTimeout);
+      const Clock::time_point failure_time = Clock::now();
+      deadline = std::min(deadline, failure_time + kCoordinatorCallTimeout);
+      // The short last call of a series of refusals does not count.
+      const bool has_timed_out =
+          failure_time >= deadline && failure_time - now >= kCoordinatorCallTimeout / 2;
+      if (has_timed_out && link.get_large_transfer_count() != transfer_count &&
+          timeout < kExtendedCallTimeoutMax) {
+        timeout *= 2;
+        deadline = failure_time + timeout;
+      }
     } while (sleep_unless_stopped(kRetryDelay, link.get_shutdown_token()) && Clock::now() < deadline);
     throw Error(ErrorCode::kUnavailable, "{}", last_error);
   }

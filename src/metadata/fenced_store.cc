@@ -15,9 +15,11 @@ using Clock = std::chrono::steady_clock;
 
 // The transactions in flight at once; further callers wait.
 constexpr size_t kWriterCount = 8;
-constexpr size_t kFirstPageEntryCount = 32;
+// Even values of kTransactionBytesMax fit kPageBytesMax. A larger page would be discarded and read again.
+constexpr size_t kFirstPageEntryCount = 2;
 constexpr size_t kPageEntryCountMax = 8192;
 constexpr std::chrono::milliseconds kReadTimeoutMin{1000};
+constexpr size_t kLargeTransferBytesMin = kTransactionBytesMax / 4;
 
 // Under kWriterPrefix, so that the next election deletes it.
 constexpr const char* kElectionRequestKey = "election/writer/election-request";
@@ -60,11 +62,13 @@ bool FencedStore::commit_transaction(const Transaction& transaction) {
     }
     if (result.outcome == TransactionOutcome::kCommitted) {
       writer.value = value;
-      return true;
+      break;
     }
     hit_crash_point("metadata.outcome_unknown");
-    if (resolve_outcome(writer, value)) return true;
+    if (resolve_outcome(writer, value)) break;
   }
+  if (transaction.get_size_bytes() >= kLargeTransferBytesMin) ++large_transfer_count_;
+  return true;
 }
 
 // Returns whether the transaction that would write `committed_value` has committed. If not, it never will.
@@ -206,6 +210,7 @@ void FencedStore::visit_pages(RangeRequest request, const std::function<void(std
     throw_if_deposed();
     try {
       RangePage page = store_.read_range(request, timeout);
+      if (page.get_size_bytes() >= kLargeTransferBytesMin) ++large_transfer_count_;
       has_more = page.has_more;
       request.entry_count_max = page.get_next_entry_count(kPageEntryCountMax);
       if (has_more) request.begin_key = page.entries.back().key + '\0';

@@ -3,6 +3,7 @@
 // is deposed, which is permanent.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -53,6 +54,10 @@ class FencedStore {
   // kCorrupt.
   std::vector<KeyValue> read_prefix(std::string_view prefix);
 
+  // The number of large transactions committed and large pages read. It grows while a long value is stored or
+  // read, and stays constant while the store is unreachable.
+  uint64_t get_large_transfer_count() const { return large_transfer_count_; }
+
   // Call it before the epoch's first read or transaction. Restores damaged entries, and adds the checksums
   // that earlier releases did not write. It looks for damage under `skipped_prefixes`, which are in ascending
   // order, only after a report. Returns whether it has examined every entry. Throws kUnavailable.
@@ -97,6 +102,7 @@ class FencedStore {
   const std::string failed_predecessor_;
   std::stop_source deposed_;
   AdaptiveTimeout write_timeout_;
+  std::atomic<uint64_t> large_transfer_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable writer_released_;

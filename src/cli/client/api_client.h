@@ -32,8 +32,8 @@ struct ApiCall {
   std::chrono::milliseconds timeout{20'000};
   // If false, the request goes to no other node once one may have received it.
   bool is_repeatable = true;
-  // For a request that the node answers only after it has read all of a job's results. `timeout` then bounds
-  // the health probes that are sent meanwhile.
+  // For a request that the node answers only after it has read all of a job's results, or all pages of a
+  // list. `timeout` then bounds the health probes that are sent meanwhile.
   bool is_bulk = false;
   // The request is sent even after a termination signal.
   bool is_cleanup = false;

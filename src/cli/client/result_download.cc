@@ -1,11 +1,6 @@
 #include "cli/client/result_download.h"
 
 namespace roundtrip {
-namespace {
-
-constexpr std::chrono::seconds kSnapshotTimeout{60};
-
-}  // namespace
 
 ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool reachable_only,
                               bool has_input_files) {
@@ -13,8 +8,8 @@ ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool re
                                       {"reachable_only", fmt::to_string(reachable_only)},
                                       {"input_files", fmt::to_string(has_input_files)}};
   ResultSnapshot snapshot;
-  if (!snapshot.ParseFromString(client.fetch_body(
-          {.target = make_job_target(job, "segments", parameters), .timeout = kSnapshotTimeout}))) {
+  if (!snapshot.ParseFromString(
+          client.fetch_body({.target = make_job_target(job, "segments", parameters), .is_bulk = true}))) {
     throw Error(ErrorCode::kCorrupt, "the snapshot of job {} is malformed", job);
   }
   return snapshot;

@@ -62,7 +62,8 @@ struct ListCommand {
   void add_options(CLI::App& /*app*/) {}
 
   ExitCode run(const Invocation& invocation) const {
-    const Json list = connect_client(invocation.connection).fetch_json({.target = {{"v1", "jobs"}}});
+    const Json list =
+        connect_client(invocation.connection).fetch_json({.target = {{"v1", "jobs"}}, .is_bulk = true});
     write_output(invocation.json ? format_json(list, 2) : format_job_list(list.at("jobs")));
     return ExitCode::kSuccess;
   }

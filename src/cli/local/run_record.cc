@@ -74,7 +74,7 @@ void RunRecord::cancel_interrupted_jobs(ApiClient& client) const {
     if (is_unlocked(entry)) job_ids.insert(entry.path().filename());
   }
   if (job_ids.empty()) return;
-  const Json list = client.fetch_json({.target = {{"v1", "jobs"}}});
+  const Json list = client.fetch_json({.target = {{"v1", "jobs"}}, .is_bulk = true});
   for (const Json& job : list.at("jobs")) {
     const bool has_ended = std::set<std::string>{"complete", "failed", "cancelled"}.contains(job.at("state"));
     if (!has_ended && job_ids.contains(job.at("job_id")))

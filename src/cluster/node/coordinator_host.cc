@@ -201,7 +201,9 @@ void CoordinatorHost::handle_heartbeat(Heartbeat heartbeat, const Responder& res
     try {
       if (heartbeat.highest_term().is_cluster_unknown())
         rollback_guard_.require_listed_node(*store_, heartbeat.info().address());
-      responder.send_reply(encode_message(coordinator.handle_heartbeat(heartbeat)));
+      HeartbeatReply reply = coordinator.handle_heartbeat(heartbeat);
+      reply.set_large_transfer_count(store_->get_large_transfer_count());
+      responder.send_reply(encode_message(reply));
     } catch (const Error& error) {
       responder.send_error(error);
     }

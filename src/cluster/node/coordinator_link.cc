@@ -48,6 +48,7 @@ void CoordinatorLink::record_reply(const HeartbeatReply& reply) {
     }
     if (std::exchange(job_list_version_, reply.job_list_version()) != reply.job_list_version())
       invalidate_job_cache();
+    large_transfer_count_ = reply.large_transfer_count();
   }
   replaced_route.request_stop();
 }

@@ -28,6 +28,8 @@ class CoordinatorLink {
   bool is_node_live(const std::string& address) const;
   // Changes whenever a job name may have come to mean another job.
   uint64_t get_job_cache_version() const { return job_cache_version_; }
+  // Changes while the coordinator stores or reads long metadata values, for which its replies wait.
+  uint64_t get_large_transfer_count() const { return large_transfer_count_; }
   std::stop_token get_shutdown_token() const { return shutdown_.get_token(); }
 
   void record_reply(const HeartbeatReply& reply);
@@ -47,6 +49,7 @@ class CoordinatorLink {
   std::set<std::string> down_nodes_;
   uint64_t job_list_version_ = 0;
   std::atomic<uint64_t> job_cache_version_ = 0;
+  std::atomic<uint64_t> large_transfer_count_ = 0;
   std::stop_source shutdown_;
 };
 

@@ -37,11 +37,13 @@ class ObservedStore : public KeyValueStore {
   }
   RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) override {
     RangePage page = store_.read_range(request, timeout);
+    requested_entry_count_max = std::max(requested_entry_count_max, request.entry_count_max);
     after_request();
     return page;
   }
 
   std::function<void()> after_request = [] {};
+  size_t requested_entry_count_max = 0;
 
  private:
   KeyValueStore& store_;
@@ -156,6 +158,25 @@ TEST_F(FencedStoreTest, ReadsEveryPageAtOneRevision) {
   store.commit_transaction(Transaction().put_value("task0", "outside the prefix"), {});
   observed.after_request = [&] { store.commit_transaction(Transaction().delete_prefix("task/"), {}); };
   EXPECT_EQ(handle.read_prefix("task/").size(), kKeyCount);
+}
+
+TEST_F(FencedStoreTest, RequestsNoPageThatLongValuesWouldOverflow) {
+  constexpr unsigned kKeyCount = 8;
+  const std::string value(kTransactionBytesMax / 2, 'x');
+  for (unsigned index = 0; index < kKeyCount; ++index)
+    handle.commit_transaction(Transaction().put_value(fmt::format("paths/{}", index), value));
+  EXPECT_EQ(handle.read_prefix("paths/").size(), kKeyCount);
+  EXPECT_LE(observed.requested_entry_count_max * value.size(), kPageBytesMax);
+}
+
+TEST_F(FencedStoreTest, CountsOnlyLargeTransfers) {
+  handle.commit_transaction(Transaction().put_value("short", "x"));
+  handle.read_prefix("short");
+  EXPECT_EQ(handle.get_large_transfer_count(), 0U);
+  handle.commit_transaction(Transaction().put_value("long", std::string(kTransactionBytesMax / 2, 'x')));
+  EXPECT_EQ(handle.get_large_transfer_count(), 1U);
+  handle.read_prefix("long");
+  EXPECT_EQ(handle.get_large_transfer_count(), 2U);
 }
 
 TEST(Transaction, RejectsWhatEtcdWouldReject) {
