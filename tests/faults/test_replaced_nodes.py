@@ -12,6 +12,7 @@ from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 TERM_WITHOUT_DISK_ID_BYTES = 32
+TERM_EPOCH_SLICE = slice(16, 24)
 
 
 def get_node_state(cluster, index):
@@ -19,8 +20,14 @@ def get_node_state(cluster, index):
     return next(node["state"] for node in nodes if node["id"] == cluster.get_address(index))
 
 
+def wait_for_saved_term(cluster, index):
+    """The first version of the file has only the disk ID."""
+    path = cluster.get_data_directory(index) / "term"
+    wait_until(lambda: path.exists() and any(path.read_bytes()[TERM_EPOCH_SLICE]), "the term is saved")
+
+
 def restart_node(cluster, index):
-    wait_until((cluster.get_data_directory(index) / "term").exists, "the term is saved")
+    wait_for_saved_term(cluster, index)
     cluster.kill_nodes(index)
     cluster.start_nodes(index)
 
@@ -51,7 +58,7 @@ def test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worke
 def stop_node_and_remove_disk_id(cluster, index):
     """Leave the node's `term` as the releases without disk IDs wrote it."""
     path = cluster.get_data_directory(index) / "term"
-    wait_until(path.exists, "the term is saved")
+    wait_for_saved_term(cluster, index)
     cluster.kill_nodes(index)
     os.truncate(path, TERM_WITHOUT_DISK_ID_BYTES)
 

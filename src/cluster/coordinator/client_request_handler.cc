@@ -297,8 +297,14 @@ void ClientRequestHandler::decommission_node(const std::string& address,
   Membership& membership = context_.membership;
   const NodeIndex node = get_node(address);
   const Member& member = membership[node];
-  if (member.record.is_decommissioned()) return;
-  if (!expected_version.empty() && expected_version != get_node_version(member)) {
+  const bool is_outdated = !expected_version.empty() && expected_version != get_node_version(member);
+  if (member.record.is_decommissioned()) {
+    // A restored record may have the decommissioning of an earlier disk, which the present one would end.
+    if (is_outdated || member.has_reported_disk_id || member.was_decommissioned_in_epoch) return;
+    membership.decommission_node(node);
+    return membership.store_record(node);
+  }
+  if (is_outdated) {
     throw Error(ErrorCode::kConflict,
                 "node {} was restarted or replaced after this request began, so it is unchanged", address);
   }

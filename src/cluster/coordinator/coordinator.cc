@@ -97,7 +97,9 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   member.chunk_waits.assign(heartbeat.chunk_waits().begin(), heartbeat.chunk_waits().end());
   member.jobs_of_dropped_copies.assign(heartbeat.jobs_of_dropped_copies().begin(),
                                        heartbeat.jobs_of_dropped_copies().end());
-  membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault());
+  membership.record_heartbeat(node, heartbeat.info(), heartbeat.disk_fault(), heartbeat.join_history());
+  if (!member.record.is_decommissioned())
+    reply.set_ended_decommissioning_id(member.record.decommissioning_id());
   member.link_load = heartbeat.link_load();
   record_reported_faults(heartbeat, node, membership);
   if (is_new_process) membership.store_record(node);

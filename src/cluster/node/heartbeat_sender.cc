@@ -76,6 +76,9 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   heartbeat.set_disk_fault(services_.get_disk_fault());
   heartbeat.set_metadata_fault(services_.get_metadata_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
+  heartbeat.mutable_join_history()->set_has_joined(has_joined_);
+  heartbeat.mutable_join_history()->set_ended_decommissioning_id(
+      services_.term_guard.get_ended_decommissioning_id());
   *heartbeat.mutable_inventory() = inventory_reporter_.make_update(
       services_.local_store.get_inventory_digests(),
       [this](const std::string& job_id) { return services_.local_store.list_blobs(job_id); },
@@ -107,6 +110,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
 
 std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const CoordinatorTerm& term,
                                                                const std::stop_token& stop_token) {
+  services_.term_guard.save_disk_id();
   const Heartbeat heartbeat = make_heartbeat(term);
   using Answer = std::pair<std::optional<Error>, HeartbeatReply>;
   const auto answers = std::make_shared<EventQueue<Answer>>();
@@ -144,6 +148,9 @@ void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatRep
   needs_full_inventory_ = reply.needs_full_inventory();
   inventory_reporter_.apply_reply(reply);
   if (needs_full_inventory_) return;
+  has_joined_ = true;
+  if (reply.ended_decommissioning_id() != 0)
+    services_.term_guard.set_ended_decommissioning_id(reply.ended_decommissioning_id());
   services_.is_metadata_fault_reported = !heartbeat.metadata_fault().empty();
   services_.link.record_reply(reply);
   // The coordinator now counts this node as down, and expects its calls to end as if the connection had

@@ -29,6 +29,7 @@ class HeartbeatSender {
   LinkMeter link_meter_;
   double interval_seconds_;
   bool needs_full_inventory_ = true;
+  bool has_joined_ = false;  // see JoinHistory
   InventoryReporter inventory_reporter_;
   // Set from a full inventory until the whole DeletionLog is reported.
   std::optional<size_t> reported_deletion_count_;

@@ -51,7 +51,7 @@ NodeInfo describe_node(const NodeOptions& options, const Address& address, const
                        const DirectoryStamp* directory_stamp) {
   NodeInfo info;
   if (directory_stamp != nullptr) info.set_directory_id(directory_stamp->get_directory_id());
-  info.set_has_new_disk(term_guard.get_highest_term().epoch() == 0 && !term_guard.is_cluster_unknown());
+  info.set_has_new_disk(term_guard.has_new_disk());
   info.set_disk_id(term_guard.get_disk_id());
   info.set_address(format_address(address));
   info.set_incarnation(generate_random_id());

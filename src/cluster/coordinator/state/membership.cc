@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/median.h"
+#include "base/random_id.h"
 #include "cluster/coordinator/state/failure_domains.h"
 #include "cluster/coordinator/state/stored_record.h"
 
@@ -45,6 +46,15 @@ void update_failure_domains(Members& members) {
   std::vector<NodeInfo*> nodes;
   for (Member& member : members) nodes.push_back(member.record.mutable_info());
   merge_failure_domains(nodes);
+}
+
+// Whether the disk of `info` is known to have joined after the decommissioning in `record`.
+bool is_replacement(const NodeRecord& record, const NodeInfo& info, const JoinHistory& join_history) {
+  if (info.has_new_disk() && !join_history.has_joined()) return true;
+  if (record.decommissioning_id() != 0)
+    return join_history.ended_decommissioning_id() == record.decommissioning_id();
+  // A record that was made from a manifest has no incarnation, and describes no disk.
+  return record.info().incarnation() != 0 && has_replaced_disk(info, record.info().disk_id());
 }
 
 }  // namespace
@@ -170,17 +180,16 @@ bool Membership::has_recent_heartbeat(NodeIndex node) const {
              members_[node].heartbeat_time + kSilenceSeconds + 2 * get_heartbeat_interval_seconds();
 }
 
-void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault) {
+void Membership::record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault,
+                                  const JoinHistory& join_history) {
   Member& member = members_[node];
+  member.has_reported_disk_id = info.disk_id() != 0;
   member.heartbeat_time = environment_.get_time_seconds();
   if (member.get_info().incarnation() != info.incarnation()) {
     mark_down(node, "it restarted");
-    // A machine that replaces a decommissioned one may reuse its address. A record that was made from a
-    // manifest has no incarnation, and describes no disk.
+    // A machine that replaces a decommissioned one may reuse its address.
+    if (is_replacement(member.record, info, join_history)) member.record.set_is_decommissioned(false);
     const uint64_t earlier_disk_id = member.get_info().disk_id();
-    if (info.has_new_disk() ||
-        (member.get_info().incarnation() != 0 && has_replaced_disk(info, earlier_disk_id)))
-      member.record.set_is_decommissioned(false);
     *member.record.mutable_info() = info;
     // The node may have failed to read its ID.
     if (info.disk_id() == 0) member.record.mutable_info()->set_disk_id(earlier_disk_id);
@@ -250,6 +259,9 @@ void Membership::exclude_slow_node(NodeIndex node, std::string_view cause) {
 
 void Membership::decommission_node(NodeIndex node) {
   members_[node].record.set_is_decommissioned(true);
+  members_[node].was_decommissioned_in_epoch = true;
+  members_[node].record.set_decommissioning_id(members_[node].has_reported_disk_id ? 0
+                                                                                   : generate_random_id());
   ++version_;
   spdlog::info("node_decommissioning node={}", members_[node].get_address());
 }

@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "cluster/control.pb.h"
 #include "cluster/coordinator/environment.h"
 #include "cluster/records.pb.h"
 
@@ -30,6 +31,9 @@ struct Member {
   NodeRecord record;
   // False for a node that is known only as a holder of a blob. The next coordinator may not list it.
   bool is_record_stored = false;
+  // The last heartbeat to this coordinator had a disk ID. The ID in a loaded record may be outdated.
+  bool has_reported_disk_id = false;
+  bool was_decommissioned_in_epoch = false;
   NodeLoad load;
   LinkLoad link_load;
   ServingState serving;
@@ -110,7 +114,8 @@ class Membership {
   // Also true of a node that is down for its disk, or unreachable, as long as its process reports.
   bool has_recent_heartbeat(NodeIndex node) const;
 
-  void record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault = {});
+  void record_heartbeat(NodeIndex node, const NodeInfo& info, const std::string& disk_fault = {},
+                        const JoinHistory& join_history = {});
   // Until its next heartbeat.
   void mark_down(NodeIndex node, std::string_view cause);
   // For at least `seconds_min`, and twice as long as the last time if that ended recently.
