@@ -44,13 +44,17 @@ bool is_seed(const NodeOptions& options, const Address& address) {
 
 std::unique_ptr<DirectoryStamp> open_directory_stamp(const NodeOptions& options, const Address& address) {
   if (!is_seed(options, address) || !options.etcd_endpoints.empty()) return nullptr;
-  return std::make_unique<DirectoryStamp>(options.data_directory / "directory-stamp");
+  return std::make_unique<DirectoryStamp>(options.data_directory / "directory-stamp",
+                                          options.data_directory / "client.json");
 }
 
 NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard,
                        const DirectoryStamp* directory_stamp) {
   NodeInfo info;
-  if (directory_stamp != nullptr) info.set_directory_id(directory_stamp->get_directory_id());
+  if (directory_stamp != nullptr) {
+    info.set_directory_id(directory_stamp->get_directory_id());
+    info.set_is_unstamped_copy(directory_stamp->is_unstamped_copy());
+  }
   info.set_has_new_disk(term_guard.has_new_disk());
   info.set_disk_id(term_guard.get_disk_id());
   info.set_address(format_address(address));

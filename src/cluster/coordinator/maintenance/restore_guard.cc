@@ -71,7 +71,8 @@ void RestoreGuard::check_directory_ids() {
     const NodeRecord& record = membership[node].record;
     if (!membership.is_seed(membership[node])) continue;
     ++seed_count;
-    if (has_new_directory_id(record) && record.known_directory_id() != 0) {
+    if (has_new_directory_id(record) &&
+        (record.known_directory_id() != 0 || record.info().is_unstamped_copy())) {
       ++changed_count;
     } else if (membership[node].session > 0) {
       ++unchanged_count;
