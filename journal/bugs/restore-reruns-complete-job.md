@@ -30,7 +30,7 @@ together, one missing worker stops jobs until it is started or decommissioned. A
    devices are saved at t, the job completes, all nodes stop, the devices are restored, and the workers stay down. The seeds start at the same moment in both. Their disks are equal bit for
    bit, including the file system's own data, as are their clocks, and they receive no message. So they act alike. F2 requires that the job runs in A,
    and therefore it runs in B. A counter outside the disks would tell them apart, but no machine is required to have one. File copies on a file system without
-   creation times are the same to the program. So are backups from before the first stamp, although [a fix for those may exist](restore-of-an-earlier-release-is-undetected.md).
+   creation times are the same to the program. So are backups from before the first stamp, unless [they preserve modification times](restore-of-an-earlier-release-is-undetected.md).
 2. *Nodes that joined after the backup.* The same argument holds with a history A in which the same backup is restored, but no node joined and the job never
    completed. Every listed node reports in both. Only the operator knows the difference.
 

@@ -16,8 +16,9 @@ from tests.faults.test_replaced_nodes import (
     restore_metadata_after_replacement_without_disk_id,
 )
 from tests.faults.test_restored_seed_directories import (
-    back_up_seeds,
     complete_job_after_backup,
+    complete_job_after_backup_without_directory_ids,
+    make_cluster_without_directory_ids,
     restore_seeds,
     start_seeds_in_epoch,
 )
@@ -37,25 +38,15 @@ def test_job_that_was_open_in_a_backup_does_not_run_again_without_its_workers(tm
         assert cluster.get_client(0).wait_for_job("night")["cycle_count"] == expected_count
 
 
-@mark_known_issue("a restored backup without directory IDs counts as the first start after the upgrade")
-def test_name_of_a_job_that_a_file_backup_without_directory_ids_lacks_is_refused(tmp_path):
-    cluster = NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS))
-    # A seed that cannot create this file reports no directory ID, as in the earlier releases.
-    # Their archives in tests/cluster/releases list no worker.
-    blocked_paths = [cluster.get_data_directory(seed) / "directory-stamp.new" for seed in SEEDS]
-    for blocked_path in blocked_paths:
-        blocked_path.mkdir(parents=True)
-    with cluster:
-        client, path = cluster.get_client(0), write_edges(tmp_path / "input.csv", [("a", "a")])
-        client.submit_job("earlier", path, wait=True)
-        for blocked_path in blocked_paths:
-            blocked_path.rmdir()
-        back_up_seeds(cluster)
-        status = client.submit_job("night", path, wait=True)
-        cluster.kill_nodes(*SEEDS, *WORKERS)
+@mark_known_issue("a backup without directory IDs and modification times counts as an upgrade in place")
+def test_name_of_a_job_that_a_backup_without_directory_ids_and_times_lacks_is_refused(tmp_path):
+    with make_cluster_without_directory_ids(tmp_path) as cluster:
+        status = complete_job_after_backup_without_directory_ids(cluster)
         restore_seeds(cluster, replace_directory)
+        for path in cluster.directory.rglob("*"):
+            path.touch()
         start_seeds_in_epoch(cluster, status["epoch"])
-        client.run("submit", "--job", "night", path, expected_exit_code=5)
+        cluster.get_client(0).run("submit", "--job", "night", tmp_path / "input.csv", expected_exit_code=5)
 
 
 @mark_known_issue("a term file without a disk ID does not tell the replacement from the decommissioned node")

@@ -1,6 +1,7 @@
 """Neither a read nor an upgrade restarts the wait for nodes that follows the override."""
 
 import lzma
+import os
 import shutil
 import subprocess
 
@@ -53,8 +54,26 @@ def test_reading_an_archived_job_of_a_removed_worker_stops_no_job(tmp_path):
 
 def test_upgrade_after_an_override_does_not_wait_for_one_worker(tmp_path):
     content = lzma.decompress(ARCHIVE_PATH.read_bytes())
-    subprocess.run(["tar", "--extract", "--no-same-owner"], input=content, cwd=tmp_path, check=True)
+    # As in an upgrade in place, no file is created after its modification time.
+    subprocess.run(
+        ["tar", "--extract", "--no-same-owner", "--touch"], input=content, cwd=tmp_path, check=True
+    )
     with open_stopped_cluster(Program(), tmp_path) as cluster:
         cluster.start_nodes(0, 1)
         path = write_edges(tmp_path / "input.csv", [("a", "a")])
         assert cluster.get_client(0).submit_job("night", path, wait=True)["cycle_count"] == 1
+
+
+def test_restored_backup_of_a_release_waits_for_one_worker(tmp_path):
+    content = lzma.decompress(ARCHIVE_PATH.read_bytes())
+    subprocess.run(["tar", "--extract", "--no-same-owner"], input=content, cwd=tmp_path, check=True)
+    # The backup must be older than this machine's clock.
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (1, 1))
+    with open_stopped_cluster(Program(), tmp_path) as cluster:
+        cluster.start_nodes(0, 1)
+        client, path = cluster.get_client(0), write_edges(tmp_path / "input.csv", [("a", "a")])
+        result = client.run("submit", "--job", "night", path, expected_exit_code=5)
+        assert f"start or decommission {cluster.get_address(2)}" in result.stderr
+        client.run("cluster", "decommission", cluster.get_address(2))
+        assert client.submit_job("night", path, wait=True)["cycle_count"] == 1

@@ -102,6 +102,42 @@ def test_name_of_a_job_that_a_file_backup_lacks_is_refused(cluster, tmp_path):
     assert client.get_status("night")["job_id"] == status["job_id"]
 
 
+def make_cluster_without_directory_ids(directory):
+    """A seed that cannot create its stamp reports no directory ID, as in the earlier releases."""
+    cluster = NodeCluster(Program(), directory / "cluster", len(SEEDS + WORKERS))
+    for seed in SEEDS:
+        (cluster.get_data_directory(seed) / "directory-stamp.new").mkdir(parents=True)
+    return cluster
+
+
+def complete_job_after_backup_without_directory_ids(cluster):
+    """Return the status of the job `night`, which the backup lacks. All nodes are then stopped."""
+    client, path = cluster.get_client(0), write_edges(cluster.directory.parent / "input.csv", [("a", "a")])
+    client.submit_job("earlier", path, wait=True)
+    for seed in SEEDS:
+        (cluster.get_data_directory(seed) / "directory-stamp.new").rmdir()
+    back_up_seeds(cluster)
+    status = client.submit_job("night", path, wait=True)
+    cluster.kill_nodes(*SEEDS, *WORKERS)
+    return status
+
+
+# restore_disk_snapshot keeps the later stamp, as a restore that deletes no files does.
+@pytest.mark.parametrize("restore_directory", [replace_directory, restore_disk_snapshot])
+def test_name_of_a_job_that_a_file_backup_without_directory_ids_lacks_is_refused(tmp_path, restore_directory):
+    with make_cluster_without_directory_ids(tmp_path) as cluster:
+        client, status = cluster.get_client(0), complete_job_after_backup_without_directory_ids(cluster)
+        move_blobs_to_first_worker(cluster)
+        restore_seeds(cluster, restore_directory)
+        start_seeds_in_epoch(cluster, status["epoch"])
+        result = client.run("submit", "--job", "night", tmp_path / "input.csv", expected_exit_code=5)
+        assert cluster.get_address(WORKERS[0]) in result.stderr
+        cluster.start_nodes(*WORKERS)
+        wait_until(lambda: "job_imported" in read_seed_logs(cluster), "the job is imported")
+        assert client.get_status("night")["job_id"] == status["job_id"]
+    shutil.rmtree(tmp_path)
+
+
 @pytest.mark.parametrize("uses_override", [False, True])
 def test_worker_that_missed_the_completion_does_not_end_the_wait(cluster, tmp_path, uses_override):
     client = cluster.get_client(0)

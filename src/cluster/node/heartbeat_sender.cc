@@ -134,6 +134,8 @@ std::optional<CoordinatorTerm> HeartbeatSender::send_heartbeat(const Coordinator
     throw Error(ErrorCode::kUnavailable, "the coordinator at {} has changed", term.node());
   }
   apply_reply(heartbeat, reply);
+  // A new disk saves its first term together with the decommissioning that it has ended.
+  if (services_.info.has_new_disk() && !has_joined_) return std::nullopt;
   if (!is_saving_term_.exchange(true)) {
     disk_pool_.submit_job([this] {
       services_.term_guard.save_term();

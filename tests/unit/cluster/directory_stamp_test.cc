@@ -55,6 +55,18 @@ TEST_F(DirectoryStampTest, RestoreInPlaceChangesTheId) {
   EXPECT_NE(read_directory_id(), original_id);
 }
 
+TEST_F(DirectoryStampTest, UnstampedCopyIsRememberedAfterItsReferenceFileIsReplaced) {
+  const fs::path reference_path = directory.get_path() / "reference";
+  std::ofstream(reference_path) << "x";
+  EXPECT_FALSE(DirectoryStamp(path, reference_path).is_unstamped_copy());
+  fs::remove(path);
+  last_write_time(reference_path, last_write_time(reference_path) - std::chrono::hours(1));
+  const uint64_t copy_id = DirectoryStamp(path, reference_path).get_directory_id();
+  std::ofstream(reference_path) << "x";
+  EXPECT_TRUE(DirectoryStamp(path, reference_path).is_unstamped_copy());
+  EXPECT_EQ(read_directory_id(), copy_id);
+}
+
 TEST_F(DirectoryStampTest, FailedWriteYieldsNoNewId) {
   fs::create_directory(path.string() + ".new");
   EXPECT_EQ(read_directory_id(), original_id);

@@ -94,5 +94,22 @@ TEST_F(OverrideWaitTest, TwoDownNodesStopJobsAfterAnUntrackedOverride) {
   EXPECT_EQ(try_submit_job("after-upgrade"), ErrorCode::kUnavailable);
 }
 
+// The override may directly precede the upgrade, and the worker may then have the only copy of a result.
+TEST_F(OverrideWaitTest, OnlyWorkerIsAwaitedOnceAfterAnUntrackedOverride) {
+  for (auto& [address, node] : cluster.get_nodes()) {
+    node.info.set_is_metadata_member(address != worker);
+    cluster.restart_node(address);
+  }
+  cluster.run_for(5);
+  cluster.get_node(worker).is_dead = true;
+  apply_override(cluster.take_metadata_snapshot(), /*is_untracked=*/true);
+  EXPECT_EQ(try_submit_job("after-upgrade"), ErrorCode::kUnavailable);
+  cluster.restart_node(worker);
+  cluster.run_for(5);
+  cluster.get_node(worker).is_dead = true;
+  replace_coordinator();
+  run_job("after-report");
+}
+
 }  // namespace
 }  // namespace roundtrip

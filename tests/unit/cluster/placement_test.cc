@@ -58,7 +58,21 @@ TEST_F(DiskIdTest, OnlyAnotherDiskEndsADecommissioning) {
   for (const uint64_t disk_id : {7, 0, 7, 8}) {
     info.set_incarnation(info.incarnation() + 1);
     info.set_disk_id(disk_id);
+    info.set_has_new_disk(disk_id == 8);
     membership.record_heartbeat(node, info);
+    EXPECT_EQ(membership[node].record.is_decommissioned(), disk_id != 8) << info.incarnation();
+  }
+}
+
+TEST_F(DiskIdTest, AnotherIdEndsTheDecommissioningOfAReportedDisk) {
+  const NodeIndex node = membership.find_or_add_node("0");
+  NodeInfo info;
+  info.set_address("0");
+  for (const uint64_t disk_id : {7, 0, 7, 8}) {
+    info.set_incarnation(info.incarnation() + 1);
+    info.set_disk_id(disk_id);
+    membership.record_heartbeat(node, info);
+    if (info.incarnation() == 1) membership.decommission_node(node);
     EXPECT_EQ(membership[node].record.is_decommissioned(), disk_id != 8) << info.incarnation();
   }
 }
