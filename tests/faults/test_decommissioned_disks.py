@@ -25,18 +25,24 @@ from tests.harness.waiting import wait_until
 @pytest.fixture
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        # A reply follows the commit of the nodes' records.
+        cluster.get_client(0).run("jobs")
         yield cluster
     shutil.rmtree(tmp_path)
 
 
 def decommission_worker(cluster):
-    wait_until(lambda: get_node_state(cluster, 0) == get_node_state(cluster, 1) == "up", "two nodes remain")
+    def are_other_nodes_up():
+        nodes = cluster.get_client(0).run_json("cluster", "status")["nodes"]
+        return {node["id"] for node in nodes if node["state"] == "up"} >= set(
+            map(cluster.get_address, (0, 1))
+        )
+
+    wait_until(are_other_nodes_up, "two nodes remain")
     cluster.get_client(0).run("cluster", "decommission", cluster.get_address(2), "--wait")
 
 
 def back_up_metadata(cluster):
-    # A reply follows the commit of the nodes' records.
-    cluster.get_client(0).run("jobs")
     cluster.kill_nodes(0, 1)
     replace_directory(cluster.get_data_directory(0) / "metadata", cluster.directory.parent / "backup")
     cluster.start_nodes(0, 1)
@@ -130,7 +136,7 @@ def test_restore_after_a_metadata_loss_does_not_decommission_a_replacement(tmp_p
         wait_until(lambda: "metadata_rolled_back" in log_path.read_text(), "the seed reports the loss")
         apply_override(cluster)
         wait_until(lambda: "job_imported" in log_path.read_text(), "the job is imported")
-        client.run("cluster", "decommission", cluster.get_address(2), "--wait")
+        decommission_worker(cluster)
         cluster.kill_nodes(0, 1)
         replace_directory(metadata_directory, tmp_path / "backup")
         cluster.start_nodes(0, 1)
@@ -144,7 +150,6 @@ def test_restore_after_a_metadata_loss_does_not_decommission_a_replacement(tmp_p
 
 @mark_known_issue("`term` has only the ID of the last decommissioning that the disk has ended")
 def test_restore_does_not_decommission_the_second_replacement_of_an_unreported_worker(cluster):
-    cluster.get_client(0).run("jobs")
     cluster.kill_nodes(2, 0)
     cluster.start_nodes(0)
     decommission_worker(cluster)
