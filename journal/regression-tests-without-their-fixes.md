@@ -63,7 +63,7 @@ Every other listed part has a test that failed for its reason.
 |---|---|
 | `restore-leaves-no-coordinator.md` | Members that skip entries are shown. No test reaches the later stage, in which they apply entries again and disagree |
 | `node-exceeds-its-memory.md` | The peak with cycle streams, a `verify` and an export has a test, but 888d8f9 passes it too. With the results of a larger node, both versions exceed the limit, and no test has that case |
-| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes; its file has a failed try |
+| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes: the three tests pass with it disabled. Its file has a failed try |
 | `stale-record-stores-both-copies-on-one-node.md`, `replaced-seed-still-votes.md` | Only the unit tests show the fault. Those on real nodes fail for lack of a log message |
 | `valid-exports-fail.md` | For two users, only the permissions of a table's directory are shown |
 

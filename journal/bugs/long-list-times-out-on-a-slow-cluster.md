@@ -13,5 +13,13 @@ took 17.6 s. Under more load a page of the list, or a submission, failed too.
 
 **Rejected.** Longer fixed timeouts, which would delay the failover from a paused or cut-off node.
 
-**Cost.** One more field in the heartbeat reply, and up to two more requests per member for a read of many small entries. `jobs` leaves a node that pauses during the request after 21 s instead of 20.
+**Cost**, from the code. One more field in the heartbeat reply, and up to two more requests per member for a read of many small entries. `jobs` leaves a node that pauses during the request after 21 s instead of 20.
 A node that is cut off during a large transfer may fail its pending calls up to 40 s later.
+
+**Measured** with the test and its cluster confined to two cores beside busy loops, on 32 cores at a load average of 90 to 680 from other work.
+
+| Test of `test_long_lists.py` | Busy loops | 92eebc5 | After |
+|---|---|---|---|
+| The list of jobs and the metrics | 3 | 3 of 3 runs failed, at the node's 10 s | 9 of 9 passed |
+| The same | 8 | Not run | 1 of 1 passed |
+| The long file list | 3 | Not run | 2 of 2 passed |
