@@ -12,9 +12,11 @@ The next try required part 0, and no file whose whole name is a number. Another 
 
 **Fix.** Names of up to five digits are complete only if the input has part 0 of that directory, and no other name there starts with a digit.
 
-**Open.** With `--node-local`, a node that lacks part 0 cannot tell its part from a download, so the job stalls. Judging the union of the listings was not tried.
+**With `--node-local`** the job still stalled, because each node looked for part 0 in its own listing. The coordinator now applies the rule to the union of the
+listings (`describe_unfinished_part`), with paths relative to each data directory. That also finds an unfinished `0.part` beside another node's `1`, which was read.
+Parts in directories whose paths differ between the nodes need `--manifest`.
 
 **Cost.** Downloads of files that are numbered from 0 are read while none of them has finished, as in 888d8f9.
 
 **Test.** `DeliveryCheckTest.ReadsPartsThatAreNamedByTheirIndex`.
-`test_node_local_dask_parts_are_read` is expected to fail.
+`test_node_local_dask_parts_are_read` and `test_job_waits_for_a_numbered_download`.

@@ -294,15 +294,58 @@ bool is_dask_name(std::string_view name, std::string_view digits = "0123456789")
   return digit_count > 0 && digit_count <= kDigitCountMax && name.substr(digit_count) == ".part";
 }
 
-// Any other name that starts with a digit may be a finished download of the same series.
+// Any other name that starts with a digit may be a finished download of the same series. With
+// `is_partial_listing`, part 0 may be on another node, which describe_unfinished_part checks.
 bool has_dask_parts(const std::string& directory, const std::map<std::string, PathInfo>& markers,
-                    const std::map<std::string, ListedFile>& files) {
-  return std::ranges::any_of(markers, [](const auto& entry) { return is_dask_name(entry.first, "0"); }) &&
+                    const std::map<std::string, ListedFile>& files, bool is_partial_listing) {
+  return (is_partial_listing ||
+          std::ranges::any_of(markers, [](const auto& entry) { return is_dask_name(entry.first, "0"); })) &&
          std::all_of(files.lower_bound(directory + "/0"), files.lower_bound(directory + "/:"),
                      [](const auto& entry) { return is_dask_name(get_file_name(entry.first)); });
 }
 
+std::string format_file_in_transit(std::string_view path, std::string_view final_name) {
+  return fmt::format(
+      "{}: the name shows that {} is still being written, or that its transfer has failed; let it finish, "
+      "rename the file if it is complete, or remove it if it is a leftover",
+      path, final_name);
+}
+
 }  // namespace
+
+std::string describe_unfinished_part(const std::map<std::string, InputListing>& listings,
+                                     const std::map<std::string, std::string>& data_directories) {
+  struct NumberedFiles {
+    bool has_first_part = false;
+    bool has_other_name = false;
+    std::string_view node;  // with `part_path`, one of the parts
+    std::string_view part_path;
+  };
+  std::map<std::string_view, NumberedFiles> directories;  // by the path relative to the data directory
+  for (const auto& [node, listing] : listings) {
+    const std::string prefix = std::filesystem::path(data_directories.at(node)) / "";
+    for (const ListedFile& file : listing.files()) {
+      std::string_view path = file.path();
+      if (path.starts_with(prefix)) path.remove_prefix(prefix.size());
+      const std::string_view name = path.substr(path.rfind('/') + 1);
+      if (!has_digit(name.substr(0, 1))) continue;
+      NumberedFiles& files = directories[path.substr(0, path.size() - name.size())];
+      if (is_dask_name(name)) {
+        files.has_first_part |= is_dask_name(name, "0");
+        files.node = node;
+        files.part_path = file.path();
+      } else {
+        files.has_other_name = true;
+      }
+    }
+  }
+  for (const NumberedFiles& files : std::views::values(directories)) {
+    if (files.part_path.empty() || (files.has_first_part && !files.has_other_name)) continue;
+    return format_file_in_transit(fmt::format("{} on node {}", files.part_path, files.node),
+                                  std::filesystem::path(files.part_path).stem().native());
+  }
+  return "";
+}
 
 // The selected files to which parts may have been renamed or moved. Each stands for at most one part.
 class DeliveryCheck::RenamedParts {
@@ -722,7 +765,11 @@ bool DeliveryCheck::has_success_marker(const std::string& path) {
 
 void DeliveryCheck::check_files_in_transit(const std::string& directory,
                                            const std::set<std::string>& hashed_extensions, Files& files) {
-  const bool is_dask_output = has_dask_parts(directory, markers_.at(directory), files);
+  const bool is_dask_output =
+      has_dask_parts(directory, markers_.at(directory), files, /*is_partial_listing=*/false);
+  const bool may_be_dask_output =
+      spec_.node_local() && spec_.manifest().empty() &&
+      has_dask_parts(directory, markers_.at(directory), files, /*is_partial_listing=*/true);
   for (const auto& [name, entry] : markers_.at(directory)) {
     if (is_dask_output && is_dask_name(name)) continue;
     const std::optional<std::string> final_name = find_final_name(name);
@@ -730,6 +777,8 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
         std::ranges::count(spec_.manifest(), name, &ManifestEntry::name) > 0)
       continue;
     const std::string path = directory + '/' + name;
+    // The coordinator sees only the selected files.
+    if (may_be_dask_output && is_dask_name(name) && files.contains(path)) continue;
     // A script may pass a temporary file of its own.
     if (literal_paths_.contains(path) && (name.ends_with(".tmp") || name.ends_with(".temp"))) continue;
     const bool may_be_hash = has_hash_suffix(name);
@@ -770,10 +819,8 @@ void DeliveryCheck::throw_file_in_transit(const std::string& path, const std::st
   // A job that states its files waits. Neither a count nor a size tells an outdated file from its
   // replacement.
   throw Error(
-      has_stated_files() ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput,
-      "{}: the name shows that {} is still being written, or that its transfer has failed; let it finish, "
-      "rename the file if it is complete, or remove it if it is a leftover{}",
-      path, final_name,
+      has_stated_files() ? ErrorCode::kUnavailable : ErrorCode::kInvalidInput, "{}{}",
+      format_file_in_transit(path, final_name),
       suffix_kind.empty()
           ? ""
           : fmt::format("; if the suffix is a {}, pass the file's own path, or state it with --manifest",

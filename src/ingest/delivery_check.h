@@ -18,6 +18,11 @@ namespace roundtrip {
 // If `name` is that of a file in transit, the name that the file gets once it is complete.
 std::optional<std::string> find_final_name(const std::string& name);
 
+// Dask's parts of one directory may be on several nodes. Describes a file such as "1.part" that is in transit
+// by the union of the node-local `listings`; empty if there is none. Both maps are by node.
+std::string describe_unfinished_part(const std::map<std::string, InputListing>& listings,
+                                     const std::map<std::string, std::string>& data_directories);
+
 class DeliveryCheck {
  public:
   // The arguments outlive the check.

@@ -140,7 +140,15 @@ void add_requested_hashes(InputFileSystem& file_system, const ListInputRequest& 
   for (ListedFile& file : *listing.mutable_files()) {
     const bool is_within_budget = file.size() <= remaining_hash_bytes;
     if (is_within_budget) remaining_hash_bytes -= file.size();
-    add_hashes(file_system, file, is_within_budget || hash_paths.contains(file.path()));
+    try {
+      add_hashes(file_system, file, is_within_budget || hash_paths.contains(file.path()));
+    } catch (const Error& error) {
+      // A file with the name of a Dask part may be a download, which grows and is renamed.
+      if (error.get_code() != ErrorCode::kInvalidInput || !file.path().ends_with(".part")) throw;
+      const std::optional<ListedFile> version = file_system.find_version(file.path());
+      if (version && version->size() == file.size() && version->change_token() == file.change_token()) throw;
+      throw Error(ErrorCode::kUnavailable, "{}: the file changed while the input was listed", file.path());
+    }
   }
 }
 

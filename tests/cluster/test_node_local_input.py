@@ -68,3 +68,26 @@ def test_readers_wait_while_a_restarted_node_reads_its_files_again(program, tmp_
         check_fields(client.wait_for_job("night"), find_recorded_answer(name, 4))
         logs = "".join(path.read_text() for path in cluster.directory.glob("*/node.log"))
     assert logs.count("chunks_discarded") == 1
+
+
+def test_node_local_dask_parts_are_read(jobs, cluster):
+    directory = create_job_name()
+    for index, node in enumerate(cluster.list_nodes()[:2]):
+        write_edges(node.data_directory / directory / f"{index}.part", [(f"100{index}", f"100{1 - index}")])
+    assert jobs.run_job(directory, node_local=True, expect_files=2)["cycle_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("complete_name", "unfinished_name"),
+    [("a.csv", "1.part"), ("1", "0.part"), ("a/out/0.part", "b/out/1.part")],
+)
+def test_job_waits_for_a_numbered_download(jobs, cluster, complete_name, unfinished_name):
+    job = create_job_name()
+    first, second = cluster.list_nodes()[:2]
+    write_edges(first.data_directory / job / complete_name, [("1000", "1001")])
+    write_edges(second.data_directory / job / unfinished_name, [("1001", "1000")])
+    jobs.client.submit_job(job, job, node_local=True, expect_files=2)
+    try:
+        wait_until(lambda: "still being written" in jobs.client.get_status(job)["reason"], "the job stalls")
+    finally:
+        jobs.client.run("cancel", job)

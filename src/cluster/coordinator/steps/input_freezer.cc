@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "ingest/delivery_check.h"
 #include "ingest/freeze.h"
 
 namespace roundtrip {
@@ -44,6 +45,21 @@ bool InputFreezer::finish_round(ListingRound& round) {
       throw Error(ErrorCode::kInvalidInput, "{}", error->what());
     schedule_retry(error->what());
     return false;
+  }
+  if (const InputSpec& spec = job_.get_spec().input(); spec.node_local() && spec.manifest().empty()) {
+    std::map<std::string, std::string> data_directories;
+    for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+      const Member& member = context_.membership[node];
+      data_directories[member.get_address()] = member.get_info().data_directory();
+    }
+    if (std::string reason = describe_unfinished_part(round.get_listings(), data_directories);
+        !reason.empty()) {
+      // Part 0 may be on the node whose listing is missing.
+      if (const std::string gap = describe_missing_listing(round); !gap.empty())
+        reason = "waiting for input: " + gap;
+      schedule_retry(std::move(reason));
+      return false;
+    }
   }
   FreezeOutcome outcome = freeze_input(job_.get_spec().input(), round.get_listings());
   if (const std::string gap = describe_missing_listing(round); !gap.empty() && outcome.hash_paths.empty()) {
