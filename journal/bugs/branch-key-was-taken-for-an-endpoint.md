@@ -12,5 +12,4 @@
 
 **Test.** `test_attribute_key_that_resembles_an_account_is_no_endpoint` in `test_table_directories.py`.
 
-**Open.** A model that tested this fix had `entity=B0/(counterparty, label)` read with the label as the target, as in 888d8f9. Refusing an attribute key whose values have exactly
-the form of one column, if the other resembles no account, was not tried. `test_label_below_an_endpoint_key_with_an_attribute_name_is_no_account` is expected to fail.
+[Some of these tables](label-below-an-entity-was-an-account.md) are refused by the names of their columns.

@@ -8,6 +8,6 @@
 
 **Fix.** Unless the extension of a format precedes it, a label must have at most two characters, have a digit, or be a major currency.
 
-**Cost.** An empty `tx.apac` beside `tx.emea` passes for a marker, with a warning.
+**Cost.** An empty file with another word as its label passes for a marker, with a warning, [unless it is a region](empty-file-of-a-region-was-a-marker.md).
 
 **Test.** `test_marker_may_have_an_extension_as_long_as_that_of_the_data` in `test_table_directories.py`.

@@ -19,8 +19,7 @@ The test is `AccountIdentityTest.RefusesAnEscapeSuffixBesideAFileOfTwoRows`.
 
 **No fix is possible** for a suffix of letters and digits, or a qualifier. The rows `AC1000,AC1000-01` are also those of accounts that pay into their subaccounts.
 
-**Open**, with an expected failure. Whether a column mixes an ending is recorded in 64 classes, so the source `corp\u10` hides `\x0d`, and other punctuation may by chance.
-Untried: recording the endings themselves, which needs a bound on the coordinator's memory per split.
+[Punctuation in the IDs](punctuated-ids-hid-an-escape.md) could hide the suffix.
 
 **Cost.** A look at the last ten bytes of each text ID, and two more stages if an ending conflicts. The tasks' messages have new fields, so the peer protocol has a new version.
 A valid input in which all targets and no source end like `AC1000#2` needs `--ids distinct`.

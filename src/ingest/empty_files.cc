@@ -109,6 +109,13 @@ bool is_series_label(std::string_view extension) {
   return extension.size() <= 3 || has_digit(extension) || contains_text(kCurrencies, extension);
 }
 
+bool is_region_label(std::string_view extension) {
+  constexpr std::string_view kRegions[] = {
+      ".emea",    ".apac",   ".apj",  ".amer",   ".americas", ".latam", ".noram", ".mena", ".anz",    ".dach",
+      ".nordics", ".europe", ".asia", ".africa", ".north",    ".south", ".east",  ".west", ".central"};
+  return contains_text(kRegions, extension);
+}
+
 // Equal for the files of a series whose extensions are labels, as in "tx.csv.aa" and "tx.csv.ab". That is the
 // extension before the label, or else the stem with the label's form. Absent if the extension is a number, or
 // that of a format, a marker, a log or a file of rejected rows.
@@ -123,9 +130,10 @@ std::optional<std::string> find_series_key(const std::string& path) {
   if (word.empty() || has_format_extension(name) || is_signal(word) || contains_text(kWords, word.substr(1)))
     return std::nullopt;
   if (has_format_extension(name.stem())) return name.stem().extension();
-  if (!is_series_label(label)) return std::nullopt;
   std::string stem = name.stem();
   std::erase_if(stem, is_digit);
+  if (is_region_label(label)) return stem + "/region";
+  if (!is_series_label(label)) return std::nullopt;
   for (char& character : label) character = is_digit(character) ? '0' : 'a';
   return stem + '/' + label;
 }

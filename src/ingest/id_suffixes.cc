@@ -14,6 +14,16 @@ constexpr size_t kSuffixBytesMax = 2 * kEndingBytesMax;
 // A column with more distinct endings has no suffix.
 constexpr size_t kEndingCountMax = 4;
 constexpr uint64_t kIdsPerException = 10;
+// Escapes of line ends, spaces and NUL, in any letter case, and the end of "&#13;". They mark no kind of
+// account, so other endings of their class are no evidence against them.
+constexpr std::string_view kControlEndings[] = {
+    "\\x00",   "\\x09",   "\\x0a",   "\\x0b",   "\\x0c",   "\\x0d",       "\\x1a",       "\\x1e",
+    "\\x20",   "\\x85",   "\\xa0",   "\\xa",    "\\xd",    "\\u0000",     "\\u0009",     "\\u0020",
+    "\\u0085", "\\u00a0", "\\u200b", "\\u2028", "\\ufeff", "\\U0000000a", "\\U0000000d", "\\000",
+    "\\011",   "\\012",   "\\015",   "\\t",     "%00",     "%09",         "%20",         "=09",
+    "=0a",     "=0d",     "^i",      "^j",      ";"};
+// EndingSummary::common_endings has kControlEndings[N] under the key kClassCount + N.
+constexpr uint32_t kClassCount = 64;
 
 bool can_start_suffix(char character) {
   return character > ' ' && character <= '~' && !is_ascii_alphanumeric(character) &&
@@ -34,7 +44,7 @@ std::string_view find_ending(std::string_view id) {
 
 // A bit index that depends only on the punctuation character and its distance from the end.
 uint32_t compute_ending_class(std::string_view ending) {
-  return (ending.front() * kEndingBytesMax + ending.size()) % 64;
+  return (ending.front() * kEndingBytesMax + ending.size()) % kClassCount;
 }
 
 void add_common_ending(const std::string& ending, EndingSummary& summary) {
@@ -97,6 +107,10 @@ void summarize_endings(const EndingCounts& counts, bool is_target, EndingSummary
     is_target ? summary.set_target_classes(summary.target_classes() | class_bit)
               : summary.set_source_classes(summary.source_classes() | class_bit);
     if (count > 1) summary.set_repeated_classes(summary.repeated_classes() | class_bit);
+    for (uint32_t index = 0; count > 1 && index < std::size(kControlEndings); ++index) {
+      if (is_equal_ignoring_case(ending, kControlEndings[index]))
+        (*summary.mutable_common_endings())[kClassCount + index] = kControlEndings[index];
+    }
     if (count >= kIdsPerException)
       summary.set_large_column_classes(summary.large_column_classes() | class_bit);
   }
@@ -107,7 +121,13 @@ void summarize_endings(const EndingCounts& counts, bool is_target, EndingSummary
 }
 
 void add_ending_summary(EndingSummary& sum, const EndingSummary& part) {
-  for (const auto& [ending_class, ending] : part.common_endings()) add_common_ending(ending, sum);
+  for (const auto& [ending_class, ending] : part.common_endings()) {
+    if (ending_class < kClassCount) {
+      add_common_ending(ending, sum);
+    } else {
+      (*sum.mutable_common_endings())[ending_class] = ending;
+    }
+  }
   sum.set_mixed_classes(sum.mixed_classes() | part.mixed_classes());
   sum.set_absent_classes(sum.absent_classes() | part.absent_classes());
   sum.set_source_classes(sum.source_classes() | part.source_classes());
@@ -126,9 +146,10 @@ std::vector<std::string> list_conflicting_endings(const EndingSummary& summary) 
   const uint64_t classes = whole_classes & summary.absent_classes() & ~summary.mixed_classes();
   std::vector<std::string> endings;
   for (const auto& [ending_class, ending] : summary.common_endings()) {
-    if ((classes >> ending_class & 1) != 0) endings.push_back(ending);
+    if (ending_class >= kClassCount || (classes >> ending_class & 1) != 0) endings.push_back(ending);
   }
   std::ranges::sort(endings);
+  endings.erase(std::ranges::unique(endings).begin(), endings.end());
   return endings;
 }
 

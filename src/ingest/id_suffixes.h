@@ -21,7 +21,8 @@ void add_ending_counts(EndingCounts& sum, const EndingCounts& part);
 void summarize_endings(const EndingCounts& counts, bool is_target, EndingSummary& summary);
 void add_ending_summary(EndingSummary& sum, const EndingSummary& part);
 
-// The endings that one column has in nearly all IDs and another in none, and that no column mixes. Sorted.
+// The endings that one column has in nearly all IDs and another in none, and that no column mixes. For the
+// escape of a control character, the first condition suffices. Sorted.
 std::vector<std::string> list_conflicting_endings(const EndingSummary& summary);
 
 // The normalized form of `id`, with IdLabelKind::kNone. If its `parameters.labelled_part` has one of

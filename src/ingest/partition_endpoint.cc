@@ -125,13 +125,31 @@ bool is_counterpart_name(std::string_view name, std::string_view other_name) {
   return word.substr(0, word.size() - 1) == other_word.substr(0, other_word.size() - 1);
 }
 
-// Whether `key` is an attribute whatever its values are. A bank or an entity may be the endpoint that a file
-// with one usual endpoint name lacks.
+bool is_organization_key(std::string_view key) {
+  const std::string word = normalize_column_name(key);
+  return word.starts_with("bank") || word.starts_with("entity");
+}
+
+// Whether the column `name` describes a transfer, as "label" and "payment_purpose" do.
+bool is_description_name(std::string_view name) {
+  constexpr std::string_view kWords[] = {"label",     "memo",     "purpose", "description",
+                                         "narrative", "note",     "type",    "comment",
+                                         "category",  "relation", "status",  "currency"};
+  return std::ranges::count(kWords, normalize_column_name(name.substr(name.find_last_of("_- ") + 1))) > 0;
+}
+
+// Whether the names suggest that `key` is an attribute. A bank or an entity may be the endpoint that a file
+// with one usual endpoint name lacks, and so may any key if only `column_name` is that of a description.
 bool is_certain_attribute_key(std::string_view key, std::string_view column_name,
                               std::string_view other_name) {
-  const std::string word = normalize_column_name(key);
-  return is_attribute_key(key, column_name) &&
-         (!find_usual_role(other_name) || (!word.starts_with("bank") && !word.starts_with("entity")));
+  if (is_description_name(column_name) && !is_description_name(other_name)) return false;
+  return is_attribute_key(key, column_name) && (!find_usual_role(other_name) || !is_organization_key(key));
+}
+
+// Whether the attribute `directory` could be the other party to the accounts of the column `other_name`.
+bool could_be_other_party(const PartitionValue& directory, std::string_view other_name) {
+  if (is_organization_key(directory.key)) return is_account_or_holder_name(other_name);
+  return has_digit(directory.value) && normalize_column_name(other_name).starts_with("counterparty");
 }
 
 // A bit for each of digits, letters and punctuation that `value` has.
@@ -171,9 +189,10 @@ bool is_range_key(std::span<const PartitionValue> directories, std::string_view 
          std::ranges::count(directories, key == "to" ? "from" : "to", &PartitionValue::key) > 0;
 }
 
-// Whether `key_value` resembles the `accounts` of one endpoint at least as much as `column_values` do.
-bool is_competing_value(const std::string& key_value, const ValueSet& column_values,
-                        const ValueSet& accounts) {
+// Whether `key_value` resembles the `accounts` of one endpoint at least as much as `column_values` do. With
+// `is_attribute`, it must have the exact form of an account, and no column value may resemble one.
+bool is_competing_value(const std::string& key_value, const ValueSet& column_values, const ValueSet& accounts,
+                        bool is_attribute) {
   // Most accounts have fewer counterparties, and one file of the table suffices for a refusal.
   constexpr size_t kDistinctCountMin = 16;
   std::set<std::pair<unsigned, size_t>> account_forms;
@@ -193,6 +212,7 @@ bool is_competing_value(const std::string& key_value, const ValueSet& column_val
   const int key_similarity = compute_similarity(key_value);
   if (key_similarity == 0) return false;
   const int column_similarity = std::ranges::max(column_values | std::views::transform(compute_similarity));
+  if (is_attribute) return key_similarity == 3 && column_similarity == 0;
   // The first rows of a sorted column have only its shortest IDs, so equal sizes are not required here.
   if ((key_similarity < 2 || column_similarity >= 2) &&
       std::min(accounts.size(), column_values.size()) >= kDistinctCountMin)
@@ -240,15 +260,22 @@ void check_endpoint_values(const InputSpec& spec, const ColumnChoice& choice, co
       continue;
     const std::vector<PartitionValue> directories = list_table_directories(choice.path());
     for (const PartitionValue& directory : directories) {
-      const bool is_candidate = could_hold_endpoint(directory, role, names[role], names[1 - role]) ||
-                                (choice.has_names() && !is_counterpart_name(names[role], names[1 - role]) &&
-                                 !is_certain_attribute_key(directory.key, names[role], names[1 - role]));
-      if (!is_candidate || is_grouping_directory(directory) || is_range_key(directories, directory.key))
+      const bool has_unpaired_names =
+          choice.has_names() && !is_counterpart_name(names[role], names[1 - role]);
+      const bool is_candidate =
+          could_hold_endpoint(directory, role, names[role], names[1 - role]) ||
+          (has_unpaired_names && !is_certain_attribute_key(directory.key, names[role], names[1 - role]));
+      const bool is_attribute_candidate =
+          !is_candidate && has_unpaired_names && could_be_other_party(directory, names[1 - role]);
+      if ((!is_candidate && !is_attribute_candidate) || is_grouping_directory(directory) ||
+          is_range_key(directories, directory.key))
         continue;
       const std::array<ValueSet, 2> samples = sample_endpoints(batch, directory.value);
-      const bool is_named_endpoint = are_opposite_endpoint_names(directory.key, names[1 - role]) &&
+      const bool is_named_endpoint = is_candidate &&
+                                     are_opposite_endpoint_names(directory.key, names[1 - role]) &&
                                      !is_counterpart_name(names[role], names[1 - role]);
-      if (!is_named_endpoint && !is_competing_value(directory.value, samples[role], samples[1 - role]))
+      if (!is_named_endpoint &&
+          !is_competing_value(directory.value, samples[role], samples[1 - role], is_attribute_candidate))
         continue;
       const std::string column = choice.has_names() ? quote_excerpt(names[role]) : std::to_string(role + 1);
       throw Error(ErrorCode::kInvalidInput, "{}: {}", choice.path(),

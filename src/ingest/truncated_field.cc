@@ -1,7 +1,9 @@
 #include "ingest/truncated_field.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 #include <bit>
+#include <boost/algorithm/string/predicate.hpp>
 #include <string>
 
 #include "ingest/field_text.h"
@@ -75,6 +77,20 @@ bool has_valid_check_digits(std::string_view iban) {
 bool has_only_iban_characters(std::string_view id) {
   return std::ranges::all_of(
       id, [](char character) { return is_ascii_alphanumeric(character) || character == ' '; });
+}
+
+// ISO 9362, as in "DEUTDEFF500".
+bool has_bic_form(std::string_view id) {
+  return (id.size() == 8 || id.size() == 11) && std::ranges::all_of(id.substr(0, 6), is_ascii_letter);
+}
+
+bool has_vat_number_size(std::string_view id) {
+  // Each country code, followed by a size of its VAT numbers.
+  constexpr std::string_view kSizesByCountry =
+      "BE12BG11BG12CY11CZ10CZ11CZ12DE11DK10EE11ES11FI10FR13GB11GB14GR11HR13HU10IE10IE11IT13LT11LT14LU10LV13"
+      "MT10NL14NO11NO14PL12PT11RO08RO09RO10RO11RO12SE14SI10SK12";
+  return boost::icontains(kSizesByCountry,
+                          fmt::format("{}{:02}", id.substr(0, kCountryCodeBytes), id.size()));
 }
 
 // Whether one of the `sizes` of the codes with `prefix` fits `id`. Bit N of `sizes` stands for N bytes.
@@ -153,20 +169,31 @@ void IbanEvidence::add_id(std::string_view id) {
     ++usage.iban_count;
     usage.has_valid_iban = usage.has_valid_iban || (is_digit(id[3]) && has_valid_check_digits(id));
   } else {
-    ++usage.code_count;
-    usage.repeated_code_sizes |= usage.code_sizes & uint64_t{1} << id.size();
-    usage.code_sizes |= uint64_t{1} << id.size();
+    const auto add_code = [&](CodeUsage& codes) {
+      ++codes.code_count;
+      codes.repeated_code_sizes |= codes.code_sizes & uint64_t{1} << id.size();
+      codes.code_sizes |= uint64_t{1} << id.size();
+    };
+    add_code(usage.all_codes);
+    if (!has_bic_form(id)) add_code(usage.codes_without_bics);
   }
+}
+
+// `id` is no BIC, but a file that identifies some parties by BIC may identify another by VAT number.
+const IbanEvidence::CodeUsage& IbanEvidence::PrefixUsage::select_codes(std::string_view id) const {
+  const bool has_bics = all_codes.code_count > codes_without_bics.code_count;
+  return has_bics && has_vat_number_size(id) ? all_codes : codes_without_bics;
 }
 
 bool IbanEvidence::has_similar_codes(std::string_view id) const {
   size_t prefix_count = 0;
   for (const auto& [prefix, usage] : usage_by_prefix_) {
+    const CodeUsage& codes = usage.select_codes(id);
     if (prefix != id.substr(0, kCountryCodeBytes)) {
-      prefix_count += has_similar_size(id, prefix, usage.code_sizes);
-    } else if (usage.code_count > 1) {  // `id` itself is one
+      prefix_count += has_similar_size(id, prefix, codes.code_sizes);
+    } else if (codes.code_count > 1) {  // `id` itself is one
       const uint64_t other_sizes =
-          (usage.code_sizes & ~(uint64_t{1} << id.size())) | usage.repeated_code_sizes;
+          (codes.code_sizes & ~(uint64_t{1} << id.size())) | codes.repeated_code_sizes;
       // A much shorter code, such as a BIC or a VAT number, is of another kind than an ID as long as an IBAN.
       if (id.size() < kIbanBytesMin || other_sizes >> (id.size() - kCodeSizeDifferenceMax) != 0) return true;
     }
@@ -177,8 +204,9 @@ bool IbanEvidence::has_similar_codes(std::string_view id) const {
 bool IbanEvidence::is_truncated_iban(std::string_view id) const {
   bool has_iban = false;
   for (const auto& [prefix, usage] : usage_by_prefix_) {
-    if (prefix != id.substr(0, kCountryCodeBytes) && usage.code_count < kFixedPrefixCountMin &&
-        has_similar_size(id, prefix, usage.code_sizes))
+    const CodeUsage& codes = usage.select_codes(id);
+    if (prefix != id.substr(0, kCountryCodeBytes) && codes.code_count < kFixedPrefixCountMin &&
+        has_similar_size(id, prefix, codes.code_sizes))
       return false;
     // Masked IBANs have wrong check digits.
     has_iban |= prefix.starts_with(id.substr(0, kCountryCodeBytes))

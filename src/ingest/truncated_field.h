@@ -37,12 +37,19 @@ class IbanEvidence {
   bool is_truncated_iban(std::string_view id) const;
 
  private:
-  struct PrefixUsage {
-    uint64_t iban_count = 0;  // of the IDs with the size of that country
-    bool has_valid_iban = false;
+  struct CodeUsage {
     uint64_t code_count = 0;
     uint64_t code_sizes = 0;           // bit N is set if a code has N bytes
     uint64_t repeated_code_sizes = 0;  // likewise, if several have
+  };
+  struct PrefixUsage {
+    uint64_t iban_count = 0;  // of the IDs with the size of that country
+    bool has_valid_iban = false;
+    CodeUsage all_codes;
+    CodeUsage codes_without_bics;
+
+    // The codes that are compared with the last ID `id`.
+    const CodeUsage& select_codes(std::string_view id) const;
   };
 
   boost::unordered_flat_map<std::string, PrefixUsage> usage_by_prefix_;  // the first two bytes

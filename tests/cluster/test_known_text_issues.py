@@ -38,8 +38,19 @@ def test_late_subtotals_among_integers_of_varying_size_are_refused(jobs, tmp_pat
     assert result.exit_code == 2, result
 
 
-@mark_known_issue("the sources have the punctuation of the suffix at the same distance from their end")
-def test_unknown_escape_after_punctuated_ids_is_refused(jobs, tmp_path):
-    rows = "".join(f"corp\\u{10 + index},corp\\u{10 + (index ^ 1)}\\x0d\n" for index in range(80))
+@mark_known_issue("a complete VAT number has the same form")
+def test_iban_cut_to_the_size_of_a_vat_number_beside_a_bic_is_refused(jobs, tmp_path):
+    iban = "DE89370400440532013000"
+    rows = "".join(f"{44100000 + index},{44100001 + index}\n" for index in range(300))
+    content = f"src,dst\n{rows}{iban},44100000\n44100000,DEUTDEFF500\n44100001,{iban[:11]}"
+    result = submit_file(jobs, tmp_path, content, (), expected_exit_code=None)
+    assert result.exit_code == 2, result
+
+
+@mark_known_issue(
+    "the suffix is no usual escape, and the sources have its punctuation at the same index from the end"
+)
+def test_arbitrary_suffix_after_punctuated_ids_is_refused(jobs, tmp_path):
+    rows = "".join(f"corp\\u{10 + index},corp\\u{10 + (index ^ 1)}\\eol\n" for index in range(80))
     result = submit_file(jobs, tmp_path, "src,dst\n" + rows, (), expected_exit_code=None)
     assert result.exit_code == 2, result

@@ -300,3 +300,47 @@ def test_marker_may_have_an_extension_as_long_as_that_of_the_data(jobs, tmp_path
 def test_attribute_key_that_resembles_an_account_is_no_endpoint(jobs, tmp_path, names, rows):
     write_partitioned_table(tmp_path, names, rows, "format parquet")
     assert jobs.run_job(tmp_path)["edge_count"] == len(rows)
+
+
+@pytest.mark.parametrize(
+    ("names", "accounts"),
+    [
+        (("counterparty", "label", "entity"), ("B0", "B1")),
+        (("counterparty", "label", "entity"), ("ann", "bob")),
+        (("an", "payment_purpose", "branch"), (4101, 4102)),
+        (("zweck", "account", "bank"), ("B0", "B1")),
+        (("counterparty", "zweck", "branch"), ("B0", "B1")),
+    ],
+)
+def test_label_below_an_endpoint_key_with_an_attribute_name_is_no_account(jobs, tmp_path, names, accounts):
+    rows = [(source, "rent", target) for source, target in (accounts, accounts[::-1])]
+    if names[0] == "zweck":
+        rows = [(label, source, target) for source, label, target in rows]
+    write_partitioned_table(tmp_path, names, rows, "format parquet")
+    assert f'the directory key "{names[2]}"' in jobs.expect_rejection(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("names", "row"),
+    [
+        (("customer", "shop", "branch"), (4101, "acme", 1001)),
+        (("customer", "shop", "entity"), (4101, 5202, 1001)),
+        (("buyer", "seller", "entity"), (4101, "V200", 1001)),
+        (("account", "counterparty", "entity"), (4101, "acme", 1001)),
+        (("counterparty", "kunde", "currency"), ("ATM", "K100", "CHF")),
+        (("head_label", "tail_label", "site"), ("ann", "bob", "ber")),
+    ],
+)
+def test_edge_list_below_an_attribute_with_the_form_of_an_account_is_read(jobs, tmp_path, names, row):
+    write_partitioned_table(tmp_path, names, [row], "format parquet")
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+
+
+@pytest.mark.parametrize("empty_name", ["tx.apac", "tx.LATAM"])
+def test_empty_file_of_a_region_is_no_marker(jobs, tmp_path, empty_name):
+    (tmp_path / "tx.emea").write_text("src,dst\n1,2\n")
+    for marker in ("tx.stat", "ready.apac"):
+        (tmp_path / marker).touch()
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+    (tmp_path / empty_name).touch()
+    assert f"{empty_name}: the file is empty" in jobs.expect_rejection(tmp_path)

@@ -219,3 +219,29 @@ def test_truncated_iban_among_other_ids_is_refused(submit_content):
 def test_ids_that_differ_in_the_case_of_a_final_backslash_n_are_refused(submit_content, options):
     result = submit_content("src,dst\nCORP\\N,ann\nann,corp\\n\n", options, expected_exit_code=2)
     assert "letter case" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("id_format", "suffix"),
+    [
+        ("corp\\u{}", "\\x0d"),
+        ("corp\\x{}", "\\x0D"),
+        ("corp\\u{}", "\\015"),
+        ("AC{}|EUR", "\\x0d"),
+        ("uid={}", "=0D"),
+    ],
+)
+def test_control_escape_after_punctuated_ids_is_refused(jobs, tmp_path, id_format, suffix):
+    edges = [(id_format.format(10 + index), id_format.format(10 + (index ^ 1))) for index in range(80)]
+    content = "src,dst\n" + "".join(f"{source},{target}{suffix}\n" for source, target in edges)
+    assert "in different forms" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr
+    check_graph(submit_file(jobs, tmp_path, content.replace(suffix, ""), (), expected_exit_code=0), edges)
+
+
+@pytest.mark.parametrize("bic", ["DEUTDEFF500", "COBADEFF370", "GENODEF1"])
+def test_bic_does_not_hide_a_short_truncated_iban(jobs, tmp_path, bic):
+    iban = "DE89370400440532013000"
+    rows = "".join(f"{44100000 + index},{44100001 + index}\n" for index in range(300))
+    for size in (8, 10, 12):
+        content = f"src,dst\n{rows}{iban},44100000\n44100000,{bic}\n44100001,{iban[:size]}"
+        assert "cut off" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr
