@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 from tests.faults.metadata_faults import replace_directory
 from tests.faults.test_restored_seed_directories import start_seeds_in_epoch
@@ -139,3 +140,25 @@ def test_destroyed_former_seed_can_be_decommissioned(tmp_path):
         write_edges(cluster.get_data_directory(2) / "input.csv", [("a", "b"), ("b", "a")])
         status = client.submit_job("night", "input.csv", node_local=True, expect_files=1, wait=True)
         assert status["cycle_count"] == 1
+
+
+def test_new_seed_does_not_end_the_restart_wait_at_a_failover(tmp_path):
+    with EtcdServer(tmp_path / "etcd") as etcd:
+        cluster = NodeCluster(Program(), tmp_path / "cluster", 4, etcd_endpoints=etcd.url)
+        cluster.seed_indices = [0, 1, 2]
+        with cluster:
+            client = cluster.get_client(3)
+            write_edges(tmp_path / "input/first.csv", [("a", "b")])
+            client.submit_job("night", tmp_path / "input", expect_files=2)
+            cluster.kill_nodes(0, 1, 2, 3)
+            write_edges(tmp_path / "input/second.csv", [("b", "a")])
+            cluster.seed_indices = [1, 2, 3]
+            start_time = time.monotonic()
+            cluster.start_nodes(1)
+            cluster.start_nodes(2, 3)
+            # Its commit follows those of the node records.
+            client.submit_job("later", tmp_path / "input")
+            cluster.kill_nodes(1)
+            cluster.start_nodes(1)
+            assert client.wait_for_job("night")["cycle_count"] == 1
+            assert time.monotonic() - start_time >= 30, "the job did not wait for node 0"

@@ -16,9 +16,7 @@
  *   BUG_COUNTS_FORMER_SEED       so does the majority of new directory IDs
  *   BUG_ENDS_DECOMMISSIONING     so does the heartbeat that ends a seed's decommissioning
  *   BUG_NO_SEED_DIGEST           the handshake accepts a node with the old --seeds
- *
- * Excluded unless defined:
- *   KNOWN_VIOLATION_NEW_SEED     a failover in the wait after a restart, once a node has first reported as a seed
+ *   BUG_NEW_SEED_ENDS_WAIT       after a failover, a seed without a stored end of the wait counts as not restarted
  */
 #define HAS_FEW_STATES /* for check.sh */
 #define BIT(node) (1 << (node))
@@ -77,16 +75,16 @@ bool is_second_start, has_override, has_file_restore, has_timed_out;
   (HAS_RESTART_STALL || HAS_HOLDER_STALL(AWAITED_NODES) || \
    (CHANGED != 0 && UNCHANGED == 0 && HAS_HOLDER_STALL(UNREPORTED)))
 
-#ifdef KNOWN_VIOLATION_NEW_SEED
-#define EXCLUDES_FAILOVER false
+#ifdef BUG_NEW_SEED_ENDS_WAIT
+#define WAITING_SEEDS nodes_with_wait_end
 #else
-#define EXCLUDES_FAILOVER (HAS_RESTART_STALL && (NEW_SEED & stored_seeds & ~loaded_seeds) != 0)
+#define WAITING_SEEDS ((nodes_with_wait_end & stored_seeds) != 0 -> ALL_NODES : 0)
 #endif
 
 inline load_state() {
   reported_nodes = 0;
   loaded_seeds = stored_seeds;
-  unrestarted_seeds = stored_seeds & registered_nodes & ~nodes_with_wait_end;
+  unrestarted_seeds = stored_seeds & registered_nodes & ~WAITING_SEEDS;
   has_restart_wait_ended = false
 }
 
@@ -143,7 +141,7 @@ end:
        :: decommission_node(1)
        :: decommission_node(3)
        :: has_timed_out = true
-       :: !EXCLUDES_FAILOVER -> load_state()
+       :: load_state()
        :: !is_second_start && has_timed_out && SEEDS == SEED_LIST ->
           is_second_start = true;
           if

@@ -18,9 +18,7 @@
  *   BUG_STARTS_AT_LAST_INDEX   a page starts at the receiver's last entry
  *   BUG_STARTS_AT_COMMIT_INDEX every page starts at its commit index
  *   BUG_KEEPS_REFUSED_INDEX    a refused page does not reset last_copied_index
- *
- * Excluded unless defined:
- *   KNOWN_VIOLATION_SHORTER_SOURCE the source loses its log, and the next source's log ends before last_copied_index
+ *   BUG_IGNORES_SHORTER_SOURCE nor does a source whose log ends before it
  */
 #define HAS_FEW_STATES /* for check.sh */
 #define RECEIVER 0
@@ -46,7 +44,6 @@ byte receiver_term = 1, commit_index = 1;
 /* The receiver's memory. */
 byte last_copied_index;
 short page_log;  /* the source's log up to the page's last entry; 0 without a reply */
-byte page_source;
 
 /* History. */
 short acknowledged_log = 1;
@@ -75,11 +72,6 @@ short previous_log;
 #define IS_PAGE_ACCEPTED true
 #else
 #define IS_PAGE_ACCEPTED IS_COMMON(first_index)
-#endif
-#ifdef KNOWN_VIOLATION_SHORTER_SOURCE
-#define EXCLUDES_EMPTY_PAGE false
-#else
-#define EXCLUDES_EMPTY_PAGE (logs[3 - page_source] == 0 && last_copied_index > LAST_INDEX(page_log))
 #endif
 
 /* An election, new entries, the replication of a prefix to one member, and the stop of the leader. */
@@ -124,7 +116,9 @@ inline elect_leader(leader, first_peer, second_peer) {
 inline fetch_page(source) {
   page_log == 0 && IS_MOST_ADVANCED(source) && !IS_MOST_ADVANCED(RECEIVER) ->
   is_start_planned = true;
-  page_source = source;
+#ifndef BUG_IGNORES_SHORTER_SOURCE
+  last_copied_index = (last_copied_index > LAST_INDEX(logs[source]) -> 0 : last_copied_index);
+#endif
   if
   :: page_log = PREFIX(logs[source], FIRST_INDEX + PAGE_ENTRY_COUNT_MIN - 1)
   :: page_log = PREFIX(logs[source], FIRST_INDEX + PAGE_ENTRY_COUNT_MIN)
@@ -159,7 +153,7 @@ inline apply_page() {
   previous_log = logs[RECEIVER];
   if
   /* An empty page changes nothing, so the same request follows. */
-  :: first_index > end_index -> assert(EXCLUDES_EMPTY_PAGE)
+  :: first_index > end_index -> assert(false)
   :: first_index <= end_index && IS_PAGE_ACCEPTED ->
      append_entries();
      last_copied_index = end_index;
@@ -196,7 +190,6 @@ end:
           :: skip
           fi;
           page_log = 0;
-          page_source = 0;
           have_reports_changed = false
        /* The receiver's node restarts. */
        :: page_log == 0 -> last_copied_index = 0

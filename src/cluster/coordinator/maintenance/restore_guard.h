@@ -62,7 +62,7 @@ class RestoreGuard {
   double restart_wait_end_time_ = 0;
   double override_wait_end_time_ = 0;
   int64_t override_wait_end_unix_ms_ = 0;
-  // 0 for a seed whose restart began a wait of an earlier coordinator that has not ended.
+  // 0 if a restart began a wait of an earlier coordinator that has not ended.
   std::map<NodeIndex, uint64_t> stored_incarnation_by_seed_;
   bool has_restart_wait_ended_ = false;
   // Every seed that has reported has a new directory ID, but they are not a majority yet.
