@@ -119,6 +119,9 @@ class PosixFileSystem : public FileSystem {
   uint64_t get_free_bytes(const Path& directory) override {
     struct statvfs status{};
     if (statvfs(directory.c_str(), &status) != 0) throw_io_error("query the free space of", directory);
+    // A file system without a limit on inodes reports none.
+    constexpr fsfilcnt_t kReservedInodeCount = 256;
+    if (status.f_files > 0 && status.f_favail < kReservedInodeCount) return 0;
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 };
