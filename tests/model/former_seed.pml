@@ -75,16 +75,10 @@ bool is_second_start, has_override, has_file_restore, has_timed_out;
   (HAS_RESTART_STALL || HAS_HOLDER_STALL(AWAITED_NODES) || \
    (CHANGED != 0 && UNCHANGED == 0 && HAS_HOLDER_STALL(UNREPORTED)))
 
-#ifdef BUG_NEW_SEED_ENDS_WAIT
-#define WAITING_SEEDS nodes_with_wait_end
-#else
-#define WAITING_SEEDS ((nodes_with_wait_end & stored_seeds) != 0 -> ALL_NODES : 0)
-#endif
-
 inline load_state() {
   reported_nodes = 0;
   loaded_seeds = stored_seeds;
-  unrestarted_seeds = stored_seeds & registered_nodes & ~WAITING_SEEDS;
+  unrestarted_seeds = stored_seeds & registered_nodes & ~nodes_with_wait_end;
   has_restart_wait_ended = false
 }
 
@@ -106,6 +100,9 @@ inline report_node(node, seed_list) {
 #endif
   decommissioned_nodes = decommissioned_nodes & ~(BIT(node) & (seed_list));
   stored_seeds = (stored_seeds & ~BIT(node)) | (BIT(node) & (seed_list));
+#ifndef BUG_NEW_SEED_ENDS_WAIT
+  loaded_seeds = (HAS_RESTART_STALL -> loaded_seeds | (BIT(node) & (seed_list) & ~registered_nodes) : loaded_seeds);
+#endif
   nodes_with_wait_end = nodes_with_wait_end | (BIT(node) & loaded_seeds & ~registered_nodes);
   reported_nodes = reported_nodes | BIT(node);
   registered_nodes = registered_nodes | BIT(node);

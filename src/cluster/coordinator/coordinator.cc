@@ -102,7 +102,10 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
     reply.set_ended_decommissioning_id(member.record.decommissioning_id());
   member.link_load = heartbeat.link_load();
   record_reported_faults(heartbeat, node, membership);
-  if (is_new_process) membership.store_record(node);
+  if (is_new_process) {
+    restore_guard_.record_new_process(node);
+    membership.store_record(node);
+  }
   context_.catalog.apply_inventory(node, inventory);
   for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);
   if (inventory.is_full()) {

@@ -40,31 +40,33 @@ void RestoreGuard::record_loaded_state() {
   Membership& membership = context_.membership;
   const int64_t now_unix_ms = context_.environment.get_unix_time_ms();
   const int64_t timeout_unix_ms = now_unix_ms + static_cast<int64_t>(1000 * kRestartTimeoutSeconds);
-  int64_t restart_wait_end_unix_ms = 0;
-  bool is_any_wait_continued = false;
   for (NodeIndex node = 0; node < membership.size(); ++node) {
     NodeRecord& record = membership[node].record;
     override_wait_end_unix_ms_ = std::max(override_wait_end_unix_ms_, record.override_wait_end_unix_ms());
     if (!record.info().is_metadata_member()) continue;
     const bool is_wait_continued = record.restart_wait_end_unix_ms() > now_unix_ms;
-    is_any_wait_continued |= is_wait_continued;
-    stored_incarnation_by_seed_[node] = record.info().incarnation();
+    stored_incarnation_by_seed_[node] = is_wait_continued ? 0 : record.info().incarnation();
     // It is stored together with the seed's next incarnation.
     if (!is_wait_continued) record.set_restart_wait_end_unix_ms(timeout_unix_ms);
-    restart_wait_end_unix_ms = std::max(restart_wait_end_unix_ms, record.restart_wait_end_unix_ms());
-  }
-  // This includes a seed that first reported during the wait, whose record has no end time.
-  if (is_any_wait_continued) {
-    for (auto& [node, incarnation] : stored_incarnation_by_seed_) incarnation = 0;
+    restart_wait_end_unix_ms_ = std::max(restart_wait_end_unix_ms_, record.restart_wait_end_unix_ms());
   }
   if (is_override_new(context_)) override_wait_end_unix_ms_ = timeout_unix_ms;
   const auto convert_time = [&](int64_t unix_ms) {
     return context_.get_time_seconds() +
            static_cast<double>(std::clamp(unix_ms, now_unix_ms, timeout_unix_ms) - now_unix_ms) / 1000;
   };
-  restart_wait_end_time_ = convert_time(restart_wait_end_unix_ms);
+  restart_wait_end_time_ = convert_time(restart_wait_end_unix_ms_);
   override_wait_end_time_ = convert_time(override_wait_end_unix_ms_);
   for (const Job* job : context_.jobs.list_jobs()) loaded_job_ids_.insert(job->get_id());
+}
+
+void RestoreGuard::record_new_process(NodeIndex node) {
+  Member& member = context_.membership[node];
+  // Otherwise the next coordinator would take a new seed for one that has not restarted.
+  if (member.get_info().is_metadata_member() && find_restart_stall() &&
+      stored_incarnation_by_seed_.try_emplace(node, 0).second) {
+    member.record.set_restart_wait_end_unix_ms(restart_wait_end_unix_ms_);
+  }
 }
 
 // A majority of new IDs is outside the failure model, so the wait that follows needs no timeout.

@@ -29,6 +29,8 @@ class RestoreGuard {
 
   // Call it after the metadata is loaded, before the first heartbeat.
   void record_loaded_state();
+  // Call it at the first heartbeat of a process, before the record of `node` is stored.
+  void record_new_process(NodeIndex node);
   // Stores which nodes have reported since the operator's override, and refuses submissions until enough
   // have.
   void record_reports();
@@ -61,8 +63,9 @@ class RestoreGuard {
   const CompletionRegistry& completions_;
   double restart_wait_end_time_ = 0;
   double override_wait_end_time_ = 0;
+  int64_t restart_wait_end_unix_ms_ = 0;
   int64_t override_wait_end_unix_ms_ = 0;
-  // 0 if a restart began a wait of an earlier coordinator that has not ended.
+  // 0 for a seed whose restart began a wait of an earlier coordinator that has not ended.
   std::map<NodeIndex, uint64_t> stored_incarnation_by_seed_;
   bool has_restart_wait_ended_ = false;
   // Every seed that has reported has a new directory ID, but they are not a majority yet.
