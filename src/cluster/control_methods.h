@@ -16,7 +16,7 @@ inline constexpr RpcMethod<ClientRequest, ClientReply> kClientRequestMethod{
 inline constexpr RpcMethod<NodeCommand, CommandReply> kCommandMethod{
     {403, "cluster.command", TrafficClass::kControl, Delivery::kRepeatable}};
 // Between nodes, on the connection that bulk data takes.
-inline constexpr RpcMethod<EmptyMessage, EmptyMessage> kProbeMethod{
+inline constexpr RpcMethod<StringList, EmptyMessage> kProbeMethod{
     {404, "cluster.probe", TrafficClass::kBulk, Delivery::kRepeatable}};
 // The header is a PartitionQueryHeader; the bodies are the query and its answer.
 inline constexpr Method kPartitionQueryMethod{405, "cluster.partition_query", TrafficClass::kBulk,

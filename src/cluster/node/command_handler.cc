@@ -40,7 +40,7 @@ CommandOrder get_order(const NodeCommand& command) { return {command.term().epoc
 
 CommandHandler::CommandHandler(NodeServices& services) : services_(services), pool_(kCommandThreadCountMax) {
   register_incarnation_handler(services.transport, services.info);
-  register_rpc(services.transport, kProbeMethod, [](const EmptyMessage& request) { return request; });
+  register_rpc(services.transport, kProbeMethod, [](const StringList&) { return EmptyMessage(); });
   register_rpc(services.transport, kCommandMethod, [this](NodeCommand command, const Responder& responder) {
     handle_command(std::move(command), responder);
   });
@@ -145,8 +145,12 @@ void CommandHandler::probe_peers(const StringList& peers, CommandReply& reply) {
   const auto outcomes = std::make_shared<EventQueue<std::pair<std::string, bool>>>();
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       kProbeTimeout + std::chrono::duration<double>(kTimeoutSecondsPerPeer * peers.values_size()));
+  // More than an Ethernet frame, so that a link that passes only small packets counts as cut.
+  constexpr size_t kPaddingBytes = 2048;
+  StringList padding;
+  padding.add_values(std::string(kPaddingBytes, ' '));
   for (const std::string& peer : peers.values()) {
-    start_rpc(services_.transport, peer, kProbeMethod, EmptyMessage(), {timeout},
+    start_rpc(services_.transport, peer, kProbeMethod, padding, {timeout},
               [outcomes, peer](const std::optional<Error>& error, const EmptyMessage&) {
                 outcomes->push_event({peer, !error});
               });

@@ -1,0 +1,12 @@
+# A log transfer stalls when its source changes
+
+**Found by** a model that wrote `log_transfer.pml`. It was not reproduced on processes.
+
+**How it showed.** The source of a transfer loses its log, and the next source's log ends before the last copied entry. The receiver
+then gets only empty pages until its node restarts.
+
+**Cause.** `last_copied_index_` outlived the source that it described.
+
+**Fix.** The transfer restarts at the commit index if the source's log ends before that index.
+
+**Test.** Only `BUG_IGNORES_SHORTER_SOURCE` in the model. No test of the program reaches this case.
