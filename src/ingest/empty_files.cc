@@ -133,7 +133,8 @@ std::optional<std::string> find_series_key(const std::string& path) {
   std::string stem = name.stem();
   std::erase_if(stem, is_digit);
   if (is_region_label(label)) return stem + "/region";
-  if (!is_series_label(label)) return std::nullopt;
+  // The first 26 longer suffixes of `split` start like this, unlike a marker's extension.
+  if (!is_series_label(label) && !label.starts_with(".aa")) return std::nullopt;
   for (char& character : label) character = is_digit(character) ? '0' : 'a';
   return stem + '/' + label;
 }

@@ -336,6 +336,16 @@ def test_edge_list_below_an_attribute_with_the_form_of_an_account_is_read(jobs, 
     assert jobs.run_job(tmp_path)["edge_count"] == 1
 
 
+@pytest.mark.parametrize("prefix", ["tx.aa", "tx.aaa"])
+def test_empty_part_with_a_long_split_suffix_is_no_marker(jobs, tmp_path, prefix):
+    (tmp_path / f"{prefix}a").write_text("src,dst\n1,2\n")
+    for marker in ("tx.out", "tx.stat"):
+        (tmp_path / marker).touch()
+    assert jobs.run_job(tmp_path)["edge_count"] == 1
+    (tmp_path / f"{prefix}b").touch()
+    assert f"{prefix}b: the file is empty" in jobs.expect_rejection(tmp_path)
+
+
 @pytest.mark.parametrize("empty_name", ["tx.apac", "tx.LATAM"])
 def test_empty_file_of_a_region_is_no_marker(jobs, tmp_path, empty_name):
     (tmp_path / "tx.emea").write_text("src,dst\n1,2\n")
