@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "ingest/field_text.h"
+#include "ingest/parquet_ids.h"
 
 namespace roundtrip {
 namespace {
@@ -231,6 +232,9 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 
 std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
                               bool keeps_line_end) {
+  const std::optional<std::string> decoded_text =
+      keeps_line_end ? std::nullopt : try_decode_padded_text(part);
+  if (decoded_text) part = *decoded_text;
   std::string folded = fold_characters(part);
   // Folding makes this suffix an escaped line feed.
   keeps_line_end |= trim_spaces(part).ends_with("\\N");

@@ -73,7 +73,8 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 // Applies Unicode's NFKC_Casefold, and removes invisible characters, surrounding spaces, quoting as in '7' or
 // ="7", a zero fraction and group separators. The result may be empty. Invalid UTF-8 is not folded.
 // "1.009" is 1009 unless `decimal_separator` is ".", and "1.000" is 1 unless it is ",".
-// `keeps_line_end` gives the form of release 888d8f9, which kept an escaped line end.
+// The hexadecimal form of padded text is decoded first. `keeps_line_end` gives the form of release 888d8f9,
+// which kept that form and an escaped line end.
 std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
                               bool keeps_line_end = false);
 // Replaces each part of an ID of the input `spec`.

@@ -4,7 +4,9 @@
 #include <arrow/type_fwd.h>
 
 #include <memory_resource>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace roundtrip {
@@ -12,9 +14,19 @@ namespace roundtrip {
 // Floating-point IDs are refused because different accounts may have been rounded to one value.
 bool is_id_type(const arrow::DataType& type);
 
+bool is_binary_type(const arrow::DataType& type);
+
+// `columns` are the binary ID columns of one batch, before format_typed_ids. Removes the padding of blank
+// text and of missing-value markers, which would otherwise become accounts in hexadecimal.
+void trim_missing_binary_ids(std::span<const std::span<std::string_view>> columns);
+
 // `ids` are values of `type` as Arrow casts them to text. Replaces each with the text of its account, which
 // may be allocated from `memory`. Different values stay different.
 void format_typed_ids(const arrow::DataType& type, bool is_uuid, std::span<std::string_view> ids,
                       std::pmr::memory_resource& memory);
+
+// If format_typed_ids writes `id` for text with surrounding spaces, tabs or line ends: the text without them.
+// Absent for a value so short that a binary number has that form by chance.
+std::optional<std::string> try_decode_padded_text(std::string_view id);
 
 }  // namespace roundtrip

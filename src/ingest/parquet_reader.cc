@@ -17,6 +17,7 @@
 #include "base/compute_pool.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
+#include "ingest/account_spelling.h"
 #include "ingest/column_names.h"
 #include "ingest/evidence_columns.h"
 #include "ingest/field_text.h"
@@ -144,6 +145,7 @@ class ParquetReader : public RowReader {
  public:
   ParquetReader(InputFileSystem& file_system, const InputSpec& spec, const InputSplit& split)
       : path_(split.file().path()),
+        has_exact_ids_(spec.ids() == kExactIds),
         input_(file_system.open_file(split.file())),
         footer_(input_, path_, split.file().size(), file_system.get_reader_budget()),
         page_pool_(file_system.get_reader_budget()),
@@ -184,9 +186,10 @@ class ParquetReader : public RowReader {
     ColumnValues* values;  // in `batch_`
     bool is_id;
     bool is_uuid;
-    int column_index;                               // among the leaves of the file
-    size_t leaf_index = 0;                          // among the leaves that are read
-    std::shared_ptr<arrow::Array> array = nullptr;  // owns `values`
+    int column_index;                                    // among the leaves of the file
+    size_t leaf_index = 0;                               // among the leaves that are read
+    std::shared_ptr<arrow::Array> array = nullptr;       // owns `values`
+    std::shared_ptr<arrow::DataType> id_type = nullptr;  // set if `values` are IDs that were cast to text
   };
 
   // Sets `file_` for the row groups of `part_index_`.
@@ -247,6 +250,7 @@ class ParquetReader : public RowReader {
     arrow::ArrayVector leaves;
     append_leaf_arrays(records->columns(), leaves);
     for (SelectedColumn& column : columns_) convert_column(column, leaves[column.leaf_index]);
+    format_id_columns();
     return &batch_;
   }
 
@@ -395,6 +399,7 @@ class ParquetReader : public RowReader {
 
   void convert_column(SelectedColumn& column, std::shared_ptr<arrow::Array> array) {
     ColumnValues& values = *column.values;
+    column.id_type = nullptr;
     if (array->type_id() == arrow::Type::EXTENSION) {
       array = std::shared_ptr(static_cast<const arrow::ExtensionArray&>(*array).storage());
     }
@@ -418,10 +423,23 @@ class ParquetReader : public RowReader {
     for (size_t index = 0; index < batch_.size; ++index) {
       values.texts[index] = texts.IsNull(index) ? std::string_view() : texts.GetView(index);
     }
-    if (column.is_id) format_typed_ids(*array->type(), column.is_uuid, values.texts, id_text_);
+    if (column.is_id) column.id_type = array->type();
+  }
+
+  void format_id_columns() {
+    std::vector<std::span<std::string_view>> binary_columns;
+    for (const SelectedColumn& column : columns_) {
+      if (column.id_type && !column.is_uuid && is_binary_type(*column.id_type))
+        binary_columns.emplace_back(column.values->texts);
+    }
+    if (!has_exact_ids_) trim_missing_binary_ids(binary_columns);
+    for (const SelectedColumn& column : columns_) {
+      if (column.id_type) format_typed_ids(*column.id_type, column.is_uuid, column.values->texts, id_text_);
+    }
   }
 
   std::string path_;
+  bool has_exact_ids_;
   std::shared_ptr<arrow::io::RandomAccessFile> input_;
   ParquetFooter footer_;
   ParquetMemoryPool page_pool_;

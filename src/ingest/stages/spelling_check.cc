@@ -13,6 +13,7 @@
 #include "ingest/exclusion_set.h"
 #include "ingest/id_labels.h"
 #include "ingest/id_suffixes.h"
+#include "ingest/parquet_ids.h"
 #include "ingest/stages/key_chunks.h"
 
 namespace roundtrip {
@@ -94,6 +95,17 @@ void visit_compared_forms(std::string_view id, const IngestParameters& parameter
   const std::string other_form =
       transform_id_parts(id, spec, [](std::string_view part) { return normalize_id_part(part, ","); });
   if (other_form != form) visit(other_form);
+}
+
+// `id` may be composite, in which case the backslash of a hexadecimal part is doubled.
+bool has_padded_binary_part(std::string_view id) {
+  while (true) {
+    if (id.starts_with(R"(\\)")) id.remove_prefix(1);
+    const size_t separator_index = id.find(':');
+    if (try_decode_padded_text(id.substr(0, separator_index))) return true;
+    if (separator_index == id.npos) return false;
+    id.remove_prefix(separator_index + 1);
+  }
 }
 
 uint64_t compute_form_hash(std::string_view form) { return AccountView::parse_text(form).compute_hash(); }
@@ -188,6 +200,7 @@ uint32_t find_spelling_features(AccountView account) {
   }();
   if (account.is_integer()) return 0;
   uint32_t features = may_have_escaped_line_end(account.get_non_integer()) ? kOtherFeature : 0;
+  if (has_padded_binary_part(account.get_non_integer())) features |= kOtherFeature;
   for (const uint8_t byte : account.get_non_integer()) features |= kFeaturesByByte[byte];
   return features;
 }
