@@ -167,6 +167,28 @@ bool is_possible_time_name(std::string_view name) {
   });
 }
 
+bool is_time_key_name(std::string_view name) {
+  std::vector<std::string> words = split_name_words(name);
+  std::erase(words, "");
+  // The time of a processing step, or a date that stands for a longer period.
+  constexpr std::string_view kOtherWords[] = {"run",   "job",     "batch", "snapshot", "week",
+                                              "month", "quarter", "year",  "period"};
+  if (std::ranges::find_first_of(words, kOtherWords) != words.end()) return false;
+  if (words.size() > 1 && (words.back() == "key" || words.back() == "id")) words.pop_back();
+  return !words.empty() &&
+         (words.front() == "date" || words.front() == "dt" || words.back() == "ds" || words.back() == "ymd" ||
+          words.back() == "yyyymmdd" || is_possible_time_name(words.back()));
+}
+
+bool is_other_time_name(std::string_view name) {
+  constexpr std::string_view kWords[] = {"birth",    "opened", "opening", "opendate", "expir",
+                                         "maturity", "signup", "loaded",  "loaddate", "loadtime",
+                                         "ingest",   "export", "extract", "modified"};
+  const std::string word = normalize_column_name(name);
+  return word.ends_with("dob") || word.starts_with("etl") ||
+         std::ranges::any_of(kWords, [&](std::string_view entry) { return word.find(entry) != word.npos; });
+}
+
 bool is_transfer_property_name(std::string_view name) {
   constexpr std::string_view kWords[] = {
       "amount",   "amt", "value",   "cents",    "sum",  "total", "count",     "weight", "fee", "price",

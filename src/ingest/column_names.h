@@ -31,6 +31,10 @@ std::optional<BankColumnName> parse_bank_column_name(std::string_view name);
 
 // Whether a word of `name` suggests a time, as in "event_time" and "bookedAt".
 bool is_possible_time_name(std::string_view name);
+// Whether `name` as a whole denotes a time, as "business_date", "ds" and "date_key" do, but not "created_by".
+bool is_time_key_name(std::string_view name);
+// The time of a party, an account or a later copy of the row, which is not that of the transfer.
+bool is_other_time_name(std::string_view name);
 // Whether `name` suggests an amount, a weight, a time or another property of a transfer.
 bool is_transfer_property_name(std::string_view name);
 

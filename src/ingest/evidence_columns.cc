@@ -18,16 +18,6 @@ std::vector<EvidenceColumn> list_bank_columns(std::span<const std::string> names
   return evidence;
 }
 
-// The time of a party, an account or a later copy of the row, which is not that of the transfer.
-bool is_other_time_name(std::string_view name) {
-  constexpr std::string_view kWords[] = {"birth",    "opened", "opening", "opendate", "expir",
-                                         "maturity", "signup", "loaded",  "loaddate", "loadtime",
-                                         "ingest",   "export", "extract", "modified"};
-  const std::string word = normalize_column_name(name);
-  return word.ends_with("dob") || word.starts_with("etl") ||
-         std::ranges::any_of(kWords, [&](std::string_view entry) { return word.find(entry) != word.npos; });
-}
-
 bool is_selected_column(const ColumnIndices& columns, uint32_t index) {
   return std::ranges::count(columns, std::optional(index)) > 0 ||
          std::ranges::any_of(columns.further_id_parts,

@@ -38,6 +38,8 @@ struct DirectoryTime {
   bool has_open_period = false;  // the value has a time of day, and no key states its unit
   // The period of a numeric `interval` in calendar time, if the other directories of the table show one.
   std::optional<TimeInterval> calendar_period;
+  // A number below a key such as "business_date". It counts only if it contradicts the selected time.
+  bool is_numeric_evidence = false;
 };
 
 // The date of the midnight that starts a day at `start_seconds` in a time zone up to 13 hours east of UTC.
@@ -248,9 +250,14 @@ std::vector<DirectoryTime> parse_directory_times(const InputSpec& spec, std::str
     DirectoryTime time = parse_directory_time(values[index], spec.time_column());
     const bool is_date = time.interval && time.interval->begin.is_iso_8601;
     if (is_date) add_time_of_day(values, index, time);
-    if (time.is_usual || is_date || is_equal_ignoring_case(key, spec.time_column()))
+    if (time.is_usual || is_date || is_equal_ignoring_case(key, spec.time_column())) {
       times.push_back(std::move(time));
-    if (is_equal_ignoring_case(key, "year")) times.push_back(combine_date_parts(values, index));
+    } else if (time.interval && try_convert_to_calendar(*time.interval) && is_time_key_name(key) &&
+               !is_other_time_name(key)) {
+      time.is_numeric_evidence = true;
+      times.push_back(std::move(time));
+    }
+    if (!is_date && is_equal_ignoring_case(key, "year")) times.push_back(combine_date_parts(values, index));
   }
   return times;
 }
@@ -286,6 +293,27 @@ void apply_table_period(DirectoryTime& time, uint32_t period_seconds) {
     time.text += " 00:00:00";
 }
 
+// Sets the period of a directory such as quarter=2026-03-31, whose key states a number of months and whose
+// table has only last days of months. `period_seconds` is that of DirectoryPeriods.
+bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
+  const uint32_t key_seconds = find_key_period_seconds(time.keys[0]);
+  TimeInterval& interval = *time.interval;
+  if (key_seconds < kMonthSeconds || time.keys.size() > 1 || !interval.begin.is_iso_8601 ||
+      (period_seconds > 0 &&
+       (period_seconds < kMonthSeconds || period_seconds % kMonthSeconds != kLastDayFlag)))
+    return false;
+  const auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
+  if (date != date.year() / date.month() / std::chrono::last) return false;
+  const std::string key = normalize_column_name(time.keys[0]);
+  if (key.find("start") != key.npos || key.find("begin") != key.npos) return true;
+  const long double forward_end = interval.begin.value + interval.duration;
+  set_period(interval, std::max(period_seconds, key_seconds + kLastDayFlag));
+  // A single February 28 may also belong to a table whose periods start on the 28th.
+  if (period_seconds == 0 && date.day() == std::chrono::day(28))
+    interval.duration = forward_end - interval.begin.value;
+  return true;
+}
+
 // The times that the job could mean. The first is named by --time-column or has a usual key.
 std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::string_view path,
                                                 uint32_t period_seconds) {
@@ -293,7 +321,8 @@ std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::stri
   if (times.empty()) return {};
   const std::string& option = spec.time_column();
   const TimeFilter filter(spec);
-  if (DirectoryTime* time = find_periodic_time(times, option); time != nullptr && period_seconds > 0)
+  if (DirectoryTime* time = find_periodic_time(times, option);
+      time != nullptr && !try_apply_last_day_period(*time, period_seconds) && period_seconds > 0)
     apply_table_period(*time, period_seconds);
   if (!option.empty()) {
     std::erase_if(times, [&](const DirectoryTime& time) { return !contains_name(time.keys, option); });
@@ -315,6 +344,14 @@ std::vector<DirectoryTime> list_directory_times(const InputSpec& spec, std::stri
   if (std::ranges::stable_partition(finest_times, &DirectoryTime::is_usual).begin() == finest_times.begin())
     return {};
   return finest_times;
+}
+
+// Whether `filter` keeps all of one interval and nothing of the other.
+bool has_opposite_verdicts(const TimeFilter& filter, const TimeInterval& first, const TimeInterval& second) {
+  const TimeVerdict first_verdict = filter.infer_verdict(first);
+  const TimeVerdict second_verdict = filter.infer_verdict(second);
+  return first_verdict != second_verdict && first_verdict != TimeVerdict::kUndecided &&
+         second_verdict != TimeVerdict::kUndecided;
 }
 
 }  // namespace
@@ -431,6 +468,9 @@ std::optional<PartitionSelection> select_partition(const InputSpec& spec, std::s
       filter.infer_verdict({time.calendar_period->begin}) != TimeVerdict::kUndecided)
     verdict = TimeVerdict::kUndecided;
   for (const DirectoryTime& other : std::span(times).subspan(1)) {
+    if (other.is_numeric_evidence &&
+        (!is_comparable || !has_opposite_verdicts(filter, *time.interval, *other.interval)))
+      continue;
     if (is_comparable && other.interval && filter.infer_verdict(*other.interval) == verdict) continue;
     selection.ambiguity = fmt::format(
         "the directories state the two times {} and {}, for which the filter differs; {}",
