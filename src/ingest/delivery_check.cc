@@ -737,6 +737,7 @@ void DeliveryCheck::check_files(Files& files) {
   const std::set<std::string> hashed_extensions = list_hashed_extensions(files);
   for (const auto& [directory, markers] : markers_)
     check_files_in_transit(directory, hashed_extensions, files);
+  check_duckdb_temporary_files(files);
   check_single_numbered_file(files);
   for (const auto& [directory, markers] : markers_) {
     check_commit_markers(directory, files);
@@ -795,6 +796,22 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
     }
     throw_file_in_transit(path, *final_name, may_be_hash ? "hash" : "");
   }
+}
+
+// DuckDB writes tmp_NAME only if NAME exists, so the prefix alone is no evidence.
+void DeliveryCheck::check_duckdb_temporary_files(Files& files) const {
+  std::vector<std::string> excluded_paths;
+  for (const std::string& path : std::views::keys(files)) {
+    const std::string name = get_file_name(path);
+    if (!name.starts_with(kDuckdbTemporaryPrefix)) continue;
+    const std::string final_name = name.substr(kDuckdbTemporaryPrefix.size());
+    if (!files.contains(get_parent_path(path) + '/' + final_name) || literal_paths_.contains(path) ||
+        std::ranges::count(spec_.manifest(), name, &ManifestEntry::name) > 0)
+      continue;
+    if (!is_certainly_excluded(files, path)) throw_file_in_transit(path, final_name, "");
+    excluded_paths.push_back(path);
+  }
+  for (const std::string& path : excluded_paths) files.erase(path);
 }
 
 // Serial numbers come in series, so a single one among files with final names may be a random suffix.

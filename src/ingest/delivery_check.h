@@ -15,6 +15,9 @@
 
 namespace roundtrip {
 
+// DuckDB replaces NAME through a file with this prefix.
+inline constexpr std::string_view kDuckdbTemporaryPrefix = "tmp_";
+
 // If `name` is that of a file in transit, the name that the file gets once it is complete.
 std::optional<std::string> find_final_name(const std::string& name);
 
@@ -72,6 +75,7 @@ class DeliveryCheck {
 
   void check_files_in_transit(const std::string& directory, const std::set<std::string>& hashed_extensions,
                               Files& files);
+  void check_duckdb_temporary_files(Files& files) const;
   void check_single_numbered_file(const Files& files) const;
   // `suffix_kind` is what else the suffix of `path` could be; it may be empty.
   [[noreturn]] void throw_file_in_transit(const std::string& path, const std::string& final_name,

@@ -189,7 +189,8 @@ void reduce_manifest(InputSpec& spec) {
   size_t sizeless_count = 0;
   for (const ManifestEntry& entry : spec.manifest()) {
     if ((entry.has_size() && repeated_sizes.contains(entry.size()) && ++kept_counts[entry.size()] <= 2) ||
-        (!entry.has_size() && ++sizeless_count == 1) || find_final_name(entry.name()) || entries.empty())
+        (!entry.has_size() && ++sizeless_count == 1) || find_final_name(entry.name()) ||
+        entry.name().starts_with(kDuckdbTemporaryPrefix) || entries.empty())
       *entries.Add() = entry;
   }
   spec.mutable_manifest()->Swap(&entries);
