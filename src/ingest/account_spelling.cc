@@ -21,9 +21,9 @@ constexpr char kPartSeparator = ':';
 constexpr char kPartEscape = '\\';
 
 constexpr std::string_view kMissingValueMarkers[] = {
-    "\\n",   "null",    "(null)", "<null>", "[null]", "none",    "nil",       "<nil>", "nan",
-    "na",    "<na>",    "n/a",    "-",      "inf",    "unknown", "undefined", "#n/a",  "#div/0!",
-    "#ref!", "#value!", "#name?", "#num!",  "#null!", "--",      ".",         "?",     "(blank)"};
+    "\\n",    "null",  "(null)", "<null>", "[null]",  "none",      "nil",     "<nil>",   "nan",   "na",
+    "<na>",   "n/a",   "-",      "inf",    "unknown", "undefined", "#n/a",    "#div/0!", "#ref!", "#value!",
+    "#name?", "#num!", "#null!", "--",     ".",       "?",         "(blank)", "b''"};
 
 // Independent of letter case. `id` is not empty.
 constexpr uint8_t compute_marker_signature(std::string_view id) {
@@ -96,6 +96,12 @@ bool is_folded_alphanumeric(char character) {
 
 // SQL quotes a literal, spreadsheets mark a number as text, and Windows puts a UUID in braces.
 std::string_view remove_quoting(std::string_view id) {
+  // Python writes bytes as b'ID'.
+  if (id.size() > 3 && id.starts_with("b'") && id.ends_with('\'')) {
+    const std::string_view content = trim_spaces(id.substr(2, id.size() - 3));
+    // The escapes of binary bytes are no text, and have no other spelling.
+    if (content.find('\\') == content.npos) return content;
+  }
   constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
       {"'", "'"}, {"'", ""}, {"=\"", "\""}, {"{", "}"}};
   for (const auto& [prefix, suffix] : kAffixes) {
