@@ -1,10 +1,13 @@
-"""A coordinator works while nothing reads its log."""
+"""A node whose log nothing reads."""
 
 import contextlib
 import os
+import subprocess
 
 from tests.cluster.jobs import JobRunner, draw_sample_edges
 from tests.harness.node_cluster import NodeCluster
+from tests.harness.ports import reserve_port_block
+from tests.harness.program import format_options
 
 
 def fill_pipe(descriptor):
@@ -26,3 +29,25 @@ def test_job_completes_while_the_log_of_the_coordinator_blocks(program, tmp_path
         log_path.unlink()
         fill_pipe(descriptor)
         JobRunner(cluster.get_client(1), tmp_path).check_graph(draw_sample_edges())
+
+
+def test_wrong_option_exits_with_2_while_stderr_blocks(program, tmp_path):
+    program.run("credentials", "create", tmp_path / "credentials")
+    with contextlib.ExitStack() as stack:
+        reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        stack.callback(os.close, reader)
+        stack.callback(os.close, writer)
+        fill_pipe(writer)
+        os.set_blocking(writer, True)
+        address = f"127.0.0.1:{reserve_port_block(stack)}"
+        options = format_options(
+            data_dir=tmp_path / "node",
+            credentials=tmp_path / "credentials",
+            listen=address,
+            seeds=address,
+            threads=1,
+            etcd_endpoints="no-scheme",  # checked after the blob store opens
+        )
+        command = program.get_command("node", *options)
+        environment = program.get_environment()
+        assert subprocess.call(command, stderr=writer, env=environment, timeout=program.timeout_seconds) == 2

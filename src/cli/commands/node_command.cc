@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -23,15 +24,18 @@ constexpr uint16_t kDefaultPeerPort = 7400;
 // Below TimeoutStopSec of deploy/roundtrip.service.
 constexpr std::chrono::seconds kStopTimeout{20};
 
+// The exit code of the command's exception once it is caught, which a destructor that hangs prevents.
+std::atomic<ExitCode> error_exit_code = ExitCode::kUnreachable;
+
 // A thread that waits for S3 or a hung mount cannot be interrupted. The stored state survives a crash, so the
-// process may end without that thread.
-void schedule_forced_exit(ExitCode exit_code) {
+// process may end without that thread. Without `exit_code`, it reads `error_exit_code` at the timeout.
+void schedule_forced_exit(std::optional<ExitCode> exit_code) {
   catch_error([exit_code] {
     std::thread([exit_code] {
       std::this_thread::sleep_for(kStopTimeout);
       spdlog::warn("node_stop_timed_out seconds={}", kStopTimeout.count());
       std::this_thread::sleep_for(std::chrono::milliseconds(100));  // for the log's writer
-      std::_Exit(static_cast<int>(exit_code));
+      std::_Exit(static_cast<int>(exit_code.value_or(error_exit_code.load())));
     }).detach();
   });
 }
@@ -126,11 +130,11 @@ struct NodeCommand {
     options.cores = cores;
     options.machine = machine;
     // A start that has failed must exit, so that it is repeated.
-    options.on_store_close = [] { schedule_forced_exit(ExitCode::kUnreachable); };
+    options.on_store_close = [] { schedule_forced_exit(std::nullopt); };
     return options;
   }
 
-  ExitCode run(const Invocation& invocation) const {
+  ExitCode run(const Invocation& invocation) const try {
     if (parent_pid != 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       if (getppid() != parent_pid)
@@ -168,6 +172,10 @@ struct NodeCommand {
     }
     spdlog::info("node_stopping signal={}", signal_number);
     return ExitCode::kSuccess;
+  } catch (const std::exception& exception) {
+    // The caller prints the error, which blocks until the forced exit if stderr is a full pipe.
+    error_exit_code = to_exit_code(to_api_error(exception).get_kind());
+    throw;
   }
 };
 
