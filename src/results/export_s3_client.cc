@@ -151,16 +151,19 @@ void ExportS3Client::delete_object(std::string_view name, const std::string& eta
   take_result(outcome, "DeleteObject", location_);
 }
 
-std::vector<S3Upload> ExportS3Client::list_uploads(std::string_view name_prefix) const {
+std::vector<S3Upload> ExportS3Client::list_uploads(std::string_view name_prefix, bool scans_bucket) const {
+  const std::string prefix = key_prefix_ + std::string(name_prefix);
   std::vector<S3Upload> uploads;
   model::ListMultipartUploadsRequest request;
-  request.WithBucket(bucket_).WithPrefix(key_prefix_ + std::string(name_prefix));
+  request.SetBucket(bucket_);
+  if (!scans_bucket) request.SetPrefix(prefix);
   while (true) {
     auto outcome =
         send_until_confirmed([&] { return client_->ListMultipartUploads(request); },
                              [](const auto& result) { return !result.GetBucket().empty(); }, location_);
     const auto page = take_result(outcome, "ListMultipartUploads", location_);
     for (const model::MultipartUpload& upload : page.GetUploads()) {
+      if (scans_bucket && !upload.GetKey().starts_with(prefix)) continue;
       uploads.push_back({.name = upload.GetKey().substr(key_prefix_.size()), .id = upload.GetUploadId()});
     }
     if (!page.GetIsTruncated()) return uploads;

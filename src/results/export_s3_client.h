@@ -46,8 +46,9 @@ class ExportS3Client {
   // Does nothing if the object is absent or its ETag is not `etag`.
   void delete_object(std::string_view name, const std::string& etag) const;
 
-  // Without their `part_etags`. MinIO lists only the uploads whose whole name is `name_prefix`.
-  std::vector<S3Upload> list_uploads(std::string_view name_prefix) const;
+  // Without their `part_etags`. MinIO lists only the uploads whose whole name is `name_prefix`, unless
+  // `scans_bucket` is set, which requests all uploads of the bucket and filters them in this process.
+  std::vector<S3Upload> list_uploads(std::string_view name_prefix, bool scans_bucket = false) const;
   S3Upload create_upload(std::string_view name) const;
   // Also reports whether the request was repeated.
   S3Upload create_upload_on_new_connection(std::string_view name) const;

@@ -202,7 +202,7 @@ class S3ExportStore : public ExportStore {
       std::erase_if(uploads, [&](const S3Upload& upload) { return !belongs_to_claim(upload, claim); });
       abort_uploads(uploads);
     };
-    abort_own_uploads(client_.list_uploads(""));
+    abort_own_uploads(was_active ? list_all_uploads() : client_.list_uploads(""));
     abort_own_uploads(list_uploads_of(get_marker_name(claim)));
     if (!was_active) return;
     abort_own_uploads(read_commit_record(client_));
@@ -221,7 +221,7 @@ class S3ExportStore : public ExportStore {
     };
     abort_earlier_uploads(list_uploads_of(kExportManifestName));
     abort_earlier_uploads(read_commit_record(client_));
-    abort_earlier_uploads(client_.list_uploads(""));
+    abort_earlier_uploads(list_all_uploads());
   }
 
   // Only its condition keeps a late delete of `_SUCCESS` from removing that of a successor.
@@ -298,6 +298,16 @@ class S3ExportStore : public ExportStore {
   std::vector<S3Upload> list_uploads_of(std::string_view name) const {
     std::vector<S3Upload> uploads = client_.list_uploads(name);
     std::erase_if(uploads, [&](const S3Upload& upload) { return upload.name != name; });
+    return uploads;
+  }
+
+  // MinIO lists no upload for a directory's prefix, so an empty result is checked against the uploads of the
+  // whole bucket. A bucket policy may deny that request.
+  std::vector<S3Upload> list_all_uploads() const {
+    std::vector<S3Upload> uploads = client_.list_uploads("");
+    if (!uploads.empty()) return uploads;
+    if (const auto error = catch_error([&] { uploads = client_.list_uploads("", /*scans_bucket=*/true); }))
+      spdlog::info("bucket_uploads_not_listed directory={:?} error={:?}", get_location(), error->what());
     return uploads;
   }
 

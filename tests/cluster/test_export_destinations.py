@@ -1,8 +1,10 @@
 """Exports to unusual mounts, to the directories of a node, and to faulty S3 servers."""
 
+import base64
 import contextlib
 import copy
 import dataclasses
+import hmac
 import itertools
 import json
 import os
@@ -10,6 +12,9 @@ import re
 import subprocess
 import threading
 import uuid
+from email.utils import formatdate
+from http.client import HTTPConnection
+from urllib.parse import parse_qsl, urlsplit
 
 import psutil
 import pyarrow.fs
@@ -123,6 +128,71 @@ def test_s3_server_that_flags_an_incomplete_page_as_the_last(cluster, proxy, pre
     cluster.client.run(*arguments)
     proxy.intercept_request = keep_first_key
     cluster.client.run(*arguments)
+    check_whole_export(prefix.read_files(), ["job"])
+
+
+def send_s3_request(s3_server, method, target):
+    """Signs with AWS Signature Version 2."""
+    environment, path, date = s3_server.environment, f"/{BUCKET}{target}", formatdate(usegmt=True)
+    secret_key = environment["AWS_SECRET_ACCESS_KEY"].encode()
+    signature = base64.b64encode(hmac.digest(secret_key, f"{method}\n\n\n{date}\n{path}".encode(), "sha1"))
+    headers = {"Date": date, "Authorization": f"AWS {environment['AWS_ACCESS_KEY_ID']}:{signature.decode()}"}
+    with contextlib.closing(HTTPConnection(urlsplit(environment["AWS_ENDPOINT_URL"]).netloc)) as connection:
+        connection.request(method, path, headers=headers)
+        response = connection.getresponse()
+        body = response.read().decode()
+    assert response.status == 200, body
+    return body
+
+
+def list_upload_keys(s3_server, key_prefix):
+    return sorted(re.findall(f"<Key>({key_prefix}[^<]*)", send_s3_request(s3_server, "GET", "/?uploads")))
+
+
+def hide_uploads_by_directory(handler, forward):
+    """As MinIO does, list uploads only for a whole key or without a prefix."""
+    status, body, headers = forward()
+    query = dict(parse_qsl(handler.path.partition("?")[2], keep_blank_values=True))
+    if "uploads" not in query or not query.get("prefix", "").endswith("/"):
+        return status, body, headers
+    return status, re.sub(rb"<Upload>.*</Upload>", b"", body, flags=re.DOTALL), {}
+
+
+def test_failed_export_aborts_its_uploads_without_a_listing_by_prefix(cluster, proxy, prefix, s3_server):
+    key_prefix = prefix.location.rpartition("/")[2]
+    staged_keys = []
+
+    def deny_manifest_upload(handler, forward):
+        if handler.command != "POST" or "manifest.json" not in handler.path:
+            return hide_uploads_by_directory(handler, forward)
+        staged_keys.extend(list_upload_keys(s3_server, f"{key_prefix}/cycles/"))
+        return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
+
+    proxy.intercept_request = deny_manifest_upload
+    assert cluster.client.run(*list_export_arguments("job", prefix), expected_exit_code=None).exit_code != 0
+    assert staged_keys
+    assert list_upload_keys(s3_server, key_prefix) == []
+
+
+def test_overwrite_aborts_earlier_uploads_without_a_listing_by_prefix(cluster, proxy, prefix, s3_server):
+    key_prefix = prefix.location.rpartition("/")[2]
+    part_name = "cycles/part-00000.0123456789abcdef.csv"
+    keys = [f"{key_prefix}/{directory}/{part_name}" for directory in ("a", "a/nested", "ab", "b")]
+    for key in keys:
+        send_s3_request(s3_server, "POST", f"/{key}?uploads")
+    proxy.intercept_request = hide_uploads_by_directory
+    cluster.client.run("export", "job", f"{prefix.location}/a", "--overwrite")
+    assert list_upload_keys(s3_server, key_prefix) == keys[1:]
+
+
+def test_export_needs_no_permission_to_list_the_uploads_of_the_bucket(cluster, proxy, prefix):
+    def deny_bucket_listing(handler, forward):
+        if handler.command == "GET" and "uploads" in handler.path and "prefix=" not in handler.path:
+            return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
+        return hide_uploads_by_directory(handler, forward)
+
+    proxy.intercept_request = deny_bucket_listing
+    cluster.client.run(*list_export_arguments("job", prefix))
     check_whole_export(prefix.read_files(), ["job"])
 
 
