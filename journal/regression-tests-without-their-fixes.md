@@ -34,6 +34,13 @@ a new message. They now assert the fault first.
 A second model read those three changes: each keeps every earlier assertion and timeout. It also saw `test_job_with_many_input_paths_is_archived`
 fail with 888d8f9 because the job stays loaded, and the new `WorkerHostTest` hang without the abort of the attempt.
 
+Two unit tests fail with one part of a fix disabled in the current sources.
+
+| File in `bugs/` | Test | Disabled | Failure |
+|---|---|---|---|
+| `account-cycles-unreadable-in-outage.md` | `ReachableOnlySearchesForAnAccountOnTheNodesThatAnswerAProbe` | The probe in `write_account_blocks` | The search fails on the fourth unreachable node |
+| `node-exceeds-its-memory.md` | `ExportBesideAJobReleasesTheFreeHeapOfEarlierReaders` | The heap trim in `ReaderMemory::acquire_share` | The freed buffers stay resident |
+
 ## Later unit tests
 
 | Test | Disabled | Failure |
@@ -62,8 +69,7 @@ Every other listed part has a test that failed for its reason.
 | File in `bugs/` | Gap |
 |---|---|
 | `restore-leaves-no-coordinator.md` | Members that skip entries are shown. No test reaches the later stage, in which they apply entries again and disagree |
-| `node-exceeds-its-memory.md` | The peak with cycle streams, a `verify` and an export has a test, but 888d8f9 passes it too. With the results of a larger node, both versions exceed the limit, and no test has that case |
-| `account-cycles-unreadable-in-outage.md` | The unreachable table is shown. No test covers the probe of the nodes: the three tests pass with it disabled. Its file has a failed try |
+| `node-exceeds-its-memory.md` | The peak with cycle streams, a `verify` and an export has a test, but 888d8f9 passes it too; only a unit test shows that an export releases the free heap. With the results of a larger node, both versions exceed the limit, and that test is expected to fail |
 | `stale-record-stores-both-copies-on-one-node.md`, `replaced-seed-still-votes.md` | Only the unit tests show the fault. Those on real nodes fail for lack of a log message |
 | `valid-exports-fail.md` | For two users, only the permissions of a table's directory are shown |
 

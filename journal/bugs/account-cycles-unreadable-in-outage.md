@@ -13,5 +13,6 @@ the nodes that answer a probe, since a part fails after four nodes that the coor
 
 **Test.** `tests/cluster/test_account_cycles_in_outage.py`.
 
-The probe has no test. A try cut the reading node off from eight workers that the coordinator still reached. 888d8f9 passed it, because the
+The probe has a unit test, `ReachableOnlySearchesForAnAccountOnTheNodesThatAnswerAProbe`.
+A try on real nodes cut the reading node off from eight workers that the coordinator still reached. 888d8f9 passed it, because the
 seed relayed those links.

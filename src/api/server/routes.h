@@ -3,6 +3,7 @@
 #pragma once
 
 #include "api/server/api_context.h"
+#include "api/server/cycle_stream.h"
 
 namespace roundtrip::routes {
 
@@ -42,5 +43,8 @@ ServerResponse stream_components(const RouteCall& call);
 ServerResponse stream_ranks(const RouteCall& call);
 ServerResponse list_segments(const RouteCall& call);
 ServerResponse read_blob(const RouteCall& call);
+// The nodes that store the segments find the blocks with the account; only those blocks travel.
+void write_account_blocks(PartCluster cluster, std::span<const RangeSegment> segments,
+                          const std::string& account, bool reachable_only, CycleStream& stream);
 
 }  // namespace roundtrip::routes

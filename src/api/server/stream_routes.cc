@@ -17,29 +17,13 @@ constexpr uint64_t kBlobChunkBytes = uint64_t{256} << 10;
 // Small, so that the first matches arrive early.
 constexpr PartWeightLimits kAccountSearchWeights = {.min = 1 << 20, .max = 16 << 20};
 
-// The nodes that store the segments find the blocks with the account; only those blocks travel.
-void write_account_blocks(ApiContext& context, std::span<const RangeSegment> segments,
-                          const std::string& account, bool reachable_only, CycleStream& stream) {
-  PartCluster cluster = context.find_part_cluster();
-  // The coordinator needs seconds to notice a failure, and a part is tried on only a few nodes.
-  if (reachable_only) {
-    if (std::vector<PartNode> nodes = probe_nodes(cluster); !nodes.empty()) cluster.nodes = std::move(nodes);
-  }
-  PartRequest prototype;
-  prototype.set_kind(PART_FIND_ACCOUNT_BLOCKS);
-  prototype.set_account(account);
-  run_parts(cluster, plan_parts(cluster, prototype, segments, kAccountSearchWeights),
-            [&](const PartRequest& request, const PartResult& result) {
-              return stream.write_blocks(request, result);
-            });
-}
-
 // Returns the number of cycles.
 uint64_t write_cycles(ApiContext& context, const ResultSelection& selection, const CycleTextOptions& options,
                       bool reachable_only, PreemptibleWriter& writer) {
   CycleStream stream(context.node.get_blobs(), options, writer);
   if (options.account) {
-    write_account_blocks(context, selection.segments, *options.account, reachable_only, stream);
+    write_account_blocks(context.find_part_cluster(), selection.segments, *options.account, reachable_only,
+                         stream);
   } else {
     stream.write_segments(selection.segments);
     check_cycle_count(selection, options.cycle_count_max, stream.get_cycle_count());
@@ -128,6 +112,21 @@ std::optional<std::string> find_unambiguous_spelling(const std::string& account,
 }
 
 }  // namespace
+
+void write_account_blocks(PartCluster cluster, std::span<const RangeSegment> segments,
+                          const std::string& account, bool reachable_only, CycleStream& stream) {
+  // The coordinator needs seconds to notice a failure, and a part is tried on only a few nodes.
+  if (reachable_only) {
+    if (std::vector<PartNode> nodes = probe_nodes(cluster); !nodes.empty()) cluster.nodes = std::move(nodes);
+  }
+  PartRequest prototype;
+  prototype.set_kind(PART_FIND_ACCOUNT_BLOCKS);
+  prototype.set_account(account);
+  run_parts(cluster, plan_parts(cluster, prototype, segments, kAccountSearchWeights),
+            [&](const PartRequest& request, const PartResult& result) {
+              return stream.write_blocks(request, result);
+            });
+}
 
 ServerResponse stream_cycles(const RouteCall& call) {
   CycleTextOptions options = parse_cycle_options(call.target);

@@ -5,7 +5,11 @@
 #include <condition_variable>
 #include <latch>
 
+#include "api/bulk/export_directory.h"
+#include "base/page_allocator.h"
 #include "cluster/memory_plan.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
 namespace {
@@ -71,6 +75,42 @@ TEST(LocalPartExecutorTest, SearchesForAnAccountOnOneThreadBesideAJobAndAnExport
   const ReaderMemory::Share export_share = memory.acquire_share();
   expect_concurrent_part_count(&memory, 1, PART_FIND_ACCOUNT_BLOCKS);
 }
+
+// The sanitizers replace the allocator.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// The global PageAllocator has a resident limit of 0, so this process is always short of memory.
+TEST(LocalPartExecutorTest, ExportBesideAJobReleasesTheFreeHeapOfEarlierReaders) {
+  constexpr size_t kHeapBytes = 64 * kMebibyte;
+  constexpr size_t kBufferBytes = 32 << 10;
+  MemoryBudget work_memory(130 * kMebibyte, std::chrono::milliseconds(0));
+  ReaderMemory memory(work_memory);
+  const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
+  const TemporaryDirectory root;
+  const ExportDirectory directory = ExportDirectory::claim_directory(root.get_path(), false);
+  PartRequest request;
+  request.set_kind(PART_EXPORT_COMPONENTS);
+  request.set_directory(directory.get_location());
+  request.set_claim(directory.get_claim());
+  request.set_file_name("components/part-00000.csv");
+  request.set_is_csv(true);
+  MemoryBlobs blobs;
+  std::latch finished(1);
+  LocalPartExecutor executor(blobs, 1, &memory);
+
+  std::vector buffers(kHeapBytes / kBufferBytes, std::vector<uint8_t>(kBufferBytes, 1));
+  const size_t resident_bytes = read_resident_bytes();
+  // The remaining buffers keep the heap from shrinking.
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    if (index % 64 != 63) buffers[index] = std::vector<uint8_t>();
+  }
+  executor.start_part({}, request, {}, [&](const std::optional<Error>& error, const PartResult&) {
+    EXPECT_FALSE(error);
+    finished.count_down();
+  });
+  finished.wait();
+  EXPECT_LT(read_resident_bytes(), resident_bytes - kHeapBytes / 2);
+}
+#endif
 
 }  // namespace
 }  // namespace roundtrip
