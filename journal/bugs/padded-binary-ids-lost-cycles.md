@@ -12,6 +12,7 @@ text was considered and not tried: the same bytes could become two accounts in t
 **Cost.** With `--ids normalized`, a binary number that looks like padded text is listed as that text, as one that looks like text already was.
 
 **Still open.** Padded values of up to four bytes are not compared, because binary integers of that size would collide. Neither are NUL padding
-and a single padding byte in a column of the fixed length 16.
+and a single padding byte in a column of the fixed length 16: they equal little-endian integers and UUIDs. In the reverse case, binary
+numbers whose bytes are printable are compared as text, so 20,000 random IDs of four bytes were refused as two spellings. No fix of that was tried.
 
-**Tests.** `tests/cluster/test_binary_ids.py`; for short values, `tests/cluster/test_known_binary_id_issues.py`.
+**Tests.** `tests/cluster/test_binary_ids.py`; for the open cases, `tests/cluster/test_known_binary_id_issues.py`.
