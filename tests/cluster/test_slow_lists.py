@@ -1,11 +1,13 @@
 """A node may take any time to assemble a list, and the command waits for as long as it answers probes."""
 
+import http.client
 import threading
 import time
 
 import pytest
 
 from tests.cluster.jobs import create_job_name
+from tests.harness.api import Response
 from tests.harness.graphs import write_edges
 from tests.harness.recording_proxy import forward_request, run_recording_proxy
 from tests.harness.waiting import TIMEOUT_SECONDS
@@ -53,3 +55,22 @@ def test_jobs_fails_over_from_a_node_that_stops_answering_during_the_request(clu
             assert "jobs" in cluster.client.run_json("jobs", "--endpoint", f"{first},{second}")
         finally:
             test_ended.set()
+
+
+@pytest.mark.parametrize(("is_every_node_busy", "expected_exit_code"), [(False, 0), (True, 5)])
+def test_jobs_fails_over_after_a_late_refusal(cluster, is_every_node_busy, expected_exit_code):
+    list_requests = []
+
+    def refuse_list(request):
+        if request.target == "/v1/jobs":
+            list_requests.append(request)
+            if len(list_requests) == 1:
+                time.sleep(31)  # longer than kFailoverTimeout
+            if len(list_requests) == 1 or is_every_node_busy:
+                body = b'{"error": {"code": "unavailable", "message": "too many concurrent requests"}}'
+                return Response(503, http.client.HTTPMessage(), body)
+        return Response(200, http.client.HTTPMessage(), b'{"jobs": []}')
+
+    with run_recording_proxy(refuse_list, []) as first, run_recording_proxy(refuse_list, []) as second:
+        cluster.client.run("jobs", "--endpoint", f"{first},{second}", expected_exit_code=expected_exit_code)
+    assert len(list_requests) == 2

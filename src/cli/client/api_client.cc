@@ -227,6 +227,8 @@ void ApiClient::send_call(const ApiCall& call,
       return;
     } catch (const ApiError& error) {
       if (error.get_kind() != ApiErrorKind::kUnavailable) throw;
+      // The first node may have queued the request for all of kFailoverTimeout.
+      if (call.is_bulk && sent_count_ == 1) deadline = std::max(deadline, Clock::now() + kFailoverTimeout);
       failure = error;
       ++unavailable_reply_count;
     } catch (const Error& error) {
