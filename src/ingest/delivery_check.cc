@@ -315,11 +315,14 @@ std::string format_file_in_transit(std::string_view path, std::string_view final
 
 std::string describe_unfinished_part(const std::map<std::string, InputListing>& listings,
                                      const std::map<std::string, std::string>& data_directories) {
+  struct Part {
+    std::string_view node;
+    const ListedFile* file;
+  };
   struct NumberedFiles {
-    bool has_first_part = false;
-    bool has_other_name = false;
-    std::string_view node;  // with `part_path`, one of the parts
-    std::string_view part_path;
+    std::map<size_t, std::vector<Part>> parts_by_index;
+    std::set<std::string_view> first_part_nodes;
+    bool has_other_name = false;  // such as "1" or "01.csv"
   };
   std::map<std::string_view, NumberedFiles> directories;  // by the path relative to the data directory
   for (const auto& [node, listing] : listings) {
@@ -331,18 +334,28 @@ std::string describe_unfinished_part(const std::map<std::string, InputListing>& 
       if (!has_digit(name.substr(0, 1))) continue;
       NumberedFiles& files = directories[path.substr(0, path.size() - name.size())];
       if (is_dask_name(name)) {
-        files.has_first_part |= is_dask_name(name, "0");
-        files.node = node;
-        files.part_path = file.path();
+        files.parts_by_index[std::stoul(std::string(name))].push_back({node, &file});
+        if (is_dask_name(name, "0")) files.first_part_nodes.insert(node);
       } else {
-        files.has_other_name = true;
+        files.has_other_name |= is_dask_name(fmt::format("{}.part", name.substr(0, name.find('.'))));
       }
     }
   }
   for (const NumberedFiles& files : std::views::values(directories)) {
-    if (files.part_path.empty() || (files.has_first_part && !files.has_other_name)) continue;
-    return format_file_in_transit(fmt::format("{} on node {}", files.part_path, files.node),
-                                  std::filesystem::path(files.part_path).stem().native());
+    size_t expected_index = 0;
+    for (const auto& [index, parts] : files.parts_by_index) {
+      // A part on a node without part 0 needs every lower index, and no part of its index with another size.
+      const bool is_in_sequence =
+          index == expected_index && std::ranges::all_of(parts, [&](const Part& part) {
+            return part.file->size() == parts.front().file->size();
+          });
+      ++expected_index;
+      for (const auto& [node, file] : parts) {
+        if (!files.has_other_name && (is_in_sequence || files.first_part_nodes.contains(node))) continue;
+        return format_file_in_transit(fmt::format("{} on node {}", file->path(), node),
+                                      std::filesystem::path(file->path()).stem().native());
+      }
+    }
   }
   return "";
 }
@@ -779,7 +792,9 @@ void DeliveryCheck::check_files_in_transit(const std::string& directory,
       continue;
     const std::string path = directory + '/' + name;
     // The coordinator sees only the selected files.
-    if (may_be_dask_output && is_dask_name(name) && files.contains(path)) continue;
+    if (may_be_dask_output && is_dask_name(name) && files.contains(path) &&
+        !is_in_excluded_partition(files, path))
+      continue;
     // A script may pass a temporary file of its own.
     if (literal_paths_.contains(path) && (name.ends_with(".tmp") || name.ends_with(".temp"))) continue;
     const bool may_be_hash = has_hash_suffix(name);

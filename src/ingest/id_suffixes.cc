@@ -14,14 +14,15 @@ constexpr size_t kSuffixBytesMax = 2 * kEndingBytesMax;
 // A column with more distinct endings has no suffix.
 constexpr size_t kEndingCountMax = 4;
 constexpr uint64_t kIdsPerException = 10;
-// Escapes of line ends, spaces and NUL, in any letter case, and the end of "&#13;". They mark no kind of
+// Escapes of line ends, spaces and NUL, in any letter case, and a final delimiter. They mark no kind of
 // account, so other endings of their class are no evidence against them.
 constexpr std::string_view kControlEndings[] = {
-    "\\x00",   "\\x09",   "\\x0a",   "\\x0b",   "\\x0c",   "\\x0d",       "\\x1a",       "\\x1e",
-    "\\x20",   "\\x85",   "\\xa0",   "\\xa",    "\\xd",    "\\u0000",     "\\u0009",     "\\u0020",
-    "\\u0085", "\\u00a0", "\\u200b", "\\u2028", "\\ufeff", "\\U0000000a", "\\U0000000d", "\\000",
-    "\\011",   "\\012",   "\\015",   "\\t",     "%00",     "%09",         "%20",         "=09",
-    "=0a",     "=0d",     "^i",      "^j",      ";"};
+    "\\x00",   "\\x09",   "\\x0a",   "\\x0b",       "\\x0c",       "\\x0d",   "\\x1a",   "\\x1e",   "\\x20",
+    "\\x85",   "\\xa0",   "\\xa",    "\\xd",        "\\u0000",     "\\u0009", "\\u0020", "\\u0085", "\\u00a0",
+    "\\u200b", "\\u2028", "\\ufeff", "\\U0000000a", "\\U0000000d", "\\000",   "\\011",   "\\012",   "\\015",
+    "\\t",     "%00",     "%09",     "%20",         "=09",         "=0a",     "=0d",     "^i",      "^j",
+    ";",       "&#0;",    "&#9;",    "&#10;",       "&#13;",       "&#32;",   "&#160;",  "&#x9;",   "&#xa;",
+    "&#xd;",   "&#x0a;",  "&#x0d;",  "&#x20;",      "&#xa0;",      "&nbsp;"};
 // EndingSummary::common_endings has kControlEndings[N] under the key kClassCount + N.
 constexpr uint32_t kClassCount = 64;
 
@@ -32,6 +33,11 @@ bool can_start_suffix(char character) {
 
 // Empty if `id` has none.
 std::string_view find_ending(std::string_view id) {
+  // The reference to a control character, such as "&#13;", is another ending than that to a letter.
+  if (const size_t index = id.ends_with(';') ? id.rfind('&') : id.npos; index != id.npos && index > 0) {
+    for (const std::string_view ending : kControlEndings)
+      if (is_equal_ignoring_case(id.substr(index), ending)) return ending;
+  }
   for (size_t size = 1; size <= kEndingBytesMax && size < id.size(); ++size) {
     const char character = id[id.size() - size];
     if (is_ascii_alphanumeric(character)) continue;
@@ -145,7 +151,11 @@ std::vector<std::string> list_conflicting_endings(const EndingSummary& summary) 
       (summary.repeated_classes() & (summary.source_classes() ^ summary.target_classes()));
   const uint64_t classes = whole_classes & summary.absent_classes() & ~summary.mixed_classes();
   std::vector<std::string> endings;
+  const uint64_t unequal_classes =
+      summary.absent_classes() | (summary.source_classes() ^ summary.target_classes());
   for (const auto& [ending_class, ending] : summary.common_endings()) {
+    // IDs with escaped letters, such as "&#1072;", end with ";" in both endpoints.
+    if (ending == ";" && (unequal_classes >> compute_ending_class(ending) & 1) == 0) continue;
     if (ending_class >= kClassCount || (classes >> ending_class & 1) != 0) endings.push_back(ending);
   }
   std::ranges::sort(endings);

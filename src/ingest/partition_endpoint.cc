@@ -189,6 +189,18 @@ bool is_range_key(std::span<const PartitionValue> directories, std::string_view 
          std::ranges::count(directories, key == "to" ? "from" : "to", &PartitionValue::key) > 0;
 }
 
+// Whether all `column_values` are codes such as "U17", and no account starts with the letters of `key_value`.
+bool has_codes_below_unrelated_key(std::string_view key_value, const ValueSet& column_values,
+                                   const ValueSet& accounts) {
+  const std::string_view prefix = key_value.substr(0, key_value.find_first_of("0123456789"));
+  const auto has_prefix = [&](const std::string& account) { return account.starts_with(prefix); };
+  const auto is_code = [](const std::string& value) {
+    return has_digit(value) && std::ranges::all_of(value, is_ascii_alphanumeric);
+  };
+  return std::ranges::all_of(column_values, is_code) &&
+         (prefix.empty() || std::ranges::none_of(accounts, has_prefix));
+}
+
 // Whether `key_value` resembles the `accounts` of one endpoint at least as much as `column_values` do. With
 // `is_attribute`, it must have the exact form of an account, and no column value may resemble one.
 bool is_competing_value(const std::string& key_value, const ValueSet& column_values, const ValueSet& accounts,
@@ -212,11 +224,13 @@ bool is_competing_value(const std::string& key_value, const ValueSet& column_val
   const int key_similarity = compute_similarity(key_value);
   if (key_similarity == 0) return false;
   const int column_similarity = std::ranges::max(column_values | std::views::transform(compute_similarity));
-  if (is_attribute) return key_similarity == 3 && column_similarity == 0;
+  const bool has_many_values = std::min(accounts.size(), column_values.size()) >= kDistinctCountMin;
+  if (is_attribute) {
+    return key_similarity == 3 && column_similarity == 0 &&
+           !(has_many_values && has_codes_below_unrelated_key(key_value, column_values, accounts));
+  }
   // The first rows of a sorted column have only its shortest IDs, so equal sizes are not required here.
-  if ((key_similarity < 2 || column_similarity >= 2) &&
-      std::min(accounts.size(), column_values.size()) >= kDistinctCountMin)
-    return false;
+  if ((key_similarity < 2 || column_similarity >= 2) && has_many_values) return false;
   if (key_similarity != column_similarity) return key_similarity > column_similarity;
   const size_t shared_count = std::ranges::count_if(
       column_values, [&](const std::string& value) { return accounts.contains(value); });

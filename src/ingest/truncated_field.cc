@@ -81,7 +81,21 @@ bool has_only_iban_characters(std::string_view id) {
 
 // ISO 9362, as in "DEUTDEFF500".
 bool has_bic_form(std::string_view id) {
-  return (id.size() == 8 || id.size() == 11) && std::ranges::all_of(id.substr(0, 6), is_ascii_letter);
+  // ISO 3166-1, and Kosovo.
+  constexpr std::string_view kCountryCodes =
+      "AD AE AF AG AI AL AM AO AQ AR AS AT AU AW AX AZ BA BB BD BE BF BG BH BI BJ BL BM BN BO BQ BR BS BT "
+      "BV BW BY BZ CA CC CD CF CG CH CI CK CL CM CN CO CR CU CV CW CX CY CZ DE DJ DK DM DO DZ EC EE EG EH "
+      "ER ES ET FI FJ FK FM FO FR GA GB GD GE GF GG GH GI GL GM GN GP GQ GR GS GT GU GW GY HK HM HN HR HT "
+      "HU ID IE IL IM IN IO IQ IR IS IT JE JM JO JP KE KG KH KI KM KN KP KR KW KY KZ LA LB LC LI LK LR LS "
+      "LT LU LV LY MA MC MD ME MF MG MH MK ML MM MN MO MP MQ MR MS MT MU MV MW MX MY MZ NA NC NE NF NG NI "
+      "NL NO NP NR NU NZ OM PA PE PF PG PH PK PL PM PN PR PS PT PW PY QA RE RO RS RU RW SA SB SC SD SE SG "
+      "SH SI SJ SK SL SM SN SO SR SS ST SV SX SY SZ TC TD TF TG TH TJ TK TL TM TN TO TR TT TV TW TZ UA UG "
+      "UM US UY UZ VA VC VE VG VI VN VU WF WS XK YE YT ZA ZM ZW ";
+  // The location code follows the country code, and does not start with 0 or 1.
+  return (id.size() == 8 || id.size() == 11) && std::ranges::all_of(id.substr(0, 6), is_ascii_letter) &&
+         id[6] != '0' && id[6] != '1' &&
+         kCountryCodes.find(std::string{static_cast<char>(id[4] & ~' '), static_cast<char>(id[5] & ~' ')}) !=
+             std::string_view::npos;
 }
 
 bool has_vat_number_size(std::string_view id) {

@@ -79,7 +79,7 @@ def test_node_local_dask_parts_are_read(jobs, cluster):
 
 @pytest.mark.parametrize(
     ("complete_name", "unfinished_name"),
-    [("a.csv", "1.part"), ("1", "0.part"), ("a/out/0.part", "b/out/1.part")],
+    [("a.csv", "1.part"), ("1", "0.part"), ("01.csv", "00.part"), ("a/out/0.part", "b/out/1.part")],
 )
 def test_job_waits_for_a_numbered_download(jobs, cluster, complete_name, unfinished_name):
     job = create_job_name()
@@ -91,3 +91,48 @@ def test_job_waits_for_a_numbered_download(jobs, cluster, complete_name, unfinis
         wait_until(lambda: "still being written" in jobs.client.get_status(job)["reason"], "the job stalls")
     finally:
         jobs.client.run("cancel", job)
+
+
+@pytest.mark.parametrize("unfinished_name", ["48213.part", "3.part", "1.part"])
+def test_job_waits_for_a_download_beside_dask_parts_of_another_node(jobs, cluster, unfinished_name):
+    job = create_job_name()
+    first, second = cluster.list_nodes()[:2]
+    for index in range(2):
+        write_edges(first.data_directory / job / f"{index}.part", [(f"100{index}", f"100{1 - index}")])
+    download = write_edges(second.data_directory / job / unfinished_name, [("700", "701")])
+    jobs.client.submit_job(job, job, node_local=True, expect_files=3)
+    try:
+        wait_until(
+            lambda: (
+                (status := jobs.client.get_status(job))["state"] == "complete"
+                or f"{download.name} on node" in status["reason"]
+            ),
+            "the input is listed",
+        )
+        assert jobs.client.get_status(job)["state"] != "complete"
+    finally:
+        jobs.client.run("cancel", job, expected_exit_code=None)
+
+
+def write_self_transfers(cluster, node_index_by_name):
+    directory, nodes = create_job_name(), cluster.list_nodes()
+    for index, (name, node_index) in enumerate(node_index_by_name.items()):
+        write_edges(nodes[node_index].data_directory / directory / name, [(f"100{index}", f"100{index}")])
+    return directory
+
+
+def test_numbered_download_in_an_excluded_directory_is_ignored(jobs, cluster):
+    directory = write_self_transfers(
+        cluster, {"date=2026-01-01/a.csv": 0, "date=2026-01-02/a.csv": 1, "date=2026-01-03/1.part": 1}
+    )
+    status = jobs.run_job(directory, node_local=True, expect_files=2, until="2026-01-03", time_column="date")
+    assert status["cycle_count"] == 2
+
+
+@pytest.mark.parametrize(
+    ("second_part", "other_name"),
+    [("1.part", "2026-01-02.csv"), ("1.part", "20260102.csv"), ("2.part", "a.csv")],
+)
+def test_dask_parts_of_one_node_are_read_beside_an_unrelated_file(jobs, cluster, second_part, other_name):
+    directory = write_self_transfers(cluster, {"0.part": 0, second_part: 0, other_name: 1})
+    assert jobs.run_job(directory, node_local=True, expect_files=3)["cycle_count"] == 3

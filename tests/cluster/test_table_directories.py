@@ -346,6 +346,29 @@ def test_empty_part_with_a_long_split_suffix_is_no_marker(jobs, tmp_path, prefix
     assert f"{prefix}b: the file is empty" in jobs.expect_rejection(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("names", "rows"),
+    [
+        (
+            ("holder", "counterparty", "system"),
+            [(44100000 + index, f"C{index}", "T24") for index in range(500)],
+        ),
+        (("user", "counterparty", "branch"), [(f"U{index}", 2000 + index, 1001) for index in range(500)]),
+    ],
+)
+def test_edge_list_with_many_codes_below_an_attribute_is_read(jobs, tmp_path, names, rows):
+    write_partitioned_table(tmp_path, names, rows, "format parquet")
+    assert jobs.run_job(tmp_path)["edge_count"] == len(rows)
+
+
+@pytest.mark.parametrize(("account_format", "label_format"), [("B{}", "70{}"), ("41{}", "rent {}")])
+def test_many_labels_below_an_endpoint_key_are_no_accounts(jobs, tmp_path, account_format, label_format):
+    key_value = account_format.format(10)
+    rows = [(account_format.format(index), label_format.format(index), key_value) for index in range(11, 50)]
+    write_partitioned_table(tmp_path, ("counterparty", "zweck", "branch"), rows, "format parquet")
+    assert 'the directory key "branch"' in jobs.expect_rejection(tmp_path)
+
+
 @pytest.mark.parametrize("empty_name", ["tx.apac", "tx.LATAM"])
 def test_empty_file_of_a_region_is_no_marker(jobs, tmp_path, empty_name):
     (tmp_path / "tx.emea").write_text("src,dst\n1,2\n")

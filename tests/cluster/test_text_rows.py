@@ -245,3 +245,20 @@ def test_bic_does_not_hide_a_short_truncated_iban(jobs, tmp_path, bic):
     for size in (8, 10, 12):
         content = f"src,dst\n{rows}{iban},44100000\n44100000,{bic}\n44100001,{iban[:size]}"
         assert "cut off" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize("codes", [["NOSTRO01"], ["SUSPENSE001"], ["NOSTRO01", "SUSPENSE001"]])
+def test_last_ledger_code_beside_codes_of_the_size_of_a_bic_is_read(jobs, tmp_path, codes):
+    edges = [(str(44100000 + index), str(44100001 + index)) for index in range(300)]
+    edges += [("44100000", code) for code in ("DE89370400440532013000", *codes, "GL200200100")]
+    content = "src,dst\n" + "\n".join(map(",".join, edges))
+    check_graph(submit_file(jobs, tmp_path, content, (), expected_exit_code=0), edges)
+
+
+@pytest.mark.parametrize("suffix", ["&#13;", "&#xD;"])
+def test_xml_escaped_names_are_read_unless_a_control_escape_follows(jobs, tmp_path, suffix):
+    names = [f"&#{1040 + index};&#1086;&#1074;{ending}" for index in range(8) for ending in ("", "&#1072;")]
+    edges = [(name, names[index ^ 1]) for index, name in enumerate(names)]
+    content = "src,dst\n" + "".join(f"{source},{target}{suffix}\n" for source, target in edges)
+    assert "in different forms" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr
+    check_graph(submit_file(jobs, tmp_path, content.replace(suffix, ""), (), expected_exit_code=0), edges)
