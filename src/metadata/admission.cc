@@ -51,9 +51,9 @@ void Admission::advance_term(const Members& members) {
   leader->transfer_leadership(follower_id, timeout_.get_timeout());
 }
 
-std::optional<uint64_t> Admission::confirm_new_term(const Members& members) {
+std::optional<EtcdStatus> Admission::confirm_new_term(const Members& members) {
   const EtcdStatus status = commit_empty_entry(members);
-  return old_term_ && status.raft_term > *old_term_ ? std::optional(status.cluster_id) : std::nullopt;
+  return old_term_ && status.raft_term > *old_term_ ? std::optional(status) : std::nullopt;
 }
 
 }  // namespace roundtrip

@@ -27,8 +27,8 @@ class Admission {
 
   // Moves the leadership among `members`, unless the term has already advanced.
   void advance_term(const Members& members);
-  // Returns the etcd cluster's ID if an entry is committed during this call in a term after the old one.
-  std::optional<uint64_t> confirm_new_term(const Members& members);
+  // Returns the status of an entry that is committed during this call, if its term is after the old one.
+  std::optional<EtcdStatus> confirm_new_term(const Members& members);
 
   // Returns a member that has committed an entry during this call, and so knows the current membership.
   std::shared_ptr<EtcdClient> find_current_member(const Members& members);

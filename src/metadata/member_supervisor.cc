@@ -238,7 +238,7 @@ bool MemberSupervisor::try_start_by_admission(const MemberReports& reports, Admi
   for (size_t index = 0; index < reports.size(); ++index) {
     if (!reports[index] && index != member_index_) members.push_back(clients_[index]);
   }
-  std::optional<uint64_t> etcd_cluster_id;
+  std::optional<EtcdStatus> quorum_status;
   std::optional<EtcdMembership> membership;
   bool needs_new_id = false;
   try {
@@ -250,7 +250,7 @@ bool MemberSupervisor::try_start_by_admission(const MemberReports& reports, Admi
     if (is_address_unconfirmed_) return false;
     admission.advance_term(members);
     if (!confirm_permission(
-            [&] { return (etcd_cluster_id = admission.confirm_new_term(members)).has_value(); })) {
+            [&] { return (quorum_status = admission.confirm_new_term(members)).has_value(); })) {
       return false;
     }
   } catch (const Error& error) {
@@ -259,8 +259,14 @@ bool MemberSupervisor::try_start_by_admission(const MemberReports& reports, Admi
   }
   hit_crash_point("metadata.admitted");
   if (needs_new_id) take_new_member_id(*membership);
-  if (!has_log_of_cluster(*etcd_cluster_id)) remove_unresolvable_members(reports, *membership);
-  start_member(nullptr, *etcd_cluster_id, membership->list_member_indexes());
+  // The quorum's term began after this member stopped, so a log that reaches it has another history, as after
+  // two restores with one cluster token. An admitted member needs no data: the quorum has every commit.
+  if (report_.log().last_term() >= quorum_status->raft_term) {
+    member_.discard_data();
+    report_.clear_log();
+  }
+  if (!has_log_of_cluster(quorum_status->cluster_id)) remove_unresolvable_members(reports, *membership);
+  start_member(nullptr, quorum_status->cluster_id, membership->list_member_indexes());
   return true;
 }
 

@@ -11,7 +11,9 @@ void check_term_succession(const CoordinatorTerm& highest_term, const Coordinato
   if (term.cluster_id() != highest_term.cluster_id() &&
       std::ranges::count(term.replaced_cluster_ids(), highest_term.cluster_id()) == 0) {
     throw Error(ErrorCode::kConflict,
-                "the coordinator is of cluster {:016x}, but the node's file `term` names cluster {:016x}",
+                "the coordinator is of cluster {:016x}, but the node's file `term` names cluster {:016x}. "
+                "If the node is meant to join and no seed reports a data loss, stop the node, delete "
+                "`term` in its data directory and start it",
                 term.cluster_id(), highest_term.cluster_id());
   }
   if (term.epoch() < highest_term.epoch()) {

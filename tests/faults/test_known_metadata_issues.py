@@ -15,6 +15,7 @@ from tests.faults.test_replaced_nodes import (
     get_node_state,
     restore_metadata_after_replacement_without_disk_id,
 )
+from tests.faults.test_restore_procedure import check_rolled_back_seed_rejoins, kill_nodes, restore_twice
 from tests.faults.test_restored_seed_directories import (
     complete_job_after_backup,
     complete_job_after_backup_without_directory_ids,
@@ -76,3 +77,14 @@ def test_two_uncorrectable_databases_need_no_operator_after_their_logs_were_purg
         lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
     )
     assert "an operator must decide" not in seeds[2].read_log()
+
+
+@mark_known_issue("the logs of two restores with one cluster token have the same etcd cluster ID")
+@run_in_sandbox
+def test_comparison_discards_a_log_of_an_earlier_restore_with_the_same_cluster_token(cluster):
+    seeds = cluster.start_seeds()
+    job_id = restore_twice(seeds, "etcd-cluster", "etcd-cluster")
+    kill_nodes(seeds)
+    for seed in seeds[:-1]:
+        seed.start()
+    check_rolled_back_seed_rejoins(seeds[-1], job_id)

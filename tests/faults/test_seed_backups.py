@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import secrets
 import shutil
 import signal
 import ssl
@@ -25,6 +26,10 @@ from tests.harness.waiting import wait_until
 
 # Longer than the override waits for an unreachable seed.
 OVERRIDE_OBSERVATION_SECONDS = 12
+
+
+def generate_token_option():
+    return f"--initial-cluster-token={secrets.token_hex(16)}"
 
 
 def submit_waiting_job(node, name):
@@ -92,6 +97,7 @@ def test_etcd_snapshot_is_restored_on_the_seeds(cluster):
     for seed in seeds:
         seed.kill()
     members = ",".join(f"member-{index}=https://node{index}:7403" for index in SEEDS)
+    token_option = generate_token_option()
     for index, seed in enumerate(seeds):
         data_directory = seed.get_member_directory() / "data"
         shutil.rmtree(data_directory)
@@ -99,6 +105,7 @@ def test_etcd_snapshot_is_restored_on_the_seeds(cluster):
             index,
             *("snapshot", "restore", backup_path, f"--data-dir={data_directory}", f"--name=member-{index}"),
             *(f"--initial-cluster={members}", f"--initial-advertise-peer-urls=https://node{index}:7403"),
+            token_option,
         )
     for seed in seeds:
         seed.start()
@@ -247,7 +254,16 @@ def test_override_continues_from_a_restored_external_etcd(tmp_path):
         etcd.kill()
         shutil.rmtree(tmp_path / "etcd/data")
         subprocess.run(
-            ["etcdctl", "snapshot", "restore", backup_path, "--data-dir", tmp_path / "etcd/data"], check=True
+            [
+                "etcdctl",
+                "snapshot",
+                "restore",
+                backup_path,
+                "--data-dir",
+                tmp_path / "etcd/data",
+                generate_token_option(),
+            ],
+            check=True,
         )
         etcd.start()
         cluster.spawn_nodes(0)

@@ -5,6 +5,7 @@ import subprocess
 
 from tests.faults.named_machines import PEER_PORT, format_seeds, run_in_sandbox
 from tests.faults.network import get_host
+from tests.faults.test_seed_backups import generate_token_option
 from tests.harness.etcd_server import EtcdServer
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
@@ -51,7 +52,16 @@ def test_restored_copy_of_an_external_etcd_does_not_stop_the_original(tmp_path):
         restored_etcd.kill()
         shutil.rmtree(restored_path := tmp_path / "restored-etcd/data")
         subprocess.run(
-            ["etcdctl", "snapshot", "restore", backup_path, "--data-dir", restored_path], check=True
+            [
+                "etcdctl",
+                "snapshot",
+                "restore",
+                backup_path,
+                "--data-dir",
+                restored_path,
+                generate_token_option(),
+            ],
+            check=True,
         )
         restored_etcd.start()
         shutil.copytree(original.credentials, tmp_path / "copy/credentials")

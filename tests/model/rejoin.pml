@@ -144,7 +144,12 @@ inline commit_without(member, leader, follower) {
 #else
     old_term[member] = disk[leader].term
 #endif
-  :: step[member] == term_advanced && disk[leader].term > old_term[member] -> step[member] = permitted
+  :: step[member] == term_advanced && disk[leader].term > old_term[member] ->
+#ifdef CORRECT
+    /* The supervisor discards a log that reaches the quorum's term. No log of this history does. */
+    assert(disk[member].position / 16 < disk[leader].term);
+#endif
+    step[member] = permitted
   :: else
   fi
 }
