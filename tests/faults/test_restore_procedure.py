@@ -7,7 +7,12 @@ import subprocess
 
 from tests.faults.metadata_faults import replace_directory, restore_disk_snapshot
 from tests.faults.named_machines import run_in_sandbox
-from tests.faults.test_seed_backups import append_log_entries, submit_waiting_job
+from tests.faults.test_seed_backups import (
+    advance_database,
+    append_log_entries,
+    submit_waiting_job,
+    wait_for_job_ids,
+)
 from tests.harness.program import REPOSITORY_ROOT
 from tests.harness.waiting import wait_until
 
@@ -49,6 +54,7 @@ def run_manual_commands(node, script, **variables):
     path_by_manual_path = {
         "/var/lib/roundtrip": node.data_directory,
         "/backup/metadata.db": node.cluster.directory / "metadata.db",
+        "/snapshot": get_backup_directory(node),
         "/backup/blobs": get_backup_directory(node) / "blobs",
     }
     script = re.sub("|".join(path_by_manual_path), lambda match: str(path_by_manual_path[match[0]]), script)
@@ -56,9 +62,10 @@ def run_manual_commands(node, script, **variables):
     subprocess.run(command, env=os.environ | variables, check=True)
 
 
-def restore_metadata(seeds, cluster_token):
+def restore_metadata(seeds, cluster_token, extra_option=""):
     members = ",".join(f"member-{seed.machine}=https://node{seed.machine}:7403" for seed in seeds)
     script = re.sub(r"member-0=\S+", members, read_manual_commands("snapshot restore"))
+    script = f"{script.rstrip()} {extra_option}"
     for index, seed in enumerate(seeds):
         run_manual_commands(seed, script, INDEX=str(index), HOST=f"node{index}", CLUSTER_TOKEN=cluster_token)
 
@@ -227,3 +234,30 @@ def test_node_with_the_term_of_another_cluster_names_a_remedy_that_works(cluster
     term_path.unlink()
     worker.start()
     check_job_is_restored(cluster, nodes)
+
+
+@run_in_sandbox
+def test_restore_from_a_file_system_snapshot_keeps_a_newer_job_that_only_the_seeds_store(cluster):
+    seeds = cluster.start_seeds()
+    job_id = submit_waiting_job(seeds[0], "waiting")
+    advance_database(seeds[0])
+    kill_nodes(seeds)
+    replace_directory(seeds[0].data_directory, get_backup_directory(seeds[0]))
+    restart_seeds(seeds)
+    client = cluster.get_client(seeds[0])
+    wait_until(
+        lambda: client.run("cancel", "waiting", expected_exit_code=None).exit_code == 0,
+        "the job is cancelled",
+    )
+    seeds[0].run_job("job")
+    kill_nodes(seeds)
+    run_manual_commands(seeds[0], read_manual_commands("/snapshot/"), INDEX="0")
+    restore_metadata(seeds, generate_cluster_token(), "--skip-hash-check")
+    for seed in seeds:
+        seed.start()
+
+    def is_job_intact():
+        assert wait_for_job_ids(seeds)["waiting"] == job_id
+        return client.run("verify", "job", expected_exit_code=None).exit_code == 0
+
+    wait_until(is_job_intact, "the newer job is intact")
