@@ -155,7 +155,9 @@ def restore_twice(seeds, first_token, second_token):
 def check_rolled_back_seed_rejoins(seed, job_id):
     restore_disk_snapshot(get_backup_directory(seed), seed.data_directory)
     seed.start()
-    wait_until(lambda: "metadata.member_started" in seed.read_log(), "the rolled-back member starts")
+    # If a comparison prefers the old log, the other databases may be ahead of it, and then count as damaged.
+    decision_pattern = "metadata.member_started|an operator must decide"
+    wait_until(lambda: re.search(decision_pattern, seed.read_log()), "the member's start is decided")
     assert "metadata.data_discarded" in seed.read_log().split("metadata.member_started")[0]
     wait_until(seed.is_in_quorum, "the rolled-back member joins")
     jobs = wait_until(lambda: seed.try_get_json("/v1/jobs"), "a coordinator answers")["jobs"]
