@@ -20,6 +20,7 @@ from tests.harness.waiting import wait_until
 HIGH_RAFT_TERM = 1_000_000
 HARD_STATE_RECORD_TYPE = 3
 CRC32C_POLYNOMIAL = 0x82F63B78
+TERM_EPOCH_BYTES = slice(16, 24)
 
 
 def read_manual_commands(keyword):
@@ -183,6 +184,12 @@ def test_admission_discards_a_log_of_a_later_term_despite_a_reused_cluster_token
     check_rolled_back_seed_rejoins(seeds[-1], job_id)
 
 
+def has_saved_epoch(node):
+    """A node also saves `term` before it has seen a coordinator, with the epoch 0."""
+    path = node.data_directory / "term"
+    return path.exists() and any(path.read_bytes()[TERM_EPOCH_BYTES])
+
+
 def back_up_and_reinstall_nodes(cluster):
     """Return three seeds and a worker, all stopped, whose `term` files name a new, empty cluster."""
     nodes = [*cluster.start_seeds(), cluster.start_node(3)]
@@ -193,7 +200,7 @@ def back_up_and_reinstall_nodes(cluster):
     for node in nodes:
         node.data_directory.rename(get_backup_directory(node))
         node.start()
-    wait_until(lambda: all((node.data_directory / "term").exists() for node in nodes), "each node has a term")
+    wait_until(lambda: all(map(has_saved_epoch, nodes)), "each node has a term")
     kill_nodes(nodes)
     return nodes
 
