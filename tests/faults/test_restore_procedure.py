@@ -185,7 +185,7 @@ def test_admission_discards_a_log_of_a_later_term_despite_a_reused_cluster_token
 
 
 def has_saved_epoch(node):
-    """A node also saves `term` before it has seen a coordinator, with the epoch 0."""
+    """A node also saves `term` before its first heartbeat, with the epoch 0."""
     path = node.data_directory / "term"
     return path.exists() and any(path.read_bytes()[TERM_EPOCH_BYTES])
 
