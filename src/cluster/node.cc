@@ -87,7 +87,7 @@ Node::Node(NodeOptions options) {
                                      options.copy_count);
     services.get_metadata_fault = [&host = *state_->coordinator_host] { return host.get_metadata_fault(); };
   }
-  state_->heartbeats.emplace(services, state_->commands, options.seeds);
+  state_->heartbeats.emplace(services, state_->commands, options.seeds, options.is_start_complete);
   unmap_library_pages();
   if (options.copy_count == 1) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
   spdlog::info("node_started node={} threads={} memory_bytes={}", services.info.address(),

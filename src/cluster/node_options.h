@@ -49,6 +49,8 @@ struct NodeOptions {
   std::string machine;
   // See LocalStoreOptions::on_close.
   std::function<void()> on_store_close = [] {};
+  // The first heartbeat waits for this, because a new disk counts as new only in the process that sends it.
+  std::function<bool()> is_start_complete = [] { return true; };
 };
 
 }  // namespace roundtrip

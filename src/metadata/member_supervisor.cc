@@ -180,7 +180,8 @@ void MemberSupervisor::advance_log_transfer(const MemberReports& reports, const 
   request.set_member_index(transfer.source_index);
   request.set_stop_id(reports[transfer.source_index]->stop_id());
   // An earlier source may have had a longer log.
-  if (last_copied_index_ > reports[transfer.source_index]->log().last_index()) last_copied_index_ = 0;
+  if (last_copied_index_ > reports[transfer.source_index]->log().intact_log().last_index())
+    last_copied_index_ = 0;
   request.set_first_index(std::max(last_copied_index_, report_.log().commit_index()));
   LogPage page;
   catch_error([&] { page = board_.fetch_log_page(request, stop_token_); });

@@ -167,7 +167,8 @@ class LocalStore::Writer : public CopyWriter {
     if (store_.is_fenced(blob_id_)) throw Error(ErrorCode::kAborted, "blob {} is fenced", blob_id_);
     if (const uint64_t available_bytes = store_.get_available_bytes(); available_bytes < size) {
       throw Error(
-          ErrorCode::kDiskFull, "{} has {} bytes available above its reserve of {}; blob {} needs {} more",
+          ErrorCode::kDiskFull,
+          "{} has {} bytes available above its reserve of {}, or too few free inodes; blob {} needs {} more",
           store_.options_.directory.string(), available_bytes, store_.options_.reserve_bytes, blob_id_, size);
     }
   }

@@ -40,7 +40,8 @@ class SpillFile : public File {
     const uint64_t free_bytes = file_system_.get_free_bytes(directory_);
     if (free_bytes >= kDiskReserveBytes + size) return;
     throw Error(
-        ErrorCode::kDiskFull, "{} has {} bytes available above its reserve of {}; a spill needs {} more",
+        ErrorCode::kDiskFull,
+        "{} has {} bytes available above its reserve of {}, or too few free inodes; a spill needs {} more",
         directory_.string(), free_bytes - std::min(free_bytes, kDiskReserveBytes), kDiskReserveBytes, size);
   }
 

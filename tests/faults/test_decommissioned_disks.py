@@ -2,7 +2,10 @@
 
 import shutil
 import signal
+import socket
+from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
@@ -158,4 +161,21 @@ def test_restore_does_not_decommission_the_second_replacement_of_an_unreported_w
     decommission_worker(cluster)
     replace_and_restart_node(cluster, 2)
     restore_metadata(cluster)
+    assert wait_for_reported_state(cluster) == "up"
+
+
+def test_replacement_joins_after_starts_that_found_the_api_port_in_use(cluster):
+    cluster.kill_nodes(0, 2)
+    cluster.start_nodes(0)
+    decommission_worker(cluster)
+    shutil.rmtree(cluster.get_data_directory(2))
+    url = urlsplit(cluster.get_endpoint(2))
+    with socket.create_server((url.hostname, url.port)):
+        for _ in range(10):
+            cluster.spawn_nodes(2)
+            wait_until(
+                lambda: psutil.Process(cluster.get_pid(2)).status() == psutil.STATUS_ZOMBIE, "the start fails"
+            )
+            cluster.kill_nodes(2)
+    cluster.start_nodes(2)
     assert wait_for_reported_state(cluster) == "up"

@@ -1,8 +1,10 @@
 """A node's stored record describes a disk or a list of seeds that has been replaced since."""
 
 import os
+import re
 import shutil
 import time
+from datetime import datetime
 
 from tests.faults.metadata_faults import replace_directory
 from tests.faults.test_restored_seed_directories import start_seeds_in_epoch
@@ -153,12 +155,13 @@ def test_new_seed_does_not_end_the_restart_wait_at_a_failover(tmp_path):
             cluster.kill_nodes(0, 1, 2, 3)
             write_edges(tmp_path / "input/second.csv", [("b", "a")])
             cluster.seed_indices = [1, 2, 3]
-            start_time = time.monotonic()
             cluster.start_nodes(1)
             cluster.start_nodes(2, 3)
             # Its commit follows those of the node records.
             client.submit_job("later", tmp_path / "input")
+            log = (cluster.get_data_directory(1) / "node.log").read_text()
+            election_time = datetime.fromisoformat(re.findall(r"(\S+) info metadata.elected", log)[-1])
             cluster.kill_nodes(1)
             cluster.start_nodes(1)
             assert client.wait_for_job("night")["cycle_count"] == 1
-            assert time.monotonic() - start_time >= 30, "the job did not wait for node 0"
+            assert time.time() - election_time.timestamp() >= 29, "the job did not wait for node 0"

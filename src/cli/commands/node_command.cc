@@ -148,13 +148,16 @@ struct NodeCommand {
     std::jthread start_watchdog([](const std::stop_token& stop_token) {
       if (poll_termination_signal(stop_token)) schedule_forced_exit(ExitCode::kSuccess);
     });
-    const NodeOptions options = make_options(invocation.connection);
+    std::atomic<bool> is_api_listening = false;
+    NodeOptions options = make_options(invocation.connection);
+    options.is_start_complete = [&is_api_listening] { return is_api_listening.load(); };
     register_node_state(options.data_directory, invocation.connection.credentials_directory);
     SeedAddressWatch seed_watch;
     Node node(options);
     if (!node.get_info().is_metadata_member() && !options.advertised_address)
       seed_watch.start_polling(options);
     const ApiServer server(node, {options.listen_address.host, options.api_port});
+    is_api_listening = true;
     const std::string& endpoint = node.get_info().api_endpoint();
     try {
       record_node_access(options.data_directory, endpoint, invocation.connection.credentials_directory);

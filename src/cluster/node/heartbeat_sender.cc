@@ -15,6 +15,7 @@ namespace roundtrip {
 namespace {
 
 constexpr double kInitialIntervalSeconds = 0.4;
+constexpr double kStartPollSeconds = 0.01;
 constexpr double kLocatesPerInterval = 4;
 // A slow answer is awaited, because giving up would add load to an overloaded coordinator. Once it is
 // overdue, the node also looks for a successor.
@@ -27,9 +28,11 @@ constexpr double kSeedContactSeconds = 15;
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(NodeServices& services, CommandHandler& commands,
-                                 const std::vector<std::string>& seeds)
+                                 const std::vector<std::string>& seeds,
+                                 std::function<bool()> is_start_complete)
     : services_(services),
       commands_(commands),
+      is_start_complete_(std::move(is_start_complete)),
       locator_(services, seeds),
       interval_seconds_(kInitialIntervalSeconds),
       thread_([this](const std::stop_token& stop_token) { run_heartbeats(stop_token); }) {}
@@ -39,6 +42,7 @@ void HeartbeatSender::run_heartbeats(const std::stop_token& stop_token) {
     sleep_unless_stopped(std::chrono::nanoseconds(static_cast<int64_t>(seconds * std::nano::den)),
                          stop_token);
   };
+  while (!stop_token.stop_requested() && !is_start_complete_()) sleep_for(kStartPollSeconds);
   std::optional<CoordinatorTerm> term;
   double log_time = get_monotonic_seconds() + kLogSeconds;
   double seed_contact_time = 0;

@@ -13,7 +13,8 @@ namespace roundtrip {
 
 class HeartbeatSender {
  public:
-  HeartbeatSender(NodeServices& services, CommandHandler& commands, const std::vector<std::string>& seeds);
+  HeartbeatSender(NodeServices& services, CommandHandler& commands, const std::vector<std::string>& seeds,
+                  std::function<bool()> is_start_complete);
 
  private:
   void run_heartbeats(const std::stop_token& stop_token);
@@ -25,6 +26,7 @@ class HeartbeatSender {
 
   NodeServices& services_;
   CommandHandler& commands_;
+  const std::function<bool()> is_start_complete_;  // see NodeOptions
   CoordinatorLocator locator_;
   LinkMeter link_meter_;
   double interval_seconds_;
