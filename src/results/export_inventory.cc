@@ -205,6 +205,10 @@ bool is_export_name(const std::string& name) {
          is_part_name(name);
 }
 
+bool is_staged_upload_name(const std::string& name) {
+  return is_generated_claim_name(name) || (is_part_name(name) && has_export_id(name));
+}
+
 std::vector<VisibleFile> list_exported_files(ExportStore& store) {
   std::vector<VisibleFile> files = store.list_files();
   for (int attempt = 1;; ++attempt) {

@@ -214,8 +214,8 @@ class S3ExportStore : public ExportStore {
     const auto abort_earlier_uploads = [&](std::vector<S3Upload> uploads) {
       check_claim(claim);
       std::erase_if(uploads, [&](const S3Upload& upload) {
-        return belongs_to_claim(upload, claim) || !is_export_name(upload.name) ||
-               upload.name == kExportSuccessName;
+        return belongs_to_claim(upload, claim) ||
+               (upload.name != kExportManifestName && !is_staged_upload_name(upload.name));
       });
       abort_uploads(uploads);
     };

@@ -185,14 +185,30 @@ def test_overwrite_aborts_earlier_uploads_without_a_listing_by_prefix(cluster, p
     assert list_upload_keys(s3_server, key_prefix) == keys[1:]
 
 
+@pytest.mark.parametrize("lists_by_prefix", [True, False])
+def test_export_keeps_uploads_without_an_export_id(cluster, proxy, prefix, s3_server, lists_by_prefix):
+    key_prefix = prefix.location.rpartition("/")[2]
+    keys = [f"{key_prefix}/{name}" for name in ("_IN_PROGRESS-notes.txt", "cycles/part-00000.parquet")]
+    for key in keys:
+        send_s3_request(s3_server, "POST", f"/{key}?uploads")
+    if not lists_by_prefix:
+        proxy.intercept_request = hide_uploads_by_directory
+    cluster.client.run(*list_export_arguments("job", prefix))
+    assert list_upload_keys(s3_server, key_prefix) == keys
+
+
 def test_export_needs_no_permission_to_list_the_uploads_of_the_bucket(cluster, proxy, prefix):
+    denied_paths = []
+
     def deny_bucket_listing(handler, forward):
         if handler.command == "GET" and "uploads" in handler.path and "prefix=" not in handler.path:
+            denied_paths.append(handler.path)
             return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
         return hide_uploads_by_directory(handler, forward)
 
     proxy.intercept_request = deny_bucket_listing
     cluster.client.run(*list_export_arguments("job", prefix))
+    assert denied_paths
     check_whole_export(prefix.read_files(), ["job"])
 
 
