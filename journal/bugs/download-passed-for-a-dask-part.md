@@ -11,4 +11,5 @@
 **Cost.** Dask output that is spread over nodes with a gap in its indexes needs `--manifest`. A download with exactly the next index still has the name of a
 valid part, and is read.
 
-**Test.** `test_job_waits_for_a_download_beside_dask_parts_of_another_node`.
+**Test.** `test_job_waits_for_a_download_beside_dask_parts_of_another_node`. For the next index,
+`test_download_named_like_the_next_dask_part_is_refused` is expected to fail.

@@ -12,3 +12,4 @@ value. Many memos, or any label beside `B11` below `branch=B10`, are still refus
 **Cost.** A table with 16 distinct rows such as `4102,INV17` in every file below `branch=4101` has the forms of a valid edge list, and is read as one.
 
 **Test.** `test_edge_list_with_many_codes_below_an_attribute_is_read` and `test_many_labels_below_an_endpoint_key_are_no_accounts`.
+For rows such as `4102,INV17`, `test_many_codes_below_an_endpoint_key_are_no_accounts` is expected to fail.

@@ -26,3 +26,27 @@ def test_empty_file_with_an_unknown_label_is_refused(jobs, tmp_path):
         "submit", tmp_path, "--job", create_job_name(), "--wait", expected_exit_code=None
     )
     assert result.exit_code == 2, result
+
+
+@mark_known_issue("a download with the next index has the name of a complete Dask part")
+def test_download_named_like_the_next_dask_part_is_refused(jobs, tmp_path):
+    (tmp_path / "0.part").write_text("src,dst\n1,2\n2,1\n")
+    (tmp_path / "1.part").write_text("src,dst\n3,4\n4,3\n")
+    (tmp_path / "2.part").write_text("src,dst\n5,6\n")
+    result = jobs.client.run(
+        "submit", tmp_path, "--job", create_job_name(), "--wait", expected_exit_code=None
+    )
+    assert result.exit_code == 2, result
+
+
+@mark_known_issue("an edge list with 16 distinct codes in each column has the same names and values")
+def test_many_codes_below_an_endpoint_key_are_no_accounts(jobs, tmp_path):
+    accounts = range(4101, 4118)
+    for source in accounts:
+        (directory := tmp_path / f"branch={source}").mkdir()
+        targets = [target for target in accounts if target != source]
+        table = pyarrow.table({"counterparty": targets, "zweck": [f"INV{17 + index}" for index in range(16)]})
+        pyarrow.parquet.write_table(table, directory / "data.parquet")
+    arguments = ["--job", create_job_name(), "--max-length", 2, "--wait", "--json"]
+    result = jobs.client.run("submit", tmp_path, *arguments, expected_exit_code=None)
+    assert result.exit_code == 2 or result.parse_json()["cycle_count"] == 17 * 16 // 2
