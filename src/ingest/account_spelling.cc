@@ -96,12 +96,6 @@ bool is_folded_alphanumeric(char character) {
 
 // SQL quotes a literal, spreadsheets mark a number as text, and Windows puts a UUID in braces.
 std::string_view remove_quoting(std::string_view id) {
-  // Python writes bytes as b'ID'.
-  if (id.size() > 3 && id.starts_with("b'") && id.ends_with('\'')) {
-    const std::string_view content = trim_spaces(id.substr(2, id.size() - 3));
-    // The escapes of binary bytes are no text, and have no other spelling.
-    if (content.find('\\') == content.npos) return content;
-  }
   constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
       {"'", "'"}, {"'", ""}, {"=\"", "\""}, {"{", "}"}};
   for (const auto& [prefix, suffix] : kAffixes) {
@@ -123,6 +117,12 @@ std::string_view remove_surroundings(std::string& folded) {
       folded = std::string(rest) + id.back();
       id = folded;
     }
+  }
+  // Python writes bytes as b'ID'.
+  if (id.size() > 3 && id.starts_with("b'") && id.ends_with('\'')) {
+    const std::string_view content = trim_spaces(id.substr(2, id.size() - 3));
+    // The escapes of binary bytes are no text, and have no other spelling.
+    if (content.find('\\') == content.npos) return content;
   }
   return remove_quoting(id);
 }
@@ -238,13 +238,12 @@ std::string_view find_normalization_fault(std::string_view part, std::string_vie
 
 std::string normalize_id_part(std::string_view part, std::string_view decimal_separator,
                               bool keeps_line_end) {
-  const std::optional<std::string> decoded_text =
-      keeps_line_end ? std::nullopt : try_decode_padded_text(part);
-  if (decoded_text) part = *decoded_text;
   std::string folded = fold_characters(part);
   // Folding makes this suffix an escaped line feed.
   keeps_line_end |= trim_spaces(part).ends_with("\\N");
   std::string_view id = keeps_line_end ? remove_quoting(trim_spaces(folded)) : remove_surroundings(folded);
+  if (const auto decoded_text = keeps_line_end ? std::nullopt : try_decode_padded_text(id))
+    return normalize_id_part(*decoded_text, decimal_separator);
   if (decimal_separator != "," || !has_point_groups(id)) id = remove_zero_fraction(id);
   if (decimal_separator != "." || !has_point_groups(id)) {
     if (auto digits = try_remove_digit_groups(id)) return *std::move(digits);

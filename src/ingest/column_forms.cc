@@ -6,6 +6,7 @@
 #include "ingest/account_spelling.h"
 #include "ingest/id_labels.h"
 #include "ingest/id_suffixes.h"
+#include "ingest/parquet_ids.h"
 
 namespace roundtrip {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::string_view kOtherPunctuation = "!$%&()*;<>?@[]^`|~\"";
 constexpr int kPaddingIndex = kPunctuation.size();
 constexpr uint32_t kPaddingFeature = 1 << kPaddingIndex;  // the first digits start with a zero
 constexpr std::array<std::string_view, 2> kHexPrefixes{"0x", "\\x"};
+constexpr uint32_t kBinaryPrefixFeature = kPaddingFeature << 2;  // kHexPrefixes[1]
 constexpr int kLabelIndex = kPaddingIndex + 1 + kHexPrefixes.size();
 constexpr uint32_t kLabelFeature = 1 << kLabelIndex;  // see id_labels.h
 constexpr int kFeatureCount = kLabelIndex + 1;
@@ -165,6 +167,27 @@ uint32_t find_part_conflicts(const FormSummary& summary) {
   return whole_features & (summary.rare_features() | width_feature) & ~summary.mixed_features();
 }
 
+std::string remove_part_features(std::string_view original_part, uint32_t features, const InputSpec& spec) {
+  constexpr size_t kUuidDigitCount = 32;
+  const std::string normalized = normalize_id_part(original_part, spec.decimal_separator());
+  std::string_view text = normalized;
+  if ((take_hex_prefix(text) & features) == 0) text = normalized;
+  std::string part(text.substr(0, count_sign_bytes(text)));
+  for (const char character : text.substr(part.size())) {
+    if ((kFeaturesByByte[static_cast<uint8_t>(character)] & features) == 0) part += character;
+  }
+  // normalize_id_part decodes padded text in the "\x" and UUID forms, so other forms must be decoded too.
+  if ((features & kBinaryPrefixFeature) != 0 || part.size() == kUuidDigitCount) {
+    if (const auto decoded_text = try_decode_padded_text("\\x" + part))
+      return remove_part_features(*decoded_text, features, spec);
+  }
+  if ((features & kPaddingFeature) != 0) {
+    const auto [index, size] = find_padding(part);
+    part.erase(index, size);
+  }
+  return part.empty() ? std::string(original_part) : part;
+}
+
 }  // namespace
 
 bool has_form_check(const InputSpec& spec) { return spec.ids().empty() || spec.ids() == kNormalizedIds; }
@@ -239,20 +262,8 @@ bool has_line_feeds_in_both_cases(const ColumnForms& forms) {
 }
 
 std::string remove_id_features(std::string_view id, uint32_t features, const InputSpec& spec) {
-  return transform_id_parts(id, spec, [&](std::string_view original_part) {
-    const std::string normalized = normalize_id_part(original_part, spec.decimal_separator());
-    std::string_view text = normalized;
-    if ((take_hex_prefix(text) & features) == 0) text = normalized;
-    std::string part(text.substr(0, count_sign_bytes(text)));
-    for (const char character : text.substr(part.size())) {
-      if ((kFeaturesByByte[static_cast<uint8_t>(character)] & features) == 0) part += character;
-    }
-    if ((features & kPaddingFeature) != 0) {
-      const auto [index, size] = find_padding(part);
-      part.erase(index, size);
-    }
-    return part.empty() ? std::string(original_part) : part;
-  });
+  return transform_id_parts(
+      id, spec, [&](std::string_view part) { return remove_part_features(part, features, spec); });
 }
 
 }  // namespace roundtrip

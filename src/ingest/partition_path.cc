@@ -305,7 +305,12 @@ bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
   const auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
   if (date != date.year() / date.month() / std::chrono::last) return false;
   const std::string key = normalize_column_name(time.keys[0]);
-  if (key.find("start") != key.npos || key.find("begin") != key.npos) return true;
+  if (key.find("start") != key.npos || key.find("begin") != key.npos) {
+    const auto end_month = date.year() / date.month() + std::chrono::months(key_seconds / kMonthSeconds);
+    const auto duration = std::chrono::sys_days(end_month / std::chrono::last) - std::chrono::sys_days(date);
+    interval.duration = duration.count() * (kDaySeconds * kSecondNanoseconds);
+    return true;
+  }
   const long double forward_end = interval.begin.value + interval.duration;
   set_period(interval, std::max(period_seconds, key_seconds + kLastDayFlag));
   // A single February 28 may also belong to a table whose periods start on the 28th.

@@ -6,6 +6,8 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
+from tests.harness.graphs import write_edges
+
 
 def write_binary_ids(directory, sources, targets, source_width=-1, **other_columns):
     columns = {
@@ -80,3 +82,40 @@ def test_binary_numbers_that_resemble_padded_text_keep_their_bytes(jobs, tmp_pat
         (f"\\x{source.hex()}", f"\\x{target.hex()}") for source, target in zip(accounts, targets, strict=True)
     ]
     jobs.check_result(jobs.run_job(write_binary_ids(tmp_path, accounts, targets)), edges)
+
+
+@pytest.mark.parametrize("options", [{}, {"ids": "normalized"}], ids=["default", "normalized"])
+def test_same_padded_bytes_in_fixed_and_variable_length_columns_are_refused(jobs, tmp_path, options):
+    accounts = [b"NO93860111179%02d " % index for index in range(40)]
+    path = write_binary_ids(tmp_path, accounts, accounts[::-1], source_width=16)
+    assert "in different forms" in jobs.expect_rejection(path, **options)
+
+
+def write_binary_and_hex_files(directory, account_format, hex_prefix):
+    """Writes 20 cycles, each with one edge in Parquet and one in CSV."""
+    accounts = [account_format % index for index in range(100, 140)]
+    write_binary_ids(directory, accounts[:20], accounts[20:])
+    hex_ids = [hex_prefix + account.hex().upper() for account in accounts]
+    write_edges(directory / "transfers.csv", list(zip(hex_ids[20:], hex_ids[:20], strict=True)))
+
+
+@pytest.mark.parametrize("options", [{}, {"ids": "normalized"}], ids=["default", "normalized"])
+@pytest.mark.parametrize(
+    ("account_format", "hex_prefix"), [(b"JOHN%d  ", "0x"), (b"JOHN%d  ", ""), (b"%d  ", "")]
+)
+def test_same_padded_bytes_with_another_hex_prefix_are_refused(
+    jobs, tmp_path, account_format, hex_prefix, options
+):
+    write_binary_and_hex_files(tmp_path, account_format, hex_prefix)
+    assert "in different forms" in jobs.expect_rejection(tmp_path, **options)
+
+
+def test_upper_case_hex_form_of_padded_text_is_a_spelling(jobs, tmp_path):
+    write_binary_and_hex_files(tmp_path, b"JOHN%d  ", "\\x")
+    assert "letter case" in jobs.expect_rejection(tmp_path)
+    assert jobs.run_job(tmp_path, ids="normalized")["cycle_count"] == 20
+
+
+def test_padded_text_with_an_ambiguous_point_is_not_normalized(jobs, tmp_path):
+    path = write_binary_ids(tmp_path, [b"1.000   ", b"2       "], [b"2       ", b"1       "])
+    assert "--decimal-separator" in jobs.expect_rejection(path, ids="normalized")

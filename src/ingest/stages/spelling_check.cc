@@ -231,8 +231,11 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
           remove_part_label(account.to_string(), parameters.labelled_part(), parameters.spec());
       return write_record(compute_form_hash(form), key, static_cast<uint8_t>(label_kind));
     }
-    if (account.is_integer()) return write_record(account.compute_hash(), key, is_excluded);
-    visit_compared_forms(account.get_non_integer(), parameters, [&](const std::string& form) {
+    // In a comparison of column forms, an integer may be the hexadecimal digits of padded text.
+    if (account.is_integer() && parameters.ignored_id_features() == 0)
+      return write_record(account.compute_hash(), key, is_excluded);
+    AccountView::DigitBuffer digits;
+    visit_compared_forms(account.get_text(digits), parameters, [&](const std::string& form) {
       write_record(compute_form_hash(form), key, is_excluded);
     });
   };

@@ -174,5 +174,12 @@ TEST(IdNormalizerTest, AlsoGivesTheFormThatKeepsAnEscapedLineEnd) {
   EXPECT_THAT(make_id_normalizer(spec)("'AB9^M'"), testing::ElementsAre("ab9^m", "ab9"));
 }
 
+TEST(IdNormalizerTest, AlsoGivesTheUndecodedFormOfBytes) {
+  InputSpec spec;
+  spec.set_ids("normalized");
+  EXPECT_THAT(make_id_normalizer(spec)("b'ACC1'"), testing::ElementsAre("b'acc1'", "acc1"));
+  EXPECT_THAT(make_id_normalizer(spec)("\\x4a43433120"), testing::ElementsAre("\\x4a43433120", "jcc1"));
+}
+
 }  // namespace
 }  // namespace roundtrip
