@@ -6,10 +6,11 @@
 
 **Cause.** The rule of eca9a71 for attributes preceded the exemption for 16 distinct values in each column.
 
-**Fix.** The exemption applies to attributes if the other column has only alphanumeric codes with a digit, and no account starts with the letters of the key's
-value. Many memos, or any label beside `B11` below `branch=B10`, are still refused.
+**Fix.** The exemption applies to attributes if the other column has only alphanumeric codes with a digit, and the key's value starts with letters that start no
+account. Many memos, or any label beside `B11` below `branch=B10`, are still refused.
 
-**Cost.** A table with 16 distinct rows such as `4102,INV17` in every file below `branch=4101` has the forms of a valid edge list, and is read as one.
+**Tried and undone.** Exempting numeric keys too read `4102,INV17` below `branch=4101` as edges, as another model showed. The valid `U17,2017` below
+`branch=1001` has the same forms, and is still refused; `test_known_refusal_issues.py` shows it.
 
 **Test.** `test_edge_list_with_many_codes_below_an_attribute_is_read` and `test_many_labels_below_an_endpoint_key_are_no_accounts`.
 For rows such as `4102,INV17`, `test_many_codes_below_an_endpoint_key_are_no_accounts` is expected to fail.

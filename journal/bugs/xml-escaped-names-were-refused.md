@@ -6,9 +6,8 @@
 
 **Cause.** Since eca9a71, a final `;` in a whole column stood for `&#13;`, and always started the comparison of the IDs with and without a suffix.
 
-**Fix.** References to control characters are endings of their own, so `&#13;` after such names is still refused. Any other final `;` starts the comparison only
-if a column lacks it, or only one endpoint has it in a whole column.
+**Tried and undone.** Skipping the comparison if both endpoints end with `;` read these names, but another model showed that such names with
+`;`, `&#013;` or `&#x000D;` after each target then lost all cycles. The refusal is the lesser harm, so the names need `--ids distinct`, as
+docs/input.md says.
 
-**Cost.** Such names in a whole column of only one endpoint still need `--ids distinct`.
-
-**Test.** `test_xml_escaped_names_are_read_unless_a_control_escape_follows`.
+**Test.** `test_suffix_after_xml_escaped_names_is_refused`, and an expected failure in `test_known_refusal_issues.py`.

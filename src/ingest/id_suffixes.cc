@@ -151,11 +151,7 @@ std::vector<std::string> list_conflicting_endings(const EndingSummary& summary) 
       (summary.repeated_classes() & (summary.source_classes() ^ summary.target_classes()));
   const uint64_t classes = whole_classes & summary.absent_classes() & ~summary.mixed_classes();
   std::vector<std::string> endings;
-  const uint64_t unequal_classes =
-      summary.absent_classes() | (summary.source_classes() ^ summary.target_classes());
   for (const auto& [ending_class, ending] : summary.common_endings()) {
-    // IDs with escaped letters, such as "&#1072;", end with ";" in both endpoints.
-    if (ending == ";" && (unequal_classes >> compute_ending_class(ending) & 1) == 0) continue;
     if (ending_class >= kClassCount || (classes >> ending_class & 1) != 0) endings.push_back(ending);
   }
   std::ranges::sort(endings);

@@ -189,7 +189,8 @@ bool is_range_key(std::span<const PartitionValue> directories, std::string_view 
          std::ranges::count(directories, key == "to" ? "from" : "to", &PartitionValue::key) > 0;
 }
 
-// Whether all `column_values` are codes such as "U17", and no account starts with the letters of `key_value`.
+// Whether all `column_values` are codes such as "U17", and `key_value` starts with letters that start no
+// account.
 bool has_codes_below_unrelated_key(std::string_view key_value, const ValueSet& column_values,
                                    const ValueSet& accounts) {
   const std::string_view prefix = key_value.substr(0, key_value.find_first_of("0123456789"));
@@ -197,8 +198,8 @@ bool has_codes_below_unrelated_key(std::string_view key_value, const ValueSet& c
   const auto is_code = [](const std::string& value) {
     return has_digit(value) && std::ranges::all_of(value, is_ascii_alphanumeric);
   };
-  return std::ranges::all_of(column_values, is_code) &&
-         (prefix.empty() || std::ranges::none_of(accounts, has_prefix));
+  return std::ranges::all_of(column_values, is_code) && !prefix.empty() &&
+         std::ranges::none_of(accounts, has_prefix);
 }
 
 // Whether `key_value` resembles the `accounts` of one endpoint at least as much as `column_values` do. With

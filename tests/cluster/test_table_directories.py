@@ -353,7 +353,6 @@ def test_empty_part_with_a_long_split_suffix_is_no_marker(jobs, tmp_path, prefix
             ("holder", "counterparty", "system"),
             [(44100000 + index, f"C{index}", "T24") for index in range(500)],
         ),
-        (("user", "counterparty", "branch"), [(f"U{index}", 2000 + index, 1001) for index in range(500)]),
     ],
 )
 def test_edge_list_with_many_codes_below_an_attribute_is_read(jobs, tmp_path, names, rows):
@@ -361,7 +360,9 @@ def test_edge_list_with_many_codes_below_an_attribute_is_read(jobs, tmp_path, na
     assert jobs.run_job(tmp_path)["edge_count"] == len(rows)
 
 
-@pytest.mark.parametrize(("account_format", "label_format"), [("B{}", "70{}"), ("41{}", "rent {}")])
+@pytest.mark.parametrize(
+    ("account_format", "label_format"), [("B{}", "70{}"), ("41{}", "rent {}"), ("41{}", "INV{}")]
+)
 def test_many_labels_below_an_endpoint_key_are_no_accounts(jobs, tmp_path, account_format, label_format):
     key_value = account_format.format(10)
     rows = [(account_format.format(index), label_format.format(index), key_value) for index in range(11, 50)]

@@ -255,10 +255,15 @@ def test_last_ledger_code_beside_codes_of_the_size_of_a_bic_is_read(jobs, tmp_pa
     check_graph(submit_file(jobs, tmp_path, content, (), expected_exit_code=0), edges)
 
 
-@pytest.mark.parametrize("suffix", ["&#13;", "&#xD;"])
-def test_xml_escaped_names_are_read_unless_a_control_escape_follows(jobs, tmp_path, suffix):
+@pytest.mark.parametrize("suffix", ["&#13;", "&#xD;", "&#013;", "&#x000D;", ";"])
+def test_suffix_after_xml_escaped_names_is_refused(jobs, tmp_path, suffix):
     names = [f"&#{1040 + index};&#1086;&#1074;{ending}" for index in range(8) for ending in ("", "&#1072;")]
     edges = [(name, names[index ^ 1]) for index, name in enumerate(names)]
     content = "src,dst\n" + "".join(f"{source},{target}{suffix}\n" for source, target in edges)
     assert "in different forms" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr
-    check_graph(submit_file(jobs, tmp_path, content.replace(suffix, ""), (), expected_exit_code=0), edges)
+    check_graph(
+        submit_file(
+            jobs, tmp_path, content.replace(f"{suffix}\n", "\n"), ("--ids", "distinct"), expected_exit_code=0
+        ),
+        edges,
+    )

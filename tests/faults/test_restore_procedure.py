@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import subprocess
 
 from tests.faults.metadata_faults import replace_directory, restore_disk_snapshot
@@ -211,6 +212,18 @@ def check_job_is_restored(cluster, nodes):
     wait_until(
         lambda: client.run("verify", "job", expected_exit_code=None).exit_code == 0, "the job is intact"
     )
+
+
+@run_in_sandbox
+def test_blobs_are_restored_into_an_absent_data_directory(cluster):
+    nodes = back_up_and_reinstall_nodes(cluster)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+        run_manual_commands(node, read_manual_commands("/backup/blobs"))
+    restore_metadata(nodes[:-1], generate_cluster_token())
+    for node in nodes:
+        node.start()
+    check_job_is_restored(cluster, nodes)
 
 
 @run_in_sandbox
