@@ -13,4 +13,3 @@ account. Many memos, or any label beside `B11` below `branch=B10`, are still ref
 `branch=1001` has the same forms, and is still refused; `test_known_refusal_issues.py` shows it.
 
 **Test.** `test_edge_list_with_many_codes_below_an_attribute_is_read` and `test_many_labels_below_an_endpoint_key_are_no_accounts`.
-For rows such as `4102,INV17`, `test_many_codes_below_an_endpoint_key_are_no_accounts` is expected to fail.

@@ -172,6 +172,11 @@ std::string_view remove_id_protection(std::string_view id) {
   constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
       {"=\"", "\""}, {"\"", "\""}, {"'", "'"}, {"'", ""}, {"`", ""}};
   id = trim_invisible(remove_escaped_line_end(trim_invisible(id)));
+  // Python writes a missing value of bytes as b'NULL' or b''.
+  if (id.starts_with("b'") && id.substr(2).ends_with('\'')) {
+    const std::string_view content = remove_id_protection(id.substr(1));
+    if (content.empty() || is_missing_value_marker(content)) return content;
+  }
   for (const auto& [prefix, suffix] : kAffixes) {
     if (id.starts_with(prefix) && id.substr(prefix.size()).ends_with(suffix))
       return trim_invisible(remove_escaped_line_end(

@@ -48,7 +48,7 @@ std::string_view remove_id_protection(std::string_view id);
 // A necessary condition for a change, fast enough for every row. `id` is ASCII and not empty.
 inline bool may_have_id_protection(std::string_view id) {
   return id.front() < '0' || id.front() == '=' || id.front() == '`' || id.front() > '~' || id.back() <= ' ' ||
-         id.back() > '~' || may_have_escaped_line_end(id);
+         id.back() > '~' || id.back() == '\'' || may_have_escaped_line_end(id);
 }
 
 // True for "1.23457E+17" and "1e+05", but not for "1e5", which may be hexadecimal.

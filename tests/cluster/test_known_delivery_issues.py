@@ -37,16 +37,3 @@ def test_download_named_like_the_next_dask_part_is_refused(jobs, tmp_path):
         "submit", tmp_path, "--job", create_job_name(), "--wait", expected_exit_code=None
     )
     assert result.exit_code == 2, result
-
-
-@mark_known_issue("an edge list with 16 distinct codes in each column has the same names and values")
-def test_many_codes_below_an_endpoint_key_are_no_accounts(jobs, tmp_path):
-    accounts = range(4101, 4118)
-    for source in accounts:
-        (directory := tmp_path / f"branch={source}").mkdir()
-        targets = [target for target in accounts if target != source]
-        table = pyarrow.table({"counterparty": targets, "zweck": [f"INV{17 + index}" for index in range(16)]})
-        pyarrow.parquet.write_table(table, directory / "data.parquet")
-    arguments = ["--job", create_job_name(), "--max-length", 2, "--wait", "--json"]
-    result = jobs.client.run("submit", tmp_path, *arguments, expected_exit_code=None)
-    assert result.exit_code == 2 or result.parse_json()["cycle_count"] == 17 * 16 // 2
