@@ -177,6 +177,22 @@ def test_restore_does_not_undo_a_deletion_that_many_others_followed(cluster, tmp
     wait_until(lambda: not client.run_json("jobs")["jobs"], "the job is deleted again", TIMEOUT_SECONDS)
 
 
+def test_node_with_a_full_page_of_deletions_receives_one_that_it_missed(tmp_path):
+    with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
+        cluster.kill_nodes(2)
+        client = cluster.get_client(0)
+        input_path = write_edges(tmp_path / "input.csv", [("a", "a")])
+        job_id = client.submit_job("night", input_path, wait=True)["job_id"]
+        client.run("delete", "night")
+        # The name is free only after the coordinator has stopped sending the deletion to all nodes.
+        client.submit_job("night", input_path, wait=True)
+        log_path = cluster.get_data_directory(2) / "deleted-jobs"
+        logged_ids = "".join(f"{index:016x}\n" for index in range(DELETION_COUNT))
+        log_path.write_text(f"roundtrip deleted jobs, version 1\n{logged_ids}")
+        cluster.start_nodes(2)
+        wait_until(lambda: job_id in log_path.read_text(), "node 2 logs the deletion")
+
+
 def test_manifest_of_several_parts_rebuilds_its_job(cluster, tmp_path):
     client, directory = cluster.get_client(0), tmp_path.joinpath("input", *["d" * 250] * 12)
     file_count = 2000

@@ -4,15 +4,14 @@
  *
  * Four jobs are deleted in order, and the node may miss any deletion. A page has two IDs, newest first, so an append
  * shifts the later pages. A full inventory restarts the report, and follows every lost heartbeat, lost reply, restart
- * and failover. If its page is short, the coordinator repeats the last page of its deletions. A restore loses the
- * tombstones. A set of jobs is a bit mask.
+ * and failover. If its page is full or has fewer IDs than there are tombstones, the coordinator repeats the last page
+ * of its deletions. A restore loses the tombstones. A set of jobs is a bit mask.
  *
  * The assertions: once the report has ended, each logged job has a tombstone; after its first page, the newest logged
- * jobs have one; and a node that reports less than a page receives the last page of deletions if it lacks any of them.
+ * jobs have one; and a node receives the last page of deletions if it lacks any of them.
  *
- * Two macros each extend an assertion to longer logs:
+ * One macro extends an assertion to longer logs:
  *   KNOWN_VIOLATION_LATE_PAGE   every logged job has a tombstone after the first page, which may end the warm-up
- *   KNOWN_VIOLATION_FULL_PAGE   a node that reports a full page also receives the deletions that it lacks
  *
  * Planted bugs:
  *   BUG_ONE_PAGE               the report ends after its first page
@@ -20,6 +19,7 @@
  *   BUG_IGNORED_LOSS           a lost heartbeat causes no full inventory
  *   BUG_OLDEST_FIRST           the report starts with the oldest ID
  *   BUG_UNREPEATED_DELETIONS   only an empty log receives the missed deletions
+ *   BUG_FULL_PAGE              a node that reports a full page receives no missed deletion
  */
 #define HAS_FEW_STATES /* for check.sh */
 #define JOB_COUNT 4
@@ -73,16 +73,14 @@ inline handle_full_inventory() {
   if
 #ifdef BUG_UNREPEATED_DELETIONS
   :: page_size == 0 -> repeated_jobs = recent_jobs
-#else
+#elif defined(BUG_FULL_PAGE)
   :: page_size < MIN(tombstone_count, PAGE_SIZE) -> repeated_jobs = recent_jobs
+#else
+  :: page_size < tombstone_count || page_size == PAGE_SIZE -> repeated_jobs = recent_jobs
 #endif
   :: else
   fi;
-#ifdef KNOWN_VIOLATION_FULL_PAGE
   assert((recent_jobs & ~(logged_jobs | repeated_jobs)) == 0)
-#else
-  assert((recent_jobs & ~(logged_jobs | repeated_jobs)) == 0 || page_size == PAGE_SIZE)
-#endif
 }
 
 inline send_heartbeat() {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <ranges>
 #include <string_view>
+#include <unordered_set>
 #include <utility>
 
 #include "base/bytes.h"
@@ -37,8 +38,9 @@ DeletionLog::DeletionLog(std::filesystem::path path) : path_(std::move(path)) {
 void DeletionLog::append_job_ids(const std::vector<std::string>& job_ids) {
   const std::lock_guard file_lock(file_mutex_);
   std::unique_lock ids_lock(ids_mutex_);
+  std::unordered_set<std::string> logged_ids(job_ids_.begin(), job_ids_.end());
   for (const std::string& job_id : job_ids) {
-    if (std::ranges::count(job_ids_, job_id) == 0) job_ids_.push_back(job_id);
+    if (logged_ids.insert(job_id).second) job_ids_.push_back(job_id);
   }
   const std::string contents = fmt::format("{}\n{}\n", kHeaderLine, fmt::join(job_ids_, "\n"));
   ids_lock.unlock();

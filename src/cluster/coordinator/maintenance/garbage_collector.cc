@@ -146,14 +146,15 @@ void GarbageCollector::add_job_deletions(std::map<NodeIndex, NodeCommand>& comma
 }
 
 // A node that was down or replaced has missed deletions, and may later be the only one that could report
-// them. The metadata has a tombstone for every entry of a log, so a shorter log lacks some.
+// them. The metadata has a tombstone for every entry of a log, so a shorter log lacks some. The size of a
+// full page does not show whether the log lacks any.
 void GarbageCollector::add_unlogged_deletions(std::map<NodeIndex, NodeCommand>& commands) {
   if (logged_deletion_counts_.empty()) return;
   const std::vector<const Job*> all_jobs = context_.jobs.list_deleted_jobs();
   const auto jobs = std::span(all_jobs).last(std::min(all_jobs.size(), kRepeatedDeletionCountMax));
   std::erase_if(logged_deletion_counts_, [&](const auto& entry) {
     const auto& [node, job_count] = entry;
-    if (job_count >= jobs.size()) return true;
+    if (job_count >= jobs.size() && job_count < kRepeatedDeletionCountMax) return true;
     if (!context_.membership[node].is_up || context_.get_time_seconds() < quiet_end_times_[node])
       return false;
     for (const Job* job : jobs) commands[node].mutable_delete_blobs()->add_job_ids(job->get_id());
