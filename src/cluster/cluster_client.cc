@@ -1,5 +1,7 @@
 #include "cluster/cluster_client.h"
 
+#include <set>
+
 #include "base/clock.h"
 #include "base/hash.h"
 #include "base/sleep.h"
@@ -14,6 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
+constexpr int kJobListAttemptCountMax = 16;
 // For a coordinator that is busy with long metadata values.
 constexpr std::chrono::seconds kExtendedCallTimeoutMax = 4 * kCoordinatorCallTimeout;
 // The coordinator ends a check whose listing makes no progress.
@@ -160,9 +163,21 @@ JobStatus ClusterClient::get_job_status(const std::string& job, std::chrono::mil
 JobList ClusterClient::list_jobs(bool omits_input_paths) {
   ClientRequest request = make_request(ACTION_LIST_JOBS);
   request.set_omits_input_paths(omits_input_paths);
-  JobList list;
-  state_->visit_pages(request, [&](const ClientReply& page) { list.MergeFrom(page.jobs()); });
-  return list;
+  // An import between two pages may move an unlisted job before `page_start`. The list is then read again.
+  for (int attempt = 0; attempt < kJobListAttemptCountMax; ++attempt) {
+    JobList list;
+    std::set<std::string> listed_ids;
+    bool is_complete = true;
+    state_->visit_pages(request, [&](const ClientReply& page) {
+      for (const std::string& job_id : page.skipped_job_ids()) is_complete &= listed_ids.contains(job_id);
+      for (const JobStatus& job : page.jobs().jobs()) listed_ids.insert(job.job_id());
+      list.MergeFrom(page.jobs());
+    });
+    if (is_complete) return list;
+  }
+  throw Error(ErrorCode::kUnavailable,
+              "imports changed the list of jobs during each of {} attempts to read it",
+              kJobListAttemptCountMax);
 }
 
 JobStatus ClusterClient::cancel_job(const std::string& job, const std::string& version) {

@@ -203,7 +203,10 @@ ClientReply make_job_page(CoordinatorContext& context, const ClientRequest& requ
   uint64_t previous_sequence = 0;
   for (const Job* job : context.jobs.list_jobs()) {
     const uint64_t sequence = job->record.submit_sequence();
-    if (sequence < request.page_start()) continue;
+    if (sequence < request.page_start()) {
+      reply.add_skipped_job_ids(job->get_id());
+      continue;
+    }
     if (page_bytes > kPageBytes && sequence > previous_sequence) {
       reply.set_next_page_start(sequence);
       break;
