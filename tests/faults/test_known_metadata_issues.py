@@ -1,5 +1,9 @@
 """Open bugs of the metadata. journal/bugs has a file for each."""
 
+import contextlib
+import re
+import subprocess
+
 import pytest
 
 from tests.cluster.test_known_issues import mark_known_issue
@@ -25,7 +29,8 @@ from tests.faults.test_restored_seed_directories import (
 )
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.program import Program
+from tests.harness.ports import reserve_port_block
+from tests.harness.program import Program, format_options
 from tests.harness.waiting import wait_until
 
 
@@ -88,3 +93,36 @@ def test_comparison_discards_a_log_of_an_earlier_restore_with_the_same_cluster_t
     for seed in seeds[:-1]:
         seed.start()
     check_rolled_back_seed_rejoins(seeds[-1], job_id)
+
+
+@pytest.mark.xfail(strict=False, reason="a seed accepts the first heartbeat of an address without a probe")
+def test_new_coordinator_refuses_a_second_process_with_the_address_of_a_worker(tmp_path):
+    with (
+        NodeCluster(Program(), tmp_path / "cluster", 4) as cluster,
+        contextlib.ExitStack() as resources,
+    ):
+        options = format_options(
+            data_dir=tmp_path / "duplicate",
+            seeds=",".join(map(cluster.get_address, SEEDS)),
+            listen=f"0.0.0.0:{reserve_port_block(resources)}",
+            advertise=cluster.get_address(3),
+            credentials=cluster.credentials,
+            threads=1,
+            node_memory="512MiB",
+        )
+        command = cluster.program.get_command("node", *options)
+        process = resources.enter_context(subprocess.Popen(command, env=cluster.program.get_environment()))
+        resources.callback(process.kill)
+
+        def read_log(seed):
+            return (cluster.get_data_directory(seed) / "node.log").read_text()
+
+        def get_last_epoch(seed):
+            return max(map(int, re.findall(r"coordinator_started epoch=(\d+)", read_log(seed))), default=0)
+
+        for _ in range(8):
+            coordinator = max(SEEDS, key=get_last_epoch)
+            cluster.kill_nodes(coordinator)
+            cluster.get_client(3).run("jobs")
+            cluster.start_nodes(coordinator)
+            assert not re.findall(f"{cluster.get_address(3)}.*it restarted", "".join(map(read_log, SEEDS)))
