@@ -8,7 +8,7 @@ disks had room.
 **Cause.** The node reported its free bytes, so the planner kept choosing it, and excluded the healthy writers instead.
 
 **Fix.** A file system with fewer than 256 free inodes has no free bytes, and the errors name that cause. A first try exempted file systems with fewer than 256
-inodes in all, and the finder's script still failed.
+inodes in all, and the reproduction still failed.
 
 **Not tried.** A user quota that `statvfs` does not show may have the same effect.
 

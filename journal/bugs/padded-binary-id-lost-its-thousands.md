@@ -6,6 +6,6 @@
 
 **Cause.** Since e1c41f2, normalization decodes padded text, but the check for an ambiguous point saw only its hexadecimal form.
 
-**Fix.** The parser checks the decoded text.
+**Fix.** The check decodes the text after case folding. A first try decoded before it, and missed upper-case hexadecimal digits.
 
 **Test.** `test_padded_text_with_an_ambiguous_point_is_not_normalized`.

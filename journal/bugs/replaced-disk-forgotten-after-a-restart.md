@@ -3,7 +3,7 @@
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** A worker was decommissioned, a backup was saved, and a new machine took the address and was rebooted. After the restore it was
-`decommissioned`, got no work, and its node-local files were not listed (O6, P9).
+`decommissioned`, got no work, and its node-local files were not listed (P9).
 
 **Cause.** Only `has_new_disk` cleared the flag, and it holds only in a disk's first process. The model that fixed it found the same mistake in the check
 of a repeated `submit`: after a reboot of the replacement, the files that were lost with the old disk counted as removed, and the command exited with 2.

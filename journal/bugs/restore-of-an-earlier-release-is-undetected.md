@@ -10,7 +10,7 @@ stayed down. `submit --job night` was accepted at once, and completed with anoth
 **Fix.** Every release replaces `client.json` at each start, so only in a copy that has not run yet is its creation later than its modification. A seed that finds this notes it in its
 stamp, where it outlasts restarts, and its first ID counts as changed.
 
-**Rejected.** Counting every first start as a restore: one worker that is down during an upgrade would stop all jobs (F2). The times of `term`: it is replaced only in a new epoch,
+**Rejected.** Counting every first start as a restore: one worker that is down during an upgrade would stop all jobs. The times of `term`: it is replaced only in a new epoch,
 so a directory that was moved long before the upgrade could count.
 
 **Cost.** If most seeds' directories are moved by such a copy during the upgrade, jobs wait for every node, as after a later move.

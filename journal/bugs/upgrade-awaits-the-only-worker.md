@@ -6,6 +6,6 @@
 
 **Why it stays.** That release stores no report. In history A, the running worker reports after the override and fails before the upgrade. In history B it fails before it can report,
 and has the only manifest of a job that the restored seeds lack. The release writes a node's record only for a new process, so the seeds' metadata can be equal in both. Accepting a job in A therefore
-gives that job's name away in B (P9). The override is outside the failure model, so F2 does not apply. Later jobs could show that the worker has reported in some histories; they are not examined.
+gives that job's name away in B (P9). The override is outside the failure model, so progress is not promised. Later jobs could show that the worker has reported in some histories; they are not examined.
 
 **Tests.** `OverrideWaitTest.OnlyWorkerIsAwaitedOnceAfterAnUntrackedOverride`, and `BUG_UNTRACKED_FLAG_ENDS_WAIT` in `tests/model/override_wait.pml`.

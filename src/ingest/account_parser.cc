@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include "ingest/parquet_ids.h"
 
 namespace roundtrip {
 namespace {
@@ -61,10 +60,7 @@ std::string AccountParser::append_part(const ColumnValues& values, size_t index)
                                     : AccountView::from_integer(values.integers[index]).get_text(digits);
   if (!arrow::util::ValidateUTF8(text)) return quote_excerpt(text) + " is not valid UTF-8";
   const std::string& decimal_separator = id_options_.decimal_separator();
-  const auto decoded_text = is_normalizing_ ? try_decode_padded_text(text) : std::nullopt;
-  if (const auto fault =
-          is_normalizing_ ? find_normalization_fault(decoded_text ? *decoded_text : text, decimal_separator)
-                          : "";
+  if (const auto fault = is_normalizing_ ? find_normalization_fault(text, decimal_separator) : "";
       !fault.empty())
     return fmt::format("{} {}", quote_excerpt(text), fault);
   const std::string normalized = is_normalizing_ ? normalize_id_part(text, decimal_separator) : std::string();

@@ -176,6 +176,8 @@ std::string_view remove_id_protection(std::string_view id) {
   if (id.starts_with("b'") && id.substr(2).ends_with('\'')) {
     const std::string_view content = remove_id_protection(id.substr(1));
     if (content.empty() || is_missing_value_marker(content)) return content;
+    if (content == R"(\\N)") return content.substr(1);
+    if (content == R"(\t)") return {};
   }
   for (const auto& [prefix, suffix] : kAffixes) {
     if (id.starts_with(prefix) && id.substr(prefix.size()).ends_with(suffix))
@@ -233,9 +235,12 @@ bool has_point_groups(std::string_view id) { return try_remove_digit_groups(id) 
 std::string_view find_normalization_fault(std::string_view part, std::string_view decimal_separator) {
   // Folding turns other characters into a point, but keeps ASCII as it is.
   const auto may_be_point = [](char character) { return character == '.' || (character & 0x80) != 0; };
-  if (!decimal_separator.empty() || std::ranges::none_of(part, may_be_point)) return {};
+  const bool may_be_hex_form = part.find("2e") != part.npos || part.find("2E") != part.npos;
+  if (!decimal_separator.empty() || (!may_be_hex_form && std::ranges::none_of(part, may_be_point))) return {};
   std::string folded = fold_characters(part);
   const std::string_view id = remove_surroundings(folded);
+  if (const auto decoded_text = try_decode_padded_text(id))
+    return find_normalization_fault(*decoded_text, decimal_separator);
   if (!has_point_groups(id) || remove_zero_fraction(id) == id) return {};
   return "cannot be normalized; pass --decimal-separator , if its point separates thousands, and otherwise "
          "--decimal-separator .";

@@ -296,7 +296,13 @@ void apply_table_period(DirectoryTime& time, uint32_t period_seconds) {
 // Sets the period of a directory such as quarter=2026-03-31, whose key states a number of months and whose
 // table has only last days of months. `period_seconds` is that of DirectoryPeriods.
 bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
-  const uint32_t key_seconds = find_key_period_seconds(time.keys[0]);
+  const std::string key = normalize_column_name(time.keys[0]);
+  const bool is_start_key = key.find("start") != key.npos || key.find("begin") != key.npos;
+  uint32_t key_seconds = find_key_period_seconds(time.keys[0]);
+  // A key such as period_start states only the direction.
+  if (is_start_key && key_seconds == 0 && !key.ends_with("day") &&
+      period_seconds % kMonthSeconds == kLastDayFlag)
+    key_seconds = period_seconds - kLastDayFlag;
   TimeInterval& interval = *time.interval;
   if (key_seconds < kMonthSeconds || time.keys.size() > 1 || !interval.begin.is_iso_8601 ||
       (period_seconds > 0 &&
@@ -304,8 +310,7 @@ bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
     return false;
   const auto date = get_start_date(std::llround(interval.begin.value / kSecondNanoseconds));
   if (date != date.year() / date.month() / std::chrono::last) return false;
-  const std::string key = normalize_column_name(time.keys[0]);
-  if (key.find("start") != key.npos || key.find("begin") != key.npos) {
+  if (is_start_key) {
     const auto end_month = date.year() / date.month() + std::chrono::months(key_seconds / kMonthSeconds);
     const auto duration = std::chrono::sys_days(end_month / std::chrono::last) - std::chrono::sys_days(date);
     interval.duration = duration.count() * (kDaySeconds * kSecondNanoseconds);

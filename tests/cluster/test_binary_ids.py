@@ -119,3 +119,15 @@ def test_upper_case_hex_form_of_padded_text_is_a_spelling(jobs, tmp_path):
 def test_padded_text_with_an_ambiguous_point_is_not_normalized(jobs, tmp_path):
     path = write_binary_ids(tmp_path, [b"1.000   ", b"2       "], [b"2       ", b"1       "])
     assert "--decimal-separator" in jobs.expect_rejection(path, ids="normalized")
+
+
+def test_upper_case_hex_form_with_an_ambiguous_point_is_not_normalized(jobs, tmp_path):
+    path = write_edges(tmp_path / "transfers.csv", [(r"\x312E303030202020", r"\x3120202020202020")])
+    assert "--decimal-separator" in jobs.expect_rejection(path, ids="normalized")
+
+
+def test_integers_that_resemble_hex_forms_are_no_spellings_of_one_another(jobs, tmp_path):
+    sources, targets = range(2024300000, 2024310000, 2), range(2024300001, 2024310000, 2)
+    write_binary_ids(tmp_path, *([b"%d  " % account for account in column] for column in (sources, targets)))
+    write_edges(tmp_path / "transfers.csv", list(zip(targets, sources, strict=True)))
+    assert jobs.run_job(tmp_path, ids="normalized")["cycle_count"] == len(sources)

@@ -37,3 +37,21 @@ def test_download_named_like_the_next_dask_part_is_refused(jobs, tmp_path):
         "submit", tmp_path, "--job", create_job_name(), "--wait", expected_exit_code=None
     )
     assert result.exit_code == 2, result
+
+
+@mark_known_issue("a period that starts on February 28 ends on March 28, also if the next starts later")
+def test_month_that_starts_at_the_end_of_february_reaches_the_next_directory(jobs, tmp_path):
+    for index, date in enumerate(("2026-01-30", "2026-02-28", "2026-03-30")):
+        (directory := tmp_path / f"month_start={date}").mkdir()
+        (directory / "part.csv").write_text(f"src,dst\n{index},9\n")
+    arguments = [
+        "--job",
+        create_job_name(),
+        "--time-column",
+        "month_start",
+        "--since",
+        "2026-03-29",
+        "--wait",
+    ]
+    result = jobs.client.run("submit", tmp_path, *arguments, expected_exit_code=None)
+    assert result.exit_code == 2, result

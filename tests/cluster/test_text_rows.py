@@ -269,7 +269,7 @@ def test_suffix_after_xml_escaped_names_is_refused(jobs, tmp_path, suffix):
     )
 
 
-@pytest.mark.parametrize("literal", ["b'NULL'", "b''", "b'   '", r"b'\n'"])
+@pytest.mark.parametrize("literal", ["b'NULL'", "b''", "b'   '", r"b'\n'", r"b'\t'", r"b'\\N'"])
 def test_missing_value_in_a_bytes_literal_is_no_account(jobs, tmp_path, literal):
     content = f"src,dst\nb'ACC1',b'ACC2'\nb'ACC2',{literal}\n{literal},b'ACC1'\nb'ACC3',b'ACC1'\n"
     assert "is empty" in submit_file(jobs, tmp_path, content, (), expected_exit_code=2).stderr

@@ -137,6 +137,11 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
   });
   for (const auto& [normalized_id, group] : groups) {
     if (group.size() < 2 || group.begin()->is_excluded) continue;
+    // By chance, the digits of two integers may be the hexadecimal forms of two spellings.
+    const auto is_decoded_integer = [&form = normalized_id](const Spelling& spelling) {
+      return spelling.id != form && AccountView::parse_text(spelling.id).is_integer();
+    };
+    if (std::ranges::all_of(group, is_decoded_integer)) continue;
     SpellingConflict conflict;
     conflict.set_normalized_hash(normalized_hash);
     const auto describe = parameters.ignored_id_features() != 0       ? describe_form_conflict
