@@ -12,6 +12,6 @@ integers included. Not decoding in that comparison was rejected: with `--ids nor
 
 **Cost.** Beside a column of `\x` IDs, an integer whose digits happen to encode another ID as padded text counts as its form, and may fail the job.
 A first try also paired two such integers, and another model showed that it refused ordinary IDs of ten digits; such pairs are now ignored
-(`test_integers_that_resemble_hex_forms_are_no_spellings_of_one_another`).
+(`test_integers_that_resemble_hex_forms_are_no_spellings_of_one_another`). A second try missed zero-padded and longer numbers.
 
 **Tests.** The two `test_same_padded_bytes_*` tests and `test_upper_case_hex_form_of_padded_text_is_a_spelling` in `tests/cluster/test_binary_ids.py`.

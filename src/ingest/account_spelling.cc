@@ -172,8 +172,8 @@ std::string_view remove_id_protection(std::string_view id) {
   constexpr std::pair<std::string_view, std::string_view> kAffixes[] = {
       {"=\"", "\""}, {"\"", "\""}, {"'", "'"}, {"'", ""}, {"`", ""}};
   id = trim_invisible(remove_escaped_line_end(trim_invisible(id)));
-  // Python writes a missing value of bytes as b'NULL' or b''.
-  if (id.starts_with("b'") && id.substr(2).ends_with('\'')) {
+  // Python writes a missing value of bytes as b'NULL'. The empty literal is a marker itself.
+  if (id.size() > 3 && id.starts_with("b'") && id.ends_with('\'')) {
     const std::string_view content = remove_id_protection(id.substr(1));
     if (content.empty() || is_missing_value_marker(content)) return content;
     if (content == R"(\\N)") return content.substr(1);

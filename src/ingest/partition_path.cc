@@ -303,8 +303,10 @@ bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
   if (is_start_key && key_seconds == 0 && !key.ends_with("day") &&
       period_seconds % kMonthSeconds == kLastDayFlag)
     key_seconds = period_seconds - kLastDayFlag;
-  TimeInterval& interval = *time.interval;
-  if (key_seconds < kMonthSeconds || time.keys.size() > 1 || !interval.begin.is_iso_8601 ||
+  const bool is_numeric = !time.interval->begin.is_iso_8601;
+  TimeInterval calendar_period = *try_convert_to_calendar(*time.interval);
+  TimeInterval& interval = is_numeric ? calendar_period : *time.interval;
+  if (key_seconds < kMonthSeconds || time.keys.size() > 1 || (is_numeric && !is_start_key) ||
       (period_seconds > 0 &&
        (period_seconds < kMonthSeconds || period_seconds % kMonthSeconds != kLastDayFlag)))
     return false;
@@ -314,6 +316,7 @@ bool try_apply_last_day_period(DirectoryTime& time, uint32_t period_seconds) {
     const auto end_month = date.year() / date.month() + std::chrono::months(key_seconds / kMonthSeconds);
     const auto duration = std::chrono::sys_days(end_month / std::chrono::last) - std::chrono::sys_days(date);
     interval.duration = duration.count() * (kDaySeconds * kSecondNanoseconds);
+    if (is_numeric) time.calendar_period = calendar_period;
     return true;
   }
   const long double forward_end = interval.begin.value + interval.duration;

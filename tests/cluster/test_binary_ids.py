@@ -131,3 +131,12 @@ def test_integers_that_resemble_hex_forms_are_no_spellings_of_one_another(jobs, 
     write_binary_ids(tmp_path, *([b"%d  " % account for account in column] for column in (sources, targets)))
     write_edges(tmp_path / "transfers.csv", list(zip(targets, sources, strict=True)))
     assert jobs.run_job(tmp_path, ids="normalized")["cycle_count"] == len(sources)
+
+
+def test_zero_padded_numbers_that_resemble_hex_forms_are_no_spellings(jobs, tmp_path):
+    sources, targets = ["0924304737", "0924304738"], ["0924306737", "0924306738"]
+    write_binary_ids(
+        tmp_path, *([f"{account}  ".encode() for account in column] for column in (sources, targets))
+    )
+    write_edges(tmp_path / "transfers.csv", list(zip(targets, sources, strict=True)))
+    assert jobs.run_job(tmp_path, ids="normalized")["cycle_count"] == 2

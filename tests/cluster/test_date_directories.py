@@ -50,3 +50,12 @@ def test_period_key_with_the_last_day_of_a_month(jobs, tmp_path, key, dates, sec
     assert "inside the directory's period" in jobs.expect_rejection(
         tmp_path, time_column=key, until=inner_bound
     )
+
+
+@pytest.mark.parametrize("key", ["month_start", "period_start"])
+def test_start_key_with_packed_last_days_of_months(jobs, tmp_path, key):
+    for index, date in enumerate((20260131, 20260228, 20260331)):
+        write_edges(tmp_path / f"{key}={date}/part.csv", [(str(index), "9")])
+    assert jobs.run_job(tmp_path, time_column=key, since="20260228")["edge_count"] == 2
+    assert jobs.run_job(tmp_path, time_column=key, until="20260331")["edge_count"] == 2
+    assert "period" in jobs.expect_rejection(tmp_path, time_column=key, since="20260301").replace(key, "")

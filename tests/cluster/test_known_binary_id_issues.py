@@ -34,3 +34,10 @@ def test_binary_numbers_that_differ_like_letter_case_are_two_accounts(jobs, tmp_
     assert (
         jobs.run_job(write_binary_ids(tmp_path, accounts, [*accounts[1:], accounts[0]]))["cycle_count"] == 1
     )
+
+
+@mark_known_issue("other escapes in a bytes literal are not decoded")
+def test_escaped_blank_in_a_bytes_literal_is_no_account(jobs, tmp_path):
+    (path := tmp_path / "edges.csv").write_text("src,dst\nb'ACC1',b'\\xc2\\xa0'\nb'\\xc2\\xa0',b'ACC1'\n")
+    result = jobs.client.run("submit", path, "--job", create_job_name(), "--wait", expected_exit_code=None)
+    assert result.exit_code == 2, result

@@ -137,11 +137,15 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
   });
   for (const auto& [normalized_id, group] : groups) {
     if (group.size() < 2 || group.begin()->is_excluded) continue;
-    // By chance, the digits of two integers may be the hexadecimal forms of two spellings.
-    const auto is_decoded_integer = [&form = normalized_id](const Spelling& spelling) {
-      return spelling.id != form && AccountView::parse_text(spelling.id).is_integer();
+    // By chance, the digits of two numeric IDs may be the hexadecimal forms of two spellings. Only that
+    // decoding removes digits other than 0.
+    const auto is_decoded_number = [&form = normalized_id](const Spelling& spelling) {
+      const auto is_nonzero_digit = [](char character) { return character >= '1' && character <= '9'; };
+      return std::ranges::none_of(spelling.id, is_ascii_letter) &&
+             std::ranges::count_if(spelling.id, is_nonzero_digit) >
+                 std::ranges::count_if(form, is_nonzero_digit);
     };
-    if (std::ranges::all_of(group, is_decoded_integer)) continue;
+    if (parameters.ignored_id_features() != 0 && std::ranges::all_of(group, is_decoded_number)) continue;
     SpellingConflict conflict;
     conflict.set_normalized_hash(normalized_hash);
     const auto describe = parameters.ignored_id_features() != 0       ? describe_form_conflict
