@@ -49,19 +49,18 @@ byte index, page_size, recent_jobs;
 #define REPORTED_JOB log_entries[log_size - 1 - reported_count - index]
 #endif
 
-inline append_job(entries, size, jobs, job) {
-  if
-  :: (jobs & BIT(job)) == 0 -> entries[size] = job; size++; jobs = jobs | BIT(job)
-  :: else
+/* These are macros because Spin reports an error for an array as the argument of an inline. */
+#define append_job(entries, size, jobs, job) \
+  if \
+  :: (jobs & BIT(job)) == 0 -> entries[size] = job; size++; jobs = jobs | BIT(job) \
+  :: else \
   fi
-}
 
-inline collect_recent_jobs(entries, size) {
-  recent_jobs = 0;
-  for (index : 1 .. MIN(size, PAGE_SIZE)) {
-    recent_jobs = recent_jobs | BIT(entries[size - index])
+#define collect_recent_jobs(entries, size) \
+  recent_jobs = 0; \
+  for (index : 1 .. MIN(size, PAGE_SIZE)) { \
+    recent_jobs = recent_jobs | BIT(entries[size - index]) \
   }
-}
 
 inline handle_full_inventory() {
   collect_recent_jobs(log_entries, log_size);
