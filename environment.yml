@@ -44,6 +44,7 @@ dependencies:
   - python-igraph=1.0
   - pyarrow=25.0
   - python-duckdb=1.5
+  - flit-core=4.0
   - ruff=0.16
   - mypy=1.20
   - shellcheck=0.11

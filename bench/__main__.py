@@ -24,11 +24,6 @@ def parse_arguments() -> argparse.Namespace:
     add("scenarios", nargs="*", default=["quick"], metavar="SCENARIO", help=", ".join(names))
     add("--program", type=Path, action="append", help="give it twice to run two builds alternately")
     add("--repeats", type=int, default=1, help="runs per scenario and program")
-    add(
-        "--workloads",
-        type=Path,
-        help="directory with generate.cc, reference.cc, check_output.cc, expected.json",
-    )
     add("--files", type=Path, help="directory of input files with an expected.json; --workload names a file")
     add("--data-cache", type=Path, default=REPOSITORY_ROOT / "data", help="where generated inputs are kept")
     add("--work-dir", type=Path, default=REPOSITORY_ROOT / "build/bench", help="where the nodes store data")
@@ -43,6 +38,10 @@ def parse_arguments() -> argparse.Namespace:
         metavar="G",
         help="run with each partition count and with the planner's",
     )
+    add("--round-trip-ms", type=float, help="delay all packets, and report their sizes and the idle share")
+    add(
+        "--unequal-cores", action="store_true", help="pin the nodes, and halve the speed of every fourth core"
+    )
     add("--json", type=Path, help="append each run, with its full status, to this file as a JSON line")
     override = parser.add_argument_group("overrides of the scenario's settings").add_argument
     for name in ("--workload", "--node-memory", "--strategy"):
@@ -52,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
             name, type=int, help="0 leaves the choice to the planner" if name == "--partitions" else None
         )
     override("--reads", nargs="*", choices=reads.MEASUREMENTS)
-    override("--peers", nargs="*", choices=peers.PEERS)
+    override("--peers", nargs="*", choices=[*peers.PEERS, peers.RINGS_PEER])
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - set(names):
         parser.error(f"unknown scenario {', '.join(sorted(unknown))}; choose from {', '.join(names)}")

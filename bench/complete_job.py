@@ -22,9 +22,9 @@ class CompleteJob:
     workload: Workload
 
     @contextlib.contextmanager
-    def open_output(self, command: str) -> Iterator[IO[str]]:
-        """The standard output of `roundtrip COMMAND JOB`, which the caller must read to its end."""
-        arguments = self.cluster.client.get_command(command, JOB)
+    def open_output(self, command: str, *options: str) -> Iterator[IO[str]]:
+        """The standard output of `roundtrip COMMAND JOB OPTIONS`, which the caller must read to its end."""
+        arguments = self.cluster.client.get_command(command, JOB, *options)
         with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as reader:
             assert reader.stdout
             yield reader.stdout

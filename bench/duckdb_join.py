@@ -73,11 +73,16 @@ def select_cycles(length: int) -> str:
     )
 
 
-def count_cycles(input_directory: Path, max_length: int, output_directory: Path) -> list[int]:
+def connect_database(output_directory: Path) -> duckdb.DuckDBPyConnection:
     connection = duckdb.connect()
     connection.execute(f"SET threads = {len(os.sched_getaffinity(0))}; SET preserve_insertion_order = false")
     connection.execute(f"SET temp_directory = '{output_directory}/temporary'")
     connection.execute(f"SET max_temp_directory_size = '{TEMPORARY_BYTES_MAX}'")
+    return connection
+
+
+def count_cycles(input_directory: Path, max_length: int, output_directory: Path) -> list[int]:
+    connection = connect_database(output_directory)
     connection.execute(LOAD_EDGES.format(files=input_directory / "*.csv"))
     cycles = " UNION ALL BY NAME ".join(select_cycles(length) for length in range(2, max_length + 1))
 

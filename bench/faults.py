@@ -49,20 +49,21 @@ class FaultInjector:
     def find_unaffected_node(self) -> Node:
         return next(node for node in self._nodes if node.id not in self.target_ids)
 
-    def inject_due_fault(self, status: JsonObject) -> None:
-        if not self._pending or status["phase"] != "search":
+    def inject_due_faults(self, status: JsonObject) -> None:
+        if status["phase"] != "search":
             return
-        fault, node = self._pending[0]
-        if status["committed_cycle_count"] < fault.cycle_share * self._expected_cycle_count:
-            return
-        del self._pending[0]
+        cycle_count = status["committed_cycle_count"]
+        while self._pending and cycle_count >= self._pending[0][0].cycle_share * self._expected_cycle_count:
+            self._inject_fault(*self._pending.pop(0), cycle_count)
+
+    def _inject_fault(self, fault: Fault, node: Node, cycle_count: int) -> None:
         if fault.kind in ("kill-worker", "kill-coordinator"):
             node.kill()
         else:
             action = self._pause_node if fault.kind == "pause-worker" else self._slow_node
             self._start_thread(lambda: action(node))
         if self.cycle_count_at_fault is None:
-            self.cycle_count_at_fault = status["committed_cycle_count"]
+            self.cycle_count_at_fault = cycle_count
             self._start_thread(lambda: self.hashes_at_fault.update(hash_segment_files(self._nodes)))
 
     def _start_thread(self, action: Callable[[], None]) -> None:

@@ -4,6 +4,8 @@ import statistics
 import time
 from collections.abc import Callable
 
+from bench.emulation.network import DelayedNetwork
+from bench.emulation.profile import JobProfile
 from bench.faults import FaultInjector
 from bench.node_usage import read_cpu_seconds, read_cpu_seconds_since, read_peak_rss_bytes
 from bench.scenarios import Scenario
@@ -30,9 +32,9 @@ def submit_job(cluster: LocalCluster, job: str, scenario: Scenario, workload: Wo
     cluster.client.submit_job(
         job,
         workload.path,
-        max_length=scenario.max_length,
         strategy=scenario.strategy,
         partitions=scenario.partitions,
+        **{"max_length": scenario.max_length, **workload.options},
     )
 
 
@@ -75,8 +77,11 @@ def check_fault_kept_segments(
     return check_earlier_segments(injector.hashes_at_fault, cycle_count, segments, survivors)
 
 
-def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -> JsonObject:
+def measure_job(
+    cluster: LocalCluster, scenario: Scenario, workload: Workload, network: DelayedNetwork | None
+) -> JsonObject:
     nodes = cluster.list_nodes()
+    profile = JobProfile(network, nodes, scenario.threads) if network else None
     cpu_at_search: dict[str, float] = {}
     status_at_search: JsonObject = {}
     with FaultInjector(cluster, scenario.faults, workload.expected["cycle_count"]) as injector:
@@ -85,7 +90,9 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
             if status["phase"] == "search" and not cpu_at_search:
                 status_at_search.update(status)
                 cpu_at_search.update(read_cpu_seconds(nodes))
-            injector.inject_due_fault(status)
+            injector.inject_due_faults(status)
+            if profile:
+                profile.record_status(status)
 
         with cluster.connect_api(injector.find_unaffected_node()) as api:
             cpu_at_submit = read_cpu_seconds(nodes)
@@ -93,6 +100,8 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
             submit_job(cluster, JOB, scenario, workload)
             status = follow_job(api, JOB, cluster.program.timeout_seconds, on_status)
             seconds = time.monotonic() - start
+        if profile:
+            profile.record_status(status)
         node_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_submit)
         search_cpu_seconds = read_cpu_seconds_since(nodes, cpu_at_search) if cpu_at_search else []
         peak_rss = read_peak_rss_bytes(nodes)
@@ -105,7 +114,9 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         "seconds": seconds,
         **{f"{phase}_seconds": value for phase, value in status["phase_seconds"].items()},
         **{
-            key: status[key] for key in ("partition_count", "network_bytes", "spilled_bytes", "segment_bytes")
+            key: status[key]
+            for key in ("strategy", "partition_count", "network_bytes", "spilled_bytes", "segment_bytes")
+            if key in status  # The baseline program reports no strategy.
         },
         "segment_bytes_per_cycle": status["segment_bytes"] / max(status["cycle_count"], 1),
         "cpu_seconds": sum(node_cpu_seconds),
@@ -114,6 +125,8 @@ def measure_job(cluster: LocalCluster, scenario: Scenario, workload: Workload) -
         "node_peak_rss_mib": node_peak_rss_mib,
         "status": status,
     }
+    if profile:
+        figures |= profile.summarize_phases()
     if injector.cycle_count_at_fault is not None:
         figures |= check_fault_kept_segments(cluster, injector, nodes)
     if any(search_cpu_seconds):

@@ -1,4 +1,4 @@
-"""Times other systems on a workload's CSV files, load included. Each runs in a process of its own."""
+"""Times other systems on a workload's files, load included. Each runs in a process of its own."""
 
 import csv
 import importlib
@@ -9,12 +9,13 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sized
 from pathlib import Path
 
-from bench import duckdb_join
+from bench import duckdb_ingest, duckdb_join, duckdb_rings
 from bench.workloads import Workload
 from tests.harness.oracle import check_fields
+from tests.harness.program import JsonObject
 
-# Takes the input directory, the maximum length and a scratch directory; returns the counts by length.
-type Peer = Callable[[Path, int, Path], list[int]]
+# Takes the input directory, the maximum length and a scratch directory; returns some fields of the answer.
+type Peer = Callable[[Path, int, Path], JsonObject]
 
 
 def read_ranked_edges(input_directory: Path) -> list[tuple[int, int]]:
@@ -47,18 +48,28 @@ def count_with_networkx(input_directory: Path, max_length: int, _: Path) -> list
     return count_by_length(networkx.simple_cycles(graph, length_bound=max_length), max_length)
 
 
+def make_cycle_peer(count_cycles: Callable[[Path, int, Path], list[int]]) -> Peer:
+    return lambda *arguments: {"cycle_count_by_length": count_cycles(*arguments)}
+
+
+# The only peer for a time-ordered workload.
+RINGS_PEER = "duckdb-rings"
 PEERS: dict[str, Peer] = {
-    "duckdb": duckdb_join.count_cycles,
-    "igraph": count_with_igraph,
-    "networkx": count_with_networkx,
+    "duckdb": make_cycle_peer(duckdb_join.count_cycles),
+    "duckdb-ingest": duckdb_ingest.number_pairs,
+    "igraph": make_cycle_peer(count_with_igraph),
+    "networkx": make_cycle_peer(count_with_networkx),
 }
 
 
 def run_peer(name: str, workload: Workload, scratch_directory: Path) -> float:
     start = time.monotonic()
-    counts = PEERS[name](workload.path, workload.expected["max_length"], scratch_directory)
+    if name == RINGS_PEER:
+        answer: JsonObject = {"cycle_count": duckdb_rings.count_rings(workload, scratch_directory)}
+    else:
+        answer = PEERS[name](workload.path, workload.expected["max_length"], scratch_directory)
     seconds = time.monotonic() - start
-    check_fields({name: counts}, {name: workload.expected["cycle_count_by_length"]})
+    check_fields(answer, {key: workload.expected[key] for key in answer})
     return seconds
 
 

@@ -13,12 +13,10 @@ from bench.complete_job import CompleteJob
 from bench.job import JOB
 from bench.lookups import measure_lookups, measure_lookups_in_search
 from bench.node_usage import read_cpu_seconds, read_cpu_seconds_since
-from tests.harness.client import parse_cycles
+from bench.questions import measure_questions
+from bench.urgent_job import measure_urgent_job
 from tests.harness.oracle import check_fields
 from tests.harness.program import JsonObject
-
-ACCOUNT_QUERY_COUNT = 10
-ACCOUNT_PAGE_SIZE = 100
 
 
 def check_streamed_output(job: CompleteJob, checker: Path) -> None:
@@ -42,18 +40,6 @@ def measure_stream(job: CompleteJob) -> JsonObject:
     return {"stream_seconds": seconds, "stream_cycles_per_second": row_count / seconds}
 
 
-def measure_account_query(job: CompleteJob) -> JsonObject:
-    latencies = []
-    for row in job.sample_components(ACCOUNT_QUERY_COUNT):
-        start = time.monotonic()
-        page = job.cluster.client.run(
-            "cycles", JOB, "--account", row["account"], "--limit", ACCOUNT_PAGE_SIZE
-        )
-        latencies.append(time.monotonic() - start)
-        assert all(row["account"] in cycle for cycle in parse_cycles(page.stdout)), row
-    return {"account_page_worst_seconds": max(latencies)}
-
-
 def measure_export(job: CompleteJob) -> JsonObject:
     directory = job.cluster.data_directory.with_name("export")
     nodes = job.cluster.list_nodes()
@@ -75,8 +61,9 @@ def measure_export(job: CompleteJob) -> JsonObject:
 
 MEASUREMENTS: dict[str, Callable[[CompleteJob], JsonObject]] = {
     "stream": measure_stream,
-    "account": measure_account_query,
+    "account": measure_questions,
     "export": measure_export,
+    "urgent-job": measure_urgent_job,
     "lookup": measure_lookups,
     "lookup-in-search": lambda job: measure_lookups_in_search(job, "search_lookup"),
     "lookup-in-failure": lambda job: measure_lookups_in_search(

@@ -19,7 +19,7 @@ def format_fields(figures: JsonObject) -> str:
 
 
 def print_run(label: JsonObject, figures: JsonObject) -> None:
-    numbers = {key: value for key, value in figures.items() if isinstance(value, int | float)}
+    numbers = {key: value for key, value in figures.items() if isinstance(value, int | float | str)}
     print("RUN", format_fields(label | numbers), flush=True)
     for key, value in figures.items():
         if isinstance(value, list):

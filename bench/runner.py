@@ -1,6 +1,7 @@
 """Runs the variants of a scenario alternately, each run on a new cluster."""
 
 import argparse
+import contextlib
 import dataclasses
 import json
 import math
@@ -10,10 +11,12 @@ from pathlib import Path
 
 from bench import peers, report, sweep
 from bench.complete_job import CompleteJob
+from bench.emulation.cores import emulate_unequal_cores
+from bench.emulation.network import DelayedNetwork
 from bench.job import JobRefusedError, measure_job
 from bench.reads import MEASUREMENTS, check_streamed_output
 from bench.scenarios import SCENARIOS, Scenario
-from bench.workloads import Workload, WorkloadSource
+from bench.workloads import Workload, WorkloadSource, build_target, build_tool
 from tests.harness.cluster import LocalCluster
 from tests.harness.program import JsonObject, Program, get_default_program_path
 
@@ -31,12 +34,15 @@ class Variant:
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
+        self._network = (
+            None
+            if arguments.round_trip_ms is None
+            else DelayedNetwork(build_target("packet_delay"), arguments.round_trip_ms)
+        )
         paths = arguments.program or [get_default_program_path()]
         self._programs = [Program(path.resolve(), timeout_seconds=arguments.timeout) for path in paths]
-        self._source = WorkloadSource(
-            self._programs[-1], arguments.data_cache, arguments.workloads, arguments.files
-        )
-        self._checker = self._source.build_tool("check_output") if arguments.check_output else None
+        self._source = WorkloadSource(self._programs[-1], arguments.data_cache, arguments.files)
+        self._checker = build_tool("check_output") if arguments.check_output else None
         self._cores = sorted(os.sched_getaffinity(0))
         self._fault_free_seconds: dict[tuple[Path, Scenario], float] = {}
         self._timed_out_peers: set[tuple[str, Path, int]] = set()
@@ -106,7 +112,7 @@ class Benchmark:
 
     def _get_reference_seconds(self, workload: Workload) -> float | None:
         if self._arguments.reference == "measure":
-            return self._source.run_reference(workload.path, workload.expected["max_length"])[1]
+            return self._source.measure_reference_seconds(workload)
         return float(self._arguments.reference) if self._arguments.reference else None
 
     def _get_fault_free_seconds(self, program: Program, scenario: Scenario, workload: Workload) -> float:
@@ -143,7 +149,7 @@ class Benchmark:
 
     def _measure_peer(self, name: str, workload: Workload) -> float:
         """A peer that has timed out on a workload does not run on it again."""
-        key = (name, workload.path, workload.expected["max_length"])
+        key = (name, workload.path, workload.expected.get("max_length", 0))
         if key in self._timed_out_peers:
             return math.inf
         seconds = peers.measure_peer(name, workload, self._arguments.work_dir, self._arguments.peer_timeout)
@@ -156,8 +162,11 @@ class Benchmark:
         with (
             tempfile.TemporaryDirectory(prefix="cluster-", dir=self._arguments.work_dir) as directory,
             LocalCluster(program, Path(directory) / "cluster", **options) as cluster,
+            emulate_unequal_cores(cluster.list_nodes(), scenario.threads)
+            if self._arguments.unequal_cores
+            else contextlib.nullcontext(),
         ):
-            figures = measure_job(cluster, scenario, workload)
+            figures = measure_job(cluster, scenario, workload, self._network)
             job = CompleteJob(cluster, scenario, workload)
             if self._checker:
                 check_streamed_output(job, self._checker)

@@ -2,19 +2,19 @@
 
 import json
 import re
-import shutil
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from bench import layered
 from tests.harness.generated import GENERATED_GRAPHS, find_recorded_answer, generate_graph
 from tests.harness.graphs import write_edges
-from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program
+from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program, format_options
 
-TOOL_DIRECTORY = REPOSITORY_ROOT / "build/bench/tools"
+SUITE_DIRECTORY = REPOSITORY_ROOT / "bench/suite"
+BUILD_DIRECTORY = REPOSITORY_ROOT / "build/release"
 # A suffix of a generated graph's name selects further options of `roundtrip generate`.
 GENERATED_VARIANTS: dict[str, JsonObject] = {
     "-iban": {"id_format": "iban"},
@@ -31,14 +31,14 @@ class Workload:
     name: str
     path: Path
     expected: JsonObject
+    # The options of `roundtrip submit` that the answer depends on. They override the scenario's.
+    options: JsonObject = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
 class WorkloadSource:
     program: Program
     cache_directory: Path
-    # Holds generate.cc, reference.cc, check_output.cc and expected.json.
-    workloads_directory: Path | None
     # Holds input files, and an expected.json with their answers by file name.
     files_directory: Path | None
 
@@ -53,13 +53,18 @@ class WorkloadSource:
             expected = layered.compute_answer(max_length)
         elif Path(name).suffix:
             raise UsageError(f"the workload {name} is a file: pass its directory as --files")
-        elif self.workloads_directory and not name.startswith("generated-"):
-            expected = read_answers(self.workloads_directory / "expected.json").get(name)
-            if not expected:
-                raise UsageError(f"{self.workloads_directory}/expected.json has no workload {name}")
-            path = self._fill_cache(name, lambda path: self._run_tool("generate", name, path))
-        else:
+        elif name.startswith("generated-"):
             return self._prepare_generated_workload(name, max_length)
+        elif name.startswith("payments-"):
+            return self._prepare_payments(name)
+        elif name.startswith("bank-"):
+            return self._prepare_bank_form(name, max_length)
+        else:
+            answers = read_answers(SUITE_DIRECTORY / "expected.json")
+            if name not in answers:
+                raise UsageError(f"no workload {name}: choose from {', '.join(answers)}")
+            expected = answers[name]
+            path = self._fill_cache(name, lambda path: run_tool("generate", name, path))
         if not expected or expected["max_length"] != max_length:
             expected, _ = self.run_reference(path, max_length)
         return Workload(name, path.resolve(), expected)
@@ -70,33 +75,57 @@ class WorkloadSource:
             edges = read_integer_edges(path)
             path = self._fill_cache(f"{path.name}-csv", lambda path: write_edges(path / "edges.csv", edges))
         print(f"running the reference on {path}, max_length={max_length}", file=sys.stderr)
-        result = self._run_tool("reference", path, max_length)
+        result = run_tool("reference", path, max_length)
         match = re.search(r"search_cpu_seconds\W+([\d.]+)", result.stderr)
         assert match, f"no search_cpu_seconds in {result.stderr!r}"
         return json.loads(result.stdout), float(match[1])
 
-    def build_tool(self, name: str) -> Path:
-        if not self.workloads_directory:
-            raise UsageError(f"this run needs the program `{name}`: pass --workloads")
-        source, tool = self.workloads_directory / f"{name}.cc", TOOL_DIRECTORY / name
-        if not tool.exists() or tool.stat().st_mtime < source.stat().st_mtime:
-            TOOL_DIRECTORY.mkdir(parents=True, exist_ok=True)
-            compiler = shutil.which("g++") or "x86_64-conda-linux-gnu-g++"
-            flags = ["-std=c++20", "-O3", "-march=x86-64-v3", "-fopenmp"]
-            subprocess.run([compiler, *flags, source, "-o", tool], check=True)
-        return tool
+    def measure_reference_seconds(self, workload: Workload) -> float:
+        """The CPU seconds of the reference program's search."""
+        if not workload.options:
+            return self.run_reference(workload.path, workload.expected["max_length"])[1]
+        rule = {name: value for name, value in workload.options.items() if name != "id_column"}
+        result = run_tool("time_ordered_reference", workload.path, *format_options(**rule))
+        return float(json.loads(result.stdout)["search_cpu_seconds"])
 
-    def _run_tool(self, name: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [str(self.build_tool(name)), *map(str, arguments)]
-        return subprocess.run(command, capture_output=True, text=True, check=True)
+    def _prepare_payments(self, name: str) -> Workload:
+        """`payments-100m-rings` is a time-ordered job on 100 million payments under the rule `rings`."""
+        answers = read_answers(SUITE_DIRECTORY / "payments_expected.json")
+        rules = answers.pop("rules")
+        size, _, rule = name.removeprefix("payments-").partition("m-")
+        if size not in answers or rule not in rules:
+            raise UsageError(
+                f"no workload {name}: the sizes are {list(answers)}, and the rules {list(rules)}"
+            )
+        path = self._fill_cache(
+            f"payments-{size}m",
+            lambda path: self.program.run("generate", path, "--payments", f"{size}000000"),
+        )
+        words = rules[rule].split()
+        options = {
+            word[2:].replace("-", "_"): value for word, value in zip(words[::2], words[1::2], strict=True)
+        }
+        return Workload(name, path, answers[size][rule], options | {"time_ordered": True, "id_column": "id"})
+
+    def _prepare_bank_form(self, name: str, max_length: int) -> Workload:
+        """`bank-13m-iban` is `regional-13m` as shuffled Parquet transfers between IBANs."""
+        digests = read_answers(SUITE_DIRECTORY / "bank_expected.json")
+        if name not in digests:
+            raise UsageError(f"no workload {name}: choose from {', '.join(digests)}")
+        _, size, id_format = name.split("-")
+        expected = read_answers(SUITE_DIRECTORY / "expected.json")[f"regional-{size}"] | digests[name]
+        if max_length != expected["max_length"]:
+            raise UsageError(f"{name} has an answer only for --max-length {expected['max_length']}")
+        path = self._fill_cache(
+            name, lambda path: run_tool("generate_bank", f"regional-{size}", id_format, path)
+        )
+        return Workload(name, path, expected)
 
     def _prepare_generated_workload(self, name: str, max_length: int) -> Workload:
-        """Without a workloads directory, `powerlaw-10m` means the generated graph of that size."""
-        name = "generated-" + name.removeprefix("generated-").removeprefix("powerlaw-")
         variant = next((suffix for suffix in GENERATED_VARIANTS if name.endswith(suffix)), "")
         graph = name.removesuffix(variant)
         if graph not in GENERATED_GRAPHS:
-            raise UsageError(f"no graph {graph}: pass --workloads, or use one of {list(GENERATED_GRAPHS)}")
+            raise UsageError(f"no graph {graph}: choose from {list(GENERATED_GRAPHS)}")
         expected = find_recorded_answer(graph, max_length)
         if not expected:
             expected, _ = self.run_reference(self._generate_graph(graph, ""), max_length)
@@ -119,6 +148,21 @@ class WorkloadSource:
             write_files(temporary_path)
             temporary_path.rename(path)
         return path
+
+
+def build_tool(name: str) -> Path:
+    """Build a program of bench/suite, and return its path."""
+    return build_target(f"suite_{name}")
+
+
+def build_target(name: str) -> Path:
+    subprocess.run(["ninja", "--quiet", "-C", BUILD_DIRECTORY, name], stdout=sys.stderr, check=True)
+    return BUILD_DIRECTORY / "bin" / name
+
+
+def run_tool(name: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [str(build_tool(name)), *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=True)
 
 
 def read_integer_edges(path: Path) -> list[tuple[str, str]]:

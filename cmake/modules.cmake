@@ -1,15 +1,24 @@
-# add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...] [TEST_SHARD_COUNT count])
+# add_module(NAME [PUBLIC library...] [PRIVATE library...] [TEST library...] [TEST_SHARD_COUNT count]
+#            [DIRECTORIES directory...])
 #
-# Builds the .cc and .proto files below src/NAME as the library roundtrip::NAME, and the files of
-# tests/unit/NAME as the program NAME_tests, which also links the TEST libraries.
+# Builds the .cc and .proto files below src/NAME, and below the further DIRECTORIES of src, as the library
+# roundtrip::NAME. The files below tests/unit/NAME become the program NAME_tests, which also links the TEST libraries.
 # CTest runs that program in TEST_SHARD_COUNT processes.
 function(add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARD_COUNT" "PUBLIC;PRIVATE;TEST")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARD_COUNT" "PUBLIC;PRIVATE;TEST;DIRECTORIES")
   set(target roundtrip_${name})
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
 
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  set(sources)
+  set(protos)
+  foreach(directory IN ITEMS ${name} ${module_DIRECTORIES})
+    set(path ${PROJECT_SOURCE_DIR}/src/${directory})
+    file(GLOB_RECURSE directory_sources CONFIGURE_DEPENDS ${path}/*.cc ${path}/*.h)
+    file(GLOB_RECURSE directory_protos CONFIGURE_DEPENDS ${path}/*.proto)
+    list(APPEND sources ${directory_sources})
+    list(APPEND protos ${directory_protos})
+  endforeach()
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(${target} STATIC ${sources})
   add_library(roundtrip::${name} ALIAS ${target})
@@ -18,7 +27,6 @@ function(add_module name)
   target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${target} PUBLIC ${module_PUBLIC} PRIVATE ${module_PRIVATE})
 
-  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   foreach(proto IN LISTS protos)
     cmake_path(RELATIVE_PATH proto BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
     cmake_path(REMOVE_EXTENSION stem)
@@ -32,9 +40,9 @@ function(add_module name)
     target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
   endforeach()
 
-  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
   if(test_sources)
-    add_executable(${name}_tests ${test_sources})
+    add_executable(${name}_tests ${test_sources} ${PROJECT_SOURCE_DIR}/tests/unit/support/default_logger.cc)
     target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_tests PRIVATE ${target} ${module_TEST} GTest::gmock GTest::gtest_main)
     if(NOT module_TEST_SHARD_COUNT)

@@ -6,7 +6,7 @@ info:
     Every node serves this API, and any node may be asked. Requests carry `Authorization: Bearer TOKEN`.
     The read-only token allows the operations without `x-operator-only`; the operator token allows all.
 
-    Account IDs are JSON strings. `{job}` is a job's name, or `latest` for the newest complete job.
+    Account IDs are JSON strings. `{job}` is a job's name, `latest` for the newest complete job, or `latest:SERIES` for that of a series.
     A rank interval `[first, end]` includes `first` and excludes `end`.
 
     A streamed result comes from one snapshot, which the response headers describe. If a stream fails
@@ -58,6 +58,58 @@ paths:
           description: The nodes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/backup:
+    get:
+      operationId: streamBackup
+      summary: A backup file of the metadata. Its last line has a checksum, so a restore refuses a cut one.
+      x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/EndLine"
+      responses:
+        "200": {description: The file., content: {application/x-ndjson: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/uploads:
+    post:
+      operationId: uploadBackup
+      summary: Stores a backup file, or its next part of at most 4 MiB, for a restore. A new upload replaces the earlier one.
+      x-operator-only: true
+      parameters:
+        - {name: upload, in: query, schema: {type: string}, description: "From the first part's response; absent or empty for that part."}
+        - {name: offset, in: query, schema: {type: integer, format: int64, default: 0}, description: "Of this part in the file."}
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The part is stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [upload, size_bytes]
+                properties:
+                  upload: {type: string}
+                  size_bytes: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/restore:
+    post:
+      operationId: restoreBackup
+      summary: Verifies the upload, and replaces the metadata by it.
+      x-operator-only: true
+      parameters:
+        - {name: upload, in: query, required: true, schema: {type: string}}
+        - {name: overwrite, in: query, schema: {type: boolean, default: false}, description: "Restores even if the cluster has jobs."}
+      responses:
+        "200":
+          description: The restore is recorded, and has ended when `GET /v1/cluster` answers again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entry_count, unix_time_ms]
+                properties:
+                  entry_count: {type: integer, format: int64}
+                  unix_time_ms: {type: integer, format: int64, description: When the backup was made.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/decommission:
     post:
       operationId: decommissionNode
@@ -79,6 +131,65 @@ paths:
         - {name: node, in: path, required: true, schema: {type: string}, description: "The node's `id`."}
       responses:
         "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The named tokens, by name.
+      x-operator-only: true
+      responses:
+        "200":
+          description: The tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/NamedToken"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, maxLength: 128}}
+    post:
+      operationId: addToken
+      summary: Makes a token that every node accepts at once. A name that is taken is a `conflict`.
+      x-operator-only: true
+      parameters:
+        - {name: role, in: query, schema: {type: string, enum: [read-only, operator], default: read-only}}
+      responses:
+        "200":
+          description: The only response that has the token itself.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/NamedToken"
+                  - {type: object, required: [token], properties: {token: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeToken
+      summary: Answers after 2 s, when no node accepts the token any more.
+      x-operator-only: true
+      responses:
+        "200":
+          description: The token is revoked.
+          content:
+            application/json:
+              schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: streamAuditLog
+      summary: Streams this node's audit log, oldest first.
+      x-operator-only: true
+      parameters:
+        - $ref: "#/components/parameters/EndLine"
+      responses:
+        "200":
+          description: One JSON object per line; docs/audit.md has the keys.
+          content:
+            application/x-ndjson: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
@@ -175,32 +286,81 @@ paths:
       - $ref: "#/components/parameters/Job"
     get:
       operationId: streamCycles
-      summary: Streams exactly the cycles of the finished ranges, in canonical rotation and in no fixed order.
+      summary: Streams exactly the cycles of the finished ranges, in canonical rotation.
+      description: >-
+        The cycles of an `account` come shortest first, and then by their IDs. So do all cycles with `sorted`, which
+        reads every block for each page. Otherwise they have no fixed order.
       parameters:
-        - {name: format, in: query, schema: {type: string, enum: [csv, jsonl], default: csv}}
         - {name: account, in: query, schema: {type: string}, description: Only cycles through this account.}
-        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: sorted, in: query, schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/RowFormat"
+        - $ref: "#/components/parameters/CycleLimit"
+        - $ref: "#/components/parameters/CycleCursor"
+        - $ref: "#/components/parameters/Transfers"
+        - $ref: "#/components/parameters/ClosedSince"
+        - $ref: "#/components/parameters/ReachableOnly"
+        - $ref: "#/components/parameters/EndLine"
+      responses:
+        "200": {$ref: "#/components/responses/Cycles"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: streamListedCycles
+      summary: Streams each cycle with any or all of the listed accounts, once.
+      description: >-
+        With `limit` or `cursor`, the cycles are ordered like those of one account. Accounts that the job does not
+        know are counted in a header. They are an `unknown_account` error with `match` = `all`, or if the list has no
+        others.
+      parameters:
+        - {name: match, in: query, schema: {type: string, enum: [any, all], default: any}}
+        - $ref: "#/components/parameters/RowFormat"
+        - $ref: "#/components/parameters/CycleLimit"
+        - $ref: "#/components/parameters/CycleCursor"
+        - $ref: "#/components/parameters/Transfers"
+        - $ref: "#/components/parameters/ClosedSince"
+        - $ref: "#/components/parameters/ReachableOnly"
+        - $ref: "#/components/parameters/EndLine"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accounts]
+              properties:
+                accounts: {type: array, minItems: 1, maxItems: 100000, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Cycles"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/accounts:
+    parameters:
+      - $ref: "#/components/parameters/Job"
+    get:
+      operationId: streamAccounts
+      summary: Streams the accounts on a cycle of the finished ranges, with their numbers of cycles.
+      parameters:
+        - name: top
+          in: query
+          schema: {type: integer, format: int64, minimum: 0}
+          description: Only this many, by descending `cycle_count` and then by ascending ID.
+        - $ref: "#/components/parameters/RowFormat"
+        - $ref: "#/components/parameters/ClosedSince"
         - $ref: "#/components/parameters/ReachableOnly"
         - $ref: "#/components/parameters/EndLine"
       responses:
         "200":
-          description: "CSV `length,account_1,...,account_K` with a header row, or one JSON object per line."
+          description: >-
+            CSV `account,cycle_count,length_1,...,length_K` with a header row, or one JSON object per line with
+            `account`, `cycle_count` and `cycle_count_by_length`.
           headers:
             Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
-            Roundtrip-Row-Count: {$ref: "#/components/headers/RowCount"}
-            Roundtrip-Account:
-              description: The `account` as the cycles spell it, percent-encoded. It may differ with `ids` = `normalized`.
-              schema: {type: string}
-            Roundtrip-Partial:
-              required: true
-              description: False only if the job is complete and no range is left out.
-              schema: {type: boolean}
-            Roundtrip-Finished-Ranges:
-              required: true
-              description: "Rank intervals such as `0-10,25-40`. A long list continues in further fields of this name."
-              schema: {type: string}
+            Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+            Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
+            Roundtrip-Indexed: {$ref: "#/components/headers/Indexed"}
+            Roundtrip-Partial: {$ref: "#/components/headers/Partial"}
+            Roundtrip-Finished-Ranges: {$ref: "#/components/headers/FinishedRanges"}
           content:
             text/csv: {schema: {type: string}}
+            application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
             application/x-ndjson: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/components:
@@ -210,6 +370,7 @@ paths:
       operationId: streamComponents
       summary: Streams CSV `account,component,component_size`. Available after the SCC phase.
       parameters:
+        - $ref: "#/components/parameters/TableFormat"
         - $ref: "#/components/parameters/EndLine"
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -221,6 +382,7 @@ paths:
       operationId: streamRanks
       summary: Streams CSV `account,rank`. A cycle belongs to the range that holds its lowest rank.
       parameters:
+        - $ref: "#/components/parameters/TableFormat"
         - $ref: "#/components/parameters/EndLine"
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -263,6 +425,10 @@ paths:
         - {name: cursor, in: query, schema: {type: string}, description: "`next_cursor` of the previous page, of the same job and component table."}
       responses:
         "200":
+          headers:
+            Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+            Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+            Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
           description: The page.
           content:
             application/json:
@@ -285,6 +451,10 @@ paths:
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 1000, default: 10}}
       responses:
         "200":
+          headers:
+            Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+            Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+            Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
           description: The components.
           content:
             application/json:
@@ -315,27 +485,28 @@ paths:
         "200":
           description: The snapshot.
           headers:
+            Roundtrip-Job-Id: {$ref: "#/components/headers/OptionalJobId"}
+            Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+            Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
             Roundtrip-Byte-Count: {description: The size of the whole `protobuf` form., schema: {type: integer, format: int64}}
           content:
             application/x-protobuf: {schema: {type: string, format: binary}}
             application/json:
               schema:
                 type: object
-                required: [partial, finished_ranges, segments]
+                required: [partial, finished_ranges, segments, superseded_segments]
                 properties:
                   partial: {type: boolean}
                   finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
-                  segments:
+                  segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+                  account_index_bytes:
+                    type: integer
+                    format: int64
+                    description: Of one copy. It is 0 unless the job has an account index and all of it is reachable.
+                  superseded_segments:
                     type: array
-                    items:
-                      type: object
-                      required: [id, size, checksum, replicas]
-                      properties:
-                        id: {type: string}
-                        size: {type: integer, format: int64}
-                        checksum: {$ref: "#/components/schemas/Digest"}
-                        replicas: {type: array, items: {type: string}}
-                        cycle_count: {type: integer, format: int64}
+                    description: The earlier segments of the ranges that were computed again. Their cycles are also in `segments`.
+                    items: {$ref: "#/components/schemas/Segment"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/blob:
     parameters:
@@ -364,6 +535,10 @@ paths:
         - $ref: "#/components/parameters/ReachableOnly"
       responses:
         "200":
+          headers:
+            Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+            Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+            Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
           description: All checks passed. A mismatch is a `corrupt` error.
           content:
             application/json:
@@ -459,6 +634,7 @@ paths:
                   default: false
                   description: Each visible change waits up to 300 s for `confirmExport`, so that the export ends with its client also behind a proxy. Requires `claim`.
                 components_only: {type: boolean, default: false, description: Writes no cycles. A `count_only` job requires it.}
+                closed_since: {$ref: "#/components/schemas/ClosedSince"}
                 claim:
                   type: string
                   description: |
@@ -474,6 +650,20 @@ components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
   parameters:
+    RowFormat: {name: format, in: query, schema: {type: string, enum: [csv, jsonl, arrow], default: csv}}
+    TableFormat: {name: format, in: query, schema: {type: string, enum: [arrow]}, description: CSV if absent.}
+    CycleLimit: {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}, description: Counts cycles.}
+    CycleCursor:
+      name: cursor
+      in: query
+      schema: {type: string}
+      description: Empty for the first page, and then the next cursor of the previous one, of the same job and accounts.
+    Transfers:
+      name: transfers
+      in: query
+      schema: {type: boolean, default: false}
+      description: "For a time-ordered job: the rows `cycle_id,hop,transfer_id,source,target,time,amount`, and `currency` if the job has one."
+    ClosedSince: {name: closed_since, in: query, schema: {$ref: "#/components/schemas/ClosedSince"}}
     Job: {name: job, in: path, required: true, schema: {type: string}}
     IfVersion:
       name: if_version
@@ -493,11 +683,56 @@ components:
       description: 'Appends the line `{"end":{"row_count":N}}` to a whole body, in every format.'
       schema: {type: boolean, default: false}
   headers:
+    Partial:
+      required: true
+      description: False only if the job is complete and no range is left out.
+      schema: {type: boolean}
+    FinishedRanges:
+      required: true
+      description: "Rank intervals such as `0-10,25-40`. A long list continues in further fields of this name."
+      schema: {type: string}
+    Indexed:
+      description: Whether the answer to a question about accounts comes from the account index. A scan gives the same answer.
+      schema: {type: boolean}
     JobId: {required: true, description: "The `job_id` of the job that is read.", schema: {type: string}}
+    OptionalJobId: {description: "The `job_id`, in the answers to `getJob` and to `listSegments` as protobuf.", schema: {type: string}}
+    JobName: {description: "Only through `latest` or `latest:SERIES`: the name of that job.", schema: {type: string}}
+    JobOptions: {description: "Beside `Roundtrip-Job`: its specification as a JSON object, without the inputs and long lists.", schema: {type: string}}
     RowCount:
-      description: The rows of the whole body, without the header row and the end line. Absent with `account`.
+      description: The rows of the whole body, without the header row and the end line. Absent if it is not known in advance.
       schema: {type: integer, format: int64}
   responses:
+    Cycles:
+      description: >-
+        CSV `length,account_1,...,account_K` with a header row, or one JSON object per line. With `cursor`, `sorted` or a list of accounts,
+        the end line also has `cycle_count`, `cycle_count_by_length` and `next_cursor`, which is null after the last page.
+      headers:
+        Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+        Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+        Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
+        Roundtrip-Row-Count: {$ref: "#/components/headers/RowCount"}
+        Roundtrip-Partial: {$ref: "#/components/headers/Partial"}
+        Roundtrip-Finished-Ranges: {$ref: "#/components/headers/FinishedRanges"}
+        Roundtrip-Indexed: {$ref: "#/components/headers/Indexed"}
+        Roundtrip-Account:
+          description: The `account` as the cycles spell it, percent-encoded. It may differ with `ids` = `normalized`.
+          schema: {type: string}
+        Roundtrip-Cycle-Count:
+          description: The named accounts' cycles on all pages. Present if `limit` is at most 1,000.
+          schema: {type: integer, format: int64}
+        Roundtrip-Next-Cursor:
+          description: Present if `limit` is at most 1,000 and a page follows.
+          schema: {type: string}
+        Roundtrip-Unknown-Account-Count:
+          description: The listed accounts that are on no kept transfer of the job, if there are any.
+          schema: {type: integer, format: int64}
+        Roundtrip-Unknown-Account:
+          description: The first of those, percent-encoded.
+          schema: {type: string}
+      content:
+        text/csv: {schema: {type: string}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
+        application/x-ndjson: {schema: {type: string}}
     Version:
       description: An opaque version.
       content:
@@ -507,18 +742,28 @@ components:
       description: CSV with a header row.
       headers:
         Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+        Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+        Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
         Roundtrip-Row-Count: {$ref: "#/components/headers/RowCount"}
-      content: {text/csv: {schema: {type: string}}}
+      content:
+        text/csv: {schema: {type: string}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
     Error:
       description: An error.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     JobStatus:
+      headers:
+        Roundtrip-Job-Id: {$ref: "#/components/headers/OptionalJobId"}
+        Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+        Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
       description: The job's status.
       content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
     AccountComponents:
       description: One element per requested account.
       headers:
         Roundtrip-Job-Id: {$ref: "#/components/headers/JobId"}
+        Roundtrip-Job: {$ref: "#/components/headers/JobName"}
+        Roundtrip-Job-Options: {$ref: "#/components/headers/JobOptions"}
       content:
         application/json:
           schema:
@@ -551,6 +796,16 @@ components:
                      method_not_allowed, conflict, not_finished, too_large, corrupt, internal, unavailable,
                      disk_full]
     Digest: {type: string, pattern: "^[0-9a-f]{16}$"}
+    Segment:
+      type: object
+      required: [id, size, checksum, replicas]
+      properties:
+        id: {type: string}
+        size: {type: integer, format: int64}
+        checksum: {$ref: "#/components/schemas/Digest"}
+        replicas: {type: array, items: {type: string}}
+        cycle_count: {type: integer, format: int64}
+        ranks: {type: array, items: {type: integer, format: int64}, description: "Only if superseded: its range, as `[first, end)`."}
     RankIntervals:
       type: array
       description: Ascending and disjoint; adjacent ranges are merged.
@@ -614,6 +869,9 @@ components:
         partitions: {type: integer, format: int64, description: Chosen by the planner if absent.}
         strategy: {type: string, enum: [auto, dfs, join], default: auto}
         count_only: {type: boolean}
+        series: {type: string, description: "`latest:SERIES` means the newest complete job of the series."}
+        priority: {type: integer, format: int64, minimum: -2147483648, maximum: 2147483647, default: 0, description: A job with a higher one suspends the running job.}
+        through_accounts: {type: array, minItems: 1, maxItems: 100000, items: {type: string}, description: Only the cycles with one of these accounts are listed. A status omits the list.}
         ranges: {type: integer, format: int64, description: For tests. Chosen by the planner if absent.}
         search_memory_limit: {type: integer, format: int64, description: For tests. A value from 1 to 1023 counts as 1024.}
         scc_gather_limit: {type: integer, format: int64, description: For tests.}
@@ -628,16 +886,32 @@ components:
         header: {type: boolean}
         skip_lines: {type: integer, format: int64}
         max_rejected_rows: {type: integer, format: int64}
+        skip_check: {type: array, items: {type: string}, description: Names from the table of checks in docs/input.md.}
+        closed_dates: {type: array, items: {type: string, format: date}}
+        files_from: {type: boolean, description: "`inputs` are exactly the files to read, and no globs or directories."}
         node_local: {type: boolean}
         expect_files: {type: integer, format: int64}
         manifest:
           type: array
           description: A job's status omits it.
           items: {type: object, required: [name], properties: {name: {type: string}, size: {type: integer, format: int64}}}
+        time_format: {type: string, description: A strptime format.}
+        currency_column: {type: string}
+        exchange_rates: {type: object, additionalProperties: {type: number}, description: The rate of each currency.}
+        time_ordered: {type: boolean, description: The next five keys require it. See docs/time-ordered.md.}
+        allow_equal_times: {type: boolean}
+        max_span: {type: string, description: "Such as `48h`, or a number for a numeric time column."}
+        max_hop_gap: {type: string}
+        min_hop_ratio: {type: string}
+        max_hop_ratio: {type: string}
+        id_column: {type: string}
         min_amount: {type: string}
         since: {type: string}
         until: {type: string}
         excluded_accounts: {type: array, items: {type: string}, description: A job's status omits it.}
+    ClosedSince:
+      type: string
+      description: Only the cycles of a time-ordered job whose last transfer is at this ISO 8601 time or number, or later.
     EndpointColumns:
       description: A column name or position, or several for a composite ID.
       oneOf: [{type: string}, {type: array, items: {type: string}}]
@@ -679,7 +953,7 @@ components:
           required: [reason, phase, range_count, finished_range_count, partition_count, phase_seconds,
                      network_bytes, spilled_bytes, segment_bytes]
           properties:
-            reason: {type: string, description: "Explains `stalled` and `failed`, and `queued` behind a stalled job; otherwise empty."}
+            reason: {type: string, description: "Explains `stalled` and `failed`, `queued` behind a stalled job, and `complete` while blobs of the result are destroyed; otherwise empty."}
             error_code: {type: string, nullable: true, description: "The kind of `reason`, as in `Error`."}
             missing_partitions: {type: array, items: {type: integer, format: int64}}
             missing_nodes: {type: array, items: {type: string}}
@@ -720,6 +994,7 @@ components:
             input_file_count: {type: integer, format: int64}
             input_bytes: {type: integer, format: int64}
             excluded_account_count: {type: integer, format: int64, description: "The length of the specification's `excluded_accounts`."}
+            through_account_count: {type: integer, format: int64, description: "The length of the specification's `through_accounts`."}
             rejected_examples: {type: array, items: {type: string}}
             partition_count: {type: integer, format: int64}
             fits_memory_once: {type: boolean, description: "The nodes have no room for two replicas of every partition, so the second copy is on disk."}
@@ -767,6 +1042,13 @@ components:
                   node: {type: string}
                   search_cpu_seconds: {type: number}
                   peak_resident_bytes: {type: integer, format: int64}
+    NamedToken:
+      type: object
+      required: [name, role, created_at]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read-only, operator]}
+        created_at: {type: string, format: date-time}
     Manifest:
       allOf:
         - $ref: "#/components/schemas/Answer"
@@ -774,11 +1056,14 @@ components:
           required: [manifest_version, format, finished_ranges, input_files, has_components, files]
           properties:
             manifest_version: {type: integer, format: int64}
+            program_version: {type: string}
             format: {type: string, enum: [parquet, csv]}
             finished_ranges: {$ref: "#/components/schemas/RankIntervals"}
             export_id: {type: string}
             has_cycles: {type: boolean}
             has_components: {type: boolean}
+            has_transfers: {type: boolean}
+            closed_since: {type: string, description: "If present, the cycle figures cover only the exported cycles."}
             input_files:
               type: array
               items:
@@ -792,4 +1077,8 @@ components:
               type: array
               items:
                 type: object
-                properties: {path: {type: string}, row_count: {type: integer, format: int64}, size: {type: integer, format: int64}}
+                properties:
+                  path: {type: string}
+                  row_count: {type: integer, format: int64}
+                  size: {type: integer, format: int64}
+                  sha256: {type: string}

@@ -9,9 +9,9 @@ much of it in the Python oracles.
 
 ## Decisions
 
-- **Stages in three lanes** (compile, test, light), so that the release tests run while the sanitizer builds
-  compile. The compile lane runs under `nice`, to keep the clusters' heartbeats on time. The cost: beside other
-  users' work (load average 450) that build had not finished after 7 minutes.
+- **Stages in four lanes** (compile, unit, cluster, light). The compile lane runs under `nice` beside the unit tests.
+  The cost: beside other users' work (load average 450) a build had not finished after 7 minutes. The cluster lane
+  starts after both; see [below](#a-fault-case-exceeded-its-timeout).
 - **One cluster per pytest process** for all tests that inject no fault. A start takes about a second, and a
   1,000-edge job 0.15 s. The fixture checks after each test that no node has exited, and replaces the cluster if
   one has, so a crash fails one test and not the next hundred.
@@ -38,3 +38,46 @@ much of it in the Python oracles.
   lock in its fork handler, but not the unlock, which is a tail call. The second run reported two races inside the
   uninstrumented AWS SDK, when an S3 client is destroyed; `called_from_lib` on that library only moved the report,
   so a `race` suppression covers it. Neither run reported a race between accesses of the project's own code.
+
+## A fault case exceeded its timeout
+
+At first the cluster and fault tests ran beside the compilers, clang-tidy and the unit tests. In one CI run
+`outlast_coordinator_faults-two-phases` reached its 900 s timeout, and four other cases took 490 to 620 s. That run's logs
+were not kept. A hang is unlikely, because each wait of the case has its own timeout of 180 s, and starvation gives such durations:
+
+| The case's CPU share, on 32 cores | Duration |
+|---|---|
+| One session's, load average about 80 | 167 s |
+| One session's, load average about 170 | 233 and 235 s |
+| Lowered by an autogroup niceness of 4 | 821 s |
+| Lowered by a niceness of 8 | One job exceeded its 180 s, with 40 of 43 ranges finished |
+
+In the last run the link between the coordinator and a worker was cut, and the coordinator interrupted about 160 attempts
+on those two nodes. They kept their finished batches, so the search advanced, but slowly.
+
+| Change | Reason |
+|---|---|
+| The cluster lane starts after the compile and unit lanes | `nice` applies only within a session, and the nodes of a test have sessions of their own |
+| Each cluster stage has its own session | Otherwise all pytest processes and their `NodeCluster` nodes share the CPU time of one node |
+| `./dev test` runs the ten longest scenarios in two parts each | At a load average of 80 to 150 the longest part took 111 s. Faults, phases and seeds are unchanged, but the second part starts on a new cluster, so the campaign still runs them whole |
+| The upgrade tests start first | They share fixed ports, and ran one after another for the last minutes of their stage |
+| 32 shards for `cluster`, 16 for `search` | Under ASan one shard took 775 of its 900 s on a loaded machine. `SlowCopiesFinishAndNoTargetGetsOneTwice` alone needs 274 s of CPU time, which no sharding lowers |
+
+No timeout was raised. Runs at load averages of up to 1,000 also failed these tests:
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_decommission_wait_names_the_unreported_nodes_after_the_override` | Probably the workers were killed before both were witnesses. The logs were lost | It waits for that |
+| `test_progress_bar_only_on_a_terminal` | The first reply came after the command's timeout of 1 s, so no bar was drawn | It reads until the bar appears |
+| `count_copies_at_commit-join` | The blocked writes reached their 30 s timeout, after which two copies are allowed. A wait of over 20 s had started a check of the whole history | That wait does not check the history |
+| `test_kill_in_mid_search` | The test process was too slow to kill a node within the search, which lasts at least 5 s | None in the test |
+| `test_reading_an_archived_job_of_a_removed_worker_stops_no_job`, `test_job_completes_after_two_holders_of_a_segment_are_destroyed_in_the_search` | A command's request timed out | None in the tests |
+
+**Open.** At a load average near 650, `MemberIdentity.TheOverrideWorksAfterAnInterruptedReplacement` once exceeded its 60 s. The only member
+with data restarted about every 2 s. Each time one of the two empty members started within 0.6 s of it, and its etcd exited, several times
+with `cannot fetch cluster info`. The quorum formed just after the timeout. Probably the empty member starts before the other etcd answers,
+which would be a delay in the product and not a fault of the test.
+
+With the new order, one full run passed in 1,443 s. The next failed `JoinCompletesTheOpenTasksOfDfs`, which had 23 open slices and requires 26. Elapsed time decides
+where an attempt stops, and twelve runs gave 26 to 46. The test now runs the same 28 seeds, and then further ones until it has that many, so it checks at least as much.
+The other counts of slices and open tasks in the search's tests are constant or far from their bounds.

@@ -111,3 +111,19 @@ A layout records the label count and the slack, and one without them is recomput
 - Unequal vertex counts per partition. They would keep more of such graphs together, but need gaps in the ranks or a second owner function.
 - Communities without hubs. Their labels freeze in clusters too small for a bounded sample of label pairs; that needs several levels
   of distributed coarsening.
+
+## The cut edges of the final method
+
+| Graph | G | Cut edges without placement | With it |
+|---|--:|--:|--:|
+| 8 equal communities, `--mixing 0.25` | 8 | 0.875 | 0.220 |
+| The same with `--mixing 0.5` | 8 | 0.875 | 0.446 |
+| The same with `--exponent 2.1` | 8 | 0.875 | 0.333 |
+| 1,000 equal communities | 8 | 0.875 | 0.250 |
+| 131 equal communities, 100 million transfers | 131 | 0.992 | 0.251 |
+| `--communities 30 --community-skew 1 --largest-community 0.5 --density-ratio 4`, 60 million transfers | 8 | 0.875 | 0.635 |
+| `regional-330m`, with 11 regions | 6 | 0.833 | 0.260 |
+
+The other graphs are from `roundtrip generate`, with 18 transfers per account and, unless stated, 10 million transfers.
+
+Its thresholds are the named constants of `src/partition/stage_sequence.cc` and `community_packing.cc`.

@@ -1,7 +1,7 @@
 # Design review: cluster, API, command line, network, base
 
 The reviewer is a model that wrote none of the code. It read all C++ and protobuf sources of the five modules,
-`docs/cluster.md` and `docs/network.md`. Of their unit tests it read the names and a few files. It did not read
+`docs/internals/cluster.md` and `docs/internals/network.md`. Of their unit tests it read the names and a few files. It did not read
 `status_page.html`, and it timed nothing: the search's path lost one string copy per request and one atomic increment
 per frame, and is otherwise the same.
 
@@ -13,7 +13,7 @@ A textual duplicate finder reported only similar lists of constants and fields. 
 |---|---|---|
 | The API and the coordinator both defined `roundtrip::BlobCatalog`. That violates the one-definition rule. The release objects that were inspected have no symbol for either destructor, so nothing failed; a build that emits them would keep one | The API's is `ResultBlobCache` | The target `all_headers` compiles every header in one translation unit |
 | `node --listen HOST:65535` wrapped the API port to 0 and published `http://HOST:0`. Port 0 gave the node the address `HOST:0` | Both are refused | `command_line_test.cc` |
-| `docs/network.md` said that the handshake checks the cluster ID. No node ever set that option; the term guard checks it | The option is gone, and the page corrected | |
+| `docs/internals/network.md` said that the handshake checks the cluster ID. No node ever set that option; the term guard checks it | The option is gone, and the page corrected | |
 
 ## Changes
 

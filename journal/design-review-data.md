@@ -1,7 +1,7 @@
 # Design review of the data modules
 
 The reviewer is a model that wrote none of the code. It read all sources of `ingest`, `scc`, `partition`, `graph`,
-`exchange`, `results` and `generator` at 8ad0550, with `docs/input.md`, `docs/scc.md` and `docs/formats.md`. Their unit
+`exchange`, `results` and `generator` at 8ad0550, with `docs/input.md`, `docs/internals/scc.md` and `docs/internals/formats.md`. Their unit
 tests were searched for duplicates and vocabulary, and read in part. The criteria: one job per file and class, no
 repeated logic, no dead code, library calls for plumbing, standard names, and documents that are true of the code.
 

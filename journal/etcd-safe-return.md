@@ -62,3 +62,12 @@ comparison) lost no acknowledged write.
 Members that bootstrap together ask each other in the same way, so the plan starts them one after another, about 50 ms
 apart. With a 500 ms election timeout, a new cluster commits after 0.32 to 0.63 s, and a restarted one after 0.32 to
 0.74 s (7 runs each, load average 120 on 32 cores). The two changes were not measured separately.
+
+## Members whose names do not resolve
+
+etcd starts without a log only if every member's name resolves. Among five seeds, the supervisor of an empty member therefore also removes
+a member that no seed reaches and whose name does not resolve, and that member later returns with a new ID. A comparison has no quorum that could
+remove it, so there the supervisor writes a log without entries, on which etcd starts without lookups.
+
+A plan is valid only for the stop IDs that it names, and only while its planner's etcd process runs, so no member starts under a plan that a
+later comparison has replaced. etcd's output passes through memory, so that a full disk cannot hide the cause of an exit and make intact data look damaged.

@@ -99,3 +99,9 @@ are counted just after the search began, and include the connections for its 128
 With relayed last batches a worker sent 181, 810 and 489 exchange packets in the three phases: 2, 17 and 7 rounds of 36
 packets, and the reductions. The price is 10 GB more on the wire, which is 28 MB or about 0.15 s a machine. A nearly empty
 round now takes 2 sqrt(W) packets a worker where the tree took 2, but in two hops instead of four.
+
+## What the grid carries
+
+A batch is budget / 9W bytes, at most 256 KiB. The grid carries the counts of the batches sent directly, and each pair's last batch if that is
+small: up to 32 KiB, or up to 96 KiB if the pair has no connection yet. Forwarding full batches too doubles their bytes, but then not even the owner
+of a hub opens other connections. The strategy `dfs` relays only batches of up to 6 KiB, and ends a round in one hop if it expects larger ones.

@@ -75,9 +75,25 @@ Each needed more than one line, or another line than expected:
 | `98bdec4` | Seeds 0 to 299 and the scenarios | All 327 passed; `metadata.outcome_unknown` was the only crash point not hit |
 | `87961cf` | `tests/faults` under pytest | All passed, and the five planted bugs were reported |
 | `040b869`, `15b6779`, `83f164f` | Seeds 0 to 299 and the scenarios | All 327 passed each time; the last two hit every crash point |
+| `99cd48f` | Seeds 218 to 299, and the 25 rack cases | All passed |
+| `136fafe` | Seeds from 0 on, in two runs that were stopped early | Seed 1 failed among the first run's 17; see [below](#prefetched-chunks-without-a-task). The second run's 24 passed |
+| `ec8b0e2` | Seeds 0 to 299 in one run, the 25 rack cases and the 10 extended scenarios | All passed. The seeds had 1,613 faults, 1,050 complete jobs and 383,079 lookups, and did not hit 11 crash points |
 
 No case caught the misplaced pieces of 955dba5, although they could make the outage of one partition hide segments too:
 `cut_off_partition` cuts off the holders that the status lists, and does not check where they should have been.
+
+## Prefetched chunks without a task
+
+At a load average of 1,090, seed 1 exceeded its 180 s. No reply was wrong. The load was the obvious explanation, but did not fit: the first job's
+search attempts took about 2 s each, and the second job's first attempt had not ended after 46 s, nor its successor 47 s after a failover.
+
+Every stage of that job's partition phase had run on at most four of the five nodes. A node prefetches chunks for the tasks whose home it is. If all of them run
+elsewhere, it has no record of the run, and it ignored `release_chunks`. The chunks kept a part of its work memory. Tasks reclaim that, but search
+and SCC workers do not, so a cell with all of that node's workers waits for the 45 s of `acquire_bytes`, which under load take longer.
+
+`TaskHostTest.ReleasesPrefetchedChunksOfARunWithoutLocalTasks` shows the leak, and fails without the fix. That it caused this failure is inferred
+from the logs: six further runs of seed 1 on the unfixed program passed. By reading, the chunks still stay if `release_chunks` never reaches such a node, as
+after a failover. Letting the workers reclaim them would close that too.
 
 ## Full disks on a majority of the seeds
 
@@ -235,3 +251,44 @@ both at once would halve that; it was not built.
 | A blob ID's prefixes were cut out in seven places | `get_job_prefix`, `get_attempt_prefix` |
 | `blob_service.cc` had its own `catch_error`, and two files their own random IDs | They use those of `src/base` |
 | `clients.py` also recorded requests, and `checker.py` also summarized | `recorder.py`, `summary.py` |
+
+## Recorded runs
+
+### The campaign
+
+`./dev exec python -m tests.faults.campaign 0-299 --jobs 30`, at commit `1bb03ea`, on a busy 32-core AMD EPYC machine:
+
+| Figure | Value |
+|---|---|
+| Cases | All 300 schedules passed in one run |
+| Faults | 1,613, in all 125 pairs of kind and phase; 235 crashes and 700 pauses at crash points. Ten points had no crash, and one no pause |
+| Commands | 6,084, with 5,968 replayed requests and 74,741 scans of exports |
+| Replies checked | 1,063 complete jobs, 340,651 statuses, 372,163 lookups and 29,408 cycle streams |
+
+In one further run of `look_up_during_failures`, beside a build, none of 951 lookups failed. They took 6.8 ms at the median,
+136 ms at p99 and 3.5 s at worst.
+
+### What one fault costs
+
+```sh
+./dev exec python -m tests.faults.overhead INPUT_DIRECTORY slow-link hung-disk --max-length 3
+```
+
+`hub-50m` with shared input on 8 simulated machines of 1 thread and 1 GiB, on a 32-core AMD EPYC machine at a load average of 80.
+One run each, all with the same answer. The load varies the times by a factor of two.
+
+| Fault on one worker | Seconds | The status and the metrics say |
+|---|--:|---|
+| None, two runs | 6.7, 15.0 | |
+| It sends at 10 Mbit/s | 9.4 | it sends much more slowly than the other nodes |
+| Hung data disk | 21.1 | the data disk hangs |
+| Hung input mount | 7.4 | a cancelled task of ingest.read hangs; check the node's disks and mounts |
+| Missing input mount | 5.7 | the input file is missing |
+| A limit of 8 descriptors | 5.3 | it has no free file descriptor |
+| Killed and restarted every 3 s | 5.6 | From the second restart on: its process keeps restarting |
+
+### Separate machines
+
+At `83f164f`, 32 jobs on 12 one-core virtual machines had no violation in 45,000 replies. The faults were power loss of a worker,
+of each seed and of all machines, a two-way and a one-way partition, pauses, a disk of 20 IOPS, and a seed that was destroyed and
+replaced. Half of the jobs had 10M edges. [Scaling](../docs/scaling.md#with-a-destroyed-rack) has larger jobs under faults.

@@ -26,7 +26,7 @@ of an independent program. `separate-machines.md` has what broke on the way.
 ## The full nightly size
 
 `tiled-38b` takes **547 s** on 968 machines with `--node-memory 2800MiB`; the target is 15 minutes. This is one run, of
-commit 335d2b7 plus the [forwarding above 512 nodes](../docs/network.md#exchange). `verify` then passed in 19 s.
+commit 335d2b7 plus the [forwarding above 512 nodes](../docs/internals/network.md#exchange). `verify` then passed in 19 s.
 
 | Phase | Seconds | Wire |
 |---|--:|--:|
@@ -82,7 +82,7 @@ on more than 400 machines.
 
 ## Failures
 
-`tiled-3b` on 400 machines, under the [recording clients](../docs/guarantees.md#separate-machines). During one job's search, eight
+`tiled-3b` on 400 machines, under the [recording clients](../docs/internals/fault-tests.md#separate-machines). During one job's search, eight
 workers lost power within 26 s, each restarting about 10 s later, and then the coordinator was cut off for about 30 s.
 
 | Run | Job | Search | Replies checked | Violations of P1 to P5 |

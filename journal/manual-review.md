@@ -23,7 +23,7 @@ All four were found at `31bbe31`, and have since been fixed as proposed. Only th
 | 1 | `ingest/parquet_reader.cc:42` | INT96 times are read as nanoseconds, which overflow outside the years 1677 to 2262. Run: 9999-12-31 becomes 1816-03-29. `--since` and `--until` then select the wrong rows without an error | Read INT96 as microseconds; the filter then rejects such rows |
 | 2 | `results/export_file.cc:111` | A new export directory is not synced in its parent, so fsync(2) does not guarantee that a finished export survives a power loss. The stored result is unaffected | Sync the parent of each created directory |
 | 3 | `results/export_file.cc:167`, `api/export_directory.cc:102` | The removal of a surplus part file is not synced, so after a power loss the file may reappear in an export that has `_SUCCESS`. The manifest does not list it | Sync the directory after a removal |
-| 4 | `docs/metadata.md:39` | The steps for a full quota omit the compaction that precedes defragmentation in etcd's procedure | Add `etcdctl compact` |
+| 4 | `docs/internals/metadata.md:39` | The steps for a full quota omit the compaction that precedes defragmentation in etcd's procedure | Add `etcdctl compact` |
 
 ## Points without a defect
 

@@ -230,3 +230,28 @@ Samples in the functions concerned; the two figures of a row are comparable, dif
 | `export` | 20.4, 16.3, 17.8 | 20.0, 16.8, 19.4 |
 
 `--account` used to expand every block that has the account. It now drops the pairings without a walk through it first.
+
+## One account fetch for several blocks
+
+Each block costs a round of account queries to every partition. With 64 partitions and communities, those were a fifth of the packets of `join`, at about 300 bytes each.
+A block's memory is capped at 32 MiB, but a sixth of a worker's memory is set aside for it. `BlockBuilder` now queues full blocks in the rest, and the writer resolves them in one call.
+A worker of under 192 MiB has no such rest. Taking it from the layers was not tried: by calculation, the further rounds for rows cost as many packets as it saves.
+
+## Other allocators
+
+| Tried on `powerlaw-300m`, 32 nodes of 512 MiB | Outcome |
+|---|---|
+| Linking conda-forge's mimalloc 3.2 | It exports no `malloc`, so nothing changes. An earlier gain of 226 to 216 core-seconds from doing so was noise |
+| Forwarding `malloc` and its relatives to it | Peak RSS 797 MiB instead of 410, twice the page faults, and the allocator's share of the CPU time 2.9% instead of 2.6%. One run, default settings |
+
+The search of `regional-330m` spends 2.4% of its CPU time in the allocator, 1.1% in the copies of `realloc`, and 1.4% in page faults. The kernel's other time, 15%, is mostly in sockets.
+A vector digest of integer IDs needs AVX-512, which this machine does not offer; the scalar one takes 0.9% of the search.
+
+With 64 partitions the allocator takes 10.5% of the search. A cache of freed arrays of up to 32 KiB for each worker, in 73 size classes and a sixty-fourth of its memory, left it at 9.1% and added 1.7% of its own, and was not kept.
+The callers are many, and a batch probably keeps far more small arrays alive than such a cache holds. Fewer and larger arrays per round would help; page faults were 0.7% there.
+
+## The repeated work of reversed slices
+
+Of the 30 CPU seconds for rank 1 of `powerlaw-300m`, building and writing blocks took 14, sorting 1.5, reading the opposite rows 5, and the work that each part repeats about 4.3: bitmaps 1.9, and scans of the inner layers 2.4.
+A slice has only one or two parts, so an index of the inner layers for each task would cost what it saves; it would have to outlive the task. Not built.
+Rows of a local partition were tested against the bitmap twice, for 0.5 s, and now are tested once.

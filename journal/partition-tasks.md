@@ -52,3 +52,14 @@ communities 0.16 s. The bytes exceed the calculated 5.3 GB; tasks that run away 
 On `regional-330m`, whose ranks have 25 bits, the phase sent 7.1 GB with clustering.
 
 Not tried: freeing a stage's chunks before `build`, so that the page cache gets their pages. A lost node would then cost the whole phase.
+
+## The estimate of the cycle count
+
+The model that divides the start vertices also estimates the number of cycles. It is too coarse to be shown once the search has measured a sample:
+
+| Graph, k = 6 | Estimate | Actual |
+|---|--:|--:|
+| `hub-50m` | 5.6e8 | 6.2e8 |
+| `powerlaw-30m` | 3.4e8 | 1.2e8 |
+| `powerlaw-300m` | 2.4e10 | 1.2e9 |
+| `chains-20m` | 277 | 2.0e6 |

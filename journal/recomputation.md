@@ -13,7 +13,7 @@ needless. The hard part is a search that has committed tasks: those name ranks, 
 | Shards | The same accounts and edges per shard, given the shard count. Accounts without an out-edge are numbered in order of arrival, so the bytes differ, and new shards need new component IDs |
 | A shard of the component table | The same rows. Members of a larger component keep their order, so page cursors stay valid |
 | Pieces | The same bytes, given the shard count and the piece count: every ranked account has an out-edge |
-| Segments | No. Where an attempt splits its task depends on timing, and P2 forbids altering a segment. Not recomputed |
+| Segments | No. Where an attempt splits its task depends on timing, and P2 forbids altering a segment. Its whole range is: see [lost-results.md](lost-results.md) |
 
 ## Options
 

@@ -79,3 +79,12 @@ The load average was about 200 to 360, so these times mostly count rounds. No id
   Where a round is expensive, as on an oversubscribed machine, that graph takes less CPU time but more wall time than before.
 - The search around one long ring passes through its workers one after the other.
 - Deep graphs with hubs take 10 to 20 iterations.
+
+## Whole jobs on deep graphs
+
+Whole jobs with `--max-length 2`, on `cluster start --nodes 6 --threads 1 --node-memory 512MiB` on a busy 32-core AMD EPYC, one run each:
+
+| Graph | Vertices, edges | CPU seconds | With shuffled IDs | Ten times the size, shuffled |
+|---|---|--:|--:|--:|
+| Chain of components of 100 vertices | 1M, 5M | 5.0 | 4.7 | 41.1 |
+| Acyclic band: edges to 10 of the next 99 vertices | 1M, 10M | 3.6 | 3.0 | 30.2 |

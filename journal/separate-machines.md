@@ -373,7 +373,7 @@ the bottleneck detector acted 15 times. The run with power losses was skipped.
 
 ## Both strategies on 12 to 131 machines (70b3376)
 
-`docs/scaling.md` has the jobs. The four sets ran at the same time. The planner rated the cores of 12 x 8 at 0.4, against 0.7 on set B.
+The next section has the jobs. The four sets ran at the same time. The planner rated the cores of 12 x 8 at 0.4, against 0.7 on set B.
 
 | `regional-4b` on 131 x 2, `join` | Seconds | GB | Idle | Coordinator's cores |
 |---|--:|--:|--:|--:|
@@ -400,3 +400,230 @@ more than `dfs`, whose cores stay a third to half idle.
 With the livelock fixed, `regional-3b` on 32 x 2 completed exactly under four silent losses, in 321.8 s (46.1, 14.2, 51.7 and 209.3). The next job on those
 machines took 271.9 s (37.6, 7.5, 39.4 and 186.9), with 7.4 s more of listing. Of the search's additional 22 s, 7 were in loading; one seed was also
 excluded as a bottleneck in that job. `join` then took 226.6 s (28.5, 7.1, 39.6 and 150.8), and its search sent 332 GB against 172.
+
+## The jobs of the previous release on smaller clusters
+
+Commit 70b3376. Times are in seconds. The jobs of `regional-330m` have
+`--partitions 11 --count-only`, and those of `regional-4b` `--partitions 131`. **Every target of this table is missed.**
+
+| Graph, machines | Strategy | Job | Ingest, SCC, partition, search | Search wire | Target | First release |
+|---|---|--:|---|--:|--:|--:|
+| `regional-4b`, 131 x 2 | `join` | 99 | 14, 5, 20, 58 | 344 GB | 50 | 137 |
+| | `dfs` | 114, 118 | 14, 4, 20, 76 | 183 GB | | |
+| `regional-3b`, 12 x 8 | `join`, G = 3 | 195 | 40, 10, 41, 105 | 197 GB | 140 | 367 |
+| | `dfs`, G = 6 | 186 | 34, 10, 42, 99 | 137 GB | | |
+| `regional-330m`, 22 x 2 | `join` | 36 | 5, 2, 7, 22 | 27 GB | 20 | 46 |
+| | `dfs` | 40, 38 | 6, 2, 8, 25 | 12 GB | | |
+| The same at 320 Mbit/s a machine | `join` | 73 | 11, 3, 17, 42 | 26 GB | 50 | 122 |
+| | `dfs` | 62, 60 | 10, 2, 16, 34 | 12 GB | | |
+| Uncapped, one machine at a third of its speed | `join` | 47 | 6, 2, 9, 30 | 29 GB | 15% more | |
+| | `dfs` | 47, 47 | 5, 2, 9, 30 | 13 GB | | |
+
+- With default options at commit 52d6fb8, fully optimized and on another draw, the planner chose `join` on 22 x 2 (31 s), `dfs` at
+  320 Mbit/s (58 s), and `dfs` on 12 x 8 (181 s). `dfs` leaves a third to a half of the cores idle.
+- On 12 x 8, all machines search 90 s after the submit; the target is 70 s. Two earlier commits
+  took 164 and 173 s for the job on other draws.
+- On another draw, at commit b904fd1, `regional-330m` took 31 s with `join` and 33 s with `dfs`, and the slow machine added 8% and 16%.
+- On 14 x 2 with `--node-memory 3400MiB`, `regional-3b` takes 565 s, at commit 3b84099.
+
+Only the
+[first release](first-release-scaling.md) has run on 1,000 machines.
+
+### Under faults
+
+`regional-3b` on 32 x 2 has the full size's load per machine. Without faults it takes 227 s with `join`, and 272 s with `dfs`.
+Each row compares two `dfs` jobs on the same machines, without the 1 to 9 s of listing the input. Differences of about 6% are noise.
+
+| Fault | Job | Without it | Change | Target | Commit |
+|---|--:|--:|--:|---|---|
+| Six pairs of machines cut throughout | 275 | 294 | -6% | 10% | 3b84099 |
+| One machine at a third of its speed | 305 | 294 | +4% | 10% | 3b84099 |
+| The coordinator killed in each phase | 324 | 310 | +5% | 10% | 3b84099 |
+| At about 80% of each phase, a machine is cut off, loses power, and restarts 10 s later | 320 | 263 | +16, +7, +12 and +22 s by phase | 20 s each: **missed** in the search | 70b3376 |
+
+Status answered 0.6 to 1.2 s after each coordinator kill. Of ingest's 16 s, 9 were the wait for the only holder of some files. After a kill or a
+loss, the SCC phase needed a second attempt; ingest and partition never did.
+
+Under the recording clients, `regional-330m` on 22 x 2 had two power losses and a coordinator kill, and none of
+3,402 replies violated P1 to P5. At this size the checker has only the final counts and digests, and tests lookups and partial results for agreement
+between replies. The full size has not been run under faults; the [first release](first-release-scaling.md#failures) has a history on 400 machines.
+
+## Three copies, witnesses and the first pipeline changes on 131 machines
+
+The question for this cluster: what do three copies, copysets and the witness quorum cost beside 7a19867 on `regional-4b`, and do the
+packet sizes and waits move as [the emulation](emulated-machines.md) predicts? One machine cannot show either: it shares one disk, and has no real idle time.
+
+All four jobs were exact and used `join`. This draw was slow: 7a19867 had taken 76 s on another. The newer program is 1b286fd, with its control plane at -O1.
+
+| Program | Seconds | Ingest, SCC, partition, search | GB by phase | Idle percent by phase | Search packet |
+|---|--:|---|---|---|--:|
+| 7a19867 | 124.9 | 13.4, 7.5, 25.9, 77.8 | 61, 15, 88, 459 | 44, 68, 61, 34 | 17 KB |
+| 1b286fd | 99.7 | 14.9, 5.9, 21.8, 56.8 | 62, 17, 99, 420 | 49, 64, 55, 24 | 20 KB |
+| The same, a second job | 103.4 | 15.5, 5.1, 23.7, 58.8 | 67, 17, 100, 425 | 53, 61, 58, 25 | 20 KB |
+| The same, restarted | 122.1 | 17.6, 9.6, 26.4, 68.2 | 69, 17, 101, 415 | 55, 72, 58, 32 | 19 KB |
+
+- The last row was meant to compare CUBIC with BBR, but the connections had used CUBIC all along. So it shows the noise: 20% between equal runs.
+- The third copy of the pieces adds 11 GB. Its cost in time is below that noise.
+- Before the search, even the busiest twentieth of the nodes idles a third of the time. The bottleneck detector excluded three healthy nodes.
+- Under load the smoothed round trip is 14 to 23 ms, not 2. Half of all packets are acknowledgments.
+- Component lookups during the search took 280 to 380 ms at p99.
+
+## Two phases, the new scheduler and prefetching on 131 machines
+
+The questions for this cluster: does `dfs` in two phases, which has run on only 8 nodes, work and win at 131 partitions? Are the tail and the waits
+between stages gone? What do ten power losses at once cost? Each depends on real idle time and on the tunnel's packets.
+
+One run each, all exact, on one set of machines. The newer program is 1ce307a, fully optimized. Its first job ran on fresh machines, and 7a19867 last.
+
+| Program, options | Seconds | Ingest, SCC, partition, search | Search GB | Idle percent by phase | Search packet | Lookups' p99 |
+|---|--:|---|--:|---|--:|--:|
+| 7a19867, default: `dfs`, G = 63 | 94.1 | 12.6, 3.5, 15.9, 62.0 | 196 | 55, 61, 53, 51 | 13 KB | 75 ms |
+| 1ce307a, default: `join`, G = 32 | 69.6 | 11.2, 5.9, 17.6, 34.6 | 377 | 40, 71, 54, 21 | 30 KB | 159 ms |
+| The same, ten machines without power for 25 s of the search | 80.0 | 11.9, 4.9, 15.8, 47.1 | 413 | 45, 66, 48, 35 | 30 KB | 127 ms |
+| 1ce307a, `dfs`, G = 131 | 106.9 | 9.6, 4.4, 13.3, 79.4 | 131 | 49, 62, 45, 56 | 7 KB | 49 ms |
+
+- `join` now runs at 10% idle and 32 KB a packet for 26 s. What is left is 4 s of loading, a tail of 5 s, and the bytes: the tunnel has 47% of the cores.
+- After the losses the tail grows to 14 s, while a few nodes are fully busy and the rest idle.
+- `dfs` sends a third of the bytes of `join`, but its local tasks are used up after 8 s. The cells then idle 60%, with packets of 2 to 10 KB.
+- Nothing has been gained before the search. `partition.build` still ends with 3 s at 64 to 90% idle.
+- Only 217 ranges were planned, and half of them finished in the last fifth of the search.
+
+## Contended machines, read pacing and the supersteps of `dfs`
+
+The questions for this cluster: do the stages before the search end sooner if machines with much stolen time get no shards? Does leaving a large frame
+in the socket save packets? Where do the cells of `dfs` wait? Does a time-ordered job of 3.9 billion payments fit and finish? Stolen time and the tunnel's packets exist only there.
+
+One run each, on one set of 131 machines, with the control plane at -O1 and debug logs. The jobs of `regional-4b` were exact.
+
+| Options | Seconds | Ingest, SCC, partition, search | Search GB | Lookups' p99 |
+|---|--:|---|--:|--:|
+| Default on fresh machines: `join`, G = 42 | 64.4 | 10.7, 5.1, 15.9, 32.5 | 376 | 116 ms |
+| Default: `join`, G = 21 | 61.9 | 8.4, 4.2, 13.4, 35.6 | 386 | 86 ms |
+| G = 42, with the earlier pacing of reads | 64.0 | 9.1, 3.7, 17.4, 33.5 | 373 | 83 ms |
+| G = 64, nodes at `nice 10` | 69.5 | 13.8, 7.5, 16.9, 31.0 | 340 | 91 ms |
+| Default (G = 21), ten machines without power for 25 s of the search | 72.8 | 8.2, 5.0, 18.1, 41.3 | 446 | 86 ms |
+| `dfs`, G = 131 | 103.1 | 9.5, 3.7, 15.6, 74.0 | 151 | 43 ms |
+| The same with fewer ranges (20 instead of 24) | 95.7 | 9.3, 4.1, 16.5, 65.4 | 151 | 48 ms |
+| 3.9 billion payments under the rule `rings` | 53.3 | 33.5, 9.8, 5.4, 4.3 | 6 | 121 ms |
+
+- With k = 2, the time before the search was 25.2 s with contended machines avoided, and 28.9 and 28.6 s without. Other jobs with the avoidance took 26.0 to 38.2 s, so the gain is within the noise.
+- A lower priority of the nodes does not help lookups. A request for `/health` alone has a p99 of 25 ms during the search.
+- The partition count that the planner chose flipped between 21 and 42 with its measurement of the links.
+- The payments gave 9,205 rings. On 126 machines a script found each locally planted ring and checked the witnesses against the input; on the other five it reached its timeout of 60 s.
+
+## Prefaulted memory, less stealing, and a bank's files
+
+The questions for this cluster: do the changes that the last run led to gain time? What does `join` cost at 131 partitions, as the full size needs?
+Does `regional-4b` with IBANs fit the memory and the disks? How long do an investigator's questions take with real round trips?
+
+One run each, all exact, on one set of 131 machines, which was slower than the last. The newer program is f52043e4 with the control plane at -O1.
+
+| Program, options | Seconds | Ingest, SCC, partition, search | Search GB | Search idle | Search packet | Lookups' p99 |
+|---|--:|---|--:|--:|--:|--:|
+| 7a19867, default: `join`, G = 63 | 100.8 | 11.8, 4.7, 17.8, 66.3 | 476 | 26% | 17 KB | 231 ms |
+| Default on fresh machines: `join`, G = 42 | 67.4 | 10.5, 3.7, 15.1, 37.8 | 333 | 19% | 28 KB | 73 ms |
+| Default, again | 68.5 | 11.0, 4.2, 15.5, 37.6 | 328 | 18% | 28 KB | 64 ms |
+| Pieces commit with two copies, and repair adds the third | 65.8 | 10.6, 3.4, 13.1, 38.6 | 362 | 16% | 29 KB | 88 ms |
+| Default, ten machines without power for 25 s of the search | 69.2 | 9.2, 3.1, 13.7, 43.0 | 374 | 20% | 29 KB | 66 ms |
+| `join`, G = 131 | 72.7 | 10.0, 3.8, 15.1, 43.5 | 312 | 20% | 22 KB | 60 ms |
+| `dfs`, G = 131 | 106.9 | 12.7, 4.3, 14.7, 74.9 | 150 | 46% | 11 KB | 34 ms |
+| The bank form with IBANs, input and data on one disk | 253.5 | 179.3, 7.2, 21.6, 45.1 | 367 | 21% | 28 KB | 83 ms |
+
+- The job is 1.5 times as fast as the release, its search 1.75 times, and the phases before it 1.15 times.
+- Ten power losses now add 5 s to the search, against 12.5 s before.
+- The bank form's ingest sent 517 GB and spilled 343 GB. Its cores were over 90% idle for about 40 s of the listing, and for about 15 s at each of two later barriers.
+- After the first job, an ordinary account's first page took 32 ms at p50 and 187 ms at p99, one of the 300 busiest accounts' 24 and 66 ms, and a component lookup 8 and 24 ms.
+
+## The full night
+
+Three clusters, with these questions:
+
+1. 131 x 2, briefly: do the scripts work, above all the recording clients with silent power losses, a coordinator kill and destroyed workers?
+2. 400 x 2: what do 400 peers, full memory and spills cost `regional-40b`, without faults and with a destroyed rack? No smaller cluster has that many peers at that load.
+3. 131 x 2, on the final program: three alternating runs against 7a19867, both strategies, ten power losses, the bank form and the payments.
+
+### The rehearsal
+
+`regional-4b` took 60.1 s (9.3, 4.2, 16.5, 29.9). Under the recording clients, with two power losses, a coordinator kill and seven consecutive workers destroyed,
+it took 89.7 s, with no violation. The rehearsal found two mistakes in the scripts: the recorder asks for k = 8 unless told otherwise, and it waits for a final reply from
+every endpoint, so none may be destroyed.
+
+### `regional-40b` without faults
+
+Exact in 280.5 s with `join` at G = 130, against 488.8 s at 408d6fe on other machines. **The target of 240 s is missed.** Input and data were on the larger disk.
+The data directories peaked at 3.2 GiB in the median and 5.7 GiB at most. [scaling.md](../docs/scaling.md) has the phases.
+
+| Stage | Median node | Whole stage | At 408d6fe |
+|---|--:|--:|--:|
+| Listing | | 2.4 | 2.7 |
+| `ingest.read` | 4.4 | 8.8 | 9.7 |
+| `ingest.number`, `translate`, `build` | 6.9, 2.8, 13.5 | 9.0, 5.8, 18.4 | 15.0, 5.6, 25.8 |
+| SCC | | 18.0 | 17.2 |
+| `partition.request`, `accept`, `filter` | 1.9, 2.4, 0.6 | 4.3, 4.1, 2.1 | 3.8, 5.9, 2.8 |
+| Five `propagate` and two `merge` | 2.3 | 5.7 | 10.9 |
+| Three `extend` | 1.3, 1.5, 1.4 | 6.1, 7.7, 3.2 | 6.3, 14.7, 4.0 |
+| `pack`, `place`, `rank`, `translate` | 2.2 | 5.1 | 8.1 |
+| `partition.send`, `build` | 9.8, 19.8 | 14.2, 23.8 | 12.4, 23.3 |
+| Loading, up to the first task | | 7 | 22.8 |
+| Search | | 130 | 296 |
+
+Where the missing 40 s are:
+
+- **Barriers.** The stages' median nodes need 71 s in sum, and the stages 118 s. The `extend` stages lose most: their slowest tenth takes up to four times the median.
+- **Unused machines.** 42 to 61 of the 400 got no shards: the seeds, machines with much stolen time, and those excluded as bottlenecks (63 exclusions in the job).
+  Whether leaving them out gains time at this size was not measured.
+- **The search's tail, 19 s at 60 to 90% idle.** The last partition had a replica whose host took half of its CPU time. Up to 800 workers stole that partition's tasks, and so all
+  queried that replica. No replica was added in this job, since no node has room for a second partition. The same node reached 4,289 MiB, above its 4,005 MiB; the median node peaked at 3,472.
+- **The tunnel.** In the search, the nodes' user time is 29% of the cores, and system and stolen time 45%.
+
+Only 253 ranges were planned, and a third of them finished in the last 15 s. My estimate beforehand, 195 s for the search, was too high by 40%.
+
+### `regional-40b` with a destroyed rack
+
+The same machines, with the data on the smaller disk, whose unsynced writes a power loss drops. The recording clients ran throughout, among them 281 `verify` requests, each of
+which decodes all results so far. Exact in 417.8 s, with no operator, no violation among 20,857 replies, and `verify` passed. Without the 25 s of waiting for the only holders
+of input files that is 393 s: **the target of 300 s is missed.** No run separates the clients' load from the faults.
+
+| Phase | Seconds, without faults | Faults | What they cost |
+|---|---|---|---|
+| Ingest | 85.3, 46.5 | A power loss in `read`, a silent one in `build` | Stalls of 9.2 and 15.7 s. The listing took 6 s longer, because the input had left the page cache |
+| SCC | 40.2, 18.0 | A silent loss near the end | A second attempt, of 26 s |
+| Partition | 111.0, 77.8 | Two power losses, a silent one, and the coordinator kill | The new coordinator continued the run after 2.5 s. A loss in `build` took that stage from 24 to 44 s |
+| Search | 184.6, 137.4 | Two power losses, two silent ones, and 20 workers destroyed after 65 s | 116 replica changes, no stall, no recomputed range, and a tail of 30 s |
+
+The phases add up to 3 s more than the job. A silent machine was unreachable for about 15 s, and the others for 10 s. Lookups took 15 ms at p50 and 235 ms at p99, and failed only
+through a node that was itself down. One node reached 4,208 MiB. During the second stall, the reason also named a node that was up but excluded as slow.
+
+### Version 0.2.0 against 7a19867 on 131 x 2
+
+One set of machines, restarted with empty data directories for each job, fully optimized, all exact. [scaling.md](../docs/scaling.md) has the jobs' times.
+The 400 machines ran the program before two small fixes of leaked memory, and these jobs after the first of them. The bank form and the last plain job ran after both.
+
+| Program, options | Ingest, SCC, partition, search | Idle before the search | Search idle | Search packet | Search GB | Ranges |
+|---|---|--:|--:|--:|--:|--:|
+| 7a19867: `join`, G = 64 | 9.8, 2.5, 11.7, 51.6 | 39% | 23% | 19 KB | 405 | 64 |
+| 0.2.0: `join`, G = 42 | 8.4, 2.5, 11.2, 29.1 | 30% | 16% | 35 KB | 312 | 159 |
+| 7a19867 | 9.3, 2.3, 12.2, 52.9 | 41% | 27% | 19 KB | 412 | 64 |
+| 0.2.0 | 7.3, 2.4, 11.9, 29.1 | 32% | 16% | 35 KB | 316 | 159 |
+| 7a19867 | 10.1, 1.9, 11.3, 49.1 | 42% | 15% | 18 KB | 437 | 64 |
+| 0.2.0 | 7.3, 2.2, 11.1, 29.5 | 27% | 17% | 34 KB | 315 | 156 |
+| 0.2.0, data on the larger disk | 8.3, 2.3, 11.4, 30.1 | 29% | 15% | 35 KB | 318 | 156 |
+| 0.2.0, `dfs`, G = 32 | 7.4, 2.2, 10.3, 54.5 | 28% | 44% | 19 KB | 210 | 224 |
+| 7a19867, `dfs`, G = 131 | 8.7, 2.4, 11.4, 67.6 | 39% | 49% | 12 KB | 182 | 16 |
+| 0.2.0, `dfs`, G = 131 | 7.3, 2.5, 10.4, 52.3 | 27% | 38% | 13 KB | 147 | 25 |
+| The bank form with IBANs, on the larger disk | 89.7, 4.6, 12.7, 31.9 | 29% | 19% | 35 KB | 331 | 137 |
+
+| Target | Result, by the medians | |
+|---|---|---|
+| The job is 1.9 times as fast | 1.49 | Missed |
+| The search is 1.9 times as fast, under 15% idle, with packets of 35 KB | 1.77, 16%, 35 KB | Missed but for the packets |
+| The time before the search is 1.8 times shorter, and at most 25% idle | 1.10, 30% | Missed |
+| The default is within 10% of the better strategy | It is the better one | Met |
+| `dfs` at G = 131 sends 1.5 times fewer bytes, and searches twice as fast | 1.24, 1.29 | Missed |
+| Ten power losses add at most 10 s | 2.3 s with `join`, 8.6 s with `dfs` | Met |
+| The bank form takes at most 2.5 times the plain job | 2.66 | Missed |
+| The payments take 90 s | 36.1 | Met |
+| Lookups take 50 ms at p99 in a search, and 20 ms otherwise | 57 and 10; 7a19867 took 212 in the search | Missed in the search |
+
+The bank form's ingest spends 38 s reading, 26 s numbering and 13 s translating, and spills 361 GB. Its first try never started: my script wiped the seeds one after another
+while the old workers still ran, and the cluster rightly refused the lost metadata.

@@ -8,7 +8,7 @@ one kill every 3 s. The streams could not be replayed: their codecs kept state, 
 
 ## Decisions
 
-[docs/pipeline.md](../docs/pipeline.md) describes the result. The alternatives in this table were rejected by reasoning,
+[docs/internals/pipeline.md](../docs/internals/pipeline.md) describes the result. The alternatives in this table were rejected by reasoning,
 and not built.
 
 | Question | Chosen | Alternative, and why not |

@@ -55,3 +55,12 @@ packet. One run each:
 Short cuts wait for TCP's retransmission back-off. After 5 s of silence the connection is replaced, which stops
 the back-off from growing. The connection has to count as busy until a ping is answered, not only while a call
 is pending: otherwise a caller whose calls each time out sooner would keep a dead connection for minutes.
+
+## The I/O threads beside computing threads
+
+On Linux 6.12 or later the I/O threads ask for a time slice of 0.1 ms, so that they preempt a computing thread. A node with one I/O thread and a
+compute thread per core does not wake it at all while every core computes. The computing threads then poll the sockets every 0.2 ms, and the I/O
+thread takes over when a core becomes idle, or after 4 ms without a poll.
+
+On a virtual network an acknowledgment can cost as much CPU time as a full packet. If a bulk connection has a round trip of 0.5 ms or more, the node
+therefore turns off the kernel's quick acknowledgments, and reads the rest of a large message once per round trip, or every 4 ms if that is sooner.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the main job on a local cluster and a generated graph, and prints each command before its output.
+# Runs a plain and a time-ordered job on a local cluster, and prints each command before its output.
 set -euo pipefail
 
 PATH=$PWD/build/release/bin:$PATH
@@ -27,10 +27,19 @@ run_step "Look up the strongly connected components of two accounts." \
 run_step "Decode the stored result, and check its checksums, counts and digest." \
   roundtrip verify demo --data-dir cluster
 
+run_step "Generate 2,000,000 payments with times and amounts, among them four planted rings." \
+  roundtrip generate payments --payments 2000000
+run_step "List the rings in which each payment follows within a day, and keeps 90 to 100% of the amount." \
+  roundtrip submit payments --job rings --time-ordered --id-column id --min-length 3 --max-length 10 \
+  --max-hop-gap 86400 --min-hop-ratio 0.9 --max-hop-ratio 1 --partitions 2 --wait --data-dir cluster
+
 cat << 'END'
 
-The cluster stops now, and keeps its data. To explore the result:
+The cluster stops after the next step, and keeps its data. To explore the results:
   build/release/bin/roundtrip cluster start --data-dir build/demo/cluster
   build/release/bin/roundtrip cycles demo --account 42 --data-dir build/demo/cluster
   build/release/bin/roundtrip cluster stop --data-dir build/demo/cluster
 END
+
+run_step "Read one ring with its transfers." \
+  roundtrip cycles rings --transfers --limit 1 --data-dir cluster

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -76,6 +77,12 @@ def main() -> None:
         copy_licences([ETCD, *libraries.values()], root / "licenses")
         for path in map(Path, DOCUMENTS):
             (shutil.copytree if path.is_dir() else shutil.copy)(path, root / path)
+        (root / "python").mkdir()
+        subprocess.run(
+            [sys.executable, "-m", "flit_core.wheel", "python", "--outdir", root / "python"],
+            check=True,
+            stdout=sys.stderr,
+        )
         archive_path = Path(staging_directory) / package_path.name
         with tarfile.open(archive_path, "w:gz", compresslevel=6) as archive:
             archive.add(root, root.name, filter=clear_owner)

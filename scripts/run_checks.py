@@ -1,4 +1,4 @@
-"""Runs the stages of `./dev test`, overlapping compilation with tests. Each stage logs to build/logs."""
+"""Runs the stages of `./dev test`, several at once. Each stage logs to build/logs."""
 
 import argparse
 import os
@@ -6,17 +6,24 @@ import signal
 import subprocess
 import sys
 import time
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-type Category = Literal["compile", "test", "light"]
+type Category = Literal["compile", "unit", "cluster", "light"]
 
 LOG_DIRECTORY = Path("build/logs")
 JOB_COUNT = int(os.environ["ROUNDTRIP_JOBS"])
 # How many stages of each category run at once. A compile stage uses every core, at a low priority.
-CONCURRENCY_LIMITS: dict[Category, int] = {"compile": 1, "test": 1 + JOB_COUNT // 16, "light": 1}
+CONCURRENCY_LIMITS: dict[Category, int] = {
+    "compile": 1,
+    "unit": 1,
+    "cluster": 1 + JOB_COUNT // 16,
+    "light": 1,
+}
+# These keep every core busy, so the cluster stages start after them. A low priority is not enough: Linux
+# applies it only within a session, and the nodes of a test run in sessions of their own.
+SATURATING_CATEGORIES: tuple[Category, ...] = ("compile", "unit")
 # Each pytest process runs clusters of several nodes.
 CLUSTER_PROCESS_COUNT = max(2, min(JOB_COUNT // 4, 8))
 # A fault test mostly waits: it needs about 0.4 cores and 1 GiB.
@@ -38,7 +45,7 @@ class Stage:
 
 def define_stages() -> list[Stage]:
     """The stages by descending priority."""
-    pytest = "pytest --quiet -rfEs --durations 5 --dist worksteal"
+    pytest = "pytest --quiet -rfEs --durations 10 --dist worksteal"
     ctest = (
         f"ctest --output-on-failure --no-tests=error --timeout {UNIT_TIMEOUT_SECONDS} --parallel {JOB_COUNT}"
     )
@@ -46,7 +53,7 @@ def define_stages() -> list[Stage]:
         Stage(
             "lint-format",
             "light",
-            "find src tests -name '*.cc' -o -name '*.h' | xargs clang-format --dry-run --Werror",
+            "find src tests bench -name '*.cc' -o -name '*.h' | xargs clang-format --dry-run --Werror",
         ),
         Stage("lint-python", "light", "ruff format --check && ruff check && mypy"),
         Stage("lint-shell", "light", "shellcheck --external-sources dev .ci/run scripts/*.sh tests/*/*.sh"),
@@ -62,12 +69,12 @@ def define_stages() -> list[Stage]:
         cluster = f"{pytest} --numprocesses {CLUSTER_PROCESS_COUNT} -m '{markers}' tests/cluster"
         stages += [
             Stage(build, "compile", f"nice ./dev build {preset} -k 0 all roundtrip"),
-            Stage(f"cluster-{preset}", "test", f"{allocator} {program} {cluster}", build),
-            Stage(f"unit-{preset}", "test", f"{allocator} {unit}", build),
+            Stage(f"cluster-{preset}", "cluster", f"{allocator} {program} {cluster}", build),
+            Stage(f"unit-{preset}", "unit", f"{allocator} {unit}", build),
         ]
         if preset == "release":
             faults = f"{pytest} --numprocesses {FAULT_PROCESS_COUNT} -m '{markers}' tests/faults"
-            stages.append(Stage("faults", "test", f"{program} {faults}", build))
+            stages.append(Stage("faults", "cluster", f"{program} {faults}", build))
     return [
         *stages,
         Stage("lint-tidy", "compile", "nice python -m scripts.clang_tidy", "build-release"),
@@ -100,7 +107,10 @@ class StageRun:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                process_group=0,
+                # Linux divides CPU time among sessions, so one session for all cluster stages would give
+                # their test processes together the share of one node.
+                start_new_session=stage.category == "cluster",
+                process_group=None if stage.category == "cluster" else 0,
             )
 
     def poll_outcome(self) -> str | None:
@@ -134,6 +144,13 @@ class StageRun:
                 os.killpg(self._process.pid, signal.SIGKILL)
 
 
+def has_capacity(category: Category, waiting: list[Stage], running: list[Stage]) -> bool:
+    """Whether a stage of `category` may start beside the `running` stages and before the `waiting` ones."""
+    if category == "cluster" and any(stage.category in SATURATING_CATEGORIES for stage in waiting + running):
+        return False
+    return sum(stage.category == category for stage in running) < CONCURRENCY_LIMITS[category]
+
+
 def run_stages(stages: list[Stage]) -> dict[str, str]:
     """Return each stage's outcome. A failure skips only the stages that depend on it."""
     outcomes: dict[str, str] = {}
@@ -143,13 +160,11 @@ def run_stages(stages: list[Stage]) -> dict[str, str]:
         while waiting or running:
             for stage in list(waiting):
                 prerequisite_outcome = outcomes.get(stage.prerequisite) if stage.prerequisite else "PASSED"
-                running_counts = Counter(run.stage.category for run in running)
                 if prerequisite_outcome not in (None, "PASSED"):
                     outcomes[stage.name] = "SKIPPED"
                     waiting.remove(stage)
-                elif (
-                    prerequisite_outcome
-                    and running_counts[stage.category] < CONCURRENCY_LIMITS[stage.category]
+                elif prerequisite_outcome and has_capacity(
+                    stage.category, waiting, [run.stage for run in running]
                 ):
                     running.append(StageRun(stage))
                     waiting.remove(stage)

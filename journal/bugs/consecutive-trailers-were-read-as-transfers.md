@@ -11,3 +11,5 @@ a row, and takes the shapes from rows without a label.
 **Open.** Transfers of the type `T` or `F` among `D` may be refused again, with the remedy `--ids exact`. `test_ambiguous_transfer_is_read_by_default` is the expected failure.
 
 **Test.** `TextEvidenceTest.FindsTheTrailersOfEveryBatch`.
+
+**Later.** [The plain rules](../input-plain-rules.md) keep these refusals, with a `--skip-check` as the remedy. `AMBIGUOUS_FILES` in `test_text_rows.py` replaces the expected failures.

@@ -24,3 +24,5 @@ of its country's VAT numbers. The test is `test_bic_does_not_hide_a_short_trunca
 numbers or of VAT numbers that ends with it is the same bytes whether it is cut or complete.
 
 **Test.** `TextEvidenceTest.ComparesALastIbanWithTheSizeOfItsCountry`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed the last size, which `test_bic_does_not_hide_a_short_truncated_iban` now includes.

@@ -13,3 +13,5 @@ valid part, and is read.
 
 **Test.** `test_job_waits_for_a_download_beside_dask_parts_of_another_node`. For the next index,
 `test_download_named_like_the_next_dask_part_is_refused` is expected to fail.
+
+**Later.** The open case became a stated limit of the input, which `test_download_that_is_cut_between_two_rows_is_a_shorter_file` pins.

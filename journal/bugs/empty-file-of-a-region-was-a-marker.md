@@ -12,3 +12,5 @@
 [refusing both](marker-was-taken-for-an-empty-export.md) failed valid deliveries. `test_empty_file_with_an_unknown_label_is_refused` is expected to fail.
 
 **Test.** `test_empty_file_of_a_region_is_no_marker`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed it; see `test_empty_file_is_refused_unless_it_is_a_marker`.

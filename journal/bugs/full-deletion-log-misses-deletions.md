@@ -11,3 +11,5 @@ wait for that lock.
 **Cost.** From 4,096 deletions on, each full inventory causes a command of 4,096 IDs and a rewrite of the node's log.
 
 **Tests.** `test_node_with_a_full_page_of_deletions_receives_one_that_it_missed`, and `BUG_FULL_PAGE` in the model.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

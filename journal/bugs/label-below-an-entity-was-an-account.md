@@ -15,3 +15,5 @@ a digit above `counterparty`, the job fails if the value has the exact form of a
 **Cost.** `(customer, shop)` with `4101,acme` below `entity=1001` needs `--source-column` and `--target-column`.
 
 **Tests.** `test_label_below_an_endpoint_key_with_an_attribute_name_is_no_account` and `test_edge_list_below_an_attribute_with_the_form_of_an_account_is_read`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed it; see `test_two_columns_with_unknown_names_need_the_options`.

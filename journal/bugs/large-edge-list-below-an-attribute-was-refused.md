@@ -13,3 +13,5 @@ account. Many memos, or any label beside `B11` below `branch=B10`, are still ref
 `branch=1001` has the same forms, and is still refused; `test_known_refusal_issues.py` shows it.
 
 **Test.** `test_edge_list_with_many_codes_below_an_attribute_is_read` and `test_many_labels_below_an_endpoint_key_are_no_accounts`.
+
+**Later.** [The plain rules](../input-plain-rules.md) removed the comparison of values. Such a table needs `--source-column` and `--target-column`, and its expected failure is gone.

@@ -1,4 +1,4 @@
-# A delayed S3 delete takes effect after its export has ended (open)
+# A delayed S3 delete takes effect after its export has ended
 
 **Found by** a model that tested the clients.
 
@@ -15,3 +15,5 @@ claim and ended beside a whole export, which then lost `_SUCCESS`. No reader get
   on a server that ignores conditions, which is worse. A killed command revokes nothing in any case.
 
 **Test.** `test_delete_that_s3_executes_after_the_end_of_the_command_changes_nothing`, which is expected to fail.
+
+**Later.** It became a stated exception of P7, which `test_delete_that_s3_executes_after_the_end_of_the_command_removes_only_success` pins.

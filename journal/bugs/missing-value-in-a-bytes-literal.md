@@ -12,3 +12,5 @@ It also stopped `b''` from being a marker, which `test_empty_bytes_literal_is_a_
 **Still open.** Other escapes, as in `b'NULL\t'` and `b'\xc2\xa0'`, are not decoded. No fix was tried; `test_known_binary_id_issues.py` shows it.
 
 **Test.** `test_missing_value_in_a_bytes_literal_is_no_account`.
+
+**Later.** [The plain rules](../input-plain-rules.md) decode a bytes literal fully; see `test_missing_value_in_a_bytes_literal_is_no_account`.

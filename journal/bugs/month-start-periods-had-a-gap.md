@@ -15,3 +15,5 @@ March 30. Before af81312 the job was refused.
 month would have to reach each reader. `test_known_delivery_issues.py` shows it.
 
 **Test.** The `month_start` and `quarter_begin` cases of `test_period_key_with_the_last_day_of_a_month`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed it: a period reaches to the next directory. The case is in `test_date_directories.py`.

@@ -28,3 +28,5 @@ Only the row's own file is searched for the names. Another file could confirm th
 **Tests.** The scenarios `NamedAccounts...`, `CompaniesNamedLikeTotals` and `ClosingBalance` of `TextVerdictPropertyTest`;
 `TextEvidenceTest.FindsTheColumnOfNumbersDespiteSignsAndMissingValues`; `tests/cluster/test_text_rows.py`. The scenario `NamedAccountsOrTrailer`
 expected the refusal of a valid last row. That row is now `NamedAccountsBeforeHeader`, and the scenario has an amount that could be a total.
+
+**Later.** [The plain rules](../input-plain-rules.md) keep these refusals, with a `--skip-check` as the remedy. `AMBIGUOUS_FILES` in `test_text_rows.py` replaces the expected failures.

@@ -11,4 +11,5 @@ for one that had not restarted.
 **Fix.** The new seed's record is stored with that end time. A first try continued the wait if any seed's record had an end time;
 the model showed that it fails if the new seed is the only one that has reported.
 
-**Test.** `test_new_seed_does_not_end_the_restart_wait_at_a_failover`, and `BUG_NEW_SEED_ENDS_WAIT` in the model.
+**Test.** The [witnesses](../witnesses.md) have since replaced the wait of 30 s and its model. `test_new_seed_does_not_end_the_restart_wait_at_a_failover`
+now requires that the wait for a witness outlasts the same change of the seeds and the same failover.

@@ -16,3 +16,5 @@ and a single padding byte in a column of the fixed length 16: they equal little-
 numbers whose bytes are printable are compared as text, so 20,000 random IDs of four bytes were refused as two spellings. No fix of that was tried.
 
 **Tests.** `tests/cluster/test_binary_ids.py`; for the open cases, `tests/cluster/test_known_binary_id_issues.py`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed the open cases with the check `binary-ids`; they are in `test_binary_ids.py`.

@@ -15,3 +15,5 @@ on a whole column too, and its parent accounts would be the two pairs that fail 
 **Cost.** Two more stages if a whole column has such an escape or ends with `;`, also if all columns do.
 
 **Test.** `test_control_escape_after_punctuated_ids_is_refused`.
+
+**Later.** [The plain rules](../input-plain-rules.md) closed it; see `test_suffix_after_punctuated_ids_is_refused`.

@@ -26,3 +26,5 @@ such a row has the row count as an ID, so `--max-rejected-rows` would skip it.
 
 **Tests.** In `TextEvidenceTest`: `KeepsAReferencePlaceholderBesideTheRowCount`, `NeverSkipsAReferenceThatOtherTransfersHave` and
 `RefusesTypesOfTransferThatAreRecordCodes`; `tests/cluster/test_text_rows.py`.
+
+**Later.** [The plain rules](../input-plain-rules.md) keep these refusals, with a `--skip-check` as the remedy. `AMBIGUOUS_FILES` in `test_text_rows.py` replaces the expected failures.

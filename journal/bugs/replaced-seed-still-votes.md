@@ -20,7 +20,7 @@ the connections that a member accepts, and Raft's messages also arrive on those 
 A replacement of a powered-off node is `up` up to 2.5 s later.
 
 **Limit.** A comparison of logs has no quorum that could change the membership. If it must start an empty or copied
-directory, that keeps the old ID.
+directory, that keeps the old ID. [Timelines](../timelines.md) later fenced that case too.
 
 **Tests.** `tests/unit/metadata/member_identity_test.cc`, `TwoProcessesWithOneAddressDoNotDeposeEachOtherRepeatedly` and
 `IneligibleCoordinatorResignsAndDoesNotCampaign` in `election_test.cc`,

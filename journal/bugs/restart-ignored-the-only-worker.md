@@ -11,3 +11,5 @@
 **Cost.** After all seeds restart while the only worker is down, open jobs wait for 30 s.
 
 **Test.** `test_open_job_waits_for_the_only_worker_after_all_seeds_restart`.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

@@ -35,3 +35,5 @@ that an earlier release accepted has no list, and keeps the name after a second 
 
 **Tests.** `tests/unit/cluster/lost_name_test.cc`, `UnlistedHolderTest`, and `tests/cluster/test_lost_job_name.py`, in which the
 case without any evidence is an expected failure.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

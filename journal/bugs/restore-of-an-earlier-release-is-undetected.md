@@ -20,3 +20,5 @@ so a directory that was moved long before the upgrade could count.
 
 **Tests.** `test_name_of_a_job_that_a_file_backup_without_directory_ids_lacks_is_refused`, `DirectoryStampTest`, and on data of the release `test_restored_backup_of_a_release_waits_for_one_worker`.
 An extracted archive is itself a restored backup, so `test_upgrade_after_an_override_does_not_wait_for_one_worker` now extracts with `tar --touch`; its assertions are unchanged.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

@@ -39,3 +39,5 @@ job that the metadata does not know at all, see [restore-gives-name-away](restor
 
 **Tests.** `JobManifestTest`, `DirectoryIdTest`, `DirectoryStampTest`, `test_restored_seeds_wait_for_the_workers_that_have_the_manifest`,
 `tests/faults/test_restored_seed_directories.py`, `tests/model/completion.pml` and `tests/model/restore_wait.pml`.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

@@ -12,10 +12,8 @@ member IDs, and began at Raft term 1. The supervisor tells histories apart by th
 admitting quorum. That cannot lose an acknowledged entry, because an admitted member may start without any data. Within one history the condition never
 holds, as `rejoin.pml` asserts. No other fix was tried.
 
-**Still open** after two restores with the same token, or with none: a comparison of all logs prefers the old log of the higher term, which loses
-the newer commits or, if the other databases are ahead of it, stops the cluster. An admission accepts
-one of a lower term. Terms and indexes do not distinguish the first from the only current log, or the second from one that lags. A restore with a new token ends the risk.
+**That left open** two restores with the same token: terms and indexes do not tell an abandoned log from the only current one, or from one
+that lags. [Timelines](../timelines.md) replaced both the token and the check of the term.
 
 **Tests.** `test_comparison_discards_a_log_of_an_earlier_restore`, which runs the manual's commands, and
 `test_admission_discards_a_log_of_a_later_term_despite_a_reused_cluster_token` in `tests/faults/test_restore_procedure.py`.
-`test_comparison_discards_a_log_of_an_earlier_restore_with_the_same_cluster_token` in `tests/faults/test_known_metadata_issues.py` is expected to fail.

@@ -26,7 +26,7 @@ shows that. The first test waited for the race, and never hit it.
 
 **Left.** If the usable member lags by more than the most advanced log's files hold, the members wait for the override. Where no other log has those entries, they
 exist only in the broken databases, so nothing can restore them. Joining the files of two sources is not implemented. A flip in the *key* of a deletion is not corrected, because
-nothing repeats it. The deleted entry then reappears, which the audit and the [job's record](../../docs/cluster.md#damaged-records) check.
+nothing repeats it. The deleted entry then reappears, which the audit and the [job's record](../../docs/internals/cluster.md#damaged-records) check.
 
 **Tests.** `tests/unit/metadata/revision_repair_test.cc`, `tests/faults/test_flipped_revision.py`, and
 `AUsableMinorityRefillsTheOthersOnlyIfNoIntactLogIsAhead`. For the transfer: `LogTransferTest`,

@@ -23,3 +23,5 @@ would show them, so every valid file of that kind would have to be read in one t
 
 **Tests.** `TextEvidenceTest.FindsATrailerBelowWordsAmongReferences`; the scenarios `ControlRecordAmongTypes`, `SubtotalAmongTypes` and
 `TypeThatIsAControlCode` of `TextVerdictPropertyTest`.
+
+**Later.** The open cases became a stated limit of the input, which `test_subtotal_with_the_form_of_a_transfer_is_a_transfer` pins.

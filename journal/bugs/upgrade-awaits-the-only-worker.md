@@ -9,3 +9,5 @@ and has the only manifest of a job that the restored seeds lack. The release wri
 gives that job's name away in B (P9). The override is outside the failure model, so progress is not promised. Later jobs could show that the worker has reported in some histories; they are not examined.
 
 **Tests.** `OverrideWaitTest.OnlyWorkerIsAwaitedOnceAfterAnUntrackedOverride`, and `BUG_UNTRACKED_FLAG_ENDS_WAIT` in `tests/model/override_wait.pml`.
+
+**Later.** [The quorum of witnesses](../witnesses.md) replaced the timed waits, the directory stamps and the bounded logs, with their tests and models.

@@ -11,3 +11,5 @@
 docs/input.md says.
 
 **Test.** `test_suffix_after_xml_escaped_names_is_refused`, and an expected failure in `test_known_refusal_issues.py`.
+
+**Later.** Names that extend one another are now read by default, which `test_suffix_after_xml_escaped_names_is_refused` also checks.

@@ -1,11 +1,60 @@
 #include "base/blocking_pool.h"
 
+#include <algorithm>
+#include <map>
+
 #include "base/catch_error.h"
 
 namespace roundtrip {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryInterval{10};
+
+// Starts the first threads of each pool, which therefore do not inherit the core or the scheduling class of a
+// submitter, and retries if the operating system refuses. This one thread replaces an idle one in each of a
+// node's pools, so that 1,000 local nodes fit the usual limit of 32,768 thread IDs.
+class ThreadStarter {
+ public:
+  // The instance is never destroyed, because a static pool may outlive any other static object.
+  static ThreadStarter& get_instance() {
+    static auto* const instance = new ThreadStarter;
+    return *instance;
+  }
+
+  // Calls `try_start` until it returns true, or the pool is removed.
+  void add_pool(const BlockingPool* pool, std::function<bool()> try_start) {
+    const std::lock_guard lock(mutex_);
+    starters_[pool] = std::move(try_start);
+    pool_added_.notify_one();
+  }
+  void remove_pool(const BlockingPool* pool) {
+    const std::lock_guard lock(mutex_);
+    starters_.erase(pool);
+  }
+
+ private:
+  ThreadStarter() { std::thread(&ThreadStarter::run_starters, this).detach(); }
+
+  [[noreturn]] void run_starters() {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      pool_added_.wait(lock, [this] { return !starters_.empty(); });
+      std::erase_if(starters_, [](const auto& entry) { return entry.second(); });
+      if (starters_.empty()) continue;
+      lock.unlock();
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable pool_added_;
+  std::map<const BlockingPool*, std::function<bool()>> starters_;
+};
+
+}  // namespace
 
 BlockingPool::BlockingPool(unsigned thread_count_max) : thread_count_max_(thread_count_max) {
-  if (const std::optional<Error> error = try_start_thread())
+  if (const std::optional<Error> error = catch_error([] { ThreadStarter::get_instance(); }))
     throw Error(ErrorCode::kUnavailable, "cannot start a thread: {}", error->what());
 }
 
@@ -14,19 +63,27 @@ std::optional<Error> BlockingPool::try_start_thread() {
 }
 
 BlockingPool::~BlockingPool() {
+  ThreadStarter::get_instance().remove_pool(this);
   const std::lock_guard lock(mutex_);
   is_stopping_ = true;
   job_queued_.notify_all();
 }
 
 void BlockingPool::submit_job(std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (is_stopping_) return;
-    jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_) try_start_thread();
-  }
-  job_queued_.notify_one();
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) return;
+  jobs_.push_back(std::move(job));
+  const bool has_thread = !threads_.empty();
+  if (has_thread && jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_)
+    try_start_thread();
+  lock.unlock();
+  if (has_thread) return job_queued_.notify_one();
+  ThreadStarter::get_instance().add_pool(this, [this] {
+    const std::lock_guard start_lock(mutex_);
+    while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_) && !try_start_thread()) {
+    }
+    return !threads_.empty();
+  });
 }
 
 bool BlockingPool::is_blocked(std::chrono::milliseconds timeout) const {

@@ -12,15 +12,20 @@ namespace {
 
 // The values of `pending_cost_` that are no cost class.
 constexpr size_t kNothingPending = SIZE_MAX;
-constexpr size_t kPreemptionPending = SIZE_MAX - 1;
+constexpr size_t kWaiterPending = SIZE_MAX - 1;  // concerns only background and time-shared threads
+constexpr size_t kPreemptionPending = SIZE_MAX - 2;
 // A job is interrupted only by jobs that are more than this many classes cheaper, which also bounds the
 // nesting.
 constexpr size_t kNestedClassGap = 1;
+constexpr double kTimeSliceSeconds = 0.02;
 
 thread_local ComputePool* held_pool = nullptr;
-thread_local bool is_thread_urgent = false;
+thread_local ComputePool::Priority thread_priority = ComputePool::Priority::kNormal;
 // The calling thread attends to pending work below this cost class.
-thread_local size_t cost_limit = kNothingPending;
+thread_local size_t cost_limit = kWaiterPending;
+thread_local double time_slice_end = 0;
+
+bool is_inside_job() { return cost_limit < kPreemptionPending; }
 
 }  // namespace
 
@@ -77,21 +82,23 @@ void ComputePool::poll_events() {
 }
 
 void ComputePool::handle_pending_work() {
+  const bool yields_to_waiters =
+      thread_priority == Priority::kBackground ||
+      (thread_priority == Priority::kTimeShared && get_monotonic_seconds() >= time_slice_end);
+  if (!yields_to_waiters && pending_cost_.load(std::memory_order_relaxed) >= kWaiterPending) return;
   Lock lock(mutex_);
-  const bool is_inside_job = cost_limit != kNothingPending;
-  if (!is_inside_job) are_jobs_overdue_ = false;
+  if (!is_inside_job()) are_jobs_overdue_ = false;
   while (run_next_job(lock)) {
   }
-  if (is_inside_job || preempting_count_ <= free_slot_count_) return;
-  std::condition_variable& condition = increment_free_slots();
-  lock.unlock();
-  condition.notify_one();
-  lock.lock();
-  wait_for_slot(lock, Resumption::kQueued);
+  const unsigned contender_count = yields_to_waiters ? waiting_count_ : preempting_count_;
+  if (is_inside_job() || contender_count <= free_slot_count_) return;
+  increment_free_slots().notify_one();
+  wait_for_slot(lock, Resumption::kQueued, /*is_yielding=*/true);
 }
 
 void ComputePool::update_pending_cost() {
-  size_t cost = preempting_count_ > free_slot_count_ ? kPreemptionPending : kNothingPending;
+  size_t cost = waiting_count_ > free_slot_count_ ? kWaiterPending : kNothingPending;
+  if (preempting_count_ > free_slot_count_) cost = kPreemptionPending;
   if (queued_class_mask_ != 0) cost = std::countr_zero(queued_class_mask_);
   // Every slot holder polls this cache line.
   if (pending_cost_.load(std::memory_order_relaxed) != cost) pending_cost_ = cost;
@@ -112,6 +119,7 @@ bool ComputePool::run_next_job(Lock& lock) {
   if (class_mask == 0 || is_stopping_) return false;
   const size_t cost_class = find_oldest_class(class_mask);
   std::function<void()> function = std::move(jobs_[cost_class].front().function);
+  const bool is_nested = is_inside_job();
   const size_t outer_cost_limit =
       std::exchange(cost_limit, cost_class - std::min(cost_class, kNestedClassGap));
   jobs_[cost_class].pop_front();
@@ -119,9 +127,12 @@ bool ComputePool::run_next_job(Lock& lock) {
   update_pending_cost();
   ++running_job_count_;
   lock.unlock();
+  const double start_time = get_monotonic_seconds();
   function();
   function = nullptr;
+  const double seconds = get_monotonic_seconds() - start_time;
   lock.lock();
+  if (!is_nested) job_seconds_ += seconds;
   --running_job_count_;
   cost_limit = outer_cost_limit;
   return true;
@@ -152,8 +163,12 @@ void ComputePool::adjust_free_slot_count(int change) {
   const double now = get_monotonic_seconds();
   busy_slot_seconds_ += (slot_count_ - free_slot_count_) * (now - std::exchange(change_time_, now));
   free_slot_count_ += change;
+  acquisition_count_ += change < 0;
+  // A thread that has yielded may take the last free slot only after another acquisition, such as this one.
+  if (change < 0 && std::min(free_slot_count_, waiting_count_) > preempting_count_)
+    slot_released_.notify_all();
   update_pending_cost();
-  const bool is_saturated = free_slot_count_ <= waiting_count_;
+  const bool is_saturated = free_slot_count_ <= waiting_count_ + background_waiting_count_;
   if (poller_ != nullptr && is_polling_.exchange(is_saturated) && !is_saturated) poller_->end_polling();
 }
 
@@ -163,29 +178,47 @@ double ComputePool::get_busy_slot_seconds() {
   return busy_slot_seconds_;
 }
 
-// Free slots are reserved for the preempting threads first.
-void ComputePool::wait_for_slot(Lock& lock, Resumption resumption) {
+double ComputePool::get_job_seconds() {
+  const std::scoped_lock lock(mutex_);
+  return job_seconds_;
+}
+
+// Free slots are reserved for the preempting threads first, and for the background threads last.
+void ComputePool::wait_for_slot(Lock& lock, Resumption resumption, bool is_yielding) {
+  if (thread_priority == Priority::kBackground) {
+    ++background_waiting_count_;
+    slot_idle_.wait(lock, [this] { return free_slot_count_ > waiting_count_; });
+    --background_waiting_count_;
+    return adjust_free_slot_count(-1);
+  }
   ++waiting_count_;
-  if (resumption == Resumption::kPreempting && (is_thread_urgent || urgent_thread_count_ < slot_count_)) {
+  if (resumption == Resumption::kPreempting &&
+      (thread_priority == Priority::kUrgent || urgent_thread_count_ < slot_count_)) {
     ++preempting_count_;
     update_pending_cost();
     slot_yielded_.wait(lock, [this] { return free_slot_count_ > 0; });
     --preempting_count_;
   } else {
-    slot_released_.wait(lock, [this] { return free_slot_count_ > preempting_count_; });
+    update_pending_cost();
+    slot_released_.wait(lock, [&, first_count = acquisition_count_] {
+      return free_slot_count_ >
+             preempting_count_ + (is_yielding && acquisition_count_ == first_count ? 1 : 0);
+    });
   }
   --waiting_count_;
+  if (thread_priority == Priority::kTimeShared) time_slice_end = get_monotonic_seconds() + kTimeSliceSeconds;
   adjust_free_slot_count(-1);
 }
 
 std::condition_variable& ComputePool::increment_free_slots() {
   adjust_free_slot_count(1);
-  return free_slot_count_ <= preempting_count_ ? slot_yielded_ : slot_released_;
+  if (free_slot_count_ <= preempting_count_) return slot_yielded_;
+  return free_slot_count_ <= waiting_count_ ? slot_released_ : slot_idle_;
 }
 
 void ComputePool::acquire_slot(Resumption resumption) {
   Lock lock(mutex_);
-  wait_for_slot(lock, resumption);
+  wait_for_slot(lock, thread_priority == Priority::kTimeShared ? Resumption::kPreempting : resumption);
   held_pool = this;
 }
 
@@ -212,14 +245,16 @@ ComputePool::ExtraSlot::~ExtraSlot() {
   --pool_.slot_count_;
 }
 
-ComputePool::Slot::Slot(ComputePool& pool, bool is_urgent) {
-  is_thread_urgent = is_urgent;
-  pool.urgent_thread_count_ += is_urgent;
+ComputePool::Slot::Slot(ComputePool& pool, Priority priority) {
+  thread_priority = priority;
+  if (priority == Priority::kBackground || priority == Priority::kTimeShared) cost_limit = kNothingPending;
+  pool.urgent_thread_count_ += priority == Priority::kUrgent;
   pool.acquire_slot(Resumption::kQueued);
 }
 
 ComputePool::Slot::~Slot() {
-  held_pool->urgent_thread_count_ -= std::exchange(is_thread_urgent, false);
+  held_pool->urgent_thread_count_ -= std::exchange(thread_priority, Priority::kNormal) == Priority::kUrgent;
+  cost_limit = kWaiterPending;
   held_pool->release_slot();
 }
 

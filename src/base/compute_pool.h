@@ -43,12 +43,27 @@ class ComputePool {
 
   // The time for which slots have been held, summed over the slots.
   double get_busy_slot_seconds();
+  // The part of that time in which the holders ran jobs.
+  double get_job_seconds();
 
-  // Holds a slot for the calling thread. While there are as many urgent threads as slots, no other one
-  // preempts.
+  enum class Priority : uint8_t {
+    // The thread gets a slot only while no other kind waits for one, and gives it up in run_pending_jobs.
+    kBackground,
+    kNormal,
+    // The thread always resumes as with Resumption::kPreempting, and passes its slot to a waiting thread
+    // after
+    // each time slice. For a thread whose short steps many peers wait for, and whose long ones would delay
+    // those
+    // of other such threads.
+    kTimeShared,
+    // While there are as many urgent threads as slots, no other one preempts.
+    kUrgent,
+  };
+
+  // Holds a slot for the calling thread.
   class Slot {
    public:
-    explicit Slot(ComputePool& pool, bool is_urgent = false);
+    explicit Slot(ComputePool& pool, Priority priority = Priority::kNormal);
     Slot(const Slot&) = delete;
     ~Slot();
   };
@@ -103,7 +118,8 @@ class ComputePool {
 
   // The rest requires `mutex_`.
   void adjust_free_slot_count(int change);
-  void wait_for_slot(Lock& lock, Resumption resumption);
+  // With `is_yielding`, one free slot is reserved for another thread until any thread has taken a slot.
+  void wait_for_slot(Lock& lock, Resumption resumption, bool is_yielding = false);
   // Returns the condition to notify, which is cheaper after unlocking.
   std::condition_variable& increment_free_slots();
   void update_pending_cost();
@@ -117,6 +133,7 @@ class ComputePool {
   std::mutex mutex_;
   std::condition_variable slot_released_;
   std::condition_variable slot_yielded_;  // for preempting threads
+  std::condition_variable slot_idle_;     // for background threads
   std::condition_variable job_runnable_;
   // By cost class, which is the bit width of the cost, so that no operation scans the jobs.
   std::array<std::deque<Job>, kCostClassCount> jobs_;
@@ -125,7 +142,9 @@ class ComputePool {
   std::atomic<size_t> pending_cost_;
   unsigned free_slot_count_;
   unsigned preempting_count_ = 0;
-  unsigned waiting_count_ = 0;  // including the preempting threads
+  unsigned waiting_count_ = 0;  // including the preempting threads, but no background thread
+  unsigned background_waiting_count_ = 0;
+  uint64_t acquisition_count_ = 0;
   EventPoller* poller_ = nullptr;
   std::atomic<bool> is_polling_ = false;
   std::atomic<unsigned> urgent_thread_count_ = 0;
@@ -133,6 +152,7 @@ class ComputePool {
   bool are_jobs_overdue_ = false;  // until a slot holder looks at `jobs_` again
   double change_time_ = 0;
   double busy_slot_seconds_ = 0;
+  double job_seconds_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -9,7 +9,7 @@
 #include "cli/option_values.h"
 #include "cli/output.h"
 #include "cli/termination.h"
-#include "results/export_s3_client.h"
+#include "results/export/export_s3_client.h"
 
 namespace roundtrip {
 namespace {
@@ -41,9 +41,9 @@ int run_command_line(int argument_count, const char* const* arguments) {
   app.footer(kFooter)->require_subcommand(0, 1)->set_version_flag("--version",
                                                                   "roundtrip " ROUNDTRIP_VERSION);
   add_common_options(app, invocation);
-  for (const auto add_commands :
-       {add_submit_commands, add_job_commands, add_result_commands, add_component_commands,
-        add_cluster_commands, add_node_command, add_generate_command}) {
+  for (const auto add_commands : {add_submit_commands, add_job_commands, add_cycle_commands,
+                                  add_result_commands, add_component_commands, add_cluster_commands,
+                                  add_audit_commands, add_node_command, add_generate_command}) {
     add_commands(app, invocation);
   }
   try {

@@ -12,7 +12,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "ingest/glob_pattern.h"
+#include "input/files/glob_pattern.h"
 #include "storage/file_system.h"
 
 namespace roundtrip {

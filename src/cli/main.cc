@@ -1,5 +1,5 @@
 #include "cli/command_line.h"
-#include "ingest/s3_certificates.h"
+#include "input/files/s3_certificates.h"
 
 int main(int argument_count, char** arguments) {
   roundtrip::configure_s3_certificates();

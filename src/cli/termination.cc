@@ -12,9 +12,11 @@ namespace roundtrip {
 namespace {
 
 std::atomic<int> recorded_signal = 0;
+std::atomic<bool> is_interrupted = false;
 sem_t wake_semaphore;
 
 void record_signal(int signal_number) {
+  if (signal_number != SIGTERM) is_interrupted = true;
   recorded_signal = signal_number;
   sem_post(&wake_semaphore);
 }
@@ -36,6 +38,8 @@ int wait_for_termination_signal(const std::stop_token& stop_token) {
 }
 
 bool has_termination_signal() { return recorded_signal != 0; }
+
+bool has_interrupt_signal() { return is_interrupted; }
 
 bool poll_termination_signal(const std::stop_token& stop_token) {
   constexpr std::chrono::milliseconds kPollInterval{10};

@@ -13,6 +13,8 @@ void intercept_termination_signals();
 int wait_for_termination_signal(const std::stop_token& stop_token = {});
 
 bool has_termination_signal();
+// Whether SIGINT or SIGHUP has been recorded, before or after any SIGTERM.
+bool has_interrupt_signal();
 // Like wait_for_termination_signal, for any number of threads. Returns false after a stop request.
 bool poll_termination_signal(const std::stop_token& stop_token);
 

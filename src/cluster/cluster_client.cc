@@ -2,13 +2,15 @@
 
 #include <set>
 
+#include "base/blocking_pool.h"
+#include "base/catch_error.h"
 #include "base/clock.h"
 #include "base/hash.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
 #include "cluster/node/coordinator_link.h"
-#include "ingest/account_spelling.h"
+#include "input/values/account_spelling.h"
 
 namespace roundtrip {
 namespace {
@@ -22,6 +24,8 @@ constexpr std::chrono::seconds kExtendedCallTimeoutMax = 4 * kCoordinatorCallTim
 // The coordinator ends a check whose listing makes no progress.
 constexpr std::chrono::hours kInputCheckTimeout{24};
 constexpr std::chrono::milliseconds kInputCheckRetryDelay{500};
+// After this many requests for one component table, more will probably follow.
+constexpr uint64_t kPreloadRequestCount = 2;
 
 ClientRequest make_request(ClientAction action, const std::string& job_name = {},
                            const std::string& expected_version = {}) {
@@ -113,10 +117,22 @@ struct ClusterClient::State {
               });
   }
 
+  // The first lookup in a shard takes up to four more round trips: for its header, and for a connection to
+  // its holder. After a failure, the lookups of the remaining shards read their headers themselves.
+  void start_preload(const std::shared_ptr<const JobComponents>& components) {
+    if (is_preloading.exchange(true)) return;
+    preload_pool.submit_job([this, components] {
+      catch_error([&] { components->table.preload_indexes(link.get_shutdown_token()); });
+      is_preloading = false;
+    });
+  }
+
   Transport& transport;
   CoordinatorLink& link;
   BlobSource& blobs;
   ComponentCache cache;
+  std::atomic<bool> is_preloading = false;
+  BlockingPool preload_pool{1};
 };
 
 ClusterClient::ClusterClient(Transport& transport, CoordinatorLink& link, BlobSource& blobs)
@@ -158,6 +174,13 @@ JobStatus ClusterClient::get_job_status(const std::string& job, std::chrono::mil
       ->call_coordinator(make_request(ACTION_GET_STATUS, job),
                          std::min<std::chrono::milliseconds>(wait, kStatusWaitMax))
       .status();
+}
+
+JobStatus ClusterClient::get_job_status_by_id(const std::string& job_id) {
+  ClientRequest request = make_request(ACTION_GET_STATUS, job_id);
+  request.set_job_id(job_id);
+  request.set_omits_input_paths(true);
+  return state_->call_coordinator(std::move(request)).status();
 }
 
 JobList ClusterClient::list_jobs(bool omits_input_paths) {
@@ -203,12 +226,18 @@ ResultSnapshot ClusterClient::get_results(const std::string& job) {
       request.add_range_indexes(snapshot.ranges(index).index());
     }
     ClientReply reply = state_->call_coordinator(std::move(request));
+    // The range was computed again between two of its pages, so it is read from its start.
+    if (page_start != 0 && reply.results().ranges(0).revision() != snapshot.ranges(filled_count).revision()) {
+      page_start = 0;
+      continue;
+    }
     for (FinishedRange& range : *reply.mutable_results()->mutable_ranges()) {
       FinishedRange& filled = *snapshot.mutable_ranges(filled_count++);
       if (std::exchange(page_start, 0) == 0) {
         filled = std::move(range);
       } else {
         filled.mutable_segments()->MergeFrom(range.segments());
+        filled.mutable_superseded_segments()->MergeFrom(range.superseded_segments());
         filled.set_is_reachable(filled.is_reachable() && range.is_reachable());
       }
     }
@@ -232,7 +261,15 @@ std::shared_ptr<const JobComponents> ClusterClient::find_components(const std::s
       state_->cache.find_components(job, state_->link.get_job_cache_version(), get_monotonic_seconds());
   if (!components || components.get() == stale) return state_->fetch_components(job);
   if (is_renewal_due) state_->start_renewal(job);
+  if (++components->request_count == kPreloadRequestCount) state_->start_preload(components);
   return components;
+}
+
+std::vector<NamedToken> ClusterClient::send_token_request(const TokenRequest& request) {
+  ClientRequest envelope;
+  *envelope.mutable_token_request() = request;
+  const ClientReply reply = state_->call_coordinator(std::move(envelope));
+  return {reply.tokens().begin(), reply.tokens().end()};
 }
 
 ClusterStatus ClusterClient::get_cluster_status() {

@@ -2,13 +2,14 @@
 // from committed state after it has confirmed its epoch.
 //
 // Every method blocks and is thread-safe. It retries through a coordinator failover, and throws kUnavailable
-// after kCoordinatorCallTimeout. `job` is a name, or kLatestJobName for the newest complete job; an unknown
+// after kCoordinatorCallTimeout. `job` is a name, `latest` or `latest:SERIES`; an unknown
 // one throws kNotFound.
 #pragma once
 
 #include <chrono>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cluster/component_cache.h"
 #include "cluster/job_spec.h"
@@ -17,6 +18,8 @@
 namespace roundtrip {
 
 class CoordinatorLink;
+class NamedToken;
+class TokenRequest;
 class Transport;
 
 inline constexpr std::chrono::seconds kCoordinatorCallTimeout{10};
@@ -38,6 +41,7 @@ class ClusterClient {
   // With a positive `wait`, returns as soon as the job is complete, failed or cancelled, or else after `wait`
   // (at most kStatusWaitMax).
   JobStatus get_job_status(const std::string& job, std::chrono::milliseconds wait = {});
+  JobStatus get_job_status_by_id(const std::string& job_id);
   // A long list is read in pages, so it may describe its jobs at different instants.
   JobList list_jobs(bool omits_input_paths = false);
   // Keeps what is committed. Does nothing to a job that is complete, failed or cancelled.
@@ -60,6 +64,10 @@ class ClusterClient {
   // Starts moving the node's blobs to other nodes; its state tells when that is done. Throws kNotFound, or
   // kConflict if too few nodes would remain or the node supervises a metadata member.
   NodeStatus decommission_node(const std::string& address, const std::string& version);
+
+  // Returns the named tokens after the change that `request` may have. Throws kConflict for a name that is
+  // taken.
+  std::vector<NamedToken> send_token_request(const TokenRequest& request);
 
  private:
   struct State;

@@ -2,6 +2,7 @@
 // Thread-safe, with times passed in.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -17,6 +18,7 @@ struct JobComponents {
   ComponentTable table;
   // Identifies the contents: after a restore of the metadata, a job may run again on other input.
   std::string table_id;
+  mutable std::atomic<uint64_t> request_count = 0;  // that have found it in the cache
 };
 
 class ComponentCache {

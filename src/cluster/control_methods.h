@@ -5,8 +5,8 @@
 
 namespace roundtrip {
 
-// To a seed, with the caller's highest term. It answers with its term if it is the coordinator, and otherwise
-// fails with the reason.
+// To a seed, with the caller's highest term, in which `node` is the caller's address. It answers with its
+// term if it is the coordinator, and otherwise fails with the reason.
 inline constexpr RpcMethod<CoordinatorTerm, CoordinatorTerm> kLocateMethod{
     {400, "cluster.locate", TrafficClass::kControl, Delivery::kRepeatable}};
 inline constexpr RpcMethod<Heartbeat, HeartbeatReply> kHeartbeatMethod{

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
-#include "ingest/exclusion_set.h"
+#include "input/exclusion_set.h"
 
 namespace roundtrip {
 namespace {

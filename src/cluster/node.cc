@@ -5,11 +5,14 @@
 #include <fstream>
 
 #include "base/core_binding.h"
+#include "cluster/coordinator/planning/replication_policy.h"
 #include "cluster/node/command_handler.h"
-#include "cluster/node/coordinator_host.h"
-#include "cluster/node/failure_domain.h"
+#include "cluster/node/drain.h"
 #include "cluster/node/heartbeat_sender.h"
+#include "cluster/node/identity/failure_domain.h"
 #include "cluster/node/process.h"
+#include "cluster/node/seed/coordinator_host.h"
+#include "metadata/position/position_witness.h"
 
 namespace roundtrip {
 namespace {
@@ -20,7 +23,6 @@ const NodeOptions& prepare_process(const NodeOptions& options) {
                 options.memory_bytes, kNodeMemoryBytesMin / kMebibyte);
   }
   if (options.thread_count == 0) throw Error(ErrorCode::kInvalidInput, "--threads must be at least 1");
-  if (options.copy_count == 0) throw Error(ErrorCode::kInvalidInput, "copy_count must be at least 1");
   if (options.seeds.empty()) throw Error(ErrorCode::kInvalidInput, "--seeds must name at least one node");
   configure_process(options.thread_count, options.memory_bytes);
   return options;
@@ -50,9 +52,12 @@ MetadataOptions make_metadata_options(const NodeOptions& options, const NodeServ
 
 struct Node::State {
   explicit State(const NodeOptions& options)
-      : services(prepare_process(options)),
+      : options(prepare_process(options)),
+        services(options),
         commands(services),
-        client(services.transport, services.link, services.blobs) {}
+        client(services.transport, services.link, services.blobs),
+        position_witness(services.transport, options.data_directory / "metadata-position",
+                         [this](const CoordinatorTerm& term) { services.accept_term(term); }) {}
   ~State() { stop(); }
 
   void stop() {
@@ -67,9 +72,11 @@ struct Node::State {
     });
   }
 
+  const NodeOptions options;
   NodeServices services;
   CommandHandler commands;
   ClusterClient client;
+  PositionWitness position_witness;
   std::optional<CoordinatorHost> coordinator_host;
   std::optional<HeartbeatSender> heartbeats;
   std::once_flag stop_flag;
@@ -84,17 +91,21 @@ Node::Node(NodeOptions options) {
   NodeServices& services = state_->services;
   if (services.info.is_metadata_member()) {
     state_->coordinator_host.emplace(services.transport, make_metadata_options(options, services),
-                                     options.copy_count);
+                                     get_copy_count_min(options.is_single_copy), options.dead_timeout);
     services.get_metadata_fault = [&host = *state_->coordinator_host] { return host.get_metadata_fault(); };
   }
   state_->heartbeats.emplace(services, state_->commands, options.seeds, options.is_start_complete);
   unmap_library_pages();
-  if (options.copy_count == 1) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
+  if (options.is_single_copy) spdlog::warn("single_copy message=\"results are lost with this node's disk\"");
   spdlog::info("node_started node={} threads={} memory_bytes={}", services.info.address(),
                options.thread_count, options.memory_bytes);
 }
 
 Node::~Node() = default;
+
+void Node::drain_blobs(std::chrono::milliseconds timeout, const std::function<bool()>& is_cancelled) {
+  drain_node(state_->services, state_->options, timeout, is_cancelled);
+}
 
 void Node::stop() { state_->stop(); }
 ClusterClient& Node::get_client() { return state_->client; }
@@ -103,11 +114,13 @@ Transport& Node::get_transport() { return state_->services.transport; }
 MemoryBudget& Node::get_work_memory() { return state_->services.memory; }
 const Credentials& Node::get_credentials() const { return state_->services.credentials; }
 const NodeInfo& Node::get_info() const { return state_->services.info; }
+const std::vector<std::string>& Node::get_seeds() const { return state_->options.seeds; }
 NodeLoad Node::get_load() const { return state_->services.measure_load(); }
 bool Node::is_ready() const {
   const NodeServices& services = state_->services;
-  return services.link.find_route().has_value() && services.get_disk_fault().empty() &&
-         !services.is_metadata_fault_reported && services.get_metadata_fault().empty();
+  return services.link.find_route().has_value() && !services.is_draining &&
+         services.get_disk_fault().empty() && !services.is_metadata_fault_reported &&
+         services.get_metadata_fault().empty();
 }
 bool Node::is_coordinator() const {
   return state_->coordinator_host && state_->coordinator_host->is_coordinator();

@@ -6,7 +6,7 @@
 
 #include "cluster/cluster_client.h"
 #include "cluster/memory_plan.h"
-#include "cluster/node/memory_budget.h"
+#include "cluster/node/execution/memory_budget.h"
 #include "cluster/node_options.h"
 #include "net/transport.h"
 
@@ -20,6 +20,8 @@ class Node {
   explicit Node(NodeOptions options);
   ~Node();
 
+  // See drain_node.
+  void drain_blobs(std::chrono::milliseconds timeout, const std::function<bool()>& is_cancelled);
   // Stops the workers, the metadata members and the transport. Blocked and later calls fail. Call it before
   // destroying what handlers registered with get_transport() use.
   void stop();
@@ -33,8 +35,10 @@ class Node {
 
   // These do not block.
   const NodeInfo& get_info() const;
+  const std::vector<std::string>& get_seeds() const;
   NodeLoad get_load() const;
-  // Whether a coordinator has answered a recent heartbeat and reports this node as up.
+  // Whether a coordinator has answered a recent heartbeat and reports this node as up, and it is not
+  // draining.
   bool is_ready() const;
   bool is_coordinator() const;
 

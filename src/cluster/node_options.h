@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/leave_timeouts.h"
 #include "net/address.h"
 #include "net/credentials.h"
 
@@ -32,18 +33,22 @@ struct NodeOptions {
   unsigned thread_count = 1;
   // Confines the workers and the peer traffic, but not the API, the coordinator or etcd. Empty means any.
   std::vector<unsigned> cores;
-  // Bounds the peak resident size of the process, with the exceptions in docs/cluster.md.
+  // Bounds the peak resident size of the process, with the exceptions in docs/internals/cluster.md.
   uint64_t memory_bytes = uint64_t{512} << 20;
   // Bounds the bytes in the blob store, beside the free space of its file system.
   uint64_t disk_bytes = UINT64_MAX;
   // Each stored copy is verified once per period.
   std::chrono::seconds scrub_period = std::chrono::hours(6);
+  // The most search attempts whose workers are released while their segments are being synced.
+  unsigned syncing_attempt_count_max = 256;
+  // Before a job's search, a blob without a reachable holder for this long is computed again.
+  std::chrono::seconds dead_timeout = kDefaultDeadTimeout;
   // Empty searches beside this program and on PATH.
   std::filesystem::path etcd_path;
   // Client URLs of an etcd cluster that someone else operates. The seeds then supervise no member.
   std::vector<std::string> etcd_endpoints;
-  // Synced copies of a blob before its commit. 1 is only for a cluster of one node, and saves nothing safely.
-  unsigned copy_count = 2;
+  // Commits a blob with one copy. Only for a cluster of one node, which saves nothing safely.
+  bool is_single_copy = false;
   // The failure domain. By default, nodes that advertise one host or share a network stack are one, and so
   // are all loopback addresses.
   std::string machine;

@@ -36,6 +36,13 @@ Endpoint::Endpoint(const EndpointOptions& options, Mailbox& mailbox, PacketSende
       links_(options.worker_count) {
   check_invariant(options.worker_index < options.worker_count, "worker_index is below worker_count");
   window_bytes_ = std::max(options.buffer_bytes / 3 / options.worker_count, kWindowBytesMin);
+  report_bytes_ = window_bytes_ / kReportsPerWindow;
+}
+
+// Open batches need only a third of a window, and the two windows get the rest of their budget.
+void Endpoint::delay_credit_reports() {
+  window_bytes_ = window_bytes_ * 3 * kBatchesPerWindow / (2 * kBatchesPerWindow + 1);
+  report_bytes_ = window_bytes_ - window_bytes_ / kBatchesPerWindow;
 }
 
 void Endpoint::forward_unused_links() {
@@ -80,6 +87,12 @@ void Endpoint::close_round() {
   handlers_.reset();
   is_in_handler_ = false;
   ++round_index_;
+  for (Link& link : links_) {
+    link.acknowledged_bytes =
+        std::max(link.acknowledged_bytes, std::exchange(link.closed_sent_bytes, link.sent_bytes));
+    link.reported_bytes =
+        std::max(link.reported_bytes, std::exchange(link.closed_consumed_bytes, link.consumed_bytes));
+  }
 }
 
 void Endpoint::send_batch(uint32_t destination, uint32_t channel, Buffer batch,
@@ -89,8 +102,8 @@ void Endpoint::send_batch(uint32_t destination, uint32_t channel, Buffer batch,
     wait_until_complete([&]() -> size_t {
       // The second case admits an oversized batch once no further report can be expected.
       const uint64_t in_flight_bytes = link.sent_bytes - link.acknowledged_bytes;
-      const bool has_credit = in_flight_bytes + batch.size() <= window_bytes_ ||
-                              in_flight_bytes < window_bytes_ / kReportsPerWindow;
+      const bool has_credit =
+          in_flight_bytes + batch.size() <= window_bytes_ || in_flight_bytes < report_bytes_;
       return has_credit ? 0 : 1;
     });
     link.sent_bytes += batch.size();
@@ -146,7 +159,8 @@ void Endpoint::poll() {
 
 void Endpoint::send_probes() {
   for (uint32_t peer = 0; peer < links_.size(); ++peer) {
-    if (links_[peer].needs_probe) send_probe(peer);
+    const Link& link = links_[peer];
+    if (link.needs_probe && !is_round_complete(link.last_round_index, round_index_)) send_probe(peer);
   }
 }
 
@@ -168,6 +182,7 @@ void Endpoint::send_packet(PacketHeader header, Buffer body) {
   header.step_index = step_index_;
   header.consumed_bytes = link.reported_bytes = link.consumed_bytes;
   link.needs_probe = true;
+  link.last_round_index = round_index_;
   if (link.is_forwarded && header.kind != PacketKind::kAbort) {
     header.is_forwarded = 1;
     header.final_destination = std::exchange(header.destination, grid_.get_relay(header.destination));
@@ -198,7 +213,7 @@ void Endpoint::accept_packet(Packet packet) {
   }
   ++link.received_packet_count;
   if (header.consumed_bytes > link.sent_bytes) throw_protocol_error(header, "credit for bytes never sent");
-  link.acknowledged_bytes = header.consumed_bytes;
+  link.acknowledged_bytes = std::max(link.acknowledged_bytes, header.consumed_bytes);
 
   const bool is_last_batch = header.kind == PacketKind::kLastBatch;
   if (header.kind == PacketKind::kBatch || (is_last_batch && !packet.body.empty())) {
@@ -219,7 +234,7 @@ void Endpoint::handle_batch(const Packet& packet) {
   ++handled_batch_count_;
   Link& link = links_[header.sender];
   link.consumed_bytes += packet.body.size();
-  if (link.consumed_bytes - link.reported_bytes >= window_bytes_ / kReportsPerWindow) {
+  if (link.consumed_bytes - link.reported_bytes >= report_bytes_) {
     send_packet({.kind = PacketKind::kCredit, .destination = header.sender}, {});
   }
 }

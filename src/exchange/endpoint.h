@@ -6,7 +6,9 @@
 //   operation takes one step, or two in a GridStep.
 //
 // A round ends with such an operation, so a sender is at most one round and two steps ahead of any receiver.
-// Packets are numbered per pair of workers, and a gap or a repetition aborts the worker.
+// A worker that has closed round r therefore knows, without a message, that all batches and step packets of
+// the rounds before r have been handled. Packets are numbered per pair of workers, and a gap or a repetition
+// aborts the worker.
 #pragma once
 
 #include <array>
@@ -52,6 +54,7 @@ class Endpoint {
   // Up to this size, a round's last batch for `destination` is cheaper to relay than to send directly.
   size_t get_relayed_bytes_max(uint32_t destination, size_t channel_count) const;
   void limit_relayed_bytes(size_t bytes) { relayed_bytes_max_ = bytes; }
+  void delay_credit_reports();
 
   // From now until close_round, poll and every wait pass the round's batches to `handlers`.
   void open_round(std::vector<BatchHandler> handlers);
@@ -73,6 +76,7 @@ class Endpoint {
   // Handles what has arrived, and runs the compute pool's pending jobs.
   void poll();
   // Sends one more packet on each link used since the last call, which reveals a lost final packet as a gap.
+  // Omits the links that only rounds known to be complete have used.
   void send_probes();
   void send_probe(uint32_t destination);
   void send_abort(uint32_t destination, std::string_view reason);
@@ -88,6 +92,10 @@ class Endpoint {
     uint64_t acknowledged_bytes = 0;  // of sent_bytes, those that the peer has reported as handled
     uint64_t consumed_bytes = 0;
     uint64_t reported_bytes = 0;  // of consumed_bytes, those that the peer has been told of
+    // The values of sent_bytes and consumed_bytes at the end of the last closed round.
+    uint64_t closed_sent_bytes = 0;
+    uint64_t closed_consumed_bytes = 0;
+    uint64_t last_round_index = 0;  // of the last sent packet
     bool needs_probe = false;
     bool is_forwarded = false;
   };
@@ -106,6 +114,7 @@ class Endpoint {
   Mailbox& mailbox_;
   PacketSender sender_;
   size_t window_bytes_;
+  size_t report_bytes_;  // a receiver reports its consumed bytes when this many are unreported
   size_t relayed_bytes_max_ = SIZE_MAX;
   std::vector<Link> links_;
   std::vector<Packet> arrived_packets_;

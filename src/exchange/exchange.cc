@@ -134,7 +134,10 @@ void Exchange::select_routes(uint64_t record_count) {
 
 void Exchange::limit_relayed_bytes(size_t bytes) { endpoint_.limit_relayed_bytes(bytes); }
 
-void Exchange::propagate_abort(std::string_view reason) {
+void Exchange::delay_credit_reports() { endpoint_.delay_credit_reports(); }
+
+void Exchange::abandon_group(std::string_view reason) {
+  is_group_abandoned_ = true;
   const Grid& grid = endpoint_.get_grid();
   if (const std::optional<uint32_t> parent = grid.get_tree_parent()) endpoint_.send_abort(*parent, reason);
   for (const uint32_t child : grid.list_tree_children()) endpoint_.send_abort(child, reason);

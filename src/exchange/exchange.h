@@ -48,13 +48,19 @@ class Exchange {
   // From now on, a round's last batch for a worker is relayed only if it has at most `bytes`. For a program
   // of many rounds, which amortize its connections. Optional, and not collective.
   void limit_relayed_bytes(size_t bytes);
+  // For a program whose rounds mostly fit the credit: a receiver then reports only when little credit is
+  // left, which saves packets. Optional. All workers must call it before their first round, or none.
+  void delay_credit_reports();
   // Aborts this worker's neighbors in the tree. Every aborted worker calls it, so the whole group learns.
-  void propagate_abort(std::string_view reason);
+  void abandon_group(std::string_view reason);
+  // If so, the worker makes no further call, but its program may still return a result.
+  bool is_group_abandoned() const { return is_group_abandoned_; }
 
  private:
   friend class Round;
 
   Endpoint& endpoint_;
+  bool is_group_abandoned_ = false;
   // Round's batch memory by channel and destination, kept so that a nearly empty round allocates little.
   std::vector<Buffer> batch_buffers_;
 };

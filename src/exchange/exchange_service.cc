@@ -106,12 +106,13 @@ void ExchangeService::run_worker(const GroupMembership& membership, std::stop_to
     exchange.reduce_all(0, Reduction::kSum);  // the barrier that bounds early packets
     exchange.open_links();
     program(exchange);
+    if (exchange.is_group_abandoned()) return;
     endpoint.send_probes();
     router.wait_for_delivery();
   } catch (const std::exception& exception) {
     const auto* error = dynamic_cast<const Error*>(&exception);
     const bool is_secondary = error != nullptr && error->get_code() == ErrorCode::kAborted;
-    exchange.propagate_abort(
+    exchange.abandon_group(
         is_secondary ? exception.what()
                      : fmt::format("worker {} failed: {}", membership.worker_index, exception.what()));
     throw;

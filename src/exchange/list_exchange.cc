@@ -4,7 +4,8 @@
 
 namespace roundtrip {
 
-constexpr size_t kReservedShareInverse = 256;
+// Memory that lists reserve for runs that may never arrive is at most this part of the total.
+constexpr size_t kReservedShareInverse = 2;
 
 ListId ListExchange::open_lists(size_t count) {
   lists_.resize(lists_.size() + count);
@@ -18,6 +19,7 @@ void ListExchange::close_lists(ListId first, size_t count) {
 }
 
 void ListExchange::start_round() {
+  sent_bytes_ = 0;
   round_.emplace(context_.exchange,
                  std::vector<BatchHandler>{std::bind_front(&ListExchange::receive_records, this)});
 }
@@ -30,6 +32,7 @@ void ListExchange::send_keys(uint32_t destination, ListId id, std::span<const ui
     record_.clear();
     append_varint(record_, difference << 1 ^ -(difference >> 63));
     append_run(run, sources.empty() ? nullptr : &sources[first], record_);
+    sent_bytes_ += record_.size();
     round_->commit(destination, std::ranges::copy(record_, round_->reserve(destination, record_.size())).out);
   }
 }
@@ -47,7 +50,8 @@ void ListExchange::receive_records(uint32_t sender, ByteSpan records) {
     used_bytes_ -= list.runs.capacity();
     const ByteSpan run = rest.first(rest.size() - reader.get_remaining_size());
     if (list.runs.empty())  // The other workers' runs follow.
-      list.runs.reserve(std::min(run.size() * sent_ids_.size(), memory_bytes_ / kReservedShareInverse));
+      list.runs.reserve(
+          std::min(run.size() * sent_ids_.size(), memory_bytes_ / kReservedShareInverse / lists_.size()));
     append_value(list.runs, static_cast<uint16_t>(sender));
     list.runs.append(run);
     used_bytes_ += list.runs.capacity();
@@ -64,19 +68,19 @@ void ListExchange::spill_runs(List& list, ByteSpan runs) {
   list.spilled_runs->push_batch(runs);
 }
 
-void ListExchange::read_list(ListId id, Arrivals& arrivals, bool is_kept,
-                             const std::function<void(Arrivals&)>& visit) {
-  arrivals.clear();
+void ListExchange::read_list(ListId id, DecodedRuns& decoded_runs, bool is_kept,
+                             const std::function<void(DecodedRuns&)>& visit) {
+  decoded_runs.clear();
   List& list = lists_[id - first_id_];
   List taken = std::exchange(list, {});  // `visit` may receive records, which may spill any list
   const auto read_runs = [&](ByteSpan runs) {
     for (ByteReader reader(runs); !reader.is_at_end();) {
       const auto sender = reader.read_value<uint16_t>();
-      read_run(reader, &arrivals.keys, &arrivals.sources);
-      arrivals.runs.push_back({sender, static_cast<uint32_t>(arrivals.keys.size())});
-      if (!visit || arrivals.keys.size() < chunk_size_) continue;
-      visit(arrivals);
-      arrivals.clear();
+      read_run(reader, &decoded_runs.keys, &decoded_runs.sources);
+      decoded_runs.runs.push_back({sender, static_cast<uint32_t>(decoded_runs.keys.size())});
+      if (!visit || decoded_runs.keys.size() < chunk_size_) continue;
+      visit(decoded_runs);
+      decoded_runs.clear();
     }
   };
   for (Buffer runs; taken.spilled_runs && taken.spilled_runs->try_pop_batch(runs); read_runs(runs)) {

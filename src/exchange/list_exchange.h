@@ -12,7 +12,7 @@
 namespace roundtrip {
 
 // Decoded runs. A key may occur more than once.
-struct Arrivals {
+struct DecodedRuns {
   struct Run {
     uint32_t sender;
     uint32_t end;  // in `keys`
@@ -22,6 +22,13 @@ struct Arrivals {
     keys.clear();
     sources.clear();
     runs.clear();
+  }
+  // For decoded_runs without sources. All keys so far must be in runs. Empty runs are left out.
+  void append(const DecodedRuns& other) {
+    for (uint32_t first = 0; const auto& [sender, end] : other.runs) {
+      if (std::exchange(first, end) < end) runs.push_back({sender, static_cast<uint32_t>(keys.size() + end)});
+    }
+    keys.append(other.keys);
   }
 
   Array<uint32_t> keys;
@@ -52,16 +59,19 @@ class ListExchange {
     return round_->finish(contribution, is_dense);
   }
 
+  // In the latest round.
+  size_t get_sent_bytes() const { return sent_bytes_; }
+
   size_t get_key_count(ListId id) const { return lists_[id - first_id_].key_count; }
   // Decodes the list, and passes it to `visit` in chunks. Empties the list unless `is_kept`, in which case it
   // must be complete. Throws kCorrupt.
-  void visit_list(ListId id, bool is_kept, const std::function<void(Arrivals&)>& visit) {
+  void visit_list(ListId id, bool is_kept, const std::function<void(DecodedRuns&)>& visit) {
     read_list(id, chunk_, is_kept, visit);
     if (!chunk_.keys.empty()) visit(chunk_);
   }
-  // Without `visit`, `arrivals` gets the whole list.
-  void read_list(ListId id, Arrivals& arrivals, bool is_kept = false,
-                 const std::function<void(Arrivals&)>& visit = {});
+  // Without `visit`, `decoded_runs` gets the whole list.
+  void read_list(ListId id, DecodedRuns& decoded_runs, bool is_kept = false,
+                 const std::function<void(DecodedRuns&)>& visit = {});
 
  private:
   struct List {
@@ -78,6 +88,7 @@ class ListExchange {
   const size_t memory_bytes_;
   const size_t chunk_size_;  // in keys
   size_t used_bytes_ = 0;
+  size_t sent_bytes_ = 0;
   std::deque<List> lists_;
   ListId first_id_ = 0;
   std::optional<Round> round_;
@@ -85,7 +96,7 @@ class ListExchange {
   std::vector<ListId> sent_ids_ = std::vector<ListId>(context_.exchange.get_worker_count());
   std::vector<ListId> received_ids_ = sent_ids_;
   Buffer record_;
-  Arrivals chunk_;
+  DecodedRuns chunk_;
 };
 
 }  // namespace roundtrip

@@ -49,6 +49,12 @@ struct Packet {
   Buffer body;
 };
 
+// Whether every worker has finished the round `round_index`, given that one has finished
+// `finished_round_count`.
+inline bool is_round_complete(uint64_t round_index, uint64_t finished_round_count) {
+  return round_index + 1 < finished_round_count;
+}
+
 inline constexpr size_t kAttemptIdBytesMax = 256;
 
 // The wire form of a header: the struct, then the attempt ID.

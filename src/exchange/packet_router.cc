@@ -35,6 +35,9 @@ void PacketRouter::send_packet(Packet packet) {
   }
   const std::scoped_lock lock(mutex_);
   open_link(address).send_packet(header, std::move(message));
+  if (header.round_index <= finished_round_count_) return;
+  finished_round_count_ = header.round_index;
+  for (auto& [link_address, link] : links_) link.release_complete_rounds(finished_round_count_);
 }
 
 ReliableLink& PacketRouter::open_link(const std::string& address) {
@@ -57,8 +60,8 @@ void PacketRouter::run_events(const std::stop_token& stop_token) {
 void PacketRouter::confirm_links() {
   bool has_pending_packets = false;
   for (auto& [address, link] : links_) {
-    link.request_confirmation();
-    has_pending_packets |= link.has_pending_packets();
+    if (link.has_needed_packets()) link.request_confirmation();
+    has_pending_packets |= link.has_needed_packets();
   }
   if (has_pending_packets) return;
   is_delivered_ = true;

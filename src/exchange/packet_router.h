@@ -40,6 +40,7 @@ class PacketRouter {
 
   std::mutex mutex_;  // for the links
   std::unordered_map<std::string_view, ReliableLink> links_;
+  uint64_t finished_round_count_ = 0;  // the highest of the sent packets
   bool is_closing_ = false;
   std::atomic<bool> is_delivered_ = false;
   std::jthread event_thread_;  // started with the first link

@@ -1,5 +1,7 @@
 #include "exchange/reliable_link.h"
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace roundtrip {
@@ -34,10 +36,27 @@ void ReliableLink::release_acknowledged_packets() {
   });
 }
 
+// A round can end without its kCredit packets, but the packets after a lost one would never be delivered.
+void ReliableLink::release_complete_rounds(uint64_t finished_round_count) {
+  finished_round_count_ = finished_round_count;
+  release_packets([&](const PendingPacket& packet) {
+    return !packet.is_credit && is_round_complete(packet.round_index, finished_round_count);
+  });
+}
+
+// A packet that travels as a call may have been overtaken by later ones, which wait for it.
+bool ReliableLink::has_needed_packets() const {
+  return !std::ranges::all_of(pending_packets_, [&](const PendingPacket& packet) {
+    return packet.stream_position != kNotOnStream &&
+           is_round_complete(packet.round_index, finished_round_count_);
+  });
+}
+
 void ReliableLink::send_packet(const PacketHeader& header, OutgoingMessage message) {
   release_acknowledged_packets();
   pending_bytes_ += message.body.get_bytes().size();
-  pending_packets_.push_back({header.destination, header.hop_sequence, std::move(message)});
+  pending_packets_.push_back({header.destination, header.hop_sequence, header.round_index,
+                              header.kind == PacketKind::kCredit, std::move(message)});
   if (stream_ == nullptr && get_monotonic_seconds() < reconnect_time_)
     return start_packet_call(pending_packets_.back());
   stream_packet(pending_packets_.back());

@@ -1,6 +1,7 @@
 // Delivers one worker's packets to another node at least once. They normally travel on one stream, and are
-// kept until a packet in the opposite direction acknowledges them or a ping confirms them. While the stream
-// is broken, they travel as calls, which the transport relays around a cut link.
+// kept until a packet in the opposite direction acknowledges them, their round is complete, or a ping
+// confirms them. While the stream is broken, they travel as calls, which the transport relays around a cut
+// link.
 #pragma once
 
 #include <deque>
@@ -30,8 +31,12 @@ class ReliableLink {
   // Pings, unless nothing is pending or a ping is in flight.
   void request_confirmation();
   void release_acknowledged_packets();
+  // Releases the packets that their destinations must have handled, given `finished_round_count` at any
+  // worker.
+  void release_complete_rounds(uint64_t finished_round_count);
 
-  bool has_pending_packets() const { return !pending_packets_.empty(); }
+  // Whether the destinations may need a pending packet even if this worker sends no other.
+  bool has_needed_packets() const;
 
  private:
   static constexpr uint64_t kNotOnStream = UINT64_MAX;
@@ -39,6 +44,8 @@ class ReliableLink {
   struct PendingPacket {
     uint32_t destination;
     uint32_t hop_sequence;
+    uint64_t round_index;
+    bool is_credit;
     OutgoingMessage message;
     uint64_t stream_position = kNotOnStream;
   };
@@ -56,6 +63,7 @@ class ReliableLink {
   const std::string address_;
   std::deque<PendingPacket> pending_packets_;
   size_t pending_bytes_ = 0;
+  uint64_t finished_round_count_ = 0;
 
   std::unique_ptr<MessageStream> stream_;
   uint64_t streamed_count_ = 0;

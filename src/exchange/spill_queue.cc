@@ -50,13 +50,6 @@ void SpillQueue::push_batch(ByteSpan batch) {
   batches_.back().append(batch);
 }
 
-void SpillQueue::move_batch(Buffer& batch) {
-  size_bytes_ += batch.size();
-  if (try_reserve_memory(batch.size())) return batches_.push_back(std::exchange(batch, {}));
-  spill_batch(batch);
-  batch.clear();
-}
-
 bool SpillQueue::try_pop_batch(Buffer& batch) {
   if (!batches_.empty()) {
     batch = std::move(batches_.front());

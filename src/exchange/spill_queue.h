@@ -19,8 +19,6 @@ class SpillQueue {
   SpillQueue(SpillQueue&&) = default;
 
   void push_batch(ByteSpan batch);
-  // Like push_batch, but takes the memory of `batch` unless it spills. Leaves `batch` empty.
-  void move_batch(Buffer& batch);
   // Moves the oldest batch to `batch`, or returns false if the queue is empty.
   bool try_pop_batch(Buffer& batch);
   uint64_t get_size_bytes() const { return size_bytes_; }

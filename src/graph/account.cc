@@ -23,10 +23,7 @@ uint64_t combine_eight_digits(uint64_t digits) {
 }  // namespace
 
 AccountView AccountView::parse_possible_integer(std::string_view text) {
-  constexpr size_t kDigitCountMax = 19;
-  if (text.size() > kDigitCountMax || (text.size() > 1 && text[0] == '0')) {
-    return from_non_integer(text);
-  }
+  if (text.size() > 1 && text[0] == '0') return from_non_integer(text);
   uint64_t value = 0;
   if (text.size() < 8) {
     for (const char character : text) {
@@ -95,6 +92,13 @@ void AccountList::append_selected(const AccountList& source, std::span<const uin
     keys[i] = kTextFlag | text_.size() << 16 | text.size();
     text_.append(text);
   }
+}
+
+void AccountList::replace_accounts(size_t first_index, const AccountList& source) {
+  const uint64_t offset_bits = text_.size() << 16;
+  std::ranges::transform(source.keys_, keys_.begin() + first_index,
+                         [offset_bits](uint64_t key) { return key < kTextFlag ? key : key + offset_bits; });
+  text_.append(source.text_);
 }
 
 // Layout: varint count, then one byte: the width of each offset, or 0 if the accounts are encoded one by one.

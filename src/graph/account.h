@@ -22,7 +22,9 @@ class AccountView {
 
   // `text` is not empty.
   static AccountView parse_text(std::string_view text) {
-    return text.empty() || text[0] > '9' ? from_non_integer(text) : parse_possible_integer(text);
+    // The size is tested first, because the first character of a hexadecimal ID is unpredictable.
+    if (text.empty() || text.size() > kDigitCountMax || text[0] > '9') return from_non_integer(text);
+    return parse_possible_integer(text);
   }
   static AccountView from_integer(uint64_t value) { return {nullptr, value}; }
   // `text` is known not to have an integer form.
@@ -66,12 +68,19 @@ class AccountView {
   }
 
  private:
+  static constexpr size_t kDigitCountMax = 19;
+
   AccountView(const char* text, uint64_t value) : text_(text), value_(value) {}
   static AccountView parse_possible_integer(std::string_view text);
   std::strong_ordering compare_text(const AccountView& other) const;
 
   const char* text_;
   uint64_t value_;  // the integer, or the length of `text_`
+};
+
+struct AccountEdge {
+  AccountView source;
+  AccountView target;
 };
 
 // A sequence of accounts. Views stay valid until the list changes.
@@ -95,6 +104,14 @@ class AccountList {
   }
   // Appends source[index] for each of `indexes`, with overlapping cache misses.
   void append_selected(const AccountList& source, std::span<const uint32_t> indexes);
+  // Appends `count` accounts that are unspecified until replace_accounts has set them.
+  void extend(size_t count) { keys_.extend(count); }
+  // Sets the accounts from `first_index` on to those of `source`.
+  void replace_accounts(size_t first_index, const AccountList& source);
+  void shrink_to_fit() {
+    keys_.shrink_to_fit();
+    text_.shrink_to_fit();
+  }
   void clear() {
     keys_.clear();
     text_.clear();

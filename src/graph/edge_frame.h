@@ -1,4 +1,4 @@
-// The encoding of up to a few ten thousand in-edges of a shard. See docs/formats.md.
+// The encoding of up to a few ten thousand in-edges of a shard. See docs/internals/formats.md.
 #pragma once
 
 #include <span>

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "base/page_allocator.h"
+#include "graph/row_merge.h"
 #include "graph/transposition.h"
 
 namespace roundtrip {
@@ -9,6 +11,23 @@ namespace {
 
 constexpr uint32_t kPrefetchRowCount = 12;
 constexpr size_t kCacheLineBytes = 64;
+
+// Each frame is copied to its final indices at once. A list per piece would be a second copy of the IDs,
+// whose memory the heap keeps after it is freed. `mutex` guards the accounts of `partition`.
+void load_piece_accounts(PieceReader& reader, size_t piece_index, GraphPartition& partition,
+                         std::mutex& mutex) {
+  GraphPartition::Piece& piece = partition.pieces[piece_index];
+  piece.account_count = reader.get_row_count();
+  {
+    const std::lock_guard lock(mutex);
+    piece.first_account = partition.accounts.size();
+    partition.accounts.extend(piece.account_count);
+  }
+  reader.scan_accounts([&](uint32_t first_row, const AccountList& accounts) {
+    const std::lock_guard lock(mutex);
+    partition.accounts.replace_accounts(piece.first_account + first_row, accounts);
+  });
+}
 
 // Calls `visit(key, neighbors)` with each of the rows that `reader` has next.
 void read_rows(PieceReader& reader, std::span<const uint32_t> offsets, Direction direction,
@@ -44,41 +63,13 @@ void read_rows(PieceReader& reader, std::span<const uint32_t> offsets, Direction
   }
 }
 
-// Reads no byte of the next row, which another thread may write.
-template <size_t kWidth>
-Vertex load_unpadded_vertex(const uint8_t* source) {
-  Vertex vertex = 0;
-  std::memcpy(&vertex, source, kWidth == 3 ? 2 : kWidth);
-  return kWidth == 3 ? vertex | Vertex{source[2]} << 16 : vertex;
-}
-
-// Merges two descending rows from their ends. The padding of `padded_row` has room for `added`.
-template <size_t kWidth>
-void merge_row(std::span<uint8_t> padded_row, ByteSpan added) {
-  uint8_t* const row = padded_row.data();
-  size_t row_bytes = padded_row.size() - added.size();
-  while (row_bytes > 0 && load_unpadded_vertex<kWidth>(row + row_bytes - kWidth) == 0) row_bytes -= kWidth;
-  size_t added_bytes = added.size();
-  while (row_bytes > 0 && added_bytes > 0) {
-    const Vertex old_vertex = load_unpadded_vertex<kWidth>(row + row_bytes - kWidth);
-    const Vertex added_vertex = load_vertex<kWidth>(&added[added_bytes - kWidth]);
-    const Vertex lower_vertex = std::min(old_vertex, added_vertex);
-    std::memcpy(row + row_bytes + added_bytes - kWidth, &lower_vertex, kWidth);
-    const size_t step = -size_t{old_vertex < added_vertex} & kWidth;
-    row_bytes -= step;
-    added_bytes -= kWidth - step;
-  }
-  std::memcpy(row, added.data(), added_bytes);
-}
-
 void merge_cut_rows(PieceReader& reader, size_t piece_index, GraphPartition& partition) {
   RowTable& table = partition.rows[kForward];
   const Array<uint32_t> offsets = reader.read_cut_offsets();
   if (offsets.back() == 0) return;
-  VertexCodec(partition.layout.vertex_count()).visit_width([&]<size_t kWidth> {
-    read_rows(reader, offsets, kForward, piece_index, partition, [&](uint32_t key, ByteSpan targets) {
-      if (!targets.empty()) merge_row<kWidth>(table.get_row_bytes(key), targets);
-    });
+  const VertexCodec codec(partition.layout.vertex_count());
+  read_rows(reader, offsets, kForward, piece_index, partition, [&](uint32_t key, ByteSpan targets) {
+    if (!targets.empty()) merge_row(codec, table.get_row_bytes(key), targets);
   });
 }
 
@@ -87,25 +78,31 @@ void merge_cut_rows(PieceReader& reader, size_t piece_index, GraphPartition& par
 GraphPartition load_graph_partition(const GraphLayout& layout, uint32_t index, BlobSource& blobs,
                                     std::span<const BlobRef> pieces, const PieceLoop& for_each_piece,
                                     uint64_t spare_bytes) {
+  // The tables are mappings, which cannot use the memory that earlier tasks have freed on the heap.
+  PageAllocator::get_global_allocator().schedule_heap_trim();
   const VertexCodec codec(layout.vertex_count());
   GraphPartition partition{layout, index, std::vector<GraphPartition::Piece>(pieces.size())};
   std::vector<std::optional<PieceReader>> readers(pieces.size());
   std::vector<Array<uint32_t>> offsets(pieces.size());
-  std::vector<AccountList> accounts(pieces.size());
+  std::mutex account_mutex;
   for_each_piece([&](size_t piece) {
     PieceReader& reader = readers[piece].emplace(blobs, pieces[piece]);
     if (reader.get_version() != get_piece_version(layout)) {
       throw Error(ErrorCode::kCorrupt, "piece {} has version {}; {} expected", pieces[piece].id(),
                   reader.get_version(), get_piece_version(layout));
     }
-    accounts[piece] = reader.read_accounts();
-    offsets[piece] = reader.read_offsets(kForward, codec);
+    load_piece_accounts(reader, piece, partition, account_mutex);
+    if (!layout.has_transfers()) offsets[piece] = reader.read_offsets(kForward, codec);
   });
-  for (size_t piece = 0; piece < pieces.size(); accounts[piece++] = {}) {
-    partition.pieces[piece].first_account = partition.accounts.size();
-    partition.pieces[piece].account_count = accounts[piece].size();
-    for (size_t row = 0; row < accounts[piece].size(); ++row)
-      partition.accounts.push_back(accounts[piece][row]);
+  partition.accounts.shrink_to_fit();
+  if (layout.has_transfers()) {
+    partition.transfers.resize(pieces.size());
+    for_each_piece([&](size_t piece) {
+      partition.transfers[piece] =
+          TransferTable(layout, index + piece * layout.partition_count(), readers[piece]->get_frames());
+      readers[piece].reset();
+    });
+    return partition;
   }
   const auto store_rows = [&](Direction direction, size_t piece) {
     read_rows(*readers[piece], std::exchange(offsets[piece], {}), direction, piece, partition,
@@ -147,6 +144,8 @@ void write_loaded_piece(const GraphPartition& partition, size_t piece_index, Blo
   AccountList accounts;
   for (uint32_t row = 0; row < piece.account_count; ++row)
     accounts.push_back(partition.accounts[piece.first_account + row]);
+  if (partition.layout.has_transfers())
+    return partition.transfers[piece_index].write_piece(partition.layout, accounts, blob);
   write_piece(partition.layout, partition.index, accounts,
               std::bind_front(append_loaded_row, std::cref(partition), piece_index), blob);
 }

@@ -3,11 +3,16 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <mutex>
 
 #include "graph/graph_piece.h"
 #include "graph/row_table.h"
+#include "graph/transfers/transfer_table.h"
 
 namespace roundtrip {
+
+class CutIndex;
 
 struct GraphPartition {
   struct Piece {
@@ -17,11 +22,23 @@ struct GraphPartition {
     std::array<Array<uint32_t>, 2> rows_with_vertex_zero;
   };
 
+  // What the search builds from the rows when it first needs it.
+  struct Derived {
+    std::mutex mutex;
+    std::shared_ptr<const CutIndex> cut_index;
+  };
+
   GraphLayout layout;
   uint32_t index = 0;
   std::vector<Piece> pieces;     // element j is piece index + j * partition_count
   std::array<RowTable, 2> rows;  // by Direction
   AccountList accounts;          // of all pieces, so that they fill huge pages
+  // By piece. A time-ordered job has these instead of `rows`.
+  std::vector<TransferTable> transfers;
+  std::unique_ptr<Derived> derived = std::make_unique<Derived>();
+  // If not null, this is the subgraph that `whole` induces, and has no rows or accounts of its own. See
+  // search/phases/induced_graph.h.
+  const GraphPartition* whole = nullptr;
 };
 
 // Calls its argument with the index of each piece in the partition, on any threads, and returns when all

@@ -5,6 +5,7 @@
 //   version 1  out-offsets, out-rows, in-offsets, in-rows; as arrays
 //   version 2  out-degrees, out-rows, in-degrees, in-rows; as frames of ValueGroups
 //   version 3  out-degrees, in-degrees, in-rows, and the degrees and rows of the out-edges that are cut
+//   version 4  the transfers of a time-ordered job; see graph/transfers/transfer_piece.cc
 #include "graph/graph_piece.h"
 
 #include <tmmintrin.h>
@@ -16,7 +17,7 @@
 namespace roundtrip {
 namespace {
 
-constexpr std::array<std::string_view, 3> kMagics = {"RTPIECE1", "RTPIECE2", "RTPIECE3"};
+constexpr std::array<std::string_view, 4> kMagics = {"RTPIECE1", "RTPIECE2", "RTPIECE3", "RTPIECE4"};
 // A decoded frame stays in the cache.
 constexpr size_t kGroupFrameBytes = 32 << 10;
 
@@ -37,6 +38,7 @@ void append_packed_vertices(const ValueGroup& vertices, size_t width, Buffer& ou
 }  // namespace
 
 int get_piece_version(const GraphLayout& layout) {
+  if (layout.has_transfers()) return 4;
   if (layout.omits_local_out_edges()) return 3;
   return layout.groups_degrees() ? 2 : 1;
 }
@@ -45,19 +47,26 @@ std::array<Direction, 2> list_stored_directions(const GraphLayout& layout) {
   return layout.omits_local_out_edges() ? std::array{kBackward, kForward} : kDirections;
 }
 
-PieceWriter::PieceWriter(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
-                         const std::array<Array<uint32_t>, 2>& offsets)
-    : frames_(blob, kMagics.at(get_piece_version(layout) - 1)),
-      version_(get_piece_version(layout)),
-      vertex_count_(layout.vertex_count()) {
-  append_varint(frame_, accounts.size());
-  for (const Direction direction : kDirections)
-    append_varint(frame_, uint64_t{offsets[direction].back()} * VertexCodec(vertex_count_).get_width());
-  if (version_ > 1) append_varint(frame_, vertex_count_);
-  flush_frame();
-  AccountFrameWriter account_writer(frames_);
+FrameWriter start_piece(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
+                        std::array<uint32_t, 2> edge_counts) {
+  FrameWriter frames(blob, kMagics.at(get_piece_version(layout) - 1));
+  Buffer header;
+  append_varint(header, accounts.size());
+  for (const uint64_t edge_count : edge_counts)
+    append_varint(header, edge_count * VertexCodec(layout.vertex_count()).get_width());
+  if (get_piece_version(layout) > 1) append_varint(header, layout.vertex_count());
+  frames.write_frame(header);
+  AccountFrameWriter account_writer(frames);
   for (size_t i = 0; i < accounts.size(); ++i) account_writer.append_account(accounts[i]);
   account_writer.finish();
+  return frames;
+}
+
+PieceWriter::PieceWriter(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
+                         const std::array<Array<uint32_t>, 2>& offsets)
+    : frames_(start_piece(blob, layout, accounts, {offsets[kForward].back(), offsets[kBackward].back()})),
+      version_(get_piece_version(layout)),
+      vertex_count_(layout.vertex_count()) {
   if (layout.omits_local_out_edges()) write_degrees(offsets[kForward]);
 }
 
@@ -119,8 +128,6 @@ PieceReader::PieceReader(BlobSource& blobs, const BlobRef& blob) : frames_(blobs
     throw Error(ErrorCode::kCorrupt, "piece {} has {} rows in {} bytes", blob.id(), row_count_, blob.size());
   }
 }
-
-AccountList PieceReader::read_accounts() { return read_account_frames(frames_, row_count_); }
 
 Array<uint32_t> PieceReader::read_degrees_as_offsets() {
   Array<uint32_t> offsets;

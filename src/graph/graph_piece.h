@@ -24,6 +24,9 @@ inline uint32_t count_interleaved_vertices(const GraphLayout& layout, uint32_t i
 }
 
 int get_piece_version(const GraphLayout& layout);
+// Writes what all versions begin with: the header and the accounts. `edge_counts` is by Direction.
+FrameWriter start_piece(BlobWriter& blob, const GraphLayout& layout, const AccountList& accounts,
+                        std::array<uint32_t, 2> edge_counts);
 // The order in which a piece has its rows.
 std::array<Direction, 2> list_stored_directions(const GraphLayout& layout);
 
@@ -61,14 +64,16 @@ class PieceReader {
  public:
   PieceReader(BlobSource& blobs, const BlobRef& blob);
   int get_version() const { return frames_.get_version(); }
-  AccountList read_accounts();
-  // In place of read_accounts; holds one frame at a time.
+  uint64_t get_row_count() const { return row_count_; }
+  // Holds one frame at a time.
   void scan_accounts(const AccountRunVisitor& visit) { scan_account_frames(frames_, row_count_, visit); }
   Array<uint32_t> read_offsets(Direction direction, VertexCodec codec);
   // Those of the forward rows of version 3.
   Array<uint32_t> read_cut_offsets() { return read_degrees_as_offsets(); }
   // The next bytes of those rows' neighbors, in `codec`. They are padded, and valid until the next call.
   ByteSpan read_neighbor_frame();
+  // For what follows the accounts in version 4.
+  FrameReader& get_frames() { return frames_; }
 
  private:
   Array<uint32_t> read_degrees_as_offsets();

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/compute_pool.h"
+#include "base/grouped_loop.h"
 #include "base/sort.h"
 
 namespace roundtrip {
@@ -25,6 +26,23 @@ struct HalfRange {
   unsigned bit_count;
 };
 
+// Calls `move_key(key, (*find_cursor(key))++)` for each of `keys`, and may advance the cursors of a few keys
+// before it moves the first of them. The reason is that of run_grouped_loop, but there are two dependent
+// loads.
+[[gnu::always_inline]] inline void visit_key_targets(std::span<uint64_t> keys, auto find_cursor,
+                                                     auto move_key) {
+  constexpr size_t kGroupSize = 6;
+  size_t first = 0;
+  for (; first + kGroupSize <= keys.size(); first += kGroupSize) {
+    std::array<std::remove_reference_t<decltype(*find_cursor(0))>, kGroupSize> targets;
+    run_grouped_loop<kGroupSize>(
+        kGroupSize, [&](size_t i) { return find_cursor(keys[first + i]); },
+        [&](size_t i, auto* cursor) { targets[i] = (*cursor)++; });
+    for (size_t i = 0; i < kGroupSize; ++i) move_key(keys[first + i], targets[i]);
+  }
+  for (uint64_t& key : keys.subspan(first)) move_key(key, (*find_cursor(key))++);
+}
+
 // From the least significant digit upward.
 template <unsigned kDigitCount>
 void sort_by_digits(std::span<uint64_t> keys, HalfRange range, Array<uint64_t>& scratch) {
@@ -32,18 +50,20 @@ void sort_by_digits(std::span<uint64_t> keys, HalfRange range, Array<uint64_t>& 
   const uint32_t mask = (1U << digit_bits) - 1;
   std::array<std::array<uint32_t, 1U << kDigitBitsMax>, kDigitCount> offsets;
   for (auto& counts : offsets) std::fill_n(counts.begin(), mask + 1, 0);
-  for (const uint64_t key : keys) {
-    for (uint32_t offset = range.get_offset(key); auto& counts : offsets)
-      ++counts[std::exchange(offset, offset >> digit_bits) & mask];
-  }
+  run_grouped_loop(
+      keys.size(), [&](size_t i) { return range.get_offset(keys[i]); },
+      [&](size_t, uint32_t offset) {
+        for (auto& counts : offsets) ++counts[std::exchange(offset, offset >> digit_bits) & mask];
+      });
   scratch.resize(keys.size());
   std::span<uint64_t> source = keys;
   std::span<uint64_t> target = scratch;
   for (unsigned digit = 0; digit < kDigitCount; ++digit, std::swap(source, target)) {
     uint32_t* const next = offsets[digit].data();
     std::exclusive_scan(next, next + mask + 1, next, 0U);
-    for (const uint64_t key : source)
-      target[next[range.get_offset(key) >> digit * digit_bits & mask]++] = key;
+    visit_key_targets(
+        source, [=](uint64_t key) { return next + (range.get_offset(key) >> digit * digit_bits & mask); },
+        [=](const uint64_t& key, uint32_t index) { target[index] = key; });
   }
   if (kDigitCount % 2 != 0) std::ranges::copy(scratch, keys.begin());
 }
@@ -53,7 +73,9 @@ void sort_by_digits(std::span<uint64_t> keys, HalfRange range, Array<uint64_t>& 
 auto partition_keys(std::span<uint64_t> keys, HalfRange range, unsigned shift) {
   constexpr size_t kPrefetchDistance = 16;
   std::array<size_t, 1U << kBucketBitsMax> ends{};
-  for (const uint64_t key : keys) ++ends[range.get_offset(key) >> shift];
+  run_grouped_loop(
+      keys.size(), [&](size_t i) { return range.get_offset(keys[i]) >> shift; },
+      [&](size_t, uint32_t bucket) { ++ends[bucket]; });
   std::array<uint64_t*, ends.size()> cursors;
   for (size_t bucket = 0, end = 0; bucket < ends.size(); ++bucket) {
     cursors[bucket] = keys.data() + end;
@@ -62,11 +84,13 @@ auto partition_keys(std::span<uint64_t> keys, HalfRange range, unsigned shift) {
   for (size_t swap_count = 0; swap_count < keys.size();) {
     for (size_t bucket = 0; bucket < ends.size(); ++bucket) {
       const std::span unplaced(cursors[bucket], keys.data() + ends[bucket]);
-      for (uint64_t& key : unplaced) {
-        uint64_t* const target = cursors[range.get_offset(key) >> shift]++;
-        __builtin_prefetch(target + kPrefetchDistance);
-        std::swap(key, *target);
-      }
+      // No target is a later key of `unplaced`.
+      visit_key_targets(
+          unplaced, [&](uint64_t key) { return &cursors[range.get_offset(key) >> shift]; },
+          [](uint64_t& key, uint64_t* target) {
+            __builtin_prefetch(target + kPrefetchDistance);
+            std::swap(key, *target);
+          });
       swap_count += unplaced.size();
       ComputePool::run_pending_jobs();
     }

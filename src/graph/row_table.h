@@ -45,6 +45,10 @@ class RowTable {
     return {block.origin + uint64_t{key} * block.row_size + offset[0],
             block.row_size + offset[1] - offset[0]};
   }
+  [[gnu::always_inline]] void prefetch_offset(uint32_t key) const {
+    const uint32_t offset_origin = blocks_[get_block_index(key)].offset_origin;
+    __builtin_prefetch(&offsets_[(offset_origin + key) & -uint32_t{offset_origin != 0}]);
+  }
   // A summary of each block in one word: the byte offset that key 0's row would have, above one byte with the
   // row size. That byte exceeds kShortRowSizeMax if the rows are longer or irregular.
   const uint64_t* get_short_blocks() const { return short_blocks_.data(); }

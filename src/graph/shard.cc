@@ -10,7 +10,7 @@ constexpr std::string_view kAccountMagic = "RTSHACC1";
 constexpr std::string_view kEdgeMagic = "RTSHEDG2";
 
 std::unique_ptr<BlobWriter> create_deferred_blob(BlobAccess& blobs, std::string_view name) {
-  std::unique_ptr<BlobWriter> writer = blobs.create_blob(name);
+  std::unique_ptr<BlobWriter> writer = blobs.create_blob(name, BlobLifetime::kTemporary);
   writer->defer_sync();
   return writer;
 }

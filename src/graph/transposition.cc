@@ -6,10 +6,13 @@
 // resident, so a pass takes as many buckets as fit their memory. The passes shrink geometrically.
 #include "graph/transposition.h"
 
+#include <tmmintrin.h>
+
 #include <atomic>
 #include <numeric>
 #include <ranges>
 
+#include "base/scatter_loop.h"
 #include "base/sort.h"
 
 namespace roundtrip {
@@ -20,8 +23,39 @@ constexpr int kBucketRowBitCountMin = 11;
 constexpr uint64_t kIntervalEdgeCount = 1 << 18;
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kEntriesPerCacheLine = 16;
-constexpr size_t kPrefetchDistanceBytes = 1024;
 constexpr size_t kPrefetchedEntryCountMax = 512;
+
+using Vector = uint32_t __attribute__((vector_size(16)));
+constexpr size_t kLaneCount = 4;
+// The edges between partitions are removed from a batch before it is scattered, so no branch depends on them.
+constexpr size_t kBatchSize = 1024;
+// A row's target is written this many times at once, also beyond the row's end.
+constexpr size_t kFillStep = 16;
+using Batch = std::array<uint32_t, kBatchSize + kFillStep>;
+// Digit i is the number of bits that are set in i.
+constexpr uint64_t kLaneCounts = 0x4332'3221'3221'2110;
+
+template <size_t kWidth>
+Vector load_vertices(const uint8_t* source) {
+  if constexpr (kWidth == sizeof(Vertex)) return load_unaligned<Vector>(source);
+  return Vector{load_vertex<kWidth>(source), load_vertex<kWidth>(source + kWidth),
+                load_vertex<kWidth>(source + 2 * kWidth), load_vertex<kWidth>(source + 3 * kWidth)};
+}
+
+// Moves the lanes whose bit is set in `mask` to the front.
+Vector compress_lanes(Vector vector, unsigned mask) {
+  static constexpr auto kShuffles = [] {
+    std::array<std::array<uint8_t, sizeof(Vector)>, 1 << kLaneCount> shuffles{};
+    for (size_t lanes = 0; lanes < shuffles.size(); ++lanes) {
+      for (size_t byte = 0, size = 0; byte < sizeof(Vector); ++byte) {
+        if ((lanes >> byte / sizeof(uint32_t) & 1) != 0) shuffles[lanes][size++] = byte;
+      }
+    }
+    return shuffles;
+  }();
+  return std::bit_cast<Vector>(
+      _mm_shuffle_epi8(std::bit_cast<__m128i>(vector), load_unaligned<__m128i>(kShuffles[mask].data())));
+}
 
 // Maps a vertex of one partition to its key, and any other vertex to a value above all keys. It divides by
 // multiplying with the inverse modulo 2^32 (Granlund and Montgomery, 1994).
@@ -33,7 +67,10 @@ class KeyMapping {
     while (inverse_ * odd_factor != 1) inverse_ *= 2 - inverse_ * odd_factor;
   }
 
-  uint32_t get_key(Vertex vertex) const { return std::rotr((vertex - partition_index_) * inverse_, shift_); }
+  Vector get_keys(Vector vertices) const {
+    const Vector products = (vertices - partition_index_) * inverse_;
+    return products >> shift_ | products << (-shift_ & 31);
+  }
 
  private:
   uint32_t partition_index_;
@@ -89,9 +126,6 @@ class Transposition {
  private:
   // The sources whose edges a step takes. Vertex 0 is not among them, because it also pads the rows.
   struct SourceFilter {
-    uint32_t load_key(const uint8_t* source) const { return mapping.get_key(load_vertex<kWidth>(source)); }
-    bool accepts_key(uint32_t key) const { return key - first_key < key_count; }
-
     KeyMapping mapping;
     uint32_t first_key;
     uint32_t key_count;
@@ -129,18 +163,41 @@ class Transposition {
     }
   }
 
+  // Appends the keys that `filter` accepts to `keys`, and the elements of `values` at their indexes to
+  // `selected_values`. Returns their number. The outputs need room for kLaneCount more.
+  static size_t select_keys(SourceFilter filter, const uint8_t* sources, size_t count, const uint32_t* values,
+                            uint32_t* keys, uint32_t* selected_values) {
+    size_t selected_count = 0;
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const Vector lane_keys = filter.mapping.get_keys(load_vertices<kWidth>(sources + index * kWidth));
+      const auto is_accepted = (lane_keys - filter.first_key < filter.key_count) &
+                               (Vector{0, 1, 2, 3} < static_cast<uint32_t>(count - index));
+      const unsigned mask = _mm_movemask_ps(std::bit_cast<__m128>(is_accepted));
+      store_unaligned(reinterpret_cast<uint8_t*>(keys + selected_count), compress_lanes(lane_keys, mask));
+      if (values != nullptr) {
+        store_unaligned(
+            reinterpret_cast<uint8_t*>(selected_values + selected_count),
+            compress_lanes(load_unaligned<Vector>(reinterpret_cast<const uint8_t*>(values + index)), mask));
+      }
+      selected_count += kLaneCounts >> 4 * mask & 15;
+    }
+    return selected_count;
+  }
+
   void count_edges(TargetInterval& interval) const {
     const SourceFilter filter = make_filter(0, bucket_count_);
     const int row_bit_count = row_bit_count_;
     interval.bucket_offsets.assign(bucket_count_ + 1, 0);
-    uint32_t* const counts = interval.bucket_offsets.data();
+    uint32_t* const counts = interval.bucket_offsets.data() + 1;
     const ByteSpan sources = in_rows_.get_row_bytes(interval.first_key, interval.end_key);
-    for (size_t offset = 0; offset < sources.size(); offset += kWidth) {
-      const uint32_t key = filter.load_key(&sources[offset]);
-      ++counts[((key >> row_bit_count) + 1) & -uint32_t{filter.accepts_key(key)}];
+    Batch keys;
+    for (size_t offset = 0; offset < sources.size(); offset += kBatchSize * kWidth) {
+      const size_t count =
+          select_keys(filter, &sources[offset], std::min((sources.size() - offset) / kWidth, kBatchSize),
+                      nullptr, keys.data(), nullptr);
+      for (size_t index = 0; index < count; ++index) ++counts[keys[index] >> row_bit_count];
     }
-    counts[0] = 0;
-    std::inclusive_scan(counts, counts + bucket_count_ + 1, counts);
+    std::inclusive_scan(counts, counts + bucket_count_, counts);
   }
 
   void run_pass(uint32_t* entries) {
@@ -156,27 +213,38 @@ class Transposition {
     return interval.entries + (interval.bucket_offsets[bucket] - interval.bucket_offsets[first_bucket_]);
   }
 
+  // Visits the targets in ascending order, and fills each bucket from its end.
   void write_entries(const TargetInterval& interval) const {
     const SourceFilter filter = make_filter(first_bucket_, end_bucket_);
     const int row_bit_count = row_bit_count_;
-    // Element 0 takes the edges that the filter rejects, because no branch could be predicted.
-    uint32_t discarded_entry = 0;
-    std::array<uint32_t*, (1 << kBucketIndexBitCountMax) + 1> positions{&discarded_entry};
+    std::array<uint32_t*, 1 << kBucketIndexBitCountMax> positions;
     for (uint32_t bucket = first_bucket_; bucket < end_bucket_; ++bucket)
-      positions[bucket + 1] = find_entries(interval, bucket);
+      positions[bucket] = find_entries(interval, bucket + 1);
     // A sequential pass brings the lines into the cache faster than the scattered writes would.
     std::fill(interval.entries, find_entries(interval, end_bucket_), 1);
-    for (uint32_t target = interval.end_key; target-- > interval.first_key;) {
-      const uint32_t target_index = target - interval.first_key;
-      const ByteSpan sources = in_rows_.get_row_bytes(target);
-      __builtin_prefetch(sources.data() - kPrefetchDistanceBytes);
-      for (size_t offset = 0; offset < sources.size(); offset += kWidth) {
-        const uint32_t key = filter.load_key(&sources[offset]);
-        const uint32_t is_accepted = filter.accepts_key(key);
-        uint32_t*& position = positions[((key >> row_bit_count) + 1) & -is_accepted];
-        *position = key << (32 - row_bit_count) | target_index;
-        position += is_accepted;
+    const ByteSpan sources = in_rows_.get_row_bytes(interval.first_key, interval.end_key);
+    uint32_t next_target = interval.first_key;
+    size_t remaining_count = 0;  // of the row before `next_target`
+    Batch targets;
+    Batch keys;
+    Batch selected_targets;
+    for (size_t offset = 0; offset < sources.size(); offset += kBatchSize * kWidth) {
+      const size_t batch_size = std::min((sources.size() - offset) / kWidth, kBatchSize);
+      for (size_t filled_count = 0; filled_count < batch_size;) {
+        if (remaining_count == 0) remaining_count = in_rows_.find_row(next_target++).size;
+        const size_t count = std::min(remaining_count, batch_size - filled_count);
+        for (size_t index = 0; index < count; index += kFillStep)
+          std::fill_n(&targets[filled_count + index], kFillStep, next_target - 1 - interval.first_key);
+        filled_count += count;
+        remaining_count -= count;
       }
+      const size_t count = select_keys(filter, &sources[offset], batch_size, targets.data(), keys.data(),
+                                       selected_targets.data());
+      run_scatter_loop(
+          count, -1, [&](size_t index) { return &positions[keys[index] >> row_bit_count]; },
+          [&](size_t index, uint32_t* end) {
+            end[-1] = keys[index] << (32 - row_bit_count) | selected_targets[index];
+          });
     }
   }
 
@@ -199,11 +267,13 @@ class Transposition {
            i += kEntriesPerCacheLine)
         __builtin_prefetch(&next_entries[i]);
       const Vertex first_target = intervals_[index].first_key * partition_count + partition_.index;
-      for (const uint32_t entry : list_entries(index)) {
-        const Vertex target = first_target + entry % (1U << target_bit_count) * partition_count;
-        uint8_t*& end = ends[entry >> target_bit_count];
-        std::memcpy(std::exchange(end, end + kWidth), &target, kWidth);
-      }
+      const std::span<const uint32_t> entries = list_entries(index);
+      run_scatter_loop(
+          entries.size(), kWidth, [=](size_t i) { return ends + (entries[i] >> target_bit_count); },
+          [=](size_t i, uint8_t* end) {
+            const Vertex target = first_target + entries[i] % (1U << target_bit_count) * partition_count;
+            std::memcpy(end, &target, kWidth);
+          });
     }
   }
 

@@ -17,13 +17,17 @@ struct IngestOptions {
   PipelineShape shape;
   uint32_t shard_count = 0;                  // 0 selects it from the size of the input
   std::optional<BlobRef> excluded_accounts;  // for load_excluded_accounts
+  // Of the cycles for which a time-ordered job prunes its transfers.
+  uint32_t min_length = 1;
+  uint32_t max_length = 6;
+  KeyFormat key_format = KEY_FORMAT_HEX_DIGITS;
 };
 
-// The bytes of the shards depend only on the set of kept edges and the shard count.
+// The bytes of the shards depend only on the set of kept rows, the options and the shard count.
 //
 // The planner throws kInvalidInput with "FILE: line N: cause" for bad input, and kUnavailable if a file
 // changed in a way that a new run may survive.
-StagePlanner make_ingest_planner(InputSpec spec, const FrozenInput& input, IngestOptions options);
+StagePlanner make_ingest_planner(InputSpec spec, const InputSnapshot& input, IngestOptions options);
 // With a given division of the input, and a `shard_count` that is not 0.
 StagePlanner make_ingest_planner(InputSpec spec, const std::vector<ReadArguments>& read_tasks,
                                  IngestOptions options);

@@ -7,31 +7,34 @@
 #include <map>
 #include <set>
 
-#include "ingest/file_format.h"
+#include "ingest/row_estimator.h"
+#include "input/files/file_format.h"
 
 namespace roundtrip {
 namespace {
-
-// For rows of two 12-digit IDs and little else.
-constexpr uint64_t kTextBytesPerRow = 24;
-constexpr uint64_t kCompressedBytesPerRow = 10;
 
 // Each split pays for opening its file and selecting the layout. Costs are in rows.
 constexpr uint64_t kSplitBytesMin = 128 << 10;
 constexpr double kFileCost = 700;
 // A task ends with a file if that changes its cost by less than this part.
 constexpr double kCostTolerance = 1.0 / 32;
+// See RowSample::text_id_bytes. Less means that most IDs are integers.
+constexpr double kTextIdBytesMin = 4;
+constexpr double kMemoryBytesPerTextRow = 16;
+constexpr double kTextRowsPerTaskMax = 16 << 20;
 // The files of a task travel in one message.
 constexpr size_t kTaskArgumentBytesMax = size_t{1} << 20;
 
 FileFormat get_format(const FrozenFile& file) { return get_file_format(file.copies(0).path()); }
 
-uint64_t get_bytes_per_row(const FrozenFile& file) {
-  return get_format(file) == FileFormat::kText ? kTextBytesPerRow : kCompressedBytesPerRow;
+double estimate_cost(const RowEstimator& rows, const FrozenFile& file) {
+  return kFileCost + rows.estimate_row_count(file, file.size());
 }
 
-double estimate_cost(const FrozenFile& file) {
-  return kFileCost + static_cast<double>(file.size()) / get_bytes_per_row(file);
+double sum_costs(const InputSnapshot& input, const RowEstimator& rows, std::span<const int> file_indices) {
+  double cost = 0;
+  for (const int index : file_indices) cost += estimate_cost(rows, input.files(index));
+  return cost;
 }
 
 struct ReadTask {
@@ -41,10 +44,9 @@ struct ReadTask {
 };
 
 // Cuts the sequence of `file_indices` into tasks of about `preferred_cost`.
-void add_tasks(const FrozenInput& input, std::span<const int> file_indices, double preferred_cost,
-               std::vector<ReadTask>& tasks) {
-  double remaining_cost = 0;
-  for (const int index : file_indices) remaining_cost += estimate_cost(input.files(index));
+void add_tasks(const InputSnapshot& input, const RowEstimator& rows, std::span<const int> file_indices,
+               double preferred_cost, std::vector<ReadTask>& tasks) {
+  double remaining_cost = sum_costs(input, rows, file_indices);
   double free_cost = 0;  // of the last task
   const auto start_task = [&] {
     tasks.emplace_back();
@@ -53,14 +55,15 @@ void add_tasks(const FrozenInput& input, std::span<const int> file_indices, doub
   start_task();
   for (const int index : file_indices) {
     const FrozenFile& file = input.files(index);
-    const double byte_cost = estimate_cost(file) / std::max<uint64_t>(file.size(), 1);
+    const double byte_cost = estimate_cost(rows, file) / std::max<uint64_t>(file.size(), 1);
     const double split_cost_min = std::max(kSplitBytesMin * byte_cost, preferred_cost * kCostTolerance);
     const bool is_divisible =
-        !is_compressed_text(get_format(file)) && estimate_cost(file) >= 2 * split_cost_min;
+        !is_compressed_text(get_format(file)) && estimate_cost(rows, file) >= 2 * split_cost_min;
     uint64_t begin = 0;
     if (tasks.back().argument_bytes >= kTaskArgumentBytesMax) start_task();
     do {
-      if (tasks.back().cost > 0 && free_cost < (is_divisible ? split_cost_min : estimate_cost(file) / 2))
+      if (tasks.back().cost > 0 &&
+          free_cost < (is_divisible ? split_cost_min : estimate_cost(rows, file) / 2))
         start_task();
       const double split_cost = std::max(free_cost, split_cost_min);
       const bool is_cut = is_divisible && split_cost + split_cost_min <= (file.size() - begin) * byte_cost;
@@ -80,20 +83,31 @@ void add_tasks(const FrozenInput& input, std::span<const int> file_indices, doub
   }
 }
 
+// Orders `file_indices` so that add_tasks gives each of N tasks about every Nth file.
+std::vector<int> interleave_files(const InputSnapshot& input, const RowEstimator& rows,
+                                  std::span<const int> file_indices, double preferred_cost) {
+  const size_t task_count = std::max(std::round(sum_costs(input, rows, file_indices) / preferred_cost), 1.0);
+  std::vector<int> interleaved;
+  for (size_t first = 0; first < std::min(task_count, file_indices.size()); ++first) {
+    for (size_t position = first; position < file_indices.size(); position += task_count)
+      interleaved.push_back(file_indices[position]);
+  }
+  return interleaved;
+}
+
+uint32_t select_read_task_count(const InputSnapshot& input, const PipelineShape& shape,
+                                const RowEstimator& rows, double total_cost) {
+  // A long row takes as long to read as the short rows that its bytes could hold.
+  const uint64_t short_row_count = std::max<uint64_t>(total_cost, RowEstimator().estimate_row_count(input));
+  const uint32_t count = select_task_count(shape, short_row_count, /*memory_bytes=*/0);
+  if (rows.get_text_id_bytes() < kTextIdBytesMin) return count;
+  // A task sends each of its distinct text IDs once, so it is as large as one dictionary allows.
+  const double task_cost =
+      std::clamp(shape.task_memory_bytes / kMemoryBytesPerTextRow, 1.0, kTextRowsPerTaskMax);
+  return std::min<double>(count, std::ceil(total_cost / task_cost / shape.slot_count) * shape.slot_count);
+}
+
 }  // namespace
-
-uint64_t estimate_row_count(const FrozenInput& input) {
-  uint64_t row_count = 0;
-  for (const FrozenFile& file : input.files()) row_count += file.size() / get_bytes_per_row(file);
-  return row_count;
-}
-
-uint64_t estimate_row_count(const ReadArguments& task) {
-  uint64_t row_count = 0;
-  for (const FileRange& range : task.ranges())
-    row_count += (range.end() - range.begin()) / get_bytes_per_row(range.file());
-  return row_count;
-}
 
 std::vector<std::string> list_holders(const FrozenFile& file) {
   std::set<std::string> nodes;
@@ -103,29 +117,46 @@ std::vector<std::string> list_holders(const FrozenFile& file) {
   return {nodes.begin(), nodes.end()};
 }
 
-void check_files_reachable(const FrozenInput& input, std::span<const std::string> live_nodes) {
+void check_files_reachable(const InputSnapshot& input, std::span<const std::string> live_nodes) {
   const std::set<std::string> live(live_nodes.begin(), live_nodes.end());
   const auto is_reachable = [&](const FileCopy& copy) {
     return copy.node().empty() || live.contains(copy.node());
   };
+  constexpr size_t kNamedFileCountMax = 16;
+  std::vector<std::string> descriptions;
+  size_t file_count = 0;
   for (const FrozenFile& file : input.files()) {
-    if (std::ranges::any_of(file.copies(), is_reachable)) continue;
-    throw Error(ErrorCode::kUnavailable, "input file {} is held only by unreachable nodes: {}",
-                file.copies(0).path(), fmt::join(list_holders(file), ", "));
+    if (std::ranges::any_of(file.copies(), is_reachable) || ++file_count > kNamedFileCountMax) continue;
+    descriptions.push_back(fmt::format("input file {} is held only by unreachable nodes: {}",
+                                       file.copies(0).path(), fmt::join(list_holders(file), ", ")));
   }
+  if (file_count > kNamedFileCountMax)
+    descriptions.push_back(fmt::format("so are {} more files", file_count - kNamedFileCountMax));
+  if (file_count > 0) throw Error(ErrorCode::kUnavailable, "{}", fmt::join(descriptions, "; "));
 }
 
-std::vector<ReadArguments> plan_read_tasks(const FrozenInput& input, const PipelineShape& shape) {
+std::vector<ReadArguments> plan_read_tasks(const InputSnapshot& input, const PipelineShape& shape,
+                                           bool has_time_bounds) {
   std::map<std::vector<std::string>, std::vector<int>> file_indices_by_holders;
+  const RowEstimator rows(input);
   double total_cost = 0;
   for (int index = 0; index < input.files_size(); ++index) {
     file_indices_by_holders[list_holders(input.files(index))].push_back(index);
-    total_cost += estimate_cost(input.files(index));
+    total_cost += estimate_cost(rows, input.files(index));
   }
-  const double preferred_cost = total_cost / select_task_count(shape, total_cost, /*memory_bytes=*/0);
+  const double preferred_cost = total_cost / select_read_task_count(input, shape, rows, total_cost);
   std::vector<ReadTask> tasks(input.files().empty() ? 1 : 0);
-  for (const auto& [holders, file_indices] : file_indices_by_holders)
-    add_tasks(input, file_indices, preferred_cost, tasks);
+  for (auto& [holders, file_indices] : file_indices_by_holders) {
+    if (has_time_bounds) file_indices = interleave_files(input, rows, file_indices, preferred_cost);
+    add_tasks(input, rows, file_indices, preferred_cost, tasks);
+  }
+  for (ReadTask& task : tasks) {
+    auto& ranges = *task.arguments.mutable_ranges();
+    std::sort(ranges.pointer_begin(), ranges.pointer_end(),
+              [](const FileRange* left, const FileRange* right) {
+                return left->file_index() < right->file_index();
+              });
+  }
   std::ranges::stable_sort(tasks, std::greater(), &ReadTask::cost);
   std::vector<ReadArguments> arguments(tasks.size());
   std::ranges::transform(tasks, arguments.begin(), [](ReadTask& task) { return std::move(task.arguments); });

@@ -7,6 +7,7 @@
 #include "base/random_id.h"
 #include "base/scope_exit.h"
 #include "base/sleep.h"
+#include "metadata/position/position_rule.h"
 #include "metadata/term_succession.h"
 
 namespace roundtrip {
@@ -115,7 +116,6 @@ void Election::run_candidate(const std::stop_token& stop_token) {
 std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_token& stop_token) {
   while (wait_for_vacancy(stop_token)) {
     CoordinatorTerm term = make_next_term(term_entry_, options_.node);
-    if (term.seed_digest() == 0 && term.epoch() > kSkippedEpochCount) term.set_is_override_untracked(true);
     term.set_seed_digest(options_.seed_digest);
     std::string failed_predecessor =
         heartbeat_revision_ == 0 || term_entry_.revision == 0 ? "" : parse_term(term_entry_.value).node();
@@ -127,7 +127,8 @@ std::shared_ptr<FencedStore> Election::campaign_until_elected(const std::stop_to
       skip_lost_terms(lost_term, term);
       takeover.require_revision(kLostTermKey, lost_term_entry_.revision)
           .delete_key(kLostTermKey)
-          .delete_key(kLossAcceptedKey);
+          .delete_key(kLossAcceptedKey)
+          .put_value(kPositionRecordKey, "");
     }
     takeover.require_revision(std::string(kTermKey), term_entry_.revision)
         .require_revision(std::string(kHeartbeatKey), heartbeat_revision_)

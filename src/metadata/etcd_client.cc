@@ -2,13 +2,11 @@
 // their default value.
 #include "metadata/etcd_client.h"
 
-#include <openssl/evp.h>
-
 #include <nlohmann/json.hpp>
 
-#include "base/bytes.h"
 #include "base/catch_error.h"
 #include "base/error.h"
+#include "metadata/base64.h"
 #include "metadata/stored_value.h"
 
 namespace roundtrip {
@@ -24,21 +22,8 @@ constexpr size_t kPageShrinkFactor = 4;
 constexpr size_t kFirstScanPageEntryCount = 32;
 constexpr size_t kScanPageEntryCountMax = 512;
 
-std::string encode_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), as_bytes(bytes).data(),
-                  static_cast<int>(bytes.size()));
-  return text;
-}
-
 std::string get_bytes(const json& object, const char* field) {
-  const std::string text = object.value(field, "");
-  std::string bytes(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), as_bytes(text).data(),
-                                   static_cast<int>(text.size()));
-  if (size < 0) throw Error(ErrorCode::kCorrupt, "the field '{}' is not Base64", field);
-  bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
-  return bytes;
+  return decode_base64(object.value(field, ""));
 }
 
 uint64_t get_integer(const json& object, const char* field) { return std::stoull(object.value(field, "0")); }
@@ -285,6 +270,22 @@ int64_t EtcdClient::fetch_current_revision(std::chrono::milliseconds timeout) {
   return call_gateway("/v3/kv/range", request, timeout, parse_status).revision;
 }
 
+bool EtcdClient::has_current_receipt(const CommitPosition& position, std::chrono::milliseconds timeout) {
+  const json request = {{"key", encode_base64(key_prefix_ + kReceiptKey)},
+                        {"revision", std::to_string(position.revision)}};
+  std::vector<KeyValue> entries;
+  try {
+    call_gateway("/v3/kv/range", request, timeout,
+                 [&](const json& reply) { append_entries(reply, entries); });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;
+  }
+  decode_entries(entries);
+  const std::string receipt = find_entry(entries, kReceiptKey).value;
+  return receipt == format_receipt(position.receipt_id, TransactionOutcome::kCommitted) ||
+         receipt == format_receipt(position.receipt_id, TransactionOutcome::kConditionFailed);
+}
+
 std::string EtcdClient::fetch_peer_url(std::chrono::milliseconds timeout) {
   return call_gateway("/v3/cluster/member/list", json::object(), timeout, [](const json& reply) {
     for (const json& member : reply.at("members")) {
@@ -297,6 +298,21 @@ std::string EtcdClient::fetch_peer_url(std::chrono::milliseconds timeout) {
 
 EtcdStatus EtcdClient::fetch_status(std::chrono::milliseconds timeout) {
   return call_gateway("/v3/maintenance/status", json::object(), timeout, parse_status);
+}
+
+void EtcdClient::reclaim_space(const EtcdStatus& status, std::chrono::milliseconds timeout) {
+  const auto ignore_reply = [](const json&) {};
+  const std::optional<Error> error = catch_error([&] {
+    call_gateway("/v3/kv/compaction", {{"revision", std::to_string(status.revision)}, {"physical", true}},
+                 timeout, ignore_reply);
+  });
+  // Another member may have compacted that revision already.
+  if (error && error->get_code() != ErrorCode::kNotFound) throw Error(*error);
+  call_gateway("/v3/maintenance/defragment", json::object(), timeout, ignore_reply);
+  call_gateway(
+      "/v3/maintenance/alarm",
+      {{"action", "DEACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", std::to_string(status.member_id)}},
+      timeout, ignore_reply);
 }
 
 void EtcdClient::transfer_leadership(uint64_t target_member_id, std::chrono::milliseconds timeout) {

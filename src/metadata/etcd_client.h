@@ -64,6 +64,8 @@ class EtcdClient {
   std::string remove_key_prefix(const std::string& stored_key) const;
   // This member's revision once it has processed every log entry that was committed before the call.
   int64_t fetch_current_revision(std::chrono::milliseconds timeout);
+  // Whether a linearizable read finds the receipt of `position`. False if that revision is compacted.
+  bool has_current_receipt(const CommitPosition& position, std::chrono::milliseconds timeout);
   // The peer URL of the member whose identity this process has; empty if that is not in the membership.
   std::string fetch_peer_url(std::chrono::milliseconds timeout);
 
@@ -71,6 +73,9 @@ class EtcdClient {
   EtcdStatus commit_empty_entry(std::chrono::milliseconds timeout);
   // This member's own view.
   EtcdStatus fetch_status(std::chrono::milliseconds timeout);
+  // Drops the values that were superseded by `status.revision`, shrinks this member's database, which blocks
+  // it meanwhile, and clears its NOSPACE alarm. `status` is this member's.
+  void reclaim_space(const EtcdStatus& status, std::chrono::milliseconds timeout);
   // This member must be the leader.
   void transfer_leadership(uint64_t target_member_id, std::chrono::milliseconds timeout);
 

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/random_id.h"
-#include "metadata/entry_repair.h"
+#include "metadata/repair/entry_repair.h"
 
 namespace roundtrip {
 namespace {
@@ -63,6 +63,7 @@ TransactionResult EtcdStore::commit_and_confirm(const std::shared_ptr<EtcdClient
                                                 std::chrono::milliseconds timeout) {
   const uint64_t transaction_id = generate_random_id();
   TransactionResult result = member->commit_transaction(transaction, timeout, transaction_id);
+  result.receipt_id = transaction_id;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   auto pending_members = get_members();
   std::erase(pending_members, member);
@@ -131,6 +132,31 @@ RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::millis
   }
   throw Error(error_code, "fewer than {} etcd members returned the same keys at revision {}: {}",
               required_count, request.revision, cause);
+}
+
+bool EtcdStore::confirm_position(const CommitPosition& position, bool needs_all_members,
+                                 std::chrono::milliseconds timeout) {
+  if (get_timeout_min_) timeout = std::max(timeout, get_timeout_min_());
+  const auto members = get_members();
+  size_t confirming_count = 0;
+  bool is_denied = false;
+  for (const auto& member : members) {
+    try {
+      // A member applies entries while it writes them to its log, but answers the next linearizable read only
+      // after that write.
+      if (needs_all_members) member->fetch_current_revision(timeout);
+      const bool has_receipt = member->has_current_receipt(position, timeout);
+      confirming_count += has_receipt;
+      is_denied |= !has_receipt;
+      if (confirming_count == (needs_all_members ? members.size() : 1)) return true;
+    } catch (const Error& error) {
+      record_failure(member, error);
+      if (needs_all_members) break;
+    }
+  }
+  if (confirming_count > 0 || !is_denied) return false;
+  throw Error(ErrorCode::kAborted, "the metadata no longer has the transaction at revision {}",
+              position.revision);
 }
 
 bool EtcdStore::has_damage(int64_t revision, std::span<const std::string_view> skipped_prefixes) {

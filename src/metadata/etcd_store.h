@@ -24,6 +24,8 @@ class EtcdStore : public KeyValueStore {
                                        std::chrono::milliseconds timeout) override;
   // `timeout` applies to each member that is asked.
   RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) override;
+  bool confirm_position(const CommitPosition& position, bool needs_all_members,
+                        std::chrono::milliseconds timeout) override;
   // Scans as many members as have to agree.
   bool has_damage(int64_t revision, std::span<const std::string_view> skipped_prefixes) override;
   std::vector<Transaction::Operation> plan_repair(int64_t revision) override;

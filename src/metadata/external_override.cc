@@ -3,7 +3,7 @@
 #include "base/catch_error.h"
 #include "base/sleep.h"
 #include "metadata/adaptive_timeout.h"
-#include "metadata/etcd_member.h"
+#include "metadata/supervisor/etcd_member.h"
 #include "metadata/term_succession.h"
 
 namespace roundtrip {

@@ -29,12 +29,11 @@ Transaction make_heartbeat() { return Transaction().put_value(std::string(kHeart
 
 }  // namespace
 
+Transaction make_election_request() { return Transaction().put_value(kElectionRequestKey, ""); }
+
 Transaction make_damage_report() {
   // A repeated report must not interrupt the repair.
-  return Transaction()
-      .require_absent(kDamageReportKey)
-      .put_value(kDamageReportKey, "")
-      .put_value(kElectionRequestKey, "");
+  return make_election_request().require_absent(kDamageReportKey).put_value(kDamageReportKey, "");
 }
 
 FencedStore::FencedStore(KeyValueStore& store, CoordinatorTerm term, std::string failed_predecessor)
@@ -47,7 +46,7 @@ FencedStore::FencedStore(KeyValueStore& store, CoordinatorTerm term, std::string
   }
 }
 
-bool FencedStore::commit_transaction(const Transaction& transaction) {
+bool FencedStore::commit_transaction(const Transaction& transaction, CommitPosition* position) {
   validate_transaction(transaction);
   Writer writer = acquire_writer();
   const ScopeExit release([&] { release_writer(std::move(writer)); });
@@ -62,13 +61,20 @@ bool FencedStore::commit_transaction(const Transaction& transaction) {
     }
     if (result.outcome == TransactionOutcome::kCommitted) {
       writer.value = value;
+      writer.position = {result.revision, result.receipt_id};
       break;
     }
     hit_crash_point("metadata.outcome_unknown");
     if (resolve_outcome(writer, value)) break;
   }
   if (transaction.get_size_bytes() >= kLargeTransferBytesMin) ++large_transfer_count_;
+  if (position != nullptr) *position = writer.position;
   return true;
+}
+
+bool FencedStore::confirm_commit(const CommitPosition& position, bool needs_all_members) {
+  throw_if_deposed();
+  return store_.confirm_position(position, needs_all_members, write_timeout_.get_timeout());
 }
 
 // Returns whether the transaction that would write `committed_value` has committed. If not, it never will.
@@ -82,6 +88,7 @@ bool FencedStore::resolve_outcome(Writer& writer, const std::string& committed_v
   // A failed condition means that the transaction, or an earlier copy of the cancellation, came first.
   const bool has_committed = find_entry(result.values, writer.key).value == committed_value;
   writer.value = has_committed ? committed_value : cancelled_value;
+  writer.position = {result.revision, result.receipt_id};
   spdlog::info("metadata.outcome_resolved epoch={} committed={}", term_.epoch(), has_committed);
   return has_committed;
 }
@@ -207,14 +214,26 @@ void FencedStore::visit_pages(RangeRequest request, const std::function<void(std
   request.entry_count_max = kFirstPageEntryCount;
   auto timeout = kReadTimeoutMin;
   for (bool has_more = true; has_more;) {
+    RangePage page = read_page(request, timeout);
+    has_more = page.has_more;
+    visit(std::move(page.entries));
+  }
+}
+
+RangePage FencedStore::read_page(RangeRequest& request) {
+  auto timeout = kReadTimeoutMin;
+  return read_page(request, timeout);
+}
+
+RangePage FencedStore::read_page(RangeRequest& request, std::chrono::milliseconds& timeout) {
+  while (true) {
     throw_if_deposed();
     try {
       RangePage page = store_.read_range(request, timeout);
       if (page.get_size_bytes() >= kLargeTransferBytesMin) ++large_transfer_count_;
-      has_more = page.has_more;
       request.entry_count_max = page.get_next_entry_count(kPageEntryCountMax);
-      if (has_more) request.begin_key = page.entries.back().key + '\0';
-      visit(std::move(page.entries));
+      if (page.has_more) request.begin_key = page.entries.back().key + '\0';
+      return page;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) throw;
       request.entry_count_max = std::max<size_t>(request.entry_count_max / kPageGrowthFactor, 1);

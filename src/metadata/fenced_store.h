@@ -26,6 +26,8 @@ inline constexpr std::string_view kWriterPrefix = "election/writer/";
 // A copy of the term, for an election that finds kTermKey damaged or missing.
 inline constexpr std::string_view kTermBackupKey = "election/backup";
 
+// Ends the current epoch.
+Transaction make_election_request();
 // Ends the current epoch, and makes the next coordinator repair the entries of all members.
 Transaction make_damage_report();
 
@@ -41,8 +43,11 @@ class FencedStore {
   // Returns true if `transaction` committed, exactly once, and false if one of its conditions failed and it
   // can never commit. Waits for as long as the store is unreachable. After kAborted the transaction may or
   // may not have committed; the next coordinator's first read tells. Throws kInvalidInput, without
-  // committing.
-  bool commit_transaction(const Transaction& transaction);
+  // committing. After a commit, every history with `position` has the transaction, and the earlier ones
+  // unless calls have overlapped.
+  bool commit_transaction(const Transaction& transaction, CommitPosition* position = nullptr);
+  // See KeyValueStore::confirm_position.
+  bool confirm_commit(const CommitPosition& position, bool needs_all_members);
 
   // Returns after a write that began during this call has committed in this epoch, so no later coordinator
   // had been elected when the call began. Concurrent calls share one write. Returns the write's revision.
@@ -53,6 +58,14 @@ class FencedStore {
   // transaction that committed before the call. Waits for as long as the store is unreachable. Throws
   // kCorrupt.
   std::vector<KeyValue> read_prefix(std::string_view prefix);
+
+  // These read at `request.revision`, which confirm_epoch has returned, and wait as read_prefix does. They
+  // throw kNotFound once that revision is compacted. read_page also advances `request` to the next page.
+  RangePage read_page(RangeRequest& request);
+  void visit_pages(RangeRequest request, const std::function<void(std::vector<KeyValue>)>& visit);
+
+  // Commits `operations` in order, in as many transactions as their number and size need.
+  void commit_operations(std::vector<Transaction::Operation> operations);
 
   // The number of large transactions committed and large pages read. It grows while a long value is stored or
   // read, and stays constant while the store is unreachable.
@@ -81,6 +94,7 @@ class FencedStore {
     std::string key;
     std::string value;  // empty while the key is absent
     uint64_t write_count = 0;
+    CommitPosition position;  // at which the key had `value`
   };
 
   Writer acquire_writer();
@@ -91,8 +105,7 @@ class FencedStore {
   TransactionResult submit_transaction(Transaction transaction, std::chrono::milliseconds timeout);
   TransactionResult submit_transaction(Transaction transaction);
   std::vector<KeyValue> read_prefix_at(std::string_view prefix, int64_t revision);
-  void visit_pages(RangeRequest request, const std::function<void(std::vector<KeyValue>)>& visit);
-  void commit_operations(std::vector<Transaction::Operation> operations);
+  RangePage read_page(RangeRequest& request, std::chrono::milliseconds& timeout);
   void add_checksums();
   void throw_if_deposed() const;
 

@@ -98,6 +98,14 @@ struct TransactionResult {
   int64_t revision = 0;
   // Those of keys_to_read_on_failure that exist.
   std::vector<KeyValue> values;
+  // Random, and stored with the outcome. 0 in a store that writes no receipts.
+  uint64_t receipt_id = 0;
+};
+
+// Identifies a point in one history of the store: the transaction with that receipt.
+struct CommitPosition {
+  int64_t revision = 0;
+  uint64_t receipt_id = 0;
 };
 
 struct RangeRequest {
@@ -131,6 +139,14 @@ class KeyValueStore {
   // Throws kUnavailable, kNotFound if the revision has been compacted, or kCorrupt if damage prevents the
   // read.
   virtual RangePage read_range(const RangeRequest& request, std::chrono::milliseconds timeout) = 0;
+
+  // Whether a linearizable read that begins during this call finds `position`. With `needs_all_members`,
+  // every replica must also have it on disk. Throws kAborted if the history lacks it. Only for a store with
+  // receipts.
+  virtual bool confirm_position(const CommitPosition& /*position*/, bool /*needs_all_members*/,
+                                std::chrono::milliseconds /*timeout*/) {
+    return false;
+  }
 
   // For a store whose replicas can be damaged; see entry_repair.h. Both throw kUnavailable.
   virtual bool has_damage(int64_t /*revision*/, std::span<const std::string_view> /*skipped_prefixes*/) {

@@ -5,8 +5,8 @@
 #include "base/error.h"
 #include "metadata/etcd_store.h"
 #include "metadata/external_override.h"
-#include "metadata/leader_placer.h"
-#include "metadata/member_supervisor.h"
+#include "metadata/supervisor/leader_placer.h"
+#include "metadata/supervisor/member_supervisor.h"
 #include "net/seed_digest.h"
 #include "net/tls_context.h"
 #include "net/transport.h"
@@ -61,7 +61,7 @@ std::chrono::milliseconds get_request_timeout_min(const std::vector<MemberStatus
 // Each part uses those before it.
 struct MetadataService::Parts {
   MemberLayout layout;
-  std::optional<ReportBoard> board;
+  std::optional<MemberReportRegistry> report_registry;
   std::vector<std::unique_ptr<MemberSupervisor>> supervisors;
   std::optional<EtcdStore> store;
   std::jthread external_override_watch;
@@ -77,12 +77,12 @@ MetadataService::MetadataService(const MetadataOptions& options, Transport& tran
   Clients clients;
   if (options.external_endpoints.empty()) {
     parts_->layout = make_member_layout(options);
-    parts_->board.emplace(transport, options.seeds);
+    parts_->report_registry.emplace(transport, options.seeds);
     clients = make_member_clients(parts_->layout, options.key_prefix);
     for (unsigned index = 0; index < options.seeds.size(); ++index) {
       if (options.seeds[index] != node) continue;
       parts_->supervisors.push_back(
-          std::make_unique<MemberSupervisor>(parts_->layout, index, clients, *parts_->board));
+          std::make_unique<MemberSupervisor>(parts_->layout, index, clients, *parts_->report_registry));
     }
     // A local member comes first.
     Clients ordered_clients = clients;

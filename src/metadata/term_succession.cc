@@ -30,7 +30,6 @@ Transaction make_data_loss_acceptance() { return Transaction().put_value(kLossAc
 
 void skip_lost_terms(const CoordinatorTerm& lost_term, CoordinatorTerm& term) {
   term.set_epoch(std::max(term.epoch(), lost_term.epoch()) + kSkippedEpochCount);
-  term.clear_is_override_untracked();
   if (lost_term.epoch() == 0 || lost_term.cluster_id() == term.cluster_id()) return;
   term.add_replaced_cluster_ids(term.cluster_id());
   term.set_cluster_id(lost_term.cluster_id());

@@ -16,6 +16,26 @@ constexpr size_t kUnmeteredBytesMax = size_t{8} << 10;
 constexpr size_t kGatheredPartCountMax = 128;
 // The kernel's keep-alive removes an idle connection whose other end has vanished.
 constexpr int kKernelKeepAliveSeconds = 120;
+// While a large frame arrives, the socket is read once per round trip time, if that is within these limits.
+constexpr size_t kDelayedReadBytesMin = size_t{128} << 10;
+constexpr std::chrono::microseconds kReadIntervalMin{500};
+constexpr std::chrono::microseconds kReadIntervalMax{4000};
+
+std::chrono::microseconds select_read_interval(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const std::chrono::microseconds round_trip_time(info.tcpi_rtt);
+  return round_trip_time < kReadIntervalMin ? std::chrono::microseconds(0)
+                                            : std::min(round_trip_time, kReadIntervalMax);
+}
+
+// After a pause of 0.2 s, the kernel would acknowledge each of the next 16 packets by itself. It resets this
+// option when a delayed acknowledgment times out.
+void delay_acknowledgments(int descriptor) {
+  const int is_quick = 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof(is_quick));
+}
 
 size_t get_call_bytes(const FrameHeader& header) {
   return header.kind == FrameKind::kStreamMessage ? 0 : header.get_frame_size();
@@ -27,6 +47,7 @@ Connection::Connection(IoThread& thread, std::string peer)
     : thread_(thread),
       peer_(std::move(peer)),
       socket_(thread.get_context()),
+      read_timer_(thread.get_context()),
       decoder_(
           [this](const FrameHeader& header, Message message) { accept_frame(header, std::move(message)); }) {}
 
@@ -35,6 +56,7 @@ void Connection::start_protocol(const Address& server_address) {
   socket_.set_option(asio::socket_base::keep_alive(true));
   const int descriptor = socket_.native_handle();
   setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKernelKeepAliveSeconds, sizeof(int));
+  read_interval_ = select_read_interval(descriptor);
 
   const TransportState& transport = get_transport();
   stream_ = transport.tls_context ? create_tls_stream(descriptor, transport.tls_context, is_client())
@@ -56,6 +78,9 @@ void Connection::handle_tick() {
                                     get_transport().options.silence_timeout.count() *
                                         (silent_tick_count_ - 1) / kTicksPerSilenceTimeout));
     }
+    // The handshake may have been slower than the link is.
+    if (read_interval_.count() > 0 && traffic_class_ == TrafficClass::kBulk)
+      read_interval_ = std::min(read_interval_, select_read_interval(socket_.native_handle()));
     check_stall();
     if (is_established()) check_liveness();
   });
@@ -83,6 +108,7 @@ void Connection::close(const Error& error) {
   thread_.get_send_window().remove_socket(socket_.native_handle());
   boost::system::error_code ignored;
   socket_.close(ignored);
+  read_timer_.cancel();
   frames_.clear();
 
   ErrorCode code = error.get_code();
@@ -100,15 +126,25 @@ void Connection::close(const Error& error) {
 // this cannot deadlock.
 bool Connection::is_reading_suspended() const { return !is_client() && is_queue_full(); }
 
-void Connection::wait_until_readable() {
+void Connection::take_turn(bool Connection::* is_scheduled, void (Connection::*transfer_frames)()) {
+  auto run_turn = [self = shared_from_this(), is_scheduled, transfer_frames] {
+    self->run_guarded([&] {
+      (*self).*is_scheduled = false;
+      ((*self).*transfer_frames)();
+    });
+  };
+  traffic_class_ == TrafficClass::kBulk ? thread_.queue_bulk_task(std::move(run_turn)) : run_turn();
+}
+
+void Connection::wait_until_readable(bool is_delayed) {
   if (is_read_scheduled_ || is_reading_suspended()) return;
   is_read_scheduled_ = true;
-  socket_.async_wait(asio::socket_base::wait_read, [self = shared_from_this()](boost::system::error_code) {
-    self->run_guarded([&] {
-      self->is_read_scheduled_ = false;
-      self->read_frames();
-    });
-  });
+  auto read_socket = [self = shared_from_this()](boost::system::error_code) {
+    self->take_turn(&Connection::is_read_scheduled_, &Connection::read_frames);
+  };
+  if (!is_delayed) return socket_.async_wait(asio::socket_base::wait_read, std::move(read_socket));
+  read_timer_.expires_after(read_interval_);
+  read_timer_.async_wait(std::move(read_socket));
 }
 
 void Connection::read_frames() {
@@ -123,7 +159,13 @@ void Connection::read_frames() {
     has_unanswered_bytes_ = true;
     if (peer_receive_time_ != nullptr) *peer_receive_time_ = get_monotonic_seconds();
   }
-  wait_until_readable();
+  // The kernel acknowledges each read of more than one packet, but not data that waits unread. Reading the
+  // rest of a frame at intervals therefore saves acknowledgments as well as wake-ups.
+  const bool is_delayed = traffic_class_ == TrafficClass::kBulk && read_interval_.count() > 0 &&
+                          turn_size > 0 && turn_size < kTurnBytesMax &&
+                          decoder_.get_target().size() > kDelayedReadBytesMin;
+  if (is_delayed) delay_acknowledgments(socket_.native_handle());
+  wait_until_readable(is_delayed);
 }
 
 void Connection::accept_frame(const FrameHeader& header, Message message) {
@@ -193,10 +235,7 @@ void Connection::schedule_write() {
   if (is_write_scheduled_ || is_write_blocked_) return;
   is_write_scheduled_ = true;
   asio::post(thread_.get_context(), [self = shared_from_this()] {
-    self->run_guarded([&] {
-      self->is_write_scheduled_ = false;
-      self->write_frames();
-    });
+    self->take_turn(&Connection::is_write_scheduled_, &Connection::write_frames);
   });
 }
 
@@ -221,6 +260,8 @@ void Connection::write_frames() {
     turn_size += result.written_size;
   } while (result.written_size > 0 && !result.is_blocked && !frames_.empty() && turn_size < kTurnBytesMax);
 
+  if (traffic_class_ == TrafficClass::kBulk && read_interval_.count() > 0 && turn_size > 0 && frames_.empty())
+    delay_acknowledgments(descriptor);
   // A client that accepts a large reply is alive, although it sends nothing.
   if (!is_client() && is_established() && turn_size > 0) silent_tick_count_ = 0;
   if (result.is_blocked) {

@@ -37,7 +37,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void handle_close(const Error& error) = 0;
   virtual bool is_client() const = 0;
 
-  // The large writes of a bulk connection wait for the thread's SendWindow.
+  // A bulk connection yields to the others, and its large writes wait for the thread's SendWindow.
   void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
   // Begins the handshake on the connected socket_.
   void start_protocol(const Address& server_address);
@@ -85,7 +85,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   bool is_reading_suspended() const;
-  void wait_until_readable();
+  // Clears `is_scheduled` and calls `transfer_frames`: at once, or on a bulk connection as a bulk task.
+  void take_turn(bool Connection::* is_scheduled, void (Connection::*transfer_frames)());
+  // If `is_delayed`, the next read follows after `read_interval_` instead.
+  void wait_until_readable(bool is_delayed = false);
   void read_frames();
   void accept_frame(const FrameHeader& header, Message message);
   void send_handshake_message(std::string message);
@@ -101,6 +104,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::mutex mutex_;  // held by run_guarded and try_write_frame
   std::string peer_;  // empty on the server until the handshake is complete
   asio::ip::tcp::socket socket_;
+  asio::steady_timer read_timer_;
+  std::chrono::microseconds read_interval_{0};  // 0 on a fast link, which delays nothing
   std::unique_ptr<SocketStream> stream_;
   std::optional<Handshake> handshake_;
   FrameDecoder decoder_;

@@ -18,18 +18,19 @@ void write_and_sync(const fs::path& path, int flags, std::string_view content) {
   errno = ENOSPC;  // the cause of a short write
   const bool is_written =
       (content.empty() || write(descriptor, content.data(), content.size()) == std::ssize(content)) &&
-      fsync(descriptor) == 0;
+      // An overwrite then needs no commit of the file system's journal.
+      (flags == (O_WRONLY | O_CREAT) ? fdatasync(descriptor) : fsync(descriptor)) == 0;
   const int error_number = errno;
   close(descriptor);
   if (!is_written) throw_file_error("write", path, error_number);
 }
 
-void write_pem_file(const fs::path& path, const std::function<int(BIO*)>& encode) {
+std::string encode_pem(const std::function<int(BIO*)>& encode) {
   const Bio memory(BIO_new(BIO_s_mem()));
-  check_openssl(memory != nullptr && encode(memory.get()) == 1, "encode " + path.string());
+  check_openssl(memory != nullptr && encode(memory.get()) == 1, "encode a PEM file");
   char* text = nullptr;
   const size_t size = BIO_get_mem_data(memory.get(), &text);
-  write_private_file(path, {text, size});
+  return {text, size};
 }
 
 template <class Pointer, auto decode>
@@ -57,16 +58,25 @@ void write_private_file(const fs::path& path, std::string_view content) {
   write_and_sync(path, O_WRONLY | O_CREAT | O_TRUNC, content);
 }
 
+void overwrite_private_file(const fs::path& path, std::string_view content) {
+  write_and_sync(path, O_WRONLY | O_CREAT, content);
+}
+
 void sync_directory(const fs::path& path) { write_and_sync(path, O_RDONLY | O_DIRECTORY, {}); }
 
 void write_key(const fs::path& path, const PrivateKey& key) {
-  write_pem_file(path, [&](BIO* bio) {
+  const auto encode_key = [&](BIO* bio) {
     return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
+  };
+  write_private_file(path, encode_pem(encode_key));
+}
+
+std::string encode_certificate(const Certificate& certificate) {
+  return encode_pem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
 }
 
 void write_certificate(const fs::path& path, const Certificate& certificate) {
-  write_pem_file(path, [&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
+  write_private_file(path, encode_certificate(certificate));
 }
 
 PrivateKey read_key(const fs::path& path) { return read_pem_file<PrivateKey, PEM_read_bio_PrivateKey>(path); }

@@ -5,6 +5,7 @@
 #include <openssl/x509.h>
 
 #include <filesystem>
+#include <string>
 
 #include "net/openssl.h"
 
@@ -22,6 +23,11 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 void write_key(const std::filesystem::path& path, const PrivateKey& key);
 void write_certificate(const std::filesystem::path& path, const Certificate& certificate);
 void sync_directory(const std::filesystem::path& path);
+// As write_private_file, but an existing file is not truncated, so one of the same size needs no free space.
+void overwrite_private_file(const std::filesystem::path& path, std::string_view content);
+
+// In PEM format.
+std::string encode_certificate(const Certificate& certificate);
 
 PrivateKey read_key(const std::filesystem::path& path);
 Certificate read_certificate(const std::filesystem::path& path);

@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <set>
@@ -26,6 +27,7 @@ constexpr std::string_view kKeyFileName = "node-key.pem";
 constexpr std::string_view kClusterSecretFileName = "cluster-secret";
 constexpr size_t kTokenRandomBytes = 32;
 constexpr size_t kTokenLengthMin = 16;
+constexpr size_t kOverwrittenCertificateBytes = 4096;
 // No guarantee may depend on a clock, so certificates are valid at any plausible time. RFC 5280 defines the
 // second value as "no expiration".
 constexpr const char* kNotBefore = "19700101000000Z";
@@ -80,7 +82,8 @@ Certificate create_node_certificate(const PrivateKey& key, const Certificate& ca
                                     std::span<const std::string> hosts) {
   std::set<std::string> names = {"DNS:localhost", "IP:127.0.0.1", "IP:::1"};
   for (const std::string& host : hosts) {
-    parse_address(format_address({host, 0}));  // rejects the separators of the extension's syntax
+    // This rejects the separators of the extension's syntax.
+    parse_address(format_address({host.starts_with("*.") ? host.substr(2) : host, 0}));
     in_addr ipv4;
     const bool is_ip = host.find(':') != std::string::npos || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
     names.insert((is_ip ? "IP:" : "DNS:") + host);
@@ -202,6 +205,15 @@ Credentials issue_host_certificate(Credentials credentials, std::span<const std:
   write_certificate(staging, certificate);
   if (rename(staging.c_str(), output_path.c_str()) != 0) throw_file_error("replace", output_path, errno);
   return credentials;
+}
+
+void overwrite_host_certificate(const Credentials& credentials, std::span<const std::string> hosts,
+                                const fs::path& output_path) {
+  std::string text = encode_certificate(create_node_certificate(
+      read_key(credentials.key_path), read_certificate(credentials.ca_certificate_path),
+      read_key(credentials.ca_key_path), hosts));
+  text.resize(std::max(text.size(), kOverwrittenCertificateBytes), '\n');
+  overwrite_private_file(output_path, text);
 }
 
 }  // namespace roundtrip

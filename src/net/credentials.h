@@ -40,10 +40,15 @@ std::string load_token(const std::filesystem::path& path);
 bool is_same_secret(std::string_view left, std::string_view right);
 
 // etcd and HTTPS clients check host names, which are unknown when the directory is created. This writes a
-// certificate for the same key to `output_path`, valid for `hosts` (names or IP addresses), this machine's
-// host name and loopback, and returns `credentials` with that certificate_path. A node calls it at every
-// start. An equivalent certificate at `output_path` is kept, and nothing is written.
+// certificate for the same key to `output_path`, valid for `hosts` (names, `*.NAME` or IP addresses), this
+// machine's host name and loopback, and returns `credentials` with that certificate_path. A node calls it at
+// every start. An equivalent certificate at `output_path` is kept, and nothing is written.
 Credentials issue_host_certificate(Credentials credentials, std::span<const std::string> hosts,
                                    const std::filesystem::path& output_path);
+
+// Writes a certificate for the same key and `hosts` over the file at `output_path`, which no process may be
+// reading. Once that file exists, this needs no free space.
+void overwrite_host_certificate(const Credentials& credentials, std::span<const std::string> hosts,
+                                const std::filesystem::path& output_path);
 
 }  // namespace roundtrip

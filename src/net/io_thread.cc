@@ -18,6 +18,8 @@ constexpr double kPollIntervalSeconds = 200e-6;
 constexpr unsigned kCallsPerClockReadMax = 32;
 // After this long without a poll, the loop's own thread takes over.
 constexpr double kPollGapSecondsMax = 0.004;
+// Bulk tasks run for this long before the loop looks for other events.
+constexpr double kBulkSliceSeconds = 200e-6;
 
 // From Linux 6.12 on, a thread with a shorter time slice preempts a computing thread as soon as it wakes,
 // instead of some milliseconds later. Its share of the CPU stays the same. Older kernels ignore the request.
@@ -79,6 +81,20 @@ void IoThread::poll_events() {
 
 void IoThread::end_polling() {
   if (poll_time_.exchange(0) != 0) polling_end_signal_.notify_waiter();
+}
+
+void IoThread::queue_bulk_task(std::function<void()> task) {
+  if (bulk_tasks_.empty()) asio::post(context_, [this] { run_bulk_tasks(); });
+  bulk_tasks_.push_back(std::move(task));
+}
+
+void IoThread::run_bulk_tasks() {
+  const double end_time = get_monotonic_seconds() + kBulkSliceSeconds;
+  do {
+    bulk_tasks_.front()();
+    bulk_tasks_.pop_front();
+  } while (!bulk_tasks_.empty() && get_monotonic_seconds() < end_time);
+  if (!bulk_tasks_.empty()) asio::post(context_, [this] { run_bulk_tasks(); });
 }
 
 void IoThread::refuse_tasks() {

@@ -8,6 +8,8 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -74,6 +76,9 @@ class IoThread : public EventPoller, public std::enable_shared_from_this<IoThrea
 
   // The rest is for the thread itself.
   TransportState& get_transport() { return transport_; }
+  // Runs `task` after the earlier bulk tasks. The loop handles its other events between them, so a control
+  // message waits for one turn of a bulk connection, however many are ready.
+  void queue_bulk_task(std::function<void()> task);
   // The silence that closes a connection. It grows with the connections, since each waits for the others.
   size_t get_silent_tick_count_max() const {
     return kTicksPerSilenceTimeout + connections_.size() / kConnectionsPerSilentTick;
@@ -89,6 +94,7 @@ class IoThread : public EventPoller, public std::enable_shared_from_this<IoThrea
 
  private:
   void run_loop();
+  void run_bulk_tasks();
   void schedule_tick();
   std::vector<std::shared_ptr<Connection>> copy_connections() const;
 
@@ -103,6 +109,7 @@ class IoThread : public EventPoller, public std::enable_shared_from_this<IoThrea
   std::mutex mutex_;
   std::atomic<bool> is_stopping_ = false;
   std::unordered_set<std::shared_ptr<Connection>> connections_;
+  std::deque<std::function<void()>> bulk_tasks_;  // run_bulk_tasks is posted unless this is empty
   // By traffic class, then by peer.
   std::array<std::unordered_map<std::string, std::weak_ptr<ClientConnection>>, 2> client_connections_;
   std::thread thread_;

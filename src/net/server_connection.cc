@@ -74,7 +74,9 @@ void ServerConnection::handle_frame(const FrameHeader& header, Message message) 
     dispatch_request(header, std::move(message));
   } else if (header.kind == FrameKind::kStreamMessage) {
     // An exception closes the connection, which is how the sender learns of the loss.
-    get_handler(header.method_id)(std::move(message), create_responder(header));
+    const RequestHandler& handler = get_handler(header.method_id);
+    set_traffic_class(get_transport().methods.get_traffic_class(header.method_id));
+    handler(std::move(message), create_responder(header));
   } else if (header.kind == FrameKind::kPing) {
     send_frame(OutgoingFrame({FrameKind::kPong}));
   } else {

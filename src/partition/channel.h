@@ -18,6 +18,7 @@ enum class PartitionChannel : uint8_t {
   kVertices,
   kOutEdges,
   kInEdges,
+  kRankedTransfers,
   // From a shard's task to the same shard's later tasks.
   kRequestedTargets,
   kLinkSources,

@@ -6,6 +6,8 @@
 //   values     one for each link
 #include "partition/links.h"
 
+#include "base/grouped_loop.h"
+
 namespace roundtrip {
 namespace {
 
@@ -30,9 +32,15 @@ uint32_t read_link_ends(ByteReader& reader, Direction direction, ValueGroup& ind
 // The groups of a shuffled channel, to be read in any interleaving of the shards.
 class ReceivedGroups {
  public:
-  ReceivedGroups(const PartitionTask& task, PartitionChannel channel) : chunks_(task.get_shard_count()) {
-    task.read_blocks(channel, [&](uint32_t shard, ByteSpan block) { chunks_[shard].append(block); });
-    readers_ = std::vector<ByteReader>(chunks_.begin(), chunks_.end());
+  ReceivedGroups(const PartitionTask& task, PartitionChannel channel) {
+    std::vector<size_t> chunk_sizes(task.get_shard_count());
+    task.read_blocks(channel, [&](uint32_t shard, ByteSpan block) {
+      chunk_sizes.at(shard) += block.size();
+      chunks_.append(block);
+    });
+    readers_.reserve(chunk_sizes.size());
+    for (ByteSpan rest = chunks_; const size_t size : chunk_sizes)
+      readers_.emplace_back(std::exchange(rest, rest.subspan(size)).first(size));
   }
 
   const ValueGroup& read_group(uint32_t shard) {
@@ -47,7 +55,7 @@ class ReceivedGroups {
   }
 
  private:
-  std::vector<Buffer> chunks_;
+  Buffer chunks_;  // in the order of the shards
   std::vector<ByteReader> readers_;
   ValueGroup group_;
 };
@@ -139,7 +147,9 @@ Array<uint32_t> accept_links(const PartitionTask& task, const LinkChannels& chan
     for (ValueGroup* group : {&request.sources, &request.other_positions, &request.other_ids})
       group->read_values(reader);
     uint32_t flags = 0;
-    for (const uint32_t source : request.sources) flags |= ++link_counts[source];
+    run_grouped_loop(
+        request.sources.size(), [&](size_t i) { return request.sources[i]; },
+        [&flags, counts = link_counts.data()](size_t, uint32_t source) { flags |= ++counts[source]; });
     if (flags >= kOtherComponentFlag || !request.other_ids.empty()) {
       rejected_positions = reject_links(request, ids, largest_id, link_counts);
     }

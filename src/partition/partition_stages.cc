@@ -3,6 +3,8 @@
 #include "base/divider.h"
 #include "partition/piece_assembly.h"
 #include "partition/stage_sequence.h"
+#include "partition/transfers/transfer_assembly.h"
+#include "partition/transfers/transfer_sizes.h"
 #include "partition/vertex_order.h"
 #include "scc/scc.h"
 
@@ -55,6 +57,12 @@ PartitionParameters make_parameters(const PartitionInput& input, const Component
   parameters.set_largest_component_id(
       std::ranges::max_element(input.components, {}, get_largest_size)->largest_component_id());
   GraphLayout& layout = *parameters.mutable_layout();
+  uint64_t searched_count = totals.cyclic_edge_count();
+  if (input.shards.front().has_transfers()) {
+    const ShardTransfers transfers = sum_shard_transfers(input.shards);
+    *layout.mutable_transfers() = make_transfer_layout(transfers);
+    searched_count = std::min(searched_count, transfers.count());
+  }
   if (const std::optional<GraphLayout>& original = options.original_layout) {
     layout.set_partition_count(original->label_partition_count() != 0 ? original->label_partition_count()
                                                                       : original->partition_count());
@@ -64,8 +72,8 @@ PartitionParameters make_parameters(const PartitionInput& input, const Component
     layout.set_partition_count(options.community_partition_counts.front());
     layout.set_groups_degrees(true);
     parameters.set_seeks_communities(
-        layout.partition_count() > 1 &&
-        static_cast<double>(totals.cyclic_edge_count()) >=
+        layout.partition_count() > 1 && options.through_accounts.empty() &&
+        static_cast<double>(searched_count) >=
             kClusteredMeanDegreeMin * static_cast<double>(totals.cyclic_vertex_count()) &&
         sum_shard_sizes(input.shards).edge_count() >= options.clustered_edge_count_min);
   }
@@ -81,9 +89,11 @@ uint64_t estimate_partition_memory_bytes(const GraphShard& shard) {
          std::max(kTaskBytesPerEdge * shard.edge_count(), shard.accounts().size());
 }
 
-uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals) {
+uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals,
+                                     bool is_time_ordered) {
+  const uint64_t edge_count = is_time_ordered ? 0 : totals.cyclic_edge_count();
   return estimate_cyclic_account_bytes(shards, totals) + kPieceBytesPerVertex * totals.cyclic_vertex_count() +
-         2 * totals.cyclic_edge_count() * VertexCodec(totals.cyclic_vertex_count()).get_width();
+         2 * edge_count * VertexCodec(totals.cyclic_vertex_count()).get_width();
 }
 
 StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<SccResult> components,
@@ -91,14 +101,20 @@ StagePlanner make_partition_planner(std::vector<GraphShard> shards, std::vector<
   check_invariant(!shards.empty() && shards.size() == components.size(), "every shard has an SCC result");
   check_invariant(options.partition_count > 0, "there is at least one partition");
   const ComponentTotals totals = merge_scc_results(components);
-  uint64_t memory_bytes = estimate_assembly_bytes(totals.cyclic_vertex_count(), totals.cyclic_edge_count(),
-                                                  estimate_cyclic_account_bytes(shards, totals));
+  const bool is_time_ordered = shards.front().has_transfers();
+  const ShardTransfers transfers = sum_shard_transfers(shards);
+  const uint64_t edge_count = is_time_ordered ? 0 : totals.cyclic_edge_count();
+  const uint64_t record_count =
+      is_time_ordered ? totals.cyclic_vertex_count() + 2 * transfers.count() : edge_count;
+  uint64_t memory_bytes = estimate_assembly_bytes(totals.cyclic_vertex_count(), edge_count,
+                                                  estimate_cyclic_account_bytes(shards, totals)) +
+                          estimate_transfer_assembly_bytes(transfers.count(), transfers.detail_bytes());
   memory_bytes += memory_bytes / kPieceSlackDivisor;
   PartitionInput input{std::move(shards), std::move(components), std::move(options)};
   const std::optional<GraphLayout>& original = input.options.original_layout;
   input.has_first_clustering_version = original && original->label_partition_count() == 0;
   input.parameters = make_parameters(input, totals);
-  input.piece_count_min = select_task_count(input.options.shape, totals.cyclic_edge_count(), memory_bytes);
+  input.piece_count_min = select_task_count(input.options.shape, record_count, memory_bytes);
   input.assembly_bytes = memory_bytes;
   return std::bind_front(plan_partition_stage, std::move(input));
 }
@@ -120,6 +136,8 @@ PartitionResult merge_partition_stages(std::span<const StageResults> stages) {
   std::ranges::sort(accounts, {}, [](const HeavyAccount& account) {
     return std::pair(~(account.in_degree() * account.out_degree()), account.vertex());
   });
+  // The lowest ranks are then not the largest accounts.
+  if (merged.plan().has_through()) accounts.Clear();
   while (std::cmp_greater(accounts.size(), kHeavyAccountCountMax)) accounts.RemoveLast();
   merged.mutable_plan()->set_counts_heavy_starts(true);
   return merged;

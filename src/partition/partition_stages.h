@@ -1,5 +1,5 @@
 // The partition phase: drops the edges between components, ranks the vertices that can lie on a cycle, builds
-// the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/partition.md.
+// the pieces of graph/graph_piece.h and plans the start-vertex ranges. See docs/internals/partition.md.
 #pragma once
 
 #include "partition/community_packing.h"
@@ -26,6 +26,8 @@ struct PartitionOptions {
   // Approximate; the plan has fewer ranges if the graph has fewer vertices or a few vertices dominate.
   uint32_t range_count = 1;
   uint32_t max_length = 6;
+  // Distinct IDs as the shards spell them; see through_accounts.h.
+  std::vector<std::string> through_accounts;
   PipelineShape shape;
   // A smaller graph is not placed by community.
   uint64_t clustered_edge_count_min = 500'000;
@@ -45,7 +47,9 @@ uint64_t estimate_partition_memory_bytes(const GraphShard& shard);
 
 // An upper estimate of the memory of all pieces together, for choosing the partition count G. A partition
 // takes about 1/G of it, up to 5% more with communities, plus at most the rows of one hub;
-// PieceRecord::memory_bytes has the exact figure.
-uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals);
+// PieceRecord::memory_bytes has the exact figure. The pieces of a time-ordered job have no edges, and
+// estimate_transfer_memory has what they need in addition.
+uint64_t estimate_ranked_graph_bytes(std::span<const GraphShard> shards, const ComponentTotals& totals,
+                                     bool is_time_ordered = false);
 
 }  // namespace roundtrip

@@ -2,8 +2,10 @@
 
 #include <numeric>
 
+#include "base/scatter_loop.h"
 #include "graph/graph_piece.h"
 #include "partition/row_sort.h"
+#include "partition/transfers/transfer_assembly.h"
 #include "storage/content_checksum.h"
 
 namespace roundtrip {
@@ -26,27 +28,20 @@ class PieceAssembly {
 
   PartitionResult store_piece() {
     receive_vertices();
-    check_size();
+    if (!layout_.has_transfers()) check_size();
     PartitionResult result;
     list_heavy_accounts(*result.mutable_plan());
     count_text_sizes(*result.mutable_plan()->mutable_account_count_by_text_size());
-    neighbors_.resize(std::max(divide_rounding_up(edge_counts_[kForward] * kBytesPerEdge, sizeof(Vertex)),
-                               edge_counts_[kBackward]));
     ContentChecksumWriter blob(
         task_.get_context().blobs.create_blob(fmt::format("piece-{}", task_.get_index())));
     blob.defer_sync();
-    PieceWriter writer(blob, layout_, accounts_, offsets_);
-    for (const Direction direction : list_stored_directions(layout_)) {
-      direction == kForward ? write_out_edges(writer) : write_in_edges(writer);
-      writer.finish_rows();
-    }
-    neighbors_ = {};
-
     PieceRecord& record = *result.add_pieces();
     record.set_index(task_.get_index());
-    record.set_memory_bytes(accounts_.get_memory_bytes() + 2 * offsets_[kForward].size_bytes() +
-                            (edge_counts_[kForward] + edge_counts_[kBackward]) *
-                                VertexCodec(layout_.vertex_count()).get_width());
+    record.set_memory_bytes(
+        layout_.has_transfers()
+            ? write_transfer_piece(task_, accounts_,
+                                   estimate_assembly_bytes(row_count_, 0, 0) + account_bytes_, blob)
+            : write_edge_piece(blob));
     record.set_content_checksum(blob.get_checksum());
     *record.mutable_blob() = blob.finish();
     return result;
@@ -59,6 +54,21 @@ class PieceAssembly {
   size_t get_bucket_end(size_t first_row) const { return std::min(first_row + kBucketRowCount, row_count_); }
   uint8_t* get_bucket(size_t first_row) {
     return reinterpret_cast<uint8_t*>(neighbors_.data()) + offsets_[kForward][first_row] * kBytesPerEdge;
+  }
+
+  // Returns the PieceRecord::memory_bytes.
+  uint64_t write_edge_piece(BlobWriter& blob) {
+    neighbors_.resize(std::max(divide_rounding_up(edge_counts_[kForward] * kBytesPerEdge, sizeof(Vertex)),
+                               edge_counts_[kBackward]));
+    PieceWriter writer(blob, layout_, accounts_, offsets_);
+    for (const Direction direction : list_stored_directions(layout_)) {
+      direction == kForward ? write_out_edges(writer) : write_in_edges(writer);
+      writer.finish_rows();
+    }
+    neighbors_ = {};
+    return accounts_.get_memory_bytes() + 2 * offsets_[kForward].size_bytes() +
+           (edge_counts_[kForward] + edge_counts_[kBackward]) *
+               VertexCodec(layout_.vertex_count()).get_width();
   }
 
   void receive_vertices() {
@@ -118,7 +128,7 @@ class PieceAssembly {
     for (size_t row = 0; row < row_count_; ++row) {
       const int size =
           accounts_[row].is_integer() ? 0 : static_cast<int>(accounts_[row].get_non_integer().size());
-      if (size >= counts.size()) counts.Resize(size + 1, 0);
+      if (size >= counts.size()) counts.resize(size + 1, 0);
       ++counts[size];
     }
   }
@@ -134,15 +144,14 @@ class PieceAssembly {
       rows.read_values(reader);
       targets.read_ascending(reader);
       edge_count += rows.size();
-      uint8_t** const ends = bucket_ends_.data();
-      const Vertex* target = targets.begin();
-      for (const uint32_t row : rows) {
-        uint8_t* const entry = ends[row / kBucketRowCount];
-        ends[row / kBucketRowCount] = entry + kBytesPerEdge;
-        __builtin_prefetch(entry + kPrefetchDistanceBytes, 1);
-        entry[0] = static_cast<uint8_t>(row);
-        store_unaligned(entry + 1, *target++);
-      }
+      run_scatter_loop(
+          rows.size(), kBytesPerEdge,
+          [&rows, ends = bucket_ends_.data()](size_t i) { return ends + rows[i] / kBucketRowCount; },
+          [&](size_t i, uint8_t* entry) {
+            __builtin_prefetch(entry + kPrefetchDistanceBytes, 1);
+            entry[0] = static_cast<uint8_t>(rows[i]);
+            store_unaligned(entry + 1, targets[i]);
+          });
     });
     check_invariant(edge_count == edge_counts_[kForward] || layout_.omits_local_out_edges(),
                     "a piece receives all its out-edges");
@@ -176,10 +185,12 @@ class PieceAssembly {
         return targets.data() + (offsets[row] - offsets[first_row]);
       };
       for (size_t row = first_row; row < end_row; ++row) row_ends[row - first_row] = get_row_begin(row);
-      const uint8_t* entry = get_bucket(first_row);
-      for (size_t i = targets.size(); i > 0; --i, entry += kBytesPerEdge) {
-        *row_ends[entry[0]]++ = load_unaligned<Vertex>(entry + 1);
-      }
+      const uint8_t* const entries = get_bucket(first_row);
+      run_scatter_loop(
+          targets.size(), 1, [&row_ends, entries](size_t i) { return &row_ends[entries[i * kBytesPerEdge]]; },
+          [entries](size_t i, Vertex* end) {
+            *end = load_unaligned<Vertex>(entries + i * kBytesPerEdge + 1);
+          });
       // The bucket's entries are no longer needed, and its targets are smaller.
       Vertex* const sorted =
           neighbors_.data() + offsets_[kForward][first_row] * kBytesPerEdge / sizeof(Vertex);

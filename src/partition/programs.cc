@@ -1,10 +1,15 @@
 // What the tasks of each stage do. partition_stages.cc has their order and their channels.
+#include <numeric>
+
 #include "partition/label_merging.h"
 #include "partition/link_sample.h"
 #include "partition/partition_assignment.h"
 #include "partition/partition_stages.h"
 #include "partition/piece_assembly.h"
 #include "partition/row_sender.h"
+#include "partition/through_accounts.h"
+#include "partition/transfers/transfer_search_plan.h"
+#include "partition/transfers/transfer_sender.h"
 #include "partition/vertex_order.h"
 
 namespace roundtrip {
@@ -81,15 +86,17 @@ ShardDegrees load_degrees(const PartitionTask& task) {
   return {task.load_array(kOutDegrees), task.load_array(kInDegrees)};
 }
 
-void filter_edges(const PartitionTask& task) {
+ThroughMatches filter_edges(const PartitionTask& task) {
   ShardDegrees degrees = load_degrees(task);
   remove_rejected_links(task, kAllLinks, [&](uint32_t index) { --degrees[kBackward][index]; });
   task.save_array(kInDegrees, degrees[kBackward]);
+  ThroughMatches matches;
   // Unused if communities are found. Otherwise it saves a stage.
-  send_key_runs(task, degrees);
-  if (!task.get_parameters().seeks_communities()) return;
+  send_key_runs(task, degrees, /*partitions=*/{}, match_through_accounts(task, degrees[kForward], matches));
+  if (!task.get_parameters().seeks_communities()) return matches;
   remove_rejected_links(task, kSampleLinks, [](uint32_t) {});
   send_link_values(task, kSampleLinks, kForward, make_initial_labels(task, degrees[kForward]));
+  return matches;
 }
 
 void send_updated_labels(const PartitionTask& task, const Array<Label>& labels) {
@@ -137,7 +144,21 @@ void place_vertices(const PartitionTask& task) {
 void translate_sources(const PartitionTask& task) {
   const Array<Vertex> ranks = receive_ranks(task);
   task.save_array(kRanks, ranks);
-  send_link_values(task, kAllLinks, kForward, ranks);
+  task.get_parameters().layout().has_transfers() ? send_target_ranks(task, ranks)
+                                                 : send_link_values(task, kAllLinks, kForward, ranks);
+}
+
+uint64_t sum_in_degrees(const PartitionTask& task) {
+  const Array<uint32_t> degrees = task.load_array(kInDegrees);
+  return std::reduce(degrees.begin(), degrees.end(), uint64_t{0});
+}
+
+PieceTransferCounts send_vertices_and_transfers(const PartitionTask& task) {
+  const Array<Vertex> ranks = task.load_array(kRanks);
+  send_ranked_vertices(task, ranks);
+  PieceTransferCounts counts = send_transfers(task, ranks);
+  counts.set_edge_count(sum_in_degrees(task));
+  return counts;
 }
 
 PartitionResult build_piece(const PartitionTask& task) {
@@ -147,9 +168,13 @@ PartitionResult build_piece(const PartitionTask& task) {
   std::vector<DegreeBucket> buckets;
   for (int i = 0; i < input.vertex_counts_size(); ++i)
     buckets.push_back({input.vertex_counts(i), input.degree_products(i)});
-  *result.mutable_layout() = task.get_parameters().layout();
+  const GraphLayout& layout = *result.mutable_layout() = task.get_parameters().layout();
   result.mutable_plan()->MergeFrom(
-      plan_search(buckets, result.layout().edge_count(), input.range_count(), input.max_length()));
+      input.has_through() ? plan_through_search(input.through(), input.range_count(), input.max_length())
+      : layout.has_transfers()
+          ? plan_transfer_search(input.counts_by_rank_bucket(), layout.vertex_count(), input.range_count(),
+                                 input.max_length())
+          : plan_search(buckets, layout.edge_count(), input.range_count(), input.max_length()));
   return result;
 }
 
@@ -165,13 +190,20 @@ std::string run_task(TaskContext& context) {
 }
 
 constexpr TaskProgram kPrograms[] = {
-    {"partition.request", run_task<request_edges>},       {"partition.accept", run_task<accept_edges>},
-    {"partition.filter", run_task<filter_edges>},         {"partition.propagate", run_task<propagate_labels>},
-    {"partition.merge", run_task<merge_communities>},     {"partition.extend", run_task<extend_labels>},
-    {"partition.resume", run_task<resume_extension>},     {"partition.pack", run_task<evaluate_packing>},
-    {"partition.place", run_task<place_vertices>},        {"partition.rank", run_task<position_key_runs>},
-    {"partition.translate", run_task<translate_sources>}, {"partition.send", run_task<send_rows>},
+    {"partition.request", run_task<request_edges>},
+    {"partition.accept", run_task<accept_edges>},
+    {"partition.filter", run_task<filter_edges>},
+    {"partition.propagate", run_task<propagate_labels>},
+    {"partition.merge", run_task<merge_communities>},
+    {"partition.extend", run_task<extend_labels>},
+    {"partition.resume", run_task<resume_extension>},
+    {"partition.pack", run_task<evaluate_packing>},
+    {"partition.place", run_task<place_vertices>},
+    {"partition.rank", run_task<position_key_runs>},
+    {"partition.translate", run_task<translate_sources>},
+    {"partition.send", run_task<send_rows>},
     {"partition.build", run_task<build_piece>},
+    {"partition.send_transfers", run_task<send_vertices_and_transfers>},
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "partition/row_sender.h"
 
+#include "base/scatter_loop.h"
 #include "base/sort.h"
 #include "graph/adjacency.h"
 #include "partition/links.h"
@@ -33,8 +34,9 @@ Adjacency receive_in_edges(const PartitionTask& task, const Array<uint64_t>& key
           __builtin_prefetch(neighbors + row_ends[prefetched_count], 1);
           __builtin_prefetch(neighbors + row_ends[prefetched_count] + kVerticesPerCacheLine, 1);
         }
-        const Vertex* rank = ranks.begin();
-        for (const uint32_t target : targets) neighbors[row_ends[target]++] = *rank++;
+        run_scatter_loop(
+            targets.size(), 1, [&targets, ends = row_ends.data()](size_t i) { return ends + targets[i]; },
+            [&ranks, neighbors](size_t i, uint32_t end) { neighbors[end] = ranks[i]; });
       });
   return edges;
 }
@@ -150,6 +152,10 @@ void send_in_edges(const PartitionTask& task, const Array<uint64_t>& keys, const
 }
 
 }  // namespace
+
+void send_ranked_vertices(const PartitionTask& task, const Array<Vertex>& ranks) {
+  send_vertices(task, sort_by_rank(ranks));
+}
 
 EdgeCounts send_rows(const PartitionTask& task) {
   const Array<uint64_t> keys = sort_by_rank(task.load_array(PartitionChannel::kRanks));

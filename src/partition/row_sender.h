@@ -14,5 +14,7 @@ namespace roundtrip {
 
 // The input blob is the shard's accounts, and the link values are the ranks of the sources.
 EdgeCounts send_rows(const PartitionTask& task);
+// Writes only kVertices, as a time-ordered job needs. `ranks` is by local index.
+void send_ranked_vertices(const PartitionTask& task, const Array<Vertex>& ranks);
 
 }  // namespace roundtrip

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/grouped_loop.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "partition/row_sort.cc"
 #include <hwy/foreach_target.h>
@@ -33,7 +35,9 @@ void sort_row_by_lanes(std::span<const Vertex> neighbors, Vertex* output) {
     }
     simd::Store(counts, tag, &positions[first]);
   }
-  for (size_t i = 0; i < neighbors.size(); ++i) output[positions[i]] = neighbors[i];
+  run_grouped_loop<4>(
+      neighbors.size(), [&](size_t i) { return positions[i]; },
+      [=](size_t i, uint32_t position) { output[position] = neighbors[i]; });
 }
 
 }  // namespace

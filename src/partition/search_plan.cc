@@ -41,6 +41,8 @@ std::vector<double> estimate_work(std::span<const DegreeBucket> buckets, double 
   return work;
 }
 
+}  // namespace
+
 // Each range takes an equal share of the work that the ranges before it leave, but at least one vertex.
 void cut_ranges(std::span<const DegreeBucket> buckets, std::span<const double> work, uint32_t range_count,
                 SearchPlan& plan) {
@@ -69,8 +71,6 @@ void cut_ranges(std::span<const DegreeBucket> buckets, std::span<const double> w
     }
   }
 }
-
-}  // namespace
 
 SearchPlan plan_search(std::span<const DegreeBucket> buckets, uint64_t edge_count, uint32_t range_count,
                        uint32_t max_length) {

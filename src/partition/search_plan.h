@@ -19,6 +19,10 @@ struct DegreeBucket {
   double degree_product = 0;
 };
 
+// Sets the `range_ends` of `plan`. `work` has that of one start vertex of each bucket.
+void cut_ranges(std::span<const DegreeBucket> buckets, std::span<const double> work, uint32_t range_count,
+                SearchPlan& plan);
+
 // Returns a plan without heavy accounts.
 SearchPlan plan_search(std::span<const DegreeBucket> buckets, uint64_t edge_count, uint32_t range_count,
                        uint32_t max_length);

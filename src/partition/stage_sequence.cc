@@ -5,12 +5,15 @@
 
 #include "partition/link_sample.h"
 #include "partition/rank_mapping.h"
+#include "partition/through_accounts.h"
+#include "partition/transfers/transfer_sender.h"
 #include "partition/vertex_order.h"
 
 namespace roundtrip {
 namespace {
 
 using enum PartitionChannel;
+using enum TaskDispatch;
 
 // The size limit before the labels are merged. A larger label would spread over several communities.
 constexpr float kInitialLabelShareMax = 1.0f / 32;
@@ -64,6 +67,7 @@ struct Stage {
   std::vector<PartitionChannel> inputs;
   std::vector<PartitionChannel> outputs;
   double progress_end = 0;
+  TaskDispatch dispatch = TaskDispatch::kAtHome;
 };
 
 // Goes through the phase from its start, up to the first stage that has not finished.
@@ -75,18 +79,22 @@ class StageSequence {
   std::optional<StagePlan> plan_next_stage() {
     if (plan_filtering() || plan_clustering()) return std::move(plan_);
     select_layout();
-    if (plan_ranking() || plan_pieces()) return std::move(plan_);
+    if (plan_ranking() || (is_time_ordered() ? plan_transfers() : plan_edges()) || plan_pieces())
+      return std::move(plan_);
     return std::nullopt;
   }
 
  private:
+  bool is_time_ordered() const { return parameters_.layout().has_transfers(); }
+
   // Each of these returns whether one of its stages is the next.
   bool plan_filtering() {
     if (try_plan_shard_stage(
             {"request",
              {},
              {kLinkRequests, kRequestedTargets, kInDegrees, kSampleRequests, kRequestedSampleTargets},
-             0.15})) {
+             0.15,
+             kBalanced})) {
       add_input_blobs(input_.shards, &GraphShard::in_edges);
       add_input_blobs(input_.components, &SccResult::component_ids);
       return true;
@@ -94,19 +102,27 @@ class StageSequence {
     if (try_plan_shard_stage({"accept",
                               {kLinkRequests, kInDegrees, kSampleRequests},
                               {kLinkRejections, kLinkSources, kOutDegrees, kSampleRejections, kSampleSources},
-                              0.22})) {
+                              0.22,
+                              kGrouped})) {
       add_input_blobs(input_.components, &SccResult::component_ids);
       return true;
     }
+    const std::vector<std::string>& through_accounts = input_.options.through_accounts;
+    if (stage_count_ == finished_stages_.size())
+      parameters_.mutable_through_accounts()->Assign(through_accounts.begin(), through_accounts.end());
     if (!try_plan_shard_stage({"filter",
                                {kRequestedTargets, kLinkRejections, kOutDegrees, kInDegrees,
                                 kRequestedSampleTargets, kSampleRejections, kSampleSources},
                                {kLinkTargets, kInDegrees, kKeyRuns, kVertexOrder, kRunLengths, kSampleTargets,
                                 kLabels, kLeads, kLinkValues},
-                               0.26})) {
+                               0.26,
+                               kRelayed})) {
+      if (!through_accounts.empty())
+        through_ = summarize_through_matches(through_accounts, get_last_results());
       return false;
     }
-    if (!parameters_.layout().groups_degrees()) add_input_blobs(input_.shards, &GraphShard::accounts);
+    if (!parameters_.layout().groups_degrees() || !through_accounts.empty())
+      add_input_blobs(input_.shards, &GraphShard::accounts);
     return true;
   }
 
@@ -149,7 +165,7 @@ class StageSequence {
       if (parameters_.round().is_last()) {
         if (sum_changes(get_last_results()) < kChangedShareMin) break;
         if (try_plan_shard_stage(
-                {"resume", {kLinkSources, kLinkTargets, kLabels}, {kLinkValues}, progress_end}))
+                {"resume", {kLinkSources, kLinkTargets, kLabels}, {kLinkValues}, progress_end, kGrouped}))
           return true;
       }
       parameters_.mutable_round()->set_is_last(round + 1 >= kFullRoundCountMin);
@@ -161,7 +177,8 @@ class StageSequence {
     return try_plan_shard_stage({"place",
                                  {kLabels, kLabelSizes, kOutDegrees, kInDegrees},
                                  {kKeyRuns, kVertexOrder, kRunLengths},
-                                 0.35});
+                                 0.35,
+                                 kRelayed});
   }
 
   // Chooses the partition count and the slack that suit the sizes of the communities.
@@ -171,7 +188,7 @@ class StageSequence {
     if (options.original_layout) {
       trial.set_partition_count(options.original_layout->partition_count());
       trial.set_slack(options.original_layout->packing_slack());
-    } else if (try_plan_stage({"pack", {kLabelSizes}, {}, 0.345})) {
+    } else if (try_plan_stage({"pack", {kLabelSizes}, {}, 0.345, kRelayed})) {
       trial.set_internal_share(internal_share);
       for (const uint32_t partition_count : options.community_partition_counts) {
         trial.set_partition_count(partition_count);
@@ -201,13 +218,14 @@ class StageSequence {
     return try_plan_shard_stage({parameters_.round().is_sampled() ? "propagate" : "extend",
                                  {sources, targets, kLabels, kLeads, kLinkValues, kOutDegrees, kInDegrees},
                                  {kLabels, kLeads, kLinkValues, kLabelSizes, kLabelPairs},
-                                 progress_end});
+                                 progress_end,
+                                 parameters_.round().is_sampled() ? kRelayed : kGrouped});
   }
 
   bool try_plan_merge(double progress_end) {
     const PartitionChannel sources = get_round_links(parameters_.round()).senders[kForward];
     return try_plan_shard_stage(
-        {"merge", {sources, kLabels, kLabelPairs}, {kLabels, kLinkValues}, progress_end});
+        {"merge", {sources, kLabels, kLabelPairs}, {kLabels, kLinkValues}, progress_end, kRelayed});
   }
 
   void select_layout() {
@@ -220,8 +238,8 @@ class StageSequence {
     if (!layout.follows_communities()) layout.set_partition_count(input_.options.partition_count);
     const uint32_t partition_count = layout.partition_count();
     layout.set_piece_count(divide_rounding_up(input_.piece_count_min, partition_count) * partition_count);
-    layout.set_omits_local_out_edges(layout.follows_communities() ||
-                                     partition_count <= kTransposedPartitionCountMax);
+    layout.set_omits_local_out_edges(!is_time_ordered() && (layout.follows_communities() ||
+                                                            partition_count <= kTransposedPartitionCountMax));
     layout.set_fits_memory_once(input_.options.fits_memory_once);
   }
 
@@ -237,11 +255,40 @@ class StageSequence {
       parameters_.add_sequence_lengths(length);
       layout.set_vertex_count(layout.vertex_count() + length);
     }
-    return try_plan_shard_stage(
-        {"translate", {kLinkSources, kRunPositions, kVertexOrder, kRunLengths}, {kRanks, kLinkValues}, 0.44});
+    return false;
   }
 
-  bool plan_pieces() {
+  bool plan_transfers() {
+    if (try_plan_shard_stage(
+            {"translate", {kRunPositions, kVertexOrder, kRunLengths}, {kRanks, kRankedTransfers}, 0.5})) {
+      for (size_t shard = 0; shard < input_.shards.size(); ++shard)
+        plan_.tasks[shard].input_blobs.push_back(input_.shards[shard].transfers().blob());
+      return true;
+    }
+    if (try_plan_shard_stage({"send_transfers",
+                              {kRanks, kOutDegrees, kInDegrees, kRankedTransfers},
+                              {kVertices, kOutEdges, kInEdges},
+                              0.7})) {
+      add_input_blobs(input_.shards, &GraphShard::accounts);
+      return true;
+    }
+    transfer_counts_ = sum_transfer_counts(get_last_results());
+    GraphLayout& layout = *parameters_.mutable_layout();
+    layout.set_edge_count(transfer_counts_.edge_count());
+    layout.mutable_transfers()->set_transfer_count(transfer_counts_.count());
+    layout.set_cut_edge_share(static_cast<double>(transfer_counts_.cut_count()) /
+                              std::max(static_cast<double>(transfer_counts_.count()), 1.0));
+    return false;
+  }
+
+  bool plan_edges() {
+    if (try_plan_shard_stage({"translate",
+                              {kLinkSources, kRunPositions, kVertexOrder, kRunLengths},
+                              {kRanks, kLinkValues},
+                              0.44,
+                              kGrouped})) {
+      return true;
+    }
     if (try_plan_shard_stage({"send",
                               {kLinkTargets, kLinkValues, kRanks, kOutDegrees, kInDegrees},
                               {kVertices, kOutEdges, kInEdges},
@@ -257,7 +304,12 @@ class StageSequence {
     }
     layout.set_cut_edge_share(static_cast<double>(cut_edge_count) /
                               std::max(static_cast<double>(layout.edge_count()), 1.0));
-    if (!try_plan_stage({"build", {kVertices, kOutEdges, kInEdges}, {}, 1})) return false;
+    return false;
+  }
+
+  bool plan_pieces() {
+    const GraphLayout& layout = parameters_.layout();
+    if (!try_plan_stage({"build", {kVertices, kOutEdges, kInEdges}, {}, 1, kBalanced})) return false;
     const uint64_t memory_bytes =
         std::max(input_.assembly_bytes / layout.piece_count(), input_.options.shape.task_memory_bytes);
     for (uint32_t piece = 0; piece < layout.piece_count(); ++piece) {
@@ -274,6 +326,8 @@ class StageSequence {
       input.add_vertex_counts(bucket.vertex_count);
       input.add_degree_products(static_cast<float>(bucket.degree_product));
     }
+    *input.mutable_counts_by_rank_bucket() = transfer_counts_.counts_by_rank_bucket();
+    if (through_) *input.mutable_through() = *through_;
     input.set_range_count(input_.options.range_count);
     input.set_max_length(input_.options.max_length);
     return input;
@@ -290,11 +344,13 @@ class StageSequence {
       parameters_.add_input_channels(static_cast<uint32_t>(channel));
       plan_.inputs.push_back(
           {last_writers_.at(channel), static_cast<uint32_t>(channel),
-           is_shard_state(channel) ? StageInput::Producers::kSameIndex : StageInput::Producers::kAll});
+           is_shard_state(channel) ? StageInput::Producers::kSameIndex : StageInput::Producers::kAll,
+           !is_shard_state(channel) && !is_shuffled(channel)});
     }
     plan_.program = fmt::format("partition.{}", stage.program);
     plan_.parameters = parameters_.SerializeAsString();
     plan_.progress_end = stage.progress_end;
+    plan_.dispatch = stage.dispatch;
     return true;
   }
 
@@ -306,10 +362,36 @@ class StageSequence {
       sizes.set_account_count(shard.account_count());
       sizes.set_edge_count(shard.edge_count());
       sizes.mutable_accounts()->set_size(shard.accounts().size());
+      if (shard.has_transfers()) sizes.mutable_transfers()->set_count(shard.transfers().count());
       plan_.tasks.push_back(
           {.arguments = sizes.SerializeAsString(), .memory_bytes = estimate_partition_memory_bytes(shard)});
     }
+    // Prefetching the inputs of a relayed stage would take a message per pair of nodes after all.
+    const bool writes_sample =
+        stage.dispatch == kRelayed && (!parameters_.has_round() || parameters_.round().is_sampled());
+    for (const PartitionChannel channel : stage.outputs) {
+      if (!writes_sample && channel != kLinkRejections && channel != kSampleRejections)
+        add_prefetched_input(channel);
+    }
     return true;
+  }
+
+  void add_prefetched_input(PartitionChannel channel) {
+    if (!is_shuffled(channel) || channel == kKeyRuns) return;
+    PrefetchedInput input{.stage_index = stage_count_, .channel = static_cast<uint32_t>(channel)};
+    if (channel == kVertices || channel == kOutEdges || channel == kInEdges) {
+      const GraphLayout& layout = parameters_.layout();
+      input.destination_count = layout.piece_count();
+      for (uint32_t piece = 0; input_.options.place_piece && piece < layout.piece_count(); ++piece) {
+        const std::vector<std::string> nodes = input_.options.place_piece(piece, layout);
+        input.preferred_nodes.push_back(nodes.empty() ? "" : nodes.front());
+      }
+    } else {
+      // A shard's tasks follow the chunks of the first stage.
+      input.destination_count = input_.shards.size();
+      input.home_stage_index = 0;
+    }
+    plan_.prefetched_inputs.push_back(std::move(input));
   }
 
   template <class Message>
@@ -327,6 +409,8 @@ class StageSequence {
   std::map<PartitionChannel, uint32_t> last_writers_;
   PartitionParameters parameters_;
   std::vector<std::vector<DegreeBucket>> buckets_;  // by sequence
+  PieceTransferCounts transfer_counts_;
+  std::optional<ThroughSummary> through_;
   StagePlan plan_;
 };
 

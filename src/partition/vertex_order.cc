@@ -18,6 +18,8 @@ constexpr uint32_t kFloatOneBits = std::bit_cast<uint32_t>(1.0f);
 constexpr unsigned kOctaveShift = 23;
 constexpr unsigned kBucketShift = 20;
 constexpr unsigned kDegreeBitCount = kBucketShift / 2;
+// Moves the key of a listed account into the first bucket.
+constexpr unsigned kListedKeyShift = 32 - kBucketShift;
 // Above this product vertices are few, and their order decides much of the search's work.
 constexpr uint64_t kGroupedProductMax = 1 << 16;
 constexpr uint32_t kShardsPerSequence = 6;
@@ -93,7 +95,7 @@ uint32_t select_sequence_count(uint32_t shard_count) {
 }
 
 void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
-                   std::span<const uint32_t> partitions) {
+                   std::span<const uint32_t> partitions, const std::vector<bool>& is_listed) {
   const uint32_t sequence_count = task.get_parameters().sequence_count();
   const bool groups_degrees = task.get_parameters().layout().groups_degrees();
   std::vector<Array<uint64_t>> keys(sequence_count);
@@ -101,8 +103,9 @@ void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
   for (uint32_t position = 0; position < tie_order.size(); ++position) {
     const uint32_t index = tie_order[position];
     if (degrees[kForward][index] == 0) continue;
-    const uint32_t order_key =
-        make_order_key(degrees[kForward][index], degrees[kBackward][index], groups_degrees);
+    uint32_t order_key = make_order_key(degrees[kForward][index], degrees[kBackward][index], groups_degrees);
+    if (!is_listed.empty())
+      order_key = is_listed[index] ? order_key >> kListedKeyShift : std::max(order_key, 1U << kBucketShift);
     const uint32_t sequence =
         partitions.empty() ? select_sequence(order_key, sequence_count) : partitions[index];
     keys[sequence].push_back(pack_key(order_key, position));

@@ -22,9 +22,10 @@ using ShardDegrees = std::array<Array<uint32_t>, 2>;
 uint32_t select_sequence_count(uint32_t shard_count);
 
 // The three steps, in consecutive stages. The second is a sequence's task. `partitions` is by local index, or
-// empty without communities. The order of version 0.1.0 needs the accounts as the input blob.
+// empty without communities. The order of version 0.1.0 needs the accounts as the input blob. `is_listed` is
+// from match_through_accounts; those vertices precede all others.
 void send_key_runs(const PartitionTask& task, const ShardDegrees& degrees,
-                   std::span<const uint32_t> partitions = {});
+                   std::span<const uint32_t> partitions = {}, const std::vector<bool>& is_listed = {});
 KeyHistogram position_key_runs(const PartitionTask& task);
 // By local index; kNoVertex for a vertex without edges.
 Array<Vertex> receive_ranks(const PartitionTask& task);

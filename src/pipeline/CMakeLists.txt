@@ -1,1 +1,1 @@
-add_module(pipeline PUBLIC roundtrip::exchange)
+add_module(pipeline PUBLIC roundtrip::exchange roundtrip::graph)

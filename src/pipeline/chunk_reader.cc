@@ -71,18 +71,26 @@ class ChunkReader::StreamMerger {
     const uint32_t destination = common_request_.destination();
     const bool is_colocated = destination == command.task_index() && streams_.size() > 1 &&
                               std::ranges::binary_search(command.colocated_tasks(), destination);
+    ChunkPrefetcher& prefetcher = service_.get_prefetcher();
     std::vector<Pull> combined_pulls;
     std::vector<OutgoingCall> calls;
     for (Stream& stream : streams_) {
       Pull pull = prepare_pull(stream);
+      if (pull.request.deferred_producer_count() == 0)
+        stream.next_reply = prefetcher.find_reply(command.prefetch_scope(), pull.source_node, pull.request);
+      if (stream.next_reply) continue;
+      ++waiting_count_;
       // The failure of an earlier pull must not count against a chunk that has moved since.
       if (is_colocated && stream.source.version == 0) {
+        std::ranges::copy_if(
+            command.colocated_tasks(), std::back_inserter(pull.received_destinations), [&](uint32_t other) {
+              return prefetcher.has_reply(command.prefetch_scope(), pull.source_node, pull.request, other);
+            });
         combined_pulls.push_back(std::move(pull));
       } else {
         calls.push_back(make_pull_call(std::move(pull)));
       }
     }
-    waiting_count_ = streams_.size();
     service_.get_transport().start_calls(std::move(calls));
     if (!combined_pulls.empty())
       service_.get_combiner(command.stage_id())

@@ -48,8 +48,12 @@ void send_blocks(std::span<const BlockSelection> selections, const Responder& re
 
 }  // namespace
 
-ChunkService::ChunkService(Transport& transport, ChunkStore& store)
-    : transport_(transport), store_(store), disk_pool_(kDiskThreadCountMax) {
+ChunkService::ChunkService(Transport& transport, ChunkStore& store,
+                           ChunkStore::MemoryAllocator try_acquire_prefetch_memory)
+    : transport_(transport),
+      store_(store),
+      prefetcher_(transport, std::move(try_acquire_prefetch_memory)),
+      disk_pool_(kDiskThreadCountMax) {
   transport.register_handler(kPullMethod, [this](const Message& request, const Responder& responder) {
     handle_pull(decode_header<PullRequest>(request), responder);
   });

@@ -1,7 +1,9 @@
-// Serves a node's chunks to its peers, and holds the PullCombiner of its own tasks. Thread-safe.
+// Serves a node's chunks to its peers, and holds the PullCombiner and the ChunkPrefetcher of its own tasks.
+// Thread-safe.
 #pragma once
 
 #include "base/blocking_pool.h"
+#include "pipeline/chunk_relay.h"
 #include "pipeline/chunk_store.h"
 #include "pipeline/pull_combiner.h"
 
@@ -10,10 +12,13 @@ namespace roundtrip {
 class ChunkService {
  public:
   // Registers the RPC handlers. `transport` must be stopped before the service is destroyed.
-  ChunkService(Transport& transport, ChunkStore& store);
+  ChunkService(Transport& transport, ChunkStore& store,
+               ChunkStore::MemoryAllocator try_acquire_prefetch_memory);
 
   Transport& get_transport() { return transport_; }
   ChunkStore& get_store() { return store_; }
+  ChunkPrefetcher& get_prefetcher() { return prefetcher_; }
+  ChunkRelay& get_relay() { return relay_; }
 
   // Only the combiner of the latest stage is kept, because the replies for tasks that ran on other nodes stay
   // in it.
@@ -25,6 +30,8 @@ class ChunkService {
 
   Transport& transport_;
   ChunkStore& store_;
+  ChunkPrefetcher prefetcher_;
+  ChunkRelay relay_{transport_, prefetcher_};
   std::mutex mutex_;
   uint64_t combined_stage_id_ = 0;
   std::shared_ptr<PullCombiner> combiner_;

@@ -1,5 +1,6 @@
 #include "pipeline/pull_combiner.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/catch_error.h"
@@ -9,13 +10,46 @@ namespace roundtrip {
 namespace {
 
 // Beyond this size, a reply costs more by its bytes than by being a message.
-constexpr uint64_t kCombinedBytesMax = 256 << 10;
+constexpr uint64_t kCombinedBytesMax = 1 << 20;
+
+}  // namespace
 
 uint64_t sum_block_sizes(const PullReply& reply) {
   return std::accumulate(reply.block_sizes().begin(), reply.block_sizes().end(), uint64_t{0});
 }
 
-}  // namespace
+PulledChunks decode_pulled_chunks(const std::string& source_node, const PullRequest& request,
+                                  const Message& message) {
+  PulledChunks chunks;
+  chunks.set_stage_id(request.stage_id());
+  chunks.set_channel(request.channel());
+  chunks.mutable_source()->set_node(source_node);
+  *chunks.mutable_source()->mutable_producers() = request.producers();
+  PullReply& first_reply = *chunks.add_replies() = decode_header<PullReply>(message);
+  chunks.add_destinations(request.destination());
+  uint64_t size = sum_block_sizes(first_reply);
+  const int extra_count = std::min(first_reply.extra_replies_size(), request.extra_destinations_size());
+  for (int index = 0; index < extra_count; ++index) {
+    size += sum_block_sizes(*chunks.add_replies() = std::move(*first_reply.mutable_extra_replies(index)));
+    chunks.add_destinations(request.extra_destinations(index));
+  }
+  first_reply.clear_extra_replies();
+  if (size != message.body.size())
+    throw Error(ErrorCode::kCorrupt, "the blocks from node {} do not match their header", source_node);
+  return chunks;
+}
+
+PullRequest make_combined_request(const TaskInput& input, const TaskInput::Source& source,
+                                  std::span<const uint32_t> destinations, uint64_t bytes_max) {
+  PullRequest request;
+  request.set_stage_id(input.stage_id());
+  request.set_channel(input.channel());
+  request.set_destination(destinations.front());
+  *request.mutable_producers() = source.producers();
+  request.set_bytes_max(bytes_max);
+  request.mutable_extra_destinations()->Assign(destinations.begin() + 1, destinations.end());
+  return request;
+}
 
 OutgoingCall make_pull_call(Pull pull) {
   return {std::move(pull.source_node), kPullMethod, encode_message(pull.request), std::move(pull.options),
@@ -55,6 +89,7 @@ void PullCombiner::start_pull(Source& source, Pull pull, Actions& actions) {
   std::vector<uint32_t> extra_destinations;
   for (const uint32_t other : expected_destinations_) {
     if ((extra_destinations.size() + 2) * source.chunk_bytes > get_combined_bytes_max(pull.request)) break;
+    if (std::ranges::binary_search(pull.received_destinations, other)) continue;
     if (source.destinations.try_emplace(other, Destination{.is_in_flight = true}).second)
       extra_destinations.push_back(other);
   }

@@ -22,8 +22,18 @@ struct Pull {
   PullRequest request;
   CallOptions options;
   CallCallback on_result;
+  // For a PullCombiner: other destinations that this node has already received from the source. Ascending.
+  std::vector<uint32_t> received_destinations;
 };
 
+// Without those of the extra replies.
+uint64_t sum_block_sizes(const PullReply& reply);
+// Divides the answer to `request` by destination. Throws kCorrupt.
+PulledChunks decode_pulled_chunks(const std::string& source_node, const PullRequest& request,
+                                  const Message& message);
+// A request for the whole chunks of `destinations`, which is not empty.
+PullRequest make_combined_request(const TaskInput& input, const TaskInput::Source& source,
+                                  std::span<const uint32_t> destinations, uint64_t bytes_max);
 OutgoingCall make_pull_call(Pull pull);
 // The size up to which the reply to `request` is filled with the chunks of its extra destinations.
 uint64_t get_combined_bytes_max(const PullRequest& request);

@@ -1,5 +1,5 @@
 // How a phase describes itself to the coordinator: as a sequence of stages, each a set of deterministic
-// tasks. See docs/pipeline.md.
+// tasks. See docs/internals/pipeline.md.
 #pragma once
 
 #include <cstdint>
@@ -40,6 +40,7 @@ struct StageInput {
   uint32_t stage_index = 0;
   uint32_t channel = 0;
   Producers producers = Producers::kAll;
+  bool is_broadcast = false;  // every task reads destination 0, instead of that of its own index
 };
 
 struct TaskPlan {
@@ -55,12 +56,42 @@ struct TaskPlan {
   uint64_t memory_bytes = 0;
 };
 
+// How the tasks of a stage get to their nodes.
+enum class TaskDispatch : uint8_t {
+  // A task waits for the node that has its inputs, unless another node is idle.
+  kAtHome,
+  // Likewise, but tasks first move from slow nodes to fast ones. For a stage whose tasks have few local
+  // inputs. The later stages that read its chunks with kSameIndex inherit the distribution.
+  kBalanced,
+  // Each node gets all its tasks in one command, and answers once. For tasks that cost less than moving them,
+  // and write no blobs.
+  kGrouped,
+  // Likewise, and in a large cluster the chunks take two hops in few messages. For a stage whose pulls would
+  // be much smaller than a packet.
+  kRelayed,
+};
+
+// Chunks that a later stage reads from all producers, each task those with its index as the destination.
+// Nodes that have finished their tasks of the present stage exchange them meanwhile. A wrong entry costs only
+// time.
+struct PrefetchedInput {
+  uint32_t stage_index = 0;  // the present stage or an earlier one
+  uint32_t channel = 0;
+  uint32_t destination_count = 0;
+  // Where each reading task will probably run: where the task with its index ran in this stage, or else on
+  // its element of `preferred_nodes`, or else where a task without preferences runs.
+  std::optional<uint32_t> home_stage_index;
+  std::vector<std::string> preferred_nodes;
+};
+
 struct StagePlan {
   std::string program;     // a TaskProgram::name
   std::string parameters;  // TaskContext::parameters; sent with every task, and restricted like `arguments`
   std::vector<StageInput> inputs;
   std::vector<TaskPlan> tasks;  // started by descending `memory_bytes`, then in this order
   double progress_end = 1;      // the fraction of the phase that is done when this stage is
+  TaskDispatch dispatch = TaskDispatch::kAtHome;
+  std::vector<PrefetchedInput> prefetched_inputs;  // in descending order of priority
 };
 
 // What the tasks of one stage returned, by task index.

@@ -31,8 +31,7 @@ TaskExecution::TaskExecution(const RunTaskCommand& command, std::string name, Se
     : command_(command),
       name_(std::move(name)),
       services_(std::move(services)),
-      blobs_(services_.blobs.open_attempt(command.job_id() + "/" + command.run_id(),
-                                          {command.placement().begin(), command.placement().end()})),
+      blobs_(services_.blobs.open_attempt(command.job_id() + "/" + command.run_id(), command.placement())),
       reader_(services_.chunks, command, services_.locations, services_.stop_token) {}
 
 TaskOutcome TaskExecution::run_program(const TaskProgram& program) {
@@ -82,10 +81,9 @@ void TaskExecution::add_batch(uint32_t channel, ChunkBatch batch) {
   batches.push_back(services_.chunks.get_store().store_batch(std::move(batch)));
 }
 
-std::unique_ptr<BlobWriter> TaskExecution::create_blob(std::string_view name,
-                                                       std::span<const std::string> preferred_nodes) {
+std::unique_ptr<BlobWriter> TaskExecution::create_blob(std::string_view name, BlobLifetime lifetime) {
   return std::make_unique<RecordingBlobWriter>(
-      blobs_->create_blob(fmt::format("{}.{}", name_, name), preferred_nodes), outcome_);
+      blobs_->create_blob(fmt::format("{}.{}", name_, name), lifetime), outcome_);
 }
 
 }  // namespace roundtrip

@@ -48,8 +48,7 @@ class TaskExecution : private TaskRuntime, private BlobAccess {
     blobs_->read_range(blob, offset, output);
   }
   void read_ranges(std::span<const RangeRead> reads) override { blobs_->read_ranges(reads); }
-  std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                          std::span<const std::string> preferred_nodes) override;
+  std::unique_ptr<BlobWriter> create_blob(std::string_view name, BlobLifetime lifetime) override;
 
   const RunTaskCommand& command_;
   const std::string name_;

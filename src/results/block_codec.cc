@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "results/accounts/account_packing.h"
 #include "results/block_format.h"
 #include "results/column_codec.h"
 #include "results/legacy_records.h"
@@ -20,7 +21,9 @@ Array<Reference> decode_lists(ByteReader& reader, const CycleGraph& graph, Direc
                               size_t list_count) {
   Array<Reference> references = decode_column(reader, depth > 0, graph.get_vertices(side, depth).size());
   if (depth == 0) references = make_single_lists(references);
-  const size_t end_count = std::ranges::count_if(references, is_list_end);
+  const size_t end_count =
+      std::transform_reduce(references.begin(), references.end(), 0U, std::plus(),
+                            [](Reference reference) { return reference / kListEndFlag; });
   check_block_format(end_count == list_count && (references.empty() || is_list_end(references.back())),
                      "a column has the wrong number of lists");
   return references;
@@ -106,7 +109,7 @@ void check_start_vertices(const CycleGraph& graph, Direction side) {
 
 void encode_block(const CycleGraph& graph, const AccountList& accounts, Buffer& block) {
   block.resize(sizeof(BlockHeader));
-  accounts.append_encoded(block);
+  pack_accounts(accounts, block);
   encode_column(graph.list_vertices(), false, block);
   append_varint(block, graph.starts.size());
   encode_column(graph.self_loops, false, block);
@@ -129,10 +132,12 @@ void encode_block(const CycleGraph& graph, const AccountList& accounts, Buffer& 
 }
 
 CycleGraph decode_block_graph(uint8_t version, ByteReader bytes, size_t account_count) {
-  CycleGraph graph = version == kBlockVersion ? decode_columns(bytes, account_count)
-                                              : decode_legacy_records(version, bytes, account_count);
+  return version >= kColumnBlockVersionMin ? decode_columns(bytes, account_count)
+                                           : decode_legacy_records(version, bytes, account_count);
+}
+
+void check_block_graph(const CycleGraph& graph) {
   for (const Direction side : kDirections) check_start_vertices(graph, side);
-  return graph;
 }
 
 }  // namespace roundtrip

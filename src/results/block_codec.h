@@ -11,8 +11,12 @@ namespace roundtrip {
 // if the entries of each layer are in the order of their first references.
 void encode_block(const CycleGraph& graph, const AccountList& accounts, Buffer& block);
 
-// Decodes what follows the `account_count` accounts of a block. Throws kCorrupt unless the result meets the
-// contract of CycleGraph.
+// Decodes what follows the `account_count` accounts of a block. Throws kCorrupt unless all indexes are in
+// range.
 CycleGraph decode_block_graph(uint8_t version, ByteReader bytes, size_t account_count);
+
+// Throws kCorrupt unless a decoded graph meets the rest of the contract of CycleGraph. Pairings may be
+// removed first.
+void check_block_graph(const CycleGraph& graph);
 
 }  // namespace roundtrip

@@ -1,10 +1,11 @@
 // The bytes of a segment block. All integers are little-endian.
 //
 //   block   = "RTC" version:u8 payload_size:u32 checksum:u64 payload
-//   payload = AccountList graph
+//   payload = accounts graph
 //
-// The checksum is that of the payload, seeded with the first eight bytes of the block. Version 3
-// stores the columns of a CycleGraph. `[x]` is a flag bit that is followed by x if it is 1.
+// The checksum is that of the payload, seeded with the first eight bytes of the block. `accounts` is a list
+// of results/accounts/account_packing.h; before version 5 it never has groups. Versions 3 and 5 store the
+// columns of a CycleGraph. `[x]` is a flag bit that is followed by x if it is 1.
 //
 //   graph   = column                the account of each start vertex, entry and pairing, in that order
 //             start_count:varint
@@ -62,7 +63,10 @@
 namespace roundtrip {
 
 inline constexpr uint8_t kBlockVersionMin = 1;
-inline constexpr uint8_t kBlockVersion = 3;
+inline constexpr uint8_t kColumnBlockVersionMin = 3;
+inline constexpr uint8_t kBlockVersion = 5;
+// The blocks of a time-ordered job; see results/witness/witness_block.h.
+inline constexpr uint8_t kWitnessBlockVersion = 4;
 inline constexpr unsigned kHalfLengthBits = 4;
 inline constexpr unsigned kFieldWidthBits = 5;
 inline constexpr size_t kColumnChunkSize = 48;
@@ -78,6 +82,11 @@ static_assert(sizeof(BlockHeader) == 16);
 
 inline uint64_t compute_block_checksum(ByteSpan block) {
   return compute_checksum(block.subspan(sizeof(BlockHeader)), load_unaligned<uint64_t>(block.data()));
+}
+
+// `block` has a whole header.
+inline bool is_witness_block(ByteSpan block) {
+  return load_unaligned<BlockHeader>(block.data()).version == kWitnessBlockVersion;
 }
 
 [[noreturn]] void throw_malformed_block(const char* violation);

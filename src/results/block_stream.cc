@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "results/segment_reader.h"
+#include "results/block_format.h"
 
 namespace roundtrip {
 namespace {
@@ -65,15 +65,6 @@ bool visit_block_subset(BlobSource& blobs, const BlobRef& segment, BlockSubset s
     if (!visit(block)) return false;
   }
   return true;
-}
-
-std::optional<uint32_t> find_block_account(ByteSpan block, std::string_view account) {
-  const AccountView expected = AccountView::parse_text(account);
-  const AccountList accounts = read_block_accounts(block);
-  for (size_t index = 0; index < accounts.size(); ++index) {
-    if (accounts[index] == expected) return index;
-  }
-  return std::nullopt;
 }
 
 }  // namespace roundtrip

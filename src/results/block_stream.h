@@ -3,8 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <string_view>
 
 #include "storage/blob_access.h"
 
@@ -39,12 +37,5 @@ struct BlockSubset {
 // Reads only the headers of the other blocks.
 bool visit_block_subset(BlobSource& blobs, const BlobRef& segment, BlockSubset subset,
                         const BlockVisitor& visit);
-
-// The index of `account` among the accounts of `block`. If it has none, no cycle of the block passes through
-// it. Decodes no cycles, so a node can filter its own segments and send only the matching blocks.
-std::optional<uint32_t> find_block_account(ByteSpan block, std::string_view account);
-inline bool has_block_account(ByteSpan block, std::string_view account) {
-  return find_block_account(block, account).has_value();
-}
 
 }  // namespace roundtrip

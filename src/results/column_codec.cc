@@ -29,6 +29,15 @@ HWY_INLINE IndexVector compute_prefix_maxima(IndexVector values) {
   return values;
 }
 
+template <size_t kDistance = 1>
+HWY_INLINE IndexVector compute_prefix_sums(IndexVector values) {
+  if constexpr (kDistance < simd::MaxLanes(IndexTag())) {
+    return compute_prefix_sums<2 * kDistance>(
+        simd::Add(values, simd::SlideUpLanes(IndexTag(), values, kDistance)));
+  }
+  return values;
+}
+
 HWY_INLINE uint64_t get_mask_bits(simd::Mask<IndexTag> mask) {
   std::array<uint8_t, 8> bytes{};  // the least that StoreMaskBits accepts
   simd::StoreMaskBits(IndexTag(), mask, bytes.data());
@@ -82,6 +91,57 @@ uint8_t* write_chunks(std::span<const uint32_t> values, bool has_lists, uint8_t*
   return bits.get_end();
 }
 
+// Reads the rest of a chunk of `size` indexes. The step of an index is its excess over the greatest earlier
+// one.
+HWY_INLINE void read_steps(BitReader& bits, unsigned size, int32_t* steps) {
+  std::fill_n(steps, kColumnChunkSize, 1);
+  // The surplus of the last chunk repeats the greatest index.
+  std::fill(steps + size, steps + kColumnChunkSize, 0);
+  uint64_t explicit_flags = bits.read_bits(size);
+  if (explicit_flags == 0) return;
+  const auto width = static_cast<unsigned>(bits.read_bits(kFieldWidthBits));
+  const uint64_t bias =
+      bits.read_flag() ? bits.read_bits(static_cast<unsigned>(bits.read_bits(kFieldWidthBits))) : 0;
+  for (; explicit_flags != 0; explicit_flags &= explicit_flags - 1)
+    steps[std::countr_zero(explicit_flags)] = static_cast<int32_t>(bias - bits.read_bits(width));
+}
+
+// The greatest index so far is a prefix sum of the positive steps. `values` has space for `count` indexes in
+// whole chunks. Returns the greatest index as an unsigned number, which is at least 2^31 if any index is
+// negative.
+uint32_t read_chunks(BitReader& source, bool has_lists, size_t count, std::span<uint32_t> values) {
+  const IndexTag tag;
+  const simd::RebindToUnsigned<IndexTag> unsigned_tag;
+  // All steps are stored first, because loading a vector just after its lanes were stored stalls.
+  BitReader bits = source;
+  Array<uint64_t> list_ends(values.size() / kColumnChunkSize);
+  auto* const steps = reinterpret_cast<int32_t*>(values.data());
+  for (size_t first = 0; first < count; first += kColumnChunkSize) {
+    const auto size = static_cast<unsigned>(std::min(kColumnChunkSize, count - first));
+    list_ends[first / kColumnChunkSize] = has_lists ? bits.read_bits(size) : 0;
+    read_steps(bits, size, steps + first);
+  }
+  source = bits;
+
+  const IndexVector flag_shifts = simd::Sub(simd::Set(tag, 31), simd::Iota(tag, 0));
+  IndexVector max_index = simd::Set(tag, -1);
+  auto unsigned_maxima = simd::Zero(unsigned_tag);
+  for (int32_t* position = steps; const uint64_t flags : list_ends) {
+    for (size_t i = 0; i < kColumnChunkSize; i += simd::Lanes(tag), position += simd::Lanes(tag)) {
+      const IndexVector lane_steps = simd::LoadU(tag, position);
+      const IndexVector sums = compute_prefix_sums(simd::Max(lane_steps, simd::Zero(tag)));
+      const IndexVector indexes =
+          simd::Add(simd::Add(max_index, sums), simd::Min(lane_steps, simd::Zero(tag)));
+      max_index = simd::Add(max_index, simd::BroadcastLane<simd::MaxLanes(tag) - 1>(sums));
+      unsigned_maxima = simd::Max(unsigned_maxima, simd::BitCast(unsigned_tag, indexes));
+      const IndexVector lane_flags =
+          simd::Shl(simd::Set(tag, static_cast<uint16_t>(flags >> i)), flag_shifts);
+      simd::StoreU(simd::OrAnd(indexes, lane_flags, simd::Set(tag, INT32_MIN)), tag, position);
+    }
+  }
+  return simd::ReduceMax(unsigned_tag, unsigned_maxima);
+}
+
 }  // namespace
 }  // namespace roundtrip::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -90,6 +150,7 @@ HWY_AFTER_NAMESPACE();
 namespace roundtrip {
 
 HWY_EXPORT(write_chunks);
+HWY_EXPORT(read_chunks);
 
 void encode_column(const Array<uint32_t>& values, bool has_lists, Buffer& block) {
   // Two flags and 31 bits per value, and under 8 bytes for the widths and the bias.
@@ -103,34 +164,11 @@ Array<uint32_t> decode_column(ByteReader& reader, bool has_lists, size_t index_e
   const uint64_t count = reader.read_varint();
   BitReader bits(ByteReader(reader).read_bytes(reader.get_remaining_size()));
   check_block_format(count <= bits.get_remaining_bit_count(), "a column is truncated");
-  Array<uint32_t> values(count);
-  int64_t max_index = -1;
-  int64_t min_index = 0;
-  std::array<int64_t, kColumnChunkSize> distances{};
-  for (size_t first = 0; first < count; first += kColumnChunkSize) {
-    const auto size = static_cast<unsigned>(std::min(kColumnChunkSize, count - first));
-    uint64_t list_ends = has_lists ? bits.read_bits(size) : 0;
-    uint64_t explicit_flags = bits.read_bits(size);
-    if (explicit_flags != 0) {
-      const auto width = static_cast<unsigned>(bits.read_bits(kFieldWidthBits));
-      const uint64_t bias =
-          bits.read_flag() ? bits.read_bits(static_cast<unsigned>(bits.read_bits(kFieldWidthBits))) : 0;
-      for (int64_t& distance : std::span(distances).first(std::popcount(explicit_flags)))
-        distance = static_cast<int64_t>(bits.read_bits(width) - bias);
-    }
-    const int64_t* distance = distances.data();
-    for (uint32_t& value : std::span(values).subspan(first, size)) {
-      const int64_t explicit_mask = -static_cast<int64_t>(explicit_flags & 1);
-      const int64_t index = max_index + 1 - ((*distance + 1) & explicit_mask);
-      distance -= explicit_mask;
-      max_index = std::max(max_index, index);
-      min_index = std::min(min_index, index);
-      value = static_cast<uint32_t>(index) | static_cast<uint32_t>(list_ends) * kListEndFlag;
-      explicit_flags >>= 1;
-      list_ends >>= 1;
-    }
-    check_block_format(min_index == 0 && std::cmp_less(max_index, index_end), "an index is out of range");
-  }
+  Array<uint32_t> values((count + kColumnChunkSize - 1) / kColumnChunkSize * kColumnChunkSize);
+  const uint32_t max_index = HWY_DYNAMIC_DISPATCH(read_chunks)(bits, has_lists, count, values);
+  values.resize(count);
+  check_block_format(count == 0 || max_index < std::min<size_t>(index_end, kListEndFlag),
+                     "an index is out of range");
   reader.read_bytes(reader.get_remaining_size() - bits.get_remaining_bit_count() / 8);
   return values;
 }

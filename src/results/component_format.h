@@ -1,4 +1,4 @@
-// The encoding of one shard of the component table (docs/formats.md). Decoders throw kCorrupt.
+// The encoding of one shard of the component table (docs/internals/formats.md). Decoders throw kCorrupt.
 //
 //   shard     = header, largest components, bucket..., directory
 //   largest   = (varint size, label)...
@@ -23,6 +23,8 @@ struct ComponentShardHeader {
   uint32_t largest_components_bytes = 0;
 };
 static_assert(sizeof(ComponentShardHeader) == 16);
+
+inline constexpr size_t kRowsPerBucket = 128;  // on average
 
 // The hash is mixed again because its high bits chose the shard.
 inline uint32_t select_component_bucket(AccountView account, uint32_t bucket_count) {

@@ -1,7 +1,9 @@
 #include "results/component_table.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
+#include <numeric>
 #include <sstream>
 
 #include "base/compute_pool.h"
@@ -11,6 +13,10 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kLookupBatchSize = 256;
+// A lookup of this many accounts or fewer spends bytes to save a round trip.
+constexpr size_t kSpeculativeBatchSizeMax = 4;
+// The largest read that travels with the control traffic.
+constexpr double kSpeculativeBytesMax = 16 << 10;
 constexpr size_t kShardBatchSize = 32;
 constexpr size_t kScanBucketCountMax = 4096;
 constexpr size_t kScanBytes = 1 << 20;
@@ -125,6 +131,27 @@ void visit_component_rows(BlobSource& blobs, const BlobRef& shard, const Compone
   scan_buckets(blobs, shard, 0, decode_bucket, flush_rows);
 }
 
+struct ComponentTable::ShardIndex {
+  // A range that probably has the bucket, or an empty one if that would be too long. The accounts before a
+  // bucket have a binomial distribution, and the range extends up to four deviations to either side.
+  std::array<uint64_t, 2> predict_bucket_range(const BlobRef& shard, uint32_t bucket) const {
+    const auto first_offset = static_cast<double>(first_bucket_offset);
+    const auto end_offset = static_cast<double>(get_directory_offset(shard, bucket_count));
+    const double bucket_bytes = (end_offset - first_offset) / bucket_count;
+    const double deviation_bytes =
+        bucket_bytes * std::sqrt((1.0 + bucket) * (bucket_count - bucket) / bucket_count / kRowsPerBucket);
+    if (2 * deviation_bytes + bucket_bytes > kSpeculativeBytesMax) return {};
+    const double middle_offset = first_offset + (bucket + 0.5) * bucket_bytes;
+    const double margin_bytes = std::min(4 * deviation_bytes + bucket_bytes, kSpeculativeBytesMax / 2);
+    return {static_cast<uint64_t>(std::max(middle_offset - margin_bytes, first_offset)),
+            static_cast<uint64_t>(std::min(middle_offset + margin_bytes, end_offset))};
+  }
+
+  uint32_t bucket_count = 0;
+  uint64_t first_bucket_offset = 0;
+  Array<uint64_t> directory;  // empty if it is too large to cache
+};
+
 ComponentTable::ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max,
                                IdNormalizer normalize_id)
     : blobs_(blobs),
@@ -145,8 +172,9 @@ void ComponentTable::load_indexes(std::span<const size_t> shard_numbers) const {
   std::vector<ShardIndex> indexes(shards.size());
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < shards.size(); ++i) {
-    auto& [bucket_count, directory] = indexes[i];
+    auto& [bucket_count, first_bucket_offset, directory] = indexes[i];
     bucket_count = headers[i].bucket_count;
+    first_bucket_offset = sizeof(ComponentShardHeader) + headers[i].largest_components_bytes;
     const uint64_t offset = get_directory_offset(*shards[i], bucket_count);
     if (shards[i]->size() - offset > cache_bytes_max_ / shards_.size()) continue;
     directory.resize(bucket_count + 1);
@@ -158,6 +186,16 @@ void ComponentTable::load_indexes(std::span<const size_t> shard_numbers) const {
   }
 }
 
+void ComponentTable::preload_indexes(const std::stop_token& stop_token) const {
+  constexpr size_t kBatchShardCount = 256;
+  if (shards_.size() <= kShardBatchSize) return;
+  for (size_t first = 0; first < shards_.size() && !stop_token.stop_requested(); first += kBatchShardCount) {
+    std::vector<size_t> shard_numbers(std::min(kBatchShardCount, shards_.size() - first));
+    std::iota(shard_numbers.begin(), shard_numbers.end(), first);
+    load_indexes(shard_numbers);
+  }
+}
+
 void ComponentTable::find_batch(std::span<const AccountView> accounts,
                                 std::vector<std::optional<Component>>& results) const {
   std::vector<size_t> shard_numbers;
@@ -166,31 +204,45 @@ void ComponentTable::find_batch(std::span<const AccountView> accounts,
   }
   load_indexes(shard_numbers);
 
-  std::vector<std::array<uint64_t, 2>> offsets(accounts.size());
+  struct BucketRead {
+    std::array<uint64_t, 2> offsets{};       // of the bucket
+    std::array<uint64_t, 2> read_offsets{};  // of `bytes`
+    Buffer bytes;
+  };
+  std::vector<BucketRead> buckets(accounts.size());
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < accounts.size(); ++i) {
+    auto& [offsets, read_offsets, bytes] = buckets[i];
     const BlobRef& shard = shards_[shard_numbers[i]];
     const std::shared_ptr<const ShardIndex> index = indexes_[shard_numbers[i]];
     const uint32_t bucket = select_component_bucket(accounts[i], index->bucket_count);
-    if (index->directory.empty()) {
-      reads.push_back({&shard, get_directory_offset(shard, index->bucket_count, bucket),
-                       view_as_writable_bytes(&offsets[i])});
-    } else {
-      offsets[i] = {index->directory[bucket], index->directory[bucket + 1]};
+    if (!index->directory.empty()) {
+      offsets = {index->directory[bucket], index->directory[bucket + 1]};
+      continue;
     }
+    reads.push_back(
+        {&shard, get_directory_offset(shard, index->bucket_count, bucket), view_as_writable_bytes(&offsets)});
+    if (accounts.size() > kSpeculativeBatchSizeMax) continue;
+    read_offsets = index->predict_bucket_range(shard, bucket);
+    reads.push_back(prepare_read(shard, read_offsets[0], read_offsets[1], bytes));
   }
   if (!reads.empty()) blobs_.read_ranges(reads);
 
-  std::vector<Buffer> buckets(accounts.size());
   reads.clear();
   for (size_t i = 0; i < accounts.size(); ++i) {
-    reads.push_back(prepare_read(shards_[shard_numbers[i]], offsets[i][0], offsets[i][1], buckets[i]));
+    auto& [offsets, read_offsets, bytes] = buckets[i];
+    if (std::ranges::is_sorted(std::array{read_offsets[0], offsets[0], offsets[1], read_offsets[1]}))
+      continue;
+    read_offsets = offsets;
+    reads.push_back(prepare_read(shards_[shard_numbers[i]], offsets[0], offsets[1], bytes));
   }
-  blobs_.read_ranges(reads);
+  if (!reads.empty()) blobs_.read_ranges(reads);
 
   for (size_t i = 0; i < accounts.size(); ++i) {
+    const auto& [offsets, read_offsets, bytes] = buckets[i];
     std::optional<Component>& result = results.emplace_back();
-    decode_component_rows(buckets[i], [&](const ComponentRow& row) {
+    const ByteSpan bucket = ByteSpan(bytes).subspan(offsets[0] - read_offsets[0], offsets[1] - offsets[0]);
+    decode_component_rows(bucket, [&](const ComponentRow& row) {
       if (row.account == accounts[i]) result = Component{row.label.to_string(), row.component_size};
     });
   }

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,10 @@ class ComponentTable {
   ComponentTable(BlobSource& blobs, std::vector<BlobRef> shards, size_t cache_bytes_max = kDefaultCacheBytes,
                  IdNormalizer normalize_id = {});
 
+  // Caches the header of every shard, which spares later lookups a read. Does nothing for a table of few
+  // shards, whose first lookups cache all of them.
+  void preload_indexes(const std::stop_token& stop_token) const;
+
   // Returns nothing for an unknown account, an empty or overlong `account` included.
   std::optional<Component> find_component(std::string_view account) const;
   // One result per element of `accounts`. The reads of different accounts overlap.
@@ -78,10 +83,7 @@ class ComponentTable {
   MemberPage list_members(const Component& component, std::string_view cursor, size_t count) const;
 
  private:
-  struct ShardIndex {
-    uint32_t bucket_count = 0;
-    Array<uint64_t> directory;  // empty if it is too large to cache
-  };
+  struct ShardIndex;
 
   void load_indexes(std::span<const size_t> shard_numbers) const;
   std::vector<std::optional<Component>> find_stored_accounts(std::span<const std::string> accounts) const;

@@ -10,7 +10,6 @@ namespace roundtrip {
 namespace {
 
 // A bucket of integer IDs is then about 500 bytes, and one of 34-character IBANs about one checksummed chunk.
-constexpr size_t kRowsPerBucket = 128;
 constexpr size_t kFlushBytes = 256 << 10;
 constexpr size_t kYieldRowCount = 1 << 16;
 

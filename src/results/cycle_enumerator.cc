@@ -4,7 +4,6 @@
 
 #include "base/compute_pool.h"
 #include "graph/digest.h"
-#include "results/account_digests.h"
 #include "results/half_path_join.h"
 
 namespace roundtrip {
@@ -25,9 +24,10 @@ PathExtension CycleEnumerator::make_extension(Direction side, unsigned source_de
           digests.data()};
 }
 
-CycleEnumerator::CycleEnumerator(const CycleGraph& graph, const AccountList& accounts)
-    : graph_(graph), codec_(static_cast<uint32_t>(accounts.size())) {
-  digest_accounts(accounts, account_digests_);
+CycleEnumerator::CycleEnumerator(const CycleGraph& graph, Array<uint64_t> account_digests)
+    : graph_(graph),
+      codec_(static_cast<uint32_t>(account_digests.size())),
+      account_digests_(std::move(account_digests)) {
   size_t path_count = 0;
   for (const Direction side : kDirections) {
     // Each start vertex has the empty path.

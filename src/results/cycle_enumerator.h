@@ -2,7 +2,6 @@
 // a segment use it.
 #pragma once
 
-#include "graph/account.h"
 #include "results/cycle_totals.h"
 #include "results/path_extension.h"
 
@@ -10,9 +9,9 @@ namespace roundtrip {
 
 class CycleEnumerator {
  public:
-  // The vertices of `graph` are indexes into `accounts`, which are distinct. `graph` must outlive its use
-  // here. Throws kCorrupt if the graph has more than kBlockPathCountMax paths.
-  CycleEnumerator(const CycleGraph& graph, const AccountList& accounts);
+  // The vertices of `graph` are indexes into `account_digests`, one for each distinct account. `graph` must
+  // outlive its use here. Throws kCorrupt if the graph has more than kBlockPathCountMax paths.
+  CycleEnumerator(const CycleGraph& graph, Array<uint64_t> account_digests);
   const PathCodec& get_codec() const { return codec_; }
 
   // Visits the simple half paths of all pairings of `set`, in order.
@@ -29,7 +28,7 @@ class CycleEnumerator {
 
   const CycleGraph& graph_;
   const PathCodec codec_;
-  Array<uint64_t> account_digests_;
+  const Array<uint64_t> account_digests_;
   std::array<std::array<PathLists, kEntryDepthMax + 1>, 2> entry_paths_;  // by Direction and depth
   std::array<std::array<Array<uint64_t>, kEntryDepthMax + 1>, 2> entry_digests_;
   Array<uint64_t> meeting_digests_;

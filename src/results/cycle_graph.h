@@ -84,12 +84,14 @@ struct CycleGraph {
   // Removes each pairing whose element of `is_kept` is 0, in the order of the sets, and then the entries that
   // are no longer used.
   void keep_pairings(std::span<const uint32_t> is_kept);
-  // Keeps the pairings that have a walk through `vertex`.
-  void keep_pairings_through(Vertex vertex);
+  // Keeps the self-loops and the pairings whose length is in [min_length, max_length], and that have a walk
+  // through a vertex whose element of `is_marked` is not 0.
+  void keep_pairings_through(std::span<const uint8_t> is_marked, unsigned min_length, unsigned max_length);
   // `graph` has one start vertex.
   void append_graph(const CycleGraph& graph);
   size_t count_pairings() const;
   void clear();
+  void shrink_to_fit();
 
   Array<Vertex> starts;
   Array<uint32_t> self_loops;                                   // indexes into `starts`

@@ -35,22 +35,32 @@ Array<uint64_t> compute_order_keys(const AccountList& accounts) {
 
 class CycleLister {
  public:
-  CycleLister(const AccountList& accounts, const PathCodec& codec, const CycleBatchVisitor& visit)
-      : accounts_(accounts), codec_(codec), visit_(visit), order_keys_(compute_order_keys(accounts)) {}
+  CycleLister(const AccountList& accounts, const PathCodec& codec, const CycleBatchVisitor& visit,
+              uint64_t* checkpoint)
+      : accounts_(accounts),
+        codec_(codec),
+        visit_(visit),
+        order_keys_(compute_order_keys(accounts)),
+        checkpoint_(checkpoint),
+        first_step_(checkpoint != nullptr ? *checkpoint : 0) {}
+
+  bool lists_self_loops() const { return first_step_ == 0; }
 
   void add_self_loop(uint32_t account) {
     reserve_batch(1)[batch_counts_[1]] = account;
     if (++batch_counts_[1] == kBatchCycleCount) flush_batch(1);
   }
 
-  // `required_account` is kNoVertex, or neither the start nor the meeting vertex.
+  // `is_marked` is empty, or marks neither the start nor the meeting vertex.
   void add_pairing(uint32_t start, uint32_t meeting, const HalfPaths& heads, const HalfPaths& tails,
-                   uint32_t required_account) {
+                   std::span<const uint8_t> is_marked) {
     const Direction inner_side = heads.count > tails.count ? kForward : kBackward;
     const HalfPaths& inner = inner_side == kForward ? heads : tails;
     const HalfPaths& outer = inner_side == kForward ? tails : heads;
+    const uint64_t pairing_step = std::exchange(step_end_, step_end_ + outer.count);
+    if (step_end_ <= first_step_) return;
     const std::span<const uint64_t> inner_words(inner.words, inner.count * inner.word_count);
-    if (required_account != kNoVertex) select_paths(inner, required_account);
+    if (!is_marked.empty()) select_paths(inner, is_marked);
 
     // Rows start at the start vertex; the inner path runs forward from it, or backward from the row's end.
     OuterPath outer_path{
@@ -59,7 +69,9 @@ class CycleLister {
     outer_path.inner_step = inner_side == kForward ? 1 : -1;
     outer_path.cycle[0] = start;
     outer_path.cycle[heads.depth + 1] = meeting;
-    for (size_t index = 0; index < outer.count; ++index) {
+    for (size_t index = std::max(first_step_, pairing_step) - pairing_step; index < outer.count; ++index) {
+      if (needs_checkpoint_) [[unlikely]]
+        set_checkpoint(pairing_step + index);
       const std::span path = outer.get_path(index);
       int position = static_cast<int>(outer_path.length) - outer_path.inner_origin;
       for (unsigned depth = 1; depth <= outer.depth; ++depth) {
@@ -67,8 +79,7 @@ class CycleLister {
         outer_path.cycle[position -= outer_path.inner_step] = account;
         outer_path.patterns[depth - 1] = codec_.make_pattern(account);
       }
-      const bool needs_inner_account =
-          required_account != kNoVertex && !codec_.has_account(path, required_account);
+      const bool needs_inner_account = !is_marked.empty() && !has_marked_account(outer, index, is_marked);
       const std::span<const uint64_t> words = needs_inner_account ? selected_words_ : inner_words;
       inner.word_count == 1 ? add_cycles(outer_path, words, 1)
                             : add_cycles(outer_path, words, inner.word_count);
@@ -93,10 +104,23 @@ class CycleLister {
     std::array<uint64_t, kCycleLengthMax> patterns;  // of the outer path's accounts
   };
 
-  void select_paths(const HalfPaths& paths, uint32_t account) {
+  void set_checkpoint(uint64_t step) {
+    flush_batches();
+    needs_checkpoint_ = false;
+    *checkpoint_ = step;
+  }
+
+  bool has_marked_account(const HalfPaths& paths, size_t index, std::span<const uint8_t> is_marked) const {
+    uint8_t marks = 0;
+    for (unsigned depth = 1; depth <= paths.depth; ++depth)
+      marks |= is_marked[codec_.get_account(paths.get_path(index).data(), depth)];
+    return marks != 0;
+  }
+
+  void select_paths(const HalfPaths& paths, std::span<const uint8_t> is_marked) {
     selected_words_.clear();
     for (size_t index = 0; index < paths.count; ++index) {
-      if (codec_.has_account(paths.get_path(index), account)) selected_words_.append(paths.get_path(index));
+      if (has_marked_account(paths, index, is_marked)) selected_words_.append(paths.get_path(index));
     }
   }
 
@@ -182,13 +206,19 @@ class CycleLister {
     length == kDefaultMaxLength ? rotate_cycles(batches_[length].data(), count, kDefaultMaxLength)
                                 : rotate_cycles(batches_[length].data(), count, length);
     visit_(length, rotated_);
+    needs_checkpoint_ = checkpoint_ != nullptr;
   }
 
   const AccountList& accounts_;
   const PathCodec codec_;
   const CycleBatchVisitor& visit_;
   const Array<uint64_t> order_keys_;
-  Array<uint64_t> selected_words_;  // the inner paths that have the required account
+  // Step 0 lists the self-loops, and each further step lists the cycles of one outer path.
+  uint64_t* const checkpoint_;
+  const uint64_t first_step_;
+  uint64_t step_end_ = 1;  // of the pairings that have been added
+  bool needs_checkpoint_ = false;
+  Array<uint64_t> selected_words_;                            // the inner paths that have a marked account
   std::array<Array<uint32_t>, kCycleLengthMax + 1> batches_;  // by length
   std::array<size_t, kCycleLengthMax + 1> batch_counts_{};
   Array<uint32_t> rotated_;
@@ -197,13 +227,12 @@ class CycleLister {
 }  // namespace
 
 void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnumerator& enumerator,
-                 uint32_t required_account, const CycleBatchVisitor& visit) {
-  CycleLister lister(accounts, enumerator.get_codec(), visit);
-  const auto is_selected = [&](uint32_t account) {
-    return required_account == kNoVertex || required_account == account;
-  };
+                 std::span<const uint8_t> is_marked, const CycleBatchVisitor& visit, uint64_t* checkpoint) {
+  CycleLister lister(accounts, enumerator.get_codec(), visit, checkpoint);
+  const auto is_selected = [&](uint32_t account) { return is_marked.empty() || is_marked[account] != 0; };
   for (const uint32_t start_index : graph.self_loops) {
-    if (is_selected(graph.starts[start_index])) lister.add_self_loop(graph.starts[start_index]);
+    if (lister.lists_self_loops() && is_selected(graph.starts[start_index]))
+      lister.add_self_loop(graph.starts[start_index]);
   }
   for (const CycleGraph::PairingSet& set : graph.pairing_sets) {
     enumerator.visit_pairings(set, [&](const PairingBatch& batch) {
@@ -211,7 +240,7 @@ void list_cycles(const CycleGraph& graph, const AccountList& accounts, CycleEnum
         const uint32_t start = graph.starts[set.start_indexes[batch.first_index + i]];
         const uint32_t meeting = set.meetings[batch.first_index + i];
         lister.add_pairing(start, meeting, batch.get_paths(kForward, i), batch.get_paths(kBackward, i),
-                           is_selected(start) || is_selected(meeting) ? kNoVertex : required_account);
+                           is_selected(start) || is_selected(meeting) ? is_marked.first(0) : is_marked);
       }
     });
   }

@@ -56,11 +56,6 @@ class PathCodec {
     const uint64_t difference = word ^ pattern;
     return (difference - low_bits_) & ~difference & high_bits_;
   }
-  bool has_account(std::span<const uint64_t> path, uint32_t account) const {
-    uint64_t matches = 0;
-    for (const uint64_t word : path) matches |= match_pattern(word, make_pattern(account));
-    return matches != 0;
-  }
 
  private:
   unsigned field_bits_;

@@ -94,7 +94,10 @@ void extend_by_lanes(const PathCodec& shared_codec, PathExtension& rest, size_t 
     const uint64_t word = words[edge.first_path];
     *edge.target_words = word | (edge.pattern & field_mask);
     *edge.target_sums = sums[edge.first_path] + edge.digest;
-    return codec.match_pattern(word, edge.pattern) == 0;
+    // A branch, so that the addresses of the next stores do not wait for `word`.
+    if (HWY_LIKELY(codec.match_pattern(word, edge.pattern) == 0)) return size_t{1};
+    asm volatile("");
+    return size_t{0};
   };
   const auto filter_paths = [=, stride = rest.sources->word_count,
                              word_count = target.word_count](Edge edge) HWY_ATTR {

@@ -1,6 +1,7 @@
 #include "results/segment_writer.h"
 
 #include "base/compute_pool.h"
+#include "results/accounts/account_digests.h"
 #include "results/block_codec.h"
 
 namespace roundtrip {
@@ -45,18 +46,42 @@ uint64_t SegmentWriter::record_starts(const CycleGraph& graph, std::span<const V
 }
 
 // Each step frees its memory for the next, which allows larger blocks.
-uint64_t SegmentWriter::write_block(CycleGraph& graph) {
-  if (graph.starts.empty()) return 0;
-  const Array<Vertex> starts(graph.get_vertices(kForward, 0));
-  AccountList accounts;
-  resolve_accounts_(graph.number_vertices(), accounts);
-  const Array<uint64_t> cycle_counts = CycleEnumerator(graph, accounts).count_cycles(totals_);
+uint64_t SegmentWriter::write_numbered_block(CycleGraph& graph, std::span<const Vertex> starts,
+                                             AccountList accounts) {
+  const Array<uint64_t> cycle_counts =
+      CycleEnumerator(graph, digest_accounts(accounts)).count_cycles(totals_);
   const uint64_t cycle_count = record_starts(graph, starts, cycle_counts);
   if (cycle_count > 0 && consume_block_) {
     remove_empty_pairings(graph, accounts, cycle_counts);
     Buffer block;
     encode_block(graph, accounts, block);
     consume_block_(block);
+  }
+  graph.clear();
+  return cycle_count;
+}
+
+uint64_t SegmentWriter::write_blocks(std::span<CycleGraph> graphs) {
+  std::vector<Array<Vertex>> starts;
+  std::vector<uint32_t> account_offsets = {0};
+  Array<Vertex> vertices;
+  for (CycleGraph& graph : graphs) {
+    starts.emplace_back(graph.get_vertices(kForward, 0));
+    Array<Vertex> numbered = graph.number_vertices();
+    vertices.empty() ? vertices.swap(numbered) : vertices.append(numbered);
+    account_offsets.push_back(vertices.size());
+    ComputePool::run_pending_jobs();
+  }
+  if (vertices.empty()) return 0;
+  AccountList all_accounts;
+  resolve_accounts_(std::exchange(vertices, {}), all_accounts);
+  if (graphs.size() == 1) return write_numbered_block(graphs[0], starts[0], std::move(all_accounts));
+  uint64_t cycle_count = 0;
+  for (size_t i = 0; i < graphs.size(); ++i) {
+    AccountList accounts;
+    for (size_t index = account_offsets[i]; index < account_offsets[i + 1]; ++index)
+      accounts.push_back(all_accounts[index]);
+    cycle_count += write_numbered_block(graphs[i], starts[i], std::move(accounts));
   }
   return cycle_count;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "graph/account.h"
 #include "results/cycle_enumerator.h"
 #include "results/cycle_totals.h"
 
@@ -23,14 +24,17 @@ class SegmentWriter {
         consume_block_(std::move(consume_block)),
         counted_starts_(std::move(counted_starts)) {}
 
-  // Writes the cycles of `graph`, if any, as one block, and returns their number. Modifies `graph`.
-  uint64_t write_block(CycleGraph& graph);
+  // Writes the cycles of each of `graphs`, if any, as one block, and returns their total number. Resolves the
+  // accounts of all of them in one call. Empties the graphs.
+  uint64_t write_blocks(std::span<CycleGraph> graphs);
+  uint64_t write_block(CycleGraph& graph) { return write_blocks({&graph, 1}); }
 
   const CycleTotals& get_totals() const { return totals_; }
   // The number of cycles of each of the `counted_starts` that has any.
   const std::map<Vertex, uint64_t>& get_heaviest_starts() const { return heaviest_starts_; }
 
  private:
+  uint64_t write_numbered_block(CycleGraph& graph, std::span<const Vertex> starts, AccountList accounts);
   uint64_t record_starts(const CycleGraph& graph, std::span<const Vertex> starts,
                          std::span<const uint64_t> cycle_counts);
   void record_start(Vertex start, uint64_t cycle_count);

@@ -13,13 +13,16 @@ void append_decimal(Text& text, uint64_t value) {
 
 void append_csv_field(Text& text, AccountView account) {
   if (account.is_integer()) return append_decimal(text, account.get_integer());
-  const std::string_view id = account.get_non_integer();
+  append_csv_text(text, account.get_non_integer());
+}
+
+void append_csv_text(Text& text, std::string_view field) {
   const auto needs_quotes = [](char character) {
     return character == ',' || character == '"' || character == '\n' || character == '\r';
   };
-  if (std::ranges::none_of(id, needs_quotes)) return append_text(text, id);
+  if (std::ranges::none_of(field, needs_quotes)) return append_text(text, field);
   text.push_back('"');
-  for (const char character : id) {
+  for (const char character : field) {
     if (character == '"') text.push_back('"');
     text.push_back(character);
   }
@@ -28,13 +31,16 @@ void append_csv_field(Text& text, AccountView account) {
 
 void append_json_string(Text& text, AccountView account) {
   AccountView::DigitBuffer digits;
-  const std::string_view id = account.get_text(digits);
+  append_json_text(text, account.get_text(digits));
+}
+
+void append_json_text(Text& text, std::string_view field) {
   const auto needs_escape = [](uint8_t byte) { return byte < 0x20 || byte == '"' || byte == '\\'; };
   text.push_back('"');
-  for (auto start = id.begin(); start != id.end();) {
-    const auto special = std::find_if(start, id.end(), needs_escape);
+  for (auto start = field.begin(); start != field.end();) {
+    const auto special = std::find_if(start, field.end(), needs_escape);
     append_text(text, {start, special});
-    if (special == id.end()) break;
+    if (special == field.end()) break;
     append_text(text,
                 *special < 0x20 ? fmt::format("\\u{:04x}", int{*special}) : std::string{'\\', *special});
     start = special + 1;

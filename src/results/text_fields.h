@@ -13,9 +13,11 @@ inline std::string_view get_view(const Text& text) { return {text.data(), text.s
 inline void append_text(Text& text, std::string_view suffix) { text.append(suffix); }
 
 void append_decimal(Text& text, uint64_t value);
-// Quoted only if the ID has a comma, a quote or a line break.
+// Quoted only if `field` has a comma, a quote or a line break.
+void append_csv_text(Text& text, std::string_view field);
 void append_csv_field(Text& text, AccountView account);
 // Bytes above 0x7F pass through.
+void append_json_text(Text& text, std::string_view field);
 void append_json_string(Text& text, AccountView account);
 
 inline constexpr size_t kTextFlushBytes = 256 << 10;

@@ -1,5 +1,7 @@
 #include "results/text_output.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
@@ -9,6 +11,7 @@
 #include "results/block_stream.h"
 #include "results/line_renderer.h"
 #include "results/segment_reader.h"
+#include "results/witness/transfer_rows.h"
 
 namespace roundtrip {
 namespace {
@@ -20,6 +23,8 @@ struct FormattingStopped {};
 
 std::string format_cycle_header(const CycleTextOptions& options) {
   if (options.format != CycleTextFormat::kCsv) return "";
+  if (options.lists_transfers)
+    return fmt::format("{}\n", fmt::join(list_transfer_columns(options.has_currency), ","));
   std::string header = "length";
   for (unsigned position = 1; position <= options.max_length; ++position)
     header += fmt::format(",account_{}", position);
@@ -29,10 +34,7 @@ std::string format_cycle_header(const CycleTextOptions& options) {
 class CycleFormatter::Implementation {
  public:
   Implementation(CycleTextOptions options, TextSink sink, unsigned thread_count)
-      : options_(std::move(options)),
-        sink_(std::move(sink)),
-        block_count_max_(2 * thread_count),
-        pool_(thread_count) {}
+      : options_(options), sink_(std::move(sink)), block_count_max_(2 * thread_count), pool_(thread_count) {}
   ~Implementation() { is_stopped_ = true; }
 
   bool add_block(ByteSpan block) {
@@ -58,10 +60,21 @@ class CycleFormatter::Implementation {
     std::unique_lock lock(queue_mutex_);
     block_finished_.wait(lock, [this] { return block_count_ == 0; });
     rethrow_failure();
-    return std::min(cycle_count_.load(), options_.cycle_count_max);
+    return get_cycle_count();
+  }
+
+  uint64_t get_row_count() const {
+    return options_.lists_transfers ? transfer_count_.load() : get_cycle_count();
   }
 
  private:
+  uint64_t get_cycle_count() const { return std::min(cycle_count_.load(), options_.cycle_count_max); }
+
+  // Counts `count` more cycles. Returns how many cycles the limit allowed before.
+  uint64_t reserve_cycles(uint64_t count) {
+    return options_.cycle_count_max - std::min(options_.cycle_count_max, cycle_count_.fetch_add(count));
+  }
+
   bool is_limit_reached() const { return cycle_count_ >= options_.cycle_count_max; }
 
   void rethrow_failure() {
@@ -87,18 +100,25 @@ class CycleFormatter::Implementation {
   }
 
   void append_block(ByteSpan block, Text& text, const TextSink& sink) {
-    std::optional<uint32_t> account_index;
-    if (options_.account && !(account_index = find_block_account(block, *options_.account))) return;
-    BlockReader reader(block, account_index.value_or(kNoVertex));
+    if (options_.lists_transfers) return append_transfers(block, text, sink);
+    BlockReader reader(block);
     const LineRenderer renderer(options_, reader.get_accounts());
     const auto append_batch = [&](unsigned length, std::span<const uint32_t> indexes) {
       const uint64_t count = indexes.size() / length;
-      const uint64_t allowed_count =
-          options_.cycle_count_max - std::min(options_.cycle_count_max, cycle_count_.fetch_add(count));
+      const uint64_t allowed_count = reserve_cycles(count);
       renderer.append_lines(length, indexes.first(std::min(count, allowed_count) * length), text, sink);
       if (allowed_count <= count || is_stopped_) throw FormattingStopped();
     };
     reader.visit_cycles(append_batch);
+  }
+
+  void append_transfers(ByteSpan block, Text& text, const TextSink& sink) {
+    WitnessBatch batch = decode_witness_block(block);
+    const uint64_t allowed_count = reserve_cycles(batch.lengths.size());
+    batch.keep_witnesses(
+        [&, index = uint64_t{0}](std::span<const WitnessHop>) mutable { return index++ < allowed_count; });
+    transfer_count_ += batch.hops.size();
+    append_transfer_lines(batch, options_, text, sink);
   }
 
   // The sink is never called again after it has thrown.
@@ -124,6 +144,7 @@ class CycleFormatter::Implementation {
   std::condition_variable block_finished_;
   unsigned block_count_ = 0;               // queued or being formatted
   std::atomic<uint64_t> cycle_count_ = 0;  // may pass the limit
+  std::atomic<uint64_t> transfer_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
   std::mutex sink_mutex_;
   std::exception_ptr failure_;
@@ -131,9 +152,10 @@ class CycleFormatter::Implementation {
 };
 
 CycleFormatter::CycleFormatter(CycleTextOptions options, TextSink sink, unsigned thread_count)
-    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(sink), thread_count)) {}
+    : implementation_(std::make_unique<Implementation>(options, std::move(sink), thread_count)) {}
 CycleFormatter::~CycleFormatter() = default;
 bool CycleFormatter::add_block(ByteSpan block) { return implementation_->add_block(block); }
 uint64_t CycleFormatter::finish() { return implementation_->finish(); }
+uint64_t CycleFormatter::get_row_count() const { return implementation_->get_row_count(); }
 
 }  // namespace roundtrip

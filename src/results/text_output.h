@@ -22,9 +22,11 @@ enum class CycleTextFormat : uint8_t {
 
 struct CycleTextOptions {
   CycleTextFormat format = CycleTextFormat::kCsv;
-  unsigned max_length = 6;             // K
-  std::optional<std::string> account;  // only the cycles through this account
+  unsigned max_length = 6;  // K
   uint64_t cycle_count_max = UINT64_MAX;
+  // For witness blocks: a line for each transfer, in place of one for each cycle. See transfer_rows.h.
+  bool lists_transfers = false;
+  bool has_currency = false;
 };
 
 // The CSV header line; empty for JSONL.
@@ -43,6 +45,8 @@ class CycleFormatter {
   bool add_block(ByteSpan block);
   // Waits for the remaining output. Returns the number of cycles written.
   uint64_t finish();
+  // The number of cycles or transfers written, after finish.
+  uint64_t get_row_count() const;
 
  private:
   class Implementation;

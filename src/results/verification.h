@@ -12,7 +12,7 @@ namespace roundtrip {
 
 // Decodes every cycle.
 CycleTotals compute_segment_totals(BlobSource& blobs, const BlobRef& segment);
-// Needs no cluster. `path` holds raw blocks, or is a segment's file from a node's data directory.
+// Needs no cluster; see SegmentFiles.
 CycleTotals compute_segment_file_totals(const std::filesystem::path& path);
 
 // Throws kCorrupt with `subject` and both values unless the totals are equal.

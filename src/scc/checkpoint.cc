@@ -90,7 +90,8 @@ void Checkpointer::save_labels(const SccLabels& labels) {
   SccCheckpoint part;
   part.set_graph_fingerprint(request_.graph_fingerprint());
   part.set_has_positions(!labels.positions.empty());
-  const auto writer = blobs.create_blob(format_checkpoint_name({sequence_, worker_.worker_index}));
+  const auto writer =
+      blobs.create_blob(format_checkpoint_name({sequence_, worker_.worker_index}), BlobLifetime::kTemporary);
   for (uint64_t offset = 0; const LocalShard& local : layout_.get_local_shards()) {
     const Buffer bytes = encode_section(local, labels);
     writer->append(bytes);
@@ -107,7 +108,8 @@ void Checkpointer::save_labels(const SccLabels& labels) {
   parts[0].append(as_bytes(part.SerializeAsString()));
   parts = exchange_buffers(worker_.exchange, std::move(parts));
   if (worker_.worker_index == 0) {
-    const auto manifest_writer = blobs.create_blob(format_checkpoint_name({sequence_}));
+    const auto manifest_writer =
+        blobs.create_blob(format_checkpoint_name({sequence_}), BlobLifetime::kTemporary);
     for (const Buffer& bytes : parts) manifest_writer->append(bytes);
     manifest_writer->finish();
   }

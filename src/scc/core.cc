@@ -102,56 +102,56 @@ PivotLabels label_from_connected_pivots(SccWorker& worker, const std::array<Adja
 }
 
 // Contraction costs a remote read per edge that ends outside the core.
-bool is_worth_contracting(SccWorker& worker, const Array<CoreRelation>& relations,
-                          const Adjacency& in_edges) {
-  constexpr uint64_t kEdgesPerCoreEdgeMax = 32;
-  std::array<uint64_t, 2> counts = {0, in_edges.neighbors.size()};
-  auto& [core_edge_count, edge_count] = counts;
-  for (uint32_t index = 0; index < worker.row_count; ++index) {
-    if (relations[index] == CoreRelation::kMember) core_edge_count += in_edges.get_degree(index);
-  }
-  worker.exchange.reduce_all(counts, Reduction::kSum);
-  return core_edge_count * kEdgesPerCoreEdgeMax >= edge_count;
-}
+constexpr uint64_t kEdgesPerCoreEdgeMax = 32;
 
-Vertex find_next_proxy(SccWorker& worker) {
-  const std::vector<Vertex> proxies =
-      gather_values(worker.exchange, worker.get_vertex(worker.get_proxy_index()));
-  return proxies[(worker.worker_index + 1) % proxies.size()];
-}
+struct ProxyReport {
+  Vertex proxy;
+  uint32_t member_count;
+};
 
 }  // namespace
 
 Array<CoreRelation> find_core(SccWorker& worker, Adjacency& in_edges) {
   std::array<Adjacency, 2> rows{sample_out_edges(worker, in_edges), std::move(in_edges)};
+  worker.finish_step("sample");
   const PivotLabels labels = label_from_connected_pivots(worker, rows);
+  worker.finish_step("traverse");
   in_edges = std::move(rows[kBackward]);
 
-  const bool has_all_ancestors =
-      worker.exchange.reduce_all(labels.frontiers[kBackward].size(), Reduction::kSum) == 0;
   Array<CoreRelation> relations(worker.row_count, CoreRelation::kUnknown);
   for (uint32_t index = 0; index < worker.get_proxy_index(); ++index) {
     if (labels.is_reached(kBackward, index)) {
       const bool is_member = labels.is_reached(kForward, index);
       relations[index] = is_member ? CoreRelation::kMember : CoreRelation::kAncestor;
-    } else if (has_all_ancestors) {
-      relations[index] = CoreRelation::kNonAncestor;
     }
   }
   // Every source of an edge into the core is reached backward, because the core has only expanded vertices.
   for (const uint32_t index : labels.frontiers[kBackward]) relations[index] = CoreRelation::kAncestor;
-  if (!is_worth_contracting(worker, relations, in_edges))
+
+  std::array<uint64_t, 3> counts = {0, in_edges.neighbors.size(), labels.frontiers[kBackward].size()};
+  auto& [core_edge_count, edge_count, unexpanded_count] = counts;
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    if (relations[index] == CoreRelation::kMember) core_edge_count += in_edges.get_degree(index);
+  }
+  worker.exchange.reduce_all(counts, Reduction::kSum);
+  if (core_edge_count * kEdgesPerCoreEdgeMax < edge_count) {
     std::ranges::fill(relations, CoreRelation::kUnknown);
+  } else if (unexpanded_count == 0) {
+    std::replace(relations.begin(), relations.begin() + worker.get_proxy_index(), CoreRelation::kUnknown,
+                 CoreRelation::kNonAncestor);
+  }
   return relations;
 }
 
 void contract_core(SccWorker& worker, const Array<CoreRelation>& relations, Adjacency& in_edges) {
-  if (worker.exchange.reduce_all(std::ranges::count(relations, CoreRelation::kMember), Reduction::kSum) == 0)
-    return;
+  const Vertex proxy = worker.get_vertex(worker.get_proxy_index());
+  const std::vector<ProxyReport> reports = gather_values(
+      worker.exchange,
+      ProxyReport{proxy, static_cast<uint32_t>(std::ranges::count(relations, CoreRelation::kMember))});
+  if (std::ranges::max(reports, {}, &ProxyReport::member_count).member_count == 0) return;
   in_edges.compact_rows([&](uint32_t index, std::span<Vertex> row) {
     return relations[index] == CoreRelation::kMember ? 0 : row.size();
   });
-  const Vertex proxy = worker.get_vertex(worker.get_proxy_index());
   Array<Vertex>& sources = in_edges.neighbors;
   fetch_values(
       worker, worker, relations, sources.size(), [&](size_t i) { return sources[i]; },
@@ -168,7 +168,7 @@ void contract_core(SccWorker& worker, const Array<CoreRelation>& relations, Adja
     if (relations[index] == CoreRelation::kAncestor && in_edges.get_degree(index) > 0)
       sources.push_back(worker.get_vertex(index));
   }
-  sources.push_back(find_next_proxy(worker));
+  sources.push_back(reports[(worker.worker_index + 1) % reports.size()].proxy);
   in_edges.offsets.back() = static_cast<uint32_t>(sources.size());
 }
 

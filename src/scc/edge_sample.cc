@@ -9,8 +9,6 @@
 namespace roundtrip {
 namespace {
 
-constexpr uint32_t kSampledInEdgeCount = 3;
-
 struct EdgeGroup {
   ValueGroup sources;
   ValueGroup targets;
@@ -46,7 +44,9 @@ class SampleReceiver {
   explicit SampleReceiver(const SccWorker& worker) : worker_(worker), offsets_(worker.row_count + 1, 0) {}
 
   void receive_batch(uint32_t sender, ByteSpan batch) {
-    if (bytes_.size() + edge_count_ * sizeof(Vertex) > worker_.memory.sample_bytes) return;
+    if (bytes_.size() + edge_count_ * sizeof(Vertex) > worker_.memory.sample_bytes ||
+        edge_count_ > worker_.memory.sample_edge_capacity)
+      return;
     bytes_.append(batch);
     batches_.push_back({sender, batch.size()});
     ValueGroup sources;

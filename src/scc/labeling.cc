@@ -22,6 +22,27 @@ void visit_components(MemberKeys keys, Visitor visit) {
   }
 }
 
+// By local index: whether the vertex is an account that is alone in its component.
+std::vector<bool> find_lone_accounts(SccWorker& worker) {
+  std::vector<bool> is_alone(worker.row_count, true);
+  is_alone[worker.get_proxy_index()] = false;
+  Round round(worker.exchange, {handle_records<uint32_t>([&](uint32_t index) { is_alone[index] = false; })});
+  std::array<Vertex, 64> recent_vertices;
+  recent_vertices.fill(kNoVertex);
+  for (uint32_t index = 0; index < worker.get_proxy_index(); ++index) {
+    const Vertex representative = worker.representatives[index];
+    if (representative == worker.get_vertex(index)) continue;
+    is_alone[index] = false;
+    if (std::exchange(recent_vertices[representative % recent_vertices.size()], representative) ==
+        representative)
+      continue;
+    const VertexLocation location = worker.locate_vertex(representative);
+    round.send(location.worker_index, location.index);
+  }
+  round.finish();
+  return is_alone;
+}
+
 // A request is the representative's local index, the sender's member count, and its smallest member.
 void append_requests(const SccWorker& worker, const AccountList& accounts, MemberKeys keys,
                      std::vector<Buffer>& requests) {
@@ -46,9 +67,10 @@ void visit_requests(const Buffer& requests, Visitor visit) {
 }
 
 // A reply is the component's size and, unless that is one, its label.
-std::vector<Buffer> answer_requests(const SccWorker& worker, std::vector<Buffer> requests,
-                                    SccResult& result) {
-  Array<uint32_t> sizes(worker.row_count, 0);
+std::vector<Buffer> answer_requests(const SccWorker& worker, const std::vector<bool>& is_alone,
+                                    std::vector<Buffer> requests, SccResult& result) {
+  Array<uint32_t> sizes(worker.row_count);
+  std::ranges::copy(is_alone, sizes.begin());
   Array<AccountView> labels(worker.row_count);
   for (const Buffer& batch : requests) {
     visit_requests(batch, [&](uint32_t index, uint32_t member_count, AccountView account) {
@@ -70,11 +92,43 @@ std::vector<Buffer> answer_requests(const SccWorker& worker, std::vector<Buffer>
   return replies;
 }
 
-ShardComponents read_replies(const SccWorker& worker, MemberKeys keys, std::span<ByteReader> replies) {
-  ShardComponents components{.component_indexes = Array<uint32_t>(keys.size(), kSingletonComponent)};
+}  // namespace
+
+ComponentLabeler::ComponentLabeler(SccWorker& worker, const ShardLayout& layout, SccResult& result)
+    : worker_(worker), shards_(layout.get_local_shards()) {
+  const std::vector<bool> is_alone = find_lone_accounts(worker);
+  std::vector<Buffer> requests(worker.exchange.get_worker_count());
+  uint64_t member_count = 0;
+  for (const LocalShard& local : shards_) {
+    Array<uint64_t>& keys = member_keys_.emplace_back();
+    for (uint32_t index = 0; index < local.shard.account_count(); ++index) {
+      if (!is_alone[local.first_index + index])
+        keys.push_back(pack_key(worker.representatives[local.first_index + index], index));
+    }
+    if (keys.empty()) continue;
+    keys.shrink_to_fit();
+    sort_keys(keys);
+    append_requests(worker, load_accounts(worker.context.blobs, local.shard), keys, requests);
+    member_count += keys.size();
+    uint64_t request_bytes = 0;
+    for (const Buffer& request : requests) request_bytes += request.size();
+    check_labeling_memory(layout.get_local_totals(), shards_.size(), member_count, request_bytes,
+                          worker.context.memory_bytes);
+  }
+  requests = exchange_buffers(worker.exchange, std::move(requests));
+  replies_ =
+      exchange_buffers(worker.exchange, answer_requests(worker, is_alone, std::move(requests), result));
+  reply_readers_ = std::vector<ByteReader>(replies_.begin(), replies_.end());
+}
+
+ShardComponents ComponentLabeler::read_next_shard() {
+  ShardComponents components{
+      .component_indexes = Array<uint32_t>(shards_[next_shard_].shard.account_count(), kSingletonComponent)};
+  const Array<uint64_t> keys = std::move(member_keys_[next_shard_++]);
   visit_components(keys, [&](Vertex representative, MemberKeys members) {
-    ByteReader& reply = replies[worker.numbering.get_shard(representative)];
+    ByteReader& reply = reply_readers_[worker_.numbering.get_shard(representative)];
     const uint64_t size = reply.read_varint();
+    // A proxy may represent a single account.
     if (size == 1) return;
     for (const uint64_t key : members) {
       components.component_indexes[get_index(key)] = static_cast<uint32_t>(components.sizes.size());
@@ -82,29 +136,6 @@ ShardComponents read_replies(const SccWorker& worker, MemberKeys keys, std::span
     components.labels.push_back(AccountView::read_encoded(reply));
     components.sizes.push_back(size);
   });
-  return components;
-}
-
-}  // namespace
-
-std::vector<ShardComponents> label_components(SccWorker& worker, std::span<const LocalShard> shards,
-                                              std::span<const AccountList> accounts, SccResult& result) {
-  std::vector<Array<uint64_t>> keys_by_shard;
-  std::vector<Buffer> messages(worker.exchange.get_worker_count());
-  for (size_t i = 0; i < shards.size(); ++i) {
-    const std::span<const Vertex> representatives = shards[i].select_values(worker.representatives);
-    Array<uint64_t>& keys = keys_by_shard.emplace_back(representatives.size());
-    for (uint32_t index = 0; index < keys.size(); ++index)
-      keys[index] = pack_key(representatives[index], index);
-    sort_keys(keys);
-    append_requests(worker, accounts[i], keys, messages);
-  }
-  messages = exchange_buffers(worker.exchange, std::move(messages));
-  messages = exchange_buffers(worker.exchange, answer_requests(worker, std::move(messages), result));
-
-  std::vector<ByteReader> replies(messages.begin(), messages.end());
-  std::vector<ShardComponents> components;
-  for (const Array<uint64_t>& keys : keys_by_shard) components.push_back(read_replies(worker, keys, replies));
   return components;
 }
 

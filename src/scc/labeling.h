@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "scc/scc.pb.h"
 #include "scc/worker.h"
 
@@ -12,10 +14,25 @@ struct ShardComponents {
   Array<uint64_t> sizes;
 };
 
-// Finds each component's size and label, its smallest account, at the owner of its representative. Sets the
-// component count and the largest component of `result`, over the components that this worker represents.
-// `accounts` and the return value have one element per element of `shards`.
-std::vector<ShardComponents> label_components(SccWorker& worker, std::span<const LocalShard> shards,
-                                              std::span<const AccountList> accounts, SccResult& result);
+// Finds each component's size and label, its smallest account, at the owner of its representative. The IDs of
+// one shard at a time are in memory, and those of accounts that are alone in their components are not sent.
+class ComponentLabeler {
+ public:
+  // Collective. Sets the component count and the largest component of `result`, over the components that this
+  // worker represents. Throws kOutOfMemory.
+  ComponentLabeler(SccWorker& worker, const ShardLayout& layout, SccResult& result);
+
+  // For the local shards, in order.
+  ShardComponents read_next_shard();
+
+ private:
+  const SccWorker& worker_;
+  std::span<const LocalShard> shards_;
+  size_t next_shard_ = 0;
+  // By shard: the sorted (representative, local index) of the accounts that share their components.
+  std::vector<Array<uint64_t>> member_keys_;
+  std::vector<Buffer> replies_;
+  std::vector<ByteReader> reply_readers_;
+};
 
 }  // namespace roundtrip

@@ -52,8 +52,10 @@ void OrderRefinement::run_iteration() {
 void OrderRefinement::restore_order(Array<uint32_t> positions) {
   {
     const LocalComponents components = find_local_components(graph_.in_edges, graph_.ranges.get_vertex(0));
-    Array<Vertex> roots{std::span<const Vertex>(worker_.representatives)};
-    for (Vertex& root : roots) root = graph_.ranges.get_vertex(worker_.locate_vertex(root));
+    Array<Vertex> roots;
+    for (const Vertex identity : graph_.identities)
+      roots.push_back(worker_.representatives[worker_.locate_vertex(identity).index]);
+    translate_vertices(worker_, worker_, list_row_vertices(worker_, graph_), roots);
     contract_components(worker_, graph_, components, std::move(roots),
                         std::vector<bool>(components.members.get_row_count()), get_degree_max());
   }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "exchange/all_to_all.h"
+#include "scc/fetch.h"
 
 namespace roundtrip {
 
@@ -21,14 +22,33 @@ VertexRanges::VertexRanges(Exchange& exchange, uint32_t row_count)
   }
 }
 
+Array<Vertex> list_row_vertices(const SccWorker& worker, const OrderedGraph& graph) {
+  Array<Vertex> vertices(worker.row_count, kNoVertex);
+  for (uint32_t row = 0; row < graph.get_row_count(); ++row)
+    vertices[worker.locate_vertex(graph.identities[row]).index] = graph.ranges.get_vertex(row);
+  return vertices;
+}
+
 OrderedGraph make_ordered_graph(SccWorker& worker, Adjacency in_edges) {
-  OrderedGraph graph{VertexRanges(worker.exchange, worker.row_count), std::move(in_edges),
-                     Array<Vertex>(worker.row_count)};
-  for (uint32_t index = 0; index < worker.row_count; ++index)
-    graph.identities[index] = worker.get_vertex(index);
+  Array<Vertex> identities;
+  for (uint32_t index = 0; index < worker.row_count; ++index) {
+    if (in_edges.get_degree(index) == 0) continue;
+    in_edges.offsets[identities.size()] = in_edges.offsets[index];
+    identities.push_back(worker.get_vertex(index));
+  }
+  in_edges.offsets[identities.size()] = in_edges.neighbors.size();
+  in_edges.offsets.resize(identities.size() + 1);
+  in_edges.offsets.shrink_to_fit();
+  check_weight_capacity(worker.memory, in_edges.neighbors.size() + kEdgesPerRowWeight * identities.size(),
+                        worker.context.memory_bytes);
+  OrderedGraph graph{VertexRanges(worker.exchange, identities.size()), std::move(in_edges),
+                     std::move(identities)};
+  translate_vertices(worker, worker, list_row_vertices(worker, graph), graph.in_edges.neighbors);
   graph.in_edges.compact_rows([&](uint32_t index, std::span<Vertex> row) {
-    for (Vertex& source : row) source = graph.ranges.get_vertex(worker.locate_vertex(source));
-    return std::remove(row.begin(), row.end(), graph.ranges.get_vertex(index)) - row.begin();
+    const auto is_dropped = [vertex = graph.ranges.get_vertex(index)](Vertex source) {
+      return source == vertex || source == kNoVertex;
+    };
+    return std::ranges::remove_if(row, is_dropped).begin() - row.begin();
   });
   return graph;
 }

@@ -52,8 +52,13 @@ struct OrderedGraph {
   }
 };
 
-// Collective. Orders the vertices of SccWorker::numbering by worker and local index, and drops self-loops.
+// Collective. Orders the vertices of SccWorker::numbering by worker and local index. It drops self-loops, and
+// the vertices without in-edges, which after the core's contraction are usually nearly all. Throws
+// kOutOfMemory.
 OrderedGraph make_ordered_graph(SccWorker& worker, Adjacency in_edges);
+
+// For a result of make_ordered_graph: by the worker's local index, the vertex in `graph`, or kNoVertex.
+Array<Vertex> list_row_vertices(const SccWorker& worker, const OrderedGraph& graph);
 
 // Collective. If no edge crosses a position in descending order, the edges that cross it are on no cycle.
 void remove_cut_edges(SccWorker& worker, OrderedGraph& graph);

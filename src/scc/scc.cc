@@ -1,5 +1,7 @@
 #include "scc/scc.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <future>
 
@@ -87,7 +89,8 @@ void write_shard_result(const SccWorker& worker, const LocalShard& local, const 
   // Both blobs replicate while the digest is computed.
   BlobAccess& blobs = worker.context.blobs;
   ComponentTotals& totals = *result.mutable_totals();
-  auto id_writer = blobs.create_blob(fmt::format("component-ids-{}", local.shard_index));
+  auto id_writer =
+      blobs.create_blob(fmt::format("component-ids-{}", local.shard_index), BlobLifetime::kTemporary);
   write_component_ids(make_component_ids(worker, local, accounts, components, edges, totals), *id_writer);
   auto table_writer = blobs.create_blob(fmt::format("components-{}", local.shard_index));
   write_component_table(accounts, components.component_indexes, components.labels, components.sizes,
@@ -106,25 +109,28 @@ SccWorkerResult run_scc(WorkerContext& context, const SccRequest& request) {
   Checkpointer checkpointer(worker, layout, request);
   EdgeSummary edges;
   Adjacency in_edges = load_edges(worker, layout, edges);
+  worker.finish_step("load");
   context.counters.progress = 0.1;
   find_representatives(worker, request, checkpointer, std::move(in_edges));
 
   const std::vector<LocalShard>& shards = layout.get_local_shards();
-  std::vector<AccountList> accounts;
-  for (const LocalShard& local : shards) accounts.push_back(load_accounts(context.blobs, local.shard));
   SccWorkerResult result;
   auto& results = *result.mutable_shards();
   for (const LocalShard& local : shards) results.try_emplace(local.shard_index);
-  const std::vector<ShardComponents> components =
-      label_components(worker, shards, accounts, results[shards.at(0).shard_index]);
+  ComponentLabeler labeler(worker, layout, results[shards.at(0).shard_index]);
+  worker.finish_step("label");
   context.counters.progress = 0.9;
   PendingBlobs pending_blobs;
-  for (size_t i = 0; i < shards.size(); ++i) {
+  for (const LocalShard& local : shards) {
     context.throw_if_cancelled();
-    write_shard_result(worker, shards[i], accounts[i], components[i], edges, pending_blobs,
-                       results.at(shards[i].shard_index));
+    write_shard_result(worker, local, load_accounts(context.blobs, local.shard), labeler.read_next_shard(),
+                       edges, pending_blobs, results.at(local.shard_index));
   }
+  worker.finish_step("write");
   pending_blobs.wait_for_blobs();
+  worker.finish_step("sync");
+  spdlog::info("scc_worker_finished worker={} shard_count={}{}", worker.worker_index, shards.size(),
+               worker.step_seconds);
   context.counters.progress = 1;
   return result;
 }

@@ -24,6 +24,9 @@ struct SccWorker {
   // The proxy is a vertex without an account, after the worker's accounts. See scc/core.h.
   uint32_t get_proxy_index() const { return row_count - 1; }
 
+  // Adds the time since the previous call to `step_seconds`.
+  void finish_step(std::string_view name);
+
   WorkerContext& context;
   Exchange& exchange;
   VertexNumbering numbering;
@@ -34,6 +37,8 @@ struct SccWorker {
   // By local index: a vertex of the same component, which starts as the vertex itself. These pointers form a
   // forest, and in the end all vertices of a component point to the same one.
   Array<Vertex> representatives;
+  std::string step_seconds;  // for the log
+  double step_start_time;
 };
 
 // One round that sets the representatives of any workers' vertices.

@@ -12,19 +12,21 @@ namespace {
 constexpr double kReferenceLength = 6;
 constexpr double kGrowthPerHop = 4;
 constexpr double kTypicalCpuSeconds = 0.8e-6;
-// Without the network.
+// These fit runs on 22 to 400 virtual machines of two cores. See journal/search-planner.md.
 constexpr double kJoinCpuSeconds = 0.5e-6;
-// The time in which the workers of a cell wait for each other is included. See journal/message-search.md.
 constexpr double kDfsCpuSeconds = 1.55e-6;
-constexpr double kDfsCpuSecondsPerCutEdge = 0.7e-6;
-constexpr double kDfsCpuSecondsPerPartition = 0.008e-6;
+constexpr double kDfsCpuSecondsPerCutEdge = 3.5e-6;
+constexpr double kDfsCpuSecondsPerPartition = 0.014e-6;
 // A key takes one more bit if its sender has half the share of the receiver's keys.
 constexpr double kDfsBytesPerCutEdge = 125;
 constexpr double kDfsBytesPerKeyBit = 8;
 // If every row were remote.
 constexpr double kRemoteBytes = 170;
 constexpr double kCpuSecondsPerByte = 2e-9;
-// More partitions mean smaller messages. See journal/separate-machines.md.
+// More partitions mean smaller messages. For a small worker, each beyond this count has that cost. Memory
+// beyond a small worker's enlarges the messages, which double with the first kPreferredMemoryBytesMin of it.
+constexpr double kFullPacketPartitionCountMax = 5;
+constexpr uint64_t kSmallWorkerBytesMax = 128 << 20;
 constexpr double kCpuSecondsPerPartition = 0.04e-6;
 
 // On a machine of one core.
@@ -33,8 +35,6 @@ constexpr double kTaskSecondsPerPartition = 0.008;
 constexpr uint64_t kPreferredMemoryBytesMin = 56 << 20;
 // A round sends one query to each partition, so a large cell needs larger batches.
 constexpr uint64_t kPreferredMemoryBytesPerPartition = 1536 << 10;
-// So beyond this count the messages keep their size, and only the wait for the slowest partition grows.
-constexpr uint32_t kShrinkingPartitionCountMax = kPreferredMemoryBytesMin / kPreferredMemoryBytesPerPartition;
 
 double scale_edge_count(uint64_t edge_count, uint32_t max_length) {
   return static_cast<double>(edge_count) * std::pow(kGrowthPerHop, max_length - kReferenceLength);
@@ -50,14 +50,13 @@ SearchCost scale_cost(const SearchWorkload& workload, double local_cpu_seconds, 
 // A row is remote if one of the two or three edges before it is cut.
 SearchCost estimate_join_cost(const SearchWorkload& workload) {
   const double partition_count = workload.partition_count;
-  // The size of a message is the worker's memory over the partition count.
-  const double equivalent_partition_count =
-      workload.worker_memory_bytes == 0
-          ? std::min(partition_count, std::sqrt(partition_count * kShrinkingPartitionCountMax))
-          : partition_count * kPreferredMemoryBytesMin /
-                static_cast<double>(std::max(workload.worker_memory_bytes, kPreferredMemoryBytesMin));
+  const auto spare_bytes = static_cast<double>(std::max(workload.worker_memory_bytes, kSmallWorkerBytesMax) -
+                                               kSmallWorkerBytesMax);
+  const double equivalent_partition_count = partition_count / (1 + spare_bytes / kPreferredMemoryBytesMin);
   return scale_cost(
-      workload, kJoinCpuSeconds + kCpuSecondsPerPartition * equivalent_partition_count,
+      workload,
+      kJoinCpuSeconds +
+          kCpuSecondsPerPartition * std::max(equivalent_partition_count - kFullPacketPartitionCountMax, 0.0),
       kRemoteBytes * std::min(1 - std::pow(1 - workload.cut_edge_share, 2.5), 1 - 1 / partition_count));
 }
 

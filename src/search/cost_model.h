@@ -12,14 +12,20 @@ struct SearchWorkload {
   uint32_t partition_count = 1;
   // The share of the edges whose ends are in different partitions.
   double cut_edge_share = 0;
-  // Of a worker of the strategy join, or 0 if it is not known yet.
+  // Of a worker of the strategy join, or 0 for a small one.
   uint64_t worker_memory_bytes = 0;
 };
 
 // Of all nodes together.
 struct SearchCost {
-  double cpu_seconds = 0;  // sending and receiving included
+  double cpu_seconds = 0;  // on one host, and with the time in which workers wait for each other
   double network_bytes = 0;
+
+  // The times of computing and of sending add up. On small machines the CPU limits the link's rate, and
+  // workers that wait for a slower link have little else to compute.
+  double estimate_thread_seconds(double link_bytes_per_thread_second) const {
+    return cpu_seconds + network_bytes / link_bytes_per_thread_second;
+  }
 };
 
 // The share of a partition's excess work under `join` that the nodes of other partitions cannot take over.

@@ -1,14 +1,18 @@
-// Runs the kernel (search/kernel.cc) over one task, with rows fetched from the partitions: forms the batches,
-// and divides whatever exceeds the memory or the time.
+// Runs the kernel (search/kernel.cc) over one task, with rows fetched from the partitions: completes the
+// batches, and divides whatever exceeds the memory or the time.
 #include "search/fetch_search.h"
 
-#include "search/kernel.h"
+#include "search/batch_planner.h"
 #include "search/path_joiner.h"
-#include "search/size_sampling.h"
 #include "search/task_splitting.h"
 
 namespace roundtrip {
 namespace {
+
+// A batch is planned for the rest of the quantum, but for at least this share of one.
+constexpr double kBatchQuantumCountMin = 0.5;
+// Stopping within a batch discards the layers that were fetched for its remaining searches.
+constexpr double kFetchedBatchQuantumCountMax = 2;
 
 class FetchSearch {
  public:
@@ -20,111 +24,102 @@ class FetchSearch {
         is_slice_(request.task().has_slice()),
         slice_(is_slice_ ? Slice::from_task(request.task(), planner.get_search_depth()) : Slice()),
         starts_(StartRange::from_task(request.task())),
-        sample_partition_(reader.find_sample_partition(starts_.first)),
+        batch_quantum_count_max_(reader.count_remote_partitions() > 0 ? kFetchedBatchQuantumCountMax : 1),
         store_(request.layout().partition_count(), budget),
         filter_(request.layout().vertex_count()),
         fetcher_(reader, store_, filter_, planner, budget),
         kernel_(store_, fetcher_, filter_, request.layout(), planner.get_search_depth(), slice_),
+        batches_(kernel_, fetcher_, planner,
+                 is_slice_ ? nullptr : reader.find_sample_partition(starts_.first)),
         joiner_(request, planner, budget, blocks, fallback) {}
 
-  // A round of queries has a cost per partition, so a batch is as large as the memory allows from the outset.
   void search_starts() {
-    for (StartRange rest = starts_; rest.first < starts_.end;) {
+    for (StartRange rest = starts_; rest.first < starts_.end && !try_stop_at(rest.first, 1);) {
       std::vector<Search> searches;
-      StartRange batch = rest.take_prefix(1 + planner_.select_batch_row_count(0, get_free_bytes()));
-      while (!batch.is_empty()) {
-        const uint32_t count = select_start_count(batch.first);
-        // Start vertices are alike while their ranks differ by less than a quarter.
-        append_searches(batch.take_prefix(std::max(batch.first / 4 / batch.stride, count)), count, searches);
-      }
-      expand_searches(searches, 0);
+      const double start_time = budget_.get_elapsed_time();
+      const double edge_count = batches_.take_batch(rest, std::max(1 - start_time, kBatchQuantumCountMin),
+                                                    get_free_bytes(), searches);
+      expand_searches(searches);
+      planner_.record_batch_time(edge_count, budget_.get_elapsed_time() - start_time);
     }
   }
 
  private:
-  uint32_t select_start_count(Vertex start) const {
-    if (is_slice_ || sample_partition_ == nullptr) return 1;
-    return planner_.select_start_count(
-        sample_search_size(*sample_partition_, start, planner_.get_search_depth()));
-  }
-
-  static void append_searches(StartRange starts, uint32_t starts_per_search, std::vector<Search>& searches) {
-    while (!starts.is_empty()) searches.push_back({starts.take_prefix(starts_per_search)});
-  }
-
   // For start vertices whose common search has turned out too large.
   void search_in_parts(StartRange starts) {
     constexpr uint32_t kPartCount = 16;
     std::vector<Search> searches;
     append_searches(starts, divide_rounding_up(starts.get_count(), kPartCount), searches);
-    expand_searches(searches, 0);
+    expand_searches(searches);
   }
 
-  // Completes `searches`, which have `hop` layers each. Layers grow, so a batch is divided into smaller ones
-  // for the next hop, depth first.
-  void expand_searches(std::span<const Search> searches, unsigned hop) {
+  // Completes `searches`, which have equally many layers. Layers grow, so a batch is divided into smaller
+  // ones for the next hop, depth first.
+  void expand_searches(std::span<const Search> searches) {
     std::vector<Search> batch;
-    while (!searches.empty() && !try_stop_at(searches[0].starts.first)) {
+    while (!searches.empty() && !try_stop_at(searches[0].starts.first, batch_quantum_count_max_)) {
+      const LayerStore::Mark mark = store_.get_mark();
       if (kernel_.select_side(searches[0])) {
-        const LayerStore::Mark mark = store_.get_mark();
         batch.clear();
-        searches = searches.subspan(add_layers(searches, hop, batch));
-        expand_searches(batch, hop + 1);
-        store_.release_layers(mark);
-      } else {
+        searches = searches.subspan(add_layers(searches, batch));
+        expand_searches(batch);
+      } else if (try_complete_layers(searches[0])) {
         finish_search(searches[0]);
         searches = searches.subspan(1);
+      } else {
+        store_.release_layers(mark);
+        search_in_parts(searches[0].starts);
+        searches = searches.subspan(1);
       }
+      store_.release_layers(mark);
       has_progress_ = true;
     }
   }
 
-  // Lists the next layers of as many leading `searches` as suit one fetch, and returns the rows that they
-  // read at most.
-  size_t list_expansions(std::span<const Search> searches, unsigned hop) {
-    const size_t row_count_max = planner_.select_batch_row_count(hop, get_free_bytes());
-    size_t row_count = 0;
-    expansions_.clear();
-    for (const Search& search : searches) {
-      const Expansion expansion = kernel_.make_expansion(search, *kernel_.select_side(search));
-      const size_t added_count = 1 + fetcher_.count_rows(expansion);
-      if (row_count > 0 && row_count + added_count > row_count_max + 1) break;
-      row_count += added_count;
-      expansions_.push_back(expansion);
-    }
-    return row_count;
+  bool try_complete_layers(const Search& search) {
+    return std::ranges::all_of(kDirections, [&](Direction side) {
+      return fetcher_.try_complete_layer(search.last_layers[side], side, search.starts.first + 1,
+                                         get_free_bytes());
+    });
   }
 
-  // Adds a layer to one or more leading `searches`, and returns their number. Appends to `batch` those that
+  // Adds layers to one or more leading `searches`, and returns their number. Appends to `batch` those that
   // may have a cycle. A search whose layer does not fit is left to the path search, or deferred as slices.
-  size_t add_layers(std::span<const Search> searches, unsigned hop, std::vector<Search>& batch) {
-    const size_t row_count = list_expansions(searches, hop);
-    const size_t count = expansions_.size();
+  size_t add_layers(std::span<const Search> searches, std::vector<Search>& batch) {
+    const unsigned hop = searches[0].depths[kForward] + searches[0].depths[kBackward];
+    const FetchPlan plan = batches_.plan_fetch(searches, hop, get_free_bytes());
+    const size_t count = plan.count_searches();
     const LayerStore::Mark mark = store_.get_mark();
     const size_t bytes_max =
         count == 1 || hop + 1 == planner_.get_search_depth() ? get_free_bytes() : get_free_bytes() * 2 / 3;
-    const size_t bytes = fetcher_.fetch_layers(expansions_, bytes_max);
-    planner_.record_batch(hop, row_count, bytes);
+    const size_t bytes = fetcher_.fetch_layers(plan.expansions, bytes_max);
+    for (unsigned offset = 0; offset < plan.layers_per_search; ++offset)
+      planner_.record_batch(hop + offset, plan.row_count, bytes);
     if (bytes > bytes_max && count == 1 && searches[0].starts.get_count() == 1) {
-      if (!try_search_paths(searches[0])) budget_.defer_slices(split_search(searches[0], mark.layer_count));
+      if (!try_search_paths(searches[0]))
+        budget_.defer_slices(split_search(searches[0], plan.expansions[0].side, mark.layer_count));
       return 1;
     }
     if (bytes > bytes_max) {
       store_.release_layers(mark);
-      if (count > 1) return add_layers(searches.first(count / 2), hop, batch);
+      if (count > 1) return add_layers(searches.first(count / 2), batch);
       search_in_parts(searches[0].starts);
       return 1;
     }
     SearchPlanner::LayerSize total{};
-    for (size_t i = 0; i < count; ++i) {
-      Search search = searches[i];
-      const Layer& layer = store_[mark.layer_count + i];
-      if (kernel_.add_layer(search, expansions_[i].side, mark.layer_count + i)) batch.push_back(search);
-      total = {total.row_count + layer.source_count, total.edge_count + layer.edge_count};
+    size_t index = 0;
+    for (Search search : searches.first(count)) {
+      bool may_have_cycle = true;
+      for (const size_t end = index + plan.layers_per_search; index < end; ++index) {
+        const Layer& layer = store_[mark.layer_count + index];
+        may_have_cycle &= kernel_.add_layer(search, plan.expansions[index].side, mark.layer_count + index);
+        total = {total.row_count + layer.source_count, total.edge_count + layer.edge_count};
+      }
+      if (may_have_cycle) batch.push_back(search);
     }
     if (hop >= kDirections.size() && hop + 1 < planner_.get_search_depth())
       planner_.record_rows(total.row_count,
-                           total.edge_count / expansions_[0].targets.vertex_class.get_fraction());
+                           total.edge_count / plan.expansions[0].targets.vertex_class.get_fraction());
     return count;
   }
 
@@ -133,9 +128,9 @@ class FetchSearch {
     return fallback_.try_write_cycles(std::array{is_slice_ ? slice_ : Slice{search.starts.first}});
   }
 
-  // For a search whose next layer, of which `partial_layer` was fetched, does not fit.
-  std::vector<Slice> split_search(const Search& search, LayerId partial_layer) {
-    if (const Direction side = expansions_[0].side; is_slice_) {
+  // For a search whose next layer of `side`, of which `partial_layer` was fetched, does not fit.
+  std::vector<Slice> split_search(const Search& search, Direction side, LayerId partial_layer) {
+    if (is_slice_) {
       std::vector<Slice> slices = split_fan_in(slice_, store_, partial_layer, side, search.depths[side] + 1);
       if (!slices.empty()) return slices;
     }
@@ -174,6 +169,8 @@ class FetchSearch {
       if (!try_search_paths(search)) budget_.defer_slices(plan_slices(search));
       return;
     }
+    for (const LayerId layer : search.last_layers)
+      fallback_.record_layer_edges(store_[layer].side_edge_count);
     const double start_time = budget_.get_elapsed_time();
     std::vector<Slice> parts = {slice_};  // in descending order
     bool is_sample = slice_.is_reversed;
@@ -212,10 +209,10 @@ class FetchSearch {
   }
 
   // Searches end in the order of their starts. If the budget is spent, defers those from `start` on.
-  bool try_stop_at(Vertex start) {
+  bool try_stop_at(Vertex start, double quantum_count) {
     if (has_progress_) budget_.record_progress();
     const double rest_per_done = (starts_.end - start) / (start + 1.0 - starts_.first);
-    if (start < starts_.end && has_progress_ && budget_.is_spent(rest_per_done)) {
+    if (start < starts_.end && has_progress_ && budget_.is_spent(rest_per_done, quantum_count)) {
       const Vertex end = std::exchange(starts_.end, start);
       for (SearchTask& task :
            split_range(start, end, starts_.get_count(), budget_.get_range_time(), starts_.stride)) {
@@ -231,15 +228,15 @@ class FetchSearch {
   const bool is_slice_;
   Slice slice_;        // the task's, or else all cycles of the search at hand
   StartRange starts_;  // those of the task that are not deferred
-  const GraphPartition* const sample_partition_;
+  const double batch_quantum_count_max_;
   bool has_progress_ = false;
 
   LayerStore store_;
   FilterBuilder filter_;
   LayerFetcher fetcher_;
-  std::vector<Expansion> expansions_;
 
   Kernel kernel_;
+  const BatchPlanner batches_;
   PathJoiner joiner_;
 };
 

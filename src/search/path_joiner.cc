@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/sort.h"
+#include "search/phases/crossing_filter.h"
 #include "search/task_splitting.h"
 #include "search/walks/repeat_removal.h"
 
@@ -75,7 +76,8 @@ std::vector<Slice> split_part(const Slice& part, const CycleGraph& graph, const 
 
 PathJoiner::PathJoiner(const SearchRequest& request, const SearchPlanner& planner, WorkBudget& budget,
                        BlockBuilder& blocks, PathFallback& fallback)
-    : limits_(planner.get_block_limits()),
+    : request_(request),
+      limits_(planner.get_block_limits()),
       reference_count_max_(kReferenceCountMin +
                            static_cast<size_t>(limits_.size_max / (kReferenceBytes + kPathBytesMin))),
       budget_(budget),
@@ -138,8 +140,17 @@ std::vector<Slice> PathJoiner::write_part(const Slice& part, double block_count)
   return parts;
 }
 
-// The parts of a slice need no new layers. As tasks they would, so only long remaining work is deferred.
 void PathJoiner::write_cycles(const Slice& slice, PrunedEdges& edges) {
+  if (request_.task().phase() != SEARCH_PHASE_CROSSING) return write_slice(slice, edges);
+  const Divider partitions(request_.layout().partition_count());
+  PrunedEdges selected;
+  for (const Slice& part : split_by_exit(slice)) {
+    if (select_crossing_edges(part, partitions, edges, selected)) write_slice(part, selected);
+  }
+}
+
+// The parts of a slice need no new layers. As tasks they would, so only long remaining work is deferred.
+void PathJoiner::write_slice(const Slice& slice, PrunedEdges& edges) {
   const size_t edge_count = count_edges(edges, slice);
   builder_.assign_edges(slice, edges);
   const double start_time = budget_.get_elapsed_time();

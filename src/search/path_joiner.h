@@ -25,9 +25,11 @@ class PathJoiner {
 
  private:
   std::pair<double, uint32_t> estimate_blocks(const Slice& part) const;
+  void write_slice(const Slice& slice, PrunedEdges& edges);
   std::vector<Slice> write_part(const Slice& part, double block_count);
   double build_part(const Slice& part);
 
+  const SearchRequest& request_;
   const BlockLimits limits_;
   const size_t reference_count_max_;
   WorkBudget& budget_;

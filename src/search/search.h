@@ -39,6 +39,7 @@ double estimate_start_count(const SearchTask& task);
 
 // The partition that holds most of the rows that the strategy join reads for `task`, if there is one.
 inline std::optional<uint32_t> find_home_partition(const GraphLayout& layout, const SearchTask& task) {
+  if (task.phase() != SEARCH_PHASE_ALL) return task.first_start() % layout.partition_count();
   if (task.slice().meeting_modulus() == layout.partition_count()) return task.slice().meeting_residue();
   if (layout.follows_communities()) return task.first_start() % layout.partition_count();
   return std::nullopt;

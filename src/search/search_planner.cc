@@ -14,8 +14,11 @@ constexpr double kSecondsPerLayerEdge = 6e-9;      // transferred and scanned
 constexpr double kSecondsPerMeetingEdge = 150e-9;  // from its selection to the segment
 constexpr double kSecondsPerSearch = 3e-6;
 constexpr double kSecondsPerSearchAndPartition = 200e-9;
+constexpr double kSecondsPerQuery = 400e-6;          // three packets of a virtual network
 constexpr double kSecondsPerChanceMeeting = 250e-9;  // of two start vertices that share a search
 constexpr double kSecondsPerLayerByte = 8e-9;        // of a start vertex whose sides meet often
+// The wall time of a worker that shares its core with another worker, and with the queries of other nodes.
+constexpr double kElapsedSecondsPerEdge = 30e-9;
 
 // A fetch from local partitions should stay in the second-level cache. Each remote one gets a query per
 // fetch.
@@ -23,17 +26,23 @@ constexpr size_t kLocalFetchBytes = size_t{384} << 10;
 constexpr size_t kFetchBytesPerRemotePartition = size_t{1} << 20;
 // While a fetch runs: the sort key or two copies of a filter, and the key in the query.
 constexpr size_t kFetchBytesPerRow = 14;
+// The share of the free memory that a batch should fill, by the number of hops that follow. The rounds are
+// fewest if a hop's memory follows the square root of its bytes. A batch takes more to avoid being divided.
+struct BatchMemoryShare {
+  double part;
+  double max;
+};
+constexpr std::array<BatchMemoryShare, 4> kBatchMemoryShares = {
+    {{0.75, 0.8}, {0.35, 0.5}, {0.17, 0.25}, {0.07, 0.12}}};
 constexpr size_t kBytesPerKeptEdge = sizeof(LayerEdge) + 2;
-constexpr size_t kBytesPerPrunedEdge = 24;
 constexpr size_t kPrunedBytesMax = size_t{16} << 20;
 constexpr double kEdgesPerStartMin = 8;
-// What a filter costs each partition whatever its size, as bytes on the wire.
-constexpr double kFilterOverheadBytes = 24;
 
 // While a block is counted, an entry has a vertex, a walk count, two digests and an offset. Before that, its
 // account is in an answer and in two lists.
 constexpr size_t kBlockEntryBytes = 24;
 constexpr size_t kBlockAccountCopyCount = 3;
+constexpr double kEnumerationBytesPerEntry = 24;  // the least by which counting a block enlarges it
 // Doubling a block saves a seventh of its bytes. Past this size, cache misses cost more CPU time than that
 // saves.
 constexpr size_t kBlockBytesMax = size_t{32} << 20;
@@ -50,14 +59,6 @@ constexpr double kPlannedFill = 0.9;
 constexpr double kBitmapShareMax = 0.25;
 constexpr size_t kInnerSliceCountMax = 16;
 constexpr size_t kSliceCountMax = 512;
-
-struct FilterOption {
-  double bits_per_vertex;
-  unsigned probe_count;
-  double false_positive_rate;
-};
-constexpr std::array<FilterOption, 6> kFilterOptions = {
-    {{2, 1, 0.39}, {3, 2, 0.25}, {4, 2, 0.17}, {6, 3, 0.085}, {8, 3, 0.05}, {12, 3, 0.024}}};
 
 // If the targets of the two sides were drawn at random from `vertex_count` vertices.
 double estimate_meeting_edges(double forward_count, double backward_count, double vertex_count) {
@@ -95,18 +96,17 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
       partition_count_(request.layout().partition_count()),
       graph_edge_count_(std::max(static_cast<double>(request.layout().edge_count()), 1.0)),
       vertex_count_(std::max(static_cast<double>(request.layout().vertex_count()), 1.0)),
-      remote_partition_count_(static_cast<double>(remote_partition_count)),
-      remote_share_(remote_partition_count_ / request.layout().partition_count()),
+      remote_share_(static_cast<double>(remote_partition_count) / request.layout().partition_count()),
       cut_edge_share_(get_cut_edge_share(request.layout())),
       is_start_local_(is_start_local),
       fetch_bytes_target_(kLocalFetchBytes + remote_partition_count * kFetchBytesPerRemotePartition),
-      edges_per_row_(graph_edge_count_ / vertex_count_) {
+      edges_per_row_(graph_edge_count_ / vertex_count_),
+      edges_per_quantum_(quantum_seconds_ / kElapsedSecondsPerEdge) {
   vertex_bytes_ =
       std::lerp(kUnpackedBitCount, get_field_bit_count(request.layout().vertex_count()), remote_share_) / 8;
   // With communities, both sides often stay in the start vertex's partition.
   const double home_share = std::pow(1 - get_cut_edge_share(request.layout()), search_depth_);
   reached_vertex_count_ = vertex_count_ / (1 + home_share * (partition_count_ - 1));
-  bytes_per_row_.fill(estimate_bytes({1, edges_per_row_ + 1}));
 
   memory_bytes = std::clamp(memory_bytes, kPlannedBytesMin, kSearchMemoryBytesMax);
   const size_t block_bytes = memory_bytes / 6;
@@ -119,23 +119,60 @@ SearchPlanner::SearchPlanner(const SearchRequest& request, size_t memory_bytes, 
                                                  3 * static_cast<double>(fetch_bytes_target_)));
   edge_bytes_min_ = pruned_bytes / 3;  // The rest is for a filter and for building blocks.
   path_search_bytes_ = fetch_bytes + pruned_bytes / 3;
+  fetch_bytes_max_ = fetch_bytes;
   fetch_row_count_max_ = fetch_bytes / kFetchBytesPerRow + 1;
-  pruned_edge_count_max_ = std::max(
-      (pruned_bytes + std::min(fetch_bytes, pruned_bytes)) / kBytesPerPrunedEdge, kPrunedEdgeCountMin);
 
   block_limits_.size_max = static_cast<double>(std::min(block_bytes, kBlockBytesMax));
   block_limits_.entry_bytes = std::max(compute_entry_bytes(account_bytes),
                                        compute_longest_entry_bytes(request, block_limits_.size_max));
   block_limits_.pair_count_max = 0x1p25;  // One thread exports a block, in up to two seconds.
+  // A queued block has no paths and no digests yet, but all copies of its accounts exist at the same time.
+  if (remote_partition_count > 0) {
+    block_limits_.queued_load_max = (static_cast<double>(block_bytes) / block_limits_.size_max - 1) *
+                                    (block_limits_.entry_bytes + kEnumerationBytesPerEntry) /
+                                    block_limits_.entry_bytes;
+  }
+}
+
+double SearchPlanner::select_batch_edge_count(double quantum_count) const {
+  return quantum_count * edges_per_quantum_;
+}
+
+double SearchPlanner::get_edges_per_round() const {
+  return remote_share_ * partition_count_ * kSecondsPerQuery /
+         (kSecondsPerLayerEdge + kSecondsPerRow / edges_per_row_);
+}
+
+void SearchPlanner::record_batch_time(double edge_count, double quantum_count) {
+  if (quantum_count > 0) edges_per_quantum_ = std::max(edges_per_quantum_, edge_count / quantum_count);
+}
+
+// Of the rows of the outermost layers. A walk that begins in a local partition may stay in it.
+double SearchPlanner::get_remote_row_share() const {
+  const double departed_share = 1 - std::pow(1 - cut_edge_share_, std::max(search_depth_ / 2.0 - 1, 1.0));
+  return is_start_local_ ? std::min(departed_share, remote_share_) : remote_share_;
 }
 
 // The layers of a batch stay in memory while it is divided into smaller batches for the next hop.
-size_t SearchPlanner::select_batch_row_count(unsigned hop, size_t free_bytes) const {
-  const size_t bytes = hop + 1 == search_depth_
-                           ? std::min(2 * fetch_bytes_target_, free_bytes * 2 / 3)
-                           : std::min(fetch_bytes_target_, free_bytes / (hop + 2 == search_depth_ ? 3 : 10));
-  return std::min(static_cast<size_t>(static_cast<double>(bytes) / bytes_per_row_[hop]),
-                  fetch_row_count_max_);
+BatchRows SearchPlanner::select_batch_rows(unsigned hop, size_t free_bytes) const {
+  const size_t later_hop_count = search_depth_ - 1 - hop;
+  const bool is_last = later_hop_count == 0;
+  const double stored_row_share = is_last && remote_share_ > 0 ? get_remote_row_share() : 1;
+  const double bytes_per_row = bytes_per_row_[hop] > 0
+                                   ? bytes_per_row_[hop]
+                                   : estimate_bytes({1, stored_row_share * (edges_per_row_ + 1)});
+  const auto count_rows = [&](double memory_share) {
+    const double bytes_max = static_cast<double>(free_bytes) * memory_share;
+    const double bytes = std::min(static_cast<double>((is_last ? 2 : 1) * fetch_bytes_target_), bytes_max);
+    // The queries take from the layers' memory what exceeds `fetch_bytes_max_`.
+    const double query_bytes_per_row = get_remote_row_share() * kFetchBytesPerRow;
+    return 1 + static_cast<size_t>(
+                   std::min(bytes / bytes_per_row, (bytes_max + static_cast<double>(fetch_bytes_max_)) /
+                                                       (bytes_per_row + query_bytes_per_row)));
+  };
+  const auto [part_share, share_max] =
+      kBatchMemoryShares[std::min(later_hop_count, kBatchMemoryShares.size() - 1)];
+  return {count_rows(part_share), count_rows(share_max)};
 }
 
 // A search of n edges has about n^2 / 2 chance meetings per vertex in reach. They should cost as much as the
@@ -156,40 +193,6 @@ void SearchPlanner::record_batch(unsigned hop, size_t row_count, size_t bytes) {
 void SearchPlanner::record_rows(double row_count, double edge_count) {
   constexpr double kPriorRowCount = 16;
   edges_per_row_ = (edge_count + kPriorRowCount * edges_per_row_) / (row_count + kPriorRowCount);
-}
-
-FilterShape SearchPlanner::select_filter(size_t row_count, size_t opposite_size,
-                                         double class_fraction) const {
-  // The share of the walks of `length` edges that end outside the start vertex's partition, and are remote.
-  const auto get_departed_share = [this](double length) {
-    return std::min(1 - std::pow(1 - cut_edge_share_, length), remote_share_);
-  };
-  const double row_bytes = static_cast<double>(row_count) * edges_per_row_ * class_fraction * vertex_bytes_;
-  const double overhead_bytes = remote_partition_count_ * kFilterOverheadBytes;
-  if (row_bytes * remote_share_ <= overhead_bytes) return {};
-  const auto vertex_count = static_cast<double>(opposite_size);
-  const double removable_bytes =
-      row_bytes * std::max(1 - vertex_count / (vertex_count_ * class_fraction), 0.0);
-  const double departed_row_share = get_departed_share(std::max(search_depth_ / 2.0 - 1, 1.0));
-  FilterShape best;
-  double best_saving = overhead_bytes;
-  for (const bool is_per_partition : {false, true}) {
-    const double tested_share = is_per_partition  ? departed_row_share * (1 - cut_edge_share_)
-                                : is_start_local_ ? departed_row_share
-                                                  : remote_share_;
-    const double inserted_share =
-        is_per_partition ? get_departed_share(search_depth_ / 2.0) / remote_partition_count_ : 1;
-    for (const FilterOption& option : kFilterOptions) {
-      const double filter_bytes = vertex_count * inserted_share * option.bits_per_vertex / 8;
-      const double saving = removable_bytes * tested_share * (1 - option.false_positive_rate) -
-                            remote_partition_count_ * filter_bytes;
-      if (saving <= best_saving) continue;
-      best_saving = saving;
-      best = {static_cast<size_t>(filter_bytes) / VertexFilter::kWordBytes + 1, option.probe_count,
-              is_per_partition};
-    }
-  }
-  return best;
 }
 
 double SearchPlanner::estimate_bytes(LayerSize size) const {
@@ -228,8 +231,10 @@ void SearchPlanner::extrapolate_sizes(Slice& slice, SideSizes& sizes,
   }
 }
 
-// As many as still take a quantum each, and four times as long as the work that each repeats. A start vertex
-// whose sides meet on much of the graph gets a like share of the workers, which would otherwise wait for it.
+// The number of slices into which to divide one search. `count` slices each take at least a quantum, and at
+// least four times `repeated_seconds`, the work that every slice repeats. If `meeting_edge_count` is a large
+// share of the graph, the search gets up to 16 times as many, for a proportional share of the workers, which
+// would otherwise wait for it.
 size_t SearchPlanner::count_parallel_slices(double meeting_edge_count, double repeated_seconds) const {
   const double count =
       meeting_edge_count * kSecondsPerMeetingEdge / std::max(quantum_seconds_, 4 * repeated_seconds);

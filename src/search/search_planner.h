@@ -1,5 +1,5 @@
 // Every decision of a search worker that affects only speed and memory: the division of its memory, the size
-// of a batch and of a filter, and the number of slices of a start vertex whose layers do not fit.
+// of a batch, and the number of slices of a start vertex whose layers do not fit.
 #pragma once
 
 #include "search/layers/layer_store.h"
@@ -10,14 +10,15 @@ namespace roundtrip {
 // Sizes are in bytes of memory.
 struct BlockLimits {
   double size_max;
-  double entry_bytes;     // of an entry or a pairing with its account
-  double pair_count_max;  // pairs of a head and a tail
+  double entry_bytes;      // of an entry or a pairing with its account
+  double pair_count_max;   // pairs of a head and a tail
+  double queued_load_max;  // see BlockBuilder
 };
 
-struct FilterShape {
-  size_t word_count = 0;  // 0 for no filter
-  unsigned probe_count = 0;
-  bool is_per_partition = false;
+// The rows that one fetch should read. Both counts are at least 1.
+struct BatchRows {
+  size_t part_count;  // if the searches need several fetches
+  size_t count_max;   // if all of them then take one
 };
 
 class SearchPlanner {
@@ -38,9 +39,10 @@ class SearchPlanner {
   // For all layers. A range gets no more than one quantum can use, so that a larger start vertex is shared
   // out.
   size_t get_layer_bytes_max(bool is_slice) const { return is_slice ? layer_bytes_max_ : range_bytes_max_; }
+  // For the queries of a fetch, beside the layers.
+  size_t get_fetch_bytes_max() const { return fetch_bytes_max_; }
+  // The rows of one search that those bytes allow in one fetch.
   size_t get_fetch_row_count_max() const { return fetch_row_count_max_; }
-  // For the edges that pruning leaves.
-  size_t get_pruned_edge_count_max() const { return pruned_edge_count_max_; }
   // For the edges that pruning leaves, beside layers of `layer_bytes`.
   size_t get_edge_count_max(const Slice& slice, size_t layer_bytes) const;
   // For a path search beside the layers, while no rows are fetched and no parts are built.
@@ -50,16 +52,17 @@ class SearchPlanner {
   // The consecutive start vertices that should share a search, if each has `edges_per_start` edges in its
   // layers.
   uint32_t select_start_count(double edges_per_start) const;
-  // The rows that a batch should read to add layer number `hop`, counted from 0 over both sides.
-  size_t select_batch_row_count(unsigned hop, size_t free_bytes) const;
+  // The edges in all layers of a batch that should take `quantum_count` quanta.
+  double select_batch_edge_count(double quantum_count) const;
+  void record_batch_time(double edge_count, double quantum_count);
+  // For a batch that adds layer number `hop`, counted from 0 over both sides.
+  BatchRows select_batch_rows(unsigned hop, size_t free_bytes) const;
   void record_batch(unsigned hop, size_t row_count, size_t bytes);
   // For rows that were read whole, other than those of a start vertex.
   void record_rows(double row_count, double edge_count);
-
-  // The filter of the other side's `opposite_size` targets that minimizes the bytes of reading `row_count`
-  // rows, of whose neighbors `class_fraction` are selected. Every remote partition gets all of it or,
-  // because a community's rows mostly lead into the same partition, only a filter of its own vertices.
-  FilterShape select_filter(size_t row_count, size_t opposite_size, double class_fraction) const;
+  double get_edges_per_row() const { return edges_per_row_; }
+  // The edges of a layer that cost as much as a round of queries that carries nothing.
+  double get_edges_per_round() const;
 
   // Whether joining two complete sides would take too long for one task.
   bool should_divide_search(double forward_edge_count, double backward_edge_count) const;
@@ -75,6 +78,7 @@ class SearchPlanner {
   // Of a reversed slice. The copy in a request exists only while no block is being written.
   double get_bitmap_bytes() const { return vertex_count_ / 8; }
   double estimate_bytes(LayerSize size) const;
+  double get_remote_row_share() const;
   void extrapolate_sizes(Slice& slice, SideSizes& sizes, std::array<LayerSize, 2> next_sizes) const;
   size_t count_parallel_slices(double meeting_edge_count, double repeated_seconds) const;
   std::vector<Slice> split_meeting_vertices(const Slice& slice, std::array<LayerSize, 2> outer,
@@ -88,7 +92,6 @@ class SearchPlanner {
   double vertex_count_;
   double reached_vertex_count_;  // over which the targets of one search are spread
   double vertex_bytes_;
-  double remote_partition_count_;
   double remote_share_;
   double cut_edge_share_;
   bool is_start_local_;
@@ -97,14 +100,15 @@ class SearchPlanner {
   size_t edge_bytes_min_;
   size_t range_bytes_max_;
   size_t fetch_bytes_target_;
+  size_t fetch_bytes_max_;
   size_t fetch_row_count_max_;
-  size_t pruned_edge_count_max_;
   size_t path_search_bytes_;
-  BlockLimits block_limits_;
+  BlockLimits block_limits_{};
 
   // From the latest batches.
   double edges_per_row_;
-  std::array<double, kCycleLengthMax> bytes_per_row_{};  // by hop
+  double edges_per_quantum_;
+  std::array<double, kCycleLengthMax> bytes_per_row_{};  // by hop; 0 before its first batch
 };
 
 }  // namespace roundtrip

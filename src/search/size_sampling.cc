@@ -1,6 +1,9 @@
 #include "search/size_sampling.h"
 
+#include <cmath>
 #include <ranges>
+
+#include "search/search.h"
 
 namespace roundtrip {
 namespace {
@@ -36,6 +39,10 @@ double advance_sample(const GraphPartition& partition, Direction side, Vertex st
 }  // namespace
 
 double sample_search_size(const GraphPartition& partition, Vertex start, unsigned search_depth) {
+  if (const GraphPartition* whole = partition.whole) {
+    return sample_search_size(*whole, start * whole->layout.partition_count() + whole->index, search_depth) *
+           std::pow(1 - get_cut_edge_share(whole->layout), search_depth / 2.0);
+  }
   if (partition.index >= partition.layout.vertex_count()) return 0;
   const uint32_t partition_count = partition.layout.partition_count();
   std::array<std::vector<uint64_t>, 2> samples;

@@ -10,6 +10,7 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   const SliceRecord& record = task.slice();
   if (record.forward_depth() == 0 || record.forward_depth() >= search_depth ||
       static_cast<unsigned>(record.classes_size()) != search_depth - 1 ||
+      record.exit_position() >= search_depth - 1 ||
       record.meeting_residue() >= std::max(record.meeting_modulus(), 1U) ||
       std::ranges::any_of(record.classes(),
                           [](const auto& keys) { return keys.first_key() > keys.last_key(); })) {
@@ -24,6 +25,7 @@ Slice Slice::from_task(const SearchTask& task, unsigned search_depth) {
   slice.meeting_modulus = std::max(record.meeting_modulus(), 1U);
   slice.meeting_residue = record.meeting_residue();
   slice.is_reversed = record.is_reversed();
+  if (record.has_exit_position()) slice.exit_position = record.exit_position();
   return slice;
 }
 
@@ -36,6 +38,7 @@ SearchTask Slice::to_task() const {
   record.set_meeting_modulus(meeting_modulus);
   record.set_meeting_residue(meeting_residue);
   record.set_is_reversed(is_reversed);
+  if (exit_position) record.set_exit_position(*exit_position);
   for (unsigned position = 0; position < get_position_count(); ++position) {
     VertexClassRecord& vertex_class = *record.add_classes();
     vertex_class.set_first_key(classes[position].first_key);
@@ -95,7 +98,8 @@ std::vector<Slice> Slice::split_evenly(unsigned position, size_t count) const {
 
 bool Slice::try_merge(const Slice& next) {
   const auto get_other_fields = [](const Slice& slice) {
-    return std::tie(slice.start, slice.depths, slice.meeting_modulus, slice.meeting_residue);
+    return std::tie(slice.start, slice.depths, slice.meeting_modulus, slice.meeting_residue,
+                    slice.exit_position);
   };
   if (get_other_fields(*this) != get_other_fields(next)) return false;
   const auto [own, other] = std::ranges::mismatch(classes, next.classes);
@@ -110,6 +114,7 @@ bool Slice::try_merge(const Slice& next) {
 double estimate_start_count(const SearchTask& task) {
   auto count =
       static_cast<double>(divide_rounding_up(task.end_start() - task.first_start(), get_start_stride(task)));
+  if (task.slice().has_work_share()) count *= task.slice().work_share();
   for (const VertexClassRecord& record : task.slice().classes())
     count *= VertexClass{record.first_key(), record.last_key()}.get_fraction();
   return count / std::max(task.slice().meeting_modulus(), 1U);

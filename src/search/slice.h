@@ -70,6 +70,8 @@ struct Slice {
   uint32_t meeting_modulus = 1;
   uint32_t meeting_residue = 0;
   bool is_reversed = false;  // see search/kernel.cc
+  // Restricts the cycles of the crossing phase. See search/phases/crossing_filter.h.
+  std::optional<uint8_t> exit_position;
 };
 
 }  // namespace roundtrip

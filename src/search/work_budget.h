@@ -37,17 +37,17 @@ class WorkBudget {
     const double seconds = get_elapsed_seconds();
     const double extended_quantum_seconds = kStartupFactor * startup_seconds_;
     if (extended_quantum_seconds <= quantum_seconds_) return seconds / quantum_seconds_;
-    const double busy_seconds = (measure_thread_cpu_seconds() - start_cpu_seconds_) / kBusyCpuShareMin;
-    return std::max(std::min(seconds, busy_seconds) / quantum_seconds_, seconds / extended_quantum_seconds);
+    return std::max(std::min(seconds, measure_busy_seconds()) / quantum_seconds_,
+                    seconds / extended_quantum_seconds);
   }
   // Deferred tasks reach idle workers only when the attempt ends, so a few of them end it.
   // An attempt may overrun its quantum by half if it would then finish: `rest_per_done` times as much is
-  // left.
-  bool is_spent(double rest_per_done = 1) const {
+  // left. Its time counts in units of `quantum_count` quanta.
+  bool is_spent(double rest_per_done = 1, double quantum_count = 1) const {
     if (deferred_tasks_.size() >= kDeferredCountMax || prefers_path_search_) return true;
     // The CPU clock takes a system call, so the monotonic clock is tested first.
-    if (get_elapsed_seconds() < quantum_seconds_) return false;
-    return get_elapsed_time() >= std::max(1.0, 1.5 / (1 + rest_per_done));
+    if (get_elapsed_seconds() < quantum_count * quantum_seconds_) return false;
+    return get_elapsed_time() >= quantum_count * std::max(1.0, 1.5 / (1 + rest_per_done));
   }
 
   // For work that began at `start_time`, after a setup that a child task would repeat, and of which
@@ -64,7 +64,10 @@ class WorkBudget {
   bool is_path_search_preferred() const { return prefers_path_search_; }
   bool is_start_abandoned(Vertex start) const { return abandoned_starts_.contains(start); }
   // For split_range. The kernel's time does not predict that of the path search, whose range stays whole.
-  double get_range_time() const { return prefers_path_search_ ? 0 : get_elapsed_time(); }
+  // Time in which the attempt mostly waited does not count: more tasks would wait for the same replicas.
+  double get_range_time() const {
+    return prefers_path_search_ ? 0 : std::min(get_elapsed_time(), measure_busy_seconds() / quantum_seconds_);
+  }
 
   void defer_task(SearchTask task) {
     if (is_start_abandoned(task.first_start())) {
@@ -86,6 +89,9 @@ class WorkBudget {
   static constexpr double kBusyCpuShareMin = 0.25;
 
   double get_elapsed_seconds() const { return get_monotonic_seconds() - start_seconds_; }
+  double measure_busy_seconds() const {
+    return (measure_thread_cpu_seconds() - start_cpu_seconds_) / kBusyCpuShareMin;
+  }
 
   const WorkerContext& context_;
   double quantum_seconds_;

@@ -50,13 +50,15 @@ class BlobSource {
   }
 };
 
+// A temporary blob is consumed by a later phase and can be computed again, so it gets fewer copies.
+enum class BlobLifetime : uint8_t { kPermanent, kTemporary };
+
 // The blob store as one attempt sees it.
 class BlobAccess : public BlobSource {
  public:
-  // `name` is unique within the attempt, over all its workers. The copies go to the first reachable nodes of
-  // `preferred_nodes`, then to those of the attempt's default placement.
+  // `name` is unique within the attempt, over all its workers.
   virtual std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                                  std::span<const std::string> preferred_nodes = {}) = 0;
+                                                  BlobLifetime lifetime = BlobLifetime::kPermanent) = 0;
 };
 
 }  // namespace roundtrip

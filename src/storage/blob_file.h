@@ -1,4 +1,4 @@
-// The file that holds one copy of a blob (docs/formats.md):
+// The file that holds one copy of a blob (docs/internals/formats.md):
 //
 //   payload | one checksum per kChunkBytes of payload | blob ID | footer
 //

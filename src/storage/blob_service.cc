@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kQueuedWriteBytesMax = 24 << 20;
 constexpr unsigned kCopyThreadCountMax = 4;
+// Concurrent fsync calls share the commits of the file system's journal.
+constexpr unsigned kFinishThreadFactor = 4;
 // Frees the unfinished copy of a writer that died, if nobody fences its attempt.
 constexpr std::chrono::minutes kUploadIdleTimeout{30};
 
@@ -30,6 +32,7 @@ BlobService::BlobService(Transport& transport, LocalStore& local_store, const Bl
     : local_store_(local_store),
       copy_blob_(std::move(copy_blob)),
       sync_pool_(options.disk_thread_count_max),
+      finish_pool_(kFinishThreadFactor * options.disk_thread_count_max),
       write_pool_(options.disk_thread_count_max),
       read_pool_({(options.disk_thread_count_max + 1) / 2, options.read_thread_count_max,
                   options.get_read_hang_timeout()}),
@@ -66,31 +69,35 @@ void BlobService::write_part(WriteBlobPartRequest request, Payload bytes, CallCa
     return on_result(
         {Error(ErrorCode::kOutOfMemory, "over {} bytes wait for the disk", kQueuedWriteBytesMax)});
   }
-  write_pool_.submit_job([this, size, request = std::move(request), bytes = std::move(bytes),
-                          on_result = std::move(on_result)]() mutable {
-    CallResult result{catch_error([&] { store_part(request, bytes.get_bytes()); })};
+  BlockingPool& pool = request.is_last() && !request.defers_sync() ? finish_pool_ : write_pool_;
+  pool.submit_job([this, request = std::move(request), bytes = std::move(bytes),
+                   on_result = std::move(on_result)]() mutable {
+    const auto release_bytes = [&] { queued_write_bytes_ -= std::exchange(bytes, {}).get_bytes().size(); };
+    CallResult result{catch_error([&] { store_part(request, bytes.get_bytes(), release_bytes); })};
     if (result.error || request.is_last()) close_upload(request.blob_id());
-    bytes = {};
-    queued_write_bytes_ -= size;
+    release_bytes();
     on_result(std::move(result));
   });
 }
 
-void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes) {
+void BlobService::store_part(const WriteBlobPartRequest& request, ByteSpan bytes,
+                             const std::function<void()>& on_appended) {
   const std::shared_ptr<Upload> upload = open_upload(request);
   const std::lock_guard lock(upload->mutex);
   // The reply to the last part may have been lost.
   if (request.defers_sync() && local_store_.has_unsynced_copy(request.blob_id())) return;
   if (request.is_last() && local_store_.has_copy(request.blob_id(), request.checksum())) return;
-  if (!upload->writer)
-    upload->writer =
-        local_store_.create_copy(request.blob_id(), /*starts_write_back=*/!request.defers_sync());
+  if (!upload->writer) {
+    const bool starts_write_back = !request.defers_sync() && !request.defers_write_back();
+    upload->writer = local_store_.create_copy(request.blob_id(), starts_write_back);
+  }
   const uint64_t stored_size = upload->writer->get_size();
   if (request.offset() > stored_size) {
     throw Error(ErrorCode::kNotFound, "a part of blob {} starts at offset {}, but {} bytes were received",
                 request.blob_id(), request.offset(), stored_size);
   }
   if (request.offset() == stored_size) upload->writer->append(bytes);
+  on_appended();
   if (!request.is_last()) return;
   if (request.defers_sync()) {
     sync_in_background(std::move(upload->writer), request);

@@ -55,7 +55,8 @@ class BlobService {
     Clock::time_point last_part_time;  // guarded by BlobService::mutex_
   };
 
-  void store_part(const WriteBlobPartRequest& request, ByteSpan bytes);
+  void store_part(const WriteBlobPartRequest& request, ByteSpan bytes,
+                  const std::function<void()>& on_appended);
   void sync_in_background(std::shared_ptr<CopyWriter> writer, const WriteBlobPartRequest& request);
   std::shared_ptr<Upload> open_upload(const WriteBlobPartRequest& request);
   void close_upload(const std::string& blob_id);
@@ -66,8 +67,9 @@ class BlobService {
   std::atomic<size_t> queued_write_bytes_ = 0;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Upload>> uploads_;
-  // Separate pools, so that reads never wait for an fsync, nor writes for another node.
+  // Separate pools, so that neither reads nor appends wait for an fsync, nor writes for another node.
   BlockingPool sync_pool_;
+  BlockingPool finish_pool_;  // for last parts whose reply follows the fsync
   BlockingPool write_pool_;
   ReadPool read_pool_;
   BlockingPool copy_pool_;

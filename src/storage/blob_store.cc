@@ -1,6 +1,7 @@
 #include "storage/blob_store.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/compute_pool.h"
 #include "base/crash_point.h"
@@ -12,29 +13,52 @@
 namespace roundtrip {
 namespace {
 
-constexpr size_t kCandidateCountMax = 32;
 constexpr size_t kCopyBufferBytes = 4 * kBlobPartBytesMax;
+constexpr std::chrono::milliseconds kSyncRoundTime{100};
+
+// The writers of one attempt that have sent their last part.
+struct SyncingWriters {
+  std::mutex mutex;
+  std::vector<std::unique_ptr<ReplicatedWriter>> writers;
+  std::vector<uint64_t> blob_sizes;
+};
+
+// Leaves the wait for the synced copies to the attempt.
+class WriteBehindWriter : public BlobWriter {
+ public:
+  WriteBehindWriter(std::unique_ptr<ReplicatedWriter> writer, SyncingWriters& syncing)
+      : writer_(std::move(writer)), syncing_(syncing) {
+    writer_->defer_write_back();
+  }
+
+  void append(ByteSpan bytes) override { writer_->append(bytes); }
+  BlobRef finish() override {
+    BlobRef blob = writer_->send_last_part();
+    const std::lock_guard lock(syncing_.mutex);
+    syncing_.writers.push_back(std::move(writer_));
+    syncing_.blob_sizes.push_back(blob.size());
+    return blob;
+  }
+
+ private:
+  std::unique_ptr<ReplicatedWriter> writer_;
+  SyncingWriters& syncing_;
+};
 
 class ReplicatedAttemptBlobs : public AttemptBlobs {
  public:
   ReplicatedAttemptBlobs(ReplicatedWriter::Context context, ReplicaReader& reader, std::string prefix,
-                         std::vector<std::string> placement)
+                         BlobPlacement placement)
       : context_(context), reader_(reader), prefix_(std::move(prefix)), placement_(std::move(placement)) {}
 
-  std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                          std::span<const std::string> preferred_nodes) override {
+  std::unique_ptr<BlobWriter> create_blob(std::string_view name, BlobLifetime lifetime) override {
     check_not_stopped(stop_source_.get_token());
     const std::string blob_id = fmt::format("{}/{}", prefix_, name);
     validate_blob_id(blob_id);
-    std::vector<std::string> candidates;
-    for (const std::span<const std::string> nodes : {preferred_nodes, std::span(placement_)}) {
-      for (const std::string& node : nodes) {
-        if (candidates.size() == kCandidateCountMax) break;
-        if (std::ranges::count(candidates, node) == 0) candidates.push_back(node);
-      }
-    }
-    return std::make_unique<ReplicatedWriter>(context_, blob_id, std::move(candidates),
-                                              stop_source_.get_token());
+    auto writer =
+        std::make_unique<ReplicatedWriter>(context_, blob_id, placement_, lifetime, stop_source_.get_token());
+    if (!has_write_behind_) return writer;
+    return std::make_unique<WriteBehindWriter>(std::move(writer), syncing_);
   }
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override {
     reader_.read_range({&blob, offset, output}, stop_source_.get_token());
@@ -44,12 +68,33 @@ class ReplicatedAttemptBlobs : public AttemptBlobs {
   }
   void abort() override { stop_source_.request_stop(); }
 
+  void enable_write_behind() override { has_write_behind_ = true; }
+  std::vector<uint64_t> list_write_behind_sizes() const override { return syncing_.blob_sizes; }
+  bool try_sync_blobs(std::chrono::milliseconds timeout) override {
+    // Every writer gets its turn, so that each can replace a slow holder.
+    const auto turn_time = BlobClock::duration(timeout) / std::max<int64_t>(std::ssize(syncing_.writers), 1);
+    bool are_synced = true;
+    for (const std::unique_ptr<ReplicatedWriter>& writer : syncing_.writers)
+      are_synced &= writer->wait_for_copies(BlobClock::now() + turn_time);
+    return are_synced;
+  }
+  std::vector<BlobRef> sync_blobs() override {
+    while (!try_sync_blobs(kSyncRoundTime)) {
+    }
+    std::vector<BlobRef> blobs;
+    for (const std::unique_ptr<ReplicatedWriter>& writer : syncing_.writers)
+      blobs.push_back(writer->finish());
+    return blobs;
+  }
+
  private:
   const ReplicatedWriter::Context context_;
   ReplicaReader& reader_;
   const std::string prefix_;
-  const std::vector<std::string> placement_;
+  const BlobPlacement placement_;
   std::stop_source stop_source_;
+  bool has_write_behind_ = false;
+  SyncingWriters syncing_;
 };
 
 }  // namespace
@@ -82,14 +127,11 @@ struct BlobStore::State {
 };
 
 BlobStore::BlobStore(Transport& transport, LocalStore& local_store, BlobStoreOptions options)
-    : state_(std::make_unique<State>(transport, local_store, std::move(options))) {
-  check_invariant(state_->options.copy_count > 0, "copy_count is positive");
-}
+    : state_(std::make_unique<State>(transport, local_store, std::move(options))) {}
 
 BlobStore::~BlobStore() = default;
 
-std::unique_ptr<AttemptBlobs> BlobStore::open_attempt(std::string prefix,
-                                                      std::vector<std::string> placement) {
+std::unique_ptr<AttemptBlobs> BlobStore::open_attempt(std::string prefix, BlobPlacement placement) {
   validate_blob_prefix(prefix);
   const ReplicatedWriter::Context context{state_->transport, state_->service, state_->write_selector,
                                           state_->options};

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/blob_access.h"
+#include "storage/blob_placement.pb.h"
 #include "storage/local_store.h"
 
 namespace roundtrip {
@@ -19,8 +20,6 @@ namespace roundtrip {
 class Transport;
 
 struct BlobStoreOptions {
-  // Distinct nodes that sync a blob before BlobWriter::finish returns.
-  unsigned copy_count = 2;
   // A hint from the failure detector. A node for which it returns false is tried last, and a transfer that
   // waits for it moves to another node. Called often, from any thread.
   std::function<bool(const std::string& node)> is_node_live = [](const std::string&) { return true; };
@@ -42,6 +41,16 @@ class AttemptBlobs : public BlobAccess {
  public:
   // Makes every blocked and later call throw kAborted.
   virtual void abort() = 0;
+
+  // Call it before the first create_blob. BlobWriter::finish then returns a BlobRef without replicas, and
+  // does not wait for the disks. Call the next three methods only after every such call has returned.
+  virtual void enable_write_behind() = 0;
+  // The sizes of the blobs that were finished in that way.
+  virtual std::vector<uint64_t> list_write_behind_sizes() const = 0;
+  // Returns whether all of them have their synced copies within `timeout`. Throws as BlobWriter::finish does.
+  virtual bool try_sync_blobs(std::chrono::milliseconds timeout) = 0;
+  // Waits for the synced copies, and returns the blobs with their replicas.
+  virtual std::vector<BlobRef> sync_blobs() = 0;
 };
 
 class BlobStore : public BlobSource {
@@ -51,10 +60,8 @@ class BlobStore : public BlobSource {
   BlobStore(Transport& transport, LocalStore& local_store, BlobStoreOptions options);
   ~BlobStore() override;
 
-  // `prefix` is "JOB_ID/ATTEMPT_ID". `placement` lists the candidates for a copy in order of preference: this
-  // node holds one only if it is listed early enough. List a few more than `copy_count`, as spares for nodes
-  // that are dead, slow or full.
-  std::unique_ptr<AttemptBlobs> open_attempt(std::string prefix, std::vector<std::string> placement);
+  // `prefix` is "JOB_ID/ATTEMPT_ID".
+  std::unique_ptr<AttemptBlobs> open_attempt(std::string prefix, BlobPlacement placement);
 
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override;
   void read_ranges(std::span<const RangeRead> reads) override;

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/page_prefaulter.h"
 
 namespace roundtrip {
 namespace {
@@ -58,6 +59,7 @@ class PosixFile : public File {
     }
   }
   void append(ByteSpan bytes) override {
+    PagePrefaulter::get_global_prefaulter().donate_pages(bytes.size());
     while (!bytes.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor_, bytes.data(), bytes.size()));
       if (count < 0) throw_io_error("write", path_);

@@ -18,6 +18,9 @@ namespace {
 constexpr size_t kPartsInFlightMax = 64;
 constexpr size_t kBytesInFlightMax = 4 * kBlobPartBytesMax;
 constexpr size_t kSmallPartBytesMax = 16 << 10;
+// A read of at most this many small parts is a lookup, for which a user waits. It is hedged that much sooner.
+constexpr uint64_t kLookupPartCountMax = 2;
+constexpr int kLookupHedgeDivisor = 5;
 // How often a part asks all replicas if some were unavailable, as they are for a moment after a connection
 // reset.
 constexpr unsigned kRoundCountMax = 3;
@@ -135,6 +138,11 @@ class ReplicaReader::RemoteRead {
   // The parts share one link, so a part is not late while the others arrive.
   bool is_overdue(const Part& part, BlobClock::time_point now) const {
     const size_t size = part.read.output.size();
+    // A hedge that wins demotes the slower replica, which for the local copy would cost large reads too.
+    const bool is_remote = part.replicas[part.asked_count - 1] != reader_.transport_.get_address();
+    if (is_remote && size <= kSmallPartBytesMax && part_count_ <= kLookupPartCountMax)
+      return now - part.last_call_time >
+             BlobClock::duration(reader_.options_.read_hedge_delay) / kLookupHedgeDivisor;
     const BlobClock::duration delay = now - std::max(part.last_call_time, last_progress_time_) -
                                       reader_.options_.read_hedge_delay - get_transfer_allowance(size);
     return delay.count() > 0 &&

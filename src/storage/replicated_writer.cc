@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/compute_pool.h"
 #include "base/crash_point.h"
@@ -16,13 +17,22 @@ constexpr unsigned kRetryCountMax = 3;
 constexpr std::chrono::milliseconds kRetryDelay{25};
 constexpr size_t kFailureTextBytesMax = 2048;
 
+std::vector<std::string> list_addresses(const BlobPlacement& placement) {
+  std::vector<std::string> addresses;
+  for (const BlobPlacement::Candidate& candidate : placement.candidates())
+    addresses.push_back(candidate.address());
+  return addresses;
+}
+
 }  // namespace
 
 ReplicatedWriter::ReplicatedWriter(Context context, const std::string& blob_id,
-                                   std::vector<std::string> candidates, std::stop_token stop_token)
+                                   const BlobPlacement& placement, BlobLifetime lifetime,
+                                   std::stop_token stop_token)
     : context_(context),
       stop_token_(std::move(stop_token)),
-      candidates_(std::move(candidates)),
+      counter_(placement, lifetime),
+      candidates_(list_addresses(placement)),
       first_choice_count_(candidates_.size()),
       spare_end_index_(candidates_.size()),
       checksummer_(blob_id),
@@ -54,12 +64,23 @@ void ReplicatedWriter::append(ByteSpan bytes) {
   }
 }
 
-BlobRef ReplicatedWriter::finish() {
+BlobRef ReplicatedWriter::send_last_part() {
   check_not_stopped(stop_token_);
   const ComputePool::BlockingScope blocking;
   wait_for_part();
   hit_crash_point("storage.before_last_part");
   send_part(true);
+  return get_blob();
+}
+
+bool ReplicatedWriter::wait_for_copies(BlobClock::time_point deadline) {
+  const ComputePool::BlockingScope blocking;
+  return wait_for_part(deadline);
+}
+
+BlobRef ReplicatedWriter::finish() {
+  const ComputePool::BlockingScope blocking;
+  if (!request_.is_last()) send_last_part();
   wait_for_part();
   hit_crash_point("storage.after_replication");
   BlobRef blob = get_blob();
@@ -102,9 +123,11 @@ void ReplicatedWriter::send_part(bool is_last) {
   advance_part();
 }
 
-void ReplicatedWriter::wait_for_part() {
-  if (!is_part_in_flight_) return;
+// Returns false if the part is still in flight at `deadline`.
+bool ReplicatedWriter::wait_for_part(BlobClock::time_point deadline) {
+  if (!is_part_in_flight_) return true;
   do {
+    if (BlobClock::now() >= deadline) return false;
     for (const CallCompletion& completion : calls_.poll_completions()) handle_completion(completion);
   } while (!advance_part());
 
@@ -122,35 +145,87 @@ void ReplicatedWriter::wait_for_part() {
   }
   is_part_in_flight_ = false;
   part_ = {};
+  return true;
 }
 
 // Starts the retries and replacements that are due. Returns whether the part needs no more waiting.
 bool ReplicatedWriter::advance_part() {
-  const size_t copy_count = context_.options.copy_count;
-  const auto stored_count = static_cast<size_t>(std::ranges::count(holders_, true, &Holder::has_part));
-  if (stored_count >= copy_count) return true;
-
   const BlobClock::time_point now = BlobClock::now();
-  size_t timely_count = 0;
+  const bool is_first = request_.offset() == 0;
+  const bool is_mid_stream = !is_first && !request_.is_last();
+  const size_t end_index = is_first        ? first_choice_count_
+                           : is_mid_stream ? spare_end_index_
+                                           : candidates_.size();
+  const std::vector<std::string_view> stored_nodes =
+      list_holders([](const Holder& holder) { return holder.has_part; });
+  if (counter_.count_copies(stored_nodes, expects_worker(end_index)) >= counter_.get_full_count())
+    return true;
+  const size_t stored_count = counter_.count_copies(stored_nodes);
+
   for (Holder& holder : holders_) {
     if (holder.retry_time && *holder.retry_time <= now) send_request(holder);
-    timely_count += holder.has_part || !is_overdue(holder, now);
   }
-  const bool is_first = request_.offset() == 0;
+  const bool has_minimum = stored_count >= counter_.get_count_min();
+  const auto is_awaited = [&](const Holder& holder) {
+    return !holder.has_part && (!has_minimum || context_.options.is_node_live(holder.node));
+  };
+  const auto is_timely = [&](const Holder& holder) {
+    return holder.has_part || (is_awaited(holder) && !is_overdue(holder, now));
+  };
   if (is_first || (request_.is_last() && stored_count > 0)) {
-    const size_t end_index = is_first ? first_choice_count_ : candidates_.size();
-    for (; timely_count < copy_count && next_candidate_ < end_index; ++timely_count) add_holder();
+    while (const std::optional<size_t> index = find_candidate(list_holders(is_timely), end_index))
+      add_holder(*index);
   }
 
-  const bool is_waiting = stored_count < holders_.size();
-  if (!is_first && !request_.is_last() && stored_count > 0) {
-    const bool has_spare = next_candidate_ < spare_end_index_;
-    return !is_waiting || (timely_count == stored_count && has_spare);
+  const bool is_waiting = std::ranges::any_of(holders_, is_awaited);
+  if (is_mid_stream && stored_count > 0) {
+    const std::vector<std::string_view> timely_nodes = list_holders(is_timely);
+    return !is_waiting ||
+           (timely_nodes.size() == stored_nodes.size() && find_candidate(timely_nodes, end_index));
   }
-  if (is_waiting) return false;
+  if (is_waiting || has_minimum) return !is_waiting;
   throw Error(is_disk_full_ ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
               "blob {} reached {} of the {} required nodes, out of {} candidates{}", request_.blob_id(),
-              stored_count, copy_count, first_choice_count_, failures_);
+              stored_count, counter_.get_count_min(), first_choice_count_, failures_);
+}
+
+std::vector<std::string_view> ReplicatedWriter::list_holders(
+    const std::function<bool(const Holder&)>& is_listed) const {
+  std::vector<std::string_view> nodes;
+  for (const Holder& holder : holders_) {
+    if (is_listed(holder)) nodes.push_back(holder.node);
+  }
+  return nodes;
+}
+
+// Whether a live node that is no seed is a holder, or is a candidate before `end_index`.
+bool ReplicatedWriter::expects_worker(size_t end_index) const {
+  const auto is_live_worker = [this](const std::string& node) {
+    return !counter_.is_seed(node) && context_.options.is_node_live(node);
+  };
+  return std::ranges::any_of(holders_, is_live_worker, &Holder::node) ||
+         std::ranges::any_of(candidates_ | std::views::take(end_index) | std::views::drop(next_candidate_),
+                             is_live_worker);
+}
+
+// If `timely_nodes` are too few: the index of the first candidate before `end_index` that would add a copy.
+std::optional<size_t> ReplicatedWriter::find_candidate(std::vector<std::string_view> timely_nodes,
+                                                       size_t end_index) const {
+  const bool is_worker_expected = expects_worker(end_index);
+  const size_t timely_count = counter_.count_copies(timely_nodes, is_worker_expected);
+  if (timely_count >= counter_.get_full_count()) return std::nullopt;
+  timely_nodes.emplace_back();
+  std::optional<size_t> first_worker_index;
+  for (size_t index = next_candidate_; index < end_index; ++index) {
+    timely_nodes.back() = candidates_[index];
+    if (counter_.count_copies(timely_nodes, is_worker_expected) > timely_count) return index;
+    if (!first_worker_index && !counter_.is_seed(candidates_[index])) first_worker_index = index;
+  }
+  // A worker in the failure domain of a seed adds no copy, but lets a further seed count.
+  timely_nodes.pop_back();
+  const bool has_only_seeds =
+      std::ranges::all_of(timely_nodes, [this](std::string_view node) { return counter_.is_seed(node); });
+  return is_worker_expected && has_only_seeds ? first_worker_index : std::nullopt;
 }
 
 // When all holders are slow, as on a saturated disk, another copy would only add load. So the deadline grows
@@ -209,7 +284,11 @@ void ReplicatedWriter::handle_completion(const CallCompletion& completion) {
   }
 }
 
-void ReplicatedWriter::add_holder() {
+void ReplicatedWriter::add_holder(size_t candidate_index) {
+  // The skipped candidates keep their order, and stay on their side of `spare_end_index_`.
+  spare_end_index_ += next_candidate_ <= spare_end_index_ && spare_end_index_ <= candidate_index;
+  const auto candidate = candidates_.begin() + static_cast<ptrdiff_t>(candidate_index);
+  std::rotate(candidates_.begin() + static_cast<ptrdiff_t>(next_candidate_), candidate, candidate + 1);
   const std::string& node = candidates_[next_candidate_];
   holders_.push_back({.node = node,
                       .tag = next_candidate_++,

@@ -6,7 +6,9 @@
 //     the next candidate fetches it from there.
 //
 // A replaced holder becomes a candidate again, and one that trails by a single part can still catch up.
-// If every holder fails after the first part, the blob is lost and the attempt must be repeated.
+// A slow holder without a replacement is awaited. The blob goes without the copy only if that holder has
+// failed or is down, and never with fewer than BlobPlacement::copy_count_min. If every holder fails after the
+// first part, the blob is lost and the attempt must be repeated.
 #pragma once
 
 #include <optional>
@@ -14,6 +16,7 @@
 #include "storage/blob_access.h"
 #include "storage/blob_file.h"
 #include "storage/blob_service.h"
+#include "storage/copy_counter.h"
 #include "storage/peer_calls.h"
 
 namespace roundtrip {
@@ -27,14 +30,21 @@ class ReplicatedWriter : public BlobWriter {
     const BlobStoreOptions& options;
   };
 
-  // `candidates` are distinct, in order of preference.
-  ReplicatedWriter(Context context, const std::string& blob_id, std::vector<std::string> candidates,
-                   std::stop_token stop_token);
+  ReplicatedWriter(Context context, const std::string& blob_id, const BlobPlacement& placement,
+                   BlobLifetime lifetime, std::stop_token stop_token);
   ~ReplicatedWriter() override;
 
   void append(ByteSpan bytes) override;
   BlobRef finish() override;
   void defer_sync() override { request_.set_defers_sync(true); }
+
+  // See WriteBlobPartRequest::defers_write_back.
+  void defer_write_back() { request_.set_defers_write_back(true); }
+  // Optional before finish: sends the last part, and returns the blob without replicas.
+  BlobRef send_last_part();
+  // Optional after send_last_part. Returns whether finish would return at once, at `deadline` at the latest.
+  // Retries and replacements happen only during these calls.
+  bool wait_for_copies(BlobClock::time_point deadline);
 
  private:
   struct Holder {
@@ -53,10 +63,13 @@ class ReplicatedWriter : public BlobWriter {
   };
 
   void send_part(bool is_last);
-  void wait_for_part();
+  bool wait_for_part(BlobClock::time_point deadline = BlobClock::time_point::max());
   bool advance_part();
   void handle_completion(const CallCompletion& completion);
-  void add_holder();
+  std::vector<std::string_view> list_holders(const std::function<bool(const Holder&)>& is_listed) const;
+  bool expects_worker(size_t end_index) const;
+  std::optional<size_t> find_candidate(std::vector<std::string_view> timely_nodes, size_t end_index) const;
+  void add_holder(size_t candidate_index);
   void send_request(Holder& holder);
   void remove_holder(size_t index, const Error& reason);
   void discard_copy(const std::string& node);
@@ -67,6 +80,7 @@ class ReplicatedWriter : public BlobWriter {
 
   const Context context_;
   const std::stop_token stop_token_;
+  const CopyCounter counter_;
   std::vector<std::string> candidates_;
   size_t next_candidate_ = 0;
   const size_t first_choice_count_;  // candidates past these were holders before

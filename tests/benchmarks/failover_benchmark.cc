@@ -19,7 +19,7 @@ namespace {
 constexpr uint32_t kNodeCount = 400;
 constexpr uint32_t kShardCount = 6400;
 constexpr uint32_t kRangeCount = 12800;
-constexpr unsigned kCopyCount = 2;
+constexpr unsigned kCopyCount = 3;
 
 // No command is answered, and the clock moves only in run_callbacks.
 class MapEnvironment : public CoordinatorEnvironment {
@@ -67,7 +67,7 @@ class MapEnvironment : public CoordinatorEnvironment {
 class SyntheticCluster {
  public:
   SyntheticCluster(uint64_t task_count, uint64_t archived_job_count) : heartbeats_(kNodeCount) {
-    CoordinatorContext context(environment, {}, kCopyCount);
+    CoordinatorContext context(environment, {}, get_copy_count_min(false));
     for (NodeIndex node = 0; node < kNodeCount; ++node) {
       NodeInfo& info = *heartbeats_[node].mutable_info();
       info.set_address(fmt::format("10.0.{}.{}:7400", node / 200, node % 200));
@@ -181,7 +181,8 @@ void run_benchmark(uint64_t task_count, uint64_t archived_job_count) {
 
   const double start_megabytes = measure_heap_megabytes();
   double seconds = -measure_thread_cpu_seconds();
-  Coordinator coordinator(environment, {}, {}, kCopyCount, environment.read_entries(kNodeKeyPrefix), entries);
+  Coordinator coordinator(environment, {}, {}, get_copy_count_min(false),
+                          environment.read_entries(kNodeKeyPrefix), entries, {});
   seconds += measure_thread_cpu_seconds();
   for (const ClientAction action : {ACTION_GET_STATUS, ACTION_GET_RANGES}) {
     const auto send_heartbeat = [&](const std::string& bytes) {

@@ -8,6 +8,11 @@ from tests.harness.program import Program
 SHARED_NODE_COUNT = 8
 
 
+def pytest_collection_modifyitems(items):
+    """The upgrade tests are long and share fixed ports, so they start first and overlap with the others."""
+    items.sort(key=lambda item: item.path.name != "test_release_upgrade.py")
+
+
 @pytest.fixture(scope="session")
 def program():
     return Program()

@@ -1,21 +1,16 @@
-"""The README's known issues. Each test asserts the promise, and is expected to fail until that holds."""
+"""The known issues of the manual. Each test asserts the promise, and is expected to fail until that holds."""
 
 import itertools
 
-import pytest
-
-from tests.cluster.test_hub_shapes import make_reciprocal
-from tests.cluster.test_input_memory import write_long_paths
-from tests.cluster.test_long_lists import LONG_PATH, write_pair_files
-from tests.cluster.test_search_work import CPU_TIME_RATIO_MAX, make_bank_chain, measure_cpu_seconds
+from tests.cluster.memory.test_input_memory import write_long_paths
+from tests.cluster.memory.test_long_lists import LONG_PATH, write_pair_files
+from tests.cluster.search.test_hub_shapes import make_reciprocal
+from tests.cluster.search.test_search_work import CPU_TIME_RATIO_MAX, make_bank_chain, measure_cpu_seconds
 from tests.harness import processes
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import mark_known_issue
 from tests.harness.node_cluster import NodeCluster
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @mark_known_issue("the path search gives up on many cycles, and the kernel's slices then multiply")

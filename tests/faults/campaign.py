@@ -11,12 +11,21 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.faults.rack_scenarios import RACK_SCENARIOS
 from tests.faults.sandbox import Outcome, prepare_sandbox, run_case
 from tests.faults.scenarios import SCENARIOS
-from tests.faults.schedule import CRASH_POINTS, IMPORT_CRASH_POINTS
+from tests.faults.schedule import (
+    CRASH_POINTS,
+    FIRST_OPERATOR_SEED,
+    FIRST_TIME_ORDERED_SEED,
+    IMPORT_CRASH_POINTS,
+)
 from tests.harness.program import get_default_program_path
 
-CAMPAIGN_SEEDS = "0-299"
+CAMPAIGN_SEEDS = [
+    "0-299",
+    *(f"{first}-{first + 99}" for first in (FIRST_TIME_ORDERED_SEED, FIRST_OPERATOR_SEED)),
+]
 
 
 def expand_cases(words: list[str]) -> list[str]:
@@ -26,9 +35,9 @@ def expand_cases(words: list[str]) -> list[str]:
             first, _, last = word.partition("-")
             cases += map(str, range(int(first), int(last or first) + 1))
         else:
-            cases += [name for name in SCENARIOS if word == "scenarios" or name.startswith(word)] or sys.exit(
-                f"no scenario {word}"
-            )
+            names = [name for name in SCENARIOS | RACK_SCENARIOS if name.startswith(word)]
+            groups = {"scenarios": SCENARIOS, "racks": RACK_SCENARIOS}
+            cases += groups.get(word, names) or sys.exit(f"no scenario {word}")
     return cases
 
 
@@ -64,8 +73,8 @@ def main() -> None:
     parser.add_argument(
         "cases",
         nargs="*",
-        default=[CAMPAIGN_SEEDS],
-        help=f"SEED, FIRST-LAST, a scenario's name or `scenarios`; {CAMPAIGN_SEEDS} by default",
+        default=CAMPAIGN_SEEDS,
+        help=f"SEED, FIRST-LAST, a scenario, `scenarios` or `racks`; {' '.join(CAMPAIGN_SEEDS)} by default",
     )
     parser.add_argument(
         "--jobs",

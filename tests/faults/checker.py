@@ -17,7 +17,9 @@ from tests.faults.oracle import Oracle, summarize_rows
 from tests.faults.violation import Violation, check_agreement, describe_event
 from tests.harness.digest import compute_cycle_digest, format_digest
 
+# A commit has the full count unless faults leave fewer machines that can take a copy.
 COPY_COUNT_MIN = 2
+FULL_COPY_COUNT = 3
 COMPONENT_FIGURES = ("account_count", "component_count", "largest_component_size", "component_digest")
 STATUS_TYPES = ("submit", "status")
 # The replies that list finished ranges.
@@ -125,23 +127,46 @@ def check_complete_results(events: Sequence[Event], oracle: Oracle) -> Iterator[
             yield from check_figures("P1", event, all_rows)
 
 
-def check_segments(events: Sequence[Event]) -> Iterator[Violation]:
+def list_all_segments(reply: dict[str, Any]) -> list[dict[str, Any]]:
+    return [*reply["segments"], *reply.get("superseded_segments", ())]
+
+
+def find_destruction_times(events: Iterable[Event]) -> dict[str, float]:
+    """By ID, for the segments of which the test has removed every copy."""
+    return {event["blob_id"]: event["invoked"] for event in events if event["type"] == "destruction"}
+
+
+def check_superseded_ranges(event: Event, destruction_times: dict[str, float]) -> Iterator[Violation]:
+    """Only the destruction of one of its segments may replace a range."""
+    ids_by_range = defaultdict(list)
+    for item in event["reply"].get("superseded_segments", ()):
+        ids_by_range[tuple(item["ranks"])].append(item["id"])
+    for ranks, ids in ids_by_range.items():
+        if all(destruction_times.get(blob_id, math.inf) > event["completed"] for blob_id in ids):
+            yield Violation(
+                "P2", f"the range {ranks} is replaced, but none of its segments is destroyed", event
+            )
+
+
+def check_segments(events: Sequence[Event], destruction_times: dict[str, float]) -> Iterator[Violation]:
     """P2, as one job's clients see it: a listed segment stays listed, with the same content."""
     lists = select_replies(events, "segments")
     for earlier, later in pair_with_predecessors(
-        lists, select_whole_reads(lists), lambda reply: len(reply["segments"])
+        lists, select_whole_reads(lists), lambda reply: len(list_all_segments(reply))
     ):
         earlier_ids, later_ids = (
-            {item["id"] for item in event["reply"]["segments"]} for event in (earlier, later)
+            {item["id"] for item in list_all_segments(event["reply"])} for event in (earlier, later)
         )
         if lost_ids := sorted(earlier_ids - later_ids):
             yield Violation(
                 "P2", f"segments {lost_ids[:3]} of {describe_event(earlier)} are no longer listed", later
             )
+    for event in lists:
+        yield from check_superseded_ranges(event, destruction_times)
     listed = (
         (item["id"], (item["size"], item["checksum"]), event)
         for event in lists
-        for item in event["reply"]["segments"]
+        for item in list_all_segments(event["reply"])
     )
     yield from check_agreement("P2", "segment", listed)
     contents = ((event["query"]["id"], event["reply"], event) for event in select_replies(events, "blob"))
@@ -149,31 +174,37 @@ def check_segments(events: Sequence[Event]) -> Iterator[Violation]:
 
 
 def check_disks(events: Sequence[Event]) -> Iterator[Violation]:
-    """P2 on the disks: a committed segment has two identical copies, counting those that a fault destroyed.
+    """P2 on the disks: a committed segment has identical copies, counting those that a fault destroyed.
 
+    A scan states how many it must find: the full count, unless faults may have prevented it.
     A segment is listed only when its range is finished, but a status counts its bytes from the commit on.
     """
     listing_times: dict[str, float] = {}
     destroyed_nodes: dict[str, set[str]] = defaultdict(set)
+    destroyed_ids: set[str] = set()
+    destroyed_bytes: Counter[str] = Counter()
     statuses_by_job_id: dict[str, list[Event]] = defaultdict(list)
     replicated_bytes_by_scan: dict[float, Counter[str]] = {}
     hashes: list[tuple[str, str, Event]] = []
     for event in sorted(events, key=lambda event: event["completed"]):
         if event["type"] == "segments" and "reply" in event:
-            for segment in event["reply"]["segments"]:
+            for segment in list_all_segments(event["reply"]):
                 listing_times.setdefault(segment["id"], event["completed"])
         elif event["type"] == "status" and "reply" in event:
             statuses_by_job_id[event["reply"]["job_id"]].append(event)
         elif event["type"] == "damage":
             for blob_id in event["blob_ids"]:
                 destroyed_nodes[blob_id].add(event["node"])
+        elif event["type"] == "destruction":
+            destroyed_ids.add(event["blob_id"])
+            destroyed_bytes[event["blob_id"].split("/")[0]] += event["size"]
         elif event["type"] == "disks":
-            replicated_bytes = replicated_bytes_by_scan[event["invoked"]] = Counter()
-            for blob_id in listing_times.keys() | event["copies"].keys():
+            replicated_bytes = replicated_bytes_by_scan[event["invoked"]] = destroyed_bytes.copy()
+            for blob_id in (listing_times.keys() | event["copies"].keys()) - destroyed_ids:
                 copies = event["copies"].get(blob_id, {})
                 is_listed = listing_times.get(blob_id, math.inf) < event["invoked"]
                 hashes += [(blob_id, file_hash, event) for file_hash in copies.values() if is_listed]
-                if copies and len(copies.keys() | destroyed_nodes[blob_id]) >= COPY_COUNT_MIN:
+                if copies and len(copies.keys() | destroyed_nodes[blob_id]) >= event["copy_count"]:
                     replicated_bytes[blob_id.split("/")[0]] += int(max(copies.values()).split(":")[0])
                 elif is_listed:
                     yield Violation("P2", f"segment {blob_id} has copies only on {sorted(copies)}", event)
@@ -188,7 +219,8 @@ def check_disks(events: Sequence[Event]) -> Iterator[Violation]:
             if found < committed:
                 yield Violation(
                     "P2",
-                    f"{found} bytes have two copies, but {describe_event(status)} counts {committed}",
+                    f"{found} bytes have {scan['copy_count']} copies, "
+                    f"but {describe_event(status)} counts {committed}",
                     scan,
                 )
 
@@ -376,7 +408,7 @@ def exclude_overlapping(events: Sequence[Event], intervals: Sequence[Event]) -> 
 
 
 def check_metadata_restore(events: Sequence[Event], restore: Event) -> Iterator[Violation]:
-    """P9: older metadata deletes no copy of a listed segment, and every complete job regains its name."""
+    """P9: older metadata deletes only surplus copies of segments, and complete jobs regain their names."""
     before = [event for event in events if event["completed"] < restore["invoked"]]
     after = [event for event in events if event["invoked"] > restore["completed"]]
     job_ids = {event["job"]: event["reply"]["job_id"] for event in select_replies(before, "status")}
@@ -391,7 +423,8 @@ def check_metadata_restore(events: Sequence[Event], restore: Event) -> Iterator[
         event for event in events if event["type"] == "disks" and event["invoked"] > restore["invoked"]
     ):
         for blob_id in listed_ids & old_copies.keys():
-            if nodes := old_copies[blob_id].keys() - scan["copies"].get(blob_id, {}).keys():
+            copies = scan["copies"].get(blob_id, {})
+            if len(copies) < FULL_COPY_COUNT and (nodes := old_copies[blob_id].keys() - copies.keys()):
                 yield Violation("P9", f"segment {blob_id} was deleted from {sorted(nodes)}", scan)
 
 
@@ -428,7 +461,7 @@ def check_history(events: Sequence[Event], oracle: Oracle) -> list[Violation]:
             )
         violations += check_complete_results(job_events, oracle)
         ordered_events = exclude_overlapping(job_events, restores)
-        violations += check_segments(ordered_events)
+        violations += check_segments(ordered_events, find_destruction_times(events))
         violations += check_progress(ordered_events)
         violations += check_partial_results(
             job_events, cycles_by_ranks.get(ranks[0]["reply"]["sha256"]) if ranks else None

@@ -5,12 +5,11 @@ import enum
 import signal
 from collections.abc import Iterator, Sequence
 
+from tests.faults.checker import FULL_COPY_COUNT
 from tests.faults.machine import Machine
 from tests.faults.scenario_steps import run_complete_job, set_sync_delay, start_slow_search
 from tests.faults.testbed import SEED_COUNT, Testbed
 from tests.harness import processes
-
-FULL_COPY_COUNT = 3
 
 
 class DiskFault(enum.IntEnum):

@@ -146,13 +146,36 @@ def destroy_graph_blobs(testbed: Testbed) -> None:
     testbed.wait_for_crash(crash_point)
 
 
-def corrupt_checkpoints(testbed: Testbed) -> None:
+def destroy_segments(testbed: Testbed) -> None:
+    """A segment vanishes in the search and one after it, and a coordinator crashes at each replacement."""
+    job, _ = start_slow_search(testbed)
+    for crash_point in ("cluster.before_range_replacement", "cluster.after_range_replacement"):
+        segment = testbed.workload.request_until_answered("segments", job)["segments"][0]
+        with stop_cluster(testbed, crash_point):
+            testbed.destroy_segment(segment)
+        set_sync_delay(testbed, testbed.setup.sync_delay_microseconds)
+        testbed.wait_for_crash(crash_point)
+        testbed.workload.wait_for_progress(job)
+        superseded_segments = testbed.workload.request_until_answered("segments", job)["superseded_segments"]
+        assert segment["id"] in [item["id"] for item in superseded_segments]
+        testbed.workload.read_results(job)
+
+
+def corrupt_blob(testbed: Testbed, phase: str, name: str) -> None:
     """All copies of a blob that the running phase reads have the same bit flipped. Only a read finds that."""
+    set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
+    job = testbed.submit_job()
+    testbed.workload.wait_for_progress(job, PHASES.index(phase))
+    with stop_cluster(testbed):
+        for path in list_job_files(testbed, job, name):
+            flip_bit(path, random.Random(0))
+    require_recomputation(testbed, job)
+
+
+def corrupt_checkpoints(testbed: Testbed) -> None:
     for phase, name in (("scc", "in-edges-0"), ("partition", "accounts-1"), ("partition", "component-ids-0")):
-        set_sync_delay(testbed, HELD_SYNC_MICROSECONDS)
-        job = testbed.submit_job()
-        testbed.workload.wait_for_progress(job, PHASES.index(phase))
-        with stop_cluster(testbed):
-            for path in list_job_files(testbed, job, name):
-                flip_bit(path, random.Random(0))
-        require_recomputation(testbed, job)
+        corrupt_blob(testbed, phase, name)
+
+
+def corrupt_shard_transfers(testbed: Testbed) -> None:
+    corrupt_blob(testbed, "partition", "transfers-1")

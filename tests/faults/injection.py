@@ -4,7 +4,7 @@ import contextlib
 import random
 import signal
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
@@ -16,6 +16,7 @@ from tests.faults.history import COMMAND_JOB, PHASES
 from tests.faults.machine import Machine
 from tests.faults.metadata_faults import DATABASE_FIELDS, find_member_directory, flip_database_field
 from tests.faults.network import RESET
+from tests.faults.operator_client import OperatorClient
 from tests.faults.schedule import COORDINATOR_CRASH_POINTS, POINT_KINDS, Fault, Schedule, Step
 from tests.faults.seed_restore import restore_seeds, save_seed_snapshots
 from tests.faults.testbed import SEED_COUNT, Testbed
@@ -266,20 +267,28 @@ class Injection:
             yield
 
 
-def run_step(testbed: Testbed, step: Step) -> None:
+def run_step(testbed: Testbed, step: Step, during_faults: Callable[[], None] = lambda: None) -> None:
     injections = [Injection(testbed, fault) for fault in step.faults]
     if step.faults[0].crash_point:
         testbed.submit_job()
     job = testbed.reach_progress(step.progress)
     with ThreadPoolExecutor(len(injections)) as executor:
-        list(executor.map(lambda injection: injection.run_fault(job), injections))
+        outcomes = executor.map(lambda injection: injection.run_fault(job), injections)
+        during_faults()
+        list(outcomes)
 
 
 def run_schedule(testbed: Testbed, schedule: Schedule) -> None:
-    with CommandClient(testbed).run_actions():
+    operator = OperatorClient(testbed)
+    with (
+        CommandClient(testbed).run_actions(),
+        operator.change_tokens() if schedule.has_operator else contextlib.nullcontext(),
+    ):
         for step in schedule.steps:
-            run_step(testbed, step)
+            run_step(testbed, step, operator.interrupt_job if schedule.has_operator else lambda: None)
     testbed.unpolled_jobs.append(COMMAND_JOB)
-    for fault in (fault for step in schedule.steps for fault in step.faults):
-        if fault.kind == "restored_seeds":
-            restore_seeds(testbed, random.Random(fault.seed))
+    faults = [fault for step in schedule.steps for fault in step.faults if fault.kind == "restored_seeds"]
+    for fault in faults:
+        restore_seeds(testbed, random.Random(fault.seed))
+    if schedule.has_operator and not faults:
+        operator.restore_backup()

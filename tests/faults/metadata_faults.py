@@ -65,11 +65,11 @@ def replace_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
 
 
-def restore_disk_snapshot(source: Path, data_directory: Path) -> None:
-    """As replace_directory, but the seed keeps a valid directory stamp, as on a restored block device."""
-    stamp_path = data_directory / "directory-stamp"
-    saved_path = data_directory.with_name(f"{data_directory.name}-stamp")
-    stamp_path.touch()
-    stamp_path.rename(saved_path)
-    replace_directory(source, data_directory)
-    saved_path.replace(stamp_path)
+def move_and_copy_directory(source: Path, destination: Path) -> None:
+    """As replace_directory, but `destination` gets the original files, with their inodes and creation times.
+
+    A backup that is taken and restored in this way cannot be told from a restored block device.
+    """
+    shutil.rmtree(destination, ignore_errors=True)
+    source.rename(destination)
+    replace_directory(destination, source)

@@ -4,7 +4,7 @@ import csv
 import hashlib
 import random
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -17,6 +17,10 @@ HUB_COUNT = 6
 HUB_DEGREE = 400
 # Most edges join vertices this close, which gives many short cycles and a large diameter.
 NEIGHBOR_DISTANCE_MAX = 12
+CLIQUE_COUNT = 400
+CLIQUE_SIZE = 5
+# Only a graph of 500,000 edges is placed by community. A complete bipartite graph this wide supplies them.
+ACYCLIC_WIDTH = 710
 FILE_COUNT = 3
 # The planner sizes the ingest group by input bytes. An unused column gives a small graph several workers.
 MEMO_BYTES = 100
@@ -62,6 +66,23 @@ def generate_edges(seed: int) -> list[Edge]:
     ids = generator.sample(range(10**7), VERTEX_COUNT)
     generator.shuffle(edges)
     return [(ids[source], ids[target]) for source, target in edges]
+
+
+def generate_community_edges(seed: int) -> list[Edge]:
+    """Cliques with few edges between them, on which the strategy dfs searches in two phases."""
+    generator = random.Random(f"community graph {seed}")
+    cliques = [
+        range(first, first + CLIQUE_SIZE) for first in range(0, CLIQUE_COUNT * CLIQUE_SIZE, CLIQUE_SIZE)
+    ]
+    edges = [(source, target) for clique in cliques for source in clique for target in clique]
+    # The first clique is a hub.
+    pairs = [(cliques[0], generator.choice(cliques)) for _ in range(CLIQUE_COUNT // 20)]
+    pairs += [(generator.choice(cliques), generator.choice(cliques)) for _ in range(CLIQUE_COUNT // 3)]
+    for pair in pairs:
+        edges += [(generator.choice(one), generator.choice(other)) for one, other in (pair, pair[::-1])]
+    senders = range(VERTEX_COUNT, VERTEX_COUNT + ACYCLIC_WIDTH)
+    edges += [(sender, receiver + ACYCLIC_WIDTH) for sender in senders for receiver in senders]
+    return edges
 
 
 def write_input(directory: Path, edges: Sequence[Edge], memo_bytes: int = MEMO_BYTES) -> None:
@@ -117,13 +138,19 @@ def find_components(targets: Adjacency, sources: Adjacency) -> list[list[int]]:
     return components
 
 
-def solve_graph(edges: Sequence[Edge], max_length: int = MAX_LENGTH) -> Oracle:
+def solve_graph(
+    edges: Sequence[Edge],
+    max_length: int = MAX_LENGTH,
+    is_listed: Callable[[Sequence[int]], bool] = lambda _: True,
+) -> Oracle:
     targets: Adjacency = {vertex: set() for edge in edges for vertex in edge}
     sources: Adjacency = {vertex: set() for vertex in targets}
     for source, target in edges:
         targets[source].add(target)
         sources[target].add(source)
-    cycles = [tuple(map(str, cycle)) for cycle in find_cycles(targets, sources, max_length)]
+    cycles = [
+        tuple(map(str, cycle)) for cycle in find_cycles(targets, sources, max_length) if is_listed(cycle)
+    ]
     member_lists = find_components(targets, sources)
     components: dict[str, tuple[str, int]] = {}
     for members in member_lists:

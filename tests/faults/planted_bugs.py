@@ -22,19 +22,25 @@ class PlantedBug:
 
 
 EVERY_TENTH_CALL = "static std::atomic<int> call_count; ++call_count % 10 == 1"
+REPLICATION_POLICY = "cluster/coordinator/planning/replication_policy.cc"
+PLACEMENT_COPY_COUNT = "set_copy_count(std::max<size_t>(copy_count, copy_count_min_))"
 
 PLANTED_BUGS = {
     "commit_with_one_copy": PlantedBug(
-        "count_copies_at_commit-join",
+        "block_second_copies-join",
         "P2",
         [
-            ("cluster/node/node_services.cc", "{.copy_count = options.copy_count,", "{.copy_count = 1,"),
+            (REPLICATION_POLICY, PLACEMENT_COPY_COUNT, "set_copy_count(1)"),
+            (REPLICATION_POLICY, "set_copy_count_min(copy_count_min_)", "set_copy_count_min(1)"),
             (
                 "cluster/coordinator/state/blob_catalog.cc",
                 "replicas.size() >= copy_count",
                 "!replicas.empty()",
             ),
         ],
+    ),
+    "commit_with_two_copies": PlantedBug(
+        "count_copies_at_commit-join", "P2", [(REPLICATION_POLICY, PLACEMENT_COPY_COUNT, "set_copy_count(2)")]
     ),
     "commit_without_fencing": PlantedBug(
         "depose_committing_coordinator-join",
@@ -53,32 +59,36 @@ PLANTED_BUGS = {
                 }""",
             ),
             (
-                "cluster/node/transaction_writer.cc",
+                "cluster/node/seed/transaction_writer.cc",
                 "store_.confirm_epoch();",
                 'store_.commit_transaction(Transaction().put_value("unfenced", ""));',
             ),
             (
-                "cluster/node/transaction_writer.cc",
+                "cluster/node/seed/transaction_writer.cc",
                 "while (!store_.is_deposed()) {",
                 "while (!store_.is_deposed() || queued_count_ > 0) {",
             ),
             # The successor would delete the deposed coordinator's segments before they are committed.
             (
-                "cluster/coordinator/maintenance/garbage_collector.cc",
+                "cluster/coordinator/replication/garbage_collector.cc",
                 "if (commands.empty()) return;",
                 "return;",
             ),
             # The deposed coordinator cannot complete the job, so the successor's manifest would restore it.
             (
-                "cluster/coordinator/maintenance/manifest_importer.cc",
+                "cluster/coordinator/restore/manifest_importer.cc",
                 "if (order == ManifestOrder::kNewer) {",
                 "if (false) {",
             ),
             # The next coordinator would notice that the commits contradict the record.
+            (
+                "cluster/coordinator/state/job_record.cc",
+                "record.checkpoint_checksum() != compute_checkpoint_checksum(job)",
+                "false",
+            ),
             *(
                 ("cluster/coordinator/state/job_store.cc", condition, "false")
                 for condition in (
-                    "record.checkpoint_checksum() != compute_checkpoint_checksum(job)",
                     "has_checksums && commit_count != expected_count",
                     "compute_totals_checksum(job.ledger) != record.totals_checksum()",
                     "record.state() == JOB_COMPLETE && !job.ledger.get_open_tasks().empty()",
@@ -114,8 +124,8 @@ PLANTED_BUGS = {
         [
             (
                 "results/segment_writer.cc",
-                "if (graph.starts.empty()) return 0;",
-                f"""if (graph.starts.empty()) return 0;
+                "starts.emplace_back(graph.get_vertices(kForward, 0));",
+                f"""starts.emplace_back(graph.get_vertices(kForward, 0));
                 if ({EVERY_TENTH_CALL}) {{
                   for (auto& set : graph.pairing_sets) {{
                     for (auto* column : {{&set.start_indexes, &set.meetings,
@@ -208,6 +218,8 @@ def build_planted_bug(bug: PlantedBug, build_directory: Path, output_directory: 
         word for word in shlex.split(commands) if word not in (":", "&&") and "--dependency-file" not in word
     ]
     index = command.index("-o")
+    # An original object may still be linked for an inline function. The edited one precedes it.
+    objects.append("-Wl,--allow-multiple-definition")
     subprocess.run(
         [*command[:index], *objects, "-o", program_path, *command[index + 2 :]],
         cwd=build_directory,

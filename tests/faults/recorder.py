@@ -66,7 +66,7 @@ class Recorder:
         # By job: the status that was furthest ahead, and the last list of segment IDs.
         self.statuses: dict[str, dict[str, Any]] = {}
         self.segment_ids: dict[str, list[str]] = {}
-        self._headers = {"Authorization": f"Bearer {(credentials / 'operator-token').read_text().strip()}"}
+        self._token = (credentials / "operator-token").read_text().strip()
         self._tls_context = ssl.create_default_context(cafile=credentials / "ca.pem")
         self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {}
         self._recorded_ranks: set[str] = set()
@@ -99,12 +99,12 @@ class Recorder:
         return event
 
     def fetch_response(
-        self, node: str, method: str, target: str, body: bytes | None
+        self, node: str, method: str, target: str, body: bytes | None, token: str | None = None
     ) -> tuple[http.client.HTTPResponse, bytes]:
-        """Return the response and its body, and record nothing."""
+        """Return the response and its body, and record nothing. `token` defaults to the operator's."""
         connection = self._acquire_connection(node)
         try:
-            connection.request(method, target, body, self._headers)
+            connection.request(method, target, body, {"Authorization": f"Bearer {token or self._token}"})
             response = connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException):

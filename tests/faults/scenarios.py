@@ -1,17 +1,23 @@
 """Fixed sequences of faults, for the promises that hold only under stated conditions."""
 
 import contextlib
+import functools
 import json
+import math
 import random
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 
+from tests.faults.checker import COPY_COUNT_MIN, FULL_COPY_COUNT
 from tests.faults.disk_faults import fail_disks_in_turn, hang_disks, remount_holders_read_only
 from tests.faults.disk_scenarios import (
     corrupt_checkpoints,
     corrupt_every_disk,
+    corrupt_shard_transfers,
     destroy_graph_blobs,
+    destroy_segments,
     fill_all_disks,
     fill_majority_of_seed_disks,
     replace_every_disk,
@@ -47,8 +53,10 @@ from tests.faults.scenario_steps import (
     start_slow_search,
     wait_for_status,
 )
-from tests.faults.schedule import Fault, Step
-from tests.faults.testbed import SEED_COUNT, SMALL_SEARCH_MEMORY_BYTES, Setup, Testbed
+from tests.faults.schedule import DURATION_SECONDS, Fault, Step
+from tests.faults.testbed import SCRUB_PERIOD_SECONDS, SEED_COUNT, SMALL_SEARCH_MEMORY_BYTES, Setup, Testbed
+from tests.faults.workload import RETRY_INTERVAL_SECONDS
+from tests.harness.waiting import wait_until
 
 SEARCH = PHASES.index("search")
 # How long a condition is kept, so that the concurrent clients test it too.
@@ -57,15 +65,24 @@ HOLD_SECONDS = 4
 NO_SCRUB_SECONDS = 86400
 OBSERVED_SEGMENT_COUNT = 10
 OBSERVATION_COUNT = 20
+# After 30 s a write has failed on the blocked machines, and two copies are all that it can get.
+BLOCK_SECONDS_MAX = 15
 LASTING_KINDS = (
     *("kill", "power_loss", "pause", "full_disk", "slow_disk", "etcd_kill", "clock_jump"),
     *("partition", "partial_partition", "one_way_partition", "metadata_partition"),
 )
-# Larger groups relay their packets through a grid; see docs/network.md.
+# Larger groups relay their packets through a grid; see docs/internals/network.md.
 DIRECT_WORKER_COUNT_MAX = 16
 LARGE_GROUP_OPTIONS = {"thread_count": 4, "memo_bytes": 1000}
 # The heaviest start then has more slices than there are cells.
 HEAVY_START_OPTIONS = {"search_memory_limit": SMALL_SEARCH_MEMORY_BYTES // 3, "send_delay_microseconds": 0}
+# For the scenarios in which three machines can always take a copy.
+FULL_COPY_OPTIONS = {"copy_count": FULL_COPY_COUNT}
+WRITE_BEHIND_FAULTS = (
+    *(("power_loss", "worker"), ("power_loss", "coordinator"), ("pause", "partition_holder")),
+    *(("dead_disk", "worker"), ("full_disk", "worker"), ("partition", "partition_replicas")),
+    *(("metadata_partition", "coordinator"), ("wiped_disk", "worker")),
+)
 RELAY_FAULT_KINDS = ("kill", "pause", "partial_partition", "connection_reset")
 
 
@@ -122,6 +139,8 @@ def cut_off_partition(testbed: Testbed) -> None:
             lambda status: partition in status["missing_partitions"],
         )
         time.sleep(HOLD_SECONDS)
+        wait_for_status(testbed, job, others[0], "a stall", lambda status: status["state"] == "stalled")
+        assert "recomputation_started" not in read_logs(testbed), "a timeout has started a recomputation"
         for machine in others:
             testbed.workload.request_until_answered("cycles", job, machine.endpoint)
 
@@ -278,10 +297,17 @@ def depose_committing_coordinator(testbed: Testbed) -> None:
 def complete_jobs_during_faults(testbed: Testbed, target: str) -> None:
     """No fault of one machine holds a job up: each stays in force until a job is complete."""
     generator = random.Random(testbed.setup.seed)
-    for kind in LASTING_KINDS:
+    steps = [
+        (
+            generator.choice((0, 1, 2, SEARCH, SEARCH + 0.3)),
+            Fault(kind, target, 0, 0, generator.randrange(1 << 32)),
+        )
+        for kind in LASTING_KINDS
+    ]
+    for progress, fault in testbed.setup.select_steps(steps):
         job = testbed.submit_job()
-        testbed.workload.wait_for_progress(job, generator.choice((0, 1, 2, SEARCH, SEARCH + 0.3)))
-        with Injection(testbed, Fault(kind, target, 0, 0, generator.randrange(1 << 32))).apply_fault(job):
+        testbed.workload.wait_for_progress(job, progress)
+        with Injection(testbed, fault).apply_fault(job):
             testbed.workload.wait_for_progress(job)
         testbed.wait_until_healthy(job)
 
@@ -328,42 +354,62 @@ def observe_slow_commits(testbed: Testbed) -> None:
     testbed.wait_until_repaired()
 
 
-def block_second_copies(testbed: Testbed) -> None:
-    """Only one disk can store segments, so neither a hedged write nor a repair can add a second copy."""
-    storing, *blocked = reversed(testbed.machines)
+def block_further_copies(testbed: Testbed, disk_count: int, block_seconds_max: float) -> None:
+    """Only `disk_count` disks store segments, so neither a hedged write nor a repair can add a copy."""
+    blocked, storing = testbed.machines[:-disk_count], testbed.machines[-disk_count:]
     for machine in blocked:
         machine.configure_shim(blocks_segments=True)
     job = testbed.submit_job()
     job_id = testbed.workload.request_until_answered("status", job)["job_id"]
     pattern = f"{job_id}+*+segment*.blob"
-    testbed.workload.wait_until(
-        lambda: storing.disk.list_blob_files(pattern), f"{storing.id} stores a segment of {job}"
-    )
+
+    def list_common_segments() -> set[str]:
+        names = [{path.name for path in machine.disk.list_blob_files(pattern)} for machine in storing]
+        return set.intersection(*names)
+
+    # Workload.wait_until may check the whole history, during which the blocked writes would time out.
+    description = f"{disk_count} machines store a segment of {job}"
+    wait_until(list_common_segments, description, testbed.workload.timeout_seconds, RETRY_INTERVAL_SECONDS)
     # A status waits for the metadata store as a commit does, so this interval grows with the load.
+    end_time = time.monotonic() + block_seconds_max
     for _ in range(OBSERVATION_COUNT):
         time.sleep(HOLD_SECONDS / OBSERVATION_COUNT)
         testbed.workload.request_until_answered("status", job)
         testbed.observe_disks()
+        if time.monotonic() > end_time:
+            break
     for machine in blocked:
         assert not machine.disk.list_blob_files(pattern), f"the shim let {machine.id} store a segment"
     for machine in blocked:
         machine.configure_shim(blocks_segments=False)
 
 
+def block_second_copies(testbed: Testbed) -> None:
+    """No timeout allows a commit with one copy, so every observation takes place."""
+    block_further_copies(testbed, COPY_COUNT_MIN - 1, math.inf)
+
+
+def block_third_copies(testbed: Testbed) -> None:
+    block_further_copies(testbed, FULL_COPY_COUNT - 1, BLOCK_SECONDS_MAX)
+
+
 def count_copies_at_commit(testbed: Testbed) -> None:
     """Blocking stops each worker at the job's first segment, so another job covers the later segments."""
     observe_slow_commits(testbed)
-    block_second_copies(testbed)
+    block_third_copies(testbed)
 
 
 def interrupt_large_groups(testbed: Testbed) -> None:
     """In each phase, a node fails that relays packets between other workers."""
     generator = random.Random(testbed.setup.seed)
-    for kind in RELAY_FAULT_KINDS:
-        for progress in (0, 1, 2, SEARCH + 0.1):
-            fault = Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32))
-            run_step(testbed, Step(progress, (fault,)))
-            testbed.wait_until_all_up()
+    steps = [
+        Step(progress, (Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32)),))
+        for kind in RELAY_FAULT_KINDS
+        for progress in (0, 1, 2, SEARCH + 0.1)
+    ]
+    for step in testbed.setup.select_steps(steps):
+        run_step(testbed, step)
+        testbed.wait_until_all_up()
     logs = read_logs(testbed)
     worker_counts = [int(count) for count in re.findall(r"attempt_started .* worker_count=(\d+)", logs)]
     assert max(worker_counts) > DIRECT_WORKER_COUNT_MAX, worker_counts
@@ -438,34 +484,96 @@ def interrupt_heavy_starts(testbed: Testbed) -> None:
         testbed.workload.wait_for_progress(job)
 
 
+def interrupt_syncing_attempts(testbed: Testbed) -> None:
+    """Workers are released before their segments are synced, which commits nothing and loses nothing."""
+    crash_point = "cluster.after_worker_release"
+    restart_machine(testbed, testbed.machines[-1], crash_point)
+    testbed.workload.wait_for_progress(testbed.submit_job())
+    testbed.wait_for_crash(crash_point)
+    testbed.wait_until_all_up()
+
+    block_third_copies(testbed)
+    coordinator = testbed.find_coordinator()
+    testbed.kill_machines([coordinator])
+    coordinator.start()
+
+
+def interrupt_write_behind(testbed: Testbed) -> None:
+    """Each fault hits a search whose workers have run ahead, while no segment can be synced."""
+    generator = random.Random(testbed.setup.seed)
+
+    def have_workers_run_ahead() -> bool:
+        unsynced_count = sum(len(machine.disk.list_blob_files("*.tmp")) for machine in testbed.machines)
+        return unsynced_count > FULL_COPY_COUNT * len(testbed.machines)
+
+    steps = [
+        (Fault(kind, target, 0, 0, generator.randrange(1 << 32)), generator.choice(DURATION_SECONDS))
+        for kind, target in WRITE_BEHIND_FAULTS
+    ]
+    for fault, duration_seconds in testbed.setup.select_steps(steps):
+        for machine in testbed.machines:
+            machine.configure_shim(blocks_segments=True)
+        job = testbed.submit_job()
+        testbed.workload.wait_for_progress(job, SEARCH)
+        testbed.workload.wait_until(have_workers_run_ahead, "there are more unsynced segments than workers")
+        with Injection(testbed, fault).apply_fault(job):
+            for machine in testbed.machines:
+                machine.configure_shim(blocks_segments=False)
+            time.sleep(duration_seconds)
+        testbed.workload.wait_for_progress(job)
+        testbed.wait_until_healthy(job)
+
+
 def inject_no_fault(testbed: Testbed) -> None:
     testbed.submit_job()
 
 
+def run_in_two_phases(run: Callable[[Testbed], None], testbed: Testbed) -> None:
+    run(testbed)
+    assert "cut_index_built" in read_logs(testbed), "no cell has run the crossing phase"
+
+
 Scenario = tuple[Callable[[Testbed], None], Setup]
+
+# Their faults must hit a running search. With write-behind, the search of so small a graph ends at once.
+PACED_RUNS = (
+    *(cut_off_partition, abandon_attempts, replace_all_workers, look_up_during_failures),
+    *(depose_committing_coordinator, outlast_coordinator_faults, outlast_worker_faults),
+    *(count_copies_at_commit, interrupt_large_groups, interrupt_heavy_starts, fill_all_disks),
+    *(destroy_graph_blobs, destroy_segments, hang_disks, outlast_one_way_partitions, outlast_blocked_logs),
+    *(outlast_nearly_full_disks, outlast_absent_nodes, interrupt_partitions_that_fit_once),
+)
+
+
+def pace_search(run: Callable[[Testbed], None], setup: Setup) -> Setup:
+    return replace(setup, syncing_attempt_count=0) if run in PACED_RUNS else setup
+
 
 SCENARIOS: dict[str, Scenario] = {
     f"{run.__name__}-{strategy}": (
         run,
-        Setup(1000 + 2 * index + (strategy == "dfs"), strategy, node_count, partition_count, **options),
+        pace_search(
+            run,
+            Setup(1000 + 2 * index + (strategy == "dfs"), strategy, node_count, partition_count, **options),
+        ),
     )
     for index, (run, strategies, node_count, partition_count, options) in enumerate(
         [
-            (cut_off_partition, ("join", "dfs"), 8, 4, {}),
-            (cut_off_segment, ("join",), 8, 4, {}),
+            (cut_off_partition, ("join", "dfs"), 8, 4, {"dead_timeout_seconds": HOLD_SECONDS // 2}),
+            (cut_off_segment, ("join",), 8, 4, FULL_COPY_OPTIONS),
             (fill_all_disks, ("join", "dfs"), 5, 2, {}),
             (replace_every_disk, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
             (corrupt_every_disk, ("join",), 5, 2, {"scrub_period_seconds": 2}),
             (abandon_attempts, ("join",), 6, 3, {}),
             (replace_all_workers, ("join", "dfs"), 5, 2, {}),
-            (look_up_during_failures, ("join",), 6, 3, {}),
+            (look_up_during_failures, ("join",), 6, 3, FULL_COPY_OPTIONS),
             (roll_back_with_lagging_member, ("join",), 5, 2, {}),
             (depose_committing_coordinator, ("join",), 5, 2, {}),
             (outlast_coordinator_faults, ("join", "dfs"), 6, 2, {}),
             (outlast_worker_faults, ("join", "dfs"), 6, 3, {}),
             (crash_during_recovery, ("join",), 4, 2, {}),
-            (inject_no_fault, ("join", "dfs"), 6, 3, {}),
-            (count_copies_at_commit, ("join",), 6, 3, {}),
+            (inject_no_fault, ("join", "dfs"), 6, 3, FULL_COPY_OPTIONS),
+            (count_copies_at_commit, ("join",), 6, 3, FULL_COPY_OPTIONS),
             (fill_majority_of_seed_disks, ("join",), 4, 2, {}),
             (destroy_graph_blobs, ("join", "dfs"), 5, 2, {}),
             (corrupt_checkpoints, ("join",), 5, 2, {"scrub_period_seconds": NO_SCRUB_SECONDS}),
@@ -489,7 +597,83 @@ SCENARIOS: dict[str, Scenario] = {
             (outlast_absent_nodes, ("join", "dfs"), 7, 3, {}),
             (interrupt_partitions_that_fit_once, ("dfs",), 5, 10, MANY_PARTITION_OPTIONS),
             (interrupt_graph_that_fits_once, ("join", "dfs"), 4, 2, LARGE_GRAPH_OPTIONS),
+            (destroy_segments, ("join", "dfs"), 5, 2, {}),
+            (
+                interrupt_syncing_attempts,
+                ("join", "dfs"),
+                6,
+                3,
+                FULL_COPY_OPTIONS,
+            ),
+            (block_second_copies, ("join",), 6, 3, {}),
+            (interrupt_write_behind, ("join", "dfs"), 6, 3, {}),
         ]
     )
     for strategy in strategies
+}
+SCENARIOS |= {
+    f"{run.__name__}-time-ordered": (
+        run,
+        pace_search(
+            run,
+            Setup(
+                2000 + index,
+                "join",
+                node_count,
+                partition_count,
+                scrub_period_seconds=scrub_period_seconds,
+                is_time_ordered=True,
+            ),
+        ),
+    )
+    for index, (run, node_count, partition_count, scrub_period_seconds) in enumerate(
+        [
+            (cut_off_partition, 8, 4, SCRUB_PERIOD_SECONDS),
+            (destroy_graph_blobs, 5, 2, SCRUB_PERIOD_SECONDS),
+            (corrupt_shard_transfers, 5, 2, NO_SCRUB_SECONDS),
+            (lose_unsynced_chunks, 5, 2, SCRUB_PERIOD_SECONDS),
+            (replace_coordinator_during_runs, 5, 2, SCRUB_PERIOD_SECONDS),
+        ]
+    )
+}
+SCENARIOS |= {
+    f"{run.__name__}-two-phases": (
+        functools.partial(run_in_two_phases, run),
+        Setup(
+            4000 + index,
+            "dfs",
+            node_count,
+            4,
+            syncing_attempt_count=0,
+            memo_bytes=0,
+            search_memory_limit=memory_limit,
+            range_count=8 if memory_limit else Setup.range_count,
+            has_communities=True,
+        ),
+    )
+    for index, (run, node_count, memory_limit) in enumerate(
+        [
+            (outlast_worker_faults, 6, SMALL_SEARCH_MEMORY_BYTES),
+            (outlast_coordinator_faults, 6, 0),
+            (cut_off_partition, 8, 0),
+            (destroy_segments, 5, 0),
+        ]
+    )
+}
+
+# On a loaded machine these approach the timeout of a case, so `./dev test` runs each in parts. The campaign
+# runs them whole.
+LONG_RUNS = (
+    outlast_coordinator_faults,
+    outlast_worker_faults,
+    interrupt_large_groups,
+    interrupt_write_behind,
+)
+LONG_SCENARIO_NAMES = [name for name in SCENARIOS for run in LONG_RUNS if name.startswith(run.__name__)]
+PART_COUNT = 2
+SCENARIO_PARTS: dict[str, Scenario] = {
+    f"{name}-part-{index + 1}": (run, replace(setup, part_index=index, part_count=PART_COUNT))
+    for name, (run, setup) in SCENARIOS.items()
+    if name in LONG_SCENARIO_NAMES
+    for index in range(PART_COUNT)
 }

@@ -1,7 +1,7 @@
 """A schedule is a pure function of its seed: a cluster's shape, and the faults to inject into it."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.faults.history import PHASES
 from tests.faults.testbed import SMALL_SEARCH_MEMORY_BYTES, Setup
@@ -22,6 +22,12 @@ PAUSE_POINT_COUNT = 3
 SINGLE_TARGETS = ("coordinator", "worker", "etcd_member", "partition_holder", "cell_leader")
 GROUP_TARGETS = ("partition_replicas", "etcd_majority")
 STEP_COUNT = 3
+# The schedules from this seed on run time-ordered jobs, which ignore the strategy.
+FIRST_TIME_ORDERED_SEED = 100_000
+# The schedules from this seed on also suspend jobs by priority, change named tokens and restore backups.
+FIRST_OPERATOR_SEED = 200_000
+# A time-ordered search needs far more memory per edge. With this much, the hubs have some dozens of slices.
+SMALL_TRANSFER_SEARCH_MEMORY_BYTES = 4 << 20
 # From shorter than the 2 s after which a silent node counts as down, to longer than repair waits for it.
 DURATION_SECONDS = (0.5, 3, 3, 4, 7)
 # The longest exceeds the 15 s after which the disk probe reports a hang.
@@ -114,6 +120,7 @@ class Step:
 class Schedule:
     setup: Setup
     steps: tuple[Step, ...]
+    has_operator: bool = False
 
 
 def draw_crash_points(generator: random.Random, kind: str, point_index: int) -> str:
@@ -143,15 +150,24 @@ def draw_fault(generator: random.Random, kind: str, delay_seconds_max: float, po
 def generate_schedule(seed: int) -> Schedule:
     """Consecutive seeds enumerate the kind and the phase of the first fault, and the crash points."""
     generator = random.Random(f"schedule {seed}")
+    has_operator = seed >= FIRST_OPERATOR_SEED
+    is_time_ordered = FIRST_TIME_ORDERED_SEED <= seed < FIRST_OPERATOR_SEED
+    small_memory_bytes = SMALL_TRANSFER_SEARCH_MEMORY_BYTES if is_time_ordered else SMALL_SEARCH_MEMORY_BYTES
     setup = Setup(
         seed,
-        strategy=("join", "dfs")[seed % 2],
+        strategy="join" if is_time_ordered else ("join", "dfs")[seed % 2],
         node_count=generator.randint(5, 8),
         partition_count=generator.randint(2, 4),
         sync_delay_microseconds=generator.choice((50_000, 100_000)),
         send_delay_microseconds=generator.choice((0, 200, 500)),
-        search_memory_limit=SMALL_SEARCH_MEMORY_BYTES if seed % 16 == 3 else 0,
+        syncing_attempt_count=seed // 4 % 2,
+        search_memory_limit=small_memory_bytes if seed % 16 == 3 else 0,
+        is_time_ordered=is_time_ordered,
     )
+    if has_operator:
+        setup = replace(setup, syncing_attempt_count=(None, None, 0)[seed // 4 % 3])
+        if seed % 4 == 3:
+            setup = replace(setup, partition_count=4, memo_bytes=0, has_communities=True)
     kinds = [kind for kind in FAULT_KINDS if kind not in POINT_KINDS]
     first_kinds = [FAULT_KINDS[seed % len(FAULT_KINDS)], (*POINT_KINDS, None)[seed % 3], None]
     steps = []
@@ -165,4 +181,4 @@ def generate_schedule(seed: int) -> Schedule:
             faults.append(draw_fault(generator, kind, 0.1 if position == 0 else 3, seed // 3))
         fraction = round(generator.uniform(0, 0.7), 2) if phase == "search" else 0
         steps.append(Step(PHASES.index(phase) + fraction, tuple(faults)))
-    return Schedule(setup, tuple(steps))
+    return Schedule(setup, tuple(steps), has_operator)

@@ -1,6 +1,8 @@
 """Restores the metadata of all seeds from snapshots that are older than the results on the disks."""
 
+import contextlib
 import random
+from collections.abc import Iterator
 from pathlib import Path
 
 from tests.faults.machine import Machine
@@ -31,23 +33,17 @@ def delete_restored_jobs(testbed: Testbed) -> None:
         testbed.recorder.send_request("delete", testbed.endpoints[-1], name, if_version=version)
 
 
-def restore_seeds(testbed: Testbed, generator: random.Random) -> None:
-    """Call it with no fault in force. It applies the documented override if the seeds report the rollback."""
+@contextlib.contextmanager
+def record_restore(testbed: Testbed, generator: random.Random) -> Iterator[None]:
+    """The body restores older metadata. Call it with no fault in force.
+
+    It applies the documented override if the seeds report the rollback.
+    """
     for job in testbed.list_all_jobs():
         testbed.workload.request_until_answered("status", job)
         testbed.workload.wait_for_progress(job)
     testbed.wait_until_repaired()
     seeds = testbed.machines[:SEED_COUNT]
-    invoked = testbed.history.get_time()
-    testbed.kill_machines(seeds)
-    crash_point = f"{generator.choice(IMPORT_CRASH_POINTS)}:{generator.randint(1, 4)}"
-    for machine, pause_seconds in zip(
-        seeds, generator.sample((0, IMPORT_PAUSE_SECONDS, None), SEED_COUNT), strict=True
-    ):
-        with machine.lock:
-            machine.kill()
-            replace_directory(get_snapshot_path(machine), machine.disk.directory / "metadata")
-            machine.start("" if pause_seconds is None else crash_point, pause_seconds or 0)
 
     def are_jobs_complete() -> bool:
         for job in testbed.list_all_jobs():
@@ -58,8 +54,24 @@ def restore_seeds(testbed: Testbed, generator: random.Random) -> None:
                 return False
         return True
 
+    invoked = testbed.history.get_time()
     try:
+        yield
         testbed.workload.wait_until(are_jobs_complete, "every job is complete after the restore")
     finally:
         testbed.history.record_event("metadata_restore", invoked)
     delete_restored_jobs(testbed)
+
+
+def restore_seeds(testbed: Testbed, generator: random.Random) -> None:
+    seeds = testbed.machines[:SEED_COUNT]
+    with record_restore(testbed, generator):
+        testbed.kill_machines(seeds)
+        crash_point = f"{generator.choice(IMPORT_CRASH_POINTS)}:{generator.randint(1, 4)}"
+        for machine, pause_seconds in zip(
+            seeds, generator.sample((0, IMPORT_PAUSE_SECONDS, None), SEED_COUNT), strict=True
+        ):
+            with machine.lock:
+                machine.kill()
+                replace_directory(get_snapshot_path(machine), machine.disk.directory / "metadata")
+                machine.start("" if pause_seconds is None else crash_point, pause_seconds or 0)

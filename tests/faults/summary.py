@@ -7,6 +7,8 @@ from typing import Any
 from tests.faults.checker import STATUS_TYPES, select_during, select_replies
 from tests.faults.history import Event
 
+COUNTED_EVENT_TYPES = ("replay", "input", "export_scan", "token_revoked", "metadata_restore")
+
 
 def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
     """Counts of the replies, and the latency of the lookups that succeeded.
@@ -29,9 +31,7 @@ def summarize_history(events: Sequence[Event]) -> dict[str, Any]:
                 f"{event['name']} exit {event['exit_code']}" for event in events if event["type"] == "command"
             )
         ),
-        "events": dict(
-            Counter(event["type"] for event in events if event["type"] in ("replay", "input", "export_scan"))
-        ),
+        "events": dict(Counter(event["type"] for event in events if event["type"] in COUNTED_EVENT_TYPES)),
         "partial_read_count": sum(
             event["reply"]["partial"] and event["reply"]["row_count"] > 0
             for event in select_replies(requests, "cycles")

@@ -5,12 +5,21 @@ import fcntl
 import pytest
 
 from tests.faults.planted_bugs import PLANTED_BUGS, build_planted_bug
+from tests.faults.rack_scenarios import RACK_SCENARIOS
 from tests.faults.sandbox import prepare_sandbox, run_case
-from tests.faults.scenarios import SCENARIOS
-from tests.faults.schedule import FAULT_KINDS, GROUP_TARGETS, SINGLE_TARGETS, generate_schedule
+from tests.faults.scenarios import LONG_SCENARIO_NAMES, SCENARIO_PARTS, SCENARIOS
+from tests.faults.schedule import (
+    FAULT_KINDS,
+    FIRST_TIME_ORDERED_SEED,
+    GROUP_TARGETS,
+    SINGLE_TARGETS,
+    generate_schedule,
+)
 from tests.harness.program import get_default_program_path
 
 SEEDS = range(len(FAULT_KINDS))
+# Their first faults are in the four phases.
+TIME_ORDERED_SEEDS = range(FIRST_TIME_ORDERED_SEED, FIRST_TIME_ORDERED_SEED + 4)
 
 
 @pytest.fixture(scope="session")
@@ -32,7 +41,16 @@ def test_subset_covers_every_fault_kind_target_phase_and_strategy():
     assert {schedule.setup.strategy for schedule in schedules} == {"join", "dfs"}
 
 
-@pytest.mark.parametrize("case", [*SCENARIOS, *map(str, SEEDS)])
+@pytest.mark.parametrize(
+    "case",
+    [
+        *SCENARIO_PARTS,
+        *(name for name in SCENARIOS if name not in LONG_SCENARIO_NAMES),
+        *map(str, SEEDS),
+        *map(str, TIME_ORDERED_SEEDS),
+        *(pytest.param(name, marks=pytest.mark.extended) for name in (*LONG_SCENARIO_NAMES, *RACK_SCENARIOS)),
+    ],
+)
 def test_case_has_no_violation(case, program_path, tmp_path):
     outcome = run_case(case, tmp_path / case, program_path)
     assert not outcome.violated_promises, f"the history and logs are in {tmp_path / case}\n{outcome.report}"

@@ -86,7 +86,11 @@ def make_history():
         "stalled_status": make_request("status", stalled),
         "partial_read": make_request("cycles", make_coverage(1) | summarize_cycles(CYCLES[:2])),
         "partial_segments": make_request("segments", make_coverage(1) | {"segments": SEGMENTS[:1]}),
-        "disks": {"type": "disks", "copies": {SEGMENTS[0]["id"]: {"a": "20:hash", "b": "20:hash"}}},
+        "disks": {
+            "type": "disks",
+            "copy_count": 2,
+            "copies": {SEGMENTS[0]["id"]: {"a": "20:hash", "b": "20:hash"}},
+        },
         "blob": make_request("blob", {"sha256": "bytes"}, id=SEGMENTS[0]["id"]),
         "complete_status": make_request("status", make_status(2)),
         "reachable_read": make_request(
@@ -98,6 +102,7 @@ def make_history():
         "damage": {"type": "damage", "node": "b", "blob_ids": [SEGMENTS[0]["id"]]},
         "last_disks": {
             "type": "disks",
+            "copy_count": 2,
             "copies": {
                 SEGMENTS[0]["id"]: {"a": "20:hash"},
                 SEGMENTS[1]["id"]: {"a": "20:other", "c": "20:other"},
@@ -110,7 +115,7 @@ def make_history():
         ),
         "last_status": make_request("status", make_status(2)),
         "restored_status": make_request("status", make_status(1)),
-        "restored_disks": {"type": "disks"},
+        "restored_disks": {"type": "disks", "copy_count": 2},
         "imported_status": make_request("status", make_status(2)),
     }
     number_events(history)
@@ -163,6 +168,7 @@ ALTERATIONS = {
     "P1 complete with an unfinished range": change_reply("complete_status", finished_range_count=1),
     "P1 short read not flagged partial": change_reply("reachable_read", partial=False),
     "P2 one copy": change_event("disks", copies={SEGMENTS[0]["id"]: {"a": "20:hash"}}),
+    "P2 two copies where three were possible": change_event("disks", copy_count=3),
     "P2 unlisted segment with one copy": change_reply("status", segment_bytes=30),
     "P2 copy lost without a fault": lambda history: history.pop("damage"),
     "P2 different copies": change_event(
@@ -219,6 +225,56 @@ def test_older_reply_passes_if_its_request_was_concurrent():
     history = make_history()
     history["last_status"].update(reply=make_status(1), invoked=history["complete_status"]["invoked"])
     assert list_violated_promises(history) == set()
+
+
+def make_history_with_replaced_range():
+    """The second range is computed again after its segment was destroyed."""
+    history = make_history()
+    del history["restore"]
+    replacement = SEGMENTS[1] | {"id": "job/e1-9/segment-0"}
+    listing = {
+        "segments": [SEGMENTS[0], replacement],
+        "superseded_segments": [SEGMENTS[1] | {"ranks": [3, 5]}],
+    }
+    copies = {SEGMENTS[0]["id"]: {"a": "20:hash"}, replacement["id"]: {"a": "20:new", "c": "20:new"}}
+    later_events = {
+        "destruction": {"type": "destruction", "blob_id": SEGMENTS[1]["id"], "size": 10},
+        "replaced_segments": make_request("segments", make_coverage(2) | listing),
+        "replaced_disks": {"type": "disks", "copy_count": 2, "copies": copies},
+    }
+    del history["restored_status"]
+    for index, event in enumerate(later_events.values(), 100):
+        event.update(invoked=index, completed=index + 0.5)
+    return history | later_events
+
+
+REPLACEMENT_ALTERATIONS = {
+    "no destruction": lambda history: history.pop("destruction"),
+    "unlisted original": change_reply("replaced_segments", superseded_segments=[]),
+    "intact range replaced": lambda history: history["replaced_segments"]["reply"][
+        "superseded_segments"
+    ].append(SEGMENTS[0] | {"ranks": [0, 3]}),
+    "intact segment deleted": lambda history: history["replaced_disks"]["copies"].pop(SEGMENTS[0]["id"]),
+}
+
+
+def test_replacement_of_a_destroyed_segment_passes():
+    assert list_violated_promises(make_history_with_replaced_range()) == set()
+
+
+@pytest.mark.parametrize("name", REPLACEMENT_ALTERATIONS)
+def test_only_destroyed_segments_are_exempt(name):
+    history = make_history_with_replaced_range()
+    REPLACEMENT_ALTERATIONS[name](history)
+    assert list_violated_promises(history) == {"P2"}
+
+
+@pytest.mark.parametrize(("remaining_nodes", "expected_promises"), [("abc", set()), ("ab", {"P9"})])
+def test_restore_may_delete_only_a_surplus_copy(remaining_nodes, expected_promises):
+    history, blob_id = make_history(), SEGMENTS[0]["id"]
+    history["last_disks"]["copies"][blob_id] = dict.fromkeys("abcd", "20:hash")
+    history["restored_disks"]["copies"][blob_id] = dict.fromkeys(remaining_nodes, "20:hash")
+    assert list_violated_promises(history) == expected_promises
 
 
 @pytest.mark.parametrize("name", ALTERATIONS)

@@ -5,7 +5,7 @@ import subprocess
 
 import psutil
 
-from tests.cluster.test_export_faults import wait_for_fault
+from tests.cluster.results.test_export_faults import wait_for_fault
 from tests.faults.named_machines import PEER_PORT, run_in_sandbox
 from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
 

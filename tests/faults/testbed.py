@@ -1,6 +1,8 @@
 """A cluster of simulated machines under client load, and the history of both. Use it only in the sandbox."""
 
 import contextlib
+import http.client
+import math
 import random
 import re
 import shutil
@@ -8,19 +10,30 @@ import signal
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from tests.faults.changing_input import ChangingInput
-from tests.faults.checker import COPY_COUNT_MIN
+from tests.faults.checker import COPY_COUNT_MIN, FULL_COPY_COUNT, list_all_segments
 from tests.faults.clients import Clients
 from tests.faults.command_checker import USAGE_EXIT_CODE
 from tests.faults.disk import flip_bit, get_blob_id
 from tests.faults.history import HistoryWriter
 from tests.faults.machine import PEER_PORT, Machine
 from tests.faults.network import DROP, Network, format_rule, get_host
-from tests.faults.oracle import MAX_LENGTH, MEMO_BYTES, generate_edges, write_input
+from tests.faults.oracle import (
+    MAX_LENGTH,
+    MEMO_BYTES,
+    Edge,
+    Oracle,
+    generate_community_edges,
+    generate_edges,
+    solve_graph,
+    write_input,
+)
 from tests.faults.recorder import Recorder
+from tests.faults.transfers import TIME_ORDER_OPTIONS, TransferGraph
 from tests.faults.workload import Workload
 from tests.harness.program import Program, format_options
 
@@ -45,12 +58,28 @@ class Setup:
     # Without delays a job takes 0.2 s. They stretch each phase, at no cost in CPU time.
     sync_delay_microseconds: int = 100_000
     send_delay_microseconds: int = 500
+    # None is the node's default, with which the search runs ahead. With 0, the sync delay paces the search.
+    syncing_attempt_count: int | None = None
     scrub_period_seconds: int = SCRUB_PERIOD_SECONDS
+    dead_timeout_seconds: int | None = None
     thread_count: int = 1
     memo_bytes: int = MEMO_BYTES
     search_memory_limit: int = 0
     range_count: int = RANGE_COUNT
     node_memory: str = "512MiB"
+    is_time_ordered: bool = False
+    # At every commit. It is FULL_COPY_COUNT if that many machines can always take a copy.
+    copy_count: int = COPY_COUNT_MIN
+    # Node i gets the label `--machine zone-(i % zone_count)`, so that each seed is in another zone.
+    zone_count: int = 0
+    has_communities: bool = False
+    # A scenario that calls select_steps runs only this part of its steps.
+    part_index: int = 0
+    part_count: int = 1
+
+    def select_steps[T](self, steps: Sequence[T]) -> Sequence[T]:
+        step_count = math.ceil(len(steps) / self.part_count)
+        return steps[self.part_index * step_count : (self.part_index + 1) * step_count]
 
 
 class Testbed:
@@ -63,8 +92,12 @@ class Testbed:
         self.network = Network()
         self.machines: list[Machine] = []
         self.endpoints: list[str] = []
-        edges = generate_edges(setup.seed)
-        write_input(directory / "disks" / "input", edges, setup.memo_bytes)
+        edges = self._generate_edges()
+        self._transfer_graph = TransferGraph(edges, setup.seed) if setup.is_time_ordered else None
+        if self._transfer_graph:
+            self._transfer_graph.write_input(directory / "disks" / "input", setup.memo_bytes)
+        else:
+            write_input(directory / "disks" / "input", edges, setup.memo_bytes)
         self.changing_input = ChangingInput(directory / "disks" / "changing-input", self.history)
         # Complete jobs that the clients do not query, because the oracle does not describe their input.
         self.unpolled_jobs: list[str] = []
@@ -77,8 +110,15 @@ class Testbed:
         self._disk_lock = threading.Lock()
         self._hit_crash_points: set[str] = set()
         self._stop_event = threading.Event()
+        self._destroyed_ids: set[str] = set()
         # By node and blob ID: the hash of a file after a bit of it was flipped.
         self._flipped_hashes: dict[tuple[str, str], str | None] = {}
+
+    def _generate_edges(self) -> list[Edge]:
+        return (generate_community_edges if self.setup.has_communities else generate_edges)(self.setup.seed)
+
+    def solve_input(self) -> Oracle:
+        return self._transfer_graph.solve() if self._transfer_graph else solve_graph(self._generate_edges())
 
     @contextlib.contextmanager
     def run_cluster(self) -> Iterator[None]:
@@ -105,7 +145,11 @@ class Testbed:
             threads=self.setup.thread_count,
             node_memory=self.setup.node_memory,
             scrub_period=self.setup.scrub_period_seconds,
+            dead_timeout=self.setup.dead_timeout_seconds,
+            syncing_attempts=self.setup.syncing_attempt_count,
         )
+        if self.setup.zone_count:
+            options += format_options(machine=f"zone-{len(self.machines) % self.setup.zone_count}")
         machine = Machine(len(self.machines), self.network, self.directory, self._node_program, options)
         machine.configure_shim(
             sync_delay_microseconds=self.setup.sync_delay_microseconds,
@@ -144,6 +188,7 @@ class Testbed:
             "strategy": self.setup.strategy,
             "partitions": self.setup.partition_count,
             "ranges": self.setup.range_count,
+            **(TIME_ORDER_OPTIONS if self.setup.is_time_ordered else {}),
             **options,
             "search_memory_limit": self.setup.search_memory_limit,
         }
@@ -195,6 +240,15 @@ class Testbed:
                     "damage", node=machine.id, blob_ids=sorted(blob_ids - machine.disk.hash_blobs().keys())
                 )
 
+    def destroy_segment(self, segment: dict[str, Any]) -> None:
+        """Remove every copy of a segment. No holder may be running. A running write may still add copies."""
+        with self._disk_lock:
+            for machine in self.machines:
+                for path in machine.disk.list_blob_files(segment["id"].replace("/", "+") + ".blob"):
+                    path.unlink()
+            self._destroyed_ids.add(segment["id"])
+            self.history.record_event("destruction", blob_id=segment["id"], size=segment["size"])
+
     def flip_blob_bits(self, machine: Machine, generator: random.Random) -> None:
         """Flip one bit in each of the machine's blobs."""
         with self._disk_lock, machine.freeze_disk():
@@ -206,7 +260,7 @@ class Testbed:
             self._flipped_hashes.update({(machine.id, blob_id): hashes.get(blob_id) for blob_id in blob_ids})
             self.history.record_event("damage", node=machine.id, blob_ids=blob_ids)
 
-    def observe_disks(self) -> dict[str, dict[str, str]]:
+    def observe_disks(self, copy_count: int | None = None) -> dict[str, dict[str, str]]:
         """Return the hashes of the intact copies, by blob ID and node. Record those of the segments."""
         with self._disk_lock:
             invoked = self.history.get_time()
@@ -216,7 +270,9 @@ class Testbed:
                     if self._flipped_hashes.get((machine.id, blob_id)) != file_hash:
                         copies.setdefault(blob_id, {})[machine.id] = file_hash
             segments = {blob_id: nodes for blob_id, nodes in copies.items() if "/segment" in blob_id}
-            self.history.record_event("disks", invoked, copies=segments)
+            self.history.record_event(
+                "disks", invoked, copies=segments, copy_count=copy_count or self.setup.copy_count
+            )
             return copies
 
     def wait_for_cluster(self, description: str, is_reached: Callable[[Any], bool]) -> None:
@@ -252,7 +308,7 @@ class Testbed:
         committed_ids = {
             segment["id"]
             for job in self.list_all_jobs()
-            for segment in self.workload.request_until_answered("segments", job)["segments"]
+            for segment in list_all_segments(self.workload.request_until_answered("segments", job))
         }
         defects = ["not observed"]
 
@@ -260,9 +316,15 @@ class Testbed:
             copies = self.observe_disks()
             defects[:] = [
                 f"{blob_id} has too few copies"
-                for blob_id in committed_ids | copies.keys()
-                if len(copies.get(blob_id, ())) < COPY_COUNT_MIN
+                for blob_id in (committed_ids - self._destroyed_ids) | copies.keys()
+                if len(copies.get(blob_id, ())) < FULL_COPY_COUNT
             ]
+            worker_ids = {machine.id for machine in self.machines if machine.index >= SEED_COUNT}
+            defects.extend(
+                f"{blob_id} is only on seeds"
+                for blob_id, holders in copies.items()
+                if worker_ids and worker_ids.isdisjoint(holders)
+            )
             defects.extend(
                 f"{blob_id} is not committed"
                 for blob_id in copies.keys() - committed_ids
@@ -301,10 +363,12 @@ class Testbed:
         self.wait_until_all_up()
         for job in self.clients.jobs:
             self.workload.read_results(job)
+        if self._transfer_graph:
+            self._check_witnesses(self._transfer_graph)
         for job in self.unpolled_jobs:
             for event_type in ("status", "observation", "verify"):
                 self.workload.request_until_answered(event_type, job)
-        self.observe_disks()
+        self.observe_disks(FULL_COPY_COUNT)
 
     def kill_machines(self, machines: Sequence[Machine]) -> None:
         """All stop at once, so that none reacts to the end of another."""
@@ -312,6 +376,25 @@ class Testbed:
             machine.send_signal(signal.SIGSTOP)
         for machine in machines:
             machine.kill()
+
+    def _check_witnesses(self, graph: TransferGraph) -> None:
+        """They are valid, and no fault has changed how a tie is broken."""
+        row_sets = set()
+        for job in self.clients.jobs:
+            header, *rows = self.workload.wait_until(
+                partial(self._try_read_witnesses, job), f"the witnesses of {job} are read"
+            )
+            graph.check_witnesses([header, *rows], self.recorder.statuses[job]["cycle_count"])
+            row_sets.add(frozenset(rows))
+        assert len(row_sets) == 1, f"the jobs have {len(row_sets)} different sets of witnesses"
+
+    def _try_read_witnesses(self, job: str) -> list[str] | None:
+        target = f"/v1/jobs/{job}/cycles?transfers=true"
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            response, content = self.recorder.fetch_response(self.endpoints[0], "GET", target, None)
+            if response.status == http.HTTPStatus.OK:
+                return content.decode().splitlines()
+        return None
 
     def _monitor_machines(self) -> None:
         """Observe the disks, and restart the nodes that have exited, as a service manager would."""

@@ -1,7 +1,7 @@
 // Layout selection either refuses a sample or returns a layout that lies within it. The first byte selects
 // options.
 #include "base/bytes.h"
-#include "ingest/text_layout.h"
+#include "input/text/text_layout.h"
 
 namespace roundtrip {
 namespace {

@@ -8,11 +8,11 @@
 #include <array>
 
 #include "base/bytes.h"
-#include "ingest/field_text.h"
-#include "ingest/input_file.h"
-#include "ingest/plain_rows.h"
-#include "ingest/row_reader.h"
-#include "ingest/text_rows.h"
+#include "input/files/input_file.h"
+#include "input/schema/row_reader.h"
+#include "input/text/plain_rows.h"
+#include "input/text/text_rows.h"
+#include "input/values/field_text.h"
 
 namespace roundtrip {
 namespace {

@@ -61,8 +61,9 @@ class ApiClient:
         """Return the response whatever its status. A truncated body raises http.client.IncompleteRead."""
         target = f"{path}?{urlencode(query, doseq=True)}" if query else path
         headers = self._headers if body is None else {**self._headers, "Content-Type": "application/json"}
+        payload = body if body is None or isinstance(body, bytes) else json.dumps(body)
         try:
-            self._connection.request(method, target, None if body is None else json.dumps(body), headers)
+            self._connection.request(method, target, payload, headers)
             response = self._connection.getresponse()
             return Response(response.status, response.headers, response.read())
         except BaseException:

@@ -84,6 +84,9 @@ class NodeCluster:
     def get_pid(self, index: int) -> int:
         return self._processes[index].pid
 
+    def has_exited(self, index: int) -> bool:
+        return self._processes[index].poll() is not None
+
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"node-{index}"
 

@@ -29,6 +29,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         # The number of delete markers before the keys of a prefix. As in SeaweedFS, they shorten its first
         # page, which is then flagged as the last, and HEAD answers for that directory.
         self.delete_marker_counts: dict[str, int] = {}
+        # Of "versioning" and "versions". The bucket is versioned if it has delete markers.
+        self.denied_subresources: set[str] = set()
         self.start_after_support: Literal["honored", "ignored", "refused"] = "honored"
         # Appended to the ETags of listings.
         self.listed_etag_suffix = ""
@@ -56,11 +58,9 @@ class S3Mock(http.server.ThreadingHTTPServer):
                 continue
             name, slash, _ = key.removeprefix(prefix).partition("/")
             elements[prefix + name + slash] = (
-                f"<CommonPrefixes><Prefix>{escape(prefix + name)}/</Prefix></CommonPrefixes>"
+                format_common_prefix(prefix + name)
                 if slash
-                else f"<Contents><Key>{escape(key)}</Key><Size>{len(content)}</Size>"
-                f'<ETag>"{compute_etag(content)}{self.listed_etag_suffix}"</ETag>'
-                "<LastModified>2026-01-05T10:00:00.123Z</LastModified></Contents>"
+                else f"<Contents>{self.format_object(key, content)}</Contents>"
             )
         is_empty_page = prefix in self.empty_page_prefixes and "continuation-token" not in query
         begin = int(query.get("continuation-token", 0))
@@ -74,6 +74,37 @@ class S3Mock(http.server.ThreadingHTTPServer):
         if end < len(elements):
             header += f"<NextContinuationToken>{end}</NextContinuationToken>"
         return f"<ListBucketResult>{header}{''.join(page)}</ListBucketResult>".encode()
+
+    def format_versions(self, query: dict[str, str]) -> bytes:
+        """A prefix of `delete_marker_counts` has a first page of only those markers."""
+        prefix, key_marker = query.get("prefix", ""), query.get("key-marker", "")
+        if prefix in self.delete_marker_counts and not key_marker:
+            marker = f"<DeleteMarker><Key>{escape(prefix)}!</Key><IsLatest>true</IsLatest></DeleteMarker>"
+            old_version = f"<Version><Key>{escape(prefix)}!</Key><IsLatest>false</IsLatest></Version>"
+            header = f"<IsTruncated>true</IsTruncated><NextKeyMarker>{escape(prefix)}!</NextKeyMarker>"
+            return f"<ListVersionsResult>{header}{marker}{old_version}</ListVersionsResult>".encode()
+        elements = {}  # by key or common prefix
+        for key in sorted({*self.objects, *self.delete_marker_counts}):
+            if not key.startswith(prefix) or key <= key_marker:
+                continue
+            name, slash, _ = key.removeprefix(prefix).partition("/")
+            if slash and "delimiter" in query:
+                elements[name + slash] = format_common_prefix(prefix + name)
+            elif key in self.objects:
+                fields = self.format_object(key, self.objects[key])
+                elements[key] = f"<Version>{fields}<IsLatest>true</IsLatest></Version>"
+        return f"<ListVersionsResult>{''.join(elements.values())}</ListVersionsResult>".encode()
+
+    def format_object(self, key: str, content: bytes) -> str:
+        return (
+            f"<Key>{escape(key)}</Key><Size>{len(content)}</Size>"
+            f'<ETag>"{compute_etag(content)}{self.listed_etag_suffix}"</ETag>'
+            "<LastModified>2026-01-05T10:00:00.123Z</LastModified>"
+        )
+
+
+def format_common_prefix(directory: str) -> str:
+    return f"<CommonPrefixes><Prefix>{escape(directory)}/</Prefix></CommonPrefixes>"
 
 
 def compute_etag(content: bytes) -> str:
@@ -97,9 +128,20 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         if self.command != "HEAD":
             self.wfile.write(body)
 
+    def answer_versioning_request(self, subresource: str, query: dict[str, str]) -> None:
+        if subresource in self.server.denied_subresources:
+            return self.send_reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+        if subresource == "versions":
+            return self.send_reply(200, self.server.format_versions(query))
+        status = "<Status>Enabled</Status>" if self.server.delete_marker_counts else ""
+        return self.send_reply(200, f"<VersioningConfiguration>{status}</VersioningConfiguration>".encode())
+
     def answer_request(self) -> None:
         self.server.request_count += 1
         path, _, query_string = self.path.partition("?")
+        for subresource, _ in parse_qsl(query_string, keep_blank_values=True):
+            if subresource in ("versioning", "versions"):
+                return self.answer_versioning_request(subresource, dict(parse_qsl(query_string)))
         key, query = unquote(path).removeprefix("/").partition("/")[2], dict(parse_qsl(query_string))
         operation = self.command if key else LIST_OPERATION
         page_status = self.server.later_page_status if "continuation-token" in query else None
@@ -121,6 +163,8 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         if content is None:
             return self.send_reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
         headers = {"Last-Modified": "Mon, 05 Jan 2026 10:00:00 GMT", "ETag": f'"{compute_etag(content)}"'}
+        if self.server.delete_marker_counts:
+            headers["x-amz-version-id"] = "1"
         if "Range" not in self.headers:
             return self.send_reply(200, content, headers)
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))

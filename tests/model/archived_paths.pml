@@ -1,6 +1,6 @@
 /*
  * The input paths that are stored beside an archived job's record (archive_job in state/job_store.cc,
- * maintenance/job_loader.cc).
+ * history/job_loader.cc).
  *
  * Archiving queues two parts of the paths and then the record. A deletion or an import removes all three in one
  * transaction. Transactions commit in order, and a failover drops the rest. A read takes place at any time after the

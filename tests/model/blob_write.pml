@@ -1,5 +1,5 @@
 /*
- * The choice of a blob's holders while some are slow (src/storage's blob writer, steps/blob_sync.cc).
+ * The choice of a blob's holders while some are slow (src/storage's blob writer, phases/blob_sync.cc).
  *
  * Four candidates, of which nodes 1 and 2 share a machine. A set of nodes is a bit mask. Any holder may be late and
  * get a replacement, and may still finish or be dropped. One node may fail at any time. The write must succeed, with

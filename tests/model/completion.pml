@@ -1,5 +1,5 @@
 /*
- * A job's completion while the metadata can go backward. See "Lost or old metadata" in docs/cluster.md.
+ * A job's completion while the metadata can go backward. See "Lost or old metadata" in docs/internals/cluster.md.
  *
  * One job runs, records that its result is whole, stores the manifest and completes. A client may cancel and resume
  * it. A manifest's write takes effect at any later time, its holders go down and come back, and the metadata returns

@@ -1,5 +1,5 @@
 /*
- * Requests that are bound to a version (client_request_handler.cc). See "Delayed requests" in docs/cluster.md.
+ * Requests that are bound to a version (client_request_handler.cc). See "Delayed requests" in docs/internals/cluster.md.
  *
  * A client sends commands for one job name, one after the other, each with the version that it has just read. One of
  * them also stays in the network, and is executed again at any later time, and any number of times. It must not

@@ -1,5 +1,5 @@
 /*
- * Which process ends the decommissioning of a worker's address (is_replacement in state/membership.cc,
+ * Which process ends the decommissioning of a worker's address (is_replacement in membership/membership.cc,
  * node/term_guard.cc).
  *
  * Up to three disks use the address in turn. The process restarts, possibly with an unreadable `term`, and any write

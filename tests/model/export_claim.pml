@@ -1,5 +1,5 @@
 /*
- * Overlapping exports with --overwrite (api/bulk/export_directory.cc, results/export_store_posix.cc and
+ * Overlapping exports with --overwrite (api/bulk/export_directory.cc, results/export/export_store_posix.cc and
  * export_store_s3.cc).
  *
  * The exports 1 and 2 replace an earlier one, on a file system or on S3. Each has one part, and a claim that only it

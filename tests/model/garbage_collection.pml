@@ -1,5 +1,5 @@
 /*
- * Garbage collection while the metadata can go backward. See "Deletion of blobs" in docs/cluster.md.
+ * Garbage collection while the metadata can go backward. See "Deletion of blobs" in docs/internals/cluster.md.
  *
  * One job has two tasks. An attempt writes the segment with its own number, and a set of segments is a bit
  * mask. Coordinators change, the metadata returns to a snapshot, the holder of a manifest goes down and comes

@@ -1,5 +1,5 @@
 /*
- * Ingest of shared input that changes (src/ingest/listing.cc, steps/input_confirmation.cc).
+ * Ingest of shared input that changes (src/input/listing/listing.cc, input/input_confirmation.cc).
  *
  * A writer adds file 1 and rewrites either file at any time, keeping sizes and modification times. A listing
  * and a read examine one file per step. A reader may have a synchronized copy, whose change tokens are never the

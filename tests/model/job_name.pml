@@ -1,5 +1,5 @@
 /*
- * One job name while the metadata is lost repeatedly (state/name_history.cc, maintenance/completion_registry.cc).
+ * One job name while the metadata is lost repeatedly (state/name_history.cc, restore/completion_registry.cc).
  *
  * Up to three jobs are submitted under the name, and each completes at once. A set of jobs is a bit mask. The holders
  * of the manifests are down for any time, so the manifests are imported in any order, and those of a deleted job may

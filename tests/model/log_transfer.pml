@@ -1,6 +1,6 @@
 /*
- * The paged transfer of a Raft log between stopped members (advance_log_transfer in metadata/member_supervisor.cc,
- * try_append_log_page in metadata/etcd_log.cc). start_rule.pml has it as one step, and covers the refill after it.
+ * The paged transfer of a Raft log between stopped members (advance_log_transfer in metadata/supervisor/member_supervisor.cc,
+ * try_append_log_page in metadata/repair/etcd_log.cc). start_rule.pml has it as one step, and covers the refill after it.
  *
  * Member 0 has the only usable database. Three terms make the logs diverge, before a transfer or between its steps.
  * A reply is lost, the receiver crashes after any entry of a page, and one other member loses its log. The source's

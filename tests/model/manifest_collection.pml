@@ -1,5 +1,5 @@
 /*
- * The deletion of manifests (precedes_current_manifest in maintenance/garbage_collector.cc, state/manifest.cc).
+ * The deletion of manifests (precedes_current_manifest in replication/garbage_collector.cc, state/manifest.cc).
  *
  * A job completes up to twice, with equal commits. Manifests are numbered in the order of their attempts, and a
  * set of them is a bit mask. A write may fail and leave a copy. The metadata returns to any earlier state, in which

@@ -1,5 +1,5 @@
 /*
- * A manifest that is written and read in parts (maintenance/blob_transfer.cc, node/blob_uploads.cc,
+ * A manifest that is written and read in parts (replication/blob_transfer.cc, node/blob_uploads.cc,
  * node/command_table.cc).
  *
  * Two attempts each write another manifest of three parts to one node. A command that was sent arrives at any later

@@ -5,7 +5,8 @@
  * change once, so two executions of the producer may differ. The nodes may lose the chunks, an outcome or all
  * copies of an uncommitted blob. Two coordinators run in successive epochs; the first never learns of the second,
  * and nodes obey both until they have reported chunks to the second. Consumer 0 reads in two steps, between which the
- * chunks may be lost and computed again. The committed blobs must come from one version of the input, and never be deleted.
+ * chunks may be lost and computed again. Its node may also have prefetched them for either coordinator.
+ * The committed blobs must come from one version of the input, and never be deleted.
  *
  * Each BUG_ macro removes one safeguard. check.sh requires an assertion to fail for each.
  */
@@ -25,6 +26,8 @@ byte run_count;
 /* The nodes. */
 byte chunks[RUN_COUNT];
 byte node_epoch = 1;
+/* The epoch for which the node of consumer 0 holds the chunks of run 1 and version 1. Only those can become stale. */
+byte prefetch_scope;
 byte outcomes[2 * RUN_COUNT];     /* of the consumers; the version is part of the stage ID */
 bool is_mixed[2 * RUN_COUNT];     /* the blob has chunks of another version than its stage ID */
 bool has_copy[2 * RUN_COUNT];
@@ -62,16 +65,22 @@ inline run_producer() {
 #define CAN_START(consumer) (run_id != 0 && checksum != 0 && chunks[run_id] == checksum && \
                              (results[consumer] == 0 || !has_copy[BLOB(run_id, consumer)]))
 
-inline finish_consumer(consumer) {
+inline finish_consumer(consumer, read_chunks) {
   outcomes[BLOB(run_id, consumer)] = checksum;
   /* Every execution has its own blobs, so a deposed coordinator's cannot replace those of its successor. */
-  is_mixed[BLOB(run_id, consumer)] = (IS_CURRENT -> chunks[run_id] != checksum : is_mixed[BLOB(run_id, consumer)]);
+  is_mixed[BLOB(run_id, consumer)] = (IS_CURRENT -> read_chunks != checksum : is_mixed[BLOB(run_id, consumer)]);
   has_copy[BLOB(run_id, consumer)] = true;
   if
   :: results[consumer] = checksum
   :: skip /* the reply is lost */
   fi
 }
+
+#ifdef BUG_PREFETCH_OF_OTHER_COORDINATOR
+#define HAS_PREFETCHED_CHUNKS (prefetch_scope != 0)
+#else
+#define HAS_PREFETCHED_CHUNKS (prefetch_scope == epoch)
+#endif
 
 #ifdef BUG_ADOPTION_WITHOUT_LINEAGE
 #define HAS_PLANNED_STAGE(outcome) (outcome != 0)
@@ -121,8 +130,10 @@ end:
   :: atomic { run_id != 0 && chunks[run_id] == 0 && epoch >= node_epoch -> run_producer() }
   :: atomic { run_id != 0 && chunks[run_id] != 0 -> record_chunks() }
   :: atomic { CAN_START(0) -> is_reading = true }
-  :: atomic { is_reading && chunks[run_id] != 0 -> is_reading = false; finish_consumer(0) }
-  :: atomic { CAN_START(1) -> finish_consumer(1) }
+  :: atomic { is_reading && chunks[run_id] != 0 -> is_reading = false; finish_consumer(0, chunks[run_id]) }
+  :: atomic { run_id == 1 && checksum != 0 && chunks[run_id] == 1 -> prefetch_scope = epoch }
+  :: atomic { is_reading && run_id == 1 && HAS_PREFETCHED_CHUNKS -> is_reading = false; prefetch_scope = 0; finish_consumer(0, 1) }
+  :: atomic { CAN_START(1) -> finish_consumer(1, chunks[run_id]) }
   :: atomic { adopt_consumer(0) }
   :: atomic { adopt_consumer(1) }
   :: atomic { collect_run(1) }

@@ -1,5 +1,5 @@
 /*
- * Overdue repair copies (maintenance/repair.cc).
+ * Overdue repair copies (replication/repair.cc).
  *
  * One blob needs one more copy, on any of three targets. A set of them is a bit mask. The writes of up to two targets
  * hang, and two copies may fail. Any copy may become overdue, and still finish or fail afterward.

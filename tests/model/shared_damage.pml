@@ -1,6 +1,6 @@
 /*
  * One metadata entry whose damage a Raft snapshot copies (member_audit.cc, entry_repair.cc). See "Shared damage" in
- * docs/metadata.md.
+ * docs/internals/metadata.md.
  *
  * The value changes on one of three members, in one byte or in several. Any member may receive the database of any
  * other. A reader must never accept a changed value, the audit must not discard an intact member, and the repair

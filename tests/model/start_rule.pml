@@ -1,5 +1,5 @@
 /*
- * What a comparison of the logs decides (src/metadata/start_rule.cc), over an abstract Raft with three members.
+ * What a comparison of the logs decides (src/metadata/supervisor/start_rule.cc), over an abstract Raft with three members.
  *
  * rejoin.pml shows that a comparison sees one moment at which every member is stopped, so it is one step here.
  * A log is a set of entries, a bit each. Each run has one of the faults below, and up to STOPS_MAX

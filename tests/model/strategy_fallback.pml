@@ -1,5 +1,5 @@
 /*
- * The fallback from dfs to join during a search (steps/memory_policy.cc, steps/partition_assigner.cc).
+ * The fallback from dfs to join during a search (runner/memory_policy.cc, search/partition_assigner.cc).
  *
  * One node serves up to two partitions. While the other nodes are down it needs both, which leaves room for a join
  * worker but not for those of dfs. The coordinator acts on its memory, and its queued transactions commit in order or

@@ -5,7 +5,7 @@
 #include "base/crash_point.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
-#include "results/export_inventory.h"
+#include "results/export/export_inventory.h"
 
 namespace roundtrip {
 namespace {

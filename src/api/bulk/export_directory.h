@@ -7,14 +7,14 @@
 //    two machines need not be shared.
 // 4. Remove the earlier export, publish, and release the claim.
 //
-// results/export_store.h makes steps 2 to 4 fail without effect once the claim is revoked.
+// results/export/export_store.h makes steps 2 to 4 fail without effect once the claim is revoked.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "results/export_store.h"
+#include "results/export/export_store.h"
 
 namespace roundtrip {
 

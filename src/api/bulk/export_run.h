@@ -3,7 +3,7 @@
 #include "api/bulk/export_directory.h"
 #include "api/bulk/part_scheduler.h"
 #include "api/protocol/json.h"
-#include "results/export.h"
+#include "results/export/export.h"
 
 namespace roundtrip {
 
@@ -12,6 +12,7 @@ struct ExportSettings {
   bool overwrite = false;
   bool reachable_only = false;
   bool components_only = false;
+  std::optional<std::string> closed_since;
 };
 
 // From the body of an export request. Throws kInvalidInput for an unknown format.

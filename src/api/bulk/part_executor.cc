@@ -1,10 +1,12 @@
 #include "api/bulk/part_executor.h"
 
+#include "api/bulk/sha256.h"
 #include "api/protocol/api_error.h"
+#include "api/questions/query_parts.h"
 #include "base/crash_point.h"
 #include "net/rpc.h"
 #include "results/block_stream.h"
-#include "results/export.h"
+#include "results/export/export.h"
 #include "results/verification.h"
 
 namespace roundtrip {
@@ -23,19 +25,21 @@ void verify_components(BlobSource& blobs, const BlobRef& shard, PartResult& resu
   result.set_component_digest(result.component_digest() + totals.digest);
 }
 
-void find_account_blocks(BlobSource& blobs, const PartRequest& request, int input_index, PartResult& result) {
-  uint64_t offset = 0;
-  visit_blocks(blobs, request.inputs(input_index).blob(), [&](ByteSpan block) {
-    if (has_block_account(block, request.account())) {
-      BlockLocation& location = *result.add_blocks();
-      location.set_input_index(input_index);
-      location.set_offset(offset);
-      location.set_size(block.size());
-    }
-    offset += block.size();
-    return true;
-  });
-}
+class HashedFile : public ExportFile {
+ public:
+  explicit HashedFile(std::unique_ptr<ExportFile> file) : file_(std::move(file)) {}
+
+  void append(std::string_view bytes) override {
+    hash_.append(bytes);
+    file_->append(bytes);
+  }
+  StagedFile finish() override { return file_->finish(); }
+  std::string finish_hash() { return hash_.finish(); }
+
+ private:
+  std::unique_ptr<ExportFile> file_;
+  Sha256 hash_;
+};
 
 void export_file(BlobSource& blobs, const PartRequest& request, PartResult& result) {
   std::vector<BlobRef> inputs;
@@ -43,14 +47,23 @@ void export_file(BlobSource& blobs, const PartRequest& request, PartResult& resu
   const ExportFormat format = request.is_csv() ? ExportFormat::kCsv : ExportFormat::kParquet;
   const std::unique_ptr<ExportStore> store = open_export_store(request.directory());
   hit_crash_point("export.before_part_open");
-  const std::unique_ptr<ExportFile> file = store->stage_part(request.claim(), request.file_name());
+  HashedFile file(store->stage_part(request.claim(), request.file_name()));
   const BlockSubset subset{request.first_block(), std::max(request.block_stride(), 1U)};
-  const ExportedFile exported =
-      request.kind() == PART_EXPORT_CYCLES
-          ? export_cycles(blobs, inputs, request.max_length(), format, *file, subset)
-          : export_components(blobs, inputs, format, *file);
+  std::optional<ExactTime> closed_since;
+  if (request.has_closed_since_whole())
+    closed_since = {request.closed_since_whole(), request.closed_since_fraction()};
+  ExportedFile exported;
+  if (request.kind() == PART_EXPORT_CYCLES) {
+    exported = export_cycles(blobs, inputs, request.max_length(), format, file, subset, closed_since);
+  } else if (request.kind() == PART_EXPORT_TRANSFERS) {
+    exported = export_transfers(blobs, inputs, request.has_currency(), format, file, subset, closed_since);
+  } else {
+    exported = export_components(blobs, inputs, format, file);
+  }
+  *result.mutable_skipped_totals() = exported.skipped_totals;
   result.set_row_count(exported.row_count);
   result.set_file_name(exported.staged.name);
+  result.set_file_sha256(file.finish_hash());
   result.set_file_bytes(exported.staged.size);
   result.set_staging_id(exported.staged.staging_id);
 }
@@ -67,14 +80,16 @@ PartResult execute_part(BlobSource& blobs, const PartRequest& request) {
       for (const RangeSegment& shard : request.inputs()) verify_components(blobs, shard.blob(), result);
       return result;
     case PART_EXPORT_CYCLES:
+    case PART_EXPORT_TRANSFERS:
     case PART_EXPORT_COMPONENTS:
       export_file(blobs, request, result);
       return result;
-    case PART_FIND_ACCOUNT_BLOCKS:
-      for (int index = 0; index < request.inputs_size(); ++index) {
-        find_account_blocks(blobs, request, index, result);
-      }
-      return result;
+    case PART_SELECT_CYCLES:
+      return select_first_cycles(blobs, request);
+    case PART_LIST_CYCLES:
+      return list_matching_cycles(blobs, request);
+    case PART_COUNT_ACCOUNTS:
+      return count_account_cycles(blobs, request);
     case PART_PROBE:
       if (!request.claim().empty())
         result.set_staging_id(open_export_store(request.directory())->stage_probe(request.claim()));
@@ -102,7 +117,7 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
     return;
   }
   ++pending_part_count_;
-  const bool is_query = request.kind() == PART_FIND_ACCOUNT_BLOCKS || request.kind() == PART_PROBE;
+  const bool is_query = request.has_query() || request.kind() == PART_PROBE;
   BlockingPool& query_pool = request.claim().empty() ? query_threads_ : probe_threads_;
   BlockingPool& threads = is_query ? query_pool : bulk_threads_;
   threads.submit_job(

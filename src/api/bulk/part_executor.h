@@ -1,4 +1,4 @@
-// Export, verification and the search for an account's cycles read all of a job's results. They are divided
+// Export, verification and questions about accounts read much of a job's results. They are divided
 // into parts, which run on the nodes that store the blobs.
 #pragma once
 
@@ -39,7 +39,7 @@ class LocalPartExecutor : public PartExecutor {
  private:
   BlobSource& blobs_;
   ReaderMemory* const memory_;
-  // Of the searches for an account, which must not wait for the reserved share of `memory_`.
+  // Of the parts of questions, which must not wait for the reserved share of `memory_`.
   std::optional<ReaderMemory> query_memory_;
   std::atomic<size_t> pending_part_count_ = 0;
   // Separate, so that an investigator's query does not wait for an export.

@@ -17,6 +17,9 @@ namespace {
 
 constexpr uint64_t kPartsPerSlot = 4;
 constexpr unsigned kPartAttemptCountMax = 4;
+// Each further reply for one block decodes that block again.
+constexpr size_t kReplyBytesMin = 16 << 10;
+constexpr size_t kReplyBytesMax = 512 << 10;
 constexpr std::chrono::seconds kWriterProbeTimeout{20};
 
 uint64_t compute_weight(const RangeSegment& input) {
@@ -26,7 +29,7 @@ uint64_t compute_weight(const RangeSegment& input) {
 // A segment of few bytes may be one block, however many cycles it has.
 uint64_t count_block_subsets(const PartRequest& prototype, const RangeSegment& input, uint64_t part_weight) {
   constexpr uint64_t kSubsetBytesMin = 128 << 10;
-  if (prototype.kind() != PART_EXPORT_CYCLES) return 1;
+  if (prototype.kind() != PART_EXPORT_CYCLES && prototype.kind() != PART_EXPORT_TRANSFERS) return 1;
   return 1 + std::min(compute_weight(input) / part_weight, input.blob().size() / kSubsetBytesMin);
 }
 
@@ -53,6 +56,7 @@ class PartCalls {
   }
 
   bool has_calls() const { return call_count_ > 0; }
+  size_t get_call_count() const { return call_count_; }
 
   void start_call(size_t part_index, size_t node_index, const PartRequest& request) {
     cluster_.executor.start_part(cluster_.nodes[node_index].address, request, stop_source_.get_token(),
@@ -97,8 +101,9 @@ struct NodeQueue {
   bool has_failed = false;
 };
 
-// Every node starts its own parts before any takes over those of another.
-void fill_free_slots(std::vector<NodeQueue>& queues, std::span<const Part> parts, PartCalls& calls) {
+// Every node starts its own parts before any takes over those of another. At most `start_count_max` start.
+void fill_free_slots(std::vector<NodeQueue>& queues, size_t start_count_max,
+                     const std::function<void(size_t part_index, size_t node_index)>& start_part) {
   const auto get_length = [](const NodeQueue& queue) { return queue.part_indexes.size(); };
   for (const bool may_steal : {false, true}) {
     for (size_t node_index = 0; node_index < queues.size(); ++node_index) {
@@ -107,9 +112,10 @@ void fill_free_slots(std::vector<NodeQueue>& queues, std::span<const Part> parts
         NodeQueue& source = may_steal ? *std::ranges::max_element(queues, {}, get_length) : own;
         if (source.part_indexes.empty() && may_steal) return;
         if (source.part_indexes.empty()) break;
+        if (start_count_max-- == 0) return;
         const size_t part_index = source.part_indexes.front();
         source.part_indexes.pop_front();
-        calls.start_call(part_index, node_index, parts[part_index].request);
+        start_part(part_index, node_index);
       }
     }
   }
@@ -170,7 +176,8 @@ std::vector<Part> plan_parts(const PartCluster& cluster, const PartRequest& prot
   return parts;
 }
 
-void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit) {
+void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit,
+               const PartRequest& common, size_t call_count_max) {
   std::vector<NodeQueue> queues;
   for (const PartNode& node : cluster.nodes) queues.push_back({.free_slot_count = node.slot_count});
   for (size_t index = 0; index < parts.size(); ++index) {
@@ -178,12 +185,27 @@ void run_parts(const PartCluster& cluster, std::span<const Part> parts, const Pa
   }
   std::vector<unsigned> failure_counts(parts.size());
   PartCalls calls(cluster);
-  for (fill_free_slots(queues, parts, calls); calls.has_calls(); fill_free_slots(queues, parts, calls)) {
+  std::unordered_map<size_t, ListPosition> start_by_part;
+  const auto start_parts = [&] {
+    fill_free_slots(queues, call_count_max - calls.get_call_count(),
+                    [&](size_t part_index, size_t node_index) {
+                      PartRequest request = parts[part_index].request;
+                      request.MergeFrom(common);
+                      if (const auto entry = start_by_part.find(part_index); entry != start_by_part.end())
+                        *request.mutable_start() = entry->second;
+                      calls.start_call(part_index, node_index, request);
+                    });
+  };
+  for (start_parts(); calls.has_calls(); start_parts()) {
     const Completion completion = calls.wait_for_completion();
     NodeQueue& queue = queues[completion.node_index];
     ++queue.free_slot_count;
     if (!completion.error) {
       if (!visit(parts[completion.part_index].request, completion.result)) return;
+      if (completion.result.has_continuation()) {
+        start_by_part[completion.part_index] = completion.result.continuation();
+        queue.part_indexes.push_front(completion.part_index);
+      }
       continue;
     }
     queue.has_failed = true;
@@ -195,6 +217,16 @@ void run_parts(const PartCluster& cluster, std::span<const Part> parts, const Pa
       throw Error(*completion.error);
     }
   }
+}
+
+void run_bounded_parts(const PartCluster& cluster, std::span<const Part> parts,
+                       const PartResultVisitor& visit, PartRequest& common, size_t in_flight_bytes) {
+  size_t slot_count = 0;
+  for (const PartNode& node : cluster.nodes) slot_count += node.slot_count;
+  const size_t call_count = std::clamp<size_t>(parts.size(), 1, slot_count);
+  common.set_bytes_max(std::clamp(in_flight_bytes / call_count, kReplyBytesMin, kReplyBytesMax));
+  run_parts(cluster, parts, visit, common,
+            1 + in_flight_bytes / std::max<size_t>(common.bytes_max(), common.ByteSizeLong()));
 }
 
 std::vector<PartNode> probe_writers(const PartCluster& cluster, ExportStore& store,
@@ -226,6 +258,11 @@ std::vector<PartNode> probe_nodes(const PartCluster& cluster) {
     if (!completion.error) nodes.push_back(cluster.nodes[completion.node_index]);
   }
   return nodes;
+}
+
+PartCluster select_answering_nodes(PartCluster cluster) {
+  if (std::vector<PartNode> nodes = probe_nodes(cluster); !nodes.empty()) cluster.nodes = std::move(nodes);
+  return cluster;
 }
 
 }  // namespace roundtrip

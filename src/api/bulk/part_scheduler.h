@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "api/bulk/part_executor.h"
-#include "results/export_store.h"
+#include "results/export/export_store.h"
 
 namespace roundtrip {
 
@@ -42,10 +42,21 @@ using PartResultVisitor = std::function<bool(const PartRequest& request, const P
 // Calls `visit` on the calling thread, once per part. An idle node takes over queued parts of the others. A
 // part that fails with kUnavailable, or cannot write its export file, is repeated on other nodes; any other
 // error, or the last such one, is thrown once the parts in progress have ended.
-void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit);
+//
+// The fields of `common` are added to each request when it is sent, so `visit` may change them. A part whose
+// result has a continuation runs again from there, and is visited again.
+void run_parts(const PartCluster& cluster, std::span<const Part> parts, const PartResultVisitor& visit,
+               const PartRequest& common = PartRequest::default_instance(), size_t call_count_max = SIZE_MAX);
+
+// Like run_parts, for parts that can continue. It sets the `bytes_max` of `common`, and limits the calls,
+// such that the requests in flight, and their replies, each take about `in_flight_bytes`.
+void run_bounded_parts(const PartCluster& cluster, std::span<const Part> parts,
+                       const PartResultVisitor& visit, PartRequest& common, size_t in_flight_bytes);
 
 // The nodes that answer now.
 std::vector<PartNode> probe_nodes(const PartCluster& cluster);
+// Unchanged if no node answers.
+PartCluster select_answering_nodes(PartCluster cluster);
 
 // The nodes that can stage a file under `claim` which this process then sees in `store`. Once one has, the
 // others are left out after a timeout.

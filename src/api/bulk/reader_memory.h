@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/monotonic_condition.h"
-#include "cluster/node/memory_budget.h"
+#include "cluster/node/execution/memory_budget.h"
 
 namespace roundtrip {
 

@@ -14,6 +14,10 @@ inline constexpr std::chrono::seconds kQueueTimeout{30};
 inline constexpr std::chrono::seconds kStreamQueueTimeout{10};
 inline constexpr unsigned kStreamCountMax = 8;
 inline constexpr size_t kBatchAccountCountMax = 10'000;
+inline constexpr size_t kListedAccountCountMax = 100'000;
+// A question with at most this limit is answered as a whole, with its total and its next cursor in headers.
+inline constexpr size_t kPageCycleCountMax = 1000;
+inline constexpr unsigned kPageSlotCount = 16;
 
 inline constexpr size_t kDefaultMemberCount = 1000;
 inline constexpr size_t kDefaultLargestComponentCount = 10;

@@ -5,6 +5,8 @@
 #include "api/protocol/status_json.h"
 #include "base/error.h"
 #include "cluster/job_status.h"
+#include "input/values/time_parser.h"
+#include "input/values/transfer_options.h"
 #include "results/segment_reader.h"
 
 namespace roundtrip {
@@ -20,6 +22,38 @@ namespace {
   throw Error(ErrorCode::kUnavailable,
               "no copy is reachable of {}, in the ranks [{}, {}); --reachable-only reads the other ranges",
               fmt::join(descriptions, ", "), range.ranks().first(), range.ranks().end());
+}
+
+void require_time_order(const JobStatus& status, std::string_view option) {
+  if (status.spec().input().has_time_order()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{} needs a job that was submitted with --time-ordered, and job {} was not", option,
+              status.spec().name());
+}
+
+TransferTime parse_closed_since_time(const std::string& text) {
+  if (const auto time = TimeParser().try_parse_exact_time(text)) return *time;
+  throw Error(ErrorCode::kInvalidInput,
+              "--closed-since {} is neither an ISO 8601 time from 1678 to 2261 nor a number",
+              quote_excerpt(text));
+}
+
+void check_time_form(const JobStatus& status, const TransferTime& time, const std::string& text) {
+  const TimeScale& scale = status.layout().transfers().time_scale();
+  if (time.is_calendar_time() != scale.has_calendar_times()) {
+    throw Error(ErrorCode::kInvalidInput, "--closed-since {} does not fit the times of job {}; pass {}",
+                quote_excerpt(text), status.spec().name(),
+                time.is_calendar_time() ? "a number in the unit of its time column"
+                                        : "an ISO 8601 time such as 2024-01-31T09:30:00Z");
+  }
+  const int64_t last_time = TickConverter(scale).to_time(scale.tick_max()).whole;
+  if (!time.is_calendar_time() &&
+      is_time_in_other_unit(to_exact_time(time.value).whole, scale.origin(), last_time)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "--closed-since {} has another unit than the times of job {}, which are from {} to {}; pass "
+                "it in their unit",
+                text, status.spec().name(), scale.origin(), last_time);
+  }
 }
 
 }  // namespace
@@ -66,8 +100,24 @@ void require_stored_cycles(const JobStatus& status) {
   }
 }
 
-void check_cycle_count(const ResultSelection& selection, uint64_t cycle_count_max, uint64_t written_count) {
-  const uint64_t expected_count = std::min(count_cycles(selection.totals), cycle_count_max);
+void complete_cycle_options(const JobStatus& status, CycleTextOptions& options) {
+  if (options.lists_transfers) require_time_order(status, "--transfers");
+  options.max_length = status.spec().max_length();
+  options.has_currency = has_currency_option(status.spec().input());
+}
+
+std::optional<ExactTime> parse_closed_since(const JobStatus& status, const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  require_time_order(status, "--closed-since");
+  const TransferTime time = parse_closed_since_time(*text);
+  // A job without a layout, or without kept rows, has neither cycles nor a form of time.
+  if (status.has_layout() && status.rows().kept() > 0) check_time_form(status, time, *text);
+  return to_exact_time(time.value);
+}
+
+void check_cycle_count(const ResultSelection& selection, uint64_t cycle_count_max, uint64_t written_count,
+                       uint64_t skipped_count) {
+  const uint64_t expected_count = std::min(count_cycles(selection.totals) - skipped_count, cycle_count_max);
   if (written_count != expected_count) {
     throw Error(ErrorCode::kCorrupt, "the segments decoded to {} cycles; {} were expected", written_count,
                 expected_count);

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "api/protocol/json.h"
 #include "cluster/status.pb.h"
+#include "graph/time_scale.h"
+#include "results/text_output.h"
 
 namespace roundtrip {
 
@@ -29,9 +33,17 @@ bool try_read_components(const ResultSnapshot& snapshot, bool reachable_only, Re
 // Throws kInvalidInput for a job that only counts its cycles.
 void require_stored_cycles(const JobStatus& status);
 
+// Sets what the job decides in `options`. Throws kInvalidInput if they list the transfers of a plain job.
+void complete_cycle_options(const JobStatus& status, CycleTextOptions& options);
+
+// The value of --closed-since, if `text` is present. Throws kInvalidInput for a plain job, and for a time
+// whose form is not that of the job's times.
+std::optional<ExactTime> parse_closed_since(const JobStatus& status, const std::optional<std::string>& text);
+
 // Throws kCorrupt unless a read of `selection`, limited to `cycle_count_max`, had to write `written_count`
-// cycles.
-void check_cycle_count(const ResultSelection& selection, uint64_t cycle_count_max, uint64_t written_count);
+// cycles. --closed-since has left out `skipped_count`.
+void check_cycle_count(const ResultSelection& selection, uint64_t cycle_count_max, uint64_t written_count,
+                       uint64_t skipped_count = 0);
 
 // The keys `partial` and `finished_ranges`.
 Json describe_coverage(const ResultSelection& selection);

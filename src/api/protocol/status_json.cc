@@ -14,12 +14,6 @@ namespace {
 
 double round_to_thousandths(double value) { return std::round(value * 1000) / 1000; }
 
-Json describe_time(int64_t unix_ms) {
-  if (unix_ms == 0) return nullptr;
-  return fmt::format("{:%FT%T}Z",
-                     std::chrono::sys_time<std::chrono::milliseconds>(std::chrono::milliseconds(unix_ms)));
-}
-
 Json describe_estimate(const JobStatus& status) {
   if (!status.has_estimate()) return nullptr;
   const SearchEstimate& estimate = status.estimate();
@@ -94,6 +88,12 @@ Json describe_placement(const JobStatus& status) {
 
 }  // namespace
 
+Json describe_time(int64_t unix_ms) {
+  if (unix_ms == 0) return nullptr;
+  return fmt::format("{:%FT%T}Z",
+                     std::chrono::sys_time<std::chrono::milliseconds>(std::chrono::milliseconds(unix_ms)));
+}
+
 Json describe_totals(const CycleTotals& totals, unsigned max_length) {
   std::vector<uint64_t> counts(totals.count_by_length().begin(), totals.count_by_length().end());
   while (!counts.empty() && counts.back() == 0) counts.pop_back();
@@ -146,6 +146,7 @@ Json describe_job(const JobStatus& status) {
               {"input_bytes", status.input_bytes()},
               {"rows", describe_rows(status.rows())},
               {"excluded_account_count", status.excluded_account_count()},
+              {"through_account_count", status.through_account_count()},
               {"rejected_examples", status.rejected_examples()},
               {"warnings", status.warnings()},
               {"specification", describe_job_spec(status.spec())}});

@@ -15,6 +15,8 @@ Json describe_answer(const JobStatus& status, const CycleTotals& totals);
 // `cycle_count_by_length` has at least `max_length` elements.
 Json describe_totals(const CycleTotals& totals, unsigned max_length);
 Json describe_rows(const RowCounts& rows);
+// Null for 0.
+Json describe_time(int64_t unix_ms);
 
 template <class Intervals>
 Json describe_intervals(const Intervals& intervals) {

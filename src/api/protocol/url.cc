@@ -16,6 +16,23 @@ bool try_parse_number(std::string_view text, Number& value, Base... base) {
   return error == std::errc() && end == text.end();
 }
 
+std::pair<std::string_view, std::string_view> split_once(std::string_view text, char separator) {
+  const size_t position = text.find(separator);
+  return {text.substr(0, position), position == std::string_view::npos ? "" : text.substr(position + 1)};
+}
+
+template <class Number>
+Number parse_parameter(std::string_view name, std::string_view text, Number min_value, Number max_value) {
+  Number value = 0;
+  if (!try_parse_number(text, value) || !(value >= min_value && value <= max_value)) {
+    throw Error(ErrorCode::kInvalidInput, "parameter {} must be a number from {} to {}, not '{}'", name,
+                min_value, max_value, text);
+  }
+  return value;
+}
+
+}  // namespace
+
 std::string decode_percent(std::string_view text, char plus_replacement) {
   std::string decoded;
   for (size_t index = 0; index < text.size(); ++index) {
@@ -33,23 +50,6 @@ std::string decode_percent(std::string_view text, char plus_replacement) {
   }
   return decoded;
 }
-
-std::pair<std::string_view, std::string_view> split_once(std::string_view text, char separator) {
-  const size_t position = text.find(separator);
-  return {text.substr(0, position), position == std::string_view::npos ? "" : text.substr(position + 1)};
-}
-
-template <class Number>
-Number parse_parameter(std::string_view name, std::string_view text, Number min_value, Number max_value) {
-  Number value = 0;
-  if (!try_parse_number(text, value) || !(value >= min_value && value <= max_value)) {
-    throw Error(ErrorCode::kInvalidInput, "parameter {} must be a number from {} to {}, not '{}'", name,
-                min_value, max_value, text);
-  }
-  return value;
-}
-
-}  // namespace
 
 std::vector<std::string> RequestTarget::list_values(std::string_view name) const {
   std::vector<std::string> values;

@@ -31,5 +31,7 @@ RequestTarget parse_request_target(std::string_view text);
 std::string format_request_target(const RequestTarget& target);
 
 std::string encode_percent(std::string_view text);
+// Throws kInvalidInput.
+std::string decode_percent(std::string_view text, char plus_replacement = '+');
 
 }  // namespace roundtrip

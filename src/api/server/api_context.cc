@@ -19,6 +19,7 @@ ApiContext::ApiContext(Node& node)
       part_executor(node.get_transport(), node.get_blobs(), node.get_info().thread_count(), reader_memory),
       export_confirmations(node.get_transport()),
       blob_cache(client),
+      queried_jobs([this](const std::string& name) { load_queried_job(name, /*reachable_only=*/false); }),
       metrics(node) {
   const std::filesystem::path directory = node.get_info().data_directory();
   directory_ids = {get_directory_id(directory),
@@ -53,6 +54,17 @@ ResultSnapshot ApiContext::get_results(const std::string& job, bool reachable_on
     }
   }
   return snapshot;
+}
+
+std::shared_ptr<const QueriedJob> ApiContext::load_queried_job(const std::string& name, bool reachable_only) {
+  const ResultSnapshot snapshot = get_results(name, reachable_only);
+  require_stored_cycles(snapshot.status());
+  // The coordinator needs seconds to notice a failure, and a part is tried on only a few nodes.
+  PartCluster cluster = reachable_only ? select_answering_nodes(find_part_cluster()) : find_part_cluster();
+  auto job =
+      std::make_shared<const QueriedJob>(node.get_blobs(), std::move(cluster), snapshot, reachable_only);
+  if (!reachable_only) queried_jobs.store_job(job);
+  return job;
 }
 
 ServerResponse make_json_array_response(size_t count, const std::function<Json(size_t)>& describe_element,

@@ -2,12 +2,17 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 
+#include "api/audit/audit_log.h"
+#include "api/audit/authenticator.h"
 #include "api/bulk/part_scheduler.h"
 #include "api/protocol/json.h"
+#include "api/questions/queried_job.h"
 #include "api/server/export_confirmations.h"
 #include "api/server/http_server.h"
+#include "api/server/latest_headers.h"
 #include "api/server/lookup_cache.h"
 #include "api/server/metrics.h"
 #include "api/server/result_blob_cache.h"
@@ -25,6 +30,8 @@ struct ApiContext {
   // The coordinator needs seconds to notice a failure, so with `reachable_only` this asks the replicas
   // itself.
   ResultSnapshot get_results(const std::string& job, bool reachable_only);
+  // Also stores the job in `queried_jobs`, unless `reachable_only` is set.
+  std::shared_ptr<const QueriedJob> load_queried_job(const std::string& name, bool reachable_only);
 
   Node& node;
   ClusterClient& client;
@@ -32,8 +39,15 @@ struct ApiContext {
   ClusterPartExecutor part_executor;
   ExportConfirmations export_confirmations;
   ResultBlobCache blob_cache;
+  QueriedJobCache queried_jobs;
   LookupCache lookup_cache{kLookupCacheGenerationSize};
+  LatestHeaders latest_headers{client};
   Metrics metrics;
+  Authenticator authenticator{node.get_credentials(), client};
+  AuditLog audit_log{std::filesystem::path(node.get_info().data_directory()) / "audit.jsonl",
+                     node.get_info().address()};
+  // When a request without a valid token was last recorded, in monotonic seconds.
+  std::atomic<double> refusal_record_time = -INFINITY;
   // Of the node's data directory, and of its parent, which is the directory of a local cluster.
   std::array<std::string, 2> directory_ids;
 };

@@ -6,7 +6,10 @@
 #include <ranges>
 
 #include "api/protocol/api_error.h"
+#include "api/protocol/coverage_headers.h"
+#include "api/server/arrow_stream.h"
 #include "api/server/routes.h"
+#include "base/clock.h"
 #include "net/tls_context.h"
 
 namespace roundtrip {
@@ -48,6 +51,9 @@ const std::vector<Route>& get_routes() {
       {"GET", "/health", kAnonymous, kUnqueued, routes::get_health},
       {"GET", "/metrics", kReader, kLarge, routes::get_metrics},
       {"GET", "/v1/cluster", kReader, kLarge, routes::get_cluster},
+      {"GET", "/v1/cluster/backup", kOperator, kStream, routes::stream_backup, {"end_line"}},
+      {"POST", "/v1/cluster/uploads", kOperator, kByRequestSize, routes::upload_backup, {"upload", "offset"}},
+      {"POST", "/v1/cluster/restore", kOperator, kUnqueued, routes::restore_backup, {"upload", "overwrite"}},
       {"GET", "/v1/nodes/{node}/version", kReader, kUnqueued, routes::get_node_version},
       {"POST",
        "/v1/nodes/{node}/decommission",
@@ -55,6 +61,10 @@ const std::vector<Route>& get_routes() {
        kUnqueued,
        routes::decommission_node,
        {"if_version"}},
+      {"GET", "/v1/tokens", kOperator, kLarge, routes::list_tokens},
+      {"POST", "/v1/tokens/{name}", kOperator, kUnqueued, routes::add_token, {"role"}},
+      {"DELETE", "/v1/tokens/{name}", kOperator, kUnqueued, routes::revoke_token},
+      {"GET", "/v1/audit", kOperator, kStream, routes::stream_audit_log, {"end_line"}},
       {"GET", "/v1/jobs", kReader, kLarge, routes::list_jobs},
       {"PUT", "/v1/jobs/{job}", kOperator, kByRequestSize, routes::submit_job, {"if_version"}},
       {"GET", "/v1/jobs/{job}", kReader, kByRequestSize, routes::get_job, {"wait_seconds"}},
@@ -91,7 +101,20 @@ const std::vector<Route>& get_routes() {
        kReader,
        kStream,
        routes::stream_cycles,
-       {"format", "account", "limit", "reachable_only", "end_line"}},
+       {"format", "account", "sorted", "limit", "cursor", "transfers", "closed_since", "reachable_only",
+        "end_line"}},
+      {"POST",
+       "/v1/jobs/{job}/cycles",
+       kReader,
+       kStream,
+       routes::stream_listed_cycles,
+       {"format", "match", "limit", "cursor", "transfers", "closed_since", "reachable_only", "end_line"}},
+      {"GET",
+       "/v1/jobs/{job}/accounts",
+       kReader,
+       kStream,
+       routes::stream_accounts,
+       {"format", "top", "closed_since", "reachable_only", "end_line"}},
       {"GET", "/v1/jobs/{job}/components", kReader, kStream, routes::stream_components, {"end_line"}},
       {"GET", "/v1/jobs/{job}/ranks", kReader, kStream, routes::stream_ranks, {"end_line"}},
       {"GET",
@@ -152,6 +175,10 @@ std::optional<QueuePolicy> select_route_queue(const Route& route, size_t request
 // A long poll without a slot waits in its queue, which takes no thread, and is then an ordinary request.
 std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget& target, size_t request_bytes,
                                         uint64_t node_memory_bytes) {
+  // A page does not wait behind streams, which may take hours.
+  if (route.handler == routes::stream_cycles && target.find_text("account") &&
+      target.get_integer("limit", UINT64_MAX) <= kPageCycleCountMax)
+    return QueuePolicy{.name = "pages of cycles", .slot_count = kPageSlotCount, .has_large_response = true};
   std::optional<QueuePolicy> policy = select_route_queue(route, request_bytes, node_memory_bytes);
   const std::chrono::duration<double> wait(target.get_number("wait_seconds", kStatusWaitMax.count()));
   if (!policy || wait.count() == 0) return policy;
@@ -161,21 +188,42 @@ std::optional<QueuePolicy> select_queue(const Route& route, const RequestTarget&
                      .fallback = std::make_shared<QueuePolicy>(*std::move(policy))};
 }
 
-void authorize_request(const ServerRequest& request, Role role, const Credentials& credentials) {
+// Sets `user` also if it lacks the role.
+void authorize_request(const RouteCall& call, Role role, std::optional<User>& user) {
   if (role == Role::kAnonymous) return;
-  constexpr std::string_view kScheme = "bearer ";
-  const std::string_view header = request.authorization;
-  const auto to_lower = [](unsigned char letter) { return std::tolower(letter); };
-  if (!std::ranges::equal(header.substr(0, kScheme.size()), kScheme, {}, to_lower)) {
-    throw ApiError(ApiErrorKind::kUnauthorized, "the request has no header 'Authorization: Bearer TOKEN'");
-  }
-  const std::string_view token = header.substr(kScheme.size());
-  if (is_same_secret(token, credentials.operator_token)) return;
-  if (!is_same_secret(token, credentials.read_only_token)) {
-    throw ApiError(ApiErrorKind::kUnauthorized, "the token is not valid for this cluster");
-  }
-  if (role == Role::kOperator)
+  user = call.context.authenticator.authenticate_user(call.request.authorization);
+  if (role == Role::kOperator && !user->is_operator)
     throw ApiError(ApiErrorKind::kForbidden, "this operation needs the operator token");
+}
+
+// Requests that only poll a state are left out, and so are most of those without a valid token. Either would
+// displace the others from the log.
+void audit_request(const RouteCall& call, const Route& route, const std::optional<User>& user,
+                   unsigned status, const std::string& job_id) {
+  constexpr std::array kPollingHandlers = {
+      routes::get_metrics, routes::get_cluster,     routes::get_node_version, routes::list_jobs,
+      routes::get_job,     routes::get_job_version, routes::confirm_export};
+  constexpr size_t kTextBytesMax = 4096;
+  if (user) {
+    if (std::ranges::count(kPollingHandlers, route.handler) > 0) return;
+  } else {
+    const double now = get_monotonic_seconds();
+    if (status != get_traits(ApiErrorKind::kUnauthorized).http_status ||
+        now < call.context.refusal_record_time + 1)
+      return;
+    call.context.refusal_record_time = now;
+  }
+  Json record = {{"user", user ? Json(user->name) : Json()},
+                 {"client", call.request.client_address},
+                 {"method", route.method},
+                 {"target", format_request_target(call.target).substr(0, kTextBytesMax)},
+                 {"status", status}};
+  if (!job_id.empty()) record["job_id"] = job_id;
+  if (user && !call.request.body.empty() && route.handler != routes::upload_backup) {
+    record["body"] = call.request.body.substr(0, kTextBytesMax);
+    record["body_bytes"] = call.request.body.size();
+  }
+  call.context.audit_log.add_record(record);
 }
 
 void check_directory_id(const RouteCall& call) {
@@ -186,9 +234,17 @@ void check_directory_id(const RouteCall& call) {
               call.context.node.get_info().api_endpoint());
 }
 
-ServerResponse call_handler(const Route& route, const RouteCall& call) {
+bool has_rows(const Route& route) {
+  return route.path.starts_with("/v1/jobs/") && std::ranges::count(route.parameters, "end_line") > 0;
+}
+
+ServerResponse call_handler(const Route& route, const RouteCall& call, std::optional<User>& user) {
+  if (has_rows(route) && call.target.find_text("format") == "arrow") {
+    const RequestTarget target = make_csv_target(call.target);
+    return convert_to_arrow(call_handler(route, {call.context, call.request, target, call.subject}, user));
+  }
   check_directory_id(call);
-  authorize_request(call.request, route.role, call.context.node.get_credentials());
+  authorize_request(call, route.role, user);
   if (!arrow::util::ValidateUTF8(call.subject))
     throw Error(ErrorCode::kInvalidInput, "the name {:?} in the URL is not UTF-8", call.subject);
   for (const auto& [name, value] : call.target.parameters) {
@@ -198,7 +254,9 @@ ServerResponse call_handler(const Route& route, const RouteCall& call) {
     }
   }
   try {
-    return route.handler(call);
+    ServerResponse response = route.handler(call);
+    call.context.latest_headers.add_headers(call.subject, response.headers);
+    return response;
   } catch (const ApiError&) {
     throw;
   } catch (const Error& error) {
@@ -212,13 +270,16 @@ ServerResponse call_handler(const Route& route, const RouteCall& call) {
 ServerResponse handle_request(ApiContext& context, const ServerRequest& request) {
   const auto [route, subject] = find_route(request.method, request.target);
   const auto start_time = std::chrono::steady_clock::now();
-  const auto record_request = [&](unsigned status) {
+  const RouteCall call{context, request, request.target, std::string(subject)};
+  std::optional<User> user;
+  const auto record_request = [&](unsigned status, const std::string& job_id = {}) {
+    audit_request(call, route, user, status, job_id);
     context.metrics.record_request(route.method, route.path, status,
                                    std::chrono::steady_clock::now() - start_time);
   };
   try {
-    ServerResponse response = call_handler(route, {context, request, request.target, std::string(subject)});
-    record_request(response.status);
+    ServerResponse response = call_handler(route, call, user);
+    record_request(response.status, find_job_id(response.headers));
     return response;
   } catch (const std::exception& exception) {
     record_request(get_traits(to_api_error(exception).get_kind()).http_status);

@@ -86,6 +86,7 @@ ServerResponse list_members(const RouteCall& call) {
   const uint64_t limit = call.target.get_integer("limit", kDefaultMemberCount, 1, kBatchAccountCountMax);
   Json envelope;
   MemberPage page;
+  std::string job_id;
   // The cursor may come from a node that knows a later table than this node has cached.
   if (const auto cached = call.context.client.find_components(call.subject);
       cached && !cursor.empty() && !cursor.starts_with(make_cursor(*cached, ""))) {
@@ -94,6 +95,7 @@ ServerResponse list_members(const RouteCall& call) {
   query_components(call, [&](const JobComponents& job) {
     const std::optional<Component> component = job.table.find_component(account);
     if (!component) throw_unknown_account(call.subject, account);
+    job_id = job.job_id;
     page = job.table.list_members(*component, get_cursor_position(job, cursor), limit);
     envelope = {
         {"component", component->label},
@@ -101,21 +103,26 @@ ServerResponse list_members(const RouteCall& call) {
         {"members", Json::array()},
         {"next_cursor", page.next_cursor.empty() ? Json() : Json(make_cursor(job, page.next_cursor))}};
   });
-  return make_json_array_response(
+  ServerResponse response = make_json_array_response(
       page.accounts.size(), [&](size_t index) -> Json { return std::move(page.accounts[index]); }, envelope);
+  response.headers = {{kJobIdHeader, job_id}};
+  return response;
 }
 
 ServerResponse list_largest_components(const RouteCall& call) {
   const uint64_t limit =
       call.target.get_integer("limit", kDefaultLargestComponentCount, 1, kLargestComponentCountMax);
   std::vector<Component> components;
-  query_components(call,
-                   [&](const JobComponents& job) { components = job.table.list_largest_components(limit); });
+  std::string job_id;
+  query_components(call, [&](const JobComponents& job) {
+    job_id = job.job_id;
+    components = job.table.list_largest_components(limit);
+  });
   Json rows = Json::array();
   for (const Component& component : components) {
     rows.push_back({{"component", component.label}, {"component_size", component.size}});
   }
-  return make_json_response(rows);
+  return {.body = format_json(rows), .headers = {{kJobIdHeader, job_id}}};
 }
 
 }  // namespace roundtrip::routes

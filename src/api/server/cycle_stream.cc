@@ -1,6 +1,8 @@
 #include "api/server/cycle_stream.h"
 
+#include "cluster/job_status.h"
 #include "results/block_stream.h"
+#include "results/witness/witness_filter.h"
 
 namespace roundtrip {
 
@@ -20,24 +22,17 @@ void CycleStream::write_segments(std::span<const RangeSegment> segments) {
   });
 }
 
-bool CycleStream::write_blocks(const PartRequest& request, const PartResult& result) {
-  if (result.blocks().empty()) return true;
-  return writer_.write_units(result.blocks_size(), [&](int index, const TextSink& sink) {
-    const BlockLocation& location = result.blocks(index);
-    Buffer block(location.size());
-    blobs_.read_range(request.inputs().at(static_cast<int>(location.input_index())).blob(), location.offset(),
-                      block);
-    return write_block(block, sink);
-  });
-}
-
 // A formatter per block, so that a preempted block leaves nothing counted.
 bool CycleStream::write_block(ByteSpan block, const TextSink& sink) {
   CycleTextOptions block_options = options_;
   block_options.cycle_count_max -= cycle_count_;
-  CycleFormatter formatter(std::move(block_options), sink);
-  const bool is_below_limit = formatter.add_block(block);
+  CycleFormatter formatter(block_options, sink);
+  WitnessFilter filter(closed_since_);
+  const bool is_below_limit =
+      filter.filter_block(block, [&](ByteSpan kept_block) { return formatter.add_block(kept_block); });
   cycle_count_ += formatter.finish();
+  row_count_ += formatter.get_row_count();
+  skipped_count_ += count_cycles(filter.get_skipped_totals());
   return is_below_limit;
 }
 

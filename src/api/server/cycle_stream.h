@@ -2,23 +2,28 @@
 // share, with a checkpoint after each.
 #pragma once
 
+#include <optional>
 #include <span>
 
-#include "api/bulk/part.pb.h"
 #include "api/server/preemptible_writer.h"
+#include "cluster/status.pb.h"
+#include "graph/time_scale.h"
 
 namespace roundtrip {
 
 class CycleStream {
  public:
-  CycleStream(BlobSource& blobs, CycleTextOptions options, PreemptibleWriter& writer)
-      : blobs_(blobs), options_(std::move(options)), writer_(writer) {}
+  CycleStream(BlobSource& blobs, CycleTextOptions options, PreemptibleWriter& writer,
+              std::optional<ExactTime> closed_since = std::nullopt)
+      : blobs_(blobs), options_(options), writer_(writer), closed_since_(closed_since) {}
 
   void write_segments(std::span<const RangeSegment> segments);
-  // Writes the blocks that a PART_FIND_ACCOUNT_BLOCKS found. Returns false once `cycle_count_max` is reached.
-  bool write_blocks(const PartRequest& request, const PartResult& result);
 
   uint64_t get_cycle_count() const { return cycle_count_; }
+  // Cycles, or their transfers.
+  uint64_t get_row_count() const { return row_count_; }
+  // The cycles that `closed_since` has left out.
+  uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
   bool write_block(ByteSpan block, const TextSink& sink);
@@ -26,7 +31,12 @@ class CycleStream {
   BlobSource& blobs_;
   const CycleTextOptions options_;
   PreemptibleWriter& writer_;
-  uint64_t cycle_count_ = 0;  // of the completed blocks
+  const std::optional<ExactTime> closed_since_;
+
+  // Of the completed blocks.
+  uint64_t cycle_count_ = 0;
+  uint64_t row_count_ = 0;
+  uint64_t skipped_count_ = 0;
 };
 
 }  // namespace roundtrip

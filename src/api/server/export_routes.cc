@@ -5,6 +5,7 @@
 
 #include "api/bulk/export_run.h"
 #include "api/protocol/api_error.h"
+#include "api/protocol/result_selection.h"
 #include "api/server/routes.h"
 #include "base/scope_exit.h"
 #include "cluster/excluded_accounts.h"
@@ -13,8 +14,9 @@ namespace roundtrip::routes {
 namespace {
 
 Json parse_export_body(const ServerRequest& request) {
-  static const std::set<std::string> known_keys = {
-      "claim", "components_only", "directory", "format", "needs_confirmation", "overwrite", "reachable_only"};
+  static const std::set<std::string> known_keys = {"claim",     "closed_since",  "components_only",
+                                                   "directory", "format",        "needs_confirmation",
+                                                   "overwrite", "reachable_only"};
   Json body = parse_json_body(request);
   for (const auto& entry : body.items()) {
     if (!known_keys.contains(entry.key()))
@@ -105,6 +107,7 @@ ServerResponse export_job(const RouteCall& call) {
   }
   ResultSnapshot snapshot = call.context.get_results(call.subject, settings.reachable_only);
   check_exportable(snapshot.status().spec().count_only(), settings.components_only);
+  parse_closed_since(snapshot.status(), settings.closed_since);
   call.context.client.load_input_files(snapshot);
   restore_excluded_accounts(call.context.node.get_blobs(), snapshot, settings.reachable_only);
   const PartCluster cluster = call.context.find_part_cluster();

@@ -6,6 +6,7 @@
 
 #include "api/bulk/verification_run.h"
 #include "api/protocol/api_error.h"
+#include "api/protocol/coverage_headers.h"
 #include "api/protocol/job_spec_json.h"
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
@@ -52,12 +53,14 @@ std::string bind_job_version(const RouteCall& call, bool reports_conflict = true
 std::string describe_differences(JobSpec spec, const JobSpec& existing) {
   spec.mutable_input()->clear_manifest();
   spec.mutable_input()->clear_excluded_accounts();
+  spec.clear_through_accounts();
   std::set<std::string> keys;
   for (const Json& change : Json::diff(describe_job_spec(existing), describe_job_spec(spec))) {
     const std::string path = change.at("path");
     keys.insert(path.substr(1, path.find('/', 1) - 1));
   }
-  return keys.empty() ? "manifest or excluded_accounts" : fmt::to_string(fmt::join(keys, ", "));
+  return keys.empty() ? "through_accounts, manifest or excluded_accounts"
+                      : fmt::to_string(fmt::join(keys, ", "));
 }
 
 }  // namespace
@@ -91,8 +94,9 @@ ServerResponse get_job(const RouteCall& call) {
   using Seconds = std::chrono::duration<double>;
   const Seconds requested_wait(call.target.get_number("wait_seconds", kStatusWaitMax.count()));
   const Seconds wait = std::max<Seconds>(requested_wait - call.request.queue_time, Seconds(0));
-  return make_json_response(
-      describe_job(call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait))));
+  const JobStatus status =
+      call.context.client.get_job_status(call.subject, ceil<std::chrono::milliseconds>(wait));
+  return {.body = format_json(describe_job(status)), .headers = {{kJobIdHeader, status.job_id()}}};
 }
 
 ServerResponse get_job_version(const RouteCall& call) {
@@ -101,8 +105,8 @@ ServerResponse get_job_version(const RouteCall& call) {
 
 ServerResponse delete_job(const RouteCall& call) {
   // A repeated request would delete one job after another.
-  if (call.subject == kLatestJobName) {
-    throw Error(ErrorCode::kInvalidInput, "a job is deleted by its name, not as '{}'", kLatestJobName);
+  if (is_latest_name(call.subject)) {
+    throw Error(ErrorCode::kInvalidInput, "a job is deleted by its name, not as '{}'", call.subject);
   }
   // A proxy keeps the connection open after its client has left, so only the client can bind the request.
   if (!call.target.find_text("if_version")) {
@@ -129,7 +133,8 @@ ServerResponse resume_job(const RouteCall& call) {
 ServerResponse verify_job(const RouteCall& call) {
   const bool reachable_only = call.target.get_flag("reachable_only");
   const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
-  return make_json_response(verify_results(call.context.find_part_cluster(), snapshot, reachable_only));
+  return {.body = format_json(verify_results(call.context.find_part_cluster(), snapshot, reachable_only)),
+          .headers = {{kJobIdHeader, snapshot.status().job_id()}}};
 }
 
 }  // namespace roundtrip::routes

@@ -78,9 +78,16 @@ void add_cluster_values(MetricSnapshot& snapshot, const ClusterStatus& cluster) 
                        "1 for each node that was slow or failed work in the last 5 minutes.", 1,
                        {{"node", node.info().address()}, {"cause", node.warning()}});
   }
+  for (const NodeStatus& node : cluster.nodes()) {
+    if (!node.info().is_metadata_member() || node.state() == NODE_DECOMMISSIONED) continue;
+    snapshot.add_value("cluster_seed_up", "1 if the seed is up and in the metadata quorum.",
+                       node.state() == NODE_UP, {{"node", node.info().address()}});
+  }
   snapshot.add_value("cluster_epoch", "Rises with each coordinator election.", cluster.epoch());
   snapshot.add_value("cluster_under_replicated_blobs", "Blobs that await repair.",
                      cluster.under_replicated_blob_count());
+  snapshot.add_value("cluster_single_copy_blobs", "Blobs that await repair and have one reachable copy.",
+                     cluster.single_copy_blob_count());
   snapshot.add_value("cluster_unreachable_blobs", "Blobs without a reachable copy.",
                      cluster.unreachable_blob_count());
 }

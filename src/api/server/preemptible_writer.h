@@ -34,6 +34,15 @@ class PreemptibleWriter {
   // Runs `write_unit` for each index, with a checkpoint after each. Returns false if `write_unit` did.
   bool write_units(int unit_count, const std::function<bool(int index, const TextSink& sink)>& write_unit);
 
+  // For `produce`: how much it may allocate for rows that it has not written yet.
+  size_t get_buffer_bytes() const { return share_.is_work_memory ? size_t{32} << 20 : size_t{4} << 20; }
+
+  // For text that was produced without a share. Waits until the client has accepted the previous chunk.
+  void write_chunk(std::string_view text) {
+    finish();
+    start_write(text);
+  }
+
   // Waits until the client has accepted everything. Throws to_api_error of what `client_sink` threw.
   void finish();
 

@@ -36,8 +36,11 @@ BlobRef ResultBlobCache::find_blob(const std::string& job, const std::string& bl
       blobs[snapshot.excluded_accounts().id()] = snapshot.excluded_accounts();
     for (const BlobRef& shard : snapshot.component_table()) blobs[shard.id()] = shard;
     for (const FinishedRange& range : snapshot.ranges()) {
-      for (const RangeSegment& segment : range.segments()) {
-        if (segment.has_blob()) blobs[segment.blob().id()] = segment.blob();
+      // A download that began before its range was computed again still needs the superseded segments.
+      for (const auto* segments : {&range.segments(), &range.superseded_segments()}) {
+        for (const RangeSegment& segment : *segments) {
+          if (segment.has_blob()) blobs[segment.blob().id()] = segment.blob();
+        }
       }
     }
   }

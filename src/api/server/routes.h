@@ -3,7 +3,6 @@
 #pragma once
 
 #include "api/server/api_context.h"
-#include "api/server/cycle_stream.h"
 
 namespace roundtrip::routes {
 
@@ -14,6 +13,17 @@ ServerResponse get_metrics(const RouteCall& call);
 ServerResponse get_cluster(const RouteCall& call);
 ServerResponse get_node_version(const RouteCall& call);
 ServerResponse decommission_node(const RouteCall& call);
+
+// audit_routes.cc
+ServerResponse list_tokens(const RouteCall& call);
+ServerResponse add_token(const RouteCall& call);
+ServerResponse revoke_token(const RouteCall& call);
+ServerResponse stream_audit_log(const RouteCall& call);
+
+// backup_routes.cc
+ServerResponse stream_backup(const RouteCall& call);
+ServerResponse upload_backup(const RouteCall& call);
+ServerResponse restore_backup(const RouteCall& call);
 
 // job_routes.cc
 ServerResponse list_jobs(const RouteCall& call);
@@ -43,8 +53,10 @@ ServerResponse stream_components(const RouteCall& call);
 ServerResponse stream_ranks(const RouteCall& call);
 ServerResponse list_segments(const RouteCall& call);
 ServerResponse read_blob(const RouteCall& call);
-// The nodes that store the segments find the blocks with the account; only those blocks travel.
-void write_account_blocks(PartCluster cluster, std::span<const RangeSegment> segments,
-                          const std::string& account, bool reachable_only, CycleStream& stream);
+
+// question_routes.cc
+ServerResponse stream_sorted_cycles(const RouteCall& call);  // stream_cycles with `account` or `sorted`
+ServerResponse stream_listed_cycles(const RouteCall& call);
+ServerResponse stream_accounts(const RouteCall& call);
 
 }  // namespace roundtrip::routes

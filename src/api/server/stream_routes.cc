@@ -4,75 +4,29 @@
 #include "api/protocol/coverage_headers.h"
 #include "api/server/cycle_stream.h"
 #include "api/server/routes.h"
+#include "api/server/text_stream.h"
 #include "cluster/job_status.h"
-#include "ingest/account_spelling.h"
+#include "results/cycle_totals.h"
 #include "results/text_output.h"
 
 namespace roundtrip::routes {
 namespace {
 
-constexpr const char* kCsvType = "text/csv; charset=utf-8";
 // A download holds no reader share, so its buffers are as small as the pending chunk of another stream.
 constexpr uint64_t kBlobChunkBytes = uint64_t{256} << 10;
-// Small, so that the first matches arrive early.
-constexpr PartWeightLimits kAccountSearchWeights = {.min = 1 << 20, .max = 16 << 20};
 
-// Returns the number of cycles.
-uint64_t write_cycles(ApiContext& context, const ResultSelection& selection, const CycleTextOptions& options,
-                      bool reachable_only, PreemptibleWriter& writer) {
-  CycleStream stream(context.node.get_blobs(), options, writer);
-  if (options.account) {
-    write_account_blocks(context.find_part_cluster(), selection.segments, *options.account, reachable_only,
-                         stream);
-  } else {
-    stream.write_segments(selection.segments);
-    check_cycle_count(selection, options.cycle_count_max, stream.get_cycle_count());
-  }
-  return stream.get_cycle_count();
-}
-
-CycleTextOptions parse_cycle_options(const RequestTarget& target) {
-  const std::string format = target.find_text("format").value_or("csv");
-  if (format != "csv" && format != "jsonl") {
-    throw Error(ErrorCode::kInvalidInput, "format must be csv or jsonl, not '{}'", format);
-  }
-  return {.format = format == "csv" ? CycleTextFormat::kCsv : CycleTextFormat::kJsonl,
-          .account = target.find_text("account"),
-          .cycle_count_max = target.get_integer("limit", UINT64_MAX)};
-}
-
-struct TextStream {
-  std::string job_id;
-  std::string content_type = kCsvType;
-  std::string header_line;
-  std::optional<uint64_t> row_count;  // if it is known in advance
-  // Decodes stored results under a share of the reader memory. Returns the number of rows.
-  std::function<uint64_t(PreemptibleWriter&)> write_rows;
-};
-
-// The row count, in a header or in the last line, lets a client check the body without relying on HTTP
-// framing.
-ServerResponse make_text_response(const RouteCall& call, TextStream stream) {
-  ServerResponse response{.content_type = std::move(stream.content_type),
-                          .body = std::move(stream.header_line),
-                          .headers = {{kJobIdHeader, stream.job_id}}};
-  if (stream.row_count)
-    response.headers.emplace_back("Roundtrip-Row-Count", std::to_string(*stream.row_count));
-  response.stream_body = [&context = call.context, write_rows = std::move(stream.write_rows),
-                          has_end_line = call.target.get_flag("end_line")](const BodySink& sink) {
-    PreemptibleWriter writer(context.reader_memory, sink);
-    const uint64_t row_count = write_rows(writer);
-    writer.finish();
-    if (has_end_line) sink(format_json({{"end", {{"row_count", row_count}}}}));
-  };
-  return response;
+// Absent if only the blocks can tell.
+std::optional<uint64_t> predict_row_count(const ResultSelection& selection, const CycleTextOptions& options) {
+  const uint64_t cycle_count = count_cycles(selection.totals);
+  if (!options.lists_transfers) return std::min(cycle_count, options.cycle_count_max);
+  return cycle_count <= options.cycle_count_max ? std::optional(count_hops(selection.totals)) : std::nullopt;
 }
 
 // `write_blob` writes the rows of one of `blob_count` blobs, and returns their number.
 ServerResponse make_table_response(const RouteCall& call, const JobStatus& status,
                                    std::string_view header_line, uint64_t expected_row_count, int blob_count,
                                    std::function<uint64_t(int index, const TextSink& sink)> write_blob) {
-  auto write_rows = [=, write_blob = std::move(write_blob)](PreemptibleWriter& writer) {
+  auto write_rows = [=, write_blob = std::move(write_blob)](PreemptibleWriter& writer) -> Json {
     uint64_t row_count = 0;
     writer.write_units(blob_count, [&](int index, const TextSink& sink) {
       row_count += write_blob(index, sink);
@@ -82,12 +36,12 @@ ServerResponse make_table_response(const RouteCall& call, const JobStatus& statu
       throw Error(ErrorCode::kCorrupt, "the table decoded to {} rows; {} were expected", row_count,
                   expected_row_count);
     }
-    return row_count;
+    return {{"row_count", row_count}};
   };
-  return make_text_response(call, {.job_id = status.job_id(),
-                                   .header_line = std::string(header_line),
-                                   .row_count = expected_row_count,
-                                   .write_rows = std::move(write_rows)});
+  return make_text_response(call, status,
+                            {.header_line = std::string(header_line),
+                             .row_count = expected_row_count,
+                             .write_rows = std::move(write_rows)});
 }
 
 // Returns the snapshot once the job has passed `phase`.
@@ -100,69 +54,33 @@ ResultSnapshot get_results_after(const RouteCall& call, JobPhase phase, std::str
   return snapshot;
 }
 
-// The spelling of `account` in the results. Nothing if only the component table can decide it.
-std::optional<std::string> find_unambiguous_spelling(const std::string& account, const InputSpec& spec) {
-  const auto normalize = make_id_normalizer(spec);
-  if (!normalize) return account;
-  const std::vector<std::string> spellings = normalize(account);
-  // "1.000" is then both a spelling of "1" and the normalized form of "1.000,00".
-  const bool may_be_stored = spec.decimal_separator() == "." && (account + ":").find(".000:") != account.npos;
-  if (spellings.size() > 1 || (may_be_stored && spellings.front() != account)) return std::nullopt;
-  return spellings.front();
-}
-
 }  // namespace
 
-void write_account_blocks(PartCluster cluster, std::span<const RangeSegment> segments,
-                          const std::string& account, bool reachable_only, CycleStream& stream) {
-  // The coordinator needs seconds to notice a failure, and a part is tried on only a few nodes.
-  if (reachable_only) {
-    if (std::vector<PartNode> nodes = probe_nodes(cluster); !nodes.empty()) cluster.nodes = std::move(nodes);
-  }
-  PartRequest prototype;
-  prototype.set_kind(PART_FIND_ACCOUNT_BLOCKS);
-  prototype.set_account(account);
-  run_parts(cluster, plan_parts(cluster, prototype, segments, kAccountSearchWeights),
-            [&](const PartRequest& request, const PartResult& result) {
-              return stream.write_blocks(request, result);
-            });
-}
-
 ServerResponse stream_cycles(const RouteCall& call) {
+  if (call.target.find_text("account") || call.target.get_flag("sorted")) return stream_sorted_cycles(call);
+  if (call.target.find_text("cursor"))
+    throw Error(ErrorCode::kInvalidInput, "parameter cursor requires account or sorted");
   CycleTextOptions options = parse_cycle_options(call.target);
   const bool reachable_only = call.target.get_flag("reachable_only");
   const ResultSnapshot snapshot = call.context.get_results(call.subject, reachable_only);
   require_stored_cycles(snapshot.status());
-  options.max_length = snapshot.status().spec().max_length();
-  bool is_account_unverified = false;
-  if (options.account) {
-    // By name, because `latest` may have moved on since the snapshot.
-    const std::string& job = snapshot.status().spec().name();
-    try {
-      query_components({call.context, call.request, call.target, job}, [&](const JobComponents& components) {
-        if (!components.table.find_component(*options.account)) throw_unknown_account(job, *options.account);
-        options.account = components.table.resolve_accounts({&*options.account, 1}).front();
-      });
-    } catch (const Error& error) {
-      if (!reachable_only || error.get_code() != ErrorCode::kUnavailable) throw;
-      is_account_unverified = true;
-      options.account = find_unambiguous_spelling(*options.account, snapshot.status().spec().input());
-      if (!options.account) throw;
-    }
-  }
+  complete_cycle_options(snapshot.status(), options);
+  const auto closed_since = parse_closed_since(snapshot.status(), call.target.find_text("closed_since"));
   ResultSelection selection = select_results(snapshot, reachable_only);
-  selection.is_partial |= is_account_unverified;
   const HttpHeaders coverage_headers = format_coverage_headers(selection);
-  TextStream stream{.job_id = snapshot.status().job_id(), .header_line = format_cycle_header(options)};
-  if (options.format == CycleTextFormat::kJsonl) stream.content_type = "application/x-ndjson";
-  if (!options.account) stream.row_count = std::min(count_cycles(selection.totals), options.cycle_count_max);
-  stream.write_rows = [&context = call.context, selection = std::move(selection), options,
-                       reachable_only](PreemptibleWriter& writer) {
-    return write_cycles(context, selection, options, reachable_only, writer);
+  TextStream stream{.content_type = options.format == CycleTextFormat::kJsonl ? kJsonlType : kCsvType,
+                    .header_line = format_cycle_header(options)};
+  if (!closed_since) stream.row_count = predict_row_count(selection, options);
+  stream.write_rows = [&blobs = call.context.node.get_blobs(), selection = std::move(selection), options,
+                       closed_since](PreemptibleWriter& writer) -> Json {
+    CycleStream cycles(blobs, options, writer, closed_since);
+    cycles.write_segments(selection.segments);
+    check_cycle_count(selection, options.cycle_count_max, cycles.get_cycle_count(),
+                      cycles.get_skipped_count());
+    return {{"row_count", cycles.get_row_count()}};
   };
-  ServerResponse response = make_text_response(call, std::move(stream));
+  ServerResponse response = make_text_response(call, snapshot.status(), std::move(stream));
   response.headers.insert(response.headers.end(), coverage_headers.begin(), coverage_headers.end());
-  if (options.account) response.headers.emplace_back("Roundtrip-Account", encode_percent(*options.account));
   return response;
 }
 
@@ -185,6 +103,14 @@ ServerResponse stream_ranks(const RouteCall& call) {
       });
 }
 
+Json describe_segment(const RangeSegment& segment) {
+  return {{"id", segment.blob().id()},
+          {"size", segment.blob().size()},
+          {"checksum", format_digest(segment.blob().checksum())},
+          {"replicas", segment.blob().replicas()},
+          {"cycle_count", count_cycles(segment.totals())}};
+}
+
 ServerResponse list_segments(const RouteCall& call) {
   const std::string format = call.target.find_text("format").value_or("json");
   if (format != "json" && format != "protobuf") {
@@ -196,21 +122,27 @@ ServerResponse list_segments(const RouteCall& call) {
     if (call.target.get_flag("input_files")) call.context.client.load_input_files(snapshot);
     return {.content_type = "application/x-protobuf",
             .body = snapshot.SerializeAsString(),
-            .headers = {{kByteCountHeader, std::to_string(snapshot.ByteSizeLong())}}};
+            .headers = {{kByteCountHeader, std::to_string(snapshot.ByteSizeLong())},
+                        {kJobIdHeader, snapshot.status().job_id()}}};
   }
 
   const ResultSelection selection = select_results(snapshot, reachable_only);
   Json envelope = describe_coverage(selection);
+  Json& superseded_segments = envelope["superseded_segments"] = Json::array();
+  for (const FinishedRange& range : snapshot.ranges()) {
+    for (const RangeSegment& segment : range.superseded_segments()) {
+      if (!segment.has_blob()) continue;
+      superseded_segments.push_back(describe_segment(segment));
+      superseded_segments.back()["ranks"] = {range.ranks().first(), range.ranks().end()};
+    }
+  }
+  uint64_t index_bytes = 0;
+  for (const BlobRef& blob : snapshot.account_index()) index_bytes += blob.size();
+  envelope["account_index_bytes"] = index_bytes;
   envelope["segments"] = Json::array();
-  const auto describe_segment = [&](size_t index) -> Json {
-    const RangeSegment& segment = selection.segments[index];
-    return {{"id", segment.blob().id()},
-            {"size", segment.blob().size()},
-            {"checksum", format_digest(segment.blob().checksum())},
-            {"replicas", segment.blob().replicas()},
-            {"cycle_count", count_cycles(segment.totals())}};
-  };
-  return make_json_array_response(selection.segments.size(), describe_segment, envelope);
+  return make_json_array_response(
+      selection.segments.size(), [&](size_t index) { return describe_segment(selection.segments[index]); },
+      envelope);
 }
 
 ServerResponse read_blob(const RouteCall& call) {

@@ -6,6 +6,7 @@
 #include "api/protocol/coverage_headers.h"
 #include "api/protocol/directory_id.h"
 #include "base/catch_error.h"
+#include "cli/output.h"
 #include "cli/termination.h"
 #include "net/tls_context.h"
 
@@ -222,6 +223,7 @@ void ApiClient::send_call(const ApiCall& call,
       const HttpResponseHeader header = client.send_request(make_request(call));
       is_node_confirmed_ = has_response_ = true;
       if (header.status != 200) throw parse_error_json(header.status, client.read_body(kResponseBytesMax));
+      report_latest_job(call, header.headers);
       receive(header);
       response_headers_ = header.headers;
       return;
@@ -240,6 +242,13 @@ void ApiClient::send_call(const ApiCall& call,
     }
   }
   throw ApiError(failure);
+}
+
+void ApiClient::report_latest_job(const ApiCall& call, const HttpHeaders& headers) {
+  const std::string name = find_header(headers, kJobNameHeader);
+  if (name.empty() || std::exchange(reported_job_name_, name) == name) return;
+  print_message("{} is job {}, with the options {}", call.target.path_segments.at(2), name,
+                find_header(headers, kJobOptionsHeader));
 }
 
 std::string ApiClient::fetch_body(const ApiCall& call) {
@@ -263,7 +272,7 @@ RequestTarget ApiClient::bind_to_version(RequestTarget target) {
   return target;
 }
 
-void ApiClient::stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
+Json ApiClient::stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                              const std::function<void(std::string_view)>& on_lines) {
   call.is_bulk = true;
   // Behind a proxy, HTTP's framing may not show that a stream was cut.
@@ -287,6 +296,7 @@ void ApiClient::stream_lines(ApiCall call, const std::function<void(const HttpHe
   }
   if (!pending.starts_with("{\"end\":") || !pending.ends_with('\n'))
     throw_broken_stream(pending, Error(ErrorCode::kUnavailable, "its end line is missing"));
+  return Json::parse(pending).at("end");
 }
 
 }  // namespace roundtrip

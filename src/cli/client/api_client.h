@@ -60,9 +60,10 @@ class ApiClient {
 
   std::string fetch_body(const ApiCall& call);
   Json fetch_json(const ApiCall& call);
-  // Passes whole lines to `on_lines`. A stream that breaks off is not repeated; its error is thrown.
+  // Passes whole lines to `on_lines`, and returns the value of the end line.
+  // A stream that breaks off is not repeated; its error is thrown.
   // A stream may be silent for any time, so it is always a bulk call.
-  void stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
+  Json stream_lines(ApiCall call, const std::function<void(const HttpHeaders&)>& on_header,
                     const std::function<void(std::string_view)>& on_lines);
   // Adds the current version of the job or node in `target` as `if_version`. A node that receives such a
   // request and executes it after the client has failed over then changes nothing.
@@ -93,8 +94,11 @@ class ApiClient {
   void select_ready_node(std::chrono::steady_clock::time_point deadline);
   // Returns once a node has answered with status 200 and `receive` has returned.
   void send_call(const ApiCall& call, const std::function<void(const HttpResponseHeader&)>& receive);
+  // Names the job behind `latest` on stderr, once.
+  void report_latest_job(const ApiCall& call, const HttpHeaders& headers);
 
   ApiAccess access_;
+  std::string reported_job_name_;
   std::shared_ptr<ssl_ctx_st> tls_context_;
   size_t endpoint_index_ = 0;
   std::unique_ptr<HttpClient> http_client_;

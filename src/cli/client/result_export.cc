@@ -96,11 +96,12 @@ Json export_to_path(ApiClient& client, const std::string& job, const std::string
 
 Json export_to_location(ApiClient& client, const std::string& job, const std::string& location,
                         const ExportOptions& options) {
-  const Json body = {{"directory", location},
-                     {"overwrite", options.overwrite},
-                     {"format", options.format},
-                     {"reachable_only", options.reachable_only},
-                     {"components_only", options.components_only}};
+  Json body = {{"directory", location},
+               {"overwrite", options.overwrite},
+               {"format", options.format},
+               {"reachable_only", options.reachable_only},
+               {"components_only", options.components_only}};
+  if (options.closed_since) body["closed_since"] = *options.closed_since;
   return (is_s3_uri(location) ? export_to_s3 : export_to_path)(client, job, location, body);
 }
 

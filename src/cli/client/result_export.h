@@ -1,6 +1,9 @@
 // The client's side of an export.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "cli/client/api_client.h"
 
 namespace roundtrip {
@@ -11,6 +14,7 @@ struct ExportOptions {
   bool overwrite = false;
   bool reachable_only = false;
   bool components_only = false;
+  std::optional<std::string> closed_since;
 };
 
 // From now on, this process exports to no data directory or credentials directory of a node.

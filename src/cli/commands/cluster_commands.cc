@@ -117,13 +117,15 @@ struct CreateCredentialsCommand {
 }  // namespace
 
 void add_cluster_commands(CLI::App& app, Invocation& invocation) {
-  CLI::App& cluster = add_subcommand(app, invocation, "cluster", "Start, inspect, shrink or stop a cluster");
+  CLI::App& cluster =
+      add_subcommand(app, invocation, "cluster", "Start, inspect, shrink, back up or stop a cluster");
   add_command<StartCommand>(cluster, invocation, "start",
                             "Start a local cluster, or those of its nodes that are down");
   add_command<StatusCommand>(cluster, invocation, "status", "Print the nodes as JSON");
   add_command<StopCommand>(cluster, invocation, "stop", "Stop a local cluster and keep its data");
   add_command<DecommissionCommand>(cluster, invocation, "decommission",
                                    "Move a node's data to the other nodes");
+  add_backup_commands(cluster, invocation);
   CLI::App& credentials =
       add_subcommand(app, invocation, "credentials", "Make the secrets of a real cluster");
   add_command<CreateCredentialsCommand>(credentials, invocation, "create",

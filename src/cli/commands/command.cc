@@ -70,6 +70,14 @@ void add_resource_options(CLI::App& app, NodeResources& resources) {
       ->check(CLI::ExistingFile)
       ->transform(make_absolute_location)
       ->option_text("FILE");
+  app.add_option("--drain-timeout", resources.drain_timeout_seconds,
+                 "After SIGTERM, the longest time spent copying blobs to other nodes; 25 by default")
+      ->option_text("SECONDS");
+  app.add_option(
+         "--dead-timeout", resources.dead_timeout_seconds,
+         "Before the search, data without a reachable holder for this long is computed again; 60 by default")
+      ->check(CLI::PositiveNumber)
+      ->option_text("SECONDS");
 }
 
 void add_launch_options(CLI::App& app, LaunchOptions& options) {
@@ -79,6 +87,18 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
   add_resource_options(app, options.resources);
 }
 
+void add_closed_since_option(CLI::App& app, std::optional<std::string>& closed_since) {
+  app.add_option_function<std::string>(
+         "--closed-since", [&closed_since](const std::string& time) { closed_since = time; },
+         "Only the time-ordered cycles whose last transfer is at this time or later")
+      ->option_text("TIME");
+}
+
+void add_reachable_only_flag(CLI::App& app, bool& reachable_only) {
+  app.add_flag("--reachable-only", reachable_only,
+               "Leave out the ranges whose segments are unreachable, and exit with 3");
+}
+
 void add_export_options(CLI::App& app, ExportOptions& options) {
   app.add_option("--format", options.format, "Of the exported files; parquet by default")
       ->check(CLI::IsMember({"parquet", "csv"}))
@@ -86,6 +106,7 @@ void add_export_options(CLI::App& app, ExportOptions& options) {
   app.add_flag("--overwrite", options.overwrite, "Replace an earlier export in the directory");
   app.add_flag("--components-only", options.components_only,
                "Export no cycles; required for a --count-only job");
+  add_closed_since_option(app, options.closed_since);
 }
 
 }  // namespace roundtrip

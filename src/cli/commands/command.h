@@ -5,6 +5,8 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "cli/client/connection.h"
 #include "cli/client/result_export.h"
@@ -38,17 +40,22 @@ void add_command(CLI::App& parent, Invocation& invocation, const std::string& na
 }
 
 inline constexpr const char* kJobArgumentDescription =
-    "The job's name, or `latest` for the newest complete job";
+    "The job's name, or `latest` or `latest:SERIES` for the newest complete job";
 void add_job_argument(CLI::App& app, std::string& job, const char* description = kJobArgumentDescription);
 void add_resource_options(CLI::App& app, NodeResources& resources);
 void add_launch_options(CLI::App& app, LaunchOptions& options);
+void add_closed_since_option(CLI::App& app, std::optional<std::string>& closed_since);
+void add_reachable_only_flag(CLI::App& app, bool& reachable_only);
 void add_export_options(CLI::App& app, ExportOptions& options);
 
 void add_submit_commands(CLI::App& app, Invocation& invocation);
 void add_job_commands(CLI::App& app, Invocation& invocation);
+void add_cycle_commands(CLI::App& app, Invocation& invocation);
 void add_result_commands(CLI::App& app, Invocation& invocation);
 void add_component_commands(CLI::App& app, Invocation& invocation);
+void add_audit_commands(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
+void add_backup_commands(CLI::App& cluster, Invocation& invocation);
 void add_node_command(CLI::App& app, Invocation& invocation);
 void add_generate_command(CLI::App& app, Invocation& invocation);
 

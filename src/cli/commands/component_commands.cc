@@ -7,7 +7,7 @@
 #include "cli/files.h"
 #include "cli/option_values.h"
 #include "cli/output.h"
-#include "ingest/input_spec.h"
+#include "input/input_spec.h"
 
 namespace roundtrip {
 namespace {
@@ -103,8 +103,8 @@ struct ComponentCommand {
     const auto is_unknown = [](const Json& row) { return row.at("component").is_null(); };
     const auto unknown = std::ranges::find_if(rows, is_unknown);
     if (unknown == rows.end()) return ExitCode::kSuccess;
-    print_message("error: unknown account {} ({} of {} are unknown)", unknown->at("account").dump(),
-                  std::ranges::count_if(rows, is_unknown), rows.size());
+    print_message("error: excluded, filtered or unknown account {} ({} of {} have no component)",
+                  unknown->at("account").dump(), std::ranges::count_if(rows, is_unknown), rows.size());
     return ExitCode::kUnknown;
   }
 };

@@ -23,8 +23,12 @@ class JobOptions {
 
  private:
   std::vector<std::string> inputs_;
+  std::string file_list_path_;
   std::string manifest_path_;
+  std::string closed_dates_path_;
   std::string excluded_accounts_path_;
+  std::string through_accounts_path_;
+  std::string exchange_rates_path_;
   Json fields_ = Json::object();
 };
 

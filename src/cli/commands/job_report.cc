@@ -110,6 +110,9 @@ std::string format_job_list(const Json& jobs) {
 }
 
 std::string format_estimate(const Json& estimate) {
+  // The degrees do not predict the cycles of a time-ordered job, or those through listed accounts.
+  if (estimate.at("measured") == false && estimate.at("cycle_count") == 0)
+    return fmt::format("{} to go (may be far off)", format_duration(estimate.at("remaining_seconds")));
   return fmt::format("about {} cycles, {} per copy, {} to go ({})", format_field(estimate, "cycle_count"),
                      format_size(estimate.at("segment_bytes")),
                      format_duration(estimate.at("remaining_seconds")),

@@ -14,30 +14,41 @@
 #include "cli/log_writer.h"
 #include "cli/machine.h"
 #include "cli/termination.h"
+#include "cluster/node/identity/seed_address_watch.h"
 #include "cluster/node/protected_state.h"
-#include "cluster/node/seed_address_watch.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr uint16_t kDefaultPeerPort = 7400;
 // Below TimeoutStopSec of deploy/roundtrip.service.
-constexpr std::chrono::seconds kStopTimeout{20};
+constexpr std::chrono::milliseconds kStopTimeout{20'000};
+// The part of --drain-timeout that is left for an orderly stop.
+constexpr std::chrono::milliseconds kStopReserve{750};
+constexpr std::chrono::milliseconds kLogFlushDelay{100};
 
 // The exit code of the command's exception once it is caught, which a destructor that hangs prevents.
 std::atomic<ExitCode> error_exit_code = ExitCode::kUnreachable;
 
 // A thread that waits for S3 or a hung mount cannot be interrupted. The stored state survives a crash, so the
 // process may end without that thread. Without `exit_code`, it reads `error_exit_code` at the timeout.
-void schedule_forced_exit(std::optional<ExitCode> exit_code) {
-  catch_error([exit_code] {
-    std::thread([exit_code] {
-      std::this_thread::sleep_for(kStopTimeout);
-      spdlog::warn("node_stop_timed_out seconds={}", kStopTimeout.count());
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));  // for the log's writer
+void schedule_forced_exit(std::optional<ExitCode> exit_code,
+                          std::chrono::milliseconds timeout = kStopTimeout) {
+  catch_error([=] {
+    std::thread([=] {
+      std::this_thread::sleep_for(timeout);
+      spdlog::warn("node_stop_timed_out seconds={}", std::chrono::duration<double>(timeout).count());
+      std::this_thread::sleep_for(kLogFlushDelay);
       std::_Exit(static_cast<int>(exit_code.value_or(error_exit_code.load())));
     }).detach();
   });
+}
+
+// The process exits within `timeout`, even if its stop hangs.
+void drain_before_exit(Node& node, std::chrono::milliseconds timeout) {
+  if (timeout <= kStopReserve || has_interrupt_signal()) return;
+  schedule_forced_exit(ExitCode::kSuccess, timeout - 2 * kLogFlushDelay);
+  node.drain_blobs(timeout - kStopReserve, has_interrupt_signal);
 }
 
 // Parses HOST or HOST:PORT.
@@ -57,6 +68,7 @@ struct NodeCommand {
   std::string machine;
   bool is_single_copy = false;
   unsigned scrub_period_seconds = 0;
+  unsigned syncing_attempt_count_max = NodeOptions().syncing_attempt_count_max;
   pid_t parent_pid = 0;
   std::string log_level = "info";
 
@@ -87,6 +99,10 @@ struct NodeCommand {
                    "Verify each stored copy this often; 6 hours by default")
         ->check(CLI::PositiveNumber)
         ->option_text("SECONDS");
+    app.add_option(
+           "--syncing-attempts", syncing_attempt_count_max,
+           "Go on searching while the segments of up to N attempts wait for the disks; 256 by default")
+        ->option_text("N");
     app.add_option("--log-level", log_level, "debug, info (default), warning or error")
         ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
         ->envname("ROUNDTRIP_LOG_LEVEL")
@@ -124,8 +140,11 @@ struct NodeCommand {
                                : std::max(kNodeMemoryBytesMin, get_usable_memory_bytes() / 2);
     if (resources.disk_bytes > 0) options.disk_bytes = resources.disk_bytes;
     if (!resources.etcd_path.empty()) options.etcd_path = resources.etcd_path;
+    options.syncing_attempt_count_max = syncing_attempt_count_max;
     if (scrub_period_seconds > 0) options.scrub_period = std::chrono::seconds(scrub_period_seconds);
-    if (is_single_copy) options.copy_count = 1;
+    if (resources.dead_timeout_seconds)
+      options.dead_timeout = std::chrono::seconds(*resources.dead_timeout_seconds);
+    options.is_single_copy = is_single_copy;
     options.etcd_endpoints = etcd_endpoints;
     options.cores = cores;
     options.machine = machine;
@@ -168,6 +187,9 @@ struct NodeCommand {
     spdlog::info("api_listening endpoint={} version={}", endpoint, ROUNDTRIP_VERSION);
     start_watchdog = {};
     const int signal_number = wait_for_termination_signal(seed_watch.get_restart_token());
+    if (signal_number == SIGTERM)
+      drain_before_exit(
+          node, std::chrono::seconds(resources.drain_timeout_seconds.value_or(kDefaultDrainTimeout.count())));
     schedule_forced_exit(signal_number == 0 ? ExitCode::kUnreachable : ExitCode::kSuccess);
     if (signal_number == 0) {
       throw Error(ErrorCode::kUnavailable,

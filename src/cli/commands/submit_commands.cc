@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "api/bulk/export_run.h"
+#include "api/protocol/job_spec_json.h"
+#include "api/protocol/result_selection.h"
 #include "cli/commands/command.h"
 #include "cli/commands/job_options.h"
 #include "cli/commands/job_report.h"
@@ -130,6 +132,14 @@ struct RunCommand {
     }
     const Json specification = job_options.build_specification(job);
     const bool should_export = !export_options.directory.empty();
+    if (export_options.closed_since) {
+      if (!should_export)
+        throw Error(ErrorCode::kInvalidInput,
+                    "--closed-since applies to the export, so it requires --output");
+      JobStatus status;
+      *status.mutable_spec() = parse_job_spec(job, specification);
+      parse_closed_since(status, export_options.closed_since);
+    }
     if (should_export) {
       check_exportable(specification.value("count_only", false), export_options.components_only);
       protect_node_directories();

@@ -26,6 +26,13 @@ unsigned get_peer_port(const ClusterLayout& layout, unsigned node_index) {
   return layout.port_blocks.at(offset / kPortsPerBlock) + offset % kPortsPerBlock;
 }
 
+std::optional<unsigned> find_seconds(const Json& settings, const char* key) {
+  const Json value = settings.value(key, Json());
+  return value.is_null() ? std::nullopt : std::optional(value.get<unsigned>());
+}
+
+Json format_seconds(std::optional<unsigned> seconds) { return seconds ? Json(*seconds) : Json(); }
+
 }  // namespace
 
 size_t ClusterLayout::get_required_block_count() const {
@@ -54,7 +61,9 @@ std::optional<ClusterLayout> read_cluster_layout(const std::filesystem::path& di
                        .resources = {.thread_count = settings->at("threads"),
                                      .memory_bytes = settings->at("node_memory"),
                                      .disk_bytes = settings->at("node_disk"),
-                                     .etcd_path = settings->at("etcd")}};
+                                     .etcd_path = settings->at("etcd"),
+                                     .drain_timeout_seconds = find_seconds(*settings, "drain_timeout"),
+                                     .dead_timeout_seconds = find_seconds(*settings, "dead_timeout")}};
 }
 
 void write_cluster_layout(const ClusterLayout& layout) {
@@ -65,7 +74,9 @@ void write_cluster_layout(const ClusterLayout& layout) {
                        {"threads", layout.resources.thread_count},
                        {"node_memory", layout.resources.memory_bytes},
                        {"node_disk", layout.resources.disk_bytes},
-                       {"etcd", layout.resources.etcd_path}});
+                       {"etcd", layout.resources.etcd_path},
+                       {"drain_timeout", format_seconds(layout.resources.drain_timeout_seconds)},
+                       {"dead_timeout", format_seconds(layout.resources.dead_timeout_seconds)}});
 }
 
 void throw_no_cluster(const std::filesystem::path& directory) {

@@ -17,6 +17,8 @@ struct NodeResources {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
   std::string etcd_path;
+  std::optional<unsigned> drain_timeout_seconds;
+  std::optional<unsigned> dead_timeout_seconds;
 };
 
 inline constexpr unsigned kLocalMetadataMemberCount = 3;

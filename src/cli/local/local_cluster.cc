@@ -65,6 +65,8 @@ ClusterLayout prepare_layout(const fs::path& directory, const LaunchOptions& opt
   override_setting(layout.resources.memory_bytes, options.resources.memory_bytes);
   override_setting(layout.resources.disk_bytes, options.resources.disk_bytes);
   override_setting(layout.resources.etcd_path, options.resources.etcd_path);
+  override_setting(layout.resources.drain_timeout_seconds, options.resources.drain_timeout_seconds);
+  override_setting(layout.resources.dead_timeout_seconds, options.resources.dead_timeout_seconds);
   layout.port_blocks = reserve_port_blocks(get_default_port_registry(), directory, layout.port_blocks,
                                            layout.get_required_block_count());
   if (!exists(layout.get_credentials_directory())) create_credentials(layout.get_credentials_directory());
@@ -100,6 +102,8 @@ pid_t spawn_node(const ClusterLayout& layout, unsigned index, bool is_attached) 
     add_option("--cores", fmt::to_string(fmt::join(cores, ",")));
   if (resources.disk_bytes > 0) add_option("--node-disk", resources.disk_bytes);
   if (!resources.etcd_path.empty()) add_option("--etcd", resources.etcd_path);
+  if (resources.drain_timeout_seconds) add_option("--drain-timeout", *resources.drain_timeout_seconds);
+  if (resources.dead_timeout_seconds) add_option("--dead-timeout", *resources.dead_timeout_seconds);
   if (layout.node_count == 1) options.emplace_back("--single-copy");
   if (is_attached) add_option("--exit-with-parent", getpid());
   fs::create_directories(layout.get_node_directory(index));

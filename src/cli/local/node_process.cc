@@ -149,6 +149,7 @@ pid_t spawn_node_process(const fs::path& data_directory, std::span<const std::st
   sigemptyset(&signals);
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   pid_t pid = 0;
   const int error = posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
@@ -173,6 +174,8 @@ void stop_node_processes(const std::map<fs::path, NodeProcess>& processes) {
     const std::optional<ProcessState> state = read_process_state(pid);
     if (state && node_pids.contains(state->parent_pid)) remaining.push_back(*state);
   }
+  // SIGINT skips the drain. A node that another program has started may ignore that signal.
+  send_signal(nodes, SIGINT);
   send_signal(nodes, SIGTERM);
   send_signal(remaining, SIGCONT);
   wait_for_exit(nodes);

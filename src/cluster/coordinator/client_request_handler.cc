@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "cluster/coordinator/job_report.h"
-#include "cluster/coordinator/maintenance/restore_guard.h"
+#include "cluster/coordinator/restore/restore_guard.h"
+#include "cluster/coordinator/runner/result_recovery.h"
 #include "cluster/excluded_accounts.h"
 #include "cluster/job_spec.h"
 #include "cluster/job_status.h"
+#include "metadata/term_succession.h"
 
 namespace roundtrip {
 namespace {
@@ -67,12 +69,17 @@ bool ClientRequestHandler::needs_unloaded_job(const ClientRequest& request) {
   if (!needs_checkpoint && action != ACTION_GET_RANGES) return false;
   Job* job =
       action == ACTION_SUBMIT ? context_.jobs.find_job_by_name(request.spec().name()) : &get_job(request);
-  return job != nullptr && !loader_.request_job(*job) && (!needs_checkpoint || job->has_only_record());
+  if (job == nullptr || loader_.request_job(*job)) return false;
+  // A submission checks every segment of a complete job.
+  return !needs_checkpoint || job->has_only_record() ||
+         (action == ACTION_SUBMIT && job->record.state() == JOB_COMPLETE);
 }
 
 bool ClientRequestHandler::must_defer(const ClientRequest& request) {
   if (request.action() == ACTION_GET_CLUSTER) return false;
-  return importer_.is_import_pending() || needs_unloaded_job(request) ||
+  if (restore_guard_.must_defer_requests()) return true;
+  restore_guard_.check_request(request);
+  return (witnesses_.is_current() && importer_.is_import_pending()) || needs_unloaded_job(request) ||
          (request.action() == ACTION_SUBMIT && context_.jobs.is_name_reserved(request.spec().name()));
 }
 
@@ -183,12 +190,8 @@ void ClientRequestHandler::answer_request(const WaitingRequest& waiting, std::op
 }
 
 void ClientRequestHandler::check_missing_job(const std::string& name) const {
-  const CompletedJob* job = completions_.find_missing_job(name);
-  if (job == nullptr) return;
-  throw Error(ErrorCode::kUnavailable,
-              "the metadata has lost the complete job '{}' (ID {}), and no node that is up has its manifest: "
-              "start all nodes, or delete the job to give it up",
-              name, job->job_id());
+  const std::optional<MissingJob> job = completions_.find_missing_job(name);
+  if (job) throw Error(ErrorCode::kUnavailable, "{}", describe_missing_job(*job));
 }
 
 Job& ClientRequestHandler::get_job(const ClientRequest& request) {
@@ -197,17 +200,22 @@ Job& ClientRequestHandler::get_job(const ClientRequest& request) {
   // The manifest that restores the job may be on a node that is down.
   if (job != nullptr && job->damage && !context_.membership.list_down_addresses().empty())
     throw Error(ErrorCode::kUnavailable, "{}", job->record.reason());
-  if (job != nullptr && !job->record.is_deleted()) return *job;
   if (request.job_id().empty()) check_missing_job(request.job_name());
+  if (job != nullptr && !job->record.is_deleted()) return *job;
   if (request.job_name() == kLatestJobName) throw Error(ErrorCode::kNotFound, "no job is complete");
+  if (is_latest_name(request.job_name())) {
+    throw Error(ErrorCode::kNotFound, "no job of the series '{}' is complete",
+                request.job_name().substr(kLatestSeriesPrefix.size()));
+  }
   throw Error(ErrorCode::kNotFound, "there is no job named '{}'", request.job_name());
 }
 
 JobVersion ClientRequestHandler::get_current_version(const ClientRequest& request) {
   if (!request.job_id().empty()) return get_job_version(context_.jobs.find_job_by_id(request.job_id()));
   const std::string& name = request.has_spec() ? request.spec().name() : request.job_name();
-  if (const CompletedJob* job = completions_.find_missing_job(name)) return {job->job_id()};
-  return get_job_version(name == kLatestJobName ? &get_job(request) : context_.jobs.find_name_owner(name));
+  if (is_latest_name(name)) return get_job_version(&get_job(request));
+  if (const std::optional<MissingJob> job = completions_.find_missing_job(name)) return {job->job_id};
+  return get_job_version(context_.jobs.find_name_owner(name));
 }
 
 JobVersion ClientRequestHandler::get_expected_version(const ClientRequest& request) {
@@ -220,8 +228,8 @@ Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
   validate_job_spec(spec);
   Job* job = context_.jobs.find_job_by_name(spec.name());
   const JobVersion expected_version = get_expected_version(request);
+  check_missing_job(spec.name());
   if (job == nullptr) {
-    check_missing_job(spec.name());
     if (expected_version == get_current_version(request)) return context_.jobs.create_job(spec);
     throw Error(ErrorCode::kConflict, "job '{}' was deleted after this request began; submit it again",
                 spec.name());
@@ -229,6 +237,7 @@ Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
   if (!matches_submitted_spec(job->checkpoint, spec)) {
     throw Error(ErrorCode::kConflict, "job '{}' exists with a different specification", spec.name());
   }
+  check_result_is_intact(context_.catalog, *job);
   // A cancellation or deletion may still be in transit, and must not undo this submission.
   if (is_latest_command(*job, expected_version)) context_.jobs.commit_command(*job);
   return *job;
@@ -237,10 +246,10 @@ Job& ClientRequestHandler::submit_job(const ClientRequest& request) {
 // Cancels, resumes or deletes. A repeated request succeeds without a second effect.
 void ClientRequestHandler::change_job(ClientRequest& request) {
   const JobVersion version = get_expected_version(request);
-  const CompletedJob* missing_job = completions_.find_missing_job(request.job_name());
-  if (missing_job != nullptr && missing_job->job_id() == version.job_id) {
+  const std::optional<MissingJob> missing_job = completions_.find_missing_job(request.job_name());
+  if (missing_job && missing_job->job_id == version.job_id) {
     if (request.action() != ACTION_DELETE) check_missing_job(request.job_name());
-    context_.jobs.delete_missing_job(version.job_id, request.job_name());
+    context_.jobs.delete_missing_job(version.job_id, missing_job->name);
     return request.set_job_id(version.job_id);
   }
   Job* job = context_.jobs.find_job_by_id(version.job_id);
@@ -249,7 +258,7 @@ void ClientRequestHandler::change_job(ClientRequest& request) {
     throw Error(ErrorCode::kNotFound, "there is no job named '{}'", request.job_name());
   }
   const std::string& name = is_deleted ? job->record.deleted_name() : job->get_spec().name();
-  if (request.job_id().empty() && request.job_name() != name && request.job_name() != kLatestJobName) {
+  if (request.job_id().empty() && request.job_name() != name && !is_latest_name(request.job_name())) {
     throw Error(ErrorCode::kConflict, "version {} belongs to job '{}', not to '{}'",
                 request.expected_version(), name, request.job_name());
   }
@@ -308,9 +317,9 @@ void ClientRequestHandler::decommission_node(const std::string& address,
     throw Error(ErrorCode::kConflict,
                 "node {} was restarted or replaced after this request began, so it is unchanged", address);
   }
-  // Jobs wait for a seed that has not reported since the override, and it may be lost permanently.
-  const bool is_awaited = !member.is_up && !has_reported_since_override(member, context_.term);
-  if (membership.is_seed(member) && !is_awaited) {
+  // The override may have left out a seed that is lost permanently.
+  const bool may_be_lost = member.session == 0 && context_.term.epoch() >= kSkippedEpochCount;
+  if (membership.is_seed(member) && !may_be_lost) {
     throw Error(ErrorCode::kConflict, "node {} is a seed; replace its machine and keep its address instead",
                 address);
   }
@@ -324,10 +333,17 @@ void ClientRequestHandler::decommission_node(const std::string& address,
   membership.store_record(node);
 }
 
+std::string ClientRequestHandler::describe_witness_wait(const std::string& address) const {
+  const std::optional<Stall> stall = witnesses_.is_current()
+                                         ? witnesses_.find_write_stall(/*includes_failed_writes=*/true)
+                                         : witnesses_.find_report_stall();
+  return stall && stall->missing_nodes.contains(address) ? stall->reason : "";
+}
+
 std::string ClientRequestHandler::describe_unknown_results() const {
-  if (const std::string result = completions_.describe_unimported_result(importer_); !result.empty())
+  if (const std::string result = completions_.describe_unimported_result(); !result.empty())
     return "it may hold a result that the metadata has lost, of " + result;
-  const std::optional<Stall> stall = restore_guard_.find_report_stall();
+  const std::optional<Stall> stall = witnesses_.find_report_stall();
   return stall ? "it may hold the last copy of a blob, because " + stall->reason : "";
 }
 
@@ -338,6 +354,15 @@ CopyShortage ClientRequestHandler::compute_copy_shortage(uint64_t probe_round) c
   if (probe_.has_unconfirmed_node(probe_round) || importer_.is_import_pending() ||
       !describe_unknown_results().empty())
     shortage.add_unknown_shortage(context_.membership.size());
+  // A count of 0 tells the operator that a further machine may fail. Without a write quorum the failed
+  // witnesses cannot be replaced, so the count would hide the end of the repair.
+  if (shortage.under_replicated_count == 0 && witnesses_.has_failed_witness() &&
+      !witnesses_.find_write_stall(/*includes_failed_writes=*/true))
+    shortage.under_replicated_count = 1;
+  for (const std::string& address : witnesses_.list_required_addresses()) {
+    if (const std::optional<NodeIndex> node = context_.membership.find_node(address))
+      shortage.undrained_nodes.insert(*node);
+  }
   return shortage;
 }
 
@@ -361,6 +386,8 @@ NodeStatus ClientRequestHandler::make_node_status(NodeIndex node, const CopyShor
     status.set_warning(member.metadata_fault);
   } else {
     status.set_state(member.is_up ? NODE_UP : NODE_DOWN);
+    if (!member.is_up && member.warning.empty())
+      status.set_warning(describe_witness_wait(member.get_address()));
   }
   return status;
 }
@@ -378,6 +405,7 @@ ClusterStatus ClientRequestHandler::make_cluster_status(uint64_t probe_round) co
   status.set_epoch(context_.term.epoch());
   status.set_under_replicated_blob_count(shortage.under_replicated_count);
   status.set_unreachable_blob_count(shortage.unreachable_count);
+  status.set_single_copy_blob_count(shortage.single_copy_count);
   return status;
 }
 

@@ -5,15 +5,15 @@
 #include <functional>
 #include <vector>
 
-#include "cluster/coordinator/maintenance/archive_auditor.h"
-#include "cluster/coordinator/maintenance/completion_registry.h"
-#include "cluster/coordinator/maintenance/liveness_probe.h"
-#include "cluster/coordinator/maintenance/manifest_importer.h"
-#include "cluster/coordinator/maintenance/repair.h"
-#include "cluster/coordinator/maintenance/restore_guard.h"
+#include "cluster/coordinator/history/archive_auditor.h"
+#include "cluster/coordinator/input/resubmission_check.h"
+#include "cluster/coordinator/replication/liveness_probe.h"
+#include "cluster/coordinator/replication/repair.h"
+#include "cluster/coordinator/restore/completion_registry.h"
+#include "cluster/coordinator/restore/manifest_importer.h"
+#include "cluster/coordinator/restore/restore_guard.h"
+#include "cluster/coordinator/runner/job_runner.h"
 #include "cluster/coordinator/state/job_version.h"
-#include "cluster/coordinator/steps/job_runner.h"
-#include "cluster/coordinator/steps/resubmission_check.h"
 
 namespace roundtrip {
 
@@ -21,7 +21,8 @@ class ClientRequestHandler {
  public:
   ClientRequestHandler(CoordinatorContext& context, JobRunner& runner, Repairer& repairer,
                        const ManifestImporter& importer, JobLoader& loader, const ArchiveAuditor& auditor,
-                       const CompletionRegistry& completions, const RestoreGuard& restore_guard)
+                       const CompletionRegistry& completions, const RestoreGuard& restore_guard,
+                       const WitnessQuorum& witnesses)
       : context_(context),
         runner_(runner),
         repairer_(repairer),
@@ -29,7 +30,8 @@ class ClientRequestHandler {
         loader_(loader),
         auditor_(auditor),
         completions_(completions),
-        restore_guard_(restore_guard) {}
+        restore_guard_(restore_guard),
+        witnesses_(witnesses) {}
 
   void queue_request(ClientRequest request, ClientCallback on_reply);
   // With a `halt_error`, refuses them with kUnavailable instead.
@@ -45,6 +47,7 @@ class ClientRequestHandler {
     uint64_t probe_round = 0;  // of a request that reports on nodes
   };
 
+  // Throws if the request must be refused instead.
   bool must_defer(const ClientRequest& request);
   // Also starts to load that job. Throws if it cannot be loaded.
   bool needs_unloaded_job(const ClientRequest& request);
@@ -64,6 +67,8 @@ class ClientRequestHandler {
   void resume_job(Job& job, const JobVersion& version);
   NodeIndex get_node(const std::string& address) const;
   void decommission_node(const std::string& address, const std::string& expected_version);
+  // Why the cluster waits for the witness `address`; otherwise empty.
+  std::string describe_witness_wait(const std::string& address) const;
   // Why any node may hold a result that repair does not cover; otherwise empty.
   std::string describe_unknown_results() const;
   CopyShortage compute_copy_shortage(uint64_t probe_round) const;
@@ -78,6 +83,7 @@ class ClientRequestHandler {
   const ArchiveAuditor& auditor_;
   const CompletionRegistry& completions_;
   const RestoreGuard& restore_guard_;
+  const WitnessQuorum& witnesses_;
   LivenessProbe probe_{context_};
   std::vector<WaitingRequest> new_requests_;
   std::vector<WaitingRequest> waiting_requests_;

@@ -19,7 +19,7 @@ void CoordinatorContext::send_command(NodeIndex node, NodeCommand command, doubl
   *command.mutable_term() = term;
   command.set_sequence(++command_count_);
   command.set_incarnation(member.get_info().incarnation());
-  timeout_seconds += kTimeoutSecondsPerPeer * static_cast<double>(membership.size());
+  timeout_seconds += kTimeoutSecondsPerPeer * static_cast<double>(membership.get_active_count());
   environment.send_command(member.get_address(), command, timeout_seconds,
                            [this, node, session = member.session, on_reply = std::move(on_reply)](
                                std::optional<Error> error, CommandReply reply) {
@@ -38,6 +38,12 @@ void CoordinatorContext::send_command(NodeIndex node, NodeCommand command, doubl
                              if (is_current && reply.has_load()) record_load(node, reply.load());
                              if (on_reply) on_reply(std::move(error), std::move(reply));
                            });
+}
+
+// The speed table includes the node's share of CPU time, but only as of the last work that was comparable.
+double CoordinatorContext::get_worker_speed(NodeIndex node) const {
+  return std::min(node_speeds.get_speed(node), slow_node_detector.get_speed_ratio(node)) *
+         slow_node_detector.get_spare_time_ratio(node);
 }
 
 void CoordinatorContext::record_load(NodeIndex node, const NodeLoad& load) {

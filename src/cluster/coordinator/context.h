@@ -6,11 +6,13 @@
 #include <string>
 
 #include "cluster/coordinator/environment.h"
+#include "cluster/coordinator/membership/membership.h"
+#include "cluster/coordinator/membership/node_speed_table.h"
+#include "cluster/coordinator/membership/optional_exclusions.h"
+#include "cluster/coordinator/membership/slow_node_detector.h"
+#include "cluster/coordinator/membership/steal_time_table.h"
 #include "cluster/coordinator/state/blob_catalog.h"
 #include "cluster/coordinator/state/job_store.h"
-#include "cluster/coordinator/state/membership.h"
-#include "cluster/coordinator/state/optional_exclusions.h"
-#include "cluster/coordinator/state/slow_node_detector.h"
 
 namespace roundtrip {
 
@@ -33,6 +35,8 @@ class CoordinatorContext {
   // `on_reply` gets the error of the action too. A node that does not answer is down until it does.
   void send_command(NodeIndex node, NodeCommand command, double timeout_seconds,
                     CommandCallback on_reply = {});
+  // Of a search worker on `node`, relative to one on the median node; at most 1.
+  double get_worker_speed(NodeIndex node) const;
   // Charges the growth of the node's counters to the running job.
   void record_load(NodeIndex node, const NodeLoad& load);
   // Runs `on_acknowledged` only if every known node is up and answers.
@@ -56,10 +60,14 @@ class CoordinatorContext {
   const uint64_t coordinator_id = environment.generate_random_id();
   Membership membership{environment};
   SlowNodeDetector slow_node_detector{membership};
+  NodeSpeedTable node_speeds;
+  StealTimeTable steal_times;
   OptionalExclusions optional_exclusions{environment, membership};
   BlobCatalog catalog{membership, coordinator_id};
   JobStore jobs;
   Job* running_job = nullptr;
+  // The complete job whose destroyed blobs are being computed again. No job runs meanwhile.
+  Job* recovering_job = nullptr;
   // The open attempts, with the progress that each of their nodes has reported.
   std::map<std::string, std::map<NodeIndex, double>> progress_by_attempt;
   uint64_t job_list_version = 1;

@@ -3,7 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/coordinator/steps/partition_assigner.h"
+#include "cluster/coordinator/search/partition_assigner.h"
+#include "metadata/position/position_rule.h"
 
 namespace roundtrip {
 namespace {
@@ -36,12 +37,13 @@ void record_reported_faults(const Heartbeat& heartbeat, NodeIndex node, Membersh
 Coordinator::Coordinator(CoordinatorEnvironment& environment, CoordinatorTerm term,
                          const std::string& failed_predecessor, unsigned copy_count,
                          std::span<const KeyValue> node_entries, std::span<const KeyValue> job_entries,
-                         const HistoryLimits& limits)
-    : context_(environment, std::move(term), copy_count, limits) {
+                         std::span<const KeyValue> witness_entries, const HistoryLimits& limits,
+                         uint64_t indexed_bytes_min)
+    : context_(environment, std::move(term), copy_count, limits),
+      indexes_(context_, loader_, indexed_bytes_min) {
   context_.membership.load_records(node_entries);
   context_.jobs.load_jobs(job_entries);
-  restore_guard_.record_loaded_state();
-  completions_.add_complete_jobs();
+  witnesses_.load_entries(witness_entries);
   // The election has waited for that node already, so neither the warm-up nor repair does.
   if (const std::optional<NodeIndex> node = context_.membership.find_node(failed_predecessor))
     context_.membership[*node].is_awaited = false;
@@ -101,17 +103,12 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
   if (!member.record.is_decommissioned())
     reply.set_ended_decommissioning_id(member.record.decommissioning_id());
   member.link_load = heartbeat.link_load();
+  context_.steal_times.record_times(node, heartbeat.machine_times(), context_.get_time_seconds());
+  drains_.record_heartbeat(node, heartbeat.is_draining());
   record_reported_faults(heartbeat, node, membership);
-  if (is_new_process) {
-    restore_guard_.record_new_process(node);
-    membership.store_record(node);
-  }
+  if (is_new_process) membership.store_record(node);
   context_.catalog.apply_inventory(node, inventory);
-  for (const std::string& job_id : heartbeat.deleted_job_ids()) importer_.import_deletion(job_id);
-  if (inventory.is_full()) {
-    completions_.record_node_log(node, heartbeat.completion_log());
-    collector_.record_deletion_log(node, heartbeat.deleted_job_ids().size());
-  }
+  if (inventory.is_full()) witnesses_.record_summary(node, heartbeat.job_log_summary());
   context_.record_load(node, heartbeat.load());
 
   for (const auto& [attempt_id, progress] : heartbeat.progress_by_attempt()) {
@@ -122,7 +119,8 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
       reply.add_ended_attempts(attempt_id);
     }
   }
-  const Job* job = context_.running_job;
+  reply.set_is_drained(!witnesses_.is_replacing_node(node) && drains_.try_release_node(node));
+  const Job* job = context_.running_job != nullptr ? context_.running_job : context_.recovering_job;
   const std::string& graph_id = heartbeat.serving().graph_id();
   // The nodes begin to load before the partition phase commits.
   const bool may_need_graph =
@@ -140,6 +138,18 @@ HeartbeatReply Coordinator::handle_heartbeat(const Heartbeat& heartbeat) {
 
 // A node may still follow an earlier coordinator that is cut off from the metadata store. Any command tells
 // it of this epoch.
+std::optional<std::vector<std::string>> Coordinator::find_position_witnesses() const {
+  if (!has_warm_up_ended_ || !witnesses_.is_current()) return std::nullopt;
+  const auto& addresses = witnesses_.get_list().addresses();
+  const size_t up_count = std::ranges::count_if(addresses, [this](const std::string& address) {
+    const std::optional<NodeIndex> node = context_.membership.find_node(address);
+    return node && context_.membership[*node].is_up;
+  });
+  // With witnesses that cannot log, the failure of one seed would stop every write.
+  if (up_count < get_position_write_quorum(addresses.size())) return std::vector<std::string>();
+  return std::vector(addresses.begin(), addresses.end());
+}
+
 void Coordinator::ping_down_nodes() {
   const double now = context_.get_time_seconds();
   if (now < ping_time_) return;
@@ -157,6 +167,13 @@ void Coordinator::ping_down_nodes() {
 }
 
 void Coordinator::handle_request(ClientRequest request, ClientCallback on_reply) {
+  if (request.has_token_request()) return tokens_.queue_request(request.token_request(), std::move(on_reply));
+  if (request.action() == ACTION_GET_RESULTS) {
+    on_reply = [this, send_reply = std::move(on_reply)](std::optional<Error> error, ClientReply reply) {
+      if (!error) indexes_.add_index_blobs(*reply.mutable_results());
+      send_reply(std::move(error), std::move(reply));
+    };
+  }
   requests_.queue_request(std::move(request), std::move(on_reply));
 }
 
@@ -171,19 +188,28 @@ void Coordinator::advance_state() {
   has_warm_up_ended_ = has_warm_up_ended_ || now >= warm_up_end_time_ || membership.have_nodes_reported();
   if (!has_warm_up_ended_) return;
   loader_.advance_loads();
-  if (!halt_error_) importer_.import_manifests();
-  restore_guard_.record_reports();
+  if (!halt_error_) witnesses_.collect_reports();
+  const bool may_change_jobs = !halt_error_ && witnesses_.is_current() && !witnesses_.has_unread_log();
+  if (may_change_jobs) importer_.import_manifests();
+  restore_guard_.update_wait();
   requests_.execute_new_requests(halt_error_);
+  tokens_.answer_requests(halt_error_);
   if (!halt_error_) {
     // A job that ran again meanwhile would contradict its manifest, and so replace a confirmed result.
-    if (!restore_guard_.try_stall_next_job() && !importer_.is_import_pending()) runner_.advance_jobs();
-    completions_.announce_jobs();
+    if (!restore_guard_.try_stall_next_job() && may_change_jobs && !importer_.is_import_pending())
+      runner_.advance_jobs();
     repairer_.repair_blobs();
+    auditor_.audit_jobs();
+    drains_.check_draining_nodes();
+  }
+  if (may_change_jobs) {
+    if (!importer_.is_import_pending()) indexes_.advance_indexes();
     collector_.collect_garbage();
+    surplus_.remove_surplus_copies();
     manifests_.update_manifests();
     archiver_.archive_jobs();
-    auditor_.audit_jobs();
     names_.release_names();
+    witnesses_.advance_writes();
   }
   requests_.answer_due_requests();
 }

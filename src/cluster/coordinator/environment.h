@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "cluster/control.pb.h"
+#include "cluster/leave_timeouts.h"
 #include "metadata/key_value_store.h"
 #include "net/link_status.h"
 
@@ -26,12 +27,18 @@ class CoordinatorEnvironment {
   virtual double get_time_seconds() const = 0;
   virtual int64_t get_unix_time_ms() const = 0;
   virtual uint64_t generate_random_id() = 0;
+  // Identifies the process of the coordinator's seed, across its epochs. 0 if unknown.
+  virtual uint64_t get_incarnation() const { return 0; }
 
   virtual void send_command(const std::string& node, const NodeCommand& command, double timeout_seconds,
                             CommandCallback on_reply) = 0;
   virtual LinkStatus get_link_status(const std::string& node) = 0;
   // Whether the present --seeds has `node`. The default suits a cluster whose seeds never change.
   virtual bool is_in_seed_list(const std::string& /*node*/) const { return true; }
+  // The value of --dead-timeout.
+  virtual double get_dead_timeout_seconds() const { return kDefaultDeadTimeout.count(); }
+  // Whether the metadata store is an etcd that the seeds do not supervise.
+  virtual bool has_external_metadata() const { return false; }
 
   // Queued transactions commit in order, each fenced by the epoch; if one cannot, the epoch ends and no later
   // one commits. The coordinator therefore changes its state at once, and delays every effect that must not

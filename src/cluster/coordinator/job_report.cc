@@ -3,8 +3,11 @@
 #include <set>
 
 #include "cluster/coordinator/state/archived_paths.h"
-#include "ingest/account_spelling.h"
-#include "ingest/input_warnings.h"
+#include "cluster/coordinator/state/segment_index.h"
+#include "cluster/job_status.h"
+#include "input/checks/ids/input_warnings.h"
+#include "input/values/account_spelling.h"
+#include "input/values/field_text.h"
 
 namespace roundtrip {
 namespace {
@@ -24,19 +27,37 @@ void describe_state(const Job& job, JobStatus& status) {
   status.set_submitted_unix_ms(record.submitted_unix_ms());
   status.set_finished_unix_ms(record.finished_unix_ms());
   *status.mutable_phase_costs() = record.phase_costs();
-  if (!job.stall) return;
+  const std::optional<Stall>& stall = job.stall ? job.stall : job.deferral_stall;
+  if (!stall || is_terminal_state(record.state())) return;
   status.set_state(JOB_STALLED);
-  status.set_reason(job.stall->reason);
-  status.set_error_code(static_cast<uint32_t>(job.stall->code));
-  status.mutable_missing_partitions()->Add(job.stall->missing_partitions.begin(),
-                                           job.stall->missing_partitions.end());
-  status.mutable_missing_nodes()->Add(job.stall->missing_nodes.begin(), job.stall->missing_nodes.end());
+  status.set_reason(stall->reason);
+  status.set_error_code(static_cast<uint32_t>(stall->code));
+  status.mutable_missing_partitions()->Add(stall->missing_partitions.begin(),
+                                           stall->missing_partitions.end());
+  status.mutable_missing_nodes()->Add(stall->missing_nodes.begin(), stall->missing_nodes.end());
 }
 
-void explain_queue(const Job* running_job, JobStatus& status) {
-  if (status.state() != JOB_QUEUED || running_job == nullptr || !running_job->stall) return;
-  status.set_reason(fmt::format("waiting for job '{}', which is stalled: {}", running_job->get_spec().name(),
-                                running_job->stall->reason));
+void describe_result_loss(const JobRecord& record, JobStatus& status) {
+  if (!record.has_result_loss() || !is_terminal_state(record.state())) return;
+  status.add_warnings(record.result_loss().description());
+  if (record.state() != JOB_COMPLETE) return;
+  status.set_reason(record.result_loss().description());
+  status.set_error_code(record.result_loss().error_code());
+}
+
+void explain_queue(const CoordinatorContext& context, const Job& job, JobStatus& status) {
+  if (status.state() != JOB_QUEUED) return;
+  if (context.recovering_job != nullptr) {
+    return status.set_reason(fmt::format("waiting while lost results of job '{}' are computed again",
+                                         context.recovering_job->get_spec().name()));
+  }
+  const Job* running_job = context.running_job;
+  if (running_job == nullptr) return;
+  std::string reason = fmt::format("waiting for job '{}'", running_job->get_spec().name());
+  if (running_job->get_spec().priority() > job.get_spec().priority())
+    reason += fmt::format(" of the higher priority {}", running_job->get_spec().priority());
+  if (running_job->stall) reason += ", which is stalled: " + running_job->stall->reason;
+  status.set_reason(job.checkpoint.has_input() ? "suspended, and " + reason : reason);
 }
 
 void describe_graph(const JobCheckpoint& checkpoint, JobStatus& status) {
@@ -70,13 +91,18 @@ void describe_search(const Job& job, JobStatus& status) {
   status.set_finished_range_count(ledger.get_finished_range_count());
   *status.mutable_totals() = ledger.get_finished_totals();
   status.set_committed_cycle_count(ledger.get_cycle_count());
-  status.set_segment_bytes(ledger.get_segment_bytes());
+  status.set_segment_bytes(SegmentIndex(job).sum_segment_bytes());
   SearchEstimate& estimate = *status.mutable_estimate();
   estimate.set_cycle_count(ledger.get_cycle_count() + job.forecast.cycle_count);
-  estimate.set_segment_bytes(ledger.get_segment_bytes() + job.forecast.segment_bytes);
+  estimate.set_segment_bytes(status.segment_bytes() + job.forecast.segment_bytes);
   estimate.set_remaining_seconds(job.forecast.seconds);
   estimate.set_is_measured(job.forecast.is_measured || ledger.get_open_tasks().empty());
   const SearchPlan& plan = job.checkpoint.partition().plan();
+  if (plan.through().unknown_count() > 0) {
+    status.add_warnings(
+        fmt::format("no kept transfer has {} of the accounts of --through-accounts, such as {}",
+                    plan.through().unknown_count(), quote_excerpt(plan.through().unknown_example())));
+  }
   *estimate.mutable_heavy_accounts() = plan.heavy_accounts();
   if (!plan.counts_heavy_starts()) return;
   std::map<uint32_t, uint64_t> counts = ledger.get_heavy_start_cycle_counts();
@@ -118,6 +144,28 @@ JobStatus make_archived_status(const CoordinatorContext& context, const Job& job
   status.mutable_spec()->set_name(job.get_spec().name());
   status.set_coordinator(context.term.node());
   status.set_epoch(context.term.epoch());
+  describe_result_loss(job.record, status);
+  return status;
+}
+
+// Without JobRecord::result_loss, which may change after the job is archived.
+JobStatus make_unarchived_summary(const CoordinatorContext& context, const Job& job) {
+  JobStatus status;
+  InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
+  // Unlike Clear, a swap frees the elements.
+  google::protobuf::RepeatedPtrField<ManifestEntry>().Swap(input.mutable_manifest());
+  status.set_excluded_account_count(input.excluded_accounts_size() +
+                                    job.checkpoint.exclusions().account_count());
+  google::protobuf::RepeatedPtrField<std::string>().Swap(input.mutable_excluded_accounts());
+  status.set_through_account_count(job.get_spec().through_accounts_size());
+  google::protobuf::RepeatedPtrField<std::string>().Swap(status.mutable_spec()->mutable_through_accounts());
+  status.set_job_id(job.get_id());
+  status.set_coordinator(context.term.node());
+  status.set_epoch(context.term.epoch());
+  describe_state(job, status);
+  explain_queue(context, job, status);
+  describe_graph(job.checkpoint, status);
+  if (job.checkpoint.has_partition()) describe_search(job, status);
   return status;
 }
 
@@ -129,26 +177,14 @@ JobStatus make_job_summary(const CoordinatorContext& context, const Job& job) {
     status.clear_finished_ranges();
     return status;
   }
-  JobStatus status;
-  InputSpec& input = *(*status.mutable_spec() = job.get_spec()).mutable_input();
-  // Unlike Clear, a swap frees the elements.
-  google::protobuf::RepeatedPtrField<ManifestEntry>().Swap(input.mutable_manifest());
-  status.set_excluded_account_count(input.excluded_accounts_size() +
-                                    job.checkpoint.exclusions().account_count());
-  google::protobuf::RepeatedPtrField<std::string>().Swap(input.mutable_excluded_accounts());
-  status.set_job_id(job.get_id());
-  status.set_coordinator(context.term.node());
-  status.set_epoch(context.term.epoch());
-  describe_state(job, status);
-  explain_queue(context.running_job, status);
-  describe_graph(job.checkpoint, status);
-  if (job.checkpoint.has_partition()) describe_search(job, status);
+  JobStatus status = make_unarchived_summary(context, job);
+  describe_result_loss(job.record, status);
   return status;
 }
 
 std::optional<JobArchive> try_make_job_archive(const CoordinatorContext& context, const Job& job) {
   JobArchive archive;
-  list_finished_intervals(job.ledger, *archive.mutable_status() = make_job_summary(context, job));
+  list_finished_intervals(job.ledger, *archive.mutable_status() = make_unarchived_summary(context, job));
   archive.set_commit_count(job.ledger.get_commit_count());
   JobArchive stored = archive;
   extract_archived_paths(stored);
@@ -243,6 +279,7 @@ ClientReply make_input_page(const Job& job, const ClientRequest& request) {
 ClientReply make_range_page(const CoordinatorContext& context, const Job& job, const ClientRequest& request) {
   ClientReply reply;
   ResultSnapshot& page = *reply.mutable_results();
+  const SegmentIndex segments(job);
   size_t segment_count = 0;
   for (const uint32_t index : request.range_indexes()) {
     if (segment_count >= kSegmentsPerPage) break;
@@ -257,19 +294,23 @@ ClientReply make_range_page(const CoordinatorContext& context, const Job& job, c
     finished.mutable_ranks()->set_end(range.end_rank);
     *finished.mutable_totals() = range.totals;
     finished.set_is_reachable(true);
-    uint64_t segment_index = page.ranges_size() == 1 ? request.page_start() : 0;
-    for (const TaskCommit& commit : range.get_result_commits() | std::views::drop(segment_index)) {
+    finished.set_revision(segments.get_revision(index));
+    std::vector<const SearchResult*> results = segments.list_current_results(index);
+    const size_t current_count = results.size();
+    std::ranges::copy(segments.list_superseded_results(index), std::back_inserter(results));
+    for (uint64_t result_index = page.ranges_size() == 1 ? request.page_start() : 0;
+         result_index < results.size(); ++result_index) {
       if (segment_count++ == kSegmentsPerPage) {
-        reply.set_next_page_start(segment_index);
+        reply.set_next_page_start(result_index);
         return reply;
       }
-      ++segment_index;
-      const SearchResult& result = commit.result();
-      RangeSegment& segment = *finished.add_segments();
+      const SearchResult& result = *results[result_index];
+      const bool is_current = result_index < current_count;
+      RangeSegment& segment = is_current ? *finished.add_segments() : *finished.add_superseded_segments();
       *segment.mutable_totals() = result.totals();
       segment.set_is_reachable(!result.has_segment() ||
                                context.catalog.refresh_replicas(*segment.mutable_blob() = result.segment()));
-      if (!segment.is_reachable()) finished.set_is_reachable(false);
+      if (is_current && !segment.is_reachable()) finished.set_is_reachable(false);
     }
   }
   return reply;

@@ -13,7 +13,7 @@ std::optional<JobArchive> try_make_job_archive(const CoordinatorContext& context
 
 // Only the job's ID and its component table.
 ResultSnapshot make_component_snapshot(const CoordinatorContext& context, const Job& job);
-// The ranges have only their index. A finished range never changes, so make_range_page may follow later.
+// The ranges have only their index. A finished range keeps its cycles, so make_range_page may follow later.
 ResultSnapshot make_result_snapshot(const CoordinatorContext& context, const Job& job);
 
 // The lists that may exceed a message. Each reply has a part of bounded size, from `request.page_start()` on.

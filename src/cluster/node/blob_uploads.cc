@@ -14,7 +14,7 @@ std::optional<BlobRef> BlobUploads::write_part(const WriteBlobCommand& part, uin
   const std::string blob_id = part.prefix() + "/" + part.name();
   Upload upload{.epoch = epoch};
   if (part.offset() == 0) {
-    upload.attempt = blobs_.open_attempt(part.prefix(), {part.placement().begin(), part.placement().end()});
+    upload.attempt = blobs_.open_attempt(part.prefix(), part.placement());
     upload.writer = upload.attempt->create_blob(part.name());
   } else {
     const std::lock_guard lock(mutex_);

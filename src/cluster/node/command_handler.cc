@@ -5,9 +5,10 @@
 #include "base/clock.h"
 #include "base/crash_point.h"
 #include "base/event_queue.h"
+#include "base/page_prefaulter.h"
 #include "cluster/control_methods.h"
-#include "cluster/node/incarnation_guard.h"
-#include "ingest/listing.h"
+#include "cluster/node/identity/incarnation_guard.h"
+#include "input/listing/listing.h"
 
 namespace roundtrip {
 namespace {
@@ -73,7 +74,8 @@ void CommandHandler::handle_command(NodeCommand command, const Responder& respon
 bool CommandHandler::try_execute_inline(const NodeCommand& command) {
   switch (command.action_case()) {
     case NodeCommand::kCancelAttempt:
-      services_.cancel_attempt(command.cancel_attempt());
+      command.only_interrupts() ? services_.workers.interrupt_attempt(command.cancel_attempt())
+                                : services_.cancel_attempt(command.cancel_attempt());
       return true;
     case NodeCommand::kReleaseChunks:
       services_.tasks.release_chunks(command.release_chunks());
@@ -83,6 +85,16 @@ bool CommandHandler::try_execute_inline(const NodeCommand& command) {
       return true;
     case NodeCommand::kMoveChunks:
       services_.tasks.move_chunks(command.move_chunks());
+      return true;
+    case NodeCommand::kPrefetchChunks:
+      services_.tasks.prefetch_chunks(command.prefetch_chunks());
+      return true;
+    case NodeCommand::kPrefaultBytes:
+      PagePrefaulter::get_global_prefaulter().request_pages(command.prefault_bytes());
+      return true;
+    case NodeCommand::kConnectPeers:
+      for (const std::string& peer : command.connect_peers().values())
+        services_.transport.start_call(peer, kProbeMethod, {}, {}, [](const CallResult&) {});
       return true;
     case NodeCommand::kUpdateRoutes:
       services_.partitions.update_routes(command.update_routes(), get_order(command));
@@ -107,9 +119,10 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kCheckInput:
       return check_listed_files(command.check_input());
     case NodeCommand::kRunWorkers:
-      for (WorkerResult& result : services_.workers.run_workers(command.run_workers(), get_order(command))) {
-        *reply.add_results() = std::move(result);
-      }
+      reply = services_.workers.run_workers(command.run_workers(), get_order(command));
+      return;
+    case NodeCommand::kAwaitSegments:
+      reply = services_.workers.await_segments(command.await_segments());
       return;
     case NodeCommand::kRunTask:
       services_.partitions.release_partitions(get_order(command));
@@ -123,12 +136,16 @@ void CommandHandler::execute_blocking(const NodeCommand& command, CommandReply& 
     case NodeCommand::kLoadPartitions:
       return services_.partitions.load_partitions(command.load_partitions(), get_order(command));
     case NodeCommand::kCopyBlob:
+      if (command.verifies_copy()) services_.local_store.verify_copy(command.copy_blob().id());
       return copy_blob(command.copy_blob());
     case NodeCommand::kDeleteBlobs:
       return delete_blobs(command.delete_blobs());
-    case NodeCommand::kLogCompletions:
-      services_.completion_log.append_jobs(command.log_completions());
-      if (services_.directory_stamp) services_.directory_stamp->try_replace_file();
+    case NodeCommand::kWriteJobLog:
+      services_.job_log.apply_write(command.write_job_log());
+      *reply.mutable_job_log_summary() = services_.job_log.get_summary();
+      return;
+    case NodeCommand::kReadJobLog:
+      *reply.mutable_job_log_page() = services_.job_log.read_page(command.read_job_log());
       return;
     case NodeCommand::kWriteBlob:
       if (auto blob = uploads_.write_part(command.write_blob(), command.term().epoch()))
@@ -187,11 +204,6 @@ void CommandHandler::delete_blobs(const DeleteBlobsCommand& command) {
   hit_crash_point("cluster.before_blob_deletion");
   for (const std::string& blob_id : command.blob_ids()) services_.local_store.delete_blob(blob_id);
   for (const std::string& job_id : command.job_ids()) services_.blobs.fence_and_delete(job_id);
-  // After the deletion, which frees space on a full disk.
-  if (command.job_ids().empty()) return;
-  const std::vector<std::string> job_ids(command.job_ids().begin(), command.job_ids().end());
-  services_.deletion_log.append_job_ids(job_ids);
-  services_.completion_log.remove_jobs(job_ids);
 }
 
 }  // namespace roundtrip

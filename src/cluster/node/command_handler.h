@@ -3,9 +3,9 @@
 
 #include "base/blocking_pool.h"
 #include "cluster/node/blob_uploads.h"
-#include "cluster/node/common_part_cache.h"
+#include "cluster/node/execution/common_part_cache.h"
 #include "cluster/node/node_services.h"
-#include "ingest/listing_service.h"
+#include "input/listing/listing_service.h"
 
 namespace roundtrip {
 

@@ -21,8 +21,9 @@ CoordinatorLocator::CoordinatorLocator(NodeServices& services, const std::vector
 std::optional<CoordinatorTerm> CoordinatorLocator::try_locate(uint64_t known_epoch, double seconds) {
   for (auto& [address, seed] : seeds_) {
     if (std::exchange(seed.is_asked, true)) continue;
-    start_rpc(services_.transport, address, kLocateMethod, services_.term_guard.get_highest_term(),
-              {kLocateTimeout},
+    CoordinatorTerm report = services_.term_guard.get_highest_term();
+    report.set_node(services_.info.address());
+    start_rpc(services_.transport, address, kLocateMethod, report, {kLocateTimeout},
               [answers = answers_, address](std::optional<Error> error, CoordinatorTerm term) {
                 answers->push_event({address, std::move(error), std::move(term)});
               });

@@ -9,6 +9,7 @@
 #include "base/event_queue.h"
 #include "base/sleep.h"
 #include "cluster/control_methods.h"
+#include "cluster/node/machine_times.h"
 #include "cluster/node/process.h"
 
 namespace roundtrip {
@@ -77,6 +78,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   Heartbeat heartbeat;
   *heartbeat.mutable_info() = services_.info;
   *heartbeat.mutable_load() = services_.measure_load();
+  *heartbeat.mutable_machine_times() = read_machine_times();
   heartbeat.set_disk_fault(services_.get_disk_fault());
   heartbeat.set_metadata_fault(services_.get_metadata_fault());
   *heartbeat.mutable_highest_term() = services_.term_guard.get_highest_term();
@@ -87,16 +89,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
       services_.local_store.get_inventory_digests(),
       [this](const std::string& job_id) { return services_.local_store.list_blobs(job_id); },
       needs_full_inventory_, term.epoch());
-  if (heartbeat.inventory().is_full()) {
-    reported_deletion_count_ = 0;
-    *heartbeat.mutable_completion_log() = services_.completion_log.list_jobs();
-  }
-  if (reported_deletion_count_) {
-    for (const std::string& job_id : services_.deletion_log.list_job_ids(*reported_deletion_count_))
-      heartbeat.add_deleted_job_ids(job_id);
-    *reported_deletion_count_ += heartbeat.deleted_job_ids_size();
-    if (heartbeat.deleted_job_ids().empty()) reported_deletion_count_.reset();
-  }
+  if (heartbeat.inventory().is_full()) *heartbeat.mutable_job_log_summary() = services_.job_log.get_summary();
   for (const std::string& job_id : services_.local_store.list_jobs_of_dropped_copies()) {
     heartbeat.add_jobs_of_dropped_copies(job_id);
   }
@@ -105,6 +98,7 @@ Heartbeat HeartbeatSender::make_heartbeat(const CoordinatorTerm& term) {
   *heartbeat.mutable_link_load() =
       link_meter_.measure_load(services_.transport.get_traffic(), get_monotonic_seconds());
   for (std::string& peer : services_.transport.list_cut_peers()) heartbeat.add_cut_peers(std::move(peer));
+  heartbeat.set_is_draining(services_.is_draining);
   heartbeat.set_lacks_descriptors(!has_free_descriptor());
   services_.tasks.describe_runs(heartbeat);
   *heartbeat.mutable_serving() = services_.partitions.get_state();
@@ -154,11 +148,13 @@ void HeartbeatSender::apply_reply(const Heartbeat& heartbeat, const HeartbeatRep
   needs_full_inventory_ = reply.needs_full_inventory();
   inventory_reporter_.apply_reply(reply);
   if (needs_full_inventory_) return;
-  has_joined_ = true;
+  // Much of the code that has run so far, such as the start of the metadata, never runs again.
+  if (!std::exchange(has_joined_, true)) unmap_library_pages();
   if (reply.ended_decommissioning_id() != 0)
     services_.term_guard.set_ended_decommissioning_id(reply.ended_decommissioning_id());
   services_.is_metadata_fault_reported = !heartbeat.metadata_fault().empty();
   services_.link.record_reply(reply);
+  if (reply.is_drained()) services_.is_drained = true;
   // The coordinator now counts this node as down, and expects its calls to end as if the connection had
   // closed.
   if (!heartbeat.disk_fault().empty()) {

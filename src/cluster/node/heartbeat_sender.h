@@ -33,8 +33,6 @@ class HeartbeatSender {
   bool needs_full_inventory_ = true;
   bool has_joined_ = false;  // see JoinHistory
   InventoryReporter inventory_reporter_;
-  // Set from a full inventory until the whole DeletionLog is reported.
-  std::optional<size_t> reported_deletion_count_;
   // The heartbeats must not wait for the disk, or they could not report that it hangs.
   std::atomic<bool> is_saving_term_ = false;
   BlockingPool disk_pool_{1};

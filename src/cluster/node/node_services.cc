@@ -8,10 +8,10 @@
 #include "base/core_binding.h"
 #include "base/random_id.h"
 #include "cluster/memory_plan.h"
-#include "cluster/node/advertised_address.h"
-#include "cluster/node/failure_domain.h"
+#include "cluster/node/identity/advertised_address.h"
+#include "cluster/node/identity/failure_domain.h"
 #include "cluster/node/process.h"
-#include "metadata/member_layout.h"
+#include "metadata/supervisor/member_layout.h"
 #include "net/seed_digest.h"
 
 namespace roundtrip {
@@ -23,7 +23,7 @@ constexpr double kRateSeconds = 1;
 
 Credentials issue_node_credentials(const NodeOptions& options, const Address& address) {
   const CertificateNames names = make_certificate_names(options.seeds, format_address(address));
-  const std::vector<std::string> hosts = {address.host, names.cluster_name, names.seed_name};
+  const std::vector<std::string> hosts = {address.host, names.timeline_name, names.seed_name};
   return issue_host_certificate(options.credentials, hosts, options.data_directory / "host.pem");
 }
 
@@ -42,19 +42,8 @@ bool is_seed(const NodeOptions& options, const Address& address) {
   return std::ranges::find(options.seeds, format_address(address)) != options.seeds.end();
 }
 
-std::unique_ptr<DirectoryStamp> open_directory_stamp(const NodeOptions& options, const Address& address) {
-  if (!is_seed(options, address) || !options.etcd_endpoints.empty()) return nullptr;
-  return std::make_unique<DirectoryStamp>(options.data_directory / "directory-stamp",
-                                          options.data_directory / "client.json");
-}
-
-NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard,
-                       const DirectoryStamp* directory_stamp) {
+NodeInfo describe_node(const NodeOptions& options, const Address& address, const TermGuard& term_guard) {
   NodeInfo info;
-  if (directory_stamp != nullptr) {
-    info.set_directory_id(directory_stamp->get_directory_id());
-    info.set_is_unstamped_copy(directory_stamp->is_unstamped_copy());
-  }
   info.set_has_new_disk(term_guard.has_new_disk());
   info.set_disk_id(term_guard.get_disk_id());
   info.set_address(format_address(address));
@@ -84,20 +73,18 @@ NodeServices::NodeServices(const NodeOptions& options)
       scrubber(local_store, options.scrub_period),
       credentials(issue_node_credentials(options, address)),
       term_guard(options.data_directory / "term"),
-      deletion_log(options.data_directory / "deleted-jobs"),
-      completion_log(options.data_directory / "complete-jobs"),
-      directory_stamp(open_directory_stamp(options, address)),
+      job_log(options.data_directory),
       transport(make_transport_options(options, address, credentials)),
-      info(describe_node(options, address, term_guard, directory_stamp.get())),
+      info(describe_node(options, address, term_guard)),
       blobs(transport, local_store,
-            {.copy_count = options.copy_count,
-             .is_node_live = [this](const std::string& node) { return link.is_node_live(node); },
+            {.is_node_live = [this](const std::string& node) { return link.is_node_live(node); },
              .write_hedge_delay = kWriteHedgeDelay,
              .stall_timeout = kBlobStallTimeout}),
       memory(get_work_memory_bytes(options.memory_bytes)),
       compute_pool(std::make_unique<ComputePool>(options.thread_count)),
       partitions(transport, blobs, *compute_pool, memory, options.thread_count),
-      workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill"),
+      workers(transport, blobs, *compute_pool, memory, partitions, options.data_directory / "spill",
+              options.syncing_attempt_count_max),
       tasks(transport, blobs, *compute_pool, memory, options.data_directory / "spill",
             options.data_directory / "task-outputs") {
   if (options.thread_count >= list_allowed_cores().size())
@@ -129,6 +116,7 @@ NodeLoad NodeServices::measure_load() {
   measure_process(load);
   load.set_uptime_seconds(get_monotonic_seconds() - start_time_);
   load.set_busy_slot_seconds(compute_pool->get_busy_slot_seconds());
+  load.set_query_slot_seconds(compute_pool->get_job_seconds());
   workers.measure_workers(load);
   tasks.measure_tasks(load);
   for (const MethodTraffic& traffic : transport.get_traffic())

@@ -2,13 +2,11 @@
 #pragma once
 
 #include "base/clock.h"
-#include "cluster/node/completion_log.h"
 #include "cluster/node/coordinator_link.h"
-#include "cluster/node/deletion_log.h"
-#include "cluster/node/directory_stamp.h"
-#include "cluster/node/task_host.h"
-#include "cluster/node/term_guard.h"
-#include "cluster/node/worker_host.h"
+#include "cluster/node/execution/task_host.h"
+#include "cluster/node/execution/worker_host.h"
+#include "cluster/node/identity/job_log_file.h"
+#include "cluster/node/identity/term_guard.h"
 #include "cluster/node_options.h"
 #include "storage/disk_health_check.h"
 #include "storage/scrubber.h"
@@ -35,9 +33,7 @@ class NodeServices {
   DiskHealthCheck disk_health{local_store};
   const Credentials credentials;
   TermGuard term_guard;
-  DeletionLog deletion_log;
-  CompletionLog completion_log;
-  const std::unique_ptr<DirectoryStamp> directory_stamp;  // null unless the node stores an etcd member
+  JobLogFile job_log;
   CoordinatorLink link;
   Transport transport;
   const NodeInfo info;
@@ -52,6 +48,9 @@ class NodeServices {
   std::function<std::string()> get_metadata_fault = [] { return std::string(); };
   // Whether the last heartbeat that the coordinator has accepted had such a fault.
   std::atomic<bool> is_metadata_fault_reported = false;
+  // See Heartbeat::is_draining and HeartbeatReply::is_drained.
+  std::atomic<bool> is_draining = false;
+  std::atomic<bool> is_drained = false;
 
  private:
   const double start_time_ = get_monotonic_seconds();

@@ -33,8 +33,10 @@ constexpr uint64_t kRetainedBytesPerArenaMax = 256 * kMebibyte;
 constexpr double kPageCacheMemoryShare = 0.8;
 // Each reused huge page may become a memory area, of which Linux allows 65,530 by default.
 constexpr uint64_t kPageCacheResidentBytesMax = 32'768 * kHugePageBytes;
-// Bridges the pause between the peaks of two phases.
-constexpr std::chrono::seconds kPageRetentionTime{3};
+// Freed pages are retained for the pause between the peaks of two phases, which grows with a node's data.
+constexpr uint64_t kNodeBytesPerRetentionSecond = 128 * kMebibyte;
+constexpr uint64_t kRetentionSecondsMin = 3;
+constexpr uint64_t kRetentionSecondsMax = 60;
 
 }  // namespace
 
@@ -66,7 +68,8 @@ void configure_process(unsigned thread_count, uint64_t memory_bytes) {
                                                       kRetainedBytesPerArenaMax)));
   PageAllocator::get_global_allocator().configure_cache(
       std::min<uint64_t>(memory_bytes * kPageCacheMemoryShare, kPageCacheResidentBytesMax),
-      kPageRetentionTime);
+      std::chrono::seconds(std::clamp(memory_bytes / kNodeBytesPerRetentionSecond, kRetentionSecondsMin,
+                                      kRetentionSecondsMax)));
   unmap_library_pages();
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {

@@ -28,10 +28,11 @@ bool contains_path(const fs::path& directory, const fs::path& path) {
 void register_node_state(const fs::path& data_directory, const fs::path& credentials_directory) {
   // Every entry that a node creates in its data directory belongs here.
   register_protected_layout(
-      data_directory,
-      {.entry_names = {"blobs", "client.json", "complete-jobs", "deleted-jobs", "directory-stamp", "host.pem",
-                       "metadata", "node.log", "spill", "task-outputs", "term"},
-       .marker_names = {"blobs/lock", "host.pem"}});
+      data_directory, {.entry_names = {"audit.jsonl", "audit.jsonl.1", "audit.jsonl.2", "audit.jsonl.3",
+                                       "blobs", "client.json", "complete-jobs", "deleted-jobs",
+                                       "directory-stamp", "host.pem", "job-log", "metadata",
+                                       "metadata-position", "node.log", "spill", "task-outputs", "term"},
+                       .marker_names = {"blobs/lock", "host.pem"}});
   register_protected_layout(credentials_directory,
                             {.entry_names = {"ca.pem", "ca-key.pem", "cluster-secret", "node.pem",
                                              "node-key.pem", "operator-token", "read-only-token"},

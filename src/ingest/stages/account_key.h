@@ -1,5 +1,6 @@
 // The form in which an account is shuffled and compared. Each account has exactly one key: its integer, or
-// its packed text, in which two digits at an even offset take one byte. An IBAN packs to about half its size.
+// its packed text, in which two digits at an even offset take one byte. An IBAN, a UUID and a hexadecimal
+// hash pack to about half their size.
 #pragma once
 
 #include <smmintrin.h>
@@ -7,6 +8,7 @@
 #include <array>
 
 #include "graph/account.h"
+#include "ingest/ingest.pb.h"
 
 namespace roundtrip {
 
@@ -18,7 +20,7 @@ using AccountTextBuffer = std::array<uint8_t, kPackedTextBytesMax + kArrayPaddin
 
 // Both return the end of the output, and overwrite up to kArrayPaddingBytes after it. Packing adds at most
 // one byte.
-uint8_t* pack_text(std::string_view text, uint8_t* output);
+uint8_t* pack_text(std::string_view text, KeyFormat format, uint8_t* output);
 uint8_t* unpack_text(ByteSpan packed_text, uint8_t* output);
 
 // Does not own its packed text. Without `kMayBeText`, the code for text is compiled out of the loops over
@@ -33,9 +35,9 @@ class BasicAccountKey {
   }
   static BasicAccountKey from_integer_token(uint64_t token) { return BasicAccountKey(token); }
   // Writes the packed text, if any, to `output` and advances it.
-  static BasicAccountKey pack_account(AccountView account, uint8_t*& output) {
+  static BasicAccountKey pack_account(AccountView account, KeyFormat format, uint8_t*& output) {
     if (account.is_integer()) return from_integer(account.get_integer());
-    const uint8_t* text = std::exchange(output, pack_text(account.get_non_integer(), output));
+    const uint8_t* text = std::exchange(output, pack_text(account.get_non_integer(), format, output));
     return from_packed_text(text, output - text);
   }
   AccountView get_integer_account() const { return AccountView::from_integer(bits_ - kIntegerTokenMin); }
@@ -119,6 +121,11 @@ class BasicAccountKey {
 
 using AccountKey = BasicAccountKey<true>;
 using IntegerKey = BasicAccountKey<false>;
+
+// Sets `keys` to the source and the target of each of `edges`, and `packed_text` to their text. Returns the
+// bitwise OR of their tokens.
+uint64_t pack_edge_keys(std::span<const AccountEdge> edges, KeyFormat format, Buffer& packed_text,
+                        Array<AccountKey>& keys);
 
 // Writes a key as its token, little-endian and of a fixed width, and then its packed text. That is faster
 // than a varint, and a byte shorter for typical integer IDs. Reading and writing touch up to kKeyPaddingBytes

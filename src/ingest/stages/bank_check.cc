@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "ingest/directory_columns.h"
+#include "input/hive/directory_columns.h"
 
 namespace roundtrip {
 namespace {
@@ -140,7 +140,7 @@ void BankWriter::write_bank(AccountView account, uint8_t scheme, std::string_vie
     return;
   AccountTextBuffer text;
   uint8_t* packed_text = text.data();
-  const AccountKey key = AccountKey::pack_account(account, packed_text);
+  const AccountKey key = AccountKey::pack_account(account, KEY_FORMAT_HEX_DIGITS, packed_text);
   const uint32_t shard = select_bucket(account_hash, shard_count_);
   const KeyCodec codec = writer_->select_codec(key.get_token());
   uint8_t* output =

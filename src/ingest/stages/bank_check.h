@@ -6,9 +6,9 @@
 #include <span>
 
 #include "base/array.h"
-#include "ingest/account_parser.h"
 #include "ingest/stages/key_chunks.h"
 #include "ingest/stages/tasks.h"
+#include "input/account_parser.h"
 
 namespace roundtrip {
 

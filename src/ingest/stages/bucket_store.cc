@@ -19,7 +19,7 @@ constexpr size_t kSpilledPageBytes = 64 << 10;
 // The arrays of this many decoded records fit the second-level cache.
 constexpr size_t kRecordsPerBucket = 8 << 10;
 constexpr size_t kBucketCountMax = 1 << BucketStore::kBucketBits;
-constexpr size_t kDecodedRecordBytes = 24;
+constexpr size_t kDecodedRecordBytes = 28;
 
 size_t get_page_memory_bytes(const TaskContext& context) {
   return context.memory_bytes - BucketStore::get_work_memory_bytes(context);

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "ingest/stages/bucket_pages.h"
 #include "ingest/stages/key_dictionary.h"
+#include "pipeline/bucket_pages.h"
 #include "pipeline/task.h"
 #include "storage/file_system.h"
 
@@ -43,12 +43,21 @@ class BucketStore {
     };
   }
 
-  // Makes the keys of `bucket` the contents of `dictionary`, and calls `prepare_segments()`. Then calls
-  // `process_segment(indices in the dictionary, values)` with consecutive records. Only the bucket of a hub
-  // has several such segments, and is decoded twice.
+  // Stores a record whose key is that of an earlier record of `bucket`, and will have `index` in the
+  // dictionary. The bucket must be processed with AccountKey.
+  void append_indexed_record(size_t bucket, uint32_t index, uint32_t value) {
+    // No key has the token 0.
+    uint8_t* output = pages_.append_record(bucket, codec_.get_token_width() + sizeof(index) + sizeof(value));
+    store_unaligned(output, uint64_t{0});
+    store_unaligned(output + codec_.get_token_width(), pack_key(value, index));
+  }
+
+  // Makes the keys of `bucket` the contents of `dictionary`, and calls `inspect_segment(indices in the
+  // dictionary, values)` with consecutive records. Then calls `prepare_segments()`, and `process_segment`
+  // like the first. Only the bucket of a hub has several such segments, and is decoded twice.
   template <class Key>
-  void process_bucket(size_t bucket, KeyDictionary<Key>& dictionary, auto prepare_segments,
-                      auto process_segment) {
+  void process_bucket(size_t bucket, KeyDictionary<Key>& dictionary, auto inspect_segment,
+                      auto prepare_segments, auto process_segment) {
     size_t page_index = 0;
     const auto load_segment = [&] {
       return read_segment(bucket, page_index, [&](ByteSpan page, const uint8_t* next_page) {
@@ -56,8 +65,11 @@ class BucketStore {
       });
     };
     dictionary.clear();
-    size_t segment_count = 1;
-    while (!load_segment()) ++segment_count;
+    size_t segment_count = 0;
+    for (bool is_last = false; !is_last; ++segment_count) {
+      is_last = load_segment();
+      inspect_segment(std::span(indices_), std::span(values_));
+    }
     prepare_segments();
     page_index = 0;
     for (size_t segment = 0; segment < segment_count; ++segment) {
@@ -82,7 +94,12 @@ class BucketStore {
     uint32_t* index = indices_.extend(count_max);
     uint32_t* value = values_.extend(count_max);
     BucketPages::visit_records(page, next_page, [&, codec = codec_](const uint8_t*& input) {
-      *index++ = dictionary.intern_key(codec.template read_key<Key>(input));
+      if (std::is_same_v<Key, AccountKey> && codec.peek_token(input) == 0) {
+        *index++ = load_unaligned<uint32_t>(input + codec.get_token_width());
+        input += codec.get_token_width() + sizeof(uint32_t);
+      } else {
+        *index++ = dictionary.intern_key(codec.template read_key<Key>(input));
+      }
       *value++ = load_unaligned<uint32_t>(std::exchange(input, input + sizeof(uint32_t)));
     });
     indices_.resize(index - indices_.data());

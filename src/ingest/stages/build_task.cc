@@ -1,10 +1,10 @@
 // Sorts the in-edges of one shard by target, a bucket at a time, and removes duplicates. The accounts with an
 // out-edge are already numbered in the order of the buckets. The others, the sinks, follow them, so they and
 // their edges wait until the last bucket.
+#include <numeric>
 #include <optional>
 
 #include "graph/shard.h"
-#include "ingest/input_warnings.h"
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/counting_sort.h"
 #include "ingest/stages/distinct_sorter.h"
@@ -13,6 +13,9 @@
 #include "ingest/stages/key_dictionary.h"
 #include "ingest/stages/spelling_check.h"
 #include "ingest/stages/tasks.h"
+#include "ingest/transfers/hub_spreading.h"
+#include "ingest/transfers/shard_transfer_builder.h"
+#include "input/checks/ids/input_warnings.h"
 
 namespace roundtrip {
 namespace {
@@ -20,6 +23,8 @@ namespace {
 constexpr uint32_t kAccountInput = 0;
 constexpr uint32_t kOrdinalInput = 1;
 constexpr uint32_t kTargetInput = 2;
+constexpr uint32_t kEdgeInput = 3;
+constexpr uint32_t kFirstSpreadInput = 4;
 
 // Sorting by this many leading bits of the ordinal leaves few inversions in rows of up to a bucket's size.
 constexpr int kOrdinalSortBits = 12;
@@ -33,8 +38,11 @@ constexpr double kSinkEdgeMemoryShare = 0.2;
 template <class Key>
 class ShardBuilder {
  public:
-  ShardBuilder(TaskContext& context, const IngestParameters& parameters)
+  // `transfers` is null unless the job is time-ordered.
+  ShardBuilder(TaskContext& context, const IngestParameters& parameters, ShardTransferBuilder<Key>* transfers)
       : context_(context),
+        parameters_(parameters),
+        transfers_(transfers),
         memory_bytes_(BucketStore::get_unused_memory_bytes(context)),
         ordinal_layout_{parameters.shard_count(), parameters.ordinal_stride()},
         bucket_codec_(parameters.transfers().token_width()),
@@ -63,6 +71,7 @@ class ShardBuilder {
     }
     write_sinks(writer);
     if (account_writer_) account_writer_->finish();
+    result_.set_key_format(parameters_.key_format());
     *result_.mutable_shard() = writer.finish();
     return result_;
   }
@@ -70,14 +79,76 @@ class ShardBuilder {
  private:
   void receive_records() {
     const auto store_record = buckets_.get_appender();
-    read_key_records<Key>(context_.runtime, kAccountInput, 0, [&](Key source, RecordTail&) {
+    read_key_records<Key>(context_.runtime, kAccountInput, kAccountDestination, [&](Key source, RecordTail&) {
       ++source_counts_[store_record(source, kNoVertex)];
       ++first_sink_index_;
+      if (transfers_ != nullptr) transfers_->add_source(source);
     });
-    IndexChunkReader ordinals(context_, kOrdinalInput, BucketStore::get_work_memory_bytes(context_));
-    read_key_records<Key>(
-        context_.runtime, kTargetInput, context_.task_index,
-        [store_record, &ordinals](Key target, RecordTail&) { store_record(target, ordinals.read_index()); });
+    if (transfers_ != nullptr) transfers_->finish_sources();
+    const TransferTotals& totals = parameters_.transfers();
+    if (totals.lookup_row_count() > 0) receive_lookup_edges();
+    if (totals.count() > totals.lookup_row_count()) receive_keyed_edges();
+  }
+
+  // The numbered keys are the first records of each bucket, so a handle determines a dictionary index.
+  void receive_lookup_edges() {
+    const size_t bucket_count = buckets_.get_bucket_count();
+    // By range of handles: those of the sources of each bucket, and then those of its sinks.
+    Array<uint32_t> range_starts(2 * bucket_count + 1, 0);
+    const std::span sink_starts = std::span(range_starts).subspan(bucket_count);
+    if (parameters_.sink_stride() > 0) {
+      read_key_records<Key>(context_.runtime, kAccountInput, kSinkDestination,
+                            [&, store_record = buckets_.get_appender()](Key sink, RecordTail&) {
+                              ++sink_starts[store_record(sink, kNoVertex)];
+                            });
+    }
+    std::exclusive_scan(source_counts_.begin(), source_counts_.end(), range_starts.begin(), uint32_t{0});
+    std::exclusive_scan(sink_starts.begin(), sink_starts.end(), sink_starts.begin(), ordinal_layout_.stride);
+
+    ValueGroup handles;
+    ValueGroup ordinals;
+    context_.runtime.read_chunks(kEdgeInput, context_.task_index, [&](uint32_t, ByteSpan block) {
+      for (ByteReader reader(block); !reader.is_at_end();) {
+        handles.read_ascending(reader);
+        ordinals.read_values(reader);
+        check_invariant(handles.end()[-1] < range_starts.back(), "every handle has an account");
+        size_t range = std::ranges::upper_bound(range_starts, handles[0]) - range_starts.begin() - 1;
+        for (size_t i = 0; i < handles.size(); ++i) {
+          while (handles[i] >= range_starts[range + 1]) ++range;
+          const bool is_sink = range >= bucket_count;
+          const size_t bucket = is_sink ? range - bucket_count : range;
+          buckets_.append_indexed_record(
+              bucket, handles[i] - range_starts[range] + (is_sink ? source_counts_[bucket] : 0), ordinals[i]);
+        }
+      }
+    });
+  }
+
+  void receive_keyed_edges() {
+    const auto store_record = buckets_.get_appender();
+    const auto store_transfer = [store_record, this](Key target, uint32_t ordinal, const uint8_t*& payload) {
+      store_record(target, ordinal);
+      transfers_->add_transfer(target, ordinal, payload);
+    };
+    const auto end_block = [this] { transfers_->flush_transfers(); };
+    if (has_spread_hub(parameters_, context_.task_index))
+      return read_spread_rows<Key>(context_, kFirstSpreadInput, store_transfer, end_block, store_record);
+    IndexChunkReader ordinals(context_, kOrdinalInput, context_.task_index,
+                              BucketStore::get_work_memory_bytes(context_));
+    const auto read_targets = [this](const auto&... visitors) {
+      read_key_records<Key>(context_.runtime, kTargetInput, context_.task_index, visitors...);
+    };
+    if (transfers_ == nullptr) {
+      read_targets([store_record, &ordinals](Key target, RecordTail&) {
+        store_record(target, ordinals.read_index());
+      });
+    } else {
+      read_targets(
+          [store_transfer, &ordinals](Key target, RecordTail& tail) {
+            store_transfer(target, ordinals.read_index(), tail.input);
+          },
+          end_block);
+    }
     check_invariant(ordinals.is_at_end(), "every source ordinal has a target");
   }
 
@@ -88,12 +159,14 @@ class ShardBuilder {
       ranks_.resize(sorted_indices_.size());
       for (uint32_t rank = 0; rank < ranks_.size(); ++rank) ranks_[sorted_indices_[rank]] = rank;
     };
-    buckets_.process_bucket(bucket, dictionary_, number_sinks, [this](auto indices, auto ordinals) {
-      const size_t first_edge =
-          std::ranges::find_if(ordinals, [](uint32_t value) { return value != kNoVertex; }) -
-          ordinals.begin();
-      sort_segment(indices.subspan(first_edge), ordinals.subspan(first_edge));
-    });
+    buckets_.process_bucket(
+        bucket, dictionary_, [](auto, auto) {}, number_sinks,
+        [this](auto indices, auto ordinals) {
+          const size_t first_edge =
+              std::ranges::find_if(ordinals, [](uint32_t value) { return value != kNoVertex; }) -
+              ordinals.begin();
+          sort_segment(indices.subspan(first_edge), ordinals.subspan(first_edge));
+        });
   }
 
   // Two counting sorts: by the leading bits of the ordinal, then by target.
@@ -101,17 +174,24 @@ class ShardBuilder {
     const uint64_t factor =
         (uint64_t{1} << (32 + kOrdinalSortBits)) / ordinal_layout_.shard_count / ordinal_layout_.stride;
     std::array<uint32_t, 1 << kOrdinalSortBits> cell_offsets{};
-    for (const uint32_t ordinal : ordinals) ++cell_offsets[get_high_half(ordinal * factor)];
+    sort_keys_.resize(ordinals.size());
+    std::ranges::transform(ordinals, sort_keys_.begin(),
+                           [factor](uint32_t ordinal) { return get_high_half(ordinal * factor); });
+    count_keys(sort_keys_, cell_offsets.data());
     std::exclusive_scan(cell_offsets.begin(), cell_offsets.end(), cell_offsets.begin(), uint32_t{0});
     in_edges_.resize(indices.size());
-    uint64_t* const edges = in_edges_.data();
-    for (size_t i = 0; i < indices.size(); ++i)
-      edges[cell_offsets[get_high_half(ordinals[i] * factor)]++] = pack_key(indices[i], ordinals[i]);
+    scatter_values(sort_keys_, cell_offsets.data(), in_edges_.data(),
+                   [indices, ordinals, ranks = ranks_.data()](size_t i) {
+                     return pack_key(ranks[indices[i]], ordinals[i]);
+                   });
 
-    uint64_t* keys = sorter_.append_keys(indices.size(), memory_bytes_ * kSorterMemoryShare);
-    Array<uint32_t> offsets = compute_group_offsets(indices, sorted_indices_);
-    for (const uint64_t edge : in_edges_)
-      keys[offsets[get_high_half(edge)]++] = pack_key(ranks_[get_high_half(edge)], get_low_half(edge));
+    std::ranges::transform(in_edges_, sort_keys_.begin(), get_high_half);
+    Array<uint32_t> offsets(ranks_.size(), 0);
+    count_keys(sort_keys_, offsets.data());
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), uint32_t{0});
+    scatter_values(sort_keys_, offsets.data(),
+                   sorter_.append_keys(indices.size(), memory_bytes_ * kSorterMemoryShare),
+                   [edges = in_edges_.data()](size_t i) { return edges[i]; });
   }
 
   void write_account(Key key, ShardWriter& writer) {
@@ -163,10 +243,13 @@ class ShardBuilder {
   }
 
   TaskContext& context_;
+  const IngestParameters& parameters_;
+  ShardTransferBuilder<Key>* transfers_;
   size_t memory_bytes_;  // without that of `buckets_`
   OrdinalLayout ordinal_layout_;
   KeyCodec bucket_codec_;
-  BucketStore buckets_;            // (key, kNoVertex) for each source, then (target key, source ordinal)
+  // (key, kNoVertex) for each source and then each looked-up sink, and then (target, source ordinal).
+  BucketStore buckets_;
   Array<uint32_t> source_counts_;  // by bucket
   KeyDictionary<Key> dictionary_;
   DistinctSorter sorter_;     // (rank of the target, source ordinal)
@@ -181,13 +264,25 @@ class ShardBuilder {
   Array<uint32_t> sorted_indices_;  // in `dictionary_`, by rank in the current bucket
   Array<uint32_t> ranks_;           // the inverse
   Array<uint64_t> in_edges_;        // scratch space
+  Array<uint32_t> sort_keys_;       // likewise
 };
+
+template <class Key>
+IngestTaskResult build_shard_blobs(TaskContext& context, const IngestParameters& parameters) {
+  if (!parameters.spec().has_time_order()) return ShardBuilder<Key>(context, parameters, nullptr).run_task();
+  TaskContext edge_context = context;
+  edge_context.memory_bytes *= 1 - parameters.transfer_memory_share();
+  ShardTransferBuilder<Key> transfers(context, parameters, context.memory_bytes - edge_context.memory_bytes);
+  IngestTaskResult result = ShardBuilder<Key>(edge_context, parameters, &transfers).run_task();
+  *result.mutable_survivors() = transfers.write_transfers();
+  return result;
+}
 
 }  // namespace
 
 IngestTaskResult build_shard(TaskContext& context, const IngestParameters& parameters) {
-  return parameters.transfers().has_text_ids() ? ShardBuilder<AccountKey>(context, parameters).run_task()
-                                               : ShardBuilder<IntegerKey>(context, parameters).run_task();
+  return parameters.transfers().has_text_ids() ? build_shard_blobs<AccountKey>(context, parameters)
+                                               : build_shard_blobs<IntegerKey>(context, parameters);
 }
 
 }  // namespace roundtrip

@@ -39,9 +39,10 @@ void read_index_group(ByteReader& reader, ValueGroup& group) {
   add_slope(group, -descent);
 }
 
-IndexChunkReader::IndexChunkReader(TaskContext& context, uint32_t input_index, size_t memory_bytes)
+IndexChunkReader::IndexChunkReader(TaskContext& context, uint32_t input_index, uint32_t destination,
+                                   size_t memory_bytes)
     : blocks_(context, memory_bytes) {
-  context.runtime.read_chunks(input_index, context.task_index,
+  context.runtime.read_chunks(input_index, destination,
                               [this](uint32_t, ByteSpan block) { blocks_.push_batch(block); });
 }
 

@@ -43,7 +43,7 @@ void read_index_group(ByteReader& reader, ValueGroup& group);
 class IndexChunkReader {
  public:
   // What exceeds `memory_bytes` spills.
-  IndexChunkReader(TaskContext& context, uint32_t input_index, size_t memory_bytes);
+  IndexChunkReader(TaskContext& context, uint32_t input_index, uint32_t destination, size_t memory_bytes);
 
   uint32_t read_index() {
     if (position_ == group_.size()) [[unlikely]]

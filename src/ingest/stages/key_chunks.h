@@ -69,10 +69,10 @@ struct RecordTail {
 };
 
 // Calls `visit(Key, RecordTail&)` for each record. It must advance the tail's `input` to the record's
-// end.
+// end. Keys and tails are valid until the next call of `end_block`.
 template <class Key, class Visitor>
-void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t destination,
-                      const Visitor& visit) {
+void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t destination, const Visitor& visit,
+                      const std::function<void()>& end_block = {}) {
   RecordTail last_tail{0, KeyCodec()};
   runtime.read_chunks(input_index, destination, [&](uint32_t producer, ByteSpan block) {
     // The compiler keeps these copies in registers, although the visitor stores bytes.
@@ -94,6 +94,7 @@ void read_key_records(TaskRuntime& runtime, uint32_t input_index, uint32_t desti
     }
     check_invariant(tail.input == end, "a block ends with a record");
     last_tail = tail;
+    if (end_block) end_block();
   });
 }
 

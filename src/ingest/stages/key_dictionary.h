@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -16,10 +17,15 @@ namespace roundtrip {
 template <class Key>
 class KeyDictionary {
  public:
+  static constexpr size_t kSlotsPerKeyMin = 6;
+  // The slots, the key, and the arrays by index that sorting needs.
+  static constexpr size_t kBytesPerKeyMax = 2 * kSlotsPerKeyMin * sizeof(uint32_t) + 24;
+
   explicit KeyDictionary(size_t memory_bytes)
       : memory_bytes_(memory_bytes), slots_(kSlotCountMin, kEmptySlot) {}
 
   size_t size() const { return keys_.size(); }
+  size_t get_memory_bytes() const { return size() * kBytesPerKeyMax + used_block_count_ * kTextBlockBytes; }
   // Valid until the dictionary is cleared.
   Key get_key(size_t index) const { return keys_[index]; }
 
@@ -32,6 +38,14 @@ class KeyDictionary {
         return add_key(key, slot_index);
       if (key == keys_[index]) [[likely]]
         return index;
+    }
+  }
+
+  std::optional<uint32_t> find_key(Key key) const {
+    for (size_t slot_index = key.compute_order_hash();; ++slot_index) {
+      const uint32_t index = slots_[slot_index & (slots_.size() - 1)];
+      if (index == kEmptySlot) return std::nullopt;
+      if (key == keys_[index]) return index;
     }
   }
 
@@ -64,23 +78,20 @@ class KeyDictionary {
   void clear() {
     slots_.assign(slots_.size(), kEmptySlot);
     keys_.clear();
-    text_blocks_.resize(std::min<size_t>(text_blocks_.size(), 1));
-    for (Buffer& block : text_blocks_) block.clear();
+    used_block_count_ = 0;
+    text_end_ = text_limit_ = nullptr;
   }
 
  private:
   static constexpr uint32_t kEmptySlot = UINT32_MAX;
   static constexpr size_t kSlotCountMin = 1024;
-  static constexpr size_t kSlotsPerKeyMin = 6;
-  // The slots, the key, and the arrays by index that sorting needs.
-  static constexpr size_t kBytesPerKeyMax = 2 * kSlotsPerKeyMin * sizeof(uint32_t) + 24;
   static constexpr size_t kTextBlockBytes = 8 << 10;
 
   [[gnu::noinline]] uint32_t add_key(Key key, size_t slot_index) {
-    if (size() * kBytesPerKeyMax + text_blocks_.size() * kTextBlockBytes > memory_bytes_) {
+    if (get_memory_bytes() > memory_bytes_) {
       throw Error(ErrorCode::kOutOfMemory,
-                  "ingest needs more than {} bytes for the {} or more accounts of one bucket", memory_bytes_,
-                  size());
+                  "ingest needs more than {} bytes for the {} or more accounts of one shard or bucket",
+                  memory_bytes_, size());
     }
     slots_[slot_index] = size();
     keys_.push_back(key.is_integer() ? key : copy_text_key(key));
@@ -89,12 +100,13 @@ class KeyDictionary {
   }
 
   Key copy_text_key(Key key) {
-    if (text_blocks_.empty() || text_blocks_.back().size() + key.get_text_size() > kTextBlockBytes) {
-      text_blocks_.emplace_back().reserve(kTextBlockBytes);
+    if (std::cmp_less(text_limit_ - text_end_, key.get_text_size())) [[unlikely]] {
+      if (used_block_count_ == text_blocks_.size()) text_blocks_.emplace_back(kTextBlockBytes);
+      text_end_ = text_blocks_[used_block_count_++].data();
+      text_limit_ = text_end_ + kTextBlockBytes;
     }
-    uint8_t* text = text_blocks_.back().extend(key.get_text_size());
-    key.copy_packed_text(text);
-    return Key::from_packed_text(text, key.get_text_size());
+    return Key::from_packed_text(std::exchange(text_end_, key.copy_packed_text(text_end_)),
+                                 key.get_text_size());
   }
 
   void rebuild_slots(size_t slot_count) {
@@ -107,9 +119,13 @@ class KeyDictionary {
   }
 
   size_t memory_bytes_;
-  Array<uint32_t> slots_;  // indices; linear probing from the low bits of the hash
-  Array<Key> keys_;        // by index
-  std::vector<Buffer> text_blocks_;
+  Array<uint32_t> slots_;            // indices; linear probing from the low bits of the hash
+  Array<Key> keys_;                  // by index
+  std::vector<Buffer> text_blocks_;  // kept when the dictionary is cleared
+  size_t used_block_count_ = 0;
+  // The free part of the last used block.
+  uint8_t* text_end_ = nullptr;
+  uint8_t* text_limit_ = nullptr;
 };
 
 }  // namespace roundtrip

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "ingest/column_agreement.h"
-#include "ingest/column_forms.h"
-#include "ingest/input_warnings.h"
-#include "ingest/size_line.h"
 #include "ingest/stages/bank_check.h"
-#include "ingest/time_filter.h"
+#include "ingest/transfers/transfer_payload.h"
+#include "input/checks/ids/column_forms.h"
+#include "input/checks/ids/input_warnings.h"
+#include "input/checks/values/value_summary.h"
+#include "input/exclusion_matches.h"
+#include "input/schema/column_agreement.h"
+#include "input/schema/size_line.h"
+#include "input/values/time_filter.h"
 
 namespace roundtrip {
 
@@ -32,9 +35,15 @@ IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
     transfers.set_target_bytes(transfers.target_bytes() + result.transfers().target_bytes());
     transfers.set_source_count(transfers.source_count() + result.transfers().source_count());
     transfers.set_source_bytes(transfers.source_bytes() + result.transfers().source_bytes());
+    transfers.set_lookup_row_count(transfers.lookup_row_count() + result.transfers().lookup_row_count());
+    transfers.set_lookup_key_count(transfers.lookup_key_count() + result.transfers().lookup_key_count());
+    transfers.set_lookup_key_bytes(transfers.lookup_key_bytes() + result.transfers().lookup_key_bytes());
     transfers.set_token_width(std::max(transfers.token_width(), result.transfers().token_width()));
     transfers.set_has_text_ids(transfers.has_text_ids() || result.transfers().has_text_ids());
+    if (result.transfers().has_payloads())
+      add_payload_totals(*transfers.mutable_payloads(), result.transfers().payloads());
     total.set_ordinal_stride(std::max(total.ordinal_stride(), result.ordinal_stride()));
+    total.set_sink_stride(std::max(total.sink_stride(), result.sink_stride()));
     total.mutable_split_reports()->MergeFrom(result.split_reports());
     total.mutable_size_line_reports()->MergeFrom(result.size_line_reports());
     total.mutable_large_chunks()->MergeFrom(result.large_chunks());
@@ -42,6 +51,9 @@ IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
     for (const ColumnChoice& choice : result.column_choices().choices())
       add_column_choice(*total.mutable_column_choices(), choice);
     add_anomalies(*total.mutable_anomalies(), result.anomalies());
+    add_value_summary(*total.mutable_values(), result.values());
+    total.mutable_time_sources()->MergeFrom(result.time_sources());
+    add_exclusion_matches(*total.mutable_exclusion_matches(), result.exclusion_matches());
     add_column_forms(*total.mutable_column_forms(), result.column_forms());
     for (const BankColumns& columns : result.bank_columns()) add_bank_columns(total, columns);
     if (result.has_numeric_times()) {
@@ -61,8 +73,16 @@ IngestTaskResult sum_task_results(std::span<const IngestTaskResult> results) {
   return total;
 }
 
-bool has_misaligned_split(const IngestTaskResult& total) {
-  return std::ranges::any_of(total.split_reports(), &SplitReport::is_misaligned);
+std::set<uint32_t> list_unsplittable_files(const IngestTaskResult& total) {
+  std::set<uint32_t> file_indices;
+  for (const SplitReport& report : total.split_reports()) {
+    if (report.requires_unsplit_read()) file_indices.insert(report.file_index());
+  }
+  return file_indices;
+}
+
+bool has_only_directory_times(const IngestTaskResult& total) {
+  return total.time_sources().has_directory_time() && !total.time_sources().has_time_column();
 }
 
 void check_row_problems(const IngestTaskResult& total, const InputSpec& spec) {
@@ -79,7 +99,8 @@ void check_row_problems(const IngestTaskResult& total, const InputSpec& spec) {
   check_size_lines(total.size_line_reports(), total.rows().read());
 }
 
-void check_time_units(const IngestTaskResult& total, const InputSpec& spec) {
+void check_column_values(const IngestTaskResult& total, const InputSpec& spec) {
+  check_value_summary(total.values(), total.rows().kept(), spec);
   if (total.has_numeric_times())
     TimeFilter(spec).check_bound_units(total.numeric_times().min(), total.numeric_times().max());
 }

@@ -1,21 +1,22 @@
 // A task cannot report a bad row by itself: it knows neither how many lines precede its split, nor whether
 // the split starts on a row, nor how many rows the others rejected. It returns what read_outcome.h needs.
 #include "base/compute_pool.h"
-#include "ingest/column_forms.h"
-#include "ingest/directory_columns.h"
-#include "ingest/file_format.h"
-#include "ingest/file_version_check.h"
-#include "ingest/input_file.h"
-#include "ingest/input_warnings.h"
-#include "ingest/part_checksums.h"
-#include "ingest/partition_endpoint.h"
-#include "ingest/partition_reader.h"
-#include "ingest/row_filter.h"
 #include "ingest/stages/bank_check.h"
 #include "ingest/stages/read_outcome.h"
 #include "ingest/stages/spelling_check.h"
 #include "ingest/stages/tasks.h"
 #include "ingest/stages/transfer_writer.h"
+#include "input/checks/delivery/part_checksums.h"
+#include "input/checks/ids/column_forms.h"
+#include "input/checks/ids/input_warnings.h"
+#include "input/files/file_format.h"
+#include "input/files/file_version_check.h"
+#include "input/files/input_file.h"
+#include "input/hive/directory_columns.h"
+#include "input/hive/partition_endpoint.h"
+#include "input/hive/partition_reader.h"
+#include "input/row_filter.h"
+#include "pipeline/input_memory_error.h"
 
 namespace roundtrip {
 namespace {
@@ -23,33 +24,49 @@ namespace {
 // Every task has at least this much for pulling chunks and writing blobs, which this one does not do.
 constexpr uint64_t kUnusedBufferBytes = 12 << 20;
 
-// The task's splits of this node's copies.
+// The split of this node's copy.
+InputSplit make_split(const TaskContext& context, const FileRange& range) {
+  const auto& copies = range.file().copies();
+  const auto copy = std::ranges::find_if(copies, [&](const FileCopy& candidate) {
+    return candidate.node().empty() || candidate.node() == context.node_address;
+  });
+  check_invariant(copy != copies.end(), "a task runs on a node that holds its files");
+  InputSplit split;
+  split.set_file_index(range.file_index());
+  split.mutable_file()->set_path(copy->path());
+  split.mutable_file()->set_size(range.file().size());
+  split.mutable_file()->set_modified_ns(copy->modified_ns());
+  split.mutable_file()->set_change_token(copy->change_token());
+  split.mutable_file()->set_inode(copy->inode());
+  if (range.file().has_deferred_check())
+    *split.mutable_file()->mutable_deferred_check() = range.file().deferred_check();
+  split.set_directory_period_seconds(range.directory_period_seconds());
+  split.set_begin(range.begin());
+  split.set_end(range.end());
+  return split;
+}
+
 std::vector<InputSplit> list_splits(const TaskContext& context, const IngestParameters& parameters) {
   std::vector<InputSplit> splits;
   const auto arguments = parse_task_message<ReadArguments>(context.arguments);
   for (const FileRange& range : arguments.ranges()) {
-    const auto& copies = range.file().copies();
+    if (parameters.skips_excluded_directories() && range.is_in_excluded_directory()) continue;
     const bool is_unsplit =
-        parameters.is_text_unsplit() && get_file_format(copies[0].path()) != FileFormat::kParquet;
+        std::ranges::binary_search(parameters.unsplit_file_indices(), range.file_index()) ||
+        (parameters.is_all_text_unsplit() &&
+         get_file_format(range.file().copies(0).path()) != FileFormat::kParquet);
     if (is_unsplit && range.begin() > 0) continue;
-    const auto copy = std::ranges::find_if(copies, [&](const FileCopy& candidate) {
-      return candidate.node().empty() || candidate.node() == context.node_address;
-    });
-    check_invariant(copy != copies.end(), "a task runs on a node that holds its files");
-    InputSplit& split = splits.emplace_back();
-    split.set_file_index(range.file_index());
-    split.mutable_file()->set_path(copy->path());
-    split.mutable_file()->set_size(range.file().size());
-    split.mutable_file()->set_modified_ns(copy->modified_ns());
-    split.mutable_file()->set_change_token(copy->change_token());
-    split.mutable_file()->set_inode(copy->inode());
-    if (range.file().has_deferred_check())
-      *split.mutable_file()->mutable_deferred_check() = range.file().deferred_check();
-    split.set_directory_period_seconds(range.directory_period_seconds());
-    split.set_begin(range.begin());
-    split.set_end(is_unsplit ? range.file().size() : range.end());
+    splits.push_back(make_split(context, range));
+    if (is_unsplit) splits.back().set_end(range.file().size());
   }
   return splits;
+}
+
+void add_time_source(const RowReader& reader, IngestTaskResult& result) {
+  const std::optional<bool> has_time_column = reader.has_time_column();
+  if (!has_time_column) return;
+  TimeSources& sources = *result.mutable_time_sources();
+  *has_time_column ? sources.set_has_time_column(true) : sources.set_has_directory_time(true);
 }
 
 FileVersions get_file_versions(const TaskContext& context, const FileVersionCheck& version_check) {
@@ -71,7 +88,7 @@ class SplitScanner {
         writer_(context.runtime, parameters),
         bank_writer_(context.runtime, parameters) {
     for (const InputSplit& split : splits_) total_bytes_ += split.end() - split.begin();
-    const uint64_t row_bytes = TransferWriter::kRunMemoryBytes + parameters.span_bytes();
+    const uint64_t row_bytes = kRunMemoryBytes + parameters.span_bytes();
     file_system_.get_reader_budget().set_capacity_bytes(
         context.memory_bytes - std::min<uint64_t>(row_bytes, context.memory_bytes) + kUnusedBufferBytes);
   }
@@ -97,6 +114,9 @@ class SplitScanner {
       result_.mutable_numeric_times()->set_min(times->first);
       result_.mutable_numeric_times()->set_max(times->second);
     }
+    *result_.mutable_values() = filter_.finish_value_summary();
+    *result_.mutable_exclusion_matches() =
+        filter_.get_exclusion_matches().get_matches(/*includes_ids=*/context_.task_index == 0);
     *result_.mutable_file_versions() = get_file_versions(context_, version_check_);
     return result_;
   }
@@ -110,31 +130,31 @@ class SplitScanner {
         split.file().path(), split.directory_period_seconds(), [&](const InputSpec& spec) {
           return open_split_reader(file_system_, spec, split, &is_parquet_split_);
         });
+    filter_.start_split(split.file().path());
     const uint64_t previous_read_count = result_.rows().read();
     const std::optional<ColumnChoice> choice = reader->get_column_choice();
     if (choice) add_column_choice(*result_.mutable_column_choices(), *choice);
-    // The first split of a Parquet file may have no row group.
-    bool is_first_batch = split.begin() == 0 || is_parquet_split_;
+    if (choice) check_no_partition_endpoint(spec_, *choice);
     while (const RowBatch* batch = reader->read_batch()) {
       context_.throw_if_cancelled();
       ComputePool::run_pending_jobs();
-      if (choice && batch->size > 0 && std::exchange(is_first_batch, false))
-        check_endpoint_values(spec_, *choice, *batch);
-      const FilteredBatch& filtered = filter_.filter_batch(*batch);
+      const bool has_valid_ids =
+          has_form_check(spec_) && form_counter_.count_batch(*batch, split.file().path());
+      const FilteredBatch& filtered = filter_.filter_batch(*batch, has_valid_ids);
       count_rows(*batch, filtered);
       add_rejected_rows(split, *reader, *batch, filtered);
-      if (const auto& row = filtered.ambiguous_row) {
+      if (const auto& row = filtered.fatal_row) {
         add_problem(split, {reader->find_line_index(row->index), row->cause}, /*is_fatal=*/true);
         return false;
       }
       if (is_rejected_count_abandoned(result_.rows().rejected(), spec_)) return false;
       writer_.write_transfers(filtered);
       bank_writer_.write_banks(*batch, choice);
-      if (has_form_check(spec_)) form_counter_.count_batch(*batch);
       context_.counters.progress =
           (finished_bytes_ + reader->get_fraction_read() * split_bytes) / total_bytes_;
     }
     finished_bytes_ += split_bytes;
+    add_time_source(*reader, result_);
     form_counter_.finish_split(split, *result_.mutable_column_forms());
     if (split_bytes == split.file().size() && result_.rows().read() == previous_read_count &&
         !reader->is_file_skipped()) {
@@ -148,7 +168,7 @@ class SplitScanner {
       report.set_file_index(split.file_index());
       report.set_begin(split.begin());
       report.set_line_count(reader->get_line_count());
-      report.set_is_misaligned(failure && failure->is_misaligned);
+      report.set_requires_unsplit_read(failure && failure->requires_unsplit_read);
     }
     if (failure) add_problem(split, failure->row, /*is_fatal=*/true);
     return !failure;
@@ -219,6 +239,36 @@ IngestTaskResult read_input(TaskContext& context, const IngestParameters& parame
   if (context.task_index != 0) return result;
   for (const AccountView account : *exclusions) {
     result.set_spelling_features(result.spelling_features() | find_spelling_features(account));
+  }
+  return result;
+}
+
+IngestTaskResult find_time_sources(TaskContext& context, const IngestParameters& parameters) {
+  InputFileSystem file_system;
+  file_system.get_reader_budget().set_capacity_bytes(context.memory_bytes);
+  PartitionReaderFactory reader_factory(parameters.spec());
+  IngestTaskResult result;
+  const auto arguments = parse_task_message<ReadArguments>(context.arguments);
+  for (const FileRange& range : arguments.ranges()) {
+    if (result.time_sources().has_time_column()) break;
+    if (range.begin() > 0 || (!range.is_in_excluded_directory() && result.has_time_sources())) continue;
+    context.throw_if_cancelled();
+    InputSplit split = make_split(context, range);
+    split.set_end(split.file().size());
+    try {
+      if (!file_system.find_version(split.file().path())) continue;
+      const auto reader = reader_factory.open_reader(
+          split.file().path(), split.directory_period_seconds(),
+          [&](const InputSpec& spec) { return open_split_reader(file_system, spec, split); });
+      while (!reader->has_time_column().has_value() && reader->read_batch() != nullptr)
+        ComputePool::run_pending_jobs();
+      add_time_source(*reader, result);
+    } catch (const InputMemoryError&) {
+      throw;
+    } catch (const Error& error) {
+      // The file may be unfinished. If the job needs it, `read` reports the fault.
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    }
   }
   return result;
 }

@@ -8,13 +8,16 @@
 #include <string>
 
 #include "base/sort.h"
-#include "ingest/account_spelling.h"
-#include "ingest/column_forms.h"
-#include "ingest/exclusion_set.h"
-#include "ingest/id_labels.h"
-#include "ingest/id_suffixes.h"
-#include "ingest/parquet_ids.h"
 #include "ingest/stages/key_chunks.h"
+#include "input/checks/check_table.h"
+#include "input/checks/ids/binary_ids.h"
+#include "input/checks/ids/column_forms.h"
+#include "input/checks/ids/id_labels.h"
+#include "input/checks/ids/id_suffixes.h"
+#include "input/checks/ids/number_forms.h"
+#include "input/exclusion_set.h"
+#include "input/parquet/parquet_ids.h"
+#include "input/values/account_spelling.h"
 
 namespace roundtrip {
 namespace {
@@ -23,6 +26,18 @@ constexpr uint32_t kUpperCaseFeature = 1;
 constexpr uint32_t kLowerCaseFeature = 2;
 constexpr uint32_t kOtherFeature = 4;
 constexpr uint64_t kAccountsPerPairedAccountMax = 3;
+// Columns in different forms are refused if at least this many pairs of accounts differ only in that form.
+constexpr uint32_t kFormConflictCountMin = 2;
+
+uint32_t get_conflict_count_min(uint32_t ignored_features) {
+  if (ignored_features == kLeadingZerosFeature) return kZeroPaddingConflictCountMin;
+  return ignored_features != 0 ? kFormConflictCountMin : 1;
+}
+
+// False if all IDs are printable ASCII in one letter case, without quoting or a separator.
+bool is_spelling_conflict_possible(uint32_t features) {
+  return features != 0 && features != kUpperCaseFeature && features != kLowerCaseFeature;
+}
 
 struct Spelling {
   bool is_excluded;
@@ -46,30 +61,45 @@ std::string quote_spelling(std::string_view id) {
 }
 
 std::string describe_conflict(const Spelling& first, const Spelling& second) {
-  return fmt::format(
-      "the account IDs {} and {}{} differ only in letter case, a zero fraction, digit grouping, "
-      "quoting, Unicode form or invisible characters, also escaped ones; pass --ids "
-      "exact|normalized|distinct: --ids "
-      "normalized reads them as one account, and --ids distinct as two. So does --ids exact, which "
-      "also reads NULL as an account and a row of totals as a transfer",
-      quote_spelling(first.id), quote_spelling(second.id),
-      second.is_excluded ? " (in --exclude-accounts)" : "");
+  return format_check_failure(
+      InputCheck::kIdSpelling,
+      fmt::format("the account IDs {} and {}{} differ only in letter case, a zero fraction, digit grouping, "
+                  "quoting, Unicode form or invisible characters, also escaped ones; --ids normalized reads "
+                  "them as one account, and --ids distinct keeps all different IDs apart",
+                  quote_spelling(first.id), quote_spelling(second.id),
+                  second.is_excluded ? " (in --exclude-accounts)" : ""));
+}
+
+// `finding` is followed by the two IDs.
+std::string describe_differing_pair(InputCheck check, std::string_view finding, const Spelling& first,
+                                    const Spelling& second) {
+  return format_check_failure(
+      check, fmt::format("{}, such as {} and {}, which would lose cycles; export all of them in one form if "
+                         "each such pair is one account, or pass --ids distinct if no two different IDs are "
+                         "one account",
+                         finding, quote_spelling(first.id), quote_spelling(second.id)));
 }
 
 std::string describe_form_conflict(const Spelling& first, const Spelling& second) {
-  return fmt::format(
-      "whole columns of the input write account IDs in different forms, such as {} and {}, which would lose "
-      "cycles; export all of them in one form if each such pair is one account, or pass --ids distinct if it "
-      "is two",
-      quote_spelling(first.id), quote_spelling(second.id));
+  return describe_differing_pair(
+      InputCheck::kIdForm, "whole columns of the input write account IDs in different forms", first, second);
+}
+
+std::string describe_padding_conflict(const Spelling& first, const Spelling& second) {
+  return describe_differing_pair(InputCheck::kZeroPadding,
+                                 fmt::format("{} or more account numbers occur with different leading zeros",
+                                             kZeroPaddingConflictCountMin),
+                                 first, second);
 }
 
 std::string describe_line_feed_conflict(const Spelling& first, const Spelling& second) {
-  return fmt::format(
-      R"(the account IDs {} and {} could be one account, because --ids normalized removes a final "\n" as an )"
-      R"(escaped line feed but keeps a final "\N", and the input has both; export the IDs in one letter case and )"
-      "without line ends, or pass --ids distinct",
-      quote_spelling(first.id), quote_spelling(second.id));
+  return format_check_failure(
+      InputCheck::kIdSpelling,
+      fmt::format(
+          R"(the account IDs {} and {} could be one account, because --ids normalized removes a final "\n" as an )"
+          R"(escaped line feed but keeps a final "\N", and the input has both; export the IDs in one letter case and )"
+          "without line ends, or pass --ids distinct",
+          quote_spelling(first.id), quote_spelling(second.id)));
 }
 
 // Calls `visit(form)` for each form in which `id` is compared. "1.000" has two, unless an option decides.
@@ -122,7 +152,7 @@ void read_spellings(TaskContext& context, auto visit) {
 // A hash that arrived twice is a conflict or a collision. The IDs tell which.
 std::optional<SpellingConflict> find_conflict(TaskContext& context, const IngestParameters& parameters,
                                               uint64_t normalized_hash) {
-  // By normalized form, the least two spellings. Accounts of the graph precede excluded ones.
+  // The spellings by normalized form. Accounts of the graph precede excluded ones.
   std::map<std::string, std::set<Spelling>> groups;
   read_spellings(context, [&](AccountKey key, uint64_t hash, bool is_excluded) {
     if (hash != normalized_hash) return;
@@ -130,9 +160,7 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
     const std::string id = key.unpack_account(text).to_string();
     visit_compared_forms(id, parameters, [&](const std::string& form) {
       if (compute_form_hash(form) != hash) return;
-      std::set<Spelling>& group = groups[form];
-      group.insert({is_excluded, id});
-      if (group.size() > 2) group.erase(std::prev(group.end()));
+      groups[form].insert({is_excluded, id});
     });
   });
   for (const auto& [normalized_id, group] : groups) {
@@ -148,10 +176,12 @@ std::optional<SpellingConflict> find_conflict(TaskContext& context, const Ingest
     if (parameters.ignored_id_features() != 0 && std::ranges::all_of(group, is_decoded_number)) continue;
     SpellingConflict conflict;
     conflict.set_normalized_hash(normalized_hash);
-    const auto describe = parameters.ignored_id_features() != 0       ? describe_form_conflict
+    const auto describe = parameters.ignored_id_features() == kLeadingZerosFeature ? describe_padding_conflict
+                          : parameters.ignored_id_features() != 0                  ? describe_form_conflict
                           : parameters.spec().ids() == kNormalizedIds ? describe_line_feed_conflict
                                                                       : describe_conflict;
-    conflict.set_description(describe(*group.begin(), *group.rbegin()));
+    const auto second = std::find_if_not(std::next(group.begin()), group.end(), is_decoded_number);
+    conflict.set_description(describe(*group.begin(), second == group.end() ? *group.rbegin() : *second));
     return conflict;
   }
   return std::nullopt;
@@ -214,8 +244,26 @@ uint32_t find_spelling_features(AccountView account) {
   return features;
 }
 
-bool is_spelling_conflict_possible(uint32_t features) {
-  return features != 0 && features != kUpperCaseFeature && features != kLowerCaseFeature;
+std::vector<IdComparison> list_id_comparisons(const IngestTaskResult& input, const InputSpec& spec,
+                                              std::optional<uint32_t> spelling_features) {
+  const ColumnForms& forms = input.column_forms();
+  std::vector<IdComparison> comparisons;
+  const bool may_have_spellings =
+      spec.ids().empty() ? (input.transfers().has_text_ids() || input.spelling_features() != 0) &&
+                               !has_only_binary_numbers(forms)
+                         : has_line_feeds_in_both_cases(forms);
+  if (is_check_enabled(spec, InputCheck::kIdSpelling) && may_have_spellings &&
+      is_spelling_conflict_possible(spelling_features.value_or(kOtherFeature)))
+    comparisons.push_back({});
+  if (is_check_enabled(spec, InputCheck::kIdForm)) {
+    if (const uint32_t features = find_conflicting_features(forms); features != 0)
+      comparisons.push_back({.ignored_features = features});
+    for (LabelledPart& part : list_labelled_parts(forms))
+      comparisons.push_back({.labelled_part = std::move(part)});
+  }
+  if (is_check_enabled(spec, InputCheck::kZeroPadding) && may_differ_in_zero_padding(forms))
+    comparisons.push_back({.ignored_features = kLeadingZerosFeature});
+  return comparisons;
 }
 
 IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& parameters) {
@@ -257,7 +305,8 @@ IngestTaskResult route_spellings(TaskContext& context, const IngestParameters& p
          const AccountView account : *exclusions) {
       if (!account.is_integer() && account.get_non_integer().size() > kAccountIdBytesMax) continue;
       uint8_t* output = text.data();
-      write_spelling(account, AccountKey::pack_account(account, output), /*is_excluded=*/true);
+      write_spelling(account, AccountKey::pack_account(account, parameters.key_format(), output),
+                     /*is_excluded=*/true);
     }
   }
   writer.finish();
@@ -277,7 +326,7 @@ IngestTaskResult compare_spellings(TaskContext& context, const IngestParameters&
   hashes.append(excluded_hashes);
   sort_keys(hashes);
   IngestTaskResult result;
-  const uint32_t count_max = parameters.ignored_id_features() != 0 ? kFormConflictCountMin : 1;
+  const uint32_t count_max = get_conflict_count_min(parameters.ignored_id_features());
   for (size_t index = 1; index < hashes.size() && result.spelling_conflict_count() < count_max; ++index) {
     if (hashes[index] != hashes[index - 1] || (index > 1 && hashes[index] == hashes[index - 2])) continue;
     auto conflict = find_conflict(context, parameters, hashes[index]);
@@ -288,21 +337,24 @@ IngestTaskResult compare_spellings(TaskContext& context, const IngestParameters&
   return result;
 }
 
-void check_no_label_conflict(std::span<const IngestTaskResult> results, const LabelledPart& part,
-                             uint64_t account_count) {
+void check_no_id_conflict(std::span<const IngestTaskResult> results, const IdComparison& comparison,
+                          uint64_t account_count) {
+  const std::optional<LabelledPart>& part = comparison.labelled_part;
   uint64_t pair_count = 0;
   std::string description;
+  // The shards are in the order of their hashes.
   for (const IngestTaskResult& result : results) {
     if (pair_count == 0) description = result.spelling_conflict().description();
-    pair_count += result.label_pair_count();
+    pair_count += part ? result.label_pair_count() : result.spelling_conflict_count();
   }
   // Customers "C1" to "C9000" may pay the merchants 1 to 200, whose numbers coincide because both are
   // counters.
-  const bool marks_kind = part.is_on_one_endpoint &&
+  const bool marks_kind = part && part->is_on_one_endpoint &&
                           2 * pair_count * kAccountsPerPairedAccountMax < account_count &&
                           std::ranges::none_of(results, &IngestTaskResult::has_account_label);
-  if (pair_count >= kFormConflictCountMin && !marks_kind)
-    throw Error(ErrorCode::kInvalidInput, "{}", description);
+  const uint32_t pair_count_min =
+      part ? kFormConflictCountMin : get_conflict_count_min(comparison.ignored_features);
+  if (pair_count >= pair_count_min && !marks_kind) throw Error(ErrorCode::kInvalidInput, "{}", description);
 }
 
 }  // namespace roundtrip

@@ -2,8 +2,10 @@
 
 #include <numeric>
 #include <tuple>
+#include <variant>
 
 #include "base/compute_pool.h"
+#include "base/padded_copy.h"
 #include "graph/value_group.h"
 #include "ingest/stages/bucket_store.h"
 #include "ingest/stages/large_chunks.h"
@@ -13,16 +15,25 @@ namespace roundtrip {
 namespace {
 
 constexpr size_t kBytesPerSortedRowMax = 64;
-constexpr uint32_t kRunSizeMax = TransferWriter::kRunMemoryBytes / kBytesPerSortedRowMax;
+constexpr uint32_t kRunSizeMax = kRunMemoryBytes / kBytesPerSortedRowMax;
 
 uint32_t select_shard(AccountView account, uint32_t shard_count) {
   return select_bucket(account.compute_hash(), shard_count);
 }
 
+// Lookups cost more than they save for integers, so a few names among them change nothing.
+bool has_many_text_ids(std::span<const AccountEdge> edges) {
+  constexpr size_t kIdsPerTextIdMax = 4;
+  size_t text_count = 0;
+  for (const auto& [source, target] : edges)
+    text_count += int{!source.is_integer()} + int{!target.is_integer()};
+  return text_count * kIdsPerTextIdMax > 2 * edges.size();
+}
+
 }  // namespace
 
 // The loops work on local copies of members, which every store of a byte would otherwise reload.
-template <class Key>
+template <class Key, bool kHasPayloads>
 class TransferWriter::SpanWriter {
  public:
   explicit SpanWriter(TransferWriter& writer)
@@ -47,6 +58,7 @@ class TransferWriter::SpanWriter {
     Key target;
     uint32_t target_shard;
     uint32_t cell;  // the leading bits of the source's order hash
+    [[no_unique_address]] std::conditional_t<kHasPayloads, const uint8_t*, std::monostate> payload;
   };
 
   void decode_run(uint32_t shard) {
@@ -62,7 +74,10 @@ class TransferWriter::SpanWriter {
           target.is_integer() ? select_shard(target.get_integer_account(), shard_count)
                               : load_unaligned<uint32_t>(std::exchange(input, input + sizeof(uint32_t)));
       const uint32_t cell = source.compute_order_hash() >> (64 - cell_bits);
-      *row++ = {source, target, target_shard, cell};
+      *row = {source, target, target_shard, cell};
+      if constexpr (kHasPayloads)
+        row->payload = std::exchange(input, input + get_encoded_payload(input).size());
+      ++row;
     };
     const std::span<const ByteSpan> pages = writer_.runs_.list_pages(shard);
     for (size_t i = 0; i < pages.size(); ++i)
@@ -92,6 +107,7 @@ class TransferWriter::SpanWriter {
       std::array<Row, ValueGroup::kSizeMax> sorted_rows;
       for (Row* row = sorted_rows.data(); const uint32_t index : group) {
         *row = rows[index];
+        if constexpr (kHasPayloads) __builtin_prefetch(row->payload);
         row->source.prefetch_text();
         (row++)->target.prefetch_text();
       }
@@ -103,8 +119,11 @@ class TransferWriter::SpanWriter {
         *route++ = 2 * row.target_shard + has_next_source;
       }
       for (const Row row : std::span(sorted_rows).first(group.size())) {
-        uint8_t* output = targets.reserve(row.target_shard, codec.get_encoded_size(row.target));
-        targets.commit(row.target_shard, codec.write_key(output, row.target));
+        ByteSpan payload;
+        if constexpr (kHasPayloads) payload = get_encoded_payload(row.payload);
+        uint8_t* output =
+            targets.reserve(row.target_shard, codec.get_encoded_size(row.target) + payload.size());
+        targets.commit(row.target_shard, copy_padded_bytes(payload, codec.write_key(output, row.target)));
       }
       group[0] |= is_first_group;
       routes_.commit(span_index_,
@@ -132,12 +151,16 @@ class TransferWriter::SpanWriter {
 
 TransferWriter::TransferWriter(TaskRuntime& runtime, const IngestParameters& parameters)
     : runtime_(runtime),
+      parameters_(parameters),
       shard_count_(parameters.shard_count()),
       sources_(runtime, kSourceChannel, shard_count_),
       targets_(runtime, kTargetChannel, shard_count_),
       runs_(shard_count_, parameters.span_bytes(), [this] { write_span(); }),
-      run_sizes_(shard_count_, 0) {}
+      run_sizes_(shard_count_, 0) {
+  if (parameters.spec().has_time_order()) payloads_.emplace();
+}
 
+template <bool kHasPayloads>
 void TransferWriter::store_rows(size_t count, uint64_t token_bits, auto get_row) {
   if (get_byte_width(token_bits) > codec_.get_token_width()) write_span();
   sources_.select_codec(token_bits);
@@ -147,20 +170,35 @@ void TransferWriter::store_rows(size_t count, uint64_t token_bits, auto get_row)
   for (size_t index = 0; index < count; ++index) {
     const auto [edge, source, target] = get_row(index);
     const uint32_t shard = select_shard(edge.source, shard_count);
+    const ByteSpan payload = kHasPayloads ? payloads_->get_payload(index) : ByteSpan();
+    const size_t shard_bytes = target.is_integer() ? 0 : sizeof(uint32_t);
     uint8_t* output =
         runs_.append_record(shard, codec.get_encoded_size(source) + codec.get_encoded_size(target) +
-                                       (target.is_integer() ? 0 : sizeof(uint32_t)));
+                                       shard_bytes + payload.size());
     output = codec.write_key(codec.write_key(output, source), target);
     // The hash of text needs its unpacked form.
     if (!target.is_integer()) store_unaligned(output, select_shard(edge.target, shard_count));
+    copy_padded_bytes(payload, output + shard_bytes);
     if (++run_sizes[shard] == kRunSizeMax) [[unlikely]]
       write_span();
   }
 }
 
 void TransferWriter::write_transfers(const FilteredBatch& batch) {
-  if (batch.integer_sources.empty()) return write_edges(batch.edges);
-  write_integer_transfers(batch.integer_sources, batch.integer_targets);
+  if (payloads_) payloads_->encode_batch(batch.transfers);
+  if (!lookups_ && !payloads_ && has_many_text_ids(batch.edges)) {
+    finish_keyed_spans();
+    lookups_.emplace(runtime_, parameters_, totals_);
+  }
+  if (batch.integer_sources.empty())
+    return lookups_ ? lookups_->write_edges(batch.edges) : write_edges(batch.edges);
+  if (!lookups_) return write_integer_transfers(batch.integer_sources, batch.integer_targets);
+  Array<AccountEdge> edges(batch.integer_sources.size());
+  std::ranges::transform(
+      batch.integer_sources, batch.integer_targets, edges.begin(), [](int64_t source, int64_t target) {
+        return AccountEdge{AccountView::from_integer(source), AccountView::from_integer(target)};
+      });
+  lookups_->write_edges(edges);
 }
 
 void TransferWriter::write_integer_transfers(std::span<const int64_t> sources,
@@ -170,7 +208,7 @@ void TransferWriter::write_integer_transfers(std::span<const int64_t> sources,
     token_bits |= IntegerKey::from_integer(sources[index]).get_token() |
                   IntegerKey::from_integer(targets[index]).get_token();
   }
-  store_rows(sources.size(), token_bits, [sources, targets](size_t index) {
+  store_rows<false>(sources.size(), token_bits, [sources, targets](size_t index) {
     return std::tuple(
         AccountEdge{AccountView::from_integer(sources[index]), AccountView::from_integer(targets[index])},
         IntegerKey::from_integer(sources[index]), IntegerKey::from_integer(targets[index]));
@@ -178,31 +216,26 @@ void TransferWriter::write_integer_transfers(std::span<const int64_t> sources,
 }
 
 void TransferWriter::write_edges(std::span<const AccountEdge> edges) {
-  const auto get_size_max = [](AccountView account) {
-    return account.is_integer() ? 0 : account.get_non_integer().size() + 1;
-  };
-  size_t size_max = 0;
-  for (const auto& [source, target] : edges) size_max += get_size_max(source) + get_size_max(target);
-  if (size_max > 0) totals_.set_has_text_ids(true);
-  packed_text_.resize(size_max);
-  keys_.resize(2 * edges.size());
-  uint8_t* text = packed_text_.data();
-  AccountKey* keys = keys_.data();
-  uint64_t token_bits = 0;
-  for (size_t index = 0; index < edges.size(); ++index) {
-    token_bits |= (keys[2 * index] = AccountKey::pack_account(edges[index].source, text)).get_token();
-    token_bits |= (keys[2 * index + 1] = AccountKey::pack_account(edges[index].target, text)).get_token();
-  }
-  store_rows(edges.size(), token_bits, [edges, keys](size_t index) {
+  const uint64_t token_bits = pack_edge_keys(edges, parameters_.key_format(), packed_text_, keys_);
+  if (!packed_text_.empty()) totals_.set_has_text_ids(true);
+  const AccountKey* keys = keys_.data();
+  const auto get_row = [edges, keys](size_t index) {
     return std::tuple(edges[index], keys[2 * index], keys[2 * index + 1]);
-  });
+  };
+  payloads_ ? store_rows<true>(edges.size(), token_bits, get_row)
+            : store_rows<false>(edges.size(), token_bits, get_row);
+}
+
+template <bool kHasPayloads>
+void TransferWriter::write_runs() {
+  totals_.has_text_ids() ? SpanWriter<AccountKey, kHasPayloads>(*this).write_runs()
+                         : SpanWriter<IntegerKey, kHasPayloads>(*this).write_runs();
 }
 
 void TransferWriter::write_span() {
   const uint64_t row_count = std::reduce(run_sizes_.begin(), run_sizes_.end(), uint64_t{0});
   if (row_count == 0) return;
-  totals_.has_text_ids() ? SpanWriter<AccountKey>(*this).write_runs()
-                         : SpanWriter<IntegerKey>(*this).write_runs();
+  payloads_ ? write_runs<true>() : write_runs<false>();
   runs_.clear();
   run_sizes_.assign(shard_count_, 0);
   totals_.set_count(totals_.count() + row_count);
@@ -210,7 +243,7 @@ void TransferWriter::write_span() {
   totals_.set_span_row_count_max(std::max(totals_.span_row_count_max(), row_count));
 }
 
-void TransferWriter::finish(IngestTaskResult& result) {
+void TransferWriter::finish_keyed_spans() {
   write_span();
   const auto finish_chunks = [](ChunkWriter& writer) {
     writer.finish();
@@ -219,6 +252,11 @@ void TransferWriter::finish(IngestTaskResult& result) {
   totals_.set_source_bytes(finish_chunks(sources_));
   totals_.set_target_bytes(finish_chunks(targets_));
   totals_.set_token_width(codec_.get_token_width());
+}
+
+void TransferWriter::finish(IngestTaskResult& result) {
+  lookups_ ? lookups_->finish() : finish_keyed_spans();
+  if (payloads_) *totals_.mutable_payloads() = payloads_->get_totals();
   *result.mutable_transfers() = totals_;
   report_large_chunks(targets_, result);
 }

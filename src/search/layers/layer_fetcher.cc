@@ -8,7 +8,9 @@ namespace {
 // A layer is abandoned once its passes so far project it to this many times its memory.
 constexpr double kProjectedExcessMax = 2;
 constexpr uint32_t kPassesPerSample = 4;
-constexpr size_t kExpectedFilterBytesPerKey = 8;
+// A query exists at the worker and at the replica.
+constexpr size_t kQueryCopyCount = 2;
+constexpr size_t kQueryBytesPerKey = 3;
 
 }  // namespace
 
@@ -20,31 +22,44 @@ LayerFetcher::LayerFetcher(GraphReader& reader, LayerStore& store, FilterBuilder
       planner_(planner),
       budget_(budget),
       frontier_keys_(reader.get_layout()),
+      filter_planner_(reader, store),
       partitions_(reader.get_layout().partition_count()) {}
 
 size_t LayerFetcher::fetch_layers(std::span<const Expansion> expansions, size_t bytes_max) {
   const size_t initial_bytes = store_.get_memory_bytes();
   options_ = expansions[0].targets;
   store_bytes_max_ = initial_bytes + bytes_max;
-  size_t row_count = 0;
-  for (const Expansion& expansion : expansions) row_count += count_rows(expansion);
-  expected_key_count_ = std::min(row_count, planner_.get_fetch_row_count_max()) * 9 / 8 / partitions_.size();
+  is_batch_ = expansions.size() > 1;
+  defers_local_rows_ = is_batch_ && reader_.count_remote_partitions() > 0 &&
+                       std::ranges::none_of(expansions, [](const Expansion& expansion) {
+                         return expansion.opposite == kNoLayer || expansion.frontier == kNoLayer;
+                       });
+  planned_row_count_ = 0;
+  for (const Expansion& expansion : expansions) {
+    planned_row_count_ += count_rows(expansion);
+    options_.min_vertex = std::min(options_.min_vertex, expansion.targets.min_vertex);
+  }
   if (std::ranges::all_of(expansions,
                           [this](const Expansion& expansion) { return try_request_layer(expansion); }))
     try_fetch_rows();
+  is_batch_ = defers_local_rows_ = false;
   return static_cast<size_t>(required_store_bytes_) - initial_bytes;
 }
 
+bool LayerFetcher::try_complete_layer(LayerId layer, Direction side, Vertex min_target, size_t bytes_max) {
+  const size_t store_bytes_max = store_.get_memory_bytes() + bytes_max;
+  return store_.try_add_deferred_rows(layer, side, [&](uint32_t partition, std::span<const uint32_t> keys) {
+    return reader_.read_local_rows(partition, side, keys, {.min_vertex = min_target},
+                                   store_bytes_max - std::min(store_.get_memory_bytes(), store_bytes_max));
+  });
+}
+
 void LayerFetcher::prepare_filter(const Expansion& expansion) {
-  FilterShape shape;
-  if (expansion.opposite != kNoLayer && expansion.frontier != kNoLayer) {
-    shape = planner_.select_filter(store_[expansion.frontier].edge_count,
-                                   store_.estimate_side_size(expansion.opposite, options_.vertex_class),
-                                   options_.vertex_class.get_fraction());
-  }
-  filter_.reset(shape.word_count, shape.probe_count, /*seed=*/0,
-                shape.is_per_partition ? partitions_.size() : 1);
-  if (shape.word_count > 0) store_.insert_side_targets(expansion.opposite, options_.vertex_class, filter_);
+  const VertexClass target_class = options_.vertex_class;
+  if (expansion.opposite == kNoLayer || expansion.frontier == kNoLayer)
+    return filter_planner_.clear_filters();
+  filter_planner_.build_filters(expansion.frontier, expansion.opposite, target_class,
+                                planner_.get_edges_per_row() * target_class.get_fraction(), filter_);
 }
 
 LayerFetcher::Passes LayerFetcher::plan_passes(const Expansion& expansion) const {
@@ -90,7 +105,7 @@ SearchPlanner::LayerSize LayerFetcher::estimate_size(const Expansion& expansion)
   options_ = expansion.targets;
   store_bytes_max_ = store_.get_memory_bytes();
   counted_size_ = {};
-  filter_.reset(0, 0, 0);
+  filter_planner_.clear_filters();
   for (uint32_t pass = 0; pass < sample_count; ++pass) {
     list_sort_keys(expansion, passes, pass);
     if (try_request_rows(kNoLayer, expansion.side)) try_fetch_rows();
@@ -107,7 +122,6 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
   store_.visit_targets(expansion.frontier,
                        [&](uint32_t, std::span<const Vertex> sources) { filter_.insert_vertices(sources); });
   options_ = {.min_vertex = expansion.targets.min_vertex};
-  expected_key_count_ = 0;
   edges.clear();
   const LayerStore::Mark mark = store_.get_mark();
   const GraphLayout& layout = reader_.get_layout();
@@ -125,13 +139,21 @@ size_t LayerFetcher::fetch_edges_into(std::span<const Vertex> targets, const Exp
         store_.get_memory_bytes() + (batch_size == 1 ? UINT32_MAX : count_max * sizeof(Vertex));
     const LayerId layer = store_.add_layer(kNoLayer);
     // The bitmaps of many workers would fill a replica's memory.
-    const FilterScope scope{.is_local = true, .is_remote = batch_size == 1};
-    if (!try_request_rows(layer, get_opposite(expansion.side), scope) || !try_fetch_rows()) {
+    const auto get_filter = [&](uint32_t partition) {
+      return reader_.is_local(partition) || batch_size == 1 ? filter_.get_filter() : VertexFilter();
+    };
+    if (!try_request_rows(layer, get_opposite(expansion.side), get_filter) || !try_fetch_rows()) {
       batch_size = std::max<size_t>(batch_size / 2, 1);
       continue;
     }
     const size_t old_count = edges.size();
-    store_.append_edges(layer, 0, {.filter = filter_.get_filter()}, count_max - old_count, edges);
+    // The rows of a local partition have passed the bitmap already.
+    const uint32_t partition = sort_keys_.empty() ? 0 : frontier_keys_.find_partition(sort_keys_[0]);
+    const bool is_filtered =
+        sort_keys_.empty() ||
+        (reader_.is_local(partition) && frontier_keys_.find_partition(sort_keys_.back()) == partition);
+    store_.append_edges(layer, 0, {.filter = is_filtered ? VertexFilter() : filter_.get_filter()},
+                        count_max - old_count, edges);
     const std::span added = std::span(edges).subspan(old_count);
     store_.resolve_sources(layer, added);
     for (LayerEdge& edge : added) edge = make_layer_edge(get_target(edge), get_source(edge));
@@ -165,38 +187,79 @@ bool LayerFetcher::try_request_layer(const Expansion& expansion) {
   return true;
 }
 
-bool LayerFetcher::try_request_rows(LayerId layer, Direction side, FilterScope scope) {
+// Growing an array by halves would copy it three times, so one that is nearly full gets the size that the
+// batch's rows so far project.
+void LayerFetcher::reserve_ahead(auto& values) const {
+  constexpr double kGrowthMax = 16;
+  constexpr double kSlackFactor = 1.25;
+  if (values.size() < values.capacity() / 8 * 7 || values.empty()) return;
+  const double growth = static_cast<double>(planned_row_count_) / static_cast<double>(requested_row_count_);
+  values.reserve(
+      static_cast<size_t>(std::min(kSlackFactor * growth, kGrowthMax) * static_cast<double>(values.size())));
+}
+
+bool LayerFetcher::try_request_rows(LayerId layer, Direction side) {
+  return try_request_rows(layer, side, [this](uint32_t partition) {
+    return reader_.is_local(partition) ? VertexFilter() : filter_planner_.get_filter(partition);
+  });
+}
+
+bool LayerFetcher::try_request_rows(LayerId layer, Direction side, auto get_filter) {
   for (std::span<const uint32_t> sort_keys = sort_keys_; !sort_keys.empty();) {
     const uint32_t partition = frontier_keys_.find_partition(sort_keys[0]);
     RowRequest& request = partitions_[partition].requests[side];
     const auto first_key = static_cast<uint32_t>(request.keys.size());
-    request.keys.reserve(expected_key_count_);
-    frontier_keys_.take_keys(sort_keys, partition, request.keys);
-    if (filter_.get_filter().word_count > 0 &&
-        (reader_.is_local(partition) ? scope.is_local : scope.is_remote)) {
-      request.filters.reserve(kExpectedFilterBytesPerKey * expected_key_count_);
-      request.add_filter(first_key, filter_.get_partition_filter(partition));
+    if (is_batch_) {
+      reserve_ahead(request.keys);
+      reserve_ahead(request.filters);
     }
+    frontier_keys_.take_keys(sort_keys, partition, request.keys);
+    if (const VertexFilter filter = get_filter(partition); filter.word_count > 0)
+      request.add_filter(first_key, filter);
     runs_.push_back(
         {layer, partition, first_key, static_cast<uint32_t>(request.keys.size() - first_key), side});
     requested_row_count_ += runs_.back().key_count;
-    if (requested_row_count_ > planner_.get_fetch_row_count_max() && layer != kNoLayer && !try_fetch_rows())
+    if (requested_row_count_ > planner_.get_fetch_row_count_max() && layer != kNoLayer && !is_batch_ &&
+        !try_fetch_rows())
       return false;
   }
   return true;
 }
 
+// Frees the spare capacity of the requests. Returns the bytes that those of a batch take from the layers'
+// memory while it is fetched.
+size_t LayerFetcher::prepare_requests() {
+  size_t key_bytes = 0;
+  size_t query_bytes = 0;
+  for (uint32_t partition = 0; partition < partitions_.size(); ++partition) {
+    for (RowRequest& request : partitions_[partition].requests) {
+      request.keys.shrink_to_fit();
+      request.filters.shrink_to_fit();
+      key_bytes += request.keys.size_bytes();
+      if (reader_.is_local(partition)) continue;
+      query_bytes += request.filters.size() +
+                     kQueryCopyCount * (request.filters.size() + kQueryBytesPerKey * request.keys.size());
+    }
+  }
+  return is_batch_ ? key_bytes + query_bytes - std::min(query_bytes, planner_.get_fetch_bytes_max()) : 0;
+}
+
 bool LayerFetcher::try_fetch_rows() {
-  const size_t used_bytes = store_.get_memory_bytes();
+  const size_t used_bytes = store_.get_memory_bytes() + prepare_requests();
   size_t required_bytes = used_bytes;
   if (!runs_.empty() && used_bytes <= store_bytes_max_)
-    required_bytes += reader_.fetch_rows(partitions_, options_, store_bytes_max_ - used_bytes);
+    required_bytes +=
+        reader_.fetch_rows(partitions_, options_, store_bytes_max_ - used_bytes, defers_local_rows_);
   const bool has_rows = required_bytes <= store_bytes_max_;
+  if (!has_rows) runs_.clear();
   for (const auto& [layer, partition, first_key, key_count, side] : runs_) {
     PartitionRows& rows = partitions_[partition];
-    if (has_rows)
-      store_.add_rows(layer, partition, std::span(rows.requests[side].keys).subspan(first_key, key_count),
-                      rows.answers[side]);
+    const std::span keys = std::span(rows.requests[side].keys).subspan(first_key, key_count);
+    if (defers_local_rows_ && reader_.is_local(partition)) {
+      store_.defer_rows(layer, partition, keys);
+    } else {
+      store_.add_rows(layer, partition, keys, rows.answers[side]);
+    }
   }
   for (PartitionRows& rows : partitions_) {
     if (rows.count_keys() == 0) continue;

@@ -2,6 +2,7 @@
 // rows with one query per partition, and adds them to the LayerStore. A large frontier takes several fetches.
 #pragma once
 
+#include "search/layers/filter_planner.h"
 #include "search/layers/frontier_keys.h"
 #include "search/layers/layer_store.h"
 #include "search/query/partition_query.h"
@@ -35,10 +36,15 @@ class LayerFetcher {
     return expansion.frontier == kNoLayer ? expansion.starts.get_count()
                                           : store_[expansion.frontier].edge_count;
   }
-  // Adds one layer for each expansion, with consecutive IDs and only the targets that the first selects.
+  // Adds one layer for each expansion, with consecutive IDs. All get the targets that any one selects.
   // Returns the bytes that they take. If that exceeds `bytes_max`, it is an estimate, and the layers are
-  // incomplete.
+  // incomplete. Of several expansions, none may have more than SearchPlanner::get_fetch_row_count_max rows.
+  //
+  // If several searches get their last layers, the rows of the local partitions are left to
+  // try_complete_layer. They then take no memory of the batch, and are still in the cache when they are used.
   size_t fetch_layers(std::span<const Expansion> expansions, size_t bytes_max);
+  // Adds any rows that fetch_layers has left out. Returns false if they take more than `bytes_max`.
+  bool try_complete_layer(LayerId layer, Direction side, Vertex min_target, size_t bytes_max);
   // Counts the edges of a sample of the layer, without transferring them.
   SearchPlanner::LayerSize estimate_size(const Expansion& expansion);
   // Replaces `edges` with those of the expansion's layer that lead to `targets`, which it finds in the
@@ -66,20 +72,17 @@ class LayerFetcher {
     uint32_t class_count = 1;
   };
 
-  // The partitions that apply `filter_` while they read.
-  struct FilterScope {
-    bool is_local;
-    bool is_remote;
-  };
-
   Passes plan_passes(const Expansion& expansion) const;
   void list_sort_keys(const Expansion& expansion, Passes passes, uint32_t pass);
   void prepare_filter(const Expansion& expansion);
   // These return false once the layers exceed their memory.
   bool try_request_layer(const Expansion& expansion);
-  bool try_request_rows(LayerId layer, Direction side,
-                        FilterScope scope = {.is_local = false, .is_remote = true});
+  bool try_request_rows(LayerId layer, Direction side);
+  // Partition p applies `get_filter(p)` while it reads.
+  bool try_request_rows(LayerId layer, Direction side, auto get_filter);
   bool try_fetch_rows();
+  void reserve_ahead(auto& values) const;
+  size_t prepare_requests();
 
   GraphReader& reader_;
   LayerStore& store_;
@@ -87,8 +90,11 @@ class LayerFetcher {
   const SearchPlanner& planner_;
   const WorkBudget& budget_;
   const FrontierKeys frontier_keys_;
+  FilterPlanner filter_planner_;
 
   RowOptions options_;
+  bool is_batch_ = false;  // of several expansions, which take one fetch
+  bool defers_local_rows_ = false;
   size_t store_bytes_max_ = 0;
   double required_store_bytes_ = 0;
 
@@ -96,7 +102,7 @@ class LayerFetcher {
   std::vector<PartitionRows> partitions_;
   Array<KeyRun> runs_;
   size_t requested_row_count_ = 0;
-  size_t expected_key_count_ = 0;            // of one request
+  size_t planned_row_count_ = 0;             // of a batch, duplicates included
   SearchPlanner::LayerSize counted_size_{};  // of all fetches, failed ones included
 };
 

@@ -27,6 +27,14 @@ void LayerStore::add_rows(LayerId id, uint32_t partition, std::span<const uint32
   layer.side_edge_count += edge_count;
 }
 
+void LayerStore::defer_rows(LayerId id, uint32_t partition, std::span<const uint32_t> keys) {
+  Layer& layer = layers_[id];
+  layer.source_count += keys.size();
+  if (layer.run_count++ == 0) layer.first_run = static_cast<uint32_t>(runs_.size());
+  runs_.push_back({{}, {}, keys.data(), partition, static_cast<uint32_t>(keys.size())});
+  ++layer.deferred_run_count;
+}
+
 void LayerStore::keep_rows(PartitionRows rows) {
   fetched_bytes_ += rows.memory.size() + rows.requests[kForward].keys.size_bytes() +
                     rows.requests[kBackward].keys.size_bytes();
@@ -37,7 +45,7 @@ void LayerStore::keep_rows(PartitionRows rows) {
 void LayerStore::TargetCursor::take_chunk(auto visit) {
   uint32_t count = std::min(remaining_count, kChunkSize);
   for (remaining_count -= count; count > 0;) {
-    if (targets.count == 0) targets = next_run++->targets;
+    while (targets.count == 0) targets = next_run++->targets;
     const PackedSpan part = targets.take_prefix(std::min(targets.count, count));
     count -= part.count;
     visit(part);
@@ -107,6 +115,7 @@ Vertex LayerStore::find_only_source(LayerId id, Vertex min_target) {
 void LayerStore::resolve_sources(LayerId id, std::span<LayerEdge> edges) const {
   if (edges.empty()) return;
   const Run* run = &runs_[layers_[id].first_run];
+  while (run->targets.count == 0) ++run;
   uint32_t first_index = 0;
   auto rows = run->row_ends.make_row_finder();
   std::array<const uint32_t*, kChunkSize> keys;

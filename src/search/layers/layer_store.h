@@ -36,6 +36,7 @@ struct Layer {
   uint32_t source_count = 0;     // the rows that were read, empty ones included
   uint32_t first_run = 0;
   uint32_t run_count = 0;
+  uint32_t deferred_run_count = 0;  // whose rows are not yet read, and not in the edge counts
 };
 
 // A stack: layers are released in the reverse order of their creation.
@@ -58,6 +59,26 @@ class LayerStore {
   // any of a later layer, and their memory must then be passed to keep_rows.
   void add_rows(LayerId id, uint32_t partition, std::span<const uint32_t> keys, RowSet& rows);
   void keep_rows(PartitionRows rows);
+  // Like add_rows, but only records the `keys`. The layer must remain the last of its side.
+  void defer_rows(LayerId id, uint32_t partition, std::span<const uint32_t> keys);
+  // Adds the deferred rows. `read_rows(partition, keys)` returns a std::optional<PartitionRows> that has them
+  // in `answers[side]`. Returns false, and leaves the layer incomplete, if that is empty. The layer is valid
+  // until the next release of a mark that was taken before this call.
+  bool try_add_deferred_rows(LayerId id, Direction side, auto read_rows) {
+    Layer& layer = layers_[id];
+    for (Run* run = runs_.data() + layer.first_run; layer.deferred_run_count > 0; ++run) {
+      if (run->deferred_key_count == 0) continue;
+      std::optional<PartitionRows> rows =
+          read_rows(run->partition, std::span(run->keys, run->deferred_key_count));
+      if (!rows) return false;
+      *run = {rows->answers[side].neighbors, rows->answers[side].row_ends, run->keys, run->partition};
+      layer.edge_count += run->targets.count;
+      layer.side_edge_count += run->targets.count;
+      --layer.deferred_run_count;
+      keep_rows(std::move(*rows));
+    }
+    return true;
+  }
 
   // Calls `visit(first_index, targets)` for consecutive chunks of the layer. It may overwrite `targets`,
   // which are padded.
@@ -80,6 +101,11 @@ class LayerStore {
     return layer.edge_count +
            ((layer.side_edge_count - layer.edge_count) * vertex_class.get_key_count() >> 32);
   }
+  // Adds the number of the layer's edges whose sources are in partition p to counts[p].
+  void add_edge_counts(LayerId id, std::span<float> counts) const {
+    for (const Run& run : std::span(runs_).subspan(layers_[id].first_run, layers_[id].run_count))
+      counts[run.partition] += static_cast<float>(run.targets.count);
+  }
   // Inserts the targets in `vertex_class` of the layer and of all earlier layers of its side.
   void insert_side_targets(LayerId id, VertexClass vertex_class, FilterBuilder& filter);
   // Appends the edges into the selected targets from `min_target` on: a fetch serves many searches,
@@ -95,12 +121,13 @@ class LayerStore {
  private:
   static constexpr uint32_t kChunkSize = 1024;
 
-  // The rows of one layer in one answer.
+  // The rows of one layer in one answer. Only deferred rows may have no target.
   struct Run {
     PackedSpan targets;
     RowEndCursor row_ends;
     const uint32_t* keys;
     uint32_t partition;
+    uint32_t deferred_key_count = 0;  // if not 0, the rows are not yet read
   };
 
   // The targets of a layer that have not been visited.

@@ -9,7 +9,7 @@
 
 #include "base/divider.h"
 #include "graph/graph.pb.h"
-#include "graph/vertex.h"
+#include "search/query/vertex_filter.h"
 
 namespace roundtrip {
 
@@ -19,16 +19,25 @@ using KeySpan = std::span<const uint32_t>;
 // The keys from `first` to `last`. It wraps around if `last` is lower.
 struct KeyRange {
   bool contains(uint32_t key) const { return key - first <= last - first; }
+  // Of a range that does not have all keys.
+  KeyRange get_complement() const { return {last + 1, first - 1}; }
 
   uint32_t first;
   uint32_t last;
 };
 
+// One bit for each of some keys, and at least one more, which is 0.
+using KeyBits = Array<uint64_t>;
+
+KeyBits test_keys(const VertexFilter& filter, KeySpan keys);
+size_t count_set_bits(const KeyBits& bits);
+void append_selected_keys(KeySpan keys, const KeyBits& bits, Array<uint32_t>& selected);
 void append_keys_in_range(KeySpan keys, KeyRange range, Array<uint32_t>& selected);
 
 class KeySpace {
  public:
-  KeySpace(const GraphLayout& layout, uint32_t start_count);
+  // `edge_count` is that of all layers at one worker.
+  KeySpace(const GraphLayout& layout, uint32_t start_count, double edge_count);
 
   uint32_t get_copy_count() const { return copies_.get_quotient(owners_.get_divisor()); }
   uint32_t get_owner(uint32_t key) const { return owners_.get_quotient(key); }
@@ -46,6 +55,8 @@ class KeySpace {
   }
   // Replaces the `vertices`, which are padded, with their keys in `copy`.
   void convert_vertices(std::span<uint32_t> vertices, uint32_t copy) const;
+  // Tests the indexes of the keys' vertices in their partitions.
+  KeyBits test_indexes(const VertexFilter& filter, KeySpan keys) const;
 
   // Calls `visit(owner, items)` for each owner of the `items`, which ascend by `get_key`.
   template <class Item>

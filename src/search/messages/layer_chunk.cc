@@ -11,6 +11,8 @@ namespace {
 
 // The targets of a usual chunk stay in the second-level cache.
 constexpr size_t kChunkRowCountMax = 4096;
+constexpr size_t kChunkRowCountMin = 256;
+constexpr size_t kChunkCountMin = 8;
 constexpr size_t kReservedEdgesPerRow = 32;
 
 // The neighbors from `min_vertex` on.
@@ -99,14 +101,50 @@ void LayerChunk::select_edges(const VertexFilter& filter) {
   });
 }
 
+void LayerChunk::retain_edges(const VertexFilter& filter, KeyRange range) {
+  const std::span targets = get_targets();
+  KeyBits bits = test_keys(filter, targets);
+  for (size_t i = 0; i < targets.size(); ++i) bits[i / 64] |= uint64_t{range.contains(targets[i])} << i % 64;
+  auto row_finder = RowEndCursor(&rows[targets.size_bytes()]).make_row_finder();
+  edge_count = count_set_bits(bits);
+  Buffer row_ends(divide_rounding_up(edge_count + sources.size(), 8), UINT8_MAX);
+  visit_set_bits(bits.data(), edge_count, [&, count = size_t{0}](uint32_t index) mutable {
+    const size_t position = count + row_finder.count_others_before(index);
+    row_ends[position / 8] &= ~(1U << position % 8);
+    targets[count++] = targets[index];
+  });
+  rows.resize(edge_count * sizeof(uint32_t));
+  rows.append(row_ends);
+}
+
+bool LayerChunk::try_allocate(const SearchScope& scope, Direction side, unsigned depth) {
+  scope.worker.memory.try_allocate(sources.size_bytes(),
+                                   scope.slice.get_position(side, std::max(depth - 1, 1U)));
+  return scope.try_allocate_edges(side, depth, get_targets(), sizeof(uint32_t));
+}
+
+void read_row_chunks(const SearchScope& scope, Direction side, RowOptions targets, KeySpan sources,
+                     const std::function<void(LayerChunk&)>& visit) {
+  targets.neighbor_count_max = static_cast<uint32_t>(scope.worker.chunk_size);
+  const size_t part_size =
+      std::min({std::max(scope.worker.chunk_size / kReservedEdgesPerRow, kReservedEdgesPerRow),
+                kChunkRowCountMax, std::max(sources.size() / kChunkCountMin, kChunkRowCountMin)});
+  // The later copies have higher start vertices, and so need fewer neighbors.
+  const Vertex min_vertex = targets.min_vertex;
+  for (size_t first = 0; first < sources.size(); first += part_size) {
+    targets.min_vertex = min_vertex + scope.keys.get_copy(sources[first]) * scope.ranks_per_copy;
+    ChunkReader{scope.worker, scope.keys, side, targets, visit}.read_chunk(
+        sources.subspan(first, std::min(part_size, sources.size() - first)));
+  }
+}
+
+// A self-loop is a local cycle.
 void read_layer_chunks(const SearchScope& scope, Direction side, unsigned depth, KeySpan sources,
                        const std::function<void(LayerChunk&)>& visit) {
-  const RowOptions options{.min_vertex = scope.slice.start + (depth == 1 ? 0 : 1),
-                           .vertex_class = scope.slice.get_class(side, depth),
-                           .neighbor_count_max = static_cast<uint32_t>(scope.worker.chunk_size)};
-  ChunkReader{scope.worker, scope.keys, side, options, visit}.read_parts(
-      sources, std::min(std::max(scope.worker.chunk_size / kReservedEdgesPerRow, kReservedEdgesPerRow),
-                        kChunkRowCountMax));
+  read_row_chunks(scope, side,
+                  {.min_vertex = scope.slice.start + (depth == 1 && !scope.home ? 0 : 1),
+                   .vertex_class = scope.slice.get_class(side, depth)},
+                  sources, visit);
 }
 
 }  // namespace roundtrip

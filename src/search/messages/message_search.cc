@@ -17,24 +17,36 @@
 // worker has a meeting edge into it. A cycle has one meeting vertex, hence exactly one worker writes it. What
 // is blocked depends on no path.
 //
-// Supersteps. Batches (search/messages/batch_scheduler.h) start in every superstep and take one step in each,
-// so one message per peer carries all steps of many batches. Different cells, also on the same nodes, never
-// wait for each other.
+// Supersteps. Batches (search/messages/batch_scheduler.h) may start in any superstep and take one step in
+// each, so one message per peer carries all steps of many batches. Different cells, also on the same nodes,
+// never wait for each other.
+//
+// The crossing phase (search/phases/search_phases.h) differs in three ways. A batch has the start vertices of
+// one home, which omits most of its outermost rows (search/messages/home_walks.h). Few cycles cross, so the
+// unblocked edges go straight to the home, which runs step 4. And because no other worker writes a cycle of
+// its tasks, a worker whose cell breaks keeps the batches that it has written, and defers only the others.
 //
 // Memory. Messages and frontiers spill, and inner layers are read twice instead of being stored. That leaves
 // the outermost layers and the unblocked edges, for which a batch is admitted against credit. If a worker
-// runs out nevertheless, it discards the youngest batches, so the deepest work drains. A batch that exceeds
-// the memory alone is divided into ranges or slices. All workers discard a batch in the same superstep, and
-// none has written a cycle of it by then. Before it is divided, one worker tries the path search
+// runs out nevertheless, it frees outermost layers and reads them again, which no other worker notices. If
+// that is not enough, it discards the youngest batches, so the deepest work drains. A batch that exceeds the
+// memory alone is divided into ranges or slices. All workers discard a batch in the same superstep, and none
+// has written a cycle of it by then. Before it is divided, one worker tries the path search
 // (search/paths/path_fallback.h), which does fetch rows, and all learn which start vertices that has
 // finished.
 #include "search/messages/message_search.h"
 
+#include <spdlog/spdlog.h>
+
 #include <list>
 #include <ranges>
 
+#include "base/crash_point.h"
 #include "search/messages/batch_scheduler.h"
 #include "search/messages/search_share.h"
+#include "search/messages/superstep_log.h"
+#include "search/phases/cut_index.h"
+#include "search/size_sampling.h"
 
 namespace roundtrip {
 namespace {
@@ -46,14 +58,16 @@ constexpr size_t kChunkSizeMin = 64;
 // With less, a slice of one vertex at every position might not fit.
 constexpr size_t kBytesPerHopAndWorkerMin = 128;
 // A side is at most this much deeper than half the search, because each level costs three supersteps.
-// A batch of several start vertices needs one search for each depth.
+// In one phase, a batch of several start vertices needs one search for each depth.
 constexpr unsigned kDepthExcessMax = 2;
 constexpr unsigned kSharedDepthExcessMax = 1;
 // When one worker's block is this full, all write theirs, because each would otherwise delay one superstep.
 constexpr double kFullBlockLoad = 0.75;
 constexpr double kQuantaPerChild = 2;  // of the start vertices so far, which are the heaviest
+// Of the edges of a search in one phase.
+constexpr double kCrossingEdgeShare = 0.55;
 // Relaying saves a packet but doubles the bytes, and the strategy is chosen where those limit the search.
-constexpr size_t kRelayedBytesMax = 6 << 10;
+constexpr size_t kRelayedBytesMax = 16 << 10;
 
 // Calls `visit(start, forward_depth, expected_edge_count)` for the worker's vertices in [first, end) that
 // have edges on both sides. Gives each hop to the side with fewer walks, if all later rows have the usual
@@ -90,17 +104,63 @@ double estimate_edges_per_start(Exchange& exchange, const CellWorker& worker, co
          static_cast<double>(start_count);
 }
 
+// Collective. The tasks that the supersteps search, each range with an estimate of its `edges_per_start`. A
+// home first runs the tasks of the crossing phase that prefer the path search.
+std::vector<SearchTask> prepare_tasks(Exchange& exchange, const CellWorker& worker,
+                                      const SearchRequest& request, unsigned search_depth,
+                                      PathFallback& fallback) {
+  std::vector<SearchTask> tasks = {request.task()};
+  tasks.insert(tasks.end(), request.joint_tasks().begin(), request.joint_tasks().end());
+  if (request.task().phase() != SEARCH_PHASE_CROSSING) {
+    const double edge_count = estimate_edges_per_start(exchange, worker, tasks[0], search_depth);
+    if (!tasks[0].has_slice() && tasks[0].edges_per_start() == 0)
+      tasks[0].set_edges_per_start(static_cast<float>(edge_count));
+    return tasks;
+  }
+  const auto is_own = [&](const SearchTask& task) {
+    return task.first_start() % exchange.get_worker_count() == exchange.get_worker_index();
+  };
+  std::erase_if(tasks, [&](const SearchTask& task) {
+    if (request.disables_path_search() || task.path_search_hint() != PATH_SEARCH_HINT_PREFERRED) return false;
+    if (is_own(task)) fallback.search_preferred_task(task);
+    return true;
+  });
+  std::vector<uint64_t> edge_counts(tasks.size());
+  const auto needs_estimate = [](const SearchTask& task) {
+    return !task.has_slice() && task.edges_per_start() == 0;
+  };
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    if (needs_estimate(tasks[i]) && is_own(tasks[i])) {
+      const double edge_count = sample_search_size(worker.partition, tasks[i].first_start(), search_depth);
+      edge_counts[i] =
+          static_cast<uint64_t>(std::fmin(kCrossingEdgeShare * edge_count, request.layout().edge_count()));
+    }
+  }
+  exchange.reduce_all(edge_counts, Reduction::kSum);
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    if (needs_estimate(tasks[i])) tasks[i].set_edges_per_start(static_cast<float>(edge_counts[i]));
+  }
+  return tasks;
+}
+
+// A cut index may exceed the memory that the coordinator has left for it. The workers then make up for that.
+size_t count_unplanned_bytes(const CutIndex* cut_index, const GraphLayout& layout) {
+  const size_t bytes = cut_index == nullptr ? 0 : cut_index->get_memory_bytes();
+  return bytes - std::min(bytes, CutIndex::estimate_memory_bytes(layout));
+}
+
 struct RunningBatch {
   Batch batch;
   unsigned level_count;
   unsigned step_count = 0;
   unsigned step = 0;
-  std::deque<SearchShare> searches;  // one for the start vertices of each forward depth
+  std::deque<SearchShare> searches;  // at most one for each forward depth
 
   size_t bytes = 0;
   size_t expected_bytes = 0;
   std::array<size_t, kCycleLengthMax - 1> allocated_bytes{};  // so far, by position
   Overflow overflow{};
+  uint32_t done_count = 0;  // the leading start vertices whose cycles a path search has written
 };
 
 // Sums over the workers, which travel with the last packets of a round.
@@ -121,67 +181,124 @@ class MessageSearch : BatchMemory {
                 const SearchPlanner& planner, WorkBudget& budget, BlockBuilder& blocks,
                 PathFallback& fallback)
       : exchange_(context.exchange),
+        log_(request, partition.index),
         budget_(budget),
         blocks_(blocks),
         fallback_(fallback),
+        is_crossing_(request.task().phase() == SEARCH_PHASE_CROSSING),
         search_depth_(planner.get_search_depth()),
+        cut_index_(is_crossing_ ? &CutIndex::get_or_build(partition, [&] { budget.poll_node(); }) : nullptr),
+        unplanned_bytes_(count_unplanned_bytes(cut_index_, partition.layout)),
         memory_bytes_(exchange_.reduce_all(get_memory_share(planner, kBatchMemoryPercent), Reduction::kMin)),
         sample_unit_bytes_(memory_bytes_ / RoundTotals::kSampleUnitsPerMemory + 1),
         worker_{partition,
+                cut_index_,
                 *this,
                 get_chunk_size(),
                 {context, get_memory_share(planner, kListMemoryPercent), get_chunk_size()},
                 {request, planner, budget, blocks, fallback}},
-        scheduler_(request, search_depth_, memory_bytes_,
-                   estimate_edges_per_start(exchange_, worker_, request.task(), search_depth_)) {}
+        scheduler_(request, prepare_tasks(exchange_, worker_, request, search_depth_, fallback),
+                   search_depth_, memory_bytes_) {}
 
-  void run_supersteps() {
-    for (bool is_spent = false;;) {
-      if (!is_spent || !scheduler_.can_defer_rest()) {
-        for (const Batch& batch : scheduler_.admit_batches()) start_batch(batch);
-      }
-      if (batches_.empty()) break;
-      const RoundTotals totals = run_round();
-      is_spent = totals.spent_worker_count > 0 || scheduler_.has_surplus_slices();
-      if (totals.full_block_count > 0 && blocks_.get_load() > kFullBlockLoad / 2) blocks_.flush_block();
-      release_batches(totals);
+  void run_search() {
+    try {
+      run_supersteps();
+    } catch (const Error& error) {
+      // Without progress, the same tasks might be committed as their own children forever.
+      if (!is_crossing_ || error.get_code() != ErrorCode::kAborted || is_writing_ || !has_finished_own_batch_)
+        throw;
+      budget_.poll_node();
+      spdlog::info(
+          "finished_batches_kept home={} returned_batch_count={} error={:?}", worker_.partition.index,
+          std::ranges::count_if(batches_, [this](const auto& running) { return is_owner(running.batch); }),
+          error.what());
+      exchange_.abandon_group(error.what());
+      return_batches();
     }
-    if (scheduler_.has_remaining_tasks() &&
-        exchange_.reduce_all(budget_.is_path_search_preferred(), Reduction::kMax) > 0)
-      budget_.prefer_path_search();
-    if (worker_.partition.index > 0) return;
-    for (SearchTask& task : scheduler_.list_remaining_tasks(budget_.get_range_time() / kQuantaPerChild))
+    for (SearchTask& task :
+         scheduler_.list_remaining_tasks(worker_.partition.index, budget_.get_range_time() / kQuantaPerChild))
       budget_.defer_task(std::move(task));
   }
 
  private:
+  void run_supersteps() {
+    log_.record_interval();
+    for (bool is_spent = false;;) {
+      const size_t old_count = batches_.size();
+      if (!is_spent || !scheduler_.can_defer_rest()) {
+        for (const Batch& batch : scheduler_.admit_batches()) start_batch(batch);
+      }
+      if (batches_.empty()) break;
+      log_.record_admission(batches_.size() - old_count, batches_.size());
+      const RoundTotals totals = run_round();
+      log_.record_interval();
+      if (is_crossing_ && has_finished_own_batch_) hit_crash_point("search.after_crossing_batch");
+      is_spent = totals.spent_worker_count > 0 || scheduler_.has_surplus_slices();
+      release_batches(totals);
+      log_.record_interval();
+      log_.record_count(totals.overflowed_worker_count);
+      log_.record_count(totals.spent_worker_count);
+    }
+    if (!is_crossing_ && scheduler_.has_remaining_tasks() &&
+        exchange_.reduce_all(budget_.is_path_search_preferred(), Reduction::kMax) > 0)
+      budget_.prefer_path_search();
+  }
+
+  // Only the home writes cycles of a batch, so it knows which are left although the cell has broken.
+  void return_batches() {
+    for (; !batches_.empty(); batches_.pop_back()) {
+      Batch& batch = batches_.back().batch;
+      StartRange starts = batch.get_starts();
+      starts.take_prefix(batches_.back().done_count);
+      batch.slice.start = starts.first;
+      if (!starts.is_empty()) scheduler_.return_batch(batch);
+    }
+  }
+
+  bool is_owner(const Batch& batch) const {
+    return batch.slice.start % exchange_.get_worker_count() == worker_.partition.index;
+  }
+  bool has_one_search(const Batch& batch) const { return is_crossing_ && batch.get_start_count() > 1; }
   size_t get_chunk_size() const { return kChunkSizeMin + memory_bytes_ / kMemoryBytesPerChunkKey; }
   size_t get_memory_share(const SearchPlanner& planner, size_t percent) const {
     const size_t bytes_min = kBytesPerHopAndWorkerMin * search_depth_ * (1 + exchange_.get_worker_count());
-    return std::max(planner.get_layer_bytes_max(/*is_slice=*/true) * percent / 100, bytes_min);
+    const size_t bytes = planner.get_layer_bytes_max(/*is_slice=*/true);
+    return std::max((bytes - std::min(unplanned_bytes_, bytes / 4 * 3)) * percent / 100, bytes_min);
   }
 
   void start_batch(const Batch& batch) {
     const uint32_t start_count = batch.get_start_count();
-    const unsigned depth_max = std::min(
-        search_depth_ - 1, search_depth_ / 2 + (start_count == 1 ? kDepthExcessMax : kSharedDepthExcessMax));
+    const unsigned depth_max =
+        std::min({search_depth_ - 1, has_one_search(batch) ? kCycleLengthMax / 2 : kCycleLengthMax,
+                  search_depth_ / 2 + (start_count == 1 ? kDepthExcessMax : kSharedDepthExcessMax)});
     const unsigned first_depth = batch.is_slice() ? batch.slice.depths[kForward] : search_depth_ - depth_max;
     const unsigned last_depth = batch.is_slice() ? first_depth : depth_max;
-    const KeySpace keys(worker_.partition.layout, start_count);
-    std::array<Array<uint32_t>, kCycleLengthMax> start_keys;  // by forward depth
+    const KeySpace keys(worker_.partition.layout, start_count, scheduler_.estimate_edge_count(batch));
+    StartKeys start_keys;
     const Divider copies(divide_rounding_up(start_count, keys.get_copy_count()));
-    plan_starts(worker_, batch.slice.start, batch.end_start, search_depth_,
-                [&](Vertex start, unsigned depth, double) {
-                  const uint32_t copy = copies.get_quotient(start - batch.slice.start);
-                  start_keys[std::clamp(depth, first_depth, last_depth)].push_back(keys.get_key(start, copy));
-                });
+    std::optional<uint32_t> home;
+    if (is_crossing_) home = batch.slice.start % exchange_.get_worker_count();
+    const auto add_start = [&](Vertex start, unsigned depth, double) {
+      const uint32_t copy = copies.get_quotient((start - batch.slice.start) / batch.stride);
+      start_keys[std::clamp(depth, first_depth, last_depth)].push_back(keys.get_key(start, copy));
+    };
+    if (!is_crossing_ || is_owner(batch))
+      plan_starts(worker_, batch.slice.start, batch.end_start, search_depth_, add_start);
     RunningBatch& running = batches_.emplace_back(batch, std::max(last_depth, search_depth_ - first_depth));
-    Slice slice = batch.slice;
-    for (unsigned depth = first_depth; depth <= last_depth; ++depth) {
-      slice.depths = {depth, search_depth_ - depth};
-      const SearchShare& search = running.searches.emplace_back(
-          SearchScope{worker_, slice, start_count == 1, keys}, std::move(start_keys[depth]));
+    const auto add_search = [&](unsigned forward_depth, unsigned backward_depth, StartKeys own_keys) {
+      Slice slice = batch.slice;
+      slice.depths = {forward_depth, backward_depth};
+      const SearchShare& search =
+          running.searches.emplace_back(SearchScope{worker_, slice, search_depth_, start_count == 1, home,
+                                                    keys, copies.get_divisor() * batch.stride},
+                                        std::move(own_keys));
       running.step_count = std::max(running.step_count, search.get_step_count());
+    };
+    if (has_one_search(batch)) return add_search(depth_max, depth_max, std::move(start_keys));
+    for (unsigned depth = first_depth; depth <= last_depth; ++depth) {
+      StartKeys own_keys;
+      own_keys[depth] = std::move(start_keys[depth]);
+      add_search(depth, search_depth_ - depth, std::move(own_keys));
     }
   }
 
@@ -191,21 +308,32 @@ class MessageSearch : BatchMemory {
     worker_.lists.start_round();
     RoundTotals totals{budget_.is_spent(), blocks_.get_load() > kFullBlockLoad, 0, 0};
     uint64_t sample_bytes = 0;
-    double sent_bytes = 0;  // to each worker; the usual depths send their outermost layers in two steps
+    double sent_bytes = 0;
     for (RunningBatch& running : batches_) {
       run_step(running);
-      if (running.step - search_depth_ / 2 < 2)
-        sent_bytes += scheduler_.estimate_message_bytes(running.batch) / 2;
+      sent_bytes += estimate_sent_bytes(running);
       const bool has_overflowed = running.overflow.bytes > 0;
       totals.overflowed_worker_count |= has_overflowed;
-      if (running.batch.is_sample && (has_overflowed || running.step == running.level_count))
+      if (running.batch.sample_bytes > 0 && (has_overflowed || running.step == running.level_count))
         sample_bytes += running.expected_bytes;
     }
     totals.sample_unit_count =
         std::min<uint64_t>(divide_rounding_up(sample_bytes, sample_unit_bytes_),
                            (1U << RoundTotals::kSampleBitCount) / exchange_.get_worker_count() - 1);
-    return std::bit_cast<RoundTotals>(
-        worker_.lists.finish_round(std::bit_cast<uint64_t>(totals), sent_bytes > 2 * kRelayedBytesMax));
+    const bool is_dense = sent_bytes > 2 * kRelayedBytesMax;
+    log_.record_count(worker_.lists.get_sent_bytes() >> 10);
+    log_.record_count(used_bytes_ * 100 / memory_bytes_);
+    log_.record_count(is_dense);
+    log_.record_interval();
+    return std::bit_cast<RoundTotals>(worker_.lists.finish_round(std::bit_cast<uint64_t>(totals), is_dense));
+  }
+
+  // What the last step has sent to each worker. Separate searches of the usual depths send their outermost
+  // layers in two steps.
+  double estimate_sent_bytes(const RunningBatch& running) const {
+    const double bytes = scheduler_.estimate_message_bytes(running.batch);
+    if (has_one_search(running.batch)) return running.step == running.level_count ? bytes : 0;
+    return running.step - search_depth_ / 2 < 2 ? bytes / 2 : 0;
   }
 
   void run_step(RunningBatch& running) {
@@ -231,30 +359,32 @@ class MessageSearch : BatchMemory {
   }
 
   // Collective. Tries the path search for each batch that would otherwise be divided, at the owner of its
-  // first start vertex. Returns, by batch, the number of leading start vertices whose cycles that has
-  // written.
-  std::vector<uint64_t> try_path_searches(std::span<const uint64_t> overflows) {
-    std::vector<uint64_t> done_counts(overflows.size());
-    std::vector<std::pair<size_t, const Batch*>> candidates;
+  // first start vertex, and sets the batch's `done_count`.
+  void try_path_searches(std::span<const uint64_t> overflows) {
+    std::vector<RunningBatch*> candidates;
     for (size_t index = 0; RunningBatch& running : batches_) {
-      if (scheduler_.needs_division(running.batch, std::bit_cast<Overflow>(overflows[index]))) {
+      if (scheduler_.needs_division(running.batch, std::bit_cast<Overflow>(overflows[index++]))) {
         discard_batch(running);
-        candidates.emplace_back(index, &running.batch);
+        candidates.push_back(&running);
       }
-      ++index;
     }
-    if (candidates.empty()) return done_counts;
-    for (const auto& [index, batch] : candidates) {
-      if (batch->slice.start % exchange_.get_worker_count() != worker_.partition.index) continue;
-      done_counts[index] = batch->get_start_count() == 1
-                               ? fallback_.try_write_cycles(std::span(&batch->slice, 1))
-                               : fallback_.write_leading_starts({batch->slice.start, batch->end_start, 1});
+    if (candidates.empty()) return;
+    std::vector<uint64_t> done_counts;
+    for (RunningBatch* running : candidates) {
+      if (const Batch& batch = running->batch; is_owner(batch)) {
+        is_writing_ = true;
+        running->done_count = batch.get_start_count() == 1
+                                  ? fallback_.try_write_cycles(std::span(&batch.slice, 1))
+                                  : fallback_.write_leading_starts(batch.get_starts());
+        is_writing_ = false;
+      }
+      done_counts.push_back(running->done_count);
     }
     exchange_.reduce_all(done_counts, Reduction::kMax);
-    for (const auto& [index, batch] : candidates) {
-      if (done_counts[index] == 0) budget_.record_abandoned_start(batch->slice.start);
+    for (size_t index = 0; RunningBatch* running : candidates) {
+      running->done_count = done_counts[index++];
+      if (running->done_count == 0) budget_.record_abandoned_start(running->batch.slice.start);
     }
-    return done_counts;
   }
 
   // Agrees on the batches that have overflowed, and writes the cycles of the others that have ended.
@@ -263,27 +393,40 @@ class MessageSearch : BatchMemory {
     for (const RunningBatch& running : batches_)
       overflows.push_back(std::bit_cast<uint64_t>(running.overflow));
     if (totals.overflowed_worker_count > 0) exchange_.reduce_all(overflows, Reduction::kMax);
-    uint64_t sample_start_count = 0;
-    const std::vector<uint64_t> done_counts = try_path_searches(overflows);
+    double sample_bytes = 0;
+    try_path_searches(overflows);
+    is_writing_ = true;
+    if (totals.full_block_count > 0 && blocks_.get_load() > kFullBlockLoad / 2) blocks_.flush_block();
     auto next = batches_.begin();
-    for (size_t index = 0; index < overflows.size(); ++index) {
-      const uint64_t overflow = overflows[index];
+    for (const uint64_t overflow : overflows) {
       const auto running = next++;
-      if ((overflow != 0 || running->step == running->level_count) &&
-          std::exchange(running->batch.is_sample, false))
-        sample_start_count += running->batch.get_start_count();
+      if (overflow != 0 || running->step == running->level_count)
+        sample_bytes += std::exchange(running->batch.sample_bytes, 0);
       if (overflow != 0) {
-        scheduler_.retry_batch(running->batch, std::bit_cast<Overflow>(overflow), done_counts[index]);
+        scheduler_.retry_batch(running->batch, std::bit_cast<Overflow>(overflow), running->done_count);
       } else if (running->step == running->step_count) {
-        for (SearchShare& search : running->searches) search.write_cycles();
+        write_batch(*running);
         scheduler_.finish_batch(running->batch);
+        has_finished_own_batch_ |= is_owner(running->batch);
       } else {
         continue;
       }
       set_batch_bytes(*running, 0);
       batches_.erase(running);
     }
-    scheduler_.record_samples(sample_start_count, totals.sample_unit_count * sample_unit_bytes_);
+    is_writing_ = false;
+    scheduler_.record_samples(sample_bytes, totals.sample_unit_count * sample_unit_bytes_);
+  }
+
+  // The edges that survive by chance grow with the layers, and must not make a worker prefer the path search.
+  // In the crossing phase, the home joins those of all workers.
+  void write_batch(RunningBatch& running) {
+    const uint32_t joined_share_count = !is_crossing_             ? 1
+                                        : is_owner(running.batch) ? exchange_.get_worker_count()
+                                                                  : 0;
+    fallback_.record_layer_edges(joined_share_count *
+                                 static_cast<size_t>(scheduler_.estimate_edge_count(running.batch)));
+    for (SearchShare& search : running.searches) search.write_cycles();
   }
 
   // ---- Memory ----
@@ -299,6 +442,7 @@ class MessageSearch : BatchMemory {
     running.expected_bytes += bytes;
     const size_t peak_bytes = std::max(running.bytes, running.expected_bytes);
     if (running.overflow.bytes == 0 && peak_bytes <= memory_bytes_) {
+      if (used_bytes_ > memory_bytes_) evict_other_layers();
       for (auto other = batches_.rbegin(); used_bytes_ > memory_bytes_ && &*other != &running; ++other) {
         if (other->bytes > 0) discard_batch(*other);
       }
@@ -306,6 +450,16 @@ class MessageSearch : BatchMemory {
     }
     running.overflow.bytes = peak_bytes;
     return false;
+  }
+
+  // The oldest batches have the fewest steps left that would read their layers again.
+  void evict_other_layers() {
+    for (RunningBatch& other : batches_) {
+      if (used_bytes_ <= memory_bytes_) return;
+      if (&other == current_batch_) continue;
+      for (SearchShare& search : other.searches)
+        set_batch_bytes(other, other.bytes - search.evict_outer_layers());
+    }
   }
 
   void set_batch_bytes(RunningBatch& running, size_t bytes) {
@@ -328,10 +482,14 @@ class MessageSearch : BatchMemory {
   }
 
   Exchange& exchange_;
+  SuperstepLog log_;
   WorkBudget& budget_;
   BlockBuilder& blocks_;
   PathFallback& fallback_;
+  const bool is_crossing_;
   const unsigned search_depth_;
+  const CutIndex* const cut_index_;
+  const size_t unplanned_bytes_;
   const size_t memory_bytes_;  // for all batches
   const size_t sample_unit_bytes_;
   CellWorker worker_;
@@ -340,6 +498,8 @@ class MessageSearch : BatchMemory {
   std::list<RunningBatch> batches_;  // the oldest first; the same on every worker
   RunningBatch* current_batch_ = nullptr;
   size_t used_bytes_ = 0;
+  bool is_writing_ = false;  // An error then leaves a batch written in part.
+  bool has_finished_own_batch_ = false;
 };
 
 }  // namespace
@@ -350,7 +510,8 @@ void search_by_messages(WorkerContext& context, const SearchRequest& request, co
   check_invariant(context.exchange.get_worker_count() >> RoundTotals::kCountBitCount == 0,
                   "RoundTotals can count the workers");
   context.exchange.limit_relayed_bytes(kRelayedBytesMax);
-  MessageSearch(context, request, partition, planner, budget, blocks, fallback).run_supersteps();
+  if (request.task().phase() == SEARCH_PHASE_CROSSING) context.exchange.delay_credit_reports();
+  MessageSearch(context, request, partition, planner, budget, blocks, fallback).run_search();
 }
 
 }  // namespace roundtrip

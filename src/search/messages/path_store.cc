@@ -35,9 +35,10 @@ bool PathStore::try_add_edges(Direction side, unsigned depth, KeySpan targets, K
 }
 
 void PathStore::receive_edges(ListKind kind, Direction side, unsigned depth, Array<KeyEdge>& edges) {
-  scope_.worker.lists.visit_list(
-      scope_.get_list(kind, side, depth), /*is_kept=*/false,
-      [&](const Arrivals& arrivals) { try_add_edges(side, depth, arrivals.keys, arrivals.sources, edges); });
+  scope_.worker.lists.visit_list(scope_.get_list(kind, side, depth), /*is_kept=*/false,
+                                 [&](const DecodedRuns& arrivals) {
+                                   try_add_edges(side, depth, arrivals.keys, arrivals.sources, edges);
+                                 });
 }
 
 // Paths from different senders may share all edges but their outermost.
@@ -62,7 +63,7 @@ void PathStore::send_paths(uint32_t destination, ListKind kind, Direction side, 
     std::ranges::transform(edges, worker.targets.begin(), get_high_half);
     std::ranges::transform(edges, worker.sources.begin(), get_low_half);
     worker.lists.send_keys(destination, scope_.get_list(kind, side, depth), worker.targets, worker.sources);
-    if (--depth == 0 || scope_.is_implied(side, depth)) return;
+    if (--depth == 0 || scope_.home || scope_.is_implied(side, depth)) return;
     sort_unique_keys(worker.sources);
     select_edges_into(worker.sources, get_layer(side, depth).path_edges, earlier_edges);
   }
@@ -92,8 +93,9 @@ void PathStore::collect_half_paths(KeySpan meetings) {
       scope_.worker.memory.try_allocate(layer.meeting_edges.size_bytes(), Slice::kMeetingPosition);
     }
   });
-  if (!scope_.has_one_start)  // The joiner copies the edges twice to separate the start vertices.
-    scope_.worker.memory.try_allocate(2 * get_memory_bytes(), Slice::kMeetingPosition);
+  // Separating the start vertices copies the edges twice, and the crossing phase copies them once more.
+  const size_t copy_count = (scope_.has_one_start ? 0 : 2) + (scope_.home ? 1 : 0);
+  scope_.worker.memory.try_allocate(copy_count * get_memory_bytes(), Slice::kMeetingPosition);
 }
 
 // By meeting vertex, or if that is one hub, by the vertex at the least divided position.
@@ -130,14 +132,61 @@ void PathStore::receive_shared_paths() {
   });
 }
 
-void PathStore::write_cycles() {
+void PathStore::send_edges_home(Direction side, unsigned depth) {
+  Layer& layer = get_layer(side, depth);
+  Array<KeyEdge> edges = std::move(layer.own_edges);
+  if (scope_.home == scope_.worker.partition.index) {
+    layer.path_edges = std::move(edges);
+  } else if (!edges.empty()) {
+    sort_keys(edges);
+    send_paths(scope_.home.value(), ListKind::kPathEdges, side, depth, edges);
+  }
+}
+
+void PathStore::collect_edges_at_home() {
+  for (const Direction side : kDirections) receive_paths(side, scope_.slice.depths[side]);
+  std::array<Array<uint32_t>, 2> targets;
+  visit_layers([&](Direction side, unsigned, const Layer& layer) {
+    if (scope_.worker.memory.try_allocate(layer.path_edges.size() * sizeof(uint32_t),
+                                          Slice::kMeetingPosition))
+      std::ranges::transform(layer.path_edges, targets[side].extend(layer.path_edges.size()), get_high_half);
+  });
+  for (Array<uint32_t>& keys : targets) sort_unique_keys(keys);
+  Array<uint32_t> meetings;
+  std::ranges::set_intersection(targets[kForward], targets[kBackward], std::back_inserter(meetings));
+  collect_half_paths(meetings);
+}
+
+// `edges` are those of all start vertices, so their layers are shifted to the depths of these.
+void PathStore::write_starts_at_home(const PrunedEdges& edges, unsigned forward_depth, KeySpan start_keys) {
+  Array<Vertex> starts;
+  for (const uint32_t key : start_keys) starts.push_back(scope_.keys.get_vertex(key));
+  Slice slice = scope_.slice;
+  slice.depths = {forward_depth, scope_.search_depth - forward_depth};
+  PrunedEdges shifted;
+  for (const Direction side : kDirections) {
+    for (unsigned depth = 1; depth <= slice.depths[side]; ++depth) {
+      const PrunedLayer& layer = edges[side][depth + scope_.count_omitted_layers(side, forward_depth)];
+      const auto is_kept = [&](LayerEdge edge) {
+        return depth > 1 || std::ranges::binary_search(starts, get_source(edge));
+      };
+      auto& [meeting_edges, inner_edges] = shifted[side][depth];
+      std::ranges::copy_if(layer.meeting_edges, std::back_inserter(meeting_edges), is_kept);
+      std::ranges::copy_if(layer.inner_edges, std::back_inserter(inner_edges), is_kept);
+    }
+  }
+  scope_.worker.joiner.write_starts(slice, shifted);
+}
+
+void PathStore::write_cycles(const StartKeys& start_keys) {
   PrunedEdges edges;
   std::array<size_t, 2> meeting_edge_counts{};
-  // Several copies of the graph may have the same edge.
-  const auto convert_edges = [keys = scope_.keys](Array<KeyEdge> list) {
+  // Several copies of the graph may have the same edge, and so may a home walk and a departed one.
+  const bool has_duplicates = scope_.keys.get_copy_count() > 1 || scope_.home;
+  const auto convert_edges = [has_duplicates, keys = scope_.keys](Array<KeyEdge> list) {
     for (KeyEdge& edge : list)
       edge = make_layer_edge(keys.get_vertex(get_low_half(edge)), keys.get_vertex(get_high_half(edge)));
-    if (keys.get_copy_count() > 1) sort_unique_keys(list);
+    if (has_duplicates) sort_unique_keys(list);
     return list;
   };
   visit_layers([&](Direction side, unsigned depth, Layer& layer) {
@@ -146,11 +195,17 @@ void PathStore::write_cycles() {
     edges[side][depth].inner_edges = convert_edges(std::move(layer.path_edges));
   });
   if (std::ranges::min(meeting_edge_counts) == 0) return;
+  if (scope_.home && !scope_.has_one_start) {
+    for (unsigned depth = 1; depth < scope_.search_depth; ++depth) {
+      if (!start_keys[depth].empty()) write_starts_at_home(edges, depth, start_keys[depth]);
+    }
+    return;
+  }
   const GraphPartition& partition = scope_.worker.partition;
   Slice own_slice = scope_.slice;
   if (is_join_shared()) {
     own_slice = divide_among_workers().at(partition.index);
-  } else {
+  } else if (!scope_.home) {
     own_slice.meeting_modulus = partition.layout.partition_count();
     own_slice.meeting_residue = partition.index;
   }

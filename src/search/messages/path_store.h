@@ -28,11 +28,15 @@ class PathStore {
   void collect_half_paths(KeySpan meetings);
   // A slice with a meeting residue is what one owner could not join in time, so the whole cell shares it.
   // That takes one more step.
-  bool is_join_shared() const { return scope_.slice.meeting_modulus > 1; }
+  bool is_join_shared() const { return scope_.slice.meeting_modulus > 1 && !scope_.home; }
   void share_half_paths();
   void receive_shared_paths();
+  // The crossing phase has few cycles, so its unblocked edges go straight to the home, which joins them.
+  void send_edges_home(Direction side, unsigned depth);
+  void collect_edges_at_home();
+
   // Writes or defers the cycles of the half paths.
-  void write_cycles();
+  void write_cycles(const StartKeys& start_keys);
 
   size_t get_memory_bytes() const;
 
@@ -54,6 +58,7 @@ class PathStore {
   void receive_paths(Direction side, unsigned last_depth);
   void send_paths(uint32_t destination, ListKind kind, Direction side, unsigned depth,
                   std::span<const KeyEdge> edges);
+  void write_starts_at_home(const PrunedEdges& edges, unsigned forward_depth, KeySpan start_keys);
   std::vector<Slice> divide_among_workers() const;
 
   const SearchScope& scope_;

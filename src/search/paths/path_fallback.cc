@@ -9,6 +9,8 @@ namespace {
 constexpr double kWastedEdgeCountMin = 1 << 16;
 // An edge may be a meeting edge and an inner edge, and Bloom filters keep too many.
 constexpr double kPrunedEdgesPerCycleEdgeMax = 4;
+// Reading this many edges of a layer takes longer than joining one pruned edge.
+constexpr double kLayerEdgesPerPrunedEdge = 64;
 
 // The kernel is faster for a start vertex with fewer repeats, which counts as light.
 constexpr double kRepeatCountMin = 16384;
@@ -95,25 +97,30 @@ void PathFallback::record_pruned_edges(size_t edge_count) {
     budget_.prefer_path_search();
 }
 
+void PathFallback::record_layer_edges(size_t edge_count) {
+  pruned_edge_count_ -= static_cast<double>(edge_count) / kLayerEdgesPerPrunedEdge;
+}
+
 Vertex PathFallback::search_leading_starts(Exchange& exchange) {
   const SearchTask& task = request_.task();
   const bool is_preferred = task.path_search_hint() == PATH_SEARCH_HINT_PREFERRED;
   const bool is_probed =
       request_.send_paths() && !task.has_slice() && task.path_search_hint() == PATH_SEARCH_HINT_UNSPECIFIED;
-  if (request_.disables_path_search() || !request_.joint_tasks().empty() || !(is_preferred || is_probed))
+  if (request_.disables_path_search() || !request_.joint_tasks().empty() || !(is_preferred || is_probed) ||
+      (request_.send_paths() && task.phase() == SEARCH_PHASE_CROSSING))
     return task.first_start();
   const bool is_owner = task.first_start() % exchange.get_worker_count() == exchange.get_worker_index();
-  const Vertex next_start = is_owner ? search_task(is_preferred) : 0;
+  const Vertex next_start = is_owner ? search_task(task, is_preferred) : 0;
   return is_preferred ? task.end_start()
                       : static_cast<Vertex>(exchange.reduce_all(next_start, Reduction::kMax));
 }
 
-Vertex PathFallback::search_task(bool is_preferred) {
+Vertex PathFallback::search_task(const SearchTask& task, bool is_preferred) {
   PathSearch search(request_, reader_, planner_.get_block_limits(), budget_, blocks_,
                     planner_.get_path_search_bytes() + planner_.get_layer_bytes_max(/*is_slice=*/true) / 2);
-  const StartRange starts = StartRange::from_task(request_.task());
-  if (!request_.task().has_slice()) return search_range(search, starts, is_preferred);
-  const std::array slices = {Slice::from_task(request_.task(), planner_.get_search_depth())};
+  const StartRange starts = StartRange::from_task(task);
+  if (!task.has_slice()) return search_range(search, starts, is_preferred);
+  const std::array slices = {Slice::from_task(task, planner_.get_search_depth())};
   if (!search.try_write_cycles(starts, slices)) {
     budget_.record_abandoned_start(starts.first);
     budget_.defer_slices(slices);

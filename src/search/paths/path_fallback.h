@@ -27,14 +27,18 @@ class PathFallback {
   uint32_t write_leading_starts(StartRange starts);
   // For the pruned edges of a slice whose cycles the kernel has written.
   void record_pruned_edges(size_t edge_count);
+  // For the layers of a search. Some edges survive pruning by chance, and cost little beside the layers.
+  void record_layer_edges(size_t edge_count);
 
   // Collective, before the strategy. Writes or defers the cycles of the leading start vertices of the
   // request's task, and returns the first start vertex that it leaves to the strategy, or the task's end.
   Vertex search_leading_starts(Exchange& exchange);
+  // Writes or defers all cycles of `task`.
+  void search_preferred_task(const SearchTask& task) { search_task(task, /*is_preferred=*/true); }
 
  private:
   std::optional<PathSearch::Totals> try_search(StartRange starts, std::span<const Slice> slices);
-  Vertex search_task(bool is_preferred);
+  Vertex search_task(const SearchTask& task, bool is_preferred);
   Vertex search_range(PathSearch& search, StartRange starts, bool is_preferred);
 
   const SearchRequest& request_;

@@ -27,6 +27,7 @@
 #include "search/paths/path_search.h"
 
 #include "base/hash.h"
+#include "search/phases/crossing_filter.h"
 
 namespace roundtrip {
 namespace {
@@ -384,7 +385,7 @@ void PathSearch::add_cycle() {
   ++cycle_count_;
   if ((mode_ != Mode::kBuffering && mode_ != Mode::kWriting) || length < request_.min_length() ||
       std::ranges::none_of(
-          slices_, [&](const Slice& slice) { return slice.has_cycle({path_.data(), length}); }))
+          slices_, [&](const Slice& slice) { return has_cycle(request_, slice, {path_.data(), length}); }))
     return;
   const double entry_bytes = block_limits_.entry_bytes + kBytesPerEntry;
   if (graph_bytes_ + length * entry_bytes > block_limits_.size_max) {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/grouped_loop.h"
+#include "results/accounts/account_packing.h"
 #include "search/query/query_format.h"
 
 namespace roundtrip {
@@ -26,7 +28,7 @@ Buffer answer_account_query(const GraphPartition& partition, ByteReader query) {
   check_keys(partition.layout, partition.index, keys);
   AccountList accounts;
   append_accounts(partition, keys, accounts);
-  accounts.append_encoded(answer);
+  pack_accounts(accounts, answer);
   return answer;
 }
 
@@ -36,10 +38,15 @@ void fetch_accounts(PartitionClient& client, const GraphLayout& layout, std::spa
   Array<uint32_t> ends(layout.partition_count() + 1, 0);  // in `keys`, of partition p at index p + 1
   Array<uint32_t> indexes(vertices.size());               // in `keys`; at first, in `ends`
   Array<uint32_t> keys(vertices.size());
-  for (size_t i = 0; i < vertices.size(); ++i) ++ends[indexes[i] = partitions.get_remainder(vertices[i]) + 1];
+  run_grouped_loop(
+      vertices.size(), [&](size_t i) { return partitions.get_remainder(vertices[i]) + 1; },
+      [&](size_t i, uint32_t end_index) { ++ends[indexes[i] = end_index]; });
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
-  for (size_t i = 0; i < vertices.size(); ++i)
-    keys[indexes[i] = ends[indexes[i]]++] = partitions.get_quotient(vertices[i]);
+  const auto load_index = [&](size_t i) { return indexes[i]; };
+  run_grouped_loop(vertices.size(), load_index,
+                   [&](size_t i, uint32_t end_index) { indexes[i] = ends[end_index]++; });
+  run_grouped_loop(vertices.size(), load_index,
+                   [&](size_t i, uint32_t index) { keys[index] = partitions.get_quotient(vertices[i]); });
   const auto get_keys = [&](uint32_t partition) {
     return std::span(keys).first(ends[partition + 1]).subspan(ends[partition]);
   };
@@ -57,7 +64,7 @@ void fetch_accounts(PartitionClient& client, const GraphLayout& layout, std::spa
   for (uint32_t index = 0; index < answers.size(); ++index) {
     if (const GraphPartition* partition = client.find_local_partition(index))
       append_accounts(*partition, get_keys(index), answered);
-    if (ByteReader answer(answers[index]); !answer.is_at_end()) answered.append_decoded(answer);
+    if (ByteReader answer(answers[index]); !answer.is_at_end()) unpack_accounts(answer, answered);
     if (answered.size() != ends[index + 1]) {
       throw Error(ErrorCode::kCorrupt, "partition {} answered {} keys with {} accounts", index,
                   get_keys(index).size(), answered.size() - ends[index]);

@@ -1,7 +1,7 @@
 // Reads the accounts of vertices, with one query to each partition that is not in this node's memory.
 //
 //   query  = QueryKind count:varint key*        as bit fields
-//   answer = AccountList
+//   answer = a list of results/accounts/account_packing.h
 #pragma once
 
 #include "search/search.h"

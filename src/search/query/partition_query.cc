@@ -4,6 +4,7 @@
 #include "search/query/key_blocks.h"
 #include "search/query/query_format.h"
 #include "search/query/zero_edge_query.h"
+#include "search/transfers/transfer_search.h"
 
 namespace roundtrip {
 namespace {
@@ -92,6 +93,8 @@ void locate_row_sets(uint32_t neighbor_count_max, unsigned bit_count, PartitionR
 Buffer answer_partition_query(const GraphPartition& partition, ByteSpan query_bytes) {
   ByteReader query(query_bytes);
   const auto kind = query.read_value<QueryKind>();
+  if (partition.layout.has_transfers() && kind != QueryKind::kAccounts)
+    return answer_transfer_query(partition, kind, query);
   if (kind == QueryKind::kRows) return answer_row_query(partition, query);
   if (kind == QueryKind::kZeroEdges) return answer_zero_edge_query(partition, query);
   if (kind != QueryKind::kAccounts)
@@ -145,13 +148,18 @@ void GraphReader::query_rows(std::span<PartitionRows> partitions, RowOptions opt
 
 // Each partition may first send its keys' share of the memory. One that needs more, because it has a hub, is
 // asked again if the others have left enough.
-size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max) {
+size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max,
+                               bool skips_local) {
+  std::vector<uint32_t> limits(partitions.size());
   size_t key_count = 0;
-  for (const PartitionRows& rows : partitions) key_count += rows.count_keys();
-  const size_t neighbor_count_max = bytes_max / sizeof(Vertex);
-  std::vector<uint32_t> limits;
-  for (const PartitionRows& rows : partitions)
-    limits.push_back(rows.count_keys() == 0 ? 0 : 1 + neighbor_count_max * rows.count_keys() / key_count);
+  for (uint32_t index = 0; index < partitions.size(); ++index) {
+    if (!skips_local || !is_local(index)) key_count += limits[index] = partitions[index].count_keys();
+  }
+  for (uint32_t index = 0; index < partitions.size(); ++index) {
+    if (limits[index] == 0) continue;
+    const uint64_t neighbor_count_max = bytes_max * 8 / (get_neighbor_bit_count(index) + 1);
+    limits[index] = 1 + neighbor_count_max * limits[index] / key_count;
+  }
   query_rows(partitions, options, limits);
 
   size_t bytes = 0;
@@ -165,6 +173,22 @@ size_t GraphReader::fetch_rows(std::span<PartitionRows> partitions, RowOptions o
   }
   if (bytes <= bytes_max && std::ranges::max(limits) > 0) query_rows(partitions, options, limits);
   return bytes;
+}
+
+std::optional<PartitionRows> GraphReader::read_local_rows(uint32_t partition, Direction direction,
+                                                          std::span<const uint32_t> keys, RowOptions options,
+                                                          size_t bytes_max) const {
+  options.neighbor_count_max = bytes_max / sizeof(Vertex);
+  PartitionRows rows;
+  rows.memory.reserve(std::min(keys.size() * kReservedBytesPerRow, kHugePageBytes));
+  const uint64_t neighbor_count =
+      read_rows(*local_partitions_[partition], direction, keys, {}, options, kUnpackedBitCount, rows.memory);
+  if (neighbor_count > options.neighbor_count_max) return std::nullopt;
+  ByteReader reader(rows.memory);
+  const PackedSpan neighbors = read_fields(reader, neighbor_count, kUnpackedBitCount);
+  rows.answers[direction] = {
+      neighbor_count, neighbors, {rows.memory.data() + neighbor_count * sizeof(Vertex)}};
+  return rows;
 }
 
 }  // namespace roundtrip

@@ -41,8 +41,14 @@ class GraphReader {
   const GraphPartition* find_sample_partition(Vertex vertex) const;
 
   // Answers the requests of `partitions`, by partition index, and returns the bytes of all answers. If
-  // that exceeds `bytes_max`, the answers are unusable.
-  size_t fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max);
+  // that exceeds `bytes_max`, the answers are unusable. With `skips_local`, local partitions get no answer.
+  size_t fetch_rows(std::span<PartitionRows> partitions, RowOptions options, size_t bytes_max,
+                    bool skips_local = false);
+  // Reads the rows of `keys`, which are padded, from a local partition. The result has no request. Returns
+  // nothing if the neighbors would take more than `bytes_max`.
+  std::optional<PartitionRows> read_local_rows(uint32_t partition, Direction direction,
+                                               std::span<const uint32_t> keys, RowOptions options,
+                                               size_t bytes_max) const;
 
  private:
   unsigned get_neighbor_bit_count(uint32_t partition) const;

@@ -7,7 +7,16 @@
 
 namespace roundtrip {
 
-enum class QueryKind : uint8_t { kRows = 1, kAccounts = 2, kZeroEdges = 3 };
+enum class QueryKind : uint8_t {
+  kRows = 1,
+  kAccounts = 2,
+  kZeroEdges = 3,
+  // Those of search/transfers.
+  kExtensions = 4,
+  kPairs = 5,
+  kDetails = 6,
+  kPairAmounts = 12,
+};
 
 inline uint32_t get_key_mask(const GraphLayout& layout) {
   return static_cast<uint32_t>(

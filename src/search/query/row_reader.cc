@@ -1,9 +1,12 @@
 // A row costs one or two cache misses, and a loop over its neighbors a mispredicted branch. So the rows are
 // first cut into strips of kStripSize neighbors, which later loops handle without a branch, and the strips of
-// the next burst are prefetched, in a loop of their own, before those of the current burst are read.
+// the next burst are prefetched, in a loop of their own, before those of the current burst are read. A
+// processor drops many prefetches that miss its TLB, so each is repeated twice. No loop that misses the cache
+// has a store whose address depends on a load; base/grouped_loop.h says why.
 #include "search/query/row_reader.h"
 
 #include "base/compute_pool.h"
+#include "base/grouped_loop.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/query/row_reader.cc"
@@ -22,6 +25,7 @@ constexpr uint32_t kStepStripCount = kStepSize / kStripSize;
 constexpr size_t kBurstStripCount = 64;
 constexpr size_t kBurstCapacity = kBurstStripCount + kStepStripCount;
 constexpr size_t kBurstNeighborCountMax = kBurstCapacity * kStripSize;
+constexpr size_t kLastPrefetchDistance = 16;  // in strips
 constexpr size_t kLocatedRowCount = 512;
 // Neighbors are packed in multiples of kStripSize, which end at a whole byte, once there are this many.
 constexpr size_t kPackedCountMin = 512;
@@ -38,7 +42,7 @@ HWY_INLINE void prefetch_strip(const uint8_t* table, Strip strip) {
 
 // Strips of consecutive rows that have the same filter.
 struct Burst {
-  std::array<Strip, kBurstCapacity> strips;
+  std::array<Strip, kBurstCapacity + kLastPrefetchDistance> strips;
   std::array<uint8_t, kBurstCapacity> strip_ends;  // of the rows that end in this burst
   size_t strip_count;
   size_t row_count;
@@ -104,11 +108,18 @@ class StripLister {
     const uint64_t neighbor_step = neighbor_step_;
     std::array<uint16_t, kLocatedRowCount> other_rows;
     size_t other_count = 0;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const uint64_t block = short_blocks[block_indexes[i]];
-      located_rows_[i] = block + keys[i] * neighbor_step * (block & 0xFF);
-      other_rows[other_count] = i;
-      other_count += (block & 0xFF) > kStepSize;
+    for (size_t first = 0; first < keys.size(); first += 64) {
+      uint64_t other_bits = 0;
+      for (size_t i = std::min(first + 64, keys.size()); i-- > first;) {
+        const uint64_t block = short_blocks[block_indexes[i]];
+        located_rows_[i] = block + keys[i] * neighbor_step * (block & 0xFF);
+        other_bits = 2 * other_bits + ((block & 0xFF) > kStepSize);
+      }
+      for (; other_bits != 0; other_bits &= other_bits - 1) {
+        const size_t i = first + std::countr_zero(other_bits);
+        table_.prefetch_offset(keys[i]);
+        other_rows[other_count++] = i;
+      }
     }
     for (const size_t i : std::span(other_rows).first(other_count)) {
       const auto [offset, size] = table_.find_row(keys[i]);
@@ -166,9 +177,11 @@ class StripLister {
 // Turns bursts into the neighbors and row ends of a RowSet.
 class BurstReader {
  public:
-  BurstReader(const uint8_t* table, uint32_t width, const RowOptions& options, unsigned bit_count,
-              Buffer& neighbors, Buffer& row_ends)
+  // With `induced`, the neighbors are only those in that partition, as their indexes in it.
+  BurstReader(const uint8_t* table, uint32_t width, const GraphPartition* induced, const RowOptions& options,
+              unsigned bit_count, Buffer& neighbors, Buffer& row_ends)
       : table_(table),
+        induced_(induced),
         width_(width),
         options_(options),
         bit_count_(bit_count),
@@ -186,7 +199,8 @@ class BurstReader {
   void read_burst(const Burst& burst, const Burst& next, bool is_last) {
     const VertexSelection selection{options_.vertex_class, burst.filter};
     Vertex* const vertices = &vertices_[pending_count_];
-    size_t count = unpack_strips(burst, next, vertices);
+    size_t count = induced_ != nullptr ? unpack_strips<true>(burst, next, vertices)
+                                       : unpack_strips<false>(burst, next, vertices);
     if (selection.selects_all()) {
       append_row_ends(burst, count, [](size_t end) { return end; });
     } else {
@@ -207,30 +221,55 @@ class BurstReader {
  private:
   // Writes the neighbors from min_vertex on. A word shuffle moves four of them into each 16-byte block of a
   // vector, and a byte shuffle moves each into its lane.
+  template <bool kIsInduced>
   HWY_INLINE size_t unpack_strips(const Burst& burst, const Burst& next, Vertex* HWY_RESTRICT vertices) {
     const simd::Repartition<uint8_t, VertexTag> byte_tag;
     const auto word_indexes = simd::SetTableIndices(kVertexTag, word_indexes_.data());
     const auto byte_indexes = simd::LoadU(byte_tag, byte_indexes_.data());
     const VertexVector min_vertex = broadcast_value(options_.min_vertex);
+    const uint32_t partition_count = kIsInduced ? induced_->layout.partition_count() : 1;
+    const VertexVector home = broadcast_value(kIsInduced ? induced_->index : 0);
     const uint8_t* const table = table_;
     const size_t width = width_;
     const size_t strip_count = burst.strip_count;
+    // The selected neighbors are a prefix of each run of `strip_vertices_`.
+    constexpr size_t kRunSize = kIsInduced ? kVertexLaneCount : kStripSize;
+    std::array<uint16_t, kBurstNeighborCountMax / kRunSize> run_offsets;
     size_t count = 0;
     for (size_t index = 0; index < strip_count; ++index) {
       const Strip strip = burst.strips[index];
-      prefetch_strip(table, next.strips[index]);  // again, in case the processor dropped the first request
+      prefetch_strip(table, next.strips[index]);
+      prefetch_strip(table, burst.strips[index + kLastPrefetchDistance]);
       uint64_t lower_bits = uint64_t{1} << kStripSize;
       for (size_t i = 0; i < kStripSize; i += kVertexLaneCount) {
         const VertexVector words =
             simd::BitCast(kVertexTag, simd::LoadU(byte_tag, table + (strip >> 8) + i * width));
         const VertexVector lanes = simd::BitCast(
             kVertexTag, simd::TableLookupBytesOr0(simd::TableLookupLanes(words, word_indexes), byte_indexes));
-        store_lanes(lanes, vertices + count + i);
-        lower_bits |= simd::BitsFromMask(kVertexTag, simd::Lt(lanes, min_vertex)) << i;
+        if constexpr (kIsInduced) {
+          VertexVector owners;
+          const VertexVector indexes = divide_lanes(lanes, partition_count, owners);
+          const auto is_selected =
+              simd::And(simd::And(simd::Eq(owners, home), simd::Ge(indexes, min_vertex)),
+                        simd::Lt(simd::Iota(kVertexTag, i), broadcast_value(strip & 0xFF)));
+          store_lanes(simd::Compress(indexes, is_selected), &strip_vertices_[index * kStripSize + i]);
+          run_offsets[(index * kStripSize + i) / kRunSize] = count;
+          count += simd::CountTrue(kVertexTag, is_selected);
+        } else {
+          store_lanes(lanes, &strip_vertices_[index * kStripSize + i]);
+          lower_bits |= simd::BitsFromMask(kVertexTag, simd::Lt(lanes, min_vertex)) << i;
+        }
       }
-      count += std::min<size_t>(std::countr_zero(lower_bits), strip & 0xFF);
+      if constexpr (!kIsInduced) count += std::min<size_t>(std::countr_zero(lower_bits), strip & 0xFF);
       neighbor_ends_[index + 1] = static_cast<uint16_t>(count);
     }
+    run_grouped_loop<4>(
+        strip_count * kStripSize / kRunSize,
+        [&](size_t index) -> size_t { return kIsInduced ? run_offsets[index] : neighbor_ends_[index]; },
+        [&](size_t index, size_t offset) HWY_ATTR {
+          for (size_t i = 0; i < kRunSize; i += kVertexLaneCount)
+            store_lanes(load_lanes(&strip_vertices_[index * kRunSize + i]), vertices + offset + i);
+        });
     return count;
   }
 
@@ -269,6 +308,7 @@ class BurstReader {
   }
 
   const uint8_t* const table_;
+  const GraphPartition* const induced_;
   const uint32_t width_;
   const RowOptions options_;
   const unsigned bit_count_;
@@ -280,6 +320,7 @@ class BurstReader {
   std::array<uint16_t, kBurstCapacity + 1>
       neighbor_ends_{};  // element i counts those of the burst's first i strips
   std::array<Vertex, kPackedCountMin + kBurstNeighborCountMax + kStripSize> vertices_;
+  HWY_ALIGN std::array<Vertex, kBurstNeighborCountMax> strip_vertices_;  // kStripSize for each strip
   size_t pending_count_ = 0;
   uint64_t packed_count_ = 0;
   size_t row_count_ = 0;
@@ -288,10 +329,11 @@ class BurstReader {
 uint64_t read_by_lanes(const GraphPartition& partition, Direction direction, std::span<const uint32_t> keys,
                        ByteSpan filters, const RowOptions& options, unsigned bit_count, Buffer& neighbors,
                        Buffer& row_ends) {
-  StripLister lister(partition, direction, keys, filters);
-  BurstReader reader(partition.rows[direction].get_neighbors(),
-                     VertexCodec(partition.layout.vertex_count()).get_width(), options, bit_count, neighbors,
-                     row_ends);
+  const GraphPartition& stored = partition.whole != nullptr ? *partition.whole : partition;
+  StripLister lister(stored, direction, keys, filters);
+  BurstReader reader(stored.rows[direction].get_neighbors(),
+                     VertexCodec(stored.layout.vertex_count()).get_width(), partition.whole, options,
+                     bit_count, neighbors, row_ends);
   std::array<Burst, 2> bursts{};
   lister.list_burst(bursts[0]);
   for (size_t current = 0;; current = 1 - current) {

@@ -1,6 +1,9 @@
 #include "search/query/vertex_filter.h"
 
 #include <array>
+#include <numeric>
+
+#include "base/grouped_loop.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/query/vertex_filter.cc"
@@ -57,19 +60,40 @@ void insert_by_lanes(const VertexFilter filter, std::span<const Vertex> vertices
     const size_t count = std::min(kChunkSize, vertices.size() - first);
     for (size_t i = 0; i < count; i += kVertexLaneCount) {
       const VertexVector lanes = load_lanes(&vertices[first + i]);
-      VertexVector indexes = hash.get_word_indexes(lanes);
-      if (filter.partition_count > 1)
-        indexes = simd::MulAdd(get_partitions(lanes, filter), broadcast_value(filter.word_count), indexes);
-      store_lanes(indexes, &word_indexes[i]);
+      store_lanes(hash.get_word_indexes(lanes), &word_indexes[i]);
       store_lanes(simd::IfThenElseZero(select_first_lanes(count - i), hash.get_patterns(lanes)),
                   &patterns[i]);
     }
+    run_grouped_loop((count + kVertexLaneCount - 1) & -kVertexLaneCount,
+                     [&](size_t i) { return word_indexes[i]; },
+                     [&](size_t i, size_t word_index) {
+                       uint8_t* const word = words + word_index * VertexFilter::kWordBytes;
+                       store_unaligned(word, load_unaligned<uint32_t>(word) | patterns[i]);
+                     });
+  }
+}
+
+void insert_per_partition(const VertexFilter filter, const FilterExtent* extents,
+                          std::span<const Vertex> vertices, uint8_t* words) {
+  const FilterHash hash(filter);
+  HWY_ALIGN std::array<uint32_t, kChunkSize> partitions;
+  HWY_ALIGN std::array<uint32_t, kChunkSize> patterns;
+  const uint32_t word_multiplier = kMultipliers[filter.seed];
+  for (size_t first = 0; first < vertices.size(); first += kChunkSize) {
+    const size_t count = std::min(kChunkSize, vertices.size() - first);
     for (size_t i = 0; i < count; i += kVertexLaneCount) {
-      for (size_t lane = i; lane < i + kVertexLaneCount; ++lane) {
-        uint8_t* word = words + word_indexes[lane] * VertexFilter::kWordBytes;
-        store_unaligned(word, load_unaligned<uint32_t>(word) | patterns[lane]);
-      }
+      const VertexVector lanes = load_lanes(&vertices[first + i]);
+      store_lanes(get_partitions(lanes, filter), &partitions[i]);
+      store_lanes(hash.get_patterns(lanes), &patterns[i]);
     }
+    const auto get_word_index = [&](size_t i) {  // as FilterHash::get_word_indexes
+      const auto [first_word, word_count] = extents[partitions[i]];
+      return first_word + (uint64_t{vertices[first + i] * word_multiplier} * word_count >> 32);
+    };
+    run_grouped_loop(count, get_word_index, [&](size_t i, size_t word_index) {
+      uint8_t* const word = words + word_index * VertexFilter::kWordBytes;
+      store_unaligned(word, load_unaligned<uint32_t>(word) | patterns[i]);
+    });
   }
 }
 
@@ -149,11 +173,14 @@ size_t test_by_lanes(const VertexSelection& selection, std::span<const Vertex> v
 
 void compress_by_lanes(std::span<Vertex> vertices, const uint64_t* selected_bits) {
   Vertex* target = vertices.data();
-  for (size_t i = 0; i < vertices.size(); i += kVertexLaneCount) {
-    const unsigned bits = selected_bits[i / 64] >> i % 64 & ((1U << kVertexLaneCount) - 1);
-    const std::array<uint8_t, 8> bytes = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
-    store_lanes(simd::CompressBits(load_lanes(&vertices[i]), bytes.data()), target);
-    target += std::popcount(bits);
+  for (size_t first = 0; first < vertices.size(); first += 64) {
+    uint64_t word = selected_bits[first / 64];
+    for (size_t i = first; i < std::min(first + 64, vertices.size()); i += kVertexLaneCount) {
+      const unsigned bits = std::exchange(word, word >> kVertexLaneCount) & ((1U << kVertexLaneCount) - 1);
+      const std::array<uint8_t, 8> bytes = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
+      store_lanes(simd::CompressBits(load_lanes(&vertices[i]), bytes.data()), target);
+      target += std::popcount(bits);
+    }
   }
 }
 
@@ -165,6 +192,7 @@ HWY_AFTER_NAMESPACE();
 namespace roundtrip {
 
 HWY_EXPORT(insert_by_lanes);
+HWY_EXPORT(insert_per_partition);
 HWY_EXPORT(test_by_lanes);
 HWY_EXPORT(compress_by_lanes);
 
@@ -178,23 +206,40 @@ void FilterBuilder::reset(size_t expected_vertex_count, unsigned seed) {
                                       : reset_as_bitmap();
 }
 
-void FilterBuilder::reset(size_t word_count, unsigned probe_count, unsigned seed, uint32_t partition_count) {
-  words_.assign(partition_count * word_count * VertexFilter::kWordBytes, 0);
+void FilterBuilder::reset(size_t word_count, unsigned probe_count, unsigned seed) {
+  words_.assign(word_count * VertexFilter::kWordBytes, 0);
   filter_ = {words_.data(), static_cast<uint32_t>(word_count), static_cast<uint8_t>(probe_count),
-             static_cast<uint8_t>(seed), partition_count};
+             static_cast<uint8_t>(seed)};
+  extents_.clear();
+}
+
+void FilterBuilder::reset_per_partition(std::span<const uint32_t> word_counts) {
+  // With fewer, each insertion would wait for the store of the one before.
+  constexpr uint32_t kUnusedWordCount = 256;
+  reset(std::reduce(word_counts.begin(), word_counts.end(), size_t{kUnusedWordCount}),
+        VertexFilter::kProbeCountMax, /*seed=*/0);
+  filter_.partition_count = word_counts.size();
+  for (uint32_t first_word = kUnusedWordCount; const uint32_t word_count : word_counts) {
+    extents_.push_back(word_count == 0 ? FilterExtent{0, kUnusedWordCount}
+                                       : FilterExtent{first_word, word_count});
+    first_word += word_count;
+  }
 }
 
 VertexFilter FilterBuilder::get_partition_filter(uint32_t partition) const {
+  if (extents_.empty()) return filter_;
+  const auto [first_word, word_count] = extents_[partition];
   VertexFilter filter = filter_;
-  if (filter.partition_count > 1) {
-    filter.partition = partition;
-    filter.words += VertexFilter::kWordBytes * filter.word_count * partition;
-  }
+  filter.partition = partition;
+  filter.words += VertexFilter::kWordBytes * first_word;
+  filter.word_count = first_word == 0 ? 0 : word_count;
   return filter;
 }
 
 void FilterBuilder::insert_vertices(std::span<const Vertex> vertices) {
-  HWY_DYNAMIC_DISPATCH(insert_by_lanes)(filter_, vertices, words_.data());
+  extents_.empty()
+      ? HWY_DYNAMIC_DISPATCH(insert_by_lanes)(filter_, vertices, words_.data())
+      : HWY_DYNAMIC_DISPATCH(insert_per_partition)(filter_, extents_.data(), vertices, words_.data());
 }
 
 size_t test_vertices(const VertexSelection& selection, std::span<const Vertex> vertices,

@@ -34,6 +34,12 @@ void visit_vertex_chunks(const Array<T>& values, auto get_vertex, auto visit) {
   }
 }
 
+// The words of one partition's filter among those of all.
+struct FilterExtent {
+  uint32_t first_word;
+  uint32_t word_count;
+};
+
 // Owns the words of a VertexFilter.
 class FilterBuilder {
  public:
@@ -42,14 +48,16 @@ class FilterBuilder {
 
   // These empty the filter. The first suits a filter that stays in this process.
   void reset(size_t expected_vertex_count, unsigned seed);
-  // With a `partition_count`, the vertices of each partition get a filter of `word_count` words.
-  void reset(size_t word_count, unsigned probe_count, unsigned seed, uint32_t partition_count = 1);
+  void reset(size_t word_count, unsigned probe_count, unsigned seed);
+  // The vertices of partition p get a filter of word_counts[p] words, which may be 0.
+  void reset_per_partition(std::span<const uint32_t> word_counts);
   void reset_as_bitmap() { reset(bitmap_word_count_, /*probe_count=*/0, /*seed=*/0); }
   // `vertices` must be padded, as the memory of an Array is.
   void insert_vertices(std::span<const Vertex> vertices);
   void insert_vertices(const auto& values, auto get_vertex) {
     visit_vertex_chunks(values, get_vertex, [this](size_t, auto vertices) { insert_vertices(vertices); });
   }
+  // Not for a filter per partition.
   const VertexFilter& get_filter() const { return filter_; }
   VertexFilter get_partition_filter(uint32_t partition) const;
 
@@ -57,6 +65,8 @@ class FilterBuilder {
   size_t bitmap_word_count_ = SIZE_MAX;
   Buffer words_;
   VertexFilter filter_;
+  // By partition, if each has a filter. Those that have none share the first words.
+  Array<FilterExtent> extents_;
 };
 
 // The vertices of a class that pass a filter.

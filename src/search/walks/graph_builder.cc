@@ -96,6 +96,7 @@ size_t look_up_edges(const EdgeIndex& index, VertexClass source_class, Vertex st
     __builtin_prefetch(edges.data() + offsets[i + kPrefetchDistance]);
     __builtin_prefetch(edges.data() + offsets[i + kPrefetchDistance] +
                        kArrayPaddingBytes / sizeof(LayerEdge) - 1);
+    __builtin_prefetch(edges.data() + offsets[i + kPrefetchDistance / 3]);  // in case the first was dropped
     const size_t old_count = collector.count;
     if (!edges.empty())
       collector.collect_list(edges.data() + offsets[i], std::to_address(edges.end()),

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/grouped_loop.h"
+
 namespace roundtrip {
 namespace {
 
@@ -17,12 +19,14 @@ void sum_lists(std::span<const Reference> references, std::span<const uint32_t> 
   sums.resize(list_count);
   uint32_t* target = sums.data();
   uint64_t sum = 0;
-  for (const Reference reference : references) {
-    sum += counts[get_entry_index(reference)];
-    *target = std::min<uint64_t>(sum, UINT32_MAX);
-    target += is_list_end(reference);
-    sum &= uint64_t{is_list_end(reference)} - 1;
-  }
+  run_grouped_loop(
+      references.size(), [&](size_t i) { return references[i]; },
+      [&](size_t, Reference reference) {
+        sum += counts[get_entry_index(reference)];
+        *target = std::min<uint64_t>(sum, UINT32_MAX);
+        target += is_list_end(reference);
+        sum &= uint64_t{is_list_end(reference)} - 1;
+      });
 }
 
 }  // namespace

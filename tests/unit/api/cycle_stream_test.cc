@@ -6,7 +6,6 @@
 #include <latch>
 #include <thread>
 
-#include "api/server/routes.h"
 #include "cluster/memory_plan.h"
 #include "results/block_stream.h"
 #include "unit/results/result_fixtures.h"
@@ -116,45 +115,6 @@ TEST_F(CycleStreamTest, ReturnsItsShareWhenTheClientDisconnects) {
   EXPECT_THAT([&] { read_stream([] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }); },
               throws_error(ErrorCode::kUnavailable, "disconnected"));
   EXPECT_NE(work_memory.try_acquire_spare_bytes(kWorkMemoryBytes), nullptr);
-}
-
-// Every node but "live" is unreachable.
-class OutageExecutor : public PartExecutor {
- public:
-  explicit OutageExecutor(BlobSource& blobs) : local_(blobs, 1) {}
-
-  void start_part(const std::string& node, const PartRequest& request, std::stop_token stop_token,
-                  PartCallback on_result) override {
-    if (node == "live") {
-      local_.start_part(node, request, std::move(stop_token), std::move(on_result));
-    } else {
-      on_result(Error(ErrorCode::kUnavailable, "{} is unreachable", node), {});
-    }
-  }
-
- private:
-  LocalPartExecutor local_;
-};
-
-TEST_F(CycleStreamTest, ReachableOnlySearchesForAnAccountOnTheNodesThatAnswerAProbe) {
-  segments.resize(1);  // one part, which is tried on the nodes in their order
-  OutageExecutor executor(blobs);
-  PartCluster cluster{executor, {}};
-  for (int index = 0; index < 8; ++index) cluster.nodes.push_back({fmt::format("failed-{}", index)});
-  cluster.nodes.push_back({"live"});
-  const std::string account = make_numbered_names(2000, 1).front();
-  const auto read_account_cycles = [&](bool reachable_only) {
-    std::string text;
-    PreemptibleWriter writer(memory, [&](std::string_view lines) { text += lines; });
-    CycleStream stream(blobs, {.account = account}, writer);
-    routes::write_account_blocks(cluster, segments, account, reachable_only, stream);
-    writer.finish();
-    return text;
-  };
-  EXPECT_THAT([&] { read_account_cycles(false); }, throws_error(ErrorCode::kUnavailable, "is unreachable"));
-  const std::string text = read_account_cycles(true);
-  EXPECT_EQ(std::ranges::count(text, '\n'), 3 * 250);
-  EXPECT_TRUE(text == format_expected_text({.account = account}));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "base/catch_error.h"
-#include "results/export.h"
+#include "results/export/export.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/temporary_directory.h"
 #include "unit/support/throws_error.h"

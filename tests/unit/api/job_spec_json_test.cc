@@ -40,6 +40,8 @@ TEST(JobSpecJsonTest, RefusesUnknownKeysAndBadValues) {
   for (const char* change :
        {R"({"min_ammount": "5"})", R"({"max_length": -1})", R"({"max_length": 99})", R"({"max_length": 2.5})",
         R"({"strategy": "bfs"})", R"({"inputs": []})", R"({"paths": ["/b"]})", R"({"ranges": 65537})",
+        R"({"max_span": "1d"})", R"({"time_ordered": true, "max_span": ""})", R"({"time_ordered": "yes"})",
+        R"({"time_order": {}})", R"({"exchange_rates": {}})", R"({"exchange_rates": {"EUR": 0}})",
         R"({"ids": "fuzzy"})", R"({"decimal_separator": ";"})",
         R"({"source_column": ["a", "b"], "target_column": "c"})"}) {
     Json document = {{"inputs", {"/a"}}};

@@ -50,6 +50,7 @@ void expect_concurrent_part_count(ReaderMemory* memory, unsigned expected_count,
   LocalPartExecutor executor(blobs, kThreadCount, memory);
   PartRequest request;
   request.set_kind(kind);
+  if (kind == PART_SELECT_CYCLES) request.mutable_query()->add_accounts("a");
   request.add_inputs()->mutable_blob()->set_size(1);
   for (unsigned part = 0; part < kThreadCount; ++part) {
     executor.start_part({}, request, {},
@@ -73,7 +74,7 @@ TEST(LocalPartExecutorTest, SearchesForAnAccountOnOneThreadBesideAJobAndAnExport
   ReaderMemory memory(work_memory);
   const MemoryBudget::Lease job_memory = work_memory.acquire_bytes(130 * kMebibyte, {});
   const ReaderMemory::Share export_share = memory.acquire_share();
-  expect_concurrent_part_count(&memory, 1, PART_FIND_ACCOUNT_BLOCKS);
+  expect_concurrent_part_count(&memory, 1, PART_SELECT_CYCLES);
 }
 
 // The sanitizers replace the allocator.

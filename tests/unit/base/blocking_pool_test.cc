@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <future>
 #include <latch>
 
 #include "base/compute_pool.h"
@@ -37,9 +38,34 @@ TEST(BlockingPoolTest, RunsEveryJobOnceIfNoFurtherThreadStarts) {
   EXPECT_EQ(run_count, kJobCount);
 }
 
-TEST(BlockingPoolTest, PoolWithoutAThreadIsNotCreated) {
+TEST(BlockingPoolTest, RunsItsFirstJobsConcurrently) {
+  constexpr int kJobCount = 4;
+  std::latch started(kJobCount + 1);
+  BlockingPool pool(kJobCount);
+  for (int index = 0; index < kJobCount; ++index) pool.submit_job([&] { started.arrive_and_wait(); });
+  started.arrive_and_wait();
+}
+
+TEST(BlockingPoolTest, RunsAJobOnceItsFirstThreadCanStart) {
+  std::promise<void> finished;
+  const std::future<void> result = finished.get_future();
+  BlockingPool pool(1);
+  {
+    const ThreadStartFailure failure;
+    pool.submit_job([&] { finished.set_value(); });
+    EXPECT_EQ(result.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  }
+  result.wait();
+}
+
+TEST(BlockingPoolTest, DiscardsAJobWhoseThreadNeverStarts) {
+  const BlockingPool earlier_pool(1);
   const ThreadStartFailure failure;
-  EXPECT_THROW(BlockingPool(1), Error);
+  BlockingPool(1).submit_job([] { ADD_FAILURE() << "the job has run"; });
+}
+
+TEST(ComputePoolTest, IsNotCreatedWithoutItsThreads) {
+  const ThreadStartFailure failure;
   EXPECT_THROW(ComputePool(2), Error);
 }
 

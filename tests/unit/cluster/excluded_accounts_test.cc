@@ -27,7 +27,7 @@ TEST(ExcludedAccountsTest, LongListTravelsOnceAndLeavesTheRecord) {
   cluster.run_for(30);
   const ResultSnapshot snapshot = job.fetch_results();
   EXPECT_EQ(snapshot.status().spec().input().excluded_accounts_size(), 0);
-  EXPECT_EQ(list_copies(cluster)[snapshot.excluded_accounts().id()].size(), 2);
+  EXPECT_EQ(list_copies(cluster)[snapshot.excluded_accounts().id()].size(), 3);
   EXPECT_EQ(job.call_action(ACTION_SUBMIT).status().job_id(), snapshot.status().job_id());
   job.spec.mutable_input()->set_excluded_accounts(1, "other");
   EXPECT_EQ(catch_error_code([&] { job.call_action(ACTION_SUBMIT); }), ErrorCode::kConflict);

@@ -1,12 +1,12 @@
 // The coordinator's listings and checks of shared input, on nodes that each have their own view of it.
 #include <gmock/gmock.h>
 
-#include "cluster/coordinator/steps/input_check.h"
-#include "cluster/coordinator/steps/input_confirmation.h"
-#include "cluster/coordinator/steps/input_freezer.h"
-#include "cluster/coordinator/steps/resubmission_check.h"
-#include "ingest/freeze.h"
-#include "ingest/listing.h"
+#include "cluster/coordinator/input/input_confirmation.h"
+#include "cluster/coordinator/input/input_freezer.h"
+#include "cluster/coordinator/input/input_version_check.h"
+#include "cluster/coordinator/input/resubmission_check.h"
+#include "input/listing/freeze.h"
+#include "input/listing/listing.h"
 #include "unit/support/throws_error.h"
 
 namespace roundtrip {
@@ -67,7 +67,7 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
   }
 
   void run_last_check() {
-    InputCheck check(context, *job);
+    InputVersionCheck check(context, *job);
     poll_until([&] { return check.advance_step(); });
   }
 

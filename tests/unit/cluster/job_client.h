@@ -42,6 +42,11 @@ class JobClient {
   bool wait_for_state(JobState state, double timeout_seconds = 300) {
     return wait_until([state](const JobStatus& status) { return status.state() == state; }, timeout_seconds);
   }
+  // Until the job is complete, and no blob of it is known to be destroyed.
+  bool wait_for_intact_result() {
+    return wait_until(
+        [](const JobStatus& status) { return status.state() == JOB_COMPLETE && status.reason().empty(); });
+  }
   // In the search, also until some ranges are finished.
   bool wait_for_phase(JobPhase phase) {
     return wait_until([phase](const JobStatus& status) {

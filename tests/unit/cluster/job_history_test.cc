@@ -151,7 +151,7 @@ TEST_P(JobHistoryTest, NodeIsDrainedOnlyAfterTheBlobsOfArchivedJobs) {
       [&] { return cluster.call_coordinator(request).node().state() == NODE_DECOMMISSIONED; }));
   cluster.get_node(request.node()).is_dead = true;
   for (const auto& [id, nodes] : list_job_copies(job.fetch_status().job_id()))
-    EXPECT_GE(nodes.size(), 2) << id;
+    EXPECT_GE(nodes.size(), 3) << id;
   cluster.run_for(kUnloadSeconds);
   cluster.replace_coordinator();
   cluster.run_for(1);

@@ -108,7 +108,7 @@ TEST(JobLifecycleTest, RefusesToCommitABlobWithOneCopy) {
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
-  cluster.synced_copy_count = 1;
+  cluster.synced_copy_count_max = 1;
   const uint64_t cycle_count = job.fetch_status().committed_cycle_count();
   ASSERT_TRUE(job.wait_for_state(JOB_FAILED));
   EXPECT_THAT(job.fetch_status().reason(), HasSubstr("has 1 synced copies"));

@@ -54,14 +54,21 @@ class JobManifestTest : public testing::Test {
     return snapshot;
   }
 
-  void clear_completion_logs() {
-    for (auto& [address, node] : cluster.get_nodes()) node.completed_job_by_id.clear();
+  void clear_job_logs() {
+    for (auto& [address, node] : cluster.get_nodes()) node.clear_job_log();
   }
 
   void clear_running_nodes_logs() {
     for (auto& [address, node] : cluster.get_nodes()) {
-      if (!node.is_dead) node.completed_job_by_id.clear();
+      if (!node.is_dead) node.clear_job_log();
     }
+  }
+
+  // As in a backup from before any of the nodes joined.
+  static void erase_node_lists(SimulatedCluster::MetadataSnapshot& snapshot) {
+    std::erase_if(snapshot.entries, [](const KeyValue& entry) {
+      return entry.key.starts_with(kNodeKeyPrefix) || entry.key.starts_with(kWitnessKeyPrefix);
+    });
   }
 
   // The first node is the only seed. It stays down if it is.
@@ -202,32 +209,9 @@ TEST_P(EarlyEndTest, BlobsOfAJobThatRanDuringTheLossCanBeDeleted) {
   EXPECT_THAT(list_copies(cluster), testing::IsEmpty());
 }
 
-TEST_F(JobManifestTest, NothingRunsAfterTheOverrideUntilTheManifestsAreKnown) {
-  auto snapshot = complete_job_and_stop_manifest_holders();
-  snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
-  cluster.restore_metadata(snapshot);
-  for (int epoch = 0; epoch < 2; ++epoch) {
-    cluster.run_for(200);
-    EXPECT_EQ(fetch_status().state(), JOB_STALLED);
-    EXPECT_THAT(fetch_status().missing_nodes(), testing::UnorderedElementsAreArray(stopped_nodes));
-    EXPECT_EQ(catch_error_code([&] { JobClient(cluster, "other").call_action(ACTION_SUBMIT); }),
-              ErrorCode::kUnavailable);
-    cluster.replace_coordinator();
-  }
-  expect_confirmed_result_after_restart();
-  EXPECT_FALSE(has_run_tasks());
-
-  // The nodes have reported once, so their next failure is an ordinary one.
-  for (const std::string& address : stopped_nodes) cluster.get_node(address).is_dead = true;
-  cluster.replace_coordinator();
-  JobClient other(cluster, "other");
-  other.call_action(ACTION_SUBMIT);
-  other.expect_exact_completion();
-}
-
 TEST_F(JobManifestTest, DecommissioningTheMissingNodesEndsTheWaitAfterTheOverride) {
   auto snapshot = complete_job_and_stop_manifest_holders();
-  clear_completion_logs();
+  clear_job_logs();
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
   cluster.restore_metadata(snapshot);
   ClientRequest request;
@@ -256,80 +240,12 @@ TEST_F(JobManifestTest, DecommissioningTheMissingNodesDoesNotEndTheStallOfALogge
   EXPECT_FALSE(has_run_tasks());
 }
 
-// The first three nodes are seeds with directory IDs. The last two are down, and the job is cancelled.
-class DirectoryIdTest : public JobManifestTest {
- protected:
-  void SetUp() override {
-    for (int index = 0; index < 3; ++index) change_directory_id(index);
-    cluster.run_for(5);
-    get_node(6).is_dead = get_node(7).is_dead = true;
-    job.call_action(ACTION_SUBMIT);
-    job.call_action(ACTION_CANCEL);
-  }
-
-  SimulatedNode& get_node(int index) { return std::next(cluster.get_nodes().begin(), index)->second; }
-  void restart_node(int index) { cluster.restart_node(std::string(get_node(index).info.address())); }
-
-  void change_directory_id(int index) {
-    NodeInfo& info = get_node(index).info;
-    info.set_is_metadata_member(true);
-    info.set_directory_id(info.directory_id() + 1);
-    restart_node(index);
-  }
-
-  void expect_stall(int missing_node_count) {
-    JobClient(cluster).call_action(ACTION_RESUME);
-    cluster.run_for(200);
-    EXPECT_THAT(fetch_status().reason(), HasSubstr("may have been restored"));
-    EXPECT_EQ(fetch_status().missing_nodes_size(), missing_node_count);
-  }
-};
-
-TEST_F(DirectoryIdTest, NewIdsOnMostSeedsStallJobsUntilEveryNodeHasReported) {
-  change_directory_id(0);
-  get_node(1).is_dead = get_node(2).is_dead = true;
-  cluster.replace_coordinator();
-  expect_stall(4);
-  change_directory_id(1);
-  expect_stall(3);
-  cluster.replace_coordinator();
-  restart_node(6);
-  restart_node(7);
-  expect_stall(1);
-  restart_node(2);
-  JobClient(cluster).expect_exact_completion();
-}
-
-TEST_F(DirectoryIdTest, FormerSeedsDoNotCountTowardTheMajority) {
-  for (int index = 3; index < 6; ++index) change_directory_id(index);
-  cluster.run_for(5);
-  for (int index = 0; index < 3; ++index) {
-    get_node(index).is_dead = true;
-    cluster.former_seeds.insert(get_node(index).info.address());
-  }
-  change_directory_id(3);
-  change_directory_id(4);
-  cluster.replace_coordinator();
-  expect_stall(5);
-}
-
-TEST_F(DirectoryIdTest, ReplacingOneSeedAtATimeStallsNoJob) {
-  for (int index = 0; index < 3; ++index) {
-    change_directory_id(index);
-    cluster.replace_coordinator();
-    cluster.run_for(5);
-  }
-  job.call_action(ACTION_RESUME);
-  job.expect_exact_completion();
-}
-
 // The restored metadata has the job open and lists no node. The running nodes have logged its completion.
 class LoggedCompletionTest : public JobManifestTest {
  protected:
   void SetUp() override {
     auto snapshot = complete_job_and_stop_manifest_holders();
-    std::erase_if(snapshot.entries,
-                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
+    erase_node_lists(snapshot);
     cluster.restore_metadata(snapshot);
     expect_stall();
   }
@@ -378,7 +294,7 @@ TEST_F(JobManifestTest, CompletionWithoutAResultSequenceIsNotAnotherRun) {
     record.clear_result_sequence();
     entry.value = record.SerializeAsString();
   }
-  clear_completion_logs();
+  clear_job_logs();
   cluster.restore_metadata(snapshot);
   cluster.run_for(10);
   JobClient(cluster).call_action(ACTION_CANCEL);
@@ -399,9 +315,10 @@ TEST_P(UnimportedResultTest, NoNodeIsDecommissionedUntilTheManifestReturns) {
   const auto late_snapshot = complete_job_and_stop_manifest_holders();
   const auto [has_open_job, is_earlier_release] = GetParam();
   for (auto& [address, node] : cluster.get_nodes()) {
-    for (auto& [job_id, entry] : node.completed_job_by_id) {
-      if (is_earlier_release) entry.clear_result_sequence();
-    }
+    if (!is_earlier_release) continue;
+    JobLogEntry entry = std::exchange(node.job_log, {}).read_page("").entries(0);
+    entry.clear_result_sequence();
+    node.job_log.add_entry(entry);
   }
   cluster.restore_metadata(has_open_job ? late_snapshot : early_snapshot);
   // A second completion would give the record a sequence.
@@ -426,7 +343,7 @@ TEST_P(UnimportedResultTest, NoNodeIsDecommissionedUntilTheManifestReturns) {
 TEST_F(JobManifestTest, NoNodeIsDecommissionedWhileJobsWaitForTheNodesAfterTheOverride) {
   auto snapshot = complete_job_and_stop_manifest_holders();
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
-  clear_completion_logs();
+  clear_job_logs();
   cluster.restore_metadata(snapshot);
   ClientRequest request;
   request.set_action(ACTION_DECOMMISSION);
@@ -469,7 +386,6 @@ TEST_F(JobManifestTest, SeedsThatHaveNotReportedSinceTheOverrideCanBeDecommissio
   auto snapshot = cluster.take_metadata_snapshot();
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
   cluster.restore_metadata(snapshot);
-  EXPECT_EQ(catch_error_code([&] { job.call_action(ACTION_SUBMIT); }), ErrorCode::kUnavailable);
   EXPECT_EQ(catch_error_code([&] { decommission_node(std::next(cluster.get_nodes().begin())->first); }),
             ErrorCode::kConflict);
   for (const std::string& address : lost_seeds) decommission_node(address);
@@ -487,23 +403,20 @@ TEST_F(JobManifestTest, SeedsThatHaveNotReportedSinceTheOverrideCanBeDecommissio
   for (const NodeStatus& node : reply.cluster().nodes()) EXPECT_EQ(node.state(), NODE_UP);
 }
 
-// The override follows a restore of metadata that lists neither the job nor the holders of its manifest.
+// The override follows a restore of metadata that lists neither the job nor any witness.
 // The nodes that are up do not know the job's name, as after a restore of their whole disks.
 class UnlistedHolderTest : public JobManifestTest {
  protected:
   void SetUp() override {
     auto snapshot = complete_job_and_stop_manifest_holders();
-    clear_completion_logs();
+    clear_job_logs();
     first_job_id = fetch_status().job_id();
     snapshot.entries.clear();
     snapshot.term.set_epoch(cluster.take_metadata_snapshot().term.epoch() + kSkippedEpochCount);
     cluster.restore_metadata(snapshot);
   }
 
-  std::string submit_job_after_timeout() {
-    cluster.run_for(31);
-    return JobClient(cluster).call_action(ACTION_SUBMIT).status().job_id();
-  }
+  std::string submit_job() { return JobClient(cluster).call_action(ACTION_SUBMIT).status().job_id(); }
 
   void expect_first_job_to_have_name() {
     expect_confirmed_result_after_restart();
@@ -514,25 +427,8 @@ class UnlistedHolderTest : public JobManifestTest {
   std::string first_job_id;
 };
 
-TEST_F(UnlistedHolderTest, SubmissionIsRefusedWhileTheHoldersMayReport) {
-  cluster.run_for(20);
-  EXPECT_EQ(catch_error_code([&] { JobClient(cluster).call_action(ACTION_SUBMIT); }),
-            ErrorCode::kUnavailable);
-  expect_first_job_to_have_name();
-}
-
-TEST_F(UnlistedHolderTest, FailoverNeitherEndsNorExtendsTheWait) {
-  cluster.run_for(10);
-  cluster.replace_coordinator();
-  cluster.run_for(15);
-  EXPECT_EQ(catch_error_code([&] { JobClient(cluster).call_action(ACTION_SUBMIT); }),
-            ErrorCode::kUnavailable);
-  cluster.run_for(6);
-  EXPECT_NE(JobClient(cluster).call_action(ACTION_SUBMIT).status().job_id(), first_job_id);
-}
-
 TEST_F(UnlistedHolderTest, CompleteJobTakesItsNameFromALaterSubmission) {
-  const std::string second_job_id = submit_job_after_timeout();
+  const std::string second_job_id = submit_job();
   JobClient(cluster).expect_exact_completion();
   expect_first_job_to_have_name();
   JobClient(cluster, job.spec.name() + "-" + second_job_id).expect_exact_completion();
@@ -543,9 +439,9 @@ TEST_F(UnlistedHolderTest, CompleteJobTakesItsNameFromALaterSubmission) {
 }
 
 TEST_F(UnlistedHolderTest, CompleteJobTakesItsNameFromDeletedAndOpenSubmissions) {
-  submit_job_after_timeout();
+  submit_job();
   JobClient(cluster).call_action(ACTION_DELETE);
-  const std::string open_job_id = submit_job_after_timeout();
+  const std::string open_job_id = submit_job();
   set_disks_full(true);
   for (const std::string& address : stopped_nodes) cluster.restart_node(address);
   cluster.run_for(10);
@@ -553,35 +449,6 @@ TEST_F(UnlistedHolderTest, CompleteJobTakesItsNameFromDeletedAndOpenSubmissions)
   set_disks_full(false);
   JobClient(cluster, job.spec.name() + "-" + open_job_id).expect_exact_completion();
   expect_first_job_to_have_name();
-}
-
-TEST_F(JobManifestTest, JobWaitsForALimitedTimeAfterAllSeedsHaveRestarted) {
-  restart_seed();
-  cluster.run_for(1);
-  const auto snapshot = complete_job_and_stop_manifest_holders();
-  clear_completion_logs();
-  restart_seed();
-  cluster.restore_metadata(snapshot);
-  cluster.run_for(25);
-  EXPECT_EQ(fetch_status().state(), JOB_STALLED);
-  EXPECT_FALSE(has_run_tasks());
-  JobClient(cluster).expect_exact_completion();
-}
-
-TEST_F(JobManifestTest, FailoverNeitherEndsNorExtendsTheWaitAfterAllSeedsHaveRestarted) {
-  restart_seed();
-  cluster.run_for(1);
-  const auto snapshot = complete_job_and_stop_manifest_holders();
-  clear_completion_logs();
-  ASSERT_TRUE(cluster.get_nodes().begin()->second.is_responsive());
-  restart_seed();
-  cluster.restore_metadata(snapshot);
-  cluster.run_for(10);
-  cluster.replace_coordinator();
-  cluster.run_for(15);
-  EXPECT_FALSE(has_run_tasks());
-  cluster.run_for(8);
-  EXPECT_TRUE(has_run_tasks());
 }
 
 TEST_F(JobManifestTest, SubmissionDoesNotTakeTheNameOfALostJobAfterAllSeedsHaveRestarted) {
@@ -597,7 +464,9 @@ TEST_F(JobManifestTest, SubmissionDoesNotTakeTheNameOfALostJobAfterAllSeedsHaveR
 }
 
 TEST_F(JobManifestTest, FirstResultReplacesTheRunAfterAnUnnoticedRestore) {
-  const auto snapshot = complete_job_and_stop_manifest_holders();
+  auto snapshot = complete_job_and_stop_manifest_holders();
+  std::erase_if(snapshot.entries,
+                [](const KeyValue& entry) { return entry.key.starts_with(kWitnessKeyPrefix); });
   clear_running_nodes_logs();
   cluster.restore_metadata(snapshot);
   ++cluster.component_digest;
@@ -613,10 +482,9 @@ class LateManifestTest : public JobManifestTest {
  protected:
   void start_second_run(bool clears_logs) {
     snapshot = complete_job_and_stop_manifest_holders();
-    std::erase_if(snapshot.entries,
-                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
-    if (clears_logs) clear_completion_logs();
-    first_completion_log = get_running_node().completed_job_by_id;
+    erase_node_lists(snapshot);
+    if (clears_logs) clear_job_logs();
+    first_completion_log = get_running_node().job_log;
     clear_running_nodes_logs();
     // One segment has no copy on the stopped nodes.
     for (const std::string& address : stopped_nodes) {
@@ -634,9 +502,13 @@ class LateManifestTest : public JobManifestTest {
   void complete_second_run(bool clears_logs) {
     start_second_run(clears_logs);
     if (!clears_logs) {
-      // A node reports the log between the second completion and the next garbage collection.
+      // A node reports the log after the second completion. Garbage collection waits while it is down.
+      SimulatedNode& reporter = get_running_node();
+      cluster.run_for(1);
+      reporter.is_dead = true;
       ASSERT_TRUE(JobClient(cluster).wait_for_state(JOB_COMPLETE));
-      get_running_node().completed_job_by_id = first_completion_log;
+      reporter.is_dead = false;
+      get_running_node().job_log = first_completion_log;
       cluster.restart_node(std::string(get_running_node().info.address()));
     }
     JobClient(cluster).expect_exact_completion();
@@ -657,7 +529,7 @@ class LateManifestTest : public JobManifestTest {
   }
 
   SimulatedCluster::MetadataSnapshot snapshot;
-  decltype(SimulatedNode::completed_job_by_id) first_completion_log;
+  JobLog first_completion_log;
   std::set<std::string> second_segment_ids;
 };
 
@@ -691,9 +563,15 @@ TEST_F(LateDecommissionTest, WaitsForTheManifestOfTheFirstRun) {
   expect_node_state(NODE_DECOMMISSIONED);
 }
 
-TEST_F(LateDecommissionTest, EndsIfTheManifestShowsThatTheFirstRunIsDamaged) {
-  destroy_blob(*confirmed_segment_ids.begin());
+// Every node that the manifest names is up, and none has the segment.
+TEST_F(LateDecommissionTest, WaitsForASegmentThatRepairHasMovedToAnUnlistedNode) {
+  const std::string segment_id = *confirmed_segment_ids.begin();
+  const auto starts = cluster.get_node(*list_copies(cluster).at(segment_id).begin()).blobs.at(segment_id);
+  destroy_blob(segment_id);
   for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  expect_node_state(NODE_DECOMMISSIONING);
+  cluster.add_node(cluster.get_nodes().begin()->second.info.machine()).blobs[segment_id] = starts;
+  expect_confirmed_result_after_restart();
   expect_node_state(NODE_DECOMMISSIONED);
 }
 
@@ -709,6 +587,7 @@ TEST_F(LateManifestTest, SecondCompletionOfTheSameCommitsDoesNotBlockDecommissio
     return status.range_count() > 0 && status.finished_range_count() == status.range_count();
   }));
   snapshot = complete_job_and_stop_manifest_holders();
+  erase_node_lists(snapshot);
   clear_running_nodes_logs();
   // Only the manifest is unreachable.
   for (const std::string& address : stopped_nodes) {
@@ -748,7 +627,24 @@ TEST_F(LateManifestTest, ImportInvalidatesTheJobCachesOfTheRunningNodes) {
   }));
 }
 
-TEST_F(LateManifestTest, ArchivedSecondRunIsNotUnderReplicatedAfterAFailover) {
+TEST_F(LateManifestTest, ArchivedJobThatRanTwiceIsNotUnderReplicatedAfterAFailover) {
+  complete_second_run(/*clears_logs=*/false);
+  for (const std::string& address : stopped_nodes) cluster.restart_node(address);
+  for (int index = 0; index < 8; ++index) {
+    JobClient later_job(cluster, fmt::format("later-{}", index));
+    later_job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(later_job.wait_for_state(JOB_COMPLETE));
+  }
+  cluster.run_for(100);
+  cluster.replace_coordinator();
+  cluster.run_for(100);
+  ClientRequest request;
+  request.set_action(ACTION_GET_CLUSTER);
+  EXPECT_EQ(cluster.call_coordinator(request).cluster().under_replicated_blob_count(), 0);
+}
+
+// Nothing proves that the segment is not on an unlisted node.
+TEST_F(LateManifestTest, DestroyedFirstRunLeavesTheSecondReadableAndIsAShortageUntilTheJobIsDeleted) {
   complete_second_run(/*clears_logs=*/false);
   destroy_blob(*confirmed_segment_ids.begin());
   for (const std::string& address : stopped_nodes) cluster.restart_node(address);
@@ -762,6 +658,10 @@ TEST_F(LateManifestTest, ArchivedSecondRunIsNotUnderReplicatedAfterAFailover) {
   cluster.run_for(100);
   ClientRequest request;
   request.set_action(ACTION_GET_CLUSTER);
+  EXPECT_GT(cluster.call_coordinator(request).cluster().under_replicated_blob_count(), 0);
+  expect_second_result();
+  JobClient(cluster).call_action(ACTION_DELETE);
+  cluster.run_for(100);
   EXPECT_EQ(cluster.call_coordinator(request).cluster().under_replicated_blob_count(), 0);
 }
 
@@ -800,7 +700,10 @@ TEST_F(LateManifestTest, BrokenRunDoesNotReplaceTheCommitsOfARunningOne) {
   for (const std::string& address : stopped_nodes) cluster.restart_node(address);
   cluster.run_for(2);
   for (auto& [address, node] : cluster.get_nodes()) node.slowdown = 1;
-  JobClient(cluster).expect_exact_completion();
+  cluster.run_for(100);
+  // The missing segment may be on a node that the metadata does not list.
+  EXPECT_THAT(fetch_status().reason(), HasSubstr("lost the completion"));
+  JobClient(cluster).expect_exact_results();
   EXPECT_THAT(list_segment_ids(), testing::IsSupersetOf(committed_ids));
 }
 
@@ -842,8 +745,7 @@ class LateSegmentTest : public LateManifestTest {
       get_running_node().blobs.emplace(id, holder.blobs.at(id));
       get_running_node().manifest_contents.emplace(id, holder.manifest_contents.at(id));
     }
-    std::erase_if(snapshot.entries,
-                  [](const KeyValue& entry) { return entry.key.starts_with(kNodeKeyPrefix); });
+    erase_node_lists(snapshot);
   }
 
   // The restored metadata has the job open, with commits that the confirmed run lacks.

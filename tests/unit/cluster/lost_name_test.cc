@@ -1,16 +1,12 @@
 // A complete job keeps its name while the metadata lacks it and no manifest is reachable.
 #include <gmock/gmock.h>
 
-#include <fstream>
-
 #include "base/catch_error.h"
 #include "cluster/inventory_group.h"
 #include "cluster/job_spec.h"
-#include "cluster/node/completion_log.h"
 #include "metadata/term_succession.h"
 #include "unit/cluster/job_client.h"
 #include "unit/support/error_code.h"
-#include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
 namespace {
@@ -51,8 +47,7 @@ class LostNameTest : public testing::Test {
   void lose_metadata(bool clears_logs) {
     for (auto& [address, node] : cluster.get_nodes()) {
       if (!clears_logs) continue;
-      node.completed_job_by_id.clear();
-      node.deleted_job_ids.clear();
+      node.clear_job_log();
     }
     cluster.lose_metadata();
     cluster.run_for(40);
@@ -75,7 +70,7 @@ TEST_F(LostNameTest, NameStaysTakenWhileOneNodeRemembersIt) {
   hide_blobs(job_id);
   const std::string witness = cluster.get_nodes().begin()->first;
   for (auto& [address, node] : cluster.get_nodes()) {
-    if (address != witness) node.completed_job_by_id.clear();
+    if (address != witness) node.clear_job_log();
   }
   lose_metadata(/*clears_logs=*/false);
   cluster.get_node(witness).is_dead = true;
@@ -92,11 +87,11 @@ TEST_F(LostNameTest, NameStaysTakenWhileOneNodeRemembersIt) {
 
 TEST_F(LostNameTest, MissingJobWhoseNameIsTakenIsDeletedByItsId) {
   const std::string job_id = run_job();
-  const auto log = cluster.get_nodes().begin()->second.completed_job_by_id;
+  const auto log = cluster.get_nodes().begin()->second.job_log.read_page("");
   hide_blobs(job_id);
   lose_metadata(/*clears_logs=*/true);
   const std::string second_job_id = run_job();
-  cluster.get_nodes().begin()->second.completed_job_by_id.insert(log.begin(), log.end());
+  cluster.get_nodes().begin()->second.job_log.add_entry(log.entries(0));
   cluster.restart_node(cluster.get_nodes().begin()->first);
   for (auto& [address, blobs] : hidden_blobs[job_id])
     std::erase_if(blobs, [](const auto& blob) { return is_manifest_id(blob.first); });
@@ -123,7 +118,7 @@ TEST_F(LostNameTest, NodesKnowTheNameWhenTheJobIsReportedComplete) {
   const JobStatus status = JobClient(cluster).call_action(ACTION_GET_STATUS, 300).status();
   ASSERT_EQ(status.state(), JOB_COMPLETE);
   for (const auto& [address, node] : cluster.get_nodes())
-    EXPECT_TRUE(node.completed_job_by_id.contains(status.job_id())) << address;
+    EXPECT_TRUE(node.job_log.get_jobs().contains(status.job_id())) << address;
 }
 
 TEST_F(LostNameTest, ReplacedNodeLearnsTheNames) {
@@ -131,13 +126,17 @@ TEST_F(LostNameTest, ReplacedNodeLearnsTheNames) {
   const std::string address = cluster.get_nodes().begin()->first;
   cluster.restart_node(address, /*is_wiped=*/true);
   cluster.run_for(5);
-  EXPECT_TRUE(cluster.get_node(address).completed_job_by_id.contains(job_id));
+  EXPECT_TRUE(cluster.get_node(address).job_log.get_jobs().contains(job_id));
 }
 
-TEST_F(LostNameTest, FirstSubmissionAfterTheOverrideWaitsForUnlistedNodes) {
+TEST_F(LostNameTest, FirstSubmissionAfterTheOverrideWaitsForTheNodeThatReportedTheLoss) {
   const std::string job_id = run_job();
   auto snapshot = cluster.take_metadata_snapshot();
-  snapshot.entries.clear();
+  // As RollbackGuard leaves the metadata of wiped seeds.
+  NodeRecord reporter;
+  reporter.mutable_info()->set_address(cluster.get_nodes().rbegin()->first);
+  snapshot.entries = {
+      {std::string(kNodeKeyPrefix) + reporter.info().address(), reporter.SerializeAsString()}};
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
   const std::string seed = cluster.get_nodes().begin()->first;
   cluster.restart_node(seed, /*is_wiped=*/true);
@@ -164,7 +163,7 @@ TEST_F(LostNameTest, SeedsWithRestoredDisksWaitForTheOnlyWorker) {
   auto snapshot = cluster.take_metadata_snapshot();
   const std::string job_id = run_job();
   hide_blobs(job_id);
-  for (auto& [address, node] : cluster.get_nodes()) node.completed_job_by_id.clear();
+  for (auto& [address, node] : cluster.get_nodes()) node.clear_job_log();
   cluster.get_node(worker).is_dead = true;
   snapshot.term.set_epoch(snapshot.term.epoch() + kSkippedEpochCount);
   cluster.restore_metadata(snapshot);
@@ -251,24 +250,6 @@ TEST_F(LostNameTest, OldDiskDoesNotUndoAnyNumberOfDeletions) {
   restore_blobs(first_id);
   EXPECT_EQ(fetch_job_id(), last_id);
   EXPECT_EQ(fetch_job_id("job-" + first_id), first_id);
-}
-
-TEST(CompletionLogTest, KeepsTheLatestJobsAcrossARestartUnlessDamaged) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "complete-jobs";
-  CompletedJobList list;
-  for (int index = 0; index <= kLoggedCompletionCountMax; ++index) {
-    list.add_jobs()->set_job_id(std::to_string(index));
-    list.mutable_jobs(index)->set_name("job");
-  }
-  CompletionLog(path).append_jobs(list);
-  CompletionLog(path).remove_jobs({"1"});
-  list.mutable_jobs()->DeleteSubrange(0, 2);
-  CompletionLog(path).append_jobs(list);
-  EXPECT_EQ(CompletionLog(path).list_jobs().SerializeAsString(), list.SerializeAsString());
-
-  std::fstream(path, std::ios::in | std::ios::out).seekp(-1, std::ios::end).put('c');
-  EXPECT_EQ(CompletionLog(path).list_jobs().jobs_size(), 0);
 }
 
 }  // namespace

@@ -43,8 +43,8 @@ class OldMetadataTest : public testing::TestWithParam<int> {
   }
 
   // As if version 0.1.0 had deleted the jobs.
-  void clear_deletion_logs() {
-    for (auto& [address, node] : cluster.get_nodes()) node.deleted_job_ids.clear();
+  void clear_job_logs() {
+    for (auto& [address, node] : cluster.get_nodes()) node.clear_job_log();
   }
 
   JobStatus fetch_status(const std::string& name = "job") { return JobClient(cluster, name).fetch_status(); }
@@ -89,7 +89,7 @@ TEST_P(OldMetadataTest, OpenJobIsCancelledIfALaterSubmissionHasItsName) {
   const std::string old_id = fetch_status().job_id();
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
-  clear_deletion_logs();
+  clear_job_logs();
   cluster.restore_metadata(snapshot);
   cluster.run_for(30);
   EXPECT_EQ(fetch_status().job_id(), new_id);
@@ -211,7 +211,7 @@ TEST_P(OldMetadataTest, LastSubmissionKeepsTheNameWhenAnOldDiskReturns) {
   auto old_blobs = node.blobs;
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
-  clear_deletion_logs();
+  clear_job_logs();
   node.blobs.merge(old_blobs);
   cluster.lose_metadata();
   // The old manifest is imported first.
@@ -231,7 +231,7 @@ TEST_P(OldMetadataTest, LastSubmissionTakesTheNameFromARestoredRecord) {
   const auto snapshot = cluster.take_metadata_snapshot();
   job.call_action(ACTION_DELETE);
   const std::string new_id = run_job();
-  clear_deletion_logs();
+  clear_job_logs();
   cluster.restore_metadata(snapshot);
   EXPECT_EQ(fetch_status().job_id(), new_id);
   JobClient(cluster).expect_exact_completion();

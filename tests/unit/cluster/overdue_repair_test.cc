@@ -15,25 +15,29 @@ class OverdueRepairTest : public testing::Test {
     cluster.run_for(5);
     cluster.sent_commands.clear();
     cluster.get_node("node-001:1").is_dead = true;
+    cluster.run_for(ReplicationPolicy::kReplacementDelaySeconds - 1);
   }
 
-  bool wait_for_two_copies(int timeout_seconds) {
-    const auto has_two_copies = [](const auto& entry) { return entry.second.size() >= 2; };
+  bool wait_for_three_copies(int timeout_seconds) {
+    const auto has_three_copies = [](const auto& entry) { return entry.second.size() >= 3; };
     for (int second = 0; second < timeout_seconds; ++second) {
       cluster.run_for(1);
-      if (std::ranges::all_of(list_copies(cluster), has_two_copies)) return true;
+      if (std::ranges::all_of(list_copies(cluster), has_three_copies)) return true;
     }
     return false;
   }
   std::multiset<std::string> list_requested_ids(const std::string& target) const {
     std::multiset<std::string> ids;
     for (const auto& [address, command] : cluster.sent_commands) {
-      if (address == target && command.has_copy_blob()) ids.insert(command.copy_blob().id());
+      // The command to a holder only confirms its copy.
+      if (address == target && command.has_copy_blob() &&
+          std::ranges::count(command.copy_blob().replicas(), target) == 0)
+        ids.insert(command.copy_blob().id());
     }
     return ids;
   }
 
-  SimulatedCluster cluster{4, 1};
+  SimulatedCluster cluster{6, 1};
   JobClient job{cluster};
 };
 
@@ -42,18 +46,22 @@ TEST_F(OverdueRepairTest, HungCopyIsRepeatedOnAnotherNode) {
   cluster.is_command_hung = [&](const NodeCommand& command) {
     return command.has_copy_blob() && ++copy_count == 1;
   };
-  EXPECT_TRUE(wait_for_two_copies(60));
+  EXPECT_TRUE(wait_for_three_copies(60));
 }
 
 TEST_F(OverdueRepairTest, TargetWhoseCopiesAllHangGetsFewAndBlocksNoBlob) {
-  cluster.get_node("node-002:1").copy_delay_seconds = 1e6;
-  EXPECT_TRUE(wait_for_two_copies(120));
-  EXPECT_THAT(list_requested_ids("node-002:1").size(), testing::AllOf(testing::Gt(0), testing::Le(8)));
+  const auto is_copy = [](const auto& sent) { return sent.second.has_copy_blob(); };
+  for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 1e6;
+  ASSERT_TRUE(cluster.run_until([&] { return std::ranges::any_of(cluster.sent_commands, is_copy); }));
+  const std::string target = std::ranges::find_if(cluster.sent_commands, is_copy)->first;
+  for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds *= address == target;
+  EXPECT_TRUE(wait_for_three_copies(120));
+  EXPECT_THAT(list_requested_ids(target).size(), testing::AllOf(testing::Gt(0), testing::Le(8)));
 }
 
 TEST_F(OverdueRepairTest, SlowCopiesFinishAndNoTargetGetsOneTwice) {
   for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 100;
-  EXPECT_TRUE(wait_for_two_copies(20000));
+  EXPECT_TRUE(wait_for_three_copies(20000));
   for (const auto& [address, node] : cluster.get_nodes()) {
     const std::multiset<std::string> ids = list_requested_ids(address);
     EXPECT_EQ(std::ranges::adjacent_find(ids), ids.end()) << address;

@@ -1,7 +1,7 @@
 // The coordinator after every copy of a blob has been destroyed.
 #include <gmock/gmock.h>
 
-#include "unit/cluster/job_client.h"
+#include "unit/cluster/loss_fixture.h"
 #include "unit/cluster/random_faults.h"
 
 namespace roundtrip {
@@ -10,50 +10,8 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class RecomputationTest : public testing::Test {
+class RecomputationTest : public LossFixture {
  protected:
-  void reach_phase(JobPhase phase) {
-    job.call_action(ACTION_SUBMIT);
-    ASSERT_TRUE(job.wait_for_phase(phase));
-    cluster.sent_commands.clear();
-  }
-
-  // Restarts the holders of the blobs whose IDs end with `name` without those blobs. Returns the holders.
-  std::set<std::string> destroy_blob(const std::string& name) {
-    std::set<std::string> holders;
-    for (auto& [address, node] : cluster.get_nodes()) {
-      if (std::erase_if(node.blobs, [&](const auto& entry) { return entry.first.ends_with(name); }) > 0)
-        holders.insert(address);
-    }
-    EXPECT_GE(holders.size(), 2) << name;
-    for (const std::string& address : holders) cluster.restart_node(address);
-    return holders;
-  }
-
-  // No node keeps the piece in memory either.
-  void destroy_piece() {
-    destroy_blob("piece-0");
-    for (auto& [address, node] : cluster.get_nodes()) cluster.restart_node(address);
-  }
-
-  bool wait_for_reason(const std::string& text) {
-    return job.wait_until([&](const JobStatus& status) {
-      return status.state() == JOB_STALLED && status.reason().find(text) != std::string::npos;
-    });
-  }
-
-  // The programs of the first three phases that have been started, without consecutive repetitions.
-  std::vector<JobPhase> list_phase_programs() const {
-    std::vector<JobPhase> programs;
-    for (const auto& [address, command] : cluster.sent_commands) {
-      if (command.has_run_task()) programs.push_back(get_task_phase(command.run_task()));
-      if (command.has_run_workers() && command.run_workers().workers(0).has_scc())
-        programs.push_back(PHASE_SCC);
-    }
-    programs.erase(std::unique(programs.begin(), programs.end()), programs.end());
-    return programs;
-  }
-
   // The disks hold exactly the results, each with its copies, and a later coordinator loads the same.
   void expect_only_results_remain() {
     cluster.replace_coordinator();
@@ -70,9 +28,6 @@ class RecomputationTest : public testing::Test {
     }
     EXPECT_EQ(ids, expected_ids);
   }
-
-  SimulatedCluster cluster{8};
-  JobClient job{cluster};
 };
 
 TEST_F(RecomputationTest, IngestsAgainAfterTheDisksOfAShardAreWiped) {
@@ -149,22 +104,52 @@ TEST_F(RecomputationTest, SurvivesCoordinatorFailuresAroundItsCommitAndTheLossOf
   expect_only_results_remain();
 }
 
-TEST_F(RecomputationTest, WaitsForUnreachableHoldersUntilTheyAreDecommissioned) {
+TEST_F(RecomputationTest, RecomputesAShardAtOnceWhenItsHoldersAreDecommissioned) {
   reach_phase(PHASE_SCC);
-  std::set<std::string> holders;
-  for (const auto& [id, nodes] : list_copies(cluster)) {
-    if (id.ends_with("edges-1")) holders = nodes;
-  }
-  for (const std::string& address : holders) cluster.get_node(address).is_dead = true;
-  cluster.run_for(120);
+  const std::set<std::string> holders = kill_holders("edges-1");
+  cluster.run_for(10);
+  decommission_nodes(holders);
+  cluster.run_for(5);
+  EXPECT_THAT(list_phase_programs(), testing::Contains(PHASE_INGEST));
+  job.expect_exact_completion();
+}
+
+TEST_F(RecomputationTest, RecomputesAnUnreachableShardAfterTheDeadTimeout) {
+  reach_phase(PHASE_SCC);
+  const std::set<std::string> holders = kill_holders("edges-1");
+  // Its successor has never heard of those nodes.
+  cluster.replace_coordinator();
+  cluster.run_for(kDefaultDeadTimeout.count() - 1);
   EXPECT_THAT(job.fetch_status().missing_nodes(), testing::UnorderedElementsAreArray(holders));
   EXPECT_THAT(list_phase_programs(), testing::Not(testing::Contains(PHASE_INGEST)));
-  ClientRequest request;
-  request.set_action(ACTION_DECOMMISSION);
-  for (const std::string& address : holders) {
-    request.set_node(address);
-    cluster.call_coordinator(request);
+  job.expect_exact_completion();
+  for (const std::string& address : holders) cluster.restart_node(address);
+  expect_only_results_remain();
+}
+
+TEST_F(RecomputationTest, KeepsTheOriginalShardsIfAHolderReturnsAfterTheDeadTimeout) {
+  reach_phase(PHASE_SCC);
+  const std::set<std::string> holders = kill_holders("edges-1");
+  cluster.ingest_error = Error(ErrorCode::kInvalidInput, "/input.csv does not exist");
+  ASSERT_TRUE(wait_for_reason("--dead-timeout, and recomputing them has failed: /input.csv does not exist"));
+  cluster.run_for(300);
+  cluster.restart_node(*holders.begin());
+  job.expect_exact_completion();
+}
+
+TEST_F(RecomputationTest, WaitsInTheSearchForUnreachableHoldersUntilTheyAreDecommissioned) {
+  reach_phase(PHASE_SEARCH);
+  const JobStatus status = job.fetch_status();
+  std::set<std::string> holders = kill_holders("piece-0");
+  for (const std::string& address : status.partitions(0).serving_nodes()) {
+    cluster.get_node(address).is_dead = true;
+    holders.insert(address);
   }
+  cluster.run_for(10 * kDefaultDeadTimeout.count());
+  EXPECT_EQ(job.fetch_status().state(), JOB_STALLED);
+  EXPECT_THAT(job.fetch_status().missing_partitions(), testing::Contains(0));
+  EXPECT_THAT(list_phase_programs(), ElementsAre());
+  decommission_nodes(holders);
   job.expect_exact_completion();
 }
 
@@ -249,20 +234,11 @@ TEST_F(RecomputationTest, DoesNotWaitForANodeThatHasThePieceInMemoryButNoDiskSpa
   EXPECT_THAT(list_phase_programs(), ElementsAre(PHASE_INGEST, PHASE_SCC, PHASE_PARTITION));
 }
 
-TEST_F(RecomputationTest, SaysThatADestroyedSegmentIsNotRecomputed) {
-  reach_phase(PHASE_SEARCH);
-  destroy_blob(job.fetch_results().ranges(0).segments(0).blob().id());
-  ASSERT_TRUE(wait_for_reason("a committed segment is never recomputed"));
-  EXPECT_FALSE(job.wait_for_state(JOB_COMPLETE));
-  EXPECT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kCorrupt));
-  EXPECT_THAT(list_phase_programs(), ElementsAre());
-}
-
-// Destroys every copy of one blob of the first three phases, if there is one.
-void destroy_random_blob(SimulatedCluster& cluster, std::mt19937_64& random) {
+// Destroys every copy of one blob other than a manifest, if there is one.
+void destroy_random_blob(SimulatedCluster& cluster, std::mt19937_64& random, bool is_segment) {
   std::vector<std::string> ids;
   for (const auto& [id, holders] : list_copies(cluster)) {
-    if (id.find("/segment") == id.npos && id.find("/manifest") == id.npos) ids.push_back(id);
+    if ((id.find("/segment") != id.npos) == is_segment && id.find("/manifest") == id.npos) ids.push_back(id);
   }
   if (ids.empty()) return;
   const std::string& id = ids[random() % ids.size()];
@@ -280,12 +256,33 @@ TEST(RandomRecomputationTest, StaysExactWhenBlobsAreDestroyedAmongOtherFaults) {
     submit_seeded_job(job, seed);
     ASSERT_TRUE(job.wait_for_phase(std::min(static_cast<JobPhase>(PHASE_SCC + seed / 2 % 4), PHASE_SEARCH)));
     for (int step = 0; step < 12 && job.fetch_status().state() != JOB_COMPLETE; ++step) {
-      step % 4 == 0 ? destroy_random_blob(cluster, random) : inject_random_fault(cluster, random);
+      step % 4 == 0 ? destroy_random_blob(cluster, random, /*is_segment=*/false)
+                    : inject_random_fault(cluster, random);
       cluster.run_for(static_cast<double>(random() % 400) / 100);
     }
     remove_faults(cluster);
     cluster.run_for(1);
     job.expect_exact_completion();
+  }
+}
+
+TEST(RandomRecomputationTest, StaysExactWhenSegmentsAreDestroyedBeforeAndAfterTheCompletion) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    SimulatedCluster cluster(3 + seed % 7, 1 + seed % 3, seed);
+    JobClient job(cluster);
+    submit_seeded_job(job, seed);
+    ASSERT_TRUE(job.wait_for_phase(seed % 2 == 0 ? PHASE_SEARCH : PHASE_DONE));
+    for (int step = 0; step < 16; ++step) {
+      step % 2 == 0 ? destroy_random_blob(cluster, random, /*is_segment=*/step % 8 != 4)
+                    : inject_random_fault(cluster, random);
+      cluster.run_for(static_cast<double>(random() % 400) / 100);
+    }
+    remove_faults(cluster);
+    cluster.run_for(5);
+    ASSERT_TRUE(job.wait_for_intact_result()) << job.fetch_status().DebugString();
+    job.expect_exact_results();
   }
 }
 

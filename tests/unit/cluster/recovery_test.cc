@@ -137,7 +137,7 @@ TEST(RecoveryTest, SuccessorWaitsForEveryNodeButItsFailedPredecessor) {
 
 TEST(RecoveryTest, SuccessorRepairsOnlyTheBlobsOfItsFailedPredecessorAtOnce) {
   for (const std::string predecessor : {kFirstNode, kSecondNode}) {
-    SimulatedCluster cluster(8);
+    SimulatedCluster cluster(8, /*machine_count=*/2);  // one loss leaves a single copy
     JobClient job(cluster);
     job.call_action(ACTION_SUBMIT);
     job.expect_exact_completion();
@@ -150,28 +150,37 @@ TEST(RecoveryTest, SuccessorRepairsOnlyTheBlobsOfItsFailedPredecessorAtOnce) {
   }
 }
 
-// Each piece is on two of the partition's three nodes, so any two must return, and no single one suffices.
+// Each piece is on three of the partition's four nodes, so the job continues once each has a holder again.
 TEST(RecoveryTest, StallsNamingThePartitionAndKeepsPartialResultsReadable) {
-  std::array<int, 3> return_order = {0, 1, 2};
+  std::array<int, 4> return_order = {0, 1, 2, 3};
   do {
-    SimulatedCluster cluster(12);
+    SimulatedCluster cluster(16);
     JobClient job(cluster);
     job.call_action(ACTION_SUBMIT);
     ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
-    std::set<std::string> missing_nodes = list_replica_nodes(job.fetch_status().partitions(2));
-    const std::vector<std::string> replicas(missing_nodes.begin(), missing_nodes.end());
+    const std::set<std::string> replica_set = list_replica_nodes(job.fetch_status().partitions(2));
+    const std::vector<std::string> replicas(replica_set.begin(), replica_set.end());
     ASSERT_EQ(replicas.size(), return_order.size());
+    std::vector<BlobRef> missing_pieces;
+    const ResultSnapshot results = job.fetch_results();
+    for (int index = 2; index < results.pieces_size(); index += 4)
+      missing_pieces.push_back(results.pieces(index));
     for (const std::string& address : replicas) cluster.get_node(address).is_silent = true;
 
-    for (const int index : std::span(return_order).first(2)) {
+    for (auto index = return_order.begin(); !missing_pieces.empty(); ++index) {
+      std::set<std::string> missing_nodes;
+      for (const BlobRef& piece : missing_pieces)
+        missing_nodes.insert(piece.replicas().begin(), piece.replicas().end());
       cluster.run_for(60);
       const JobStatus status = job.fetch_status();
       EXPECT_EQ(status.state(), JOB_STALLED);
       EXPECT_THAT(status.missing_partitions(), testing::ElementsAre(2));
       EXPECT_THAT(status.missing_nodes(), testing::UnorderedElementsAreArray(missing_nodes));
       job.expect_exact_results();
-      cluster.restart_node(replicas[index]);
-      missing_nodes.erase(replicas[index]);
+      cluster.restart_node(replicas[*index]);
+      std::erase_if(missing_pieces, [&](const BlobRef& piece) {
+        return std::ranges::count(piece.replicas(), replicas[*index]) > 0;
+      });
     }
     job.expect_exact_completion();
   } while (std::ranges::next_permutation(return_order).found);
@@ -425,25 +434,21 @@ TEST(RepairTest, ReportsANodeDrainedOnlyAfterTheAttemptsThatWriteToIt) {
   job.expect_exact_completion();
 }
 
-TEST(RepairTest, TopsUpToThreeMachinesOnlyAfterTheJob) {
+TEST(RepairTest, CommitsEveryResultOnThreeMachinesWithoutARepair) {
   SimulatedCluster cluster(8, 4);
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
   job.expect_exact_completion();
-  const auto& commands = cluster.sent_commands;
-  // The command to a holder only confirms its sync.
-  const auto first_copy = std::ranges::find_if(commands, [](const auto& sent) {
-    return sent.second.has_copy_blob() &&
-           std::ranges::count(sent.second.copy_blob().replicas(), sent.first) == 0;
-  });
-  EXPECT_TRUE(
-      std::none_of(first_copy, commands.end(), [](const auto& sent) { return sent.second.has_run_task(); }));
   cluster.run_for(20);
   for (const auto& [id, nodes] : list_copies(cluster)) {
     std::set<std::string> machines;
     for (const std::string& address : nodes) machines.insert(cluster.get_node(address).info.machine());
     EXPECT_EQ(machines.size(), 3) << id;
     EXPECT_EQ(nodes.size(), 3) << id;
+  }
+  // The command to a holder only confirms its sync.
+  for (const auto& [address, command] : cluster.sent_commands) {
+    if (command.has_copy_blob()) EXPECT_THAT(command.copy_blob().replicas(), testing::Contains(address));
   }
 }
 
@@ -457,7 +462,7 @@ TEST(RepairTest, SurvivesTheLossOfEveryDiskInTurn) {
     cluster.run_for(5);
   }
   job.expect_exact_results();
-  for (const auto& [id, nodes] : list_copies(cluster)) EXPECT_EQ(nodes.size(), 2) << id;
+  for (const auto& [id, nodes] : list_copies(cluster)) EXPECT_EQ(nodes.size(), 3) << id;
 }
 
 TEST(RepairTest, ReplacesACopyThatTheScrubberDropped) {
@@ -471,8 +476,8 @@ TEST(RepairTest, ReplacesACopyThatTheScrubberDropped) {
   EXPECT_TRUE(cluster.get_node(kFirstNode).blobs.contains(id));
 }
 
-TEST(RepairTest, RestoresAPieceFromMemoryWhenBothStoredCopiesAreLost) {
-  SimulatedCluster cluster(12);
+TEST(RepairTest, RestoresAPieceFromMemoryWhenEveryStoredCopyIsLost) {
+  SimulatedCluster cluster(16);
   JobClient job(cluster);
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));

@@ -191,19 +191,21 @@ TEST_F(ReplicaSafetyTest, OpenJobDoesNotPostponeTheThirdCopyOfEarlierJobs) {
 
 TEST_F(ReplicaSafetyTest, BlobsWithoutAReadableSourceDelayNoOthers) {
   for (const bool is_stopped : {false, true}) {
-    start_cluster(5, 1);
+    start_cluster(6, 2);  // two copies
     JobClient job(*cluster);
     job.spec.set_range_count(1000);
     job.call_action(ACTION_SUBMIT);
     job.expect_exact_completion();
     cluster->run_for(5);
-    for (const size_t index : {1, 2}) get_node(index).disk_fault = "the data disk has failed";
+    // One pair of holders, and one holder of another pair.
+    const std::vector<size_t> failed_indexes = {0, 1, 2};
+    for (const size_t index : failed_indexes) get_node(index).disk_fault = "the data disk has failed";
     cluster->run_for(0.3);
-    for (const size_t index : {1, 2}) get_node(index).is_dead = is_stopped;
+    for (const size_t index : failed_indexes) get_node(index).is_dead = is_stopped;
     cluster->run_for(5);
     size_t single_copy_count = 0;
     for (auto [id, nodes] : list_copies(*cluster)) {
-      for (const size_t index : {1, 2}) nodes.erase(get_address(index));
+      for (const size_t index : failed_indexes) nodes.erase(get_address(index));
       single_copy_count += nodes.size() == 1;
     }
     EXPECT_EQ(single_copy_count, 0);
@@ -234,12 +236,15 @@ TEST_F(ReplicaSafetyTest, BlobsWithoutATargetDelayNoOthers) {
 }
 
 TEST_F(ReplicaSafetyTest, TargetThatCannotReachTheSourceIsReplaced) {
-  start_cluster(4, 1);
-  const std::string job_id = run_job();
-  get_node(3).cut_peers = {get_address(0), get_address(2)};
-  get_node(1).is_dead = true;
-  cluster->run_for(15);
-  for (const auto& [id, starts] : get_node(0).blobs) EXPECT_GE(list_copies(*cluster).at(id).size(), 2) << id;
+  for (const size_t dead_index : {1, 2, 4, 5}) {
+    start_cluster(6, 1);
+    const std::string job_id = run_job();
+    cluster->run_for(5);
+    for (const size_t index : {0, 1, 2, 4, 5}) get_node(3).cut_peers.insert(get_address(index));
+    get_node(dead_index).is_dead = true;
+    cluster->run_for(ReplicationPolicy::kReplacementDelaySeconds + 15);
+    EXPECT_EQ(count_copies_min(job_id), 3);
+  }
 }
 
 TEST_F(ReplicaSafetyTest, DroppedCopyThatRepairHadMadeIsTriedUntilItIsReadable) {

@@ -8,11 +8,10 @@
 namespace roundtrip {
 namespace {
 
-// Restarts the first `victim_count` nodes in turn, more often than an attempt can complete.
-void restart_nodes_during_scc(SimulatedCluster& cluster, JobClient& job, int victim_count,
-                              int restart_count) {
+// Restarts the first `node_count` nodes in turn, more often than an attempt can complete.
+void restart_nodes_during_scc(SimulatedCluster& cluster, JobClient& job, int node_count, int restart_count) {
   for (int i = 0; i < restart_count && job.fetch_status().phase() == PHASE_SCC; ++i) {
-    cluster.restart_node(std::next(cluster.get_nodes().begin(), i % victim_count)->first);
+    cluster.restart_node(std::next(cluster.get_nodes().begin(), i % node_count)->first);
     cluster.run_for(kSimulatedPhaseSeconds / 2);
   }
 }

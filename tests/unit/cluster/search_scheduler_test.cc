@@ -36,7 +36,7 @@ TEST_F(SearchSchedulerTest, RunsTasksInTheirHomePartitionsAndFinishesRangesInOrd
   cluster.follows_communities = true;
   job.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(job.wait_until([](const JobStatus& status) {
-    EXPECT_LE(status.finished_ranges_size(), 3);
+    EXPECT_LE(status.finished_ranges_size(), 4) << "four ranges run at a time";
     return status.state() == JOB_COMPLETE;
   }));
   job.expect_exact_results();
@@ -87,6 +87,39 @@ TEST_F(SearchSchedulerTest, GivesEachThreadOneSliceBeforeAnyGetsTwo) {
               1)
         << address;
   }
+}
+
+TEST_F(SearchSchedulerTest, ReusesAWorkerWhileItsSegmentIsSyncedAndCommitsOnlyAfterwards) {
+  cluster.segment_sync_seconds = 1.5;
+  job.spec.set_range_count(200);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(
+      job.wait_until([&](const JobStatus&) { return count_attempts([](auto&&...) { return true; }) > 0; }));
+  cluster.run_for(1);
+  EXPECT_GT(count_attempts([](auto&&...) { return true; }), 3 * 16) << "there are 16 workers";
+  EXPECT_EQ(job.fetch_status().finished_ranges_size(), 0);
+  job.expect_exact_completion();
+}
+
+TEST_F(SearchSchedulerTest, DoesNotRepeatTheLastAttemptsWhileAllDisksAreBusy) {
+  cluster.segment_sync_seconds = 2.5;
+  job.spec.set_range_count(16);
+  job.call_action(ACTION_SUBMIT);
+  job.expect_exact_completion();
+  std::set<std::string> tasks;
+  EXPECT_EQ(count_attempts([&](auto&&, const SearchTask& task) {
+              return !tasks.insert(task.SerializeAsString()).second;
+            }),
+            0);
+}
+
+TEST_F(SearchSchedulerTest, RepeatsTheSyncingAttemptsOfANodeThatDies) {
+  cluster.segment_sync_seconds = 1.5;
+  job.call_action(ACTION_SUBMIT);
+  SimulatedNode& node = cluster.get_nodes().rbegin()->second;
+  ASSERT_TRUE(job.wait_until([&](const JobStatus&) { return !node.syncing_attempts.empty(); }));
+  node.is_dead = true;
+  job.expect_exact_completion();
 }
 
 TEST_F(SearchSchedulerTest, DoesNotRepeatALongAttemptThatComputes) {

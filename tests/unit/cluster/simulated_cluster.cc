@@ -30,9 +30,17 @@ void SimulatedCluster::replace_coordinator(const std::string& failed_predecessor
   coordinator_.reset();
   queued_writes_.clear();
   term_.set_epoch(term_.epoch() + 1);
-  coordinator_ =
-      std::make_unique<Coordinator>(static_cast<CoordinatorEnvironment&>(*this), term_, failed_predecessor, 2,
-                                    read_entries(kNodeKeyPrefix), read_entries(kJobKeyPrefix), limits_);
+  coordinator_ = std::make_unique<Coordinator>(
+      static_cast<CoordinatorEnvironment&>(*this), term_, failed_predecessor, 2, read_entries(kNodeKeyPrefix),
+      read_entries(kJobKeyPrefix), read_entries(kWitnessKeyPrefix), limits_);
+}
+
+void SimulatedCluster::restart_seeds() {
+  ++incarnation_;
+  for (auto& [address, node] : get_nodes()) {
+    if (node.info.is_metadata_member() && !node.is_dead) restart_node(address);
+  }
+  replace_coordinator();
 }
 
 void SimulatedCluster::lose_metadata() {
@@ -42,12 +50,12 @@ void SimulatedCluster::lose_metadata() {
   term_.set_cluster_id(term_.cluster_id() + 1);
   term_.set_epoch(0);
   events_.clear();
-  replace_coordinator();
+  restart_seeds();
 }
 
 SimulatedCluster::MetadataSnapshot SimulatedCluster::take_metadata_snapshot() {
   MetadataSnapshot snapshot{term_, read_entries(kJobKeyPrefix)};
-  for (const std::string_view prefix : {kNodeKeyPrefix, kHistoryKeyPrefix})
+  for (const std::string_view prefix : {kNodeKeyPrefix, kHistoryKeyPrefix, kWitnessKeyPrefix})
     std::ranges::move(read_entries(prefix), std::back_inserter(snapshot.entries));
   return snapshot;
 }
@@ -58,7 +66,7 @@ void SimulatedCluster::restore_metadata(const MetadataSnapshot& snapshot) {
     store_->commit_transaction(Transaction().put_value(entry.key, entry.value), {});
   term_ = snapshot.term;
   events_.clear();
-  replace_coordinator();
+  is_metadata_external ? replace_coordinator() : restart_seeds();
 }
 
 std::vector<KeyValue> SimulatedCluster::read_entries(std::string_view prefix) {
@@ -110,6 +118,7 @@ void SimulatedCluster::run_heartbeats() {
       node.inventory_reporter.apply_reply(reply);
     }
     for (const std::string& run_id : reply.ended_attempts()) node.outcomes_by_run.erase(run_id);
+    node.is_dead |= reply.is_drained();
     if (reply.releases_partitions()) node.serving.Clear();
   }
 }
@@ -156,7 +165,7 @@ void SimulatedCluster::send_command(const std::string& address, const NodeComman
   NodeCommand command = sent_commands.emplace_back(address, sent_command).second;
   if (command.has_run_task() && get_node(address).is_responsive())
     get_node(address).common_parts->try_complete_command(*command.mutable_run_task());
-  if (command.has_delete_blobs()) check_deletion(command.delete_blobs());
+  if (command.has_delete_blobs()) check_deletion(address, command.delete_blobs());
   SimulatedNode& node = get_node(address);
   node.is_dead |= node.dies_before_loading && command.has_load_partitions();
   double seconds = node.is_dead ? 0 : get_command_seconds(node, command);
@@ -210,9 +219,14 @@ std::vector<TaskCommit> SimulatedCluster::list_stored_commits(const JobRecord& r
   return commits;
 }
 
-void SimulatedCluster::check_deletion(const DeleteBlobsCommand& deletion) {
+void SimulatedCluster::check_deletion(const std::string& address, const DeleteBlobsCommand& deletion) {
   const auto expect_kept = [&](const std::string& id) {
-    EXPECT_EQ(std::ranges::count(deletion.blob_ids(), id), 0) << id << " is committed";
+    if (std::ranges::count(deletion.blob_ids(), id) > 0) {
+      const auto is_other_holder = [&](const auto& entry) {
+        return entry.first != address && entry.second.blobs.contains(id);
+      };
+      EXPECT_GE(std::ranges::count_if(get_nodes(), is_other_holder), 3) << id << " is committed";
+    }
     EXPECT_EQ(std::ranges::count(deletion.job_ids(), id.substr(0, id.find('/'))), 0) << id << " is committed";
   };
   for (const KeyValue& entry : read_entries(kJobKeyPrefix)) {

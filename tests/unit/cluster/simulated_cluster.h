@@ -22,6 +22,9 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
 
   // Starts the next epoch. Queued transactions and answers in flight are lost.
   void replace_coordinator(const std::string& failed_predecessor = {});
+  // The same, after a restart of the coordinator's process and of every node that is a seed and is not dead.
+  void restart_seeds();
+  // Includes restart_seeds.
   void lose_metadata();
   struct MetadataSnapshot {
     CoordinatorTerm term;
@@ -29,7 +32,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   };
   std::vector<KeyValue> read_entries(std::string_view prefix);
   MetadataSnapshot take_metadata_snapshot();
-  // The epochs after the snapshot's recur.
+  // The epochs after the snapshot's recur. Includes restart_seeds, unless `is_metadata_external`.
   void restore_metadata(const MetadataSnapshot& snapshot);
   // While the store is stalled, no transaction commits and no epoch is confirmed.
   void set_metadata_stalled(bool is_stalled) { is_metadata_stalled_ = is_stalled; }
@@ -56,6 +59,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   double history_read_seconds = 0;
   size_t prefix_read_count = 0;
   std::set<std::string> former_seeds;
+  bool is_metadata_external = false;
   // The tasks of ingest and partition report that their input needs more memory on a smaller node.
   uint64_t input_node_memory_bytes = 0;
   // The commands sent so far, by node.
@@ -74,6 +78,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
 
   int64_t get_unix_time_ms() const override { return static_cast<int64_t>(now_ * 1000); }
   uint64_t generate_random_id() override { return random_(); }
+  uint64_t get_incarnation() const override { return incarnation_; }
   void send_command(const std::string& address, const NodeCommand& command, double timeout_seconds,
                     CommandCallback on_reply) override;
   LinkStatus get_link_status(const std::string& address) override {
@@ -81,6 +86,7 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
     return {node.is_responsive() ? 0 : INFINITY, node.is_dead};
   }
   bool is_in_seed_list(const std::string& address) const override { return !former_seeds.contains(address); }
+  bool has_external_metadata() const override { return is_metadata_external; }
   void queue_transaction(Transaction transaction, std::string_view step) override;
   void confirm_writes(std::function<void()> on_confirmed) override;
   void read_prefix(std::string prefix, std::function<void(std::span<const KeyValue>)> on_read) override;
@@ -92,11 +98,12 @@ class SimulatedCluster : public SimulatedNodes, private CoordinatorEnvironment {
   void finish_command(const std::string& address, const NodeCommand& command,
                       const CommandCallback& on_reply);
   std::vector<TaskCommit> list_stored_commits(const JobRecord& record);
-  void check_deletion(const DeleteBlobsCommand& deletion);
+  void check_deletion(const std::string& address, const DeleteBlobsCommand& deletion);
 
   const HistoryLimits limits_;
   double now_ = 1000;
   uint64_t tick_count_ = 0;
+  uint64_t incarnation_ = uint64_t{1} << 32;  // above those of the nodes
   std::mt19937_64 random_;
   std::multimap<double, std::function<void()>> events_;
   std::unique_ptr<MemoryStore> store_ = std::make_unique<MemoryStore>();

@@ -4,10 +4,13 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/catch_error.h"
 #include "base/hash.h"
 #include "cluster/control_methods.h"
+#include "cluster/witness/quorum.h"
 #include "search/search.h"
 #include "storage/blob_id.h"
+#include "storage/copy_counter.h"
 
 namespace roundtrip {
 namespace {
@@ -18,13 +21,39 @@ std::string get_blob_id(const RunWorkersCommand& command, std::string_view name,
   return fmt::format("{}/{}/{}-{}", command.job_id(), command.attempt_id(), name, index);
 }
 
-std::vector<std::string> get_placement(const RunWorkersCommand& command) {
-  return {command.placement().begin(), command.placement().end()};
+BlobLifetime get_blob_lifetime(std::string_view id) {
+  const auto is_in_id = [id](std::string_view name) { return id.find(name) != std::string_view::npos; };
+  return is_in_id(".accounts-") || is_in_id(".edges-") || is_in_id("/ids-") ? BlobLifetime::kTemporary
+                                                                            : BlobLifetime::kPermanent;
+}
+
+JobLogSummary summarize_job_log(const SimulatedNode& node) {
+  JobLogSummary summary;
+  *summary.mutable_configuration() = node.witness_configuration;
+  summary.set_digest(node.job_log.get_digest());
+  return summary;
 }
 
 uint32_t count_searched_starts(const SearchRequest& request) {
   const auto start_count_max = static_cast<uint32_t>(request.quantum_seconds() / kSimulatedSecondsPerStart);
   return std::min(static_cast<uint32_t>(estimate_start_count(request.task())), start_count_max);
+}
+
+bool has_cycle_in_phase(uint32_t start, SearchPhase phase) {
+  return phase == SEARCH_PHASE_ALL || (start % 5 == 0) == (phase == SEARCH_PHASE_CROSSING);
+}
+
+// In the crossing phase, a worker of a cell completes the tasks whose home is its partition.
+std::vector<uint32_t> list_home_starts(const SearchRequest& request, uint32_t home) {
+  std::vector<SearchTask> tasks(request.joint_tasks().begin(), request.joint_tasks().end());
+  tasks.push_back(request.task());
+  std::vector<uint32_t> starts;
+  for (const SearchTask& task : tasks) {
+    if (task.first_start() % request.layout().partition_count() != home) continue;
+    for (uint32_t start = task.first_start(); start < task.end_start(); start += get_start_stride(task))
+      starts.push_back(start);
+  }
+  return starts;
 }
 
 }  // namespace
@@ -50,8 +79,8 @@ void SimulatedNodes::restart_node(const std::string& address, bool is_wiped) {
   if (!is_wiped) {
     restarted.blobs = std::move(node.blobs);
     restarted.manifest_contents = std::move(node.manifest_contents);
-    restarted.deleted_job_ids = std::move(node.deleted_job_ids);
-    restarted.completed_job_by_id = std::move(node.completed_job_by_id);
+    restarted.job_log = std::move(node.job_log);
+    restarted.witness_configuration = node.witness_configuration;
   }
   node = std::move(restarted);
 }
@@ -63,6 +92,9 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   heartbeat.mutable_load()->set_available_disk_bytes(
       node.available_disk_bytes.value_or(node.is_disk_full ? 0 : available_disk_bytes));
   *heartbeat.mutable_link_load() = node.link_load;
+  heartbeat.mutable_machine_times()->set_busy_seconds(node.load.uptime_seconds());
+  heartbeat.mutable_machine_times()->set_stolen_seconds(node.stolen_share * node.load.uptime_seconds());
+  heartbeat.set_is_draining(node.is_draining);
   heartbeat.set_lacks_descriptors(node.lacks_descriptors);
   heartbeat.set_disk_fault(node.disk_fault);
   for (const auto& [id, starts] : node.dropped_blobs)
@@ -73,11 +105,7 @@ Heartbeat SimulatedNodes::make_heartbeat(SimulatedNode& node) const {
   heartbeat.mutable_progress_by_attempt()->insert(node.cpu_seconds_by_attempt.begin(),
                                                   node.cpu_seconds_by_attempt.end());
   heartbeat.mutable_chunk_waits()->Assign(node.chunk_waits.begin(), node.chunk_waits.end());
-  if (node.needs_full_inventory) {
-    heartbeat.mutable_deleted_job_ids()->Add(node.deleted_job_ids.begin(), node.deleted_job_ids.end());
-    for (const auto& [id, job] : node.completed_job_by_id)
-      *heartbeat.mutable_completion_log()->add_jobs() = job;
-  }
+  if (node.needs_full_inventory) *heartbeat.mutable_job_log_summary() = summarize_job_log(node);
   std::map<std::string, uint64_t, std::less<>> digest_by_job;
   for (const auto& [id, starts] : node.blobs)
     digest_by_job[std::string(get_job_prefix(id))] += digest_blob_id(id);
@@ -106,6 +134,7 @@ double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const Node
   if (command.has_run_task())
     return get_task_seconds(command.run_task()) * node.slowdown + node.task_delay_seconds;
   if (command.has_copy_blob()) return kShortCommandSeconds + node.copy_delay_seconds;
+  if (command.has_await_segments()) return segment_sync_seconds;
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
   if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
   if (!command.has_run_workers()) return kShortCommandSeconds;
@@ -129,11 +158,24 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
     ListedFile& file = *reply.mutable_listing()->add_files();
     file.set_path("/input.csv");
     file.set_size(input_bytes);
+    if (command.list_input().spec().node_local()) file.set_content_hash(node.info.address());
   }
-  for (const WorkerRequest& request : command.run_workers().workers()) {
-    *reply.add_results() = run_worker(node, command.run_workers(), request);
+  if (segment_sync_seconds > 0 && !command.run_workers().graph_id().empty()) {
+    node.syncing_attempts[command.run_workers().attempt_id()] = command.run_workers();
+    reply.set_is_syncing(true);
+    return reply;
   }
-  if (command.has_run_task()) run_task(node, command, reply);
+  const auto syncing = node.syncing_attempts.extract(command.await_segments());
+  const RunWorkersCommand& run = syncing ? syncing.mapped() : command.run_workers();
+  for (const WorkerRequest& request : run.workers()) *reply.add_results() = run_worker(node, run, request);
+  for (const RunTaskCommand& task : command.run_task().grouped_tasks()) {
+    CommandReply& grouped = *reply.add_grouped_replies();
+    if (const auto error = catch_error([&] { run_task(node, task, command.term().epoch(), grouped); })) {
+      grouped.set_error_code(static_cast<uint32_t>(error->get_code()));
+      grouped.set_error_message(error->what());
+    }
+  }
+  if (command.has_run_task()) run_task(node, command.run_task(), command.term().epoch(), reply);
   if (command.has_list_tasks()) {
     for (const auto& [key, outcome] : node.outcomes_by_run[command.list_tasks()])
       *reply.add_task_outcomes() = outcome;
@@ -167,12 +209,17 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
   for (const std::string& id : command.delete_blobs().blob_ids()) node.blobs.erase(id);
   for (const std::string& job_id : command.delete_blobs().job_ids()) {
     std::erase_if(node.blobs, [&](const auto& entry) { return entry.first.starts_with(job_id + "/"); });
-    node.completed_job_by_id.erase(job_id);
   }
-  for (const CompletedJob& job : command.log_completions().jobs())
-    node.completed_job_by_id.emplace(job.job_id(), job);
-  node.deleted_job_ids.insert(command.delete_blobs().job_ids().begin(),
-                              command.delete_blobs().job_ids().end());
+  if (command.has_write_job_log()) {
+    if (node.is_disk_reserve_full) throw Error(ErrorCode::kDiskFull, "the disk's reserve is full");
+    const JobLogWrite& write = command.write_job_log();
+    for (const JobLogEntry& entry : write.page().entries()) node.job_log.add_entry(entry);
+    if (replaces_configuration(write.configuration(), node.witness_configuration))
+      node.witness_configuration = write.configuration();
+    *reply.mutable_job_log_summary() = summarize_job_log(node);
+  }
+  if (command.has_read_job_log())
+    *reply.mutable_job_log_page() = node.job_log.read_page(command.read_job_log());
   if (command.has_write_blob()) {
     const WriteBlobCommand& write = command.write_blob();
     if (write.offset() == 0) node.upload_by_prefix[write.prefix()].clear();
@@ -180,8 +227,7 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
     if (contents.size() != write.offset()) throw Error(ErrorCode::kUnavailable, "the upload is lost");
     contents += write.contents();
     if (write.has_more()) return reply;
-    *reply.mutable_blob() = write_blob(node, write.prefix() + "/" + write.name(),
-                                       {write.placement().begin(), write.placement().end()});
+    *reply.mutable_blob() = write_blob(node, write.prefix() + "/" + write.name(), write.placement());
     for (const std::string& replica : reply.blob().replicas()) {
       get_node(replica).manifest_contents[reply.blob().id()] = contents;
     }
@@ -212,9 +258,9 @@ WorkerResult SimulatedNodes::run_worker(SimulatedNode& node, const RunWorkersCom
       find_source(node, shard.in_edges());
       SccResult& output = (*result.mutable_scc()->mutable_shards())[index];
       *output.mutable_component_table() =
-          write_blob(node, get_blob_id(command, "table", index), get_placement(command));
+          write_blob(node, get_blob_id(command, "table", index), command.placement());
       *output.mutable_component_ids() =
-          write_blob(node, get_blob_id(command, "ids", index), get_placement(command));
+          write_blob(node, get_blob_id(command, "ids", index), command.placement());
       if (index > 0) continue;
       ComponentTotals& totals = *output.mutable_totals();
       totals.set_component_digest(component_digest);
@@ -238,6 +284,11 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
                                            const WorkerRequest& worker_request) {
   const SearchRequest& request = worker_request.search();
   for (uint32_t partition = 0; partition < request.layout().partition_count(); ++partition) {
+    if (request.task().phase() == SEARCH_PHASE_LOCAL) {
+      const uint32_t home = request.task().first_start() % request.layout().partition_count();
+      if (std::ranges::count(node.serving.partitions(), home) > 0) break;
+      throw Error(ErrorCode::kUnavailable, "partition {} is not in memory", home);
+    }
     const auto is_replica = [&](const auto& entry) {
       const ServingState& serving = entry.second.serving;
       return node.can_reach(entry.second) && serving.graph_id() == command.graph_id() &&
@@ -266,14 +317,19 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
   for (uint32_t start = request.task().first_start() + worker_request.worker_index(); start < first;
        start += worker_count * stride)
     starts.push_back(start);
+  const SearchPhase phase = request.task().phase();
+  const bool is_crossing_cell = phase == SEARCH_PHASE_CROSSING && request.send_paths();
+  if (is_crossing_cell) starts = list_home_starts(request, worker_request.worker_index());
+  std::erase_if(starts, [phase](uint32_t start) { return !has_cycle_in_phase(start, phase); });
   if (!starts.empty())
     *result.mutable_segment() = write_blob(
-        node, get_blob_id(command, "segment", worker_request.worker_index()), get_placement(command), starts);
+        node, get_blob_id(command, "segment", worker_request.worker_index()), command.placement(), starts);
   CycleTotals& totals = *result.mutable_totals();
   totals.add_count_by_length(starts.size());
-  for (const uint32_t start : starts) totals.set_digest(totals.digest() + mix_bits(start));
+  for (const uint32_t start : starts)
+    totals.set_digest(totals.digest() + mix_bits(start) + cycle_digest_offset);
 
-  if (worker_request.worker_index() + 1 < worker_count) return result;
+  if (is_crossing_cell || worker_request.worker_index() + 1 < worker_count) return result;
   const uint32_t rest_count =
       static_cast<uint32_t>(estimate_start_count(request.task())) - count_searched_starts(request);
   const uint32_t child_count = std::min(rest_count, 4U);
@@ -283,26 +339,35 @@ SearchResult SimulatedNodes::search_starts(SimulatedNode& node, const RunWorkers
     child.set_end_start(
         std::min(first + rest_count * (index + 1) / child_count * stride, request.task().end_start()));
     child.set_start_stride(stride);
+    child.set_phase(phase);
   }
   return result;
 }
 
 BlobRef SimulatedNodes::write_blob(SimulatedNode& writer, const std::string& id,
-                                   const std::vector<std::string>& candidates,
-                                   const std::vector<uint32_t>& starts) {
+                                   const BlobPlacement& placement, const std::vector<uint32_t>& starts) {
   BlobRef blob;
   blob.set_id(id);
   blob.set_size(starts.size() * segment_bytes_per_cycle +
                 std::ranges::count(starts, 0) * first_start_segment_bytes);
   bool has_full_disk = false;
-  for (const std::string& address : candidates) {
-    SimulatedNode& holder = get_node(address);
-    has_full_disk |= holder.is_disk_full;
-    if (!writer.can_reach(holder) || holder.is_disk_full || !holder.blobs.emplace(id, starts).second)
-      continue;
-    blob.add_replicas(address);
-    if (static_cast<size_t>(blob.replicas_size()) == synced_copy_count) return blob;
+  const CopyCounter counter(placement, get_blob_lifetime(id));
+  std::vector<std::string_view> holders;
+  // Seeds fill the last position only if no other candidate can.
+  for (const bool expects_worker : {true, false}) {
+    for (const BlobPlacement::Candidate& candidate : placement.candidates()) {
+      const size_t count = counter.count_copies(holders, expects_worker);
+      if (holders.size() == std::min(counter.get_full_count(), synced_copy_count_max)) break;
+      SimulatedNode& holder = get_node(candidate.address());
+      has_full_disk |= holder.is_disk_full;
+      holders.push_back(candidate.address());
+      if (counter.count_copies(holders, expects_worker) == count || !writer.can_reach(holder) ||
+          holder.is_disk_full || !holder.blobs.emplace(id, starts).second)
+        holders.pop_back();
+    }
   }
+  for (const std::string_view address : holders) blob.add_replicas(address);
+  if (holders.size() >= std::min(counter.get_count_min(), synced_copy_count_max)) return blob;
   throw Error(has_full_disk ? ErrorCode::kDiskFull : ErrorCode::kUnavailable, "cannot store blob {}", id);
 }
 

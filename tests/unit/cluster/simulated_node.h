@@ -1,5 +1,5 @@
 // A node whose programs do no work. Start vertex v has exactly one cycle, of length 1 and with digest
-// mix_bits(v).
+// mix_bits(v). In a search of two phases, the crossing phase finds it if v is a multiple of 5.
 #pragma once
 
 #include <functional>
@@ -11,8 +11,9 @@
 
 #include "base/error.h"
 #include "cluster/control.pb.h"
-#include "cluster/node/common_part_cache.h"
+#include "cluster/node/execution/common_part_cache.h"
 #include "cluster/node/inventory_reporter.h"
+#include "cluster/witness/job_log.h"
 
 namespace roundtrip {
 
@@ -31,16 +32,21 @@ struct SimulatedNode {
   bool is_dead = false;    // refuses connections
   bool is_silent = false;  // paused, or cut off from everyone
   bool are_heartbeats_delayed = false;
+  bool is_draining = false;       // it dies when the coordinator lets it exit
   bool refuses_commands = false;  // but sends heartbeats
   std::string disk_fault;         // no copy can be read from it
   bool is_disk_full = false;
+  bool is_disk_reserve_full = false;             // its job log cannot be written
   std::optional<uint64_t> available_disk_bytes;  // what it reports, also if `is_disk_full`
   bool dies_before_loading = false;
   std::optional<ErrorCode> worker_error_code;  // every worker on it fails
   bool lacks_descriptors = false;
   double slowdown = 1;
-  double cpu_share = 0.1;  // of the time
+  double cpu_share = 0.1;   // of the time
+  double stolen_share = 0;  // of the machine's busy time
   double task_delay_seconds = 0;
+  // Each task holds a compute slot for its duration, and its reply reports that.
+  bool reports_task_seconds = false;
   double copy_delay_seconds = 0;
   std::vector<ChunkWait> chunk_waits;
   std::set<std::string> cut_peers;
@@ -56,15 +62,20 @@ struct SimulatedNode {
   std::map<std::string, std::string> upload_by_prefix;
   // By run ID, and then by stage ID and task index.
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
-  std::map<std::string, double> cpu_seconds_by_attempt;  // of the running search attempts
-  std::set<std::string> deleted_job_ids;
-  std::multimap<std::string, CompletedJob> completed_job_by_id;
+  std::map<std::string, double> cpu_seconds_by_attempt;       // of the running search attempts
+  std::map<std::string, RunWorkersCommand> syncing_attempts;  // by ID; their blobs do not exist yet
+  JobLog job_log;
+  WitnessConfiguration witness_configuration;
   std::shared_ptr<CommonPartCache> common_parts = std::make_shared<CommonPartCache>();
   ServingState serving;
   InventoryReporter inventory_reporter;
   uint64_t coordinator_epoch = 0;
   bool needs_full_inventory = true;
 
+  void clear_job_log() {
+    job_log = {};
+    witness_configuration.Clear();
+  }
   bool is_responsive() const { return !is_dead && !is_silent; }
   bool can_reach(const SimulatedNode& peer) const {
     return peer.is_responsive() && !cut_peers.contains(peer.info.address()) &&
@@ -94,11 +105,14 @@ class SimulatedNodes {
   // Changing these changes the component digest and the pieces' checksums.
   uint64_t component_digest = 1;
   uint64_t edge_digest = 1;
+  uint64_t cycle_digest_offset = 0;  // added to the digest of each cycle that a search finds
   uint64_t input_bytes = 500'000'000;
-  size_t synced_copy_count = 2;
+  size_t synced_copy_count_max = SIZE_MAX;
   bool follows_communities = false;
+  std::optional<double> cut_edge_share;
   double first_start_seconds = 0;  // indivisible extra work of start vertex 0, or of each of its slices
   uint32_t first_start_slice_count = 0;
+  double segment_sync_seconds = 0;  // if above 0, search workers are released before that time
   double ping_delay_seconds = 0;
   double load_delay_seconds = 0;
   uint64_t segment_bytes_per_cycle = 10;
@@ -115,7 +129,7 @@ class SimulatedNodes {
   using BlobFactory = std::function<BlobRef(std::string_view name)>;
 
   static double get_task_seconds(const RunTaskCommand& command);
-  void run_task(SimulatedNode& node, const NodeCommand& node_command, CommandReply& reply);
+  void run_task(SimulatedNode& node, const RunTaskCommand& command, uint64_t epoch, CommandReply& reply);
   std::optional<std::string> find_failed_source(const SimulatedNode& reader, const RunTaskCommand& command);
   std::string run_ingest_task(const RunTaskCommand& command, const BlobFactory& create_blob);
   std::string run_partition_task(const RunTaskCommand& command, const BlobFactory& create_blob);
@@ -126,7 +140,7 @@ class SimulatedNodes {
   void check_memory(JobPhase phase, uint32_t part_count) const;
   SearchResult search_starts(SimulatedNode& node, const RunWorkersCommand& command,
                              const WorkerRequest& request);
-  BlobRef write_blob(SimulatedNode& writer, const std::string& id, const std::vector<std::string>& candidates,
+  BlobRef write_blob(SimulatedNode& writer, const std::string& id, const BlobPlacement& placement,
                      const std::vector<uint32_t>& starts = {});
   const SimulatedNode& find_source(const SimulatedNode& reader, const BlobRef& blob);
 

@@ -33,8 +33,8 @@ double SimulatedNodes::get_task_seconds(const RunTaskCommand& command) {
   return is_long ? kSimulatedTaskSeconds : kSimulatedTaskSeconds / 10;
 }
 
-void SimulatedNodes::run_task(SimulatedNode& node, const NodeCommand& node_command, CommandReply& reply) {
-  const RunTaskCommand& command = node_command.run_task();
+void SimulatedNodes::run_task(SimulatedNode& node, const RunTaskCommand& command, uint64_t epoch,
+                              CommandReply& reply) {
   if (command.omits_common_part()) return reply.set_lacks_common_part(true);
   if (node.worker_error_code) throw Error(*node.worker_error_code, "the disk is broken");
   if (command.memory_bytes() + command.buffers().total_bytes() >
@@ -51,11 +51,9 @@ void SimulatedNodes::run_task(SimulatedNode& node, const NodeCommand& node_comma
   outcome.set_task_index(command.task_index());
   outcome.set_chunk_checksum(edge_digest);
   const BlobFactory create_blob = [&](std::string_view name) {
-    const std::string id =
-        fmt::format("{}/{}/e{}x{}.{}-{}", command.job_id(), command.run_id(), node_command.term().epoch(),
-                    command.execution_id(), name, command.task_index());
-    return *outcome.add_blobs() =
-               write_blob(node, id, {command.placement().begin(), command.placement().end()});
+    const std::string id = fmt::format("{}/{}/e{}x{}.{}-{}", command.job_id(), command.run_id(), epoch,
+                                       command.execution_id(), name, command.task_index());
+    return *outcome.add_blobs() = write_blob(node, id, command.placement());
   };
   outcome.set_result(get_task_phase(command) == PHASE_INGEST ? run_ingest_task(command, create_blob)
                                                              : run_partition_task(command, create_blob));
@@ -64,6 +62,11 @@ void SimulatedNodes::run_task(SimulatedNode& node, const NodeCommand& node_comma
   }
   node.outcomes_by_run[command.run_id()][{command.stage_id(), command.task_index()}] = outcome;
   *reply.add_task_outcomes() = std::move(outcome);
+  if (!node.reports_task_seconds) return;
+  const double seconds = get_task_seconds(command) * node.slowdown;
+  node.load.set_busy_slot_seconds(node.load.busy_slot_seconds() + seconds);
+  node.load.set_cpu_seconds(node.load.cpu_seconds() + seconds);
+  *reply.mutable_load() = node.load;
 }
 
 std::optional<std::string> SimulatedNodes::find_failed_source(const SimulatedNode& reader,
@@ -118,6 +121,8 @@ std::string SimulatedNodes::run_partition_task(const RunTaskCommand& command,
     layout.set_vertex_count(kSimulatedVertexCount);
     layout.set_edge_count(kSimulatedEdgeCount);
     layout.set_follows_communities(follows_communities);
+    // By default so many edges are cut that the strategy dfs searches in one phase.
+    layout.set_cut_edge_share(cut_edge_share.value_or(0.01));
     plan_ranges(parse_task_message<SearchPlanInput>(command.arguments()).range_count(),
                 *result.mutable_plan());
     result.mutable_plan()->add_estimated_cycle_count_by_length(planned_cycle_count);

@@ -27,8 +27,10 @@ class TaskSchedulerTest : public testing::TestWithParam<JobPhase> {
   std::vector<std::pair<std::string, RunTaskCommand>> list_executions() const {
     std::vector<std::pair<std::string, RunTaskCommand>> executions;
     for (const auto& [node, command] : cluster.sent_commands) {
-      if (command.has_run_task() && get_task_phase(command.run_task()) == GetParam())
-        executions.emplace_back(node, command.run_task());
+      if (!command.has_run_task() || get_task_phase(command.run_task()) != GetParam()) continue;
+      executions.emplace_back(node, command.run_task());
+      for (const RunTaskCommand& grouped : command.run_task().grouped_tasks())
+        executions.emplace_back(node, grouped);
     }
     return executions;
   }
@@ -243,6 +245,114 @@ TEST(ThrottledNodeTest, GetsNoWorkForTheRestOfTheJob) {
     EXPECT_FALSE(node == kFaultyNode && (command.has_run_task() || command.has_run_workers()));
 }
 
+class DispatchTest : public testing::Test {
+ protected:
+  DispatchTest() {
+    cluster.input_bytes *= 20;
+    for (auto& [address, node] : cluster.get_nodes()) node.cpu_share = 0;
+  }
+
+  // By node: the task count of each of its commands for `program`.
+  std::map<std::string, std::vector<int>> list_command_sizes(std::string_view program) const {
+    std::map<std::string, std::vector<int>> sizes;
+    for (const auto& [node, command] : cluster.sent_commands) {
+      if (command.run_task().program() == program)
+        sizes[node].push_back(1 + command.run_task().grouped_tasks_size());
+    }
+    return sizes;
+  }
+  void run_job() {
+    job.call_action(ACTION_SUBMIT);
+    job.expect_exact_completion();
+  }
+
+  SimulatedCluster cluster{kNodeCount};
+  JobClient job{cluster};
+};
+
+TEST_F(DispatchTest, SendsEachNodeOneCommandInAGroupedStage) {
+  run_job();
+  const auto sizes = list_command_sizes("partition.filter");
+  EXPECT_EQ(sizes.size(), kNodeCount);
+  EXPECT_THAT(sizes, testing::Each(testing::Pair(testing::_, testing::ElementsAre(testing::Gt(4)))));
+  for (const auto& [node, command] : cluster.sent_commands) {
+    EXPECT_LE(command.run_task().group_concurrency(), 2 * cluster.get_node(node).info.thread_count());
+  }
+}
+
+TEST_F(DispatchTest, GivesASlowNodeFewerShards) {
+  for (auto& [address, node] : cluster.get_nodes()) node.reports_task_seconds = true;
+  cluster.get_node(kFaultyNode).slowdown = 1.6;
+  run_job();
+  const auto sizes = list_command_sizes("partition.filter");
+  const int slow_count = sizes.at(kFaultyNode).at(0);
+  for (const auto& [node, counts] : sizes) {
+    if (node == kFaultyNode) continue;
+    EXPECT_GE(counts.at(0), 1.5 * slow_count) << node;
+    EXPECT_LE(counts.at(0), 2.5 * slow_count) << node;
+  }
+}
+
+TEST_F(DispatchTest, IdleNodesPrefetchWhatTheirNextTasksReadFromOneAnother) {
+  job.call_action(ACTION_SUBMIT);
+  cluster.get_node(kFaultyNode).task_delay_seconds = kSimulatedTaskSeconds / 20;
+  job.expect_exact_completion();
+  // By node, producing stage and channel.
+  using ReadKey = std::tuple<std::string, uint64_t, uint32_t>;
+  std::map<ReadKey, std::set<uint32_t>> prefetched_destinations;
+  // By program.
+  std::map<std::string, int> hit_counts;
+  std::map<std::string, int> miss_counts;
+  for (const auto& [node, command] : cluster.sent_commands) {
+    for (const PrefetchCommand::Input& input : command.prefetch_chunks().inputs()) {
+      prefetched_destinations[{node, input.input().stage_id(), input.input().channel()}].insert(
+          input.destinations().begin(), input.destinations().end());
+    }
+    for (const TaskInput& input : command.run_task().inputs()) {
+      const auto entry = prefetched_destinations.find({node, input.stage_id(), input.channel()});
+      if (entry == prefetched_destinations.end()) continue;
+      auto& counts = entry->second.contains(command.run_task().task_index()) ? hit_counts : miss_counts;
+      ++counts[command.run_task().program()];
+    }
+  }
+  // A task that an idle node has taken from its home is a miss.
+  for (const char* program : {"ingest.number", "ingest.translate", "ingest.build", "partition.accept",
+                              "partition.send", "partition.build"})
+    EXPECT_GT(hit_counts[program], 4 * miss_counts[program]) << program;
+}
+
+TEST_F(DispatchTest, ContinuesTheRunIfANodeDiesInAGroupedStage) {
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(cluster.run_until([this] { return !list_command_sizes("partition.filter").empty(); }));
+  cluster.get_node(kFaultyNode).is_dead = true;
+  job.expect_exact_completion();
+  EXPECT_EQ(job.fetch_status().phase_costs(PHASE_PARTITION).attempt_count(), 1);
+}
+
+TEST(RelayGroupTest, TheMembersOfAGroupAgreeOnItAndOnTheirTasks) {
+  constexpr size_t kRelayedNodeCount = 66;
+  SimulatedCluster cluster(kRelayedNodeCount);
+  cluster.input_bytes *= 100;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(job.wait_for_phase(PHASE_SEARCH));
+  std::map<std::string, RunTaskCommand> commands;  // by node
+  for (const auto& [node, command] : cluster.sent_commands) {
+    if (command.run_task().program() == "partition.filter") commands[node] = command.run_task();
+  }
+  ASSERT_GE(commands.size(), 48);
+  for (const auto& [node, command] : commands) {
+    EXPECT_NEAR(command.relay_members_size(), 8, 2);
+    EXPECT_EQ(std::ranges::count(command.relay_members(), node, &RelayMember::node), 1);
+    for (const RelayMember& member : command.relay_members()) {
+      const RunTaskCommand& other = commands.at(member.node());
+      EXPECT_TRUE(std::ranges::equal(other.relay_members(), command.relay_members(), {}, &RelayMember::node,
+                                     &RelayMember::node));
+      EXPECT_THAT(member.destinations(), testing::UnorderedElementsAreArray(other.colocated_tasks()));
+    }
+  }
+}
+
 // The parameter is the phase in which one node's tasks begin to take several times as long.
 class BottleneckTest : public testing::TestWithParam<JobPhase> {};
 
@@ -263,6 +373,51 @@ TEST_P(BottleneckTest, GetsNoFurtherTasksAndServesOnlyIfTheSearchWasPlannedWithI
     serves_partition |= command.has_load_partitions();
   }
   EXPECT_EQ(serves_partition, GetParam() == PHASE_PARTITION);
+}
+
+TEST_P(BottleneckTest, IsNotANodeWhoseTasksAreLateOnlyWhileTheyWriteBlobs) {
+  SimulatedCluster cluster(32);
+  cluster.input_bytes *= 20;
+  JobClient job(cluster);
+  job.call_action(ACTION_SUBMIT);
+  const std::string program = GetParam() == PHASE_INGEST ? "ingest.build" : "partition.build";
+  ASSERT_TRUE(cluster.run_until([&] {
+    return std::ranges::any_of(cluster.sent_commands, [&](const auto& entry) {
+      return entry.second.run_task().program() == program;
+    });
+  }));
+  // All other nodes stay busy, so no second execution ends the late tasks.
+  for (auto& [address, node] : cluster.get_nodes())
+    node.task_delay_seconds = (address == kFaultyNode ? 40 : 10) * kSimulatedTaskSeconds;
+  ASSERT_TRUE(job.wait_for_phase(static_cast<JobPhase>(GetParam() + 1)));
+  const ClientReply reply = job.call_action(ACTION_GET_CLUSTER);
+  for (const NodeStatus& node : reply.cluster().nodes())
+    EXPECT_THAT(node.warning(), testing::Not(HasSubstr("waited for it")));
+}
+
+TEST(NodeLocalInputTest, EachNodeGetsItsReadTasksInOneCommandAndMayTakeLongerThanTheOthers) {
+  constexpr size_t kReaderCount = 40;
+  SimulatedCluster cluster(kReaderCount, kReaderCount);
+  for (auto& [address, node] : cluster.get_nodes()) node.cpu_share = 0;
+  cluster.get_node(kFaultyNode).task_delay_seconds = 5;
+  JobClient job(cluster);
+  job.spec.mutable_input()->set_node_local(true);
+  job.spec.mutable_input()->set_expect_files(kReaderCount);
+  job.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(cluster.run_until([&] {
+    return std::ranges::any_of(cluster.sent_commands, [](const auto& entry) {
+      return entry.second.has_run_task() && entry.second.run_task().program() != "ingest.read";
+    });
+  }));
+  std::set<std::string> readers;
+  for (const auto& [node, command] : cluster.sent_commands) {
+    if (command.run_task().program() != "ingest.read") continue;
+    EXPECT_TRUE(readers.insert(node).second) << node;
+    EXPECT_GT(command.run_task().grouped_tasks_size(), 1);
+  }
+  EXPECT_EQ(readers.size(), kReaderCount);
+  const ClientReply reply = job.call_action(ACTION_GET_CLUSTER);
+  for (const NodeStatus& node : reply.cluster().nodes()) EXPECT_EQ(node.warning(), "");
 }
 
 // The parameter is the thread count of each node.

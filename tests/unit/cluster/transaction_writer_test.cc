@@ -1,10 +1,11 @@
-#include "cluster/node/transaction_writer.h"
+#include "cluster/node/seed/transaction_writer.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
 #include "metadata/election.h"
+#include "net/transport.h"
 #include "unit/support/memory_store.h"
 
 namespace roundtrip {
@@ -23,7 +24,9 @@ class TransactionWriterTest : public testing::Test {
   FaultyStore connection{memory};
   Election election{connection, {.node = "node", .heartbeat_interval = std::chrono::milliseconds(5)}};
   std::shared_ptr<FencedStore> store = election.wait_until_elected({});
-  TransactionWriter writer{*store};
+  Transport transport{{.cluster_secret = "secret"}};
+  PositionLogger positions{transport, *store, [](const std::string&) {}};
+  TransactionWriter writer{*store, positions};
 };
 
 TEST_F(TransactionWriterTest, GroupsQueuedTransactionsAndKeepsTheirOrder) {

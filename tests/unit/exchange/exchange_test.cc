@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "exchange/all_to_all.h"
 #include "exchange/list_exchange.h"
 #include "unit/support/error_code.h"
 #include "unit/support/memory_blobs.h"
@@ -85,10 +86,10 @@ TEST_P(GroupSizeTest, ListsKeepEveryRunThroughSpillsAndBothEndsOfARound) {
     }
     for (const bool is_kept : {true, false}) {
       std::vector<uint32_t> counts(worker_count * kRoundCount);
-      lists.visit_list(list, is_kept, [&](const Arrivals& arrivals) {
-        for (const uint32_t key : arrivals.keys) ++counts.at(key);
-        for (const auto& [sender, end] : arrivals.runs)
-          EXPECT_EQ(arrivals.keys[end - 1] / kRoundCount, sender);
+      lists.visit_list(list, is_kept, [&](const DecodedRuns& decoded_runs) {
+        for (const uint32_t key : decoded_runs.keys) ++counts.at(key);
+        for (const auto& [sender, end] : decoded_runs.runs)
+          EXPECT_EQ(decoded_runs.keys[end - 1] / kRoundCount, sender);
       });
       EXPECT_EQ(counts, std::vector<uint32_t>(counts.size(), 3));
     }
@@ -194,6 +195,36 @@ TEST(Exchange, SparseAllToAllRoundOfALargeGroupUsesFewLinks) {
   for (const std::set<uint32_t>& used : peers) EXPECT_EQ(used.size(), kLinksPerWorker);
   // On each link the opening probe, one packet per round, and at most one probe after each of those.
   EXPECT_LE(totals.packet_count, kWorkerCount * kLinksPerWorker * (1 + 2 * kRoundCount));
+}
+
+// Workers 0 and 24 are not neighbors in the grid, so nothing else travels between them.
+TEST(Exchange, CompleteRoundsNeedNeitherCreditReportsNorProbes) {
+  constexpr uint32_t kWorkerCount = 25;
+  constexpr size_t kWindowBytes = 256 << 10;
+  std::atomic<size_t> credit_count = 0;
+  const auto count_packet = [&](Packet packet, const PacketSender& deliver) {
+    const PacketHeader& header = packet.header;
+    credit_count += header.kind == PacketKind::kCredit &&
+                    header.sender + header.destination == kWorkerCount - 1 &&
+                    header.sender * header.destination == 0;
+    deliver(std::move(packet));
+  };
+  size_t received_bytes = 0;
+  run_group({.worker_count = kWorkerCount,
+             .buffer_bytes = 3 * kWorkerCount * kWindowBytes,
+             .probe_delay = std::chrono::hours(1),
+             .intercept_packet = count_packet},
+            [&](Exchange& exchange) {
+              exchange.delay_credit_reports();
+              for (unsigned round_index = 0; round_index < 10; ++round_index) {
+                Round round(exchange, {[&](uint32_t, ByteSpan batch) { received_bytes += batch.size(); }});
+                if (exchange.get_worker_index() == 0 && round_index % 2 == 0)
+                  send_bytes(round, kWorkerCount - 1, Buffer(kWindowBytes * 3 / 4, 0));
+                round.finish();
+              }
+            });
+  EXPECT_EQ(received_bytes, 5 * kWindowBytes * 3 / 4);
+  EXPECT_EQ(credit_count, 0);
 }
 
 TEST(Exchange, ForwardsBatchesInSparseOrVeryLargeGroups) {

@@ -55,7 +55,7 @@ class GeneratorTest : public testing::Test {
   }
 
   const std::filesystem::path directory = testing::TempDir() + fmt::format("generator-{}", getpid());
-  GeneratorOptions options{.graph = {.vertex_count = 300, .edge_count = 1001, .hub_out_degree = 10}};
+  GraphGeneratorOptions options{.graph = {.vertex_count = 300, .edge_count = 1001, .hub_out_degree = 10}};
 };
 
 TEST_F(GeneratorTest, RowsDoNotDependOnThreadsPartsOrFileFormat) {
@@ -66,9 +66,9 @@ TEST_F(GeneratorTest, RowsDoNotDependOnThreadsPartsOrFileFormat) {
   }
   for (const auto file_format : {GeneratedFileFormat::kCsv, GeneratedFileFormat::kParquet}) {
     for (const auto& [part_count, thread_count] : {std::pair(1, 1), {7, 1}, {7, 4}, {3, 16}}) {
-      options.file_format = file_format;
+      options.files.file_format = file_format;
       options.part_count = part_count;
-      options.thread_count = thread_count;
+      options.files.thread_count = thread_count;
       EXPECT_EQ(generate_rows(), expected);
     }
   }
@@ -77,11 +77,11 @@ TEST_F(GeneratorTest, RowsDoNotDependOnThreadsPartsOrFileFormat) {
 TEST_F(GeneratorTest, MachineSharesAddUpToTheGraph) {
   const Rows expected = generate_rows();
   std::filesystem::remove_all(directory);
-  options.part_stride = 3;
+  options.files.part_stride = 3;
   uint64_t row_count = 0;
-  for (options.first_part = 0; options.first_part < 3; ++options.first_part) {
+  for (options.files.first_part = 0; options.files.first_part < 3; ++options.files.first_part) {
     const GeneratorSummary summary = generate_graph(options, directory);
-    EXPECT_EQ(summary.file_count, options.first_part < 2 ? 3 : 2);
+    EXPECT_EQ(summary.file_count, options.files.first_part < 2 ? 3 : 2);
     row_count += summary.row_count;
   }
   EXPECT_EQ(row_count, expected.size());
@@ -89,7 +89,7 @@ TEST_F(GeneratorTest, MachineSharesAddUpToTheGraph) {
 }
 
 TEST_F(GeneratorTest, IbansHaveValidCheckDigits) {
-  options.id_format = GeneratedIdFormat::kIban;
+  options.files.id_format = GeneratedIdFormat::kIban;
   options.graph.vertex_count = uint64_t{1} << 32;
   const Rows rows = generate_rows();
   for (const std::string& row : rows) {
@@ -100,7 +100,7 @@ TEST_F(GeneratorTest, IbansHaveValidCheckDigits) {
     }
     ASSERT_EQ(remainder, 1) << row;
   }
-  options.file_format = GeneratedFileFormat::kParquet;
+  options.files.file_format = GeneratedFileFormat::kParquet;
   EXPECT_EQ(generate_rows(), rows);
 }
 
@@ -112,8 +112,8 @@ TEST_F(GeneratorTest, RefusesADirectoryWithPartsOfAnotherGraph) {
 
 TEST_F(GeneratorTest, RefusesPartOptionsOutOfRange) {
   EXPECT_THROW(generate_graph({.part_count = 0}, directory), Error);
-  EXPECT_THROW(generate_graph({.part_count = 2, .first_part = 2}, directory), Error);
-  EXPECT_THROW(generate_graph({.part_stride = 0}, directory), Error);
+  EXPECT_THROW(generate_graph({.part_count = 2, .files = {.first_part = 2}}, directory), Error);
+  EXPECT_THROW(generate_graph({.files = {.part_stride = 0}}, directory), Error);
 }
 
 }  // namespace

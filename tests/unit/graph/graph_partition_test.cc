@@ -1,12 +1,14 @@
 #include "graph/graph_partition.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <future>
 #include <random>
 #include <set>
 #include <unordered_map>
 
+#include "base/page_allocator.h"
 #include "unit/support/graph_pieces.h"
 #include "unit/support/memory_blobs.h"
 
@@ -130,6 +132,46 @@ TEST_P(GraphPartitionTest, LoadsAPieceWithRanksAbove2To31) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PieceVersions, GraphPartitionTest, testing::Values(1, 2, 3));
+
+// The sanitizers keep every array on the heap, and add shadow memory.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST(GraphPartitionMemoryTest, KeepsOneCopyOfTheAccountIdsResident) {
+  constexpr uint32_t kPieceCount = 16;
+  constexpr uint32_t kRowCount = 15'000;
+  // As on a node, arrays of under 4 MiB are on the heap.
+  mallopt(M_MMAP_THRESHOLD, 2 * kHugePageBytes);
+  GraphLayout layout;
+  layout.set_groups_degrees(true);
+  layout.set_vertex_count(kPieceCount * kRowCount);
+  layout.set_partition_count(1);
+  layout.set_piece_count(kPieceCount);
+  const auto format_id = [](uint32_t piece, uint32_t row) { return fmt::format("{:x>200}-{}", piece, row); };
+  MemoryBlobs blobs;
+  std::vector<BlobRef> pieces;
+  for (uint32_t piece = 0; piece < kPieceCount; ++piece) {
+    AccountList accounts;
+    for (uint32_t row = 0; row < kRowCount; ++row)
+      accounts.push_back(AccountView::from_non_integer(format_id(piece, row)));
+    const auto writer = blobs.create_blob(fmt::format("piece-{}", piece));
+    write_piece(layout, 0, accounts, [](Direction, uint32_t, Array<Vertex>&) {}, *writer);
+    pieces.push_back(writer->finish());
+  }
+  malloc_trim(0);
+  const size_t start_bytes = read_resident_bytes();
+  size_t peak_bytes = 0;
+  const GraphPartition partition = load_graph_partition(layout, 0, blobs, pieces, [&](const auto& visit) {
+    for (size_t piece = 0; piece < kPieceCount; ++piece) visit(piece);
+    peak_bytes = std::max(peak_bytes, read_resident_bytes());
+  });
+  // The readers' buffers take a third as much as the IDs.
+  EXPECT_LT(peak_bytes - start_bytes, partition.accounts.get_memory_bytes() * 7 / 4);
+  for (uint32_t piece = 0; piece < kPieceCount; ++piece) {
+    for (uint32_t row = 0; row < kRowCount; ++row)
+      ASSERT_EQ(partition.accounts[partition.pieces[piece].first_account + row].to_string(),
+                format_id(piece, row));
+  }
+}
+#endif
 
 }  // namespace
 }  // namespace roundtrip

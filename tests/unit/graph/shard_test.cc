@@ -116,7 +116,7 @@ TEST(ComponentIdsTest, ReadsBackLongRunsAndSeveralFrames) {
   Array<ComponentId> ids(1'000'000, kAcyclicComponent);
   for (uint32_t index = 0; index < 100'000; ++index) ids[index] = index % 3;
   MemoryBlobs blobs;
-  const auto writer = blobs.create_blob("ids", {});
+  const auto writer = blobs.create_blob("ids");
   write_component_ids(ids, *writer);
   const BlobRef blob = writer->finish();
   EXPECT_LT(blob.size(), ids.size());

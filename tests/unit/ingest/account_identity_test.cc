@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "ingest/account_spelling.h"
-#include "ingest/input_spec.h"
-#include "ingest/input_warnings.h"
+#include "input/checks/ids/input_warnings.h"
+#include "input/input_spec.h"
+#include "input/values/account_spelling.h"
 #include "unit/ingest/table_fixture.h"
 
 namespace roundtrip {
@@ -177,7 +177,7 @@ TEST_F(AccountIdentityTest, WarnsAboutUnmatchedExclusionsBesideAnotherFilter) {
   spec.add_excluded_accounts("9");
   EXPECT_THAT(list_input_warnings(spec, ingest_text(text).summary),
               testing::ElementsAre(HasSubstr("--exclude-accounts matched no row")));
-  spec.add_excluded_accounts("1");
+  spec.set_excluded_accounts(0, "1");
   EXPECT_THAT(list_input_warnings(spec, ingest_text(text).summary), testing::IsEmpty());
 }
 
@@ -303,12 +303,10 @@ TEST_F(AccountIdentityTest, RefusesAnEscapeSuffixBesideAFileOfTwoRows) {
     write_file("in/a.csv", format_ring("AC{}", "AC{}" + suffix));
     write_file("in/b.csv", "src,dst\nAC3000,AC3001" + suffix + "\nAC3001,AC3000\n");
   };
-  for (const char* suffix : {R"(\x0d)", "=0D", "<CR>"}) {
+  for (const char* suffix : {R"(\x0d)", "=0D", "<CR>", "#2"}) {
     write_files(suffix);
     expect_refusal("in different forms");
   }
-  write_files("#2");
-  EXPECT_EQ(ingest_files().summary.account_count(), 123);
 }
 
 TEST_F(AccountIdentityTest, AcceptsASuffixThatMarksAKindOfAccount) {
@@ -316,6 +314,8 @@ TEST_F(AccountIdentityTest, AcceptsASuffixThatMarksAKindOfAccount) {
     EXPECT_EQ(ingest_text(format_ring("AC{}", target)).summary.account_count(), 120) << target;
   write_file("in/a.csv", format_ring("AC{}", "AC{}#2"));
   write_file("in/b.csv", format_ring("AC{}#2", "AC{}", 0, 9) + format_ring("AC{}", "AC{}").substr(8));
+  expect_refusal("--skip-check id-form");
+  spec.add_skip_check("id-form");
   EXPECT_EQ(ingest_files().summary.account_count(), 120);
 }
 

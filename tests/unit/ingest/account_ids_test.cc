@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "ingest/account_spelling.h"
-#include "ingest/input_spec.h"
+#include "input/input_spec.h"
+#include "input/values/account_spelling.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {
@@ -50,7 +50,7 @@ TEST_F(AccountIdsTest, TwoSpellingsRequireTheOption) {
     SCOPED_TRACE(first);
     const EdgeSet edges{{first, "2"}, {"2", second}};
     spec.clear_ids();
-    EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("--ids exact|normalized"));
+    EXPECT_THAT([&] { ingest_edges(edges); }, throws_bad_input("--ids normalized"));
     for (const char* mode : {"exact", "distinct"}) {
       spec.set_ids(mode);
       EXPECT_EQ(ingest_edges(edges).edges, edges);

@@ -6,8 +6,9 @@
 #include <boost/crc.hpp>
 #include <boost/endian/buffers.hpp>
 
-#include "ingest/empty_files.h"
-#include "ingest/input_spec.h"
+#include "input/checks/delivery/empty_files.h"
+#include "input/checks/delivery/marker_names.h"
+#include "input/input_spec.h"
 #include "unit/ingest/table_fixture.h"
 #include "unit/ingest/text_fixture.h"
 
@@ -172,11 +173,11 @@ TEST_F(DeliveryCheckTest, RefusesAnOutdatedFileBesideALowerCaseTemporaryName) {
 TEST_F(DeliveryCheckTest, AcceptsCompletePartSets) {
   for (int number = 1; number <= 100; ++number)
     write_file(fmt::format("in/part-{}-of-100.csv", number), kFirstPart);
-  for (const char* name : {"train-00000-of-00002-3f.csv", "train-00001-of-00002-a7.csv",
-                           "w0/out-000-of-002.csv", "w1/out-001-of-002.csv", "day-01-of-31.csv",
-                           "counterparty-week-03-of-2026.csv", "batch-1-of-20260105.csv"})
+  for (const char* name :
+       {"train-00000-of-00002-3f.csv", "train-00001-of-00002-a7.csv", "w0/out-000-of-002.csv",
+        "w1/out-001-of-002.csv", "counterparty-week-03-of-2026.csv", "batch-1-of-20260105.csv"})
     write_file(std::string("in/") + name, kFirstPart);
-  EXPECT_EQ(list_path("in").files_size(), 107);
+  EXPECT_EQ(list_path("in").files_size(), 106);
   remove_path("in/part-100-of-100.csv");
   expect_refusal("part-100-of-100.csv: the file is missing");
 }
@@ -294,6 +295,8 @@ TEST_F(DeliveryCheckTest, AcceptsOtherFilesWithoutRows) {
   EXPECT_EQ(ingest_files().edges.size(), 1);
   write_file("headerless/a.csv", "1,2\n");
   write_file("headerless/b.csv", "");
+  expect_refusal("b.csv: the file is empty", "headerless");
+  write_file("headerless/_SUCCESS", "");
   EXPECT_EQ(ingest_files("headerless").edges.size(), 1);
 }
 
@@ -581,11 +584,10 @@ TEST_F(DeliveryCheckTest, CountAnnouncesPartsUnderAnyName) {
     for (const int number : {1, 3}) write_file("in/" + fmt::format(fmt::runtime(format), number), kFirstPart);
     expect_refusal(fmt::format(fmt::runtime(format), 2) + ": the file is missing");
   }
-  for (const char* name : {"month-1-of-12.csv", "Q1-of-4.csv", "transfers-05-of-31.csv", "sample-1-of-10.csv",
-                           "x1of3k.csv", "transfers-3-of-2026.csv", "proof-of-7.csv",
+  for (const char* name : {"x1of3k.csv", "transfers-3-of-2026.csv", "proof-of-7.csv",
                            "run-1-of-05-01-2026.csv", "t_101500_1_of_2.csv", "t_101507_2_of_2.csv"})
     write_file(std::string("valid/") + name, kFirstPart);
-  EXPECT_EQ(list_path("valid").files_size(), 10);
+  EXPECT_EQ(list_path("valid").files_size(), 6);
   write_file("valid/t_111500_1_of_2.csv", kFirstPart);
   expect_refusal("2_of_2.csv: the file is missing", "valid");
 }
@@ -664,6 +666,8 @@ TEST_F(DeliveryCheckTest, EmptyPartHidesNoMissingOne) {
     write_file(get_path(1), "");
     expect_refusal(get_path(2) + ": the file is missing");
     write_file(get_path(2), "2,1\n");
+    expect_refusal(get_path(1) + ": the file is empty");
+    write_file("in/_SUCCESS", "");
     EXPECT_EQ(ingest_files().edges.size(), 2);
   }
 }
@@ -671,8 +675,6 @@ TEST_F(DeliveryCheckTest, EmptyPartHidesNoMissingOne) {
 TEST_F(DeliveryCheckTest, PointBeforeThePartNumberStartsNoExtension) {
   write_file("in/out.csv-00001-of-00002", "1,2\n");
   write_file("in/out.csv-00002-of-00002", "");
-  EXPECT_EQ(ingest_files().edges.size(), 1);
-  write_file("in/out.csv-00001-of-00002", kFirstPart);
   expect_refusal("the file is empty");
 }
 
@@ -687,18 +689,15 @@ TEST_F(DeliveryCheckTest, RefusesAnEmptyFileWithANumberInItsExtension) {
   }
 }
 
-TEST_F(DeliveryCheckTest, SeriesOfAnEmptyFileMayBeOnOtherNodes) {
+TEST_F(DeliveryCheckTest, EmptyFileIsUnconfirmedWithoutTheFilesOfOtherNodes) {
   write_file("in/tx.csv.ab", "");
-  EXPECT_FALSE(list_path("in").files(0).is_unconfirmed_empty());
   spec.set_node_local(true);
   EXPECT_TRUE(list_path("in").files(0).is_unconfirmed_empty());
-  write_file("in/tx.csv", kFirstPart);
-  EXPECT_FALSE(list_path("in").files(1).is_unconfirmed_empty());
 }
 
 TEST_F(DeliveryCheckTest, OneOfSeveralPartsIsDataWithoutTheOthers) {
-  EXPECT_TRUE(is_data_file_name("tx.month_end-00001-of-00002", {}));
-  EXPECT_TRUE(is_data_file_name("transfers.log-00001-of-00002", {}));
+  EXPECT_FALSE(may_be_empty("tx.month_end-00001-of-00002"));
+  EXPECT_FALSE(may_be_empty("transfers.log-00001-of-00002"));
 }
 
 TEST_F(DeliveryCheckTest, AcceptsEmptyLogsAndMarkersWithANumber) {
@@ -721,10 +720,9 @@ TEST_F(DeliveryCheckTest, PartNamesHaveAnyLetterCase) {
     write_file(get_path(2), kSecondPart);
     EXPECT_EQ(ingest_files().edges.size(), 2);
   }
-  for (const char* name :
-       {"DAY_1_OF_3.CSV", "TX_1_AS_OF_20260105.CSV", "X1OF3K.CSV", "PROOF_OF_7.CSV", "OF_3", "1_OF"})
+  for (const char* name : {"TX_1_AS_OF_20260105.CSV", "X1OF3K.CSV", "PROOF_OF_7.CSV", "OF_3", "1_OF"})
     write_file(std::string("valid/") + name, kFirstPart);
-  EXPECT_EQ(list_path("valid").files_size(), 6);
+  EXPECT_EQ(list_path("valid").files_size(), 5);
 }
 
 TEST_F(DeliveryCheckTest, AcceptsADateOrASerialNumberAsTheLastQualifier) {
@@ -761,16 +759,17 @@ TEST_F(DeliveryCheckTest, PartsOfTwoWritersDoNotCompleteEachOther) {
   }
 }
 
-TEST_F(DeliveryCheckTest, RefusesAGapInNamesThatOnlyResemblePeriods) {
+TEST_F(DeliveryCheckTest, RefusesAGapUnlessTheCountIsADate) {
   for (const char* name : {"t-0000-of-4096.csv", "t-1-of-2048.csv", "t-1-of-2000.csv", "t_24h_1_of_3.csv",
-                           "t_end_of_day_1_of_3.csv"}) {
+                           "t_end_of_day_1_of_3.csv", "2026Q1-of-4.csv", "2026_day_1_of_3.csv",
+                           "t-05-of-31.csv", "sample-1-of-10.csv"}) {
     remove_path("in");
     write_file(std::string("in/") + name, kFirstPart);
     expect_refusal("the file is missing");
   }
-  for (const char* name : {"2026Q1-of-4.csv", "2026_day_1_of_3.csv", "t-1-of-202601.csv", "t-3-of-1999.csv"})
+  for (const char* name : {"t-1-of-202601.csv", "t-3-of-1999.csv"})
     write_file(std::string("valid/") + name, kFirstPart);
-  EXPECT_EQ(list_path("valid").files_size(), 4);
+  EXPECT_EQ(list_path("valid").files_size(), 2);
 }
 
 TEST_F(DeliveryCheckTest, FindsEvidenceBesideInaccessibleHiddenEntries) {

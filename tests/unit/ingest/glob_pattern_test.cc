@@ -1,4 +1,4 @@
-#include "ingest/glob_pattern.h"
+#include "input/files/glob_pattern.h"
 
 #include <fnmatch.h>
 #include <gtest/gtest.h>

@@ -7,11 +7,11 @@
 #include <set>
 
 #include "graph/shard.h"
-#include "ingest/freeze.h"
 #include "ingest/ingest_stages.h"
-#include "ingest/listing.h"
 #include "ingest/plan.h"
 #include "ingest/stages/tasks.h"
+#include "input/listing/freeze.h"
+#include "input/listing/listing.h"
 #include "unit/support/memory_blobs.h"
 #include "unit/support/pipeline_runner.h"
 #include "unit/support/temporary_directory.h"
@@ -42,7 +42,7 @@ class IngestFixture : public testing::Test {
     return path;
   }
 
-  FrozenInput freeze_path(const std::string& path) {
+  InputSnapshot freeze_path(const std::string& path) {
     ListInputRequest request;
     request.mutable_spec()->add_paths(path);
     return *freeze_input(request.spec(), {{"node", list_input(request, directory.get_path())}}).input;
@@ -77,14 +77,16 @@ class IngestFixture : public testing::Test {
 
   IngestOutcome ingest_splits(const std::vector<ReadArguments>& read_tasks) {
     const PipelineShape shape{.task_memory_bytes = memory_bytes, .task_memory_bytes_max = memory_bytes};
-    const StagePlanner planner = make_ingest_planner(spec, read_tasks, {shape, shard_count});
+    const StagePlanner planner = make_ingest_planner(
+        spec, read_tasks, {.shape = shape, .shard_count = shard_count, .key_format = key_format});
     MemoryBlobs blobs;
     PipelineRunner runner(list_ingest_programs(), blobs, shape);
     runner.stop_source = stop_source;
     IngestOutcome outcome;
     outcome.summary = merge_ingest_stages(runner.run_stages([&](std::span<const StageResults> stages) {
       if (stages.size() == 1 && on_input_read) on_input_read();
-      for (const uint32_t channel : {kSourceChannel, kTargetChannel})
+      for (const uint32_t channel :
+           {kSourceChannel, kTargetChannel, kLookupChannel, kSinkChannel, kEdgeChannel})
         outcome.shuffled_bytes += stages.empty() ? 0 : runner.count_chunk_bytes(stages.size() - 1, channel);
       std::optional<StagePlan> stage = planner(stages);
       if (stage) outcome.stages.push_back(*stage);
@@ -99,6 +101,7 @@ class IngestFixture : public testing::Test {
   TemporaryDirectory directory;
   InputSpec spec;
   uint32_t shard_count = 3;
+  KeyFormat key_format = KEY_FORMAT_HEX_DIGITS;
   uint64_t memory_bytes = 64 << 20;  // of a task
   std::stop_source stop_source;
   std::function<void()> on_input_read;

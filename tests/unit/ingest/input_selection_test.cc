@@ -1,7 +1,7 @@
 // Which files and partitions a job reads, and how it recognizes them again.
 #include <mutex>
 
-#include "ingest/input_comparison.h"
+#include "input/listing/input_comparison.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {
@@ -34,8 +34,26 @@ class InputSelectionTest : public IngestFixture {
   }
 };
 
+TEST_F(InputSelectionTest, HashesALargeNodeLocalInputLikeEachOfItsFilesAlone) {
+  constexpr int kFileCount = 12;
+  spec.set_node_local(true);
+  // The files are sparse, and only their middles differ.
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path =
+        write_file(fmt::format("in/{:02}.csv", index), std::string((64 << 10) + index, '1'));
+    fs::resize_file(path, 8 << 20);
+  }
+  const InputListing listing = list_path("in", UINT64_MAX);
+  std::set<std::string> hashes;
+  for (const ListedFile& file : listing.files()) {
+    EXPECT_EQ(file.content_hash(), list_path(file.path(), UINT64_MAX).files(0).content_hash());
+    hashes.insert(file.content_hash());
+  }
+  EXPECT_EQ(hashes.size(), kFileCount);
+}
+
 TEST_F(InputSelectionTest, RecursiveGlobMatchesEveryDepth) {
-  for (const char* name : {"in/a.csv", "in/x/b.csv", "in/x/y/c.csv", "in/x/y/d.txt", "in/_hidden/e.csv"})
+  for (const char* name : {"in/a.csv", "in/x/b.csv", "in/x/y/c.csv", "in/x/y/d.txt", "in/.hidden/e.csv"})
     write_file(name, "");
   EXPECT_EQ(list_path("in/**/*.csv").files_size(), 3);
   EXPECT_EQ(list_path("in/**").files_size(), 4);
@@ -132,9 +150,9 @@ TEST_F(InputSelectionTest, IdentifiesANodeLocalFileByItsContent) {
   spec.set_node_local(true);
   std::string content(100'000, 'x');
   const fs::path path = write_file("in/a.csv", content);
-  const FrozenInput hashed = freeze_directory(UINT64_MAX).input.value();
-  const FrozenInput unhashed = freeze_directory().input.value();
-  const auto compare = [&](const FrozenInput& input, uint64_t hashed_bytes_max) {
+  const InputSnapshot hashed = freeze_directory(UINT64_MAX).input.value();
+  const InputSnapshot unhashed = freeze_directory().input.value();
+  const auto compare = [&](const InputSnapshot& input, uint64_t hashed_bytes_max) {
     return compare_node_local_input(
         spec, input, {{"a", list_path("in", hashed_bytes_max)}, {"b", list_path("other", hashed_bytes_max)}});
   };

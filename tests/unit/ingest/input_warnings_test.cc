@@ -1,4 +1,4 @@
-#include "ingest/input_warnings.h"
+#include "input/checks/ids/input_warnings.h"
 
 #include <gmock/gmock.h>
 
@@ -50,6 +50,12 @@ TEST(InputWarningsTest, NamesFiltersWithNoEffectOrNoResult) {
   EXPECT_THAT(list_input_warnings(spec, summary), IsEmpty());
   summary.mutable_rows()->set_kept(0);
   EXPECT_THAT(list_input_warnings(spec, summary), ElementsAre("the filters removed every row"));
+}
+
+TEST(InputWarningsBeforeIngestTest, FilterHasRemovedNoRowYet) {
+  InputSpec spec;
+  spec.set_since("2026-01-05");
+  EXPECT_THAT(list_input_warnings(spec, {}), IsEmpty());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // Listings of input that changes meanwhile, and their pages.
-#include "ingest/input_limits.h"
-#include "ingest/listing_service.h"
+#include "input/listing/input_limits.h"
+#include "input/listing/listing_service.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {

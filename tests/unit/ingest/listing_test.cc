@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "ingest/input_spec.h"
+#include "input/input_spec.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {
@@ -94,7 +94,7 @@ TEST_F(ListingTest, MergesOnlyFilesWithEqualContent) {
   write_file("c/2.csv", content);
 
   spec.set_expect_files(3);
-  const FrozenInput input = freeze_nodes().input.value();
+  const InputSnapshot input = freeze_nodes().input.value();
   EXPECT_EQ(hashed_file_count, 3);
   ASSERT_EQ(input.files_size(), 3);
   ASSERT_EQ(input.files(0).copies_size(), 2);

@@ -63,14 +63,27 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowAnUnrelatedKey) {
   expect_refusal("the directory key \"empfaenger\"", "unknown");
 }
 
+TEST_F(ParquetLayoutTest, RefusesTwoColumnsWithUnknownNames) {
+  for (const char* header : {"credit_account,debit_account", "cr,dr", "customer,merchant", "id,parent",
+                             "node2,node1", "node1,edge_id", "auftraggeber,referenz", "from_date,to_date"}) {
+    write_file("in/a.parquet", convert_to_parquet(fmt::format("{}\n1,2\n", header)));
+    expect_refusal("pass --source-column and --target-column");
+  }
+}
+
+TEST_F(ParquetLayoutTest, NamesOfTwoColumnsStateTheDirection) {
+  for (const char* header : {"to_host,from_host", "hostDst,hostSrc", "target,other", "other,source"}) {
+    write_file("in/a.parquet", convert_to_parquet(fmt::format("{}\n1,2\n", header)));
+    EXPECT_EQ(ingest_files().edges, (EdgeSet{{"2", "1"}})) << header;
+  }
+}
+
 TEST_F(ParquetLayoutTest, RefusesATableThatIsPartitionedByAnEndpoint) {
   for (const auto& [header, directory] :
        {std::pair("src,txn_id", "dst=7/HIVE_UNION_SUBDIR_1"),
         std::pair("src,other", "counterparty=ann/HIVE_UNION_SUBDIR_1"),
         std::pair("src,other", "dst=ann/data"), std::pair("a,b", "dst=7/data"),
-        std::pair("sender,other", "to_user=bob"), std::pair("sender,txn_id", "empfaenger=bob"),
-        std::pair("customer_id,other", "merchant_id=7"), std::pair("txn_id,customer", "counterparty=ann"),
-        std::pair("node1,edge_id", "node2=7"), std::pair("auftraggeber,referenz", "empfaenger=7")}) {
+        std::pair("sender,other", "to_user=bob"), std::pair("sender,txn_id", "empfaenger=bob")}) {
     remove_path("in");
     write_file(fmt::format("in/{}/a.parquet", directory),
                convert_to_parquet(fmt::format("{}\n1,2\n", header)));
@@ -81,8 +94,7 @@ TEST_F(ParquetLayoutTest, RefusesATableThatIsPartitionedByAnEndpoint) {
 TEST_F(ParquetLayoutTest, AcceptsTwoUnusualEndpointsBelowAnUnrelatedKey) {
   for (const auto& [header, directory] :
        {std::pair("node1,node2", "graph=3"), std::pair("u,v", "customer=acme"),
-        std::pair("u,v", "source=kafka/edges"), std::pair("customer,merchant", "client=7"),
-        std::pair("txn_id,parent_txn_id", "block=7"), std::pair("id,parent", "snapshot=7")}) {
+        std::pair("u,v", "source=kafka/edges"), std::pair("src,other", "source=t24")}) {
     remove_path("in");
     write_file(fmt::format("in/{}/a.parquet", directory),
                convert_to_parquet(fmt::format("{}\n1,2\n", header)));
@@ -97,8 +109,7 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
                convert_to_parquet(fmt::format("{}\n1,2\n", header)));
   };
   for (const char* header :
-       {"src,other", "node1,node2", "u,v", "account,counterparty", "debit_account,credit_account",
-        "account,beneficiary", "sender,contra_account"}) {
+       {"node1,node2", "u,v", "src,counterparty", "account,beneficiary", "sender,contra_account"}) {
     for (const char* directory :
          {"source=t24", "source=t24/edges", "source_system=t24", "branch=001", "bank_id=7"}) {
       write_table(header, directory);
@@ -106,7 +117,7 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
     }
   }
   for (const auto& [header, directory] :
-       {std::pair("label,target", "source=A24"), std::pair("sink,label", "source=A24"),
+       {std::pair("label,target", "source=A24"), std::pair("src,other", "branch=001"),
         std::pair("u,v", "src=24"), std::pair("sender,txn_id", "branch=001"),
         std::pair("source,label", "target_entity=B1"), std::pair("source,label", "toBranch=7"),
         std::pair("source,label", "counterparty_bank=B1"),
@@ -116,8 +127,7 @@ TEST_F(ParquetLayoutTest, AcceptsTwoColumnsBelowASystemOrABranch) {
     write_table(header, directory);
     expect_refusal("the directory key");
   }
-  for (const char* header :
-       {"ordering_customer,beneficiary", "drawer,payee", "sender,rcvr", "src_ip,dst_ip"}) {
+  for (const char* header : {"customer,beneficiary", "src_host,dst_host", "src_ip,dst_ip"}) {
     for (const char* directory : {"source_system=T24", "booking_entity=E1", "legal_entity=E1"}) {
       write_table(header, directory);
       EXPECT_EQ(ingest_files().edges, (EdgeSet{{"1", "2"}})) << header << " below " << directory;

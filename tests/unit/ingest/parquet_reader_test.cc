@@ -77,6 +77,7 @@ TEST_F(ParquetReaderTest, DifferentBinaryIdsStayDifferent) {
   ASSERT_TRUE(builder.AppendValues({"a", " a", "a ", "\xFF", "\\xff"}).ok());
   add_array("src", builder.Finish().ValueOrDie());
   add_column("dst", arrow::fixed_size_binary(2), R"(["  ", " \u0001", "\u0001 ", "\u0000\u0000", "42"])");
+  spec.add_skip_check("binary-ids");
   EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"a", "\\x2020"},
                                                        {"\\x2061", "\\x2001"},
                                                        {"\\x6120", "\\x0120"},
@@ -162,6 +163,30 @@ TEST_F(ParquetReaderTest, FiltersOnTypedColumns) {
   spec.set_min_amount("10.1");
   spec.set_since("1970-01-02");
   EXPECT_EQ(ingest_path(write_table()).edges, (EdgeSet{{"1", "2"}}));
+}
+
+TEST_F(ParquetReaderTest, ComparesNumericAmountsLikeTheirText) {
+  add_column("src", arrow::int64(), "[1, 2, 3]");
+  add_column("dst", arrow::int64(), "[7, 7, 7]");
+  add_column("doubles", arrow::float64(), "[4.35, 4.349999999999999, -5]");
+  add_column("floats", arrow::float32(), "[4.35, 4.34, -5]");
+  add_column("integers", arrow::int64(), "[9007199254740993, 4, -5]");
+  add_column("decimals", arrow::decimal128(18, 2), R"(["4.35", "4.34", "-5.00"])");
+  add_column("long_decimals", arrow::decimal128(38, 2), R"(["184467440737095516.16", "4.34", "-5.00"])");
+  add_column("fine_decimals", arrow::decimal128(38, 20),
+             R"(["4.35000000000000000000", "4.34000000000000000000", "-5.00000000000000000000"])");
+  add_column("with_null", arrow::float64(), "[5, null, 1]");
+  add_column("with_infinity", arrow::float64(), "[5, Inf, 1]");
+  const std::string path = write_table();
+  spec.set_min_amount("4.35");
+  for (const char* column : {"doubles", "floats", "integers", "decimals", "long_decimals", "fine_decimals"}) {
+    spec.set_amount_column(column);
+    EXPECT_EQ(ingest_path(path).edges, (EdgeSet{{"1", "7"}})) << column;
+  }
+  for (const char* column : {"with_null", "with_infinity"}) {
+    spec.set_amount_column(column);
+    EXPECT_THAT([&] { ingest_path(path); }, throws_bad_input("is not a decimal number")) << column;
+  }
 }
 
 // In nanoseconds, this time in the year 2286 would wrap around to 1702 and pass the filter.

@@ -1,11 +1,11 @@
-#include "ingest/plain_rows.h"
+#include "input/text/plain_rows.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "base/bytes.h"
-#include "ingest/text_rows.h"
+#include "input/text/text_rows.h"
 #include "unit/support/instruction_sets.h"
 
 namespace roundtrip {

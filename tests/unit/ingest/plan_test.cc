@@ -5,7 +5,7 @@
 #include <map>
 
 #include "ingest/ingest_stages.h"
-#include "ingest/input_spec.h"
+#include "input/input_spec.h"
 #include "unit/support/throws_error.h"
 
 namespace roundtrip {
@@ -19,7 +19,7 @@ using testing::Lt;
 
 constexpr uint64_t kMebibyte = 1 << 20;
 
-void add_file(FrozenInput& input, const std::string& name, uint64_t size, const Nodes& nodes = {""}) {
+void add_file(InputSnapshot& input, const std::string& name, uint64_t size, const Nodes& nodes = {""}) {
   FrozenFile& file = *input.add_files();
   file.set_size(size);
   for (const std::string& node : nodes) {
@@ -30,7 +30,7 @@ void add_file(FrozenInput& input, const std::string& name, uint64_t size, const 
 }
 
 // Checks that the splits cover each file exactly once, and returns the bytes of each task.
-std::vector<uint64_t> plan_task_bytes(const FrozenInput& input, uint32_t slot_count) {
+std::vector<uint64_t> plan_task_bytes(const InputSnapshot& input, uint32_t slot_count) {
   std::vector<uint64_t> task_bytes;
   std::vector<std::map<uint64_t, uint64_t>> ranges(input.files_size());
   for (const ReadArguments& task : plan_read_tasks(input, {.slot_count = slot_count})) {
@@ -51,22 +51,47 @@ std::vector<uint64_t> plan_task_bytes(const FrozenInput& input, uint32_t slot_co
 }
 
 TEST(PlanTest, BalancesFilesOfAnySize) {
-  FrozenInput input;
+  InputSnapshot input;
   add_file(input, "large.csv", 700 * kMebibyte);
   add_file(input, "empty.csv", 0);
   for (int index = 0; index < 10; ++index) add_file(input, "small.csv", 10 * kMebibyte);
   EXPECT_THAT(plan_task_bytes(input, 2), Each(AllOf(Gt(47 * kMebibyte), Lt(53 * kMebibyte))));
 }
 
+TEST(PlanTest, SpreadsAdjacentFilesOverTheTasksUnderTimeBounds) {
+  constexpr uint32_t kFileCount = 1001;
+  InputSnapshot input;
+  for (uint32_t index = 0; index < kFileCount; ++index)
+    add_file(input, fmt::format("{:04}.parquet", index), (4 + index % 3) * kMebibyte);
+  InputSpec spec;
+  spec.set_since("2026-01-01");
+  const StagePlan stage =
+      *make_ingest_planner(spec, input, {.shape = {.slot_count = 4}, .shard_count = 1})({});
+  ASSERT_EQ(stage.tasks.size(), 32);
+  std::vector<uint64_t> unread_bytes;
+  for (const FrozenFile& file : input.files()) unread_bytes.push_back(file.size());
+  for (const TaskPlan& task : stage.tasks) {
+    const auto arguments = parse_task_message<ReadArguments>(task.arguments);
+    EXPECT_TRUE(std::ranges::is_sorted(arguments.ranges(), {}, &FileRange::file_index));
+    int recent_file_count = 0;
+    for (const FileRange& range : arguments.ranges()) {
+      unread_bytes[range.file_index()] -= range.end() - range.begin();
+      if (range.file_index() >= kFileCount - stage.tasks.size()) ++recent_file_count;
+    }
+    EXPECT_LE(recent_file_count, 2);
+  }
+  EXPECT_THAT(unread_bytes, Each(0));
+}
+
 TEST(PlanTest, KeepsCompressedFilesWhole) {
-  FrozenInput input;
+  InputSnapshot input;
   add_file(input, "a.csv", 20 * kMebibyte);
   add_file(input, "b.csv.gz", 100 * kMebibyte);
   EXPECT_THAT(plan_task_bytes(input, 1), testing::ElementsAre(100 * kMebibyte, 20 * kMebibyte));
 }
 
 TEST(PlanTest, ReadsNodeLocalFilesWhereTheyAre) {
-  FrozenInput input;
+  InputSnapshot input;
   add_file(input, "1.csv", 300 * kMebibyte, {"b", "a"});
   add_file(input, "2.csv", 100 * kMebibyte, {"a"});
   EXPECT_THAT(plan_task_bytes(input, 1), Each(AllOf(Gt(47 * kMebibyte), Lt(53 * kMebibyte))));
@@ -79,14 +104,14 @@ TEST(PlanTest, ReadsNodeLocalFilesWhereTheyAre) {
 }
 
 TEST(PlanTest, PlansTheFullSize) {
-  FrozenInput input;
+  InputSnapshot input;
   for (int index = 0; index < 32'000; ++index)
     add_file(input, "part.csv", 29 * kMebibyte + index, {std::to_string(index % 400)});
   EXPECT_THAT(plan_task_bytes(input, 800), AllOf(testing::SizeIs(6400), Each(Lt(150 * kMebibyte))));
 }
 
 TEST(PlanTest, ReadsSmallInputInOneTask) {
-  FrozenInput input;
+  InputSnapshot input;
   add_file(input, "a.csv", 20'000);
   add_file(input, "b.csv", 0);
   add_file(input, "c.csv.gz", 100);

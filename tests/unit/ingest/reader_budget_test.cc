@@ -1,9 +1,9 @@
 #include <arrow/util/key_value_metadata.h>
 
 #include "base/bytes.h"
-#include "ingest/input_file.h"
-#include "ingest/parquet_footer.h"
-#include "ingest/row_reader.h"
+#include "input/files/input_file.h"
+#include "input/parquet/parquet_footer.h"
+#include "input/schema/row_reader.h"
 #include "pipeline/input_memory_error.h"
 #include "unit/ingest/table_fixture.h"
 

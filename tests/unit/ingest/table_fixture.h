@@ -53,7 +53,7 @@ class TableFixture : public IngestFixture {
 
   // Each file has a task of its own.
   IngestOutcome ingest_files(const std::string& path = "in") {
-    const FrozenInput input = try_freeze_path(path).input.value();
+    const InputSnapshot input = try_freeze_path(path).input.value();
     std::vector<ReadArguments> tasks(input.files_size());
     for (int index = 0; index < input.files_size(); ++index) {
       FileRange& range = *tasks[index].add_ranges();

@@ -1,5 +1,5 @@
 // Text with two readings is refused, the suggested options read it, and similar text with one reading passes.
-#include "ingest/field_text.h"
+#include "input/values/field_text.h"
 #include "unit/ingest/text_fixture.h"
 
 namespace roundtrip {
@@ -53,7 +53,7 @@ TEST_F(TextAmbiguityTest, RefusesADefaultThatAnotherFileContradicts) {
     EXPECT_EQ(read_parts("dst,src\n2,1\n", "3,2\n", "source_column: '2' target_column: '1'"), "1>2 2>3");
     EXPECT_EQ(read_parts("src,dst\n1,2\n", "2,3\n", ""), "1>2 2>3");
     EXPECT_THAT([&] { read_parts("a,b\n1,2\n", "b,a\n3,2\n", "header: true"); },
-                throws_bad_input("by position"));
+                throws_bad_input("no source column"));
     EXPECT_EQ(read_parts("a,b\n1,2\n", "b,a\n3,2\n", "source_column: 'a' target_column: 'b'"), "1>2 2>3");
     EXPECT_EQ(read_parts("a,b\n1,2\n", "A,B\n2,3\n", "header: true"), "1>2 2>3");
   }
@@ -188,8 +188,8 @@ TEST_F(TextAmbiguityTest, RefusesADifferentHeaderEvenIfRowsMayBeRejected) {
   expect_refusal("src,dst,memo\n1,2,x\n2,3,x\nnote,payee,payer\n7,4,3\n7,1,4\n",
                  "line 4: the row is a header");
   expect_refusal("out,in\n" + format_ring("{},{}\n") + "4,1\nin,out\n", "line 7: the row is a header",
-                 "header: true");
-  expect_edges(fmt::format("{0}{0}", "out,in\n" + format_ring("{},{}\n")), kRing, "header: true");
+                 "source_column: 'out'");
+  expect_edges(fmt::format("{0}{0}", "out,in\n" + format_ring("{},{}\n")), kRing, "source_column: 'out'");
   expect_edges(fmt::format("{0}{0}", ",src,dst\n" + format_ring("0,{},{}\n")), kRing);
 }
 

@@ -4,7 +4,7 @@
 #include <arrow/util/compression.h>
 #include <google/protobuf/text_format.h>
 
-#include "ingest/field_text.h"
+#include "input/values/field_text.h"
 #include "unit/ingest/ingest_fixture.h"
 
 namespace roundtrip {

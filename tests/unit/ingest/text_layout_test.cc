@@ -1,8 +1,8 @@
-#include "ingest/text_layout.h"
+#include "input/text/text_layout.h"
 
 #include <google/protobuf/text_format.h>
 
-#include "ingest/text_rows.h"
+#include "input/text/text_rows.h"
 #include "unit/support/throws_error.h"
 
 namespace roundtrip {

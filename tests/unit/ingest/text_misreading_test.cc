@@ -225,8 +225,8 @@ TEST_F(TextMisreadingTest, TellsASubtotalFromANamedAccount) {
   const std::string rows = format_ring("{},{}\n");
   expect_remedy(fmt::format("src,dst\n{0}Summe Mai,6\n{0}Summe Juni,6\n{0}", rows), "line 8: the row",
                 "max_rejected_rows: 2", kRing);
-  expect_remedy(fmt::format("src,dst\n{0}Summe,6\n{0}", rows), "--ids exact", "ids: 'exact'",
-                std::string(kRing) + " Summe>6");
+  expect_remedy(fmt::format("src,dst\n{0}Summe,6\n{0}", rows), "--skip-check control-row",
+                "skip_check: 'control-row'", std::string(kRing) + " Summe>6");
   expect_edges(fmt::format("src,dst\n{0}cash,6\n{0}1006,cash\n", rows),
                std::string(kRing) + " 1006>cash cash>6");
   expect_remedy(fmt::format("a,b\n{0}A,B\n{0}", rows), "--header", "header: true max_rejected_rows: 1",

@@ -1,5 +1,5 @@
 // Splits, compression and the line numbers of bad rows.
-#include "ingest/text_rows.h"
+#include "input/text/text_rows.h"
 #include "unit/ingest/text_fixture.h"
 
 namespace roundtrip {
@@ -93,6 +93,16 @@ TEST_F(TextReaderTest, KeepsATransferThatEqualsAHeaderWithoutEndpointNames) {
   EXPECT_EQ(ingest_text("src,dst\nsrc,dst\n1,0\n").edges, (EdgeSet{{"1", "0"}}));
 }
 
+TEST_F(TextReaderTest, ReadsALineWithALongUnusedField) {
+  const std::string path =
+      write_file("input.csv", fmt::format("src,dst,data\n1,2,x\n2,3,{0}\n3,4,\"{0}\"\r\n4,1,x\n",
+                                          std::string(5 * kRowBytesMax / 2, 'x')));
+  for (const size_t split_count : {1, 7}) {
+    const IngestOutcome outcome = ingest_splits(split_evenly(path, split_count));
+    EXPECT_EQ(outcome.edges, (EdgeSet{{"1", "2"}, {"2", "3"}, {"3", "4"}, {"4", "1"}}));
+  }
+}
+
 TEST_F(TextReaderTest, NamesTheLineAndCauseOfTheFirstBadRow) {
   const std::pair<std::string, std::string> cases[] = {
       {"5,,", "the target account is empty"},
@@ -103,7 +113,7 @@ TEST_F(TextReaderTest, NamesTheLineAndCauseOfTheFirstBadRow) {
       {"5,caf\xE9,", R"(the target account "caf\xe9" is not valid UTF-8)"},
       {"5,0123456789\xFF,", R"(the target account "0123456789\xff" is not valid UTF-8)"},
       {std::string(kAccountIdBytesMax + 1, 'x') + ",5,", "the source account \"xxx"},
-      {"5,6," + std::string(kRowBytesMax, 'x'), "the row \"5,6,xxx"},
+      {"5,6,\"x\n" + std::string(kRowBytesMax, 'x') + '"', R"(the row "5,6,\"x)"},
   };
   // 3 lines, then 2 lines per row, then a comment.
   const std::string prefix =
@@ -160,6 +170,30 @@ TEST_F(TextReaderTest, AcceptsOnlyZeroPaddingAfterACompressedStream) {
   EXPECT_EQ(ingest_path(write_file("a.gz", bytes + padding)).edges, make_edges(50));
   for (const std::string& suffix : {padding + bytes, make_rows(50, 5)})
     EXPECT_THAT([&] { ingest_path(write_file("a.gz", bytes + suffix)); }, throws_bad_input("trailing"));
+}
+
+TEST_F(TextReaderTest, ReadsOnlyTheFilesUnsplitThatRequireIt) {
+  const std::string plain_text = "src,dst,memo\n" + make_rows(0, 2000, ",x\n");
+  // Each split but the first starts inside the quoted field.
+  const std::string quoted_text = "src,dst,memo\n1,1,\"" + make_rows(0, 2000, "\n") + "\"\n";
+  const auto ingest_texts = [&](const std::vector<std::string>& texts) {
+    std::vector<ReadArguments> tasks(3);
+    for (uint32_t file_index = 0; file_index < texts.size(); ++file_index) {
+      const auto file_tasks =
+          split_evenly(write_file(std::to_string(file_index) + ".csv", texts[file_index]), tasks.size());
+      for (size_t task = 0; task < tasks.size(); ++task)
+        (*tasks[task].add_ranges() = file_tasks[task].ranges(0)).set_file_index(file_index);
+    }
+    const IngestOutcome outcome = ingest_splits(tasks);
+    EXPECT_EQ(outcome.edges.size(), 2001);
+    const auto last_read =
+        std::ranges::find(outcome.stages.rbegin(), outcome.stages.rend(), "ingest.read", &StagePlan::program);
+    return parse_task_message<IngestParameters>(last_read->parameters);
+  };
+  const IngestParameters parameters = ingest_texts({plain_text, quoted_text, plain_text});
+  EXPECT_THAT(parameters.unsplit_file_indices(), testing::ElementsAre(1));
+  EXPECT_FALSE(parameters.is_all_text_unsplit());
+  EXPECT_TRUE(ingest_texts({quoted_text, plain_text, quoted_text}).is_all_text_unsplit());
 }
 
 }  // namespace

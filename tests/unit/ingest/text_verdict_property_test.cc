@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "ingest/text_rows.h"
+#include "input/text/text_rows.h"
 #include "unit/ingest/text_fixture.h"
 
 namespace roundtrip {

@@ -7,7 +7,11 @@
 namespace roundtrip {
 namespace {
 
-using TimeSelectionTest = TableFixture;
+class TimeSelectionTest : public TableFixture {
+ protected:
+  // The tables have only the directories that a case needs. See missing_dates_test.cc.
+  TimeSelectionTest() { spec.add_skip_check("missing-date"); }
+};
 
 TEST_F(TimeSelectionTest, HourDirectoriesNarrowTheDay) {
   for (const char* format :
@@ -107,6 +111,7 @@ TEST_F(TimeSelectionTest, LastSecondOfADayIncludesTheDirectoryOfThatDate) {
 }
 
 TEST_F(TimeSelectionTest, RefusesTwoDirectoriesThatDisagree) {
+  spec.add_skip_check("directory-period");
   const std::pair<const char*, const char*> cases[] = {{"year=2026/month=01/day={:02}", "year"},
                                                        {"event_date=2026-01-{:02}", "event_date"},
                                                        {"date=2026-01-{:02}", "date"}};
@@ -116,7 +121,7 @@ TEST_F(TimeSelectionTest, RefusesTwoDirectoriesThatDisagree) {
       write_file("in/dt=2026-02-01/" + fmt::format(fmt::runtime(format), day) + "/a.csv",
                  fmt::format("src,dst\n{},0\n", day));
     }
-    spec.Clear();
+    spec.clear_time_column();
     spec.set_since("2026-01-01");
     EXPECT_EQ(ingest_files().edges.size(), 2);
     spec.set_since("2026-01-10");

@@ -1,4 +1,4 @@
-#include "metadata/child_process.h"
+#include "metadata/supervisor/child_process.h"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

@@ -54,21 +54,6 @@ TEST(Election, ElectsOneOfManyCandidatesAndTellsTheOthers) {
       std::ranges::count_if(candidates, [](const auto& candidate) { return !!candidate->get_handle(); }), 1);
 }
 
-TEST(Election, OverrideOfAnEarlierReleaseIsUntrackedUntilTheNextOverride) {
-  MemoryStore store;
-  const auto elect_node = [&](const std::string& node, uint64_t seed_digest) {
-    ElectionOptions options = make_options(node, 7);
-    options.seed_digest = seed_digest;
-    return CoordinatorTerm(Election(store, options).wait_until_elected({})->get_term());
-  };
-  elect_node("a", 0);
-  store.commit_transaction(make_data_loss_acceptance(), {});
-  ASSERT_GT(elect_node("b", 0).epoch(), kSkippedEpochCount);
-  for (const char* node : {"c", "d"}) EXPECT_TRUE(elect_node(node, 1).is_override_untracked());
-  store.commit_transaction(make_data_loss_acceptance(), {});
-  for (const char* node : {"e", "f"}) EXPECT_FALSE(elect_node(node, 1).is_override_untracked());
-}
-
 TEST(Election, ReplacesADisconnectedCoordinatorWhichLearnsItOnReconnecting) {
   MemoryStore store;
   FaultyStore link(store);

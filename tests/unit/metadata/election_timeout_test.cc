@@ -1,4 +1,4 @@
-#include "metadata/election_timeout.h"
+#include "metadata/supervisor/election_timeout.h"
 
 #include <gtest/gtest.h>
 

@@ -1,12 +1,12 @@
 // Several real etcd members have the same damage, as after a Raft snapshot from a damaged leader.
-#include "metadata/entry_repair.h"
+#include "metadata/repair/entry_repair.h"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 
 #include "metadata/etcd_store.h"
-#include "metadata/member_audit.h"
+#include "metadata/repair/member_audit.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/error_code.h"
 #include "unit/support/wait_until.h"

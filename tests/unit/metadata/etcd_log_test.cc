@@ -1,10 +1,11 @@
-#include "metadata/etcd_log.h"
+#include "metadata/repair/etcd_log.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "metadata/etcd_log.pb.h"
+#include "metadata/repair/etcd_log.pb.h"
+#include "unit/support/error_code.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
@@ -40,6 +41,22 @@ class LogFile {
     append_record(etcd::Record::TYPE_SNAPSHOT, snapshot.SerializeAsString());
   }
 
+  void append_membership_change(uint64_t term, uint64_t index, etcd::MembershipChange::Type type,
+                                uint64_t member_id) {
+    etcd::MembershipChange change;
+    change.set_type(type);
+    change.set_member_id(member_id);
+    etcd::Entry entry;
+    entry.set_type(1);
+    entry.set_term(term);
+    entry.set_index(index);
+    entry.set_data(change.SerializeAsString());
+    append_record(etcd::Record::TYPE_ENTRY, entry.SerializeAsString());
+  }
+
+  // The next frames get four bytes of padding, and `top_byte` as the top byte of their length.
+  void enable_padding(uint8_t top_byte) { top_byte_ = top_byte; }
+
   void append_frame(uint64_t record_size, const std::string& bytes) const {
     std::ofstream file(get_directory() / "0.wal", std::ios::binary | std::ios::app);
     file.write(reinterpret_cast<const char*>(&record_size), sizeof(record_size)) << bytes;
@@ -71,12 +88,47 @@ class LogFile {
     record.set_type(type);
     record.set_checksum(~crc_state_);
     record.set_data(data);
-    append_frame(record.ByteSizeLong(), record.SerializeAsString());
+    append_frame(record.ByteSizeLong() | top_byte_ << 56,
+                 record.SerializeAsString() + std::string(top_byte_ == 0 ? 0 : 4, '\0'));
   }
 
   TemporaryDirectory directory_;
   uint32_t crc_state_ = UINT32_MAX;
+  uint64_t top_byte_ = 0;
 };
+
+TEST(EtcdLog, PaddingCountsOnlyWithBit63) {
+  LogFile intact, flipped;
+  intact.enable_padding(0x84);
+  flipped.enable_padding(0x04);
+  for (LogFile* log : {&intact, &flipped}) {
+    log->append_entries(1, {2});
+    log->enable_padding(0x84);
+    log->append_entries(2, {2, 2});
+  }
+  EXPECT_EQ(intact.read_summary().last_index(), 3);
+  // etcd takes the padding for the low half of the next length, and never reaches the later entries.
+  EXPECT_EQ(catch_error_code([&] { flipped.read_summary(); }), ErrorCode::kCorrupt);
+}
+
+TEST(EtcdLog, FrameOfTenMebibytesIsDamageAndNoTornRecord) {
+  LogFile below, at_limit;
+  for (LogFile* log : {&below, &at_limit}) log->append_entries(1, {2});
+  below.append_frame((10 << 20) - 1, "x");
+  at_limit.append_frame(10 << 20, "x");
+  EXPECT_EQ(below.read_summary().last_index(), 1);
+  EXPECT_EQ(catch_error_code([&] { at_limit.read_summary(); }), ErrorCode::kCorrupt);
+}
+
+TEST(EtcdLog, MembershipOmitsAReplacedChange) {
+  LogFile log;
+  for (const uint64_t index : {1, 2, 3})
+    log.append_membership_change(1, index, etcd::MembershipChange::TYPE_ADD, 10 * index);
+  log.append_membership_change(2, 4, etcd::MembershipChange::TYPE_REMOVE, 20);
+  EXPECT_THAT(log.read_summary().member_ids(), ElementsAre(10, 30));
+  log.append_entries(4, {3});
+  EXPECT_THAT(log.read_summary().member_ids(), ElementsAre(10, 20, 30));
+}
 
 class LogTransferTest : public testing::Test {
  protected:

@@ -1,4 +1,4 @@
-#include "metadata/etcd_output.h"
+#include "metadata/supervisor/etcd_output.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "metadata/etcd_log.h"
-#include "metadata/member_audit.h"
+#include "metadata/repair/etcd_log.h"
+#include "metadata/repair/member_audit.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/error_code.h"
 #include "unit/support/memory_store.h"

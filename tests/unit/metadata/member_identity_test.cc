@@ -4,9 +4,9 @@
 
 #include <fstream>
 
-#include "metadata/etcd_log.h"
-#include "metadata/etcd_member.h"
-#include "metadata/etcd_membership.h"
+#include "metadata/repair/etcd_log.h"
+#include "metadata/supervisor/etcd_member.h"
+#include "metadata/supervisor/etcd_membership.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/error_code.h"
 #include "unit/support/wait_until.h"

@@ -1,5 +1,5 @@
 // Damage to etcd's framing that two members share, as after a Raft snapshot. With real etcd processes.
-#include "metadata/revision_repair.h"
+#include "metadata/repair/revision_repair.h"
 
 #include <gmock/gmock.h>
 
@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "base/catch_error.h"
-#include "metadata/etcd_database.h"
-#include "metadata/etcd_log.pb.h"
+#include "metadata/repair/etcd_database.h"
+#include "metadata/repair/etcd_log.pb.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/wait_until.h"
 
@@ -183,6 +183,21 @@ TEST_P(SharedDamageTest, MostAdvancedMemberRefillsTwoWithUncorrectableDatabases)
     cluster.wait_for_member_value(index, "record", "new");
     EXPECT_TRUE(exists(cluster.get_member_directory(index) / "data.discarded"));
   }
+}
+
+TEST(EtcdDatabase, DamagedPageSizeOfTheFirstMetaPageIsIgnored) {
+  constexpr uint64_t kPageSizeOffset = 24;
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  const fs::path path = cluster.get_data_directory(0) / "member/snap/db";
+  // After these, both meta pages have an applied index.
+  for (const char* key : {"a", "b", "c"}) {
+    cluster.write_value(key, "value");
+    wait_until([&] { return find_stored_entry(path, key).offset != 0; });
+  }
+  cluster.stop_all_nodes();
+  flip_bits(path, kPageSizeOffset, 1);
+  EXPECT_GT(read_applied_index(path), 0);
 }
 
 }  // namespace

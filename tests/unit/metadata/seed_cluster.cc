@@ -42,7 +42,7 @@ SeedCluster::SeedCluster(const Options& options)
     std::vector<std::string> hosts = {options_.listen_host};
     for (const std::string& seed : options_.seeds) {
       const CertificateNames names = make_certificate_names(options_.seeds, seed);
-      hosts.insert(hosts.end(), {names.cluster_name, names.seed_name});
+      hosts.insert(hosts.end(), {names.timeline_name, names.seed_name});
     }
     options_.credentials = issue_host_certificate(load_credentials(options_.directory / "credentials"), hosts,
                                                   options_.directory / "host.pem");

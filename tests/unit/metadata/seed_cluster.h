@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "metadata/etcd_client.h"
-#include "metadata/member_layout.h"
 #include "metadata/metadata_service.h"
+#include "metadata/supervisor/member_layout.h"
 #include "net/transport.h"
 #include "unit/support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "metadata/start_rule.h"
+#include "metadata/supervisor/start_rule.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

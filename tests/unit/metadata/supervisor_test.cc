@@ -6,9 +6,10 @@
 #include <fstream>
 #include <random>
 
+#include "base/catch_error.h"
 #include "base/sleep.h"
-#include "metadata/etcd_member.h"
 #include "metadata/etcd_store.h"
+#include "metadata/supervisor/etcd_member.h"
 #include "net/tls_context.h"
 #include "unit/metadata/seed_cluster.h"
 #include "unit/support/error_code.h"
@@ -266,6 +267,29 @@ TEST(Supervisor, TwoMembersEndAnOutageWithoutAThirdWhoseDiskIsFull) {
   cluster.set_etcd_failure(1, "echo 'no space left on device' >&2; exit 1");
   cluster.start_nodes({0, 1, 2});
   EXPECT_EQ(cluster.read_values(), Values({{"saved", "0"}}));
+}
+
+TEST(Supervisor, WritesResumeAfterSupersededValuesHaveFilledTheQuota) {
+  SeedCluster cluster({.wraps_etcd = true});
+  for (const unsigned index : {0, 1, 2}) {
+    fs::create_directories(cluster.get_member_directory(index));
+    cluster.set_etcd_failure(index, R"(set -- "$@" --quota-backend-bytes=4000000)");
+  }
+  cluster.start_all_nodes();
+  const std::string value(size_t{500} << 10, 'x');
+  const auto client = cluster.make_client(0);
+  // Only etcd's refusal shows that the quota is full: it counts a value once it has written its batch.
+  wait_until([&] {
+    const std::optional<Error> error = catch_error(
+        [&] { client->commit_transaction(Transaction().put_value("filler", value), kTestRequestTimeout); });
+    return error && std::string_view(error->what()).find("database space exceeded") != std::string_view::npos;
+  });
+  wait_until([&] {
+    return !catch_error(
+        [&] { client->commit_transaction(Transaction().put_value("filler", ""), kTestRequestTimeout); });
+  });
+  cluster.write_value("progress", "2");
+  expect_all_members_have(cluster, kNewestValues);
 }
 
 TEST(Supervisor, RestartsAKilledEtcd) {

@@ -57,7 +57,7 @@ struct TestNode : TaskRuntime {
   TemporaryDirectory directory;
   Transport transport{{.cluster_secret = "secret"}};
   ChunkStore store{directory.get_path(), std::bind_front(&TestNode::try_acquire_memory, this)};
-  ChunkService service{transport, store};
+  ChunkService service{transport, store, std::bind_front(&TestNode::try_acquire_memory, this)};
   TaskChunks chunks;
 };
 
@@ -175,6 +175,156 @@ TEST_F(ChunkReaderTest, ACancelledTaskDoesNotFailTheColocatedOnes) {
   EXPECT_EQ(catch_error_code([&] { expect_values_of_colocated_task(0, cancellation.get_token()); }),
             ErrorCode::kAborted);
   for (const uint32_t destination : {1, 0, 2}) expect_values_of_colocated_task(destination);
+}
+
+class ChunkPrefetchTest : public ChunkReaderTest {
+ protected:
+  static constexpr uint64_t kScope = 5;
+  static constexpr double kRemoteBytesPerDestination =
+      4.0 * sizeof(uint32_t) * kValueCount / kDestinationCount;
+
+  ChunkPrefetchTest() {
+    produce_stage();
+    command.set_prefetch_scope(kScope);
+    // Two destinations fit one reply.
+    command.mutable_buffers()->set_reply_bytes(200'000);
+  }
+
+  void prefetch_destinations(const std::vector<uint32_t>& destinations) {
+    PrefetchCommand prefetch;
+    prefetch.set_scope(kScope);
+    prefetch.set_reply_bytes(command.buffers().reply_bytes());
+    PrefetchCommand::Input& input = *prefetch.add_inputs();
+    *input.mutable_input() = command.inputs(0);
+    input.mutable_destinations()->Assign(destinations.begin(), destinations.end());
+    prefetcher.start_prefetch(prefetch);
+    wait_until([&] { return prefetcher.is_idle(); });
+  }
+
+  // Returns the bytes that the tasks have pulled.
+  uint64_t read_all_destinations() {
+    const uint64_t previous_bytes = get_pulled_bytes();
+    prefetcher.begin_task(command.stage_id());
+    for (uint32_t destination = kDestinationCount; destination-- > 0;)
+      expect_values_of_colocated_task(destination);
+    return get_pulled_bytes() - previous_bytes;
+  }
+
+  ChunkPrefetcher& prefetcher = nodes[0].service.get_prefetcher();
+};
+
+TEST_F(ChunkPrefetchTest, TasksReadPrefetchedChunksWithoutTheirSources) {
+  prefetch_destinations({0, 1, 2});
+  nodes[1].store.extract_stage(kStageId);
+  EXPECT_EQ(read_all_destinations(), 0);
+}
+
+TEST_F(ChunkPrefetchTest, ATaskPullsOnlyTheDestinationsThatWereNotPrefetched) {
+  prefetch_destinations({0, 1});
+  EXPECT_NEAR(read_all_destinations(), kRemoteBytesPerDestination, kRemoteBytesPerDestination / 50);
+}
+
+TEST_F(ChunkPrefetchTest, ATaskPullsTheRemainderOfALargeChunk) {
+  command.mutable_buffers()->set_reply_bytes(40'000);
+  prefetch_destinations({0, 1, 2});
+  const uint64_t pulled_bytes = read_all_destinations();
+  EXPECT_GT(pulled_bytes, 0);
+  EXPECT_LT(pulled_bytes, 2 * kRemoteBytesPerDestination);
+}
+
+TEST_F(ChunkPrefetchTest, TheTasksOfAnotherCoordinatorReadNoPrefetchedChunks) {
+  prefetch_destinations({0, 1, 2});
+  command.set_prefetch_scope(kScope + 1);
+  EXPECT_GT(read_all_destinations(), kDestinationCount * kRemoteBytesPerDestination);
+}
+
+TEST_F(ChunkPrefetchTest, AFailedPrefetchIsLeftToTheReader) {
+  nodes[2].store.extract_stage(kStageId);
+  prefetch_destinations({0, 1, 2});
+  expect_failed_source(2);
+}
+
+TEST_F(ChunkPrefetchTest, StaysWithinItsMemoryAndReturnsIt) {
+  constexpr uint64_t kFreeBytes = 250'000;
+  nodes[0].free_bytes = kFreeBytes;
+  prefetch_destinations({0, 1, 2});
+  const uint64_t leased_bytes = kFreeBytes - nodes[0].free_bytes;
+  EXPECT_GT(leased_bytes, 0);
+  EXPECT_NEAR(read_all_destinations(), kDestinationCount * kRemoteBytesPerDestination - leased_bytes, 5000);
+  prefetcher.begin_task(command.stage_id() + 1);
+  EXPECT_EQ(nodes[0].free_bytes, kFreeBytes);
+}
+
+TEST_F(ChunkPrefetchTest, TasksPullTheChunksThatWereReleasedForTheirMemory) {
+  prefetch_destinations({0, 1, 2});
+  EXPECT_TRUE(prefetcher.try_release_memory());
+  EXPECT_FALSE(prefetcher.try_release_memory());
+  EXPECT_GT(read_all_destinations(), kDestinationCount * kRemoteBytesPerDestination);
+}
+
+// Node i runs task i.
+class ChunkRelayTest : public ChunkReaderTest {
+ protected:
+  ChunkRelayTest() {
+    produce_stage();
+    command.mutable_inputs(0)->set_is_common(true);
+    command.mutable_buffers()->set_reply_bytes(500'000);
+    for (uint32_t index = 0; index < nodes.size(); ++index) {
+      RelayMember& member = *command.add_relay_members();
+      member.set_node(nodes[index].transport.get_address());
+      member.add_destinations(index);
+      member.set_is_relay(index > 0);
+    }
+  }
+
+  void fetch_inputs(size_t node_count, std::chrono::milliseconds hop_timeout = std::chrono::minutes(2)) {
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < node_count; ++index)
+      threads.emplace_back(
+          [=, this] { nodes[index].service.get_relay().fetch_inputs(command, hop_timeout); });
+  }
+
+  // Returns the bytes that the reader has pulled.
+  uint64_t read_destination(size_t node_index, uint32_t destination) {
+    const auto get_received_bytes = [&] {
+      const std::vector<MethodTraffic> traffic = nodes[node_index].transport.get_traffic();
+      const auto pulls = std::ranges::find(traffic, kPullMethod.name, &MethodTraffic::method_name);
+      return pulls == traffic.end() ? 0 : pulls->received_bytes;
+    };
+    const uint64_t previous_bytes = get_received_bytes();
+    ChunkReader node_reader(nodes[node_index].service, command, locations, {});
+    expect_values(node_reader, destination, [] {});
+    return get_received_bytes() - previous_bytes;
+  }
+};
+
+TEST_F(ChunkRelayTest, EveryMemberReceivesItsOwnChunksFromTheRelays) {
+  fetch_inputs(nodes.size());
+  for (uint32_t index = 0; index < nodes.size(); ++index) EXPECT_EQ(read_destination(index, index), 0);
+  EXPECT_GT(read_destination(0, 1), 0);
+}
+
+TEST_F(ChunkRelayTest, EveryMemberReceivesABroadcast) {
+  command.mutable_inputs(0)->set_is_broadcast(true);
+  fetch_inputs(nodes.size());
+  for (uint32_t index = 0; index < nodes.size(); ++index) EXPECT_EQ(read_destination(index, 0), 0);
+}
+
+TEST_F(ChunkRelayTest, ATaskPullsWhatASilentRelayHasNotSent) {
+  fetch_inputs(nodes.size() - 1, std::chrono::milliseconds(100));
+  EXPECT_GT(read_destination(0, 0), 0);
+}
+
+TEST_F(ChunkRelayTest, ATaskPullsChunksThatAreTooLargeToRelay) {
+  command.mutable_buffers()->set_reply_bytes(10'000);
+  fetch_inputs(nodes.size());
+  for (uint32_t index = 0; index < nodes.size(); ++index) EXPECT_GT(read_destination(index, index), 0);
+}
+
+TEST_F(ChunkRelayTest, ALostSourceIsLeftToTheReader) {
+  nodes[2].store.extract_stage(kStageId);
+  fetch_inputs(nodes.size());
+  expect_failed_source(2);
 }
 
 TEST_F(ChunkReaderTest, ReadsChunksThatExceedTheMemoryFromTheDisk) {

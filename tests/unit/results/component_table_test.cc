@@ -113,6 +113,50 @@ TEST_P(ComponentTableTest, UnreachableShardIsAnErrorNotAnUnknownAccount) {
   EXPECT_THAT([&] { table.find_component("7"); }, throws_error(ErrorCode::kUnavailable));
 }
 
+class RoundCountingBlobs : public MemoryBlobs {
+ public:
+  void read_ranges(std::span<const RangeRead> reads) override {
+    ++round_count;
+    MemoryBlobs::read_ranges(reads);
+  }
+
+  size_t round_count = 0;
+};
+
+size_t count_lookup_rounds(const AccountNames& members, size_t lookup_count) {
+  RoundCountingBlobs blobs;
+  const ComponentTable table(blobs, write_components(blobs, {members}, /*shard_count=*/1),
+                             /*cache_bytes_max=*/0);
+  const std::optional<Component> expected = table.find_component(members[0]);
+  EXPECT_EQ(expected.value_or(Component{}).size, members.size());
+  blobs.round_count = 0;
+  for (const std::string& account : std::span(members).last(lookup_count))
+    EXPECT_EQ(table.find_component(account), expected);
+  return blobs.round_count;
+}
+
+TEST(ComponentShardTest, ALookupWithoutACachedDirectoryTakesOneRoundOfReads) {
+  EXPECT_EQ(count_lookup_rounds(make_numbered_names(0, 100'000), 500), 500);
+}
+
+// A few long IDs move the buckets away from their predicted offsets.
+TEST(ComponentShardTest, ALookupReadsAMispredictedBucketInASecondRound) {
+  AccountNames members = make_numbered_names(0, 200, std::string(1000, 'x'));
+  std::ranges::copy(make_numbered_names(0, 20'000), std::back_inserter(members));
+  EXPECT_THAT(count_lookup_rounds(members, 500), testing::AllOf(testing::Gt(500), testing::Lt(1000)));
+}
+
+TEST(ComponentShardTest, ALookupInAnyShardTakesOneReadAfterAPreload) {
+  MemoryBlobs blobs;
+  const ComponentTable table(blobs, write_components(blobs, make_components(), /*shard_count=*/70));
+  table.preload_indexes({});
+  const uint64_t read_count = blobs.get_read_count();
+  const AccountNames accounts = make_numbered_names(0, 1000);
+  for (const std::string& account : accounts)
+    EXPECT_EQ(table.find_component(account), (Component{"0", 3000}));
+  EXPECT_EQ(blobs.get_read_count() - read_count, accounts.size());
+}
+
 TEST(ComponentShardTest, EmptyShardsHaveNoRows) {
   MemoryBlobs blobs;
   const std::vector<BlobRef> shards = write_components(blobs, {}, 2);

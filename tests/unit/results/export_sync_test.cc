@@ -10,7 +10,7 @@
 #include <map>
 #include <set>
 
-#include "results/export_store.h"
+#include "results/export/export_store.h"
 #include "unit/support/temporary_directory.h"
 #include "unit/support/throws_error.h"
 

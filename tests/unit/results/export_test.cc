@@ -1,4 +1,4 @@
-#include "results/export.h"
+#include "results/export/export.h"
 
 #include <arrow/api.h>
 #include <gmock/gmock.h>

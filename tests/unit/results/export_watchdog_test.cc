@@ -1,4 +1,4 @@
-#include "results/export_watchdog.h"
+#include "results/export/export_watchdog.h"
 
 #include <gmock/gmock.h>
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "results/component_table.h"
+#include "results/segment_reader.h"
 #include "results/segment_writer.h"
 #include "unit/support/memory_blobs.h"
 
@@ -12,36 +13,50 @@ namespace roundtrip {
 
 using AccountNames = std::vector<std::string>;
 
+// Marks the account with the ID `id`, which must outlive the result.
+inline CycleSelection select_account_cycles(std::string_view id) {
+  return {[account = AccountView::parse_text(id)](const AccountList& accounts, std::span<uint8_t> is_marked) {
+    for (size_t index = 0; index < accounts.size(); ++index) is_marked[index] = accounts[index] == account;
+  }};
+}
+
 // A segment with every cycle that takes one account from each layer in turn. Each call of add_block adds a
 // block.
 class SegmentBuilder {
  public:
   // The first layer has one account, and no account is in two layers.
   void add_block(const std::vector<AccountNames>& layers) {
-    names_ = layers[0];
-    CycleGraph graph;
-    if (layers.size() == 1) graph.add_self_loop(0);
-    const std::vector tails{graph.add_start(0)};
+    add_start(layers);
+    writer_.write_block(graph_);
+    names_.clear();
+  }
+
+  // Adds the cycles of `layers` to the next block. Its starts must have no account in common.
+  void add_start(const std::vector<AccountNames>& layers) {
+    const auto start = static_cast<Vertex>(names_.size());
+    names_.push_back(layers[0][0]);
+    if (layers.size() == 1) graph_.add_self_loop(start);
+    const std::vector tails{graph_.add_start(start)};
     std::vector heads = tails;
     for (unsigned depth = 1; depth < layers.size(); ++depth) {
       std::vector<uint32_t> entries;
       for (const std::string& name : layers[depth]) {
         if (depth + 1 == layers.size()) {
-          graph.add_pairing(0, names_.size(), {depth - 1, 0}, heads, tails);
+          graph_.add_pairing(tails[0], names_.size(), {depth - 1, 0}, heads, tails);
         } else {
-          entries.push_back(graph.add_entry(names_.size(), kForward, depth, heads));
+          entries.push_back(graph_.add_entry(names_.size(), kForward, depth, heads));
         }
         names_.push_back(name);
       }
       heads = entries;
     }
-    writer_.write_block(graph);
   }
 
   ByteSpan get_bytes() const { return bytes_; }
   const CycleTotals& get_totals() const { return writer_.get_totals(); }
 
  private:
+  CycleGraph graph_;
   AccountNames names_;
   Buffer bytes_;
   SegmentWriter writer_{[this](std::span<const Vertex> vertices, AccountList& accounts) {

@@ -9,6 +9,7 @@
 #include "results/block_stream.h"
 #include "results/segment_reader.h"
 #include "results/segment_writer.h"
+#include "unit/results/result_fixtures.h"
 #include "unit/support/error_code.h"
 
 namespace roundtrip {
@@ -40,8 +41,8 @@ Buffer write_sample_block() {
 }
 
 std::multiset<std::string> list_cycles(ByteSpan block, std::string_view required_account = {}) {
-  BlockReader reader(
-      block, required_account.empty() ? kNoVertex : find_block_account(block, required_account).value());
+  BlockReader reader = required_account.empty() ? BlockReader(block)
+                                                : BlockReader(block, select_account_cycles(required_account));
   std::multiset<std::string> cycles;
   reader.visit_cycles([&](unsigned length, std::span<const uint32_t> indexes) {
     for (; !indexes.empty(); indexes = indexes.subspan(length)) {
@@ -63,10 +64,17 @@ TEST(SegmentTest, DecodesCyclesInCanonicalRotation) {
 
 Buffer parse_hex(const std::string& hex) { return Buffer(as_bytes(boost::algorithm::unhex(hex))); }
 
-// Stored segments must stay readable: these are the bytes of format version 3.
+// Stored segments must stay readable: these are the bytes of format version 5.
 TEST(SegmentTest, KeepsTheStoredFormat) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(write_sample_block(), "")),
-            "525443031d000000e1be5e91011bb4260501010800010204060800010100020202000202020011010002020202");
+            "525443051d000000263d74a58f59f18c0501010800010204060800010100020202000202020011010002020202");
+}
+
+TEST(SegmentTest, ReadsFormatVersion3) {
+  EXPECT_EQ(
+      list_cycles(parse_hex(
+          "525443031d000000e1be5e91011bb4260501010800010204060800010100020202000202020011010002020202")),
+      (std::multiset<std::string>{"9", "1529", "1539", "2539"}));
 }
 
 TEST(SegmentTest, ReadsFormatVersion2) {

@@ -82,18 +82,6 @@ TEST_P(CycleFormatterTest, WritesEachCycleOnceUpToTheLimit) {
   }
 }
 
-TEST_P(CycleFormatterTest, FiltersByAccountInAnyPosition) {
-  for (const std::string account : {"5", "1042", "DE893704004405320199", "01042"}) {
-    std::multiset<std::string> matching = expected;
-    std::erase_if(matching, [&](const std::string& line) {
-      return (line + ",").find("," + account + ",") == std::string::npos;
-    });
-    EXPECT_EQ(
-        split_lines(format_segment(segment.get_bytes(), {.max_length = 3, .account = account}, GetParam())),
-        matching);
-  }
-}
-
 TEST_P(CycleFormatterTest, ReportsAFailedSinkAndACorruptBlock) {
   unsigned call_count = 0;
   CycleFormatter formatter(

@@ -193,12 +193,11 @@ class AttemptBlobs : public BlobAccess {
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override {
     blobs_.read_range(blob, offset, output);
   }
-  std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                          std::span<const std::string> nodes) override {
+  std::unique_ptr<BlobWriter> create_blob(std::string_view name, BlobLifetime lifetime) override {
     const std::optional<CheckpointName> checkpoint = try_parse_checkpoint_name(std::string(name));
     if (checkpoint && !checkpoint->worker_index)
       return std::make_unique<ManifestWriter>(manifests.emplace_back());
-    return blobs_.create_blob(prefix_ + std::string(name), nodes);
+    return blobs_.create_blob(prefix_ + std::string(name), lifetime);
   }
 
   std::deque<SccCheckpoint> manifests;
@@ -344,19 +343,43 @@ TEST(SccTest, MatchesOracleWithTheMinimumMemory) {
   check_scc(graph, {.worker_count = 2, .get_memory_bytes = estimate_scc_memory_bytes});
 }
 
+uint64_t get_bytes_min(const GraphShard& shard) { return get_scc_memory_bytes_min(shard, /*shard_count=*/1); }
+
 TEST(SccTest, NeedsLessMemoryForAGraphWithACore) {
-  const SccOptions options{.worker_count = 1, .get_memory_bytes = get_scc_memory_bytes_min};
+  const SccOptions options{.worker_count = 1, .get_memory_bytes = get_bytes_min};
   TestGraph graph = make_random_graph(20000, 1'000'000, 1);
   check_scc(graph, options);
   std::erase_if(graph.edges, [](const auto& edge) { return edge.first > edge.second; });
   EXPECT_EQ(catch_error_code([&] { check_scc(graph, options); }), ErrorCode::kOutOfMemory);
 }
 
+// Only the chain is left for the order refinement, so the other accounts need no rows there.
+TEST(SccTest, RefinesWhatTheCoreLeavesWithTheMinimumMemory) {
+  constexpr uint32_t kAccountCount = 100'000;
+  TestGraph graph = make_random_graph(kAccountCount, 6 * kAccountCount, 1);
+  graph.append_graph(make_grid(2000, 1, Links::kTwoWay, Links::kTwoWay));
+  const auto get_memory_bytes = [](const GraphShard& shard) {
+    EXPECT_LT(get_bytes_min(shard), (9 << 20) + 4 * shard.edge_count() + 46 * shard.account_count());
+    return get_bytes_min(shard);
+  };
+  check_scc(graph, {.worker_count = 2, .get_memory_bytes = get_memory_bytes});
+}
+
+TEST(SccTest, NeedsMemoryForTheIdsOfOneShardAtATime) {
+  GraphShard totals;
+  totals.set_account_count(1'000'000);
+  totals.set_edge_count(2'000'000);
+  const uint64_t bytes_without_ids = get_scc_memory_bytes_min(totals, /*shard_count=*/8);
+  totals.mutable_accounts()->set_size(65 * totals.account_count());
+  EXPECT_EQ(get_scc_memory_bytes_min(totals, /*shard_count=*/8), bytes_without_ids);
+  EXPECT_GT(get_scc_memory_bytes_min(totals, /*shard_count=*/1), totals.accounts().size());
+}
+
 TEST(SccTest, RefusesABudgetBelowTheMinimum) {
   MemoryBlobs blobs;
   SccRequest request;
   (*request.mutable_shards())[0] = write_shards(make_clique(5), 1, blobs)[0];
-  const uint64_t needed_bytes = get_scc_memory_bytes_min(request.shards().at(0));
+  const uint64_t needed_bytes = get_bytes_min(request.shards().at(0));
   try {
     run_worker_group({.memory_bytes = needed_bytes - 1}, blobs,
                      [&](WorkerContext& context) { run_scc(context, request); });

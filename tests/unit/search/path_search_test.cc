@@ -367,7 +367,7 @@ SlowJoinOutcome run_slow_join(Vertex hub_count, Vertex customer_count, const Sea
     const SearchPlanner planner(request, kMemoryBytes, /*account_bytes=*/8, 1, true);
     const auto start_time = std::chrono::steady_clock::now();
     WorkBudget budget(context, /*quantum_seconds=*/1e-9);
-    BlockBuilder blocks([&, is_first = true](CycleGraph&) mutable {
+    BlockBuilder blocks([&, is_first = true](std::span<CycleGraph>) mutable {
       if (std::exchange(is_first, false))
         std::this_thread::sleep_for(kFirstBlockTimeRatio * (std::chrono::steady_clock::now() - start_time));
       return uint64_t{0};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "results/segment_reader.h"
+#include "search/phases/search_phases.h"
 #include "search/query/partition_query.h"
 #include "search/query/query_format.h"
 #include "search/search.h"
@@ -122,6 +123,7 @@ struct SearchOptions {
   unsigned min_length = 1;
   uint32_t partition_count = 3;
   bool send_paths = false;
+  bool splits_phases = false;  // of the ranges among `tasks`
   bool count_only = false;
   bool allows_path_search = false;  // It would take the place of the kernel on most small graphs.
   size_t memory_bytes = kSearchMemoryBytesMin;
@@ -129,6 +131,8 @@ struct SearchOptions {
   std::chrono::milliseconds query_latency{0};
   Vertex first_rank = 0;
   size_t attempt_count_max = SIZE_MAX;  // The remaining tasks are dropped.
+  // In the first attempts of the crossing phase, the cell breaks in this round and loses one worker's result.
+  std::optional<uint64_t> breaking_round;
   std::optional<double> cut_edge_share;
   std::vector<SearchTask> tasks;  // if empty, one range of all start vertices
 };
@@ -142,6 +146,8 @@ struct SearchOutcome {
   uint64_t segment_bytes = 0;
   uint64_t spilled_bytes = 0;
   uint64_t received_bytes_max = 0;  // by one worker of a cell, in one attempt
+  uint64_t packet_bytes = 0;        // between the workers of cells
+  size_t kept_result_count = 0;     // of workers whose cell broke
   uint64_t wire_bytes = 0;          // of queries and answers
   uint64_t row_query_count = 0;
   size_t residue_task_count = 0;
@@ -166,6 +172,20 @@ inline void read_segment(ByteSpan segment, SearchOutcome& outcome) {
   }
 }
 
+// A cell takes some of the last slices, or in the crossing phase a few tasks for each home.
+inline void take_joint_tasks(std::vector<SearchTask>& tasks, SearchRequest& request) {
+  const bool is_crossing = request.task().phase() == SEARCH_PHASE_CROSSING;
+  const int count_max = static_cast<int>(request.layout().partition_count()) * (is_crossing ? 2 : 1) - 1;
+  for (size_t index = tasks.size(); index-- > 0 && request.joint_tasks_size() < count_max;) {
+    if (tasks[index].phase() == request.task().phase() && (is_crossing || tasks[index].has_slice())) {
+      *request.add_joint_tasks() = tasks[index];
+      tasks.erase(tasks.begin() + static_cast<ptrdiff_t>(index));
+    } else if (!is_crossing) {
+      break;
+    }
+  }
+}
+
 inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, const SearchOptions& options) {
   LocalPartitions partitions(edges, vertex_count, options.partition_count, options.first_rank);
   partitions.query_latency = options.query_latency;
@@ -185,25 +205,43 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
   }
 
   SearchOutcome outcome;
-  const uint32_t worker_count = options.send_paths ? options.partition_count : 1;
+  uint32_t broken_count = 0;
+  for (const SearchTask& task : std::exchange(tasks, {})) {
+    const bool is_split = options.splits_phases && !task.has_slice() && task.phase() == SEARCH_PHASE_ALL;
+    std::ranges::copy(is_split ? split_into_phases(partitions.layout, task) : std::vector{task},
+                      std::back_inserter(tasks));
+  }
   while (!tasks.empty() && outcome.attempt_count < options.attempt_count_max) {
     ++outcome.attempt_count;
     SearchRequest request = base_request;
     *request.mutable_task() = tasks.back();
     tasks.pop_back();
-    for (uint32_t i = 1; i < worker_count && !tasks.empty() && tasks.back().has_slice();
-         ++i, tasks.pop_back())
-      *request.add_joint_tasks() = tasks.back();
+    const SearchPhase phase = request.task().phase();
+    request.set_send_paths(options.send_paths && phase != SEARCH_PHASE_LOCAL);
+    const uint32_t worker_count = request.send_paths() ? options.partition_count : 1;
+    if (request.send_paths()) take_joint_tasks(tasks, request);
     MemoryBlobs blobs;
-    std::vector<SearchResult> results(worker_count);
+    std::vector<std::optional<SearchResult>> results(worker_count);
+    const bool may_break = options.breaking_round && phase == SEARCH_PHASE_CROSSING && broken_count < 6;
+    std::atomic<bool> is_broken = false;
     const auto run_worker = [&](WorkerContext& context) {
       const uint32_t index = context.exchange.get_worker_index();
-      LocalPartitions::Client client(partitions, index);
-      results[index] = run_search(context, client, request);
+      const bool is_at_home = !request.send_paths() && phase == SEARCH_PHASE_LOCAL;
+      LocalPartitions::Client client(
+          partitions, is_at_home ? request.task().first_start() % options.partition_count : index);
+      try {
+        results[index] = run_search(context, client, request);
+      } catch (const Error& error) {
+        if (!is_broken || error.get_code() != ErrorCode::kAborted) throw;
+      }
     };
     std::vector<std::atomic<uint64_t>> received_bytes(worker_count);
     const auto count_packet = [&](Packet packet, const PacketSender& deliver) {
       received_bytes[packet.header.destination] += packet.body.size();
+      if (may_break && packet.header.round_index >= options.breaking_round && !is_broken.exchange(true)) {
+        for (uint32_t worker = 0; worker < worker_count; ++worker)
+          deliver({{.kind = PacketKind::kAbort, .destination = worker}});
+      }
       deliver(std::move(packet));
     };
     outcome.spilled_bytes += run_worker_group({.worker_count = worker_count,
@@ -211,9 +249,18 @@ inline SearchOutcome search_graph(const EdgeSet& edges, Vertex vertex_count, con
                                                .intercept_packet = count_packet},
                                               blobs, run_worker)
                                  .spilled_bytes;
-    for (const uint64_t bytes : received_bytes)
+    for (const uint64_t bytes : received_bytes) {
       outcome.received_bytes_max = std::max(outcome.received_bytes_max, bytes);
-    for (const SearchResult& result : results) {
+      outcome.packet_bytes += bytes;
+    }
+    if (is_broken) results[broken_count++ % worker_count].reset();
+    *request.add_joint_tasks() = request.task();
+    std::ranges::copy_if(request.joint_tasks(), std::back_inserter(tasks),
+                         [&](const SearchTask& task) { return !results[task.first_start() % worker_count]; });
+    for (const std::optional<SearchResult>& kept_result : results) {
+      if (!kept_result) continue;
+      const SearchResult& result = *kept_result;
+      outcome.kept_result_count += is_broken && result.children_size() > 0 && result.has_segment();
       tasks.insert(tasks.end(), result.children().begin(), result.children().end());
       outcome.slice_task_count += std::ranges::count_if(result.children(), &SearchTask::has_slice);
       for (const SearchTask& child : result.children()) {

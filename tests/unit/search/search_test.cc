@@ -263,7 +263,11 @@ TEST_P(SearchTest, FindsTheCyclesThatPathDependentBlockingLoses) {
         copies.emplace(offset + ranks[source], offset + ranks[target]);
       offset += ranks.size();
     } while (std::ranges::next_permutation(ranks).found);
-    expect_exact_search(copies, offset, {.max_length = max_length, .send_paths = GetParam()});
+    for (const bool splits_phases : {false, true}) {
+      expect_exact_search(
+          copies, offset,
+          {.max_length = max_length, .send_paths = GetParam(), .splits_phases = splits_phases});
+    }
   }
 }
 
@@ -343,8 +347,10 @@ TEST(MessageSearchTest, LeavesTheStartsOfADenseGroupToOtherAttemptsAfterItsQuant
 }
 
 TEST(MessageSearchTest, JoinCompletesTheOpenTasksOfDfs) {
+  constexpr size_t kOpenSliceCountMin = 26;
   size_t open_slice_count = 0;
-  for (unsigned seed = 0; seed < 28; ++seed) {
+  // The elapsed time decides where an attempt stops, so the first 28 seeds may leave too few open slices.
+  for (unsigned seed = 0; seed < 28 || (open_slice_count < kOpenSliceCountMin && seed < 112); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const unsigned max_length = 2 + seed % 7;
@@ -369,7 +375,7 @@ TEST(MessageSearchTest, JoinCompletesTheOpenTasksOfDfs) {
     std::ranges::sort(outcome.cycles);
     EXPECT_EQ(outcome.cycles, expect_exact_search(edges, vertex_count, {.max_length = max_length}).cycles);
   }
-  EXPECT_GT(open_slice_count, 25);
+  EXPECT_GE(open_slice_count, kOpenSliceCountMin);
 }
 
 // Over 60^11 paths leave vertex 0, and one of them closes in time.

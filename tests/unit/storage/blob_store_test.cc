@@ -69,12 +69,24 @@ class BlobStoreTest : public testing::Test {
     for (const size_t index : indexes) addresses.push_back(nodes[index].address);
     return addresses;
   }
+  BlobPlacement make_placement(const std::vector<size_t>& indexes) const {
+    BlobPlacement placement;
+    placement.set_copy_count(copy_count);
+    placement.set_copy_count_min(2);
+    for (const size_t index : indexes) {
+      BlobPlacement::Candidate& candidate = *placement.add_candidates();
+      candidate.set_address(nodes[index].address);
+      candidate.set_failure_domain(failure_domains[index]);
+      candidate.set_is_seed(index < seed_count);
+    }
+    return placement;
+  }
   // Runs `inject_fault` when about half of the bytes are sent.
   BlobRef write_blob(
       size_t size, const std::vector<size_t>& placement, const std::function<void()>& inject_fault = [] {}) {
     const std::string name = std::to_string(++blob_count);
     const std::string contents = make_contents("job/a/" + name, size);
-    const auto attempt = nodes[0].store->open_attempt("job/a", get_addresses(placement));
+    const auto attempt = nodes[0].store->open_attempt("job/a", make_placement(placement));
     const auto writer = attempt->create_blob(name);
     writer->append(as_bytes(contents).first(size / 2));
     inject_fault();
@@ -100,14 +112,17 @@ class BlobStoreTest : public testing::Test {
   }
 
   BlobStoreOptions options{.write_hedge_delay = 1h, .read_hedge_delay = 1h};
+  uint32_t copy_count = 2;
+  size_t seed_count = 0;
+  std::array<uint32_t, 5> failure_domains = {0, 1, 2, 3, 4};
   std::atomic<bool> is_node_1_suspected = false;
   std::atomic<unsigned> blob_count = 0;
-  std::array<TestNode, 4> nodes;
+  std::array<TestNode, 5> nodes;
 };
 
 TEST_F(BlobStoreTest, WritesTwoCopiesThatEveryNodeReads) {
   for (const size_t size : {size_t{0}, kSmallBytes, kBlobPartBytesMax, 2 * kBlobPartBytesMax, kLargeBytes}) {
-    const BlobRef blob = write_blob(size, {0, 0, 1, 2});
+    const BlobRef blob = write_blob(size, {0, 1, 2});
     EXPECT_EQ(blob.checksum(), make_blob_ref(blob.id(), size).checksum());
     expect_holders(blob, {0, 1});
     for (size_t index = 0; index < nodes.size(); ++index) EXPECT_TRUE(is_readable(index, blob));
@@ -115,9 +130,11 @@ TEST_F(BlobStoreTest, WritesTwoCopiesThatEveryNodeReads) {
   EXPECT_THAT(nodes[2].local->list_blobs(), IsEmpty());
 }
 
-TEST_F(BlobStoreTest, PreferredNodesComeBeforeThePlacement) {
-  const auto attempt = nodes[0].store->open_attempt("job/a", get_addresses({1, 0}));
-  expect_holders(attempt->create_blob("x", get_addresses({3}))->finish(), {3, 1});
+TEST_F(BlobStoreTest, GivesATemporaryBlobOnlyTheMinimumOfCopies) {
+  copy_count = 3;
+  const auto attempt = nodes[0].store->open_attempt("job/a", make_placement({3, 1, 0, 2}));
+  expect_holders(attempt->create_blob("x", BlobLifetime::kTemporary)->finish(), {3, 1});
+  expect_holders(attempt->create_blob("y")->finish(), {3, 1, 0});
   EXPECT_THAT([&] { attempt->create_blob("../x"); }, throws_error(ErrorCode::kInvalidInput));
 }
 
@@ -135,7 +152,8 @@ TEST_F(BlobStoreTest, NeverConfirmsOneCopy) {
               throws_error(ErrorCode::kUnavailable));
   EXPECT_THAT([&] { write_blob(kSmallBytes, {0, 1}); },
               throws_error(ErrorCode::kUnavailable, nodes[1].address));
-  EXPECT_THAT([&] { write_blob(kSmallBytes, {0, 0}); }, throws_error(ErrorCode::kUnavailable));
+  failure_domains[2] = failure_domains[0];
+  EXPECT_THAT([&] { write_blob(kSmallBytes, {0, 2}); }, throws_error(ErrorCode::kUnavailable));
   EXPECT_THAT([&] { write_blob(kSmallBytes, {}); }, throws_error(ErrorCode::kUnavailable));
 }
 
@@ -211,7 +229,7 @@ TEST_F(BlobStoreTest, HolderThatTrailsByOnePartContinuesIfTheFasterOneFails) {
   options.write_hedge_delay = 20ms;
   restart(0);
   const std::string contents = make_contents("job/a/x", kLargeBytes);
-  const auto attempt = nodes[0].store->open_attempt("job/a", get_addresses({1, 2, 3}));
+  const auto attempt = nodes[0].store->open_attempt("job/a", make_placement({1, 2, 3}));
   const auto writer = attempt->create_blob("x");
   nodes[1].disk.stop_after_writes(3);  // the file's creation and two parts
   nodes[2].disk.pause_after_writes(2);
@@ -234,6 +252,48 @@ TEST_F(BlobStoreTest, ReplacesPausedHolderOnTheLivenessHint) {
   expect_holders(write_blob(kLargeBytes, {1, 2}), {1, 2});  // a wrong hint costs no availability
 }
 
+TEST_F(BlobStoreTest, ReplacesASlowThirdHolderWithinItsFailureDomain) {
+  copy_count = 3;
+  failure_domains = {0, 1, 2, 2, 1};
+  for (const size_t size : {kSmallBytes, kLargeBytes}) {
+    is_node_1_suspected = false;
+    nodes[1].disk.pause_at_sync();
+    auto blob = std::async(std::launch::async, [&] { return write_blob(size, {0, 1, 2, 3, 4}); });
+    nodes[1].disk.wait_until_blocked();
+    is_node_1_suspected = true;
+    expect_holders(blob.get(), {0, 2, 4});
+    nodes[1].disk.set_paused(false);
+    restart(0);  // forgets that node 1 was slow
+  }
+}
+
+TEST_F(BlobStoreTest, AwaitsASlowThirdHolderWithoutASpareUntilItIsDown) {
+  copy_count = 3;
+  options.write_hedge_delay = 1ms;
+  restart(0);
+  nodes[1].disk.pause_at_sync();
+  auto blob = std::async(std::launch::async, [&] { return write_blob(kSmallBytes, {0, 1, 2}); });
+  nodes[1].disk.wait_until_blocked();
+  EXPECT_EQ(blob.wait_for(200ms), std::future_status::timeout);
+  is_node_1_suspected = true;
+  expect_holders(blob.get(), {0, 2});
+  nodes[1].disk.set_paused(false);
+}
+
+TEST_F(BlobStoreTest, GoesWithoutTheThirdCopyOnlyIfNoCandidateCanTakeIt) {
+  copy_count = 3;
+  expect_holders(write_blob(kLargeBytes, {0, 1, 2, 3}, [&] { nodes[1].stop(); }), {0, 2, 3});
+  for (const size_t size : {kSmallBytes, kLargeBytes}) expect_holders(write_blob(size, {0, 1, 2}), {0, 2});
+}
+
+TEST_F(BlobStoreTest, KeepsACopyOffTheSeedsWhileAWorkerCanTakeIt) {
+  copy_count = seed_count = 3;
+  expect_holders(write_blob(kLargeBytes, {0, 1, 3, 2, 4}, [&] { nodes[3].stop(); }), {0, 1, 4});
+  expect_holders(write_blob(kSmallBytes, {0, 1, 3, 2, 4}), {0, 1, 4});
+  nodes[4].stop();
+  expect_holders(write_blob(kSmallBytes, {0, 1, 3, 2, 4}), {0, 1, 2});
+}
+
 TEST_F(BlobStoreTest, PausedHolderWithoutASpareTimesOut) {
   options.stall_timeout = 200ms;
   restart(0);
@@ -242,7 +302,7 @@ TEST_F(BlobStoreTest, PausedHolderWithoutASpareTimesOut) {
 }
 
 TEST_F(BlobStoreTest, AbortWakesABlockedWriter) {
-  const auto attempt = nodes[0].store->open_attempt("job/a", get_addresses({0, 1}));
+  const auto attempt = nodes[0].store->open_attempt("job/a", make_placement({0, 1}));
   nodes[1].disk.set_paused(true);
   auto blob = std::async(std::launch::async, [&] { return attempt->create_blob("x")->finish(); });
   nodes[1].disk.wait_until_blocked();
@@ -331,7 +391,7 @@ TEST_F(BlobStoreTest, ReadOfAnAttemptIsHedgedPastTheNodesOwnHungDisk) {
   options.read_hedge_delay = 5ms;
   const BlobRef blob = write_blob(kLargeBytes, {0, 1});
   restart(0);
-  const auto attempt = nodes[0].store->open_attempt("job/b", get_addresses({0, 1}));
+  const auto attempt = nodes[0].store->open_attempt("job/b", make_placement({0, 1}));
   nodes[0].disk.set_paused(true);
   auto read = std::async(std::launch::async, [&] { return attempt->read_blob(blob); });
   EXPECT_EQ(read.wait_for(60s), std::future_status::ready);
@@ -412,7 +472,7 @@ TEST_F(BlobStoreTest, ChunkThatIsCorruptEverywhereFailsTheReadAndTheRepair) {
 TEST_F(BlobStoreTest, AnUnsyncedCopyServesReadsButIsListedAndConfirmedOnlyAfterItsSync) {
   nodes[1].disk.pause_at_sync();
   const Buffer bytes(kLargeBytes, 7);
-  const auto attempt = nodes[0].store->open_attempt("job/attempt", get_addresses({0, 1}));
+  const auto attempt = nodes[0].store->open_attempt("job/attempt", make_placement({0, 1}));
   const auto writer = attempt->create_blob("piece");
   writer->defer_sync();
   writer->append(bytes);
@@ -429,9 +489,36 @@ TEST_F(BlobStoreTest, AnUnsyncedCopyServesReadsButIsListedAndConfirmedOnlyAfterI
   EXPECT_TRUE(nodes[1].local->verify_copy(blob.id()));
 }
 
+TEST_F(BlobStoreTest, AWriteBehindBlobHasReplicasOnlyAfterEveryCopyIsSynced) {
+  for (const size_t size : {kSmallBytes, kLargeBytes}) {
+    nodes[1].disk.pause_at_sync();
+    const std::string name = std::to_string(size);
+    const auto attempt = nodes[0].store->open_attempt("job/a", make_placement({0, 1}));
+    attempt->enable_write_behind();
+    const auto writer = attempt->create_blob(name);
+    writer->append(as_bytes(make_contents("job/a/" + name, size)));
+    EXPECT_THAT(writer->finish().replicas(), IsEmpty());
+    EXPECT_THAT(attempt->list_write_behind_sizes(), ElementsAre(size));
+    EXPECT_FALSE(attempt->try_sync_blobs(50ms));
+    nodes[1].disk.wait_until_blocked();
+    nodes[1].disk.set_paused(false);
+    expect_holders(attempt->sync_blobs().at(0), {0, 1});
+  }
+}
+
+TEST_F(BlobStoreTest, AWriteBehindBlobReplacesAHolderWhoseSyncFails) {
+  nodes[1].disk.fail_one_sync(0);
+  const auto attempt = nodes[0].store->open_attempt("job/a", make_placement({0, 1, 2}));
+  attempt->enable_write_behind();
+  const auto writer = attempt->create_blob("segment");
+  writer->append(as_bytes(make_contents("job/a/segment", kLargeBytes)));
+  writer->finish();
+  expect_holders(attempt->sync_blobs().at(0), {0, 2});
+}
+
 TEST_F(BlobStoreTest, ConfirmingACopyWhoseSyncFailedFetchesItAgain) {
   nodes[1].disk.fail_one_sync(0);
-  const auto attempt = nodes[0].store->open_attempt("job/attempt", get_addresses({0, 1}));
+  const auto attempt = nodes[0].store->open_attempt("job/attempt", make_placement({0, 1}));
   const auto writer = attempt->create_blob("piece");
   writer->defer_sync();
   writer->append(Buffer(kLargeBytes, 7));

@@ -18,7 +18,7 @@ struct GraphPiece {
 // For the versions 1 and 2.
 inline GraphPiece read_graph_piece(BlobSource& blobs, VertexCodec codec, const BlobRef& blob) {
   PieceReader reader(blobs, blob);
-  GraphPiece piece{.accounts = reader.read_accounts()};
+  GraphPiece piece{.accounts = read_account_frames(reader.get_frames(), reader.get_row_count())};
   for (const Direction direction : kDirections) {
     PackedRows& rows = piece.rows[direction];
     rows.offsets = reader.read_offsets(direction, codec);

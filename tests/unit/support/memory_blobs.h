@@ -14,14 +14,18 @@
 
 namespace roundtrip {
 
-// A blob's ID is "job/attempt/NAME", and its replicas are the `preferred_nodes` of create_blob.
+// A blob's ID is "job/attempt/NAME".
 class MemoryBlobs : public BlobAccess {
  public:
   std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                          std::span<const std::string> preferred_nodes = {}) override {
+                                          BlobLifetime = BlobLifetime::kPermanent) override {
+    return create_placed_blob(name, {});
+  }
+  std::unique_ptr<BlobWriter> create_placed_blob(std::string_view name,
+                                                 std::span<const std::string> replicas) {
     BlobRef blob;
     blob.set_id("job/attempt/" + std::string(name));
-    blob.mutable_replicas()->Assign(preferred_nodes.begin(), preferred_nodes.end());
+    blob.mutable_replicas()->Assign(replicas.begin(), replicas.end());
     return std::make_unique<Writer>(*this, std::move(blob));
   }
 

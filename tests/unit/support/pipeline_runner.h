@@ -7,13 +7,14 @@
 #include <map>
 
 #include "pipeline/task.h"
+#include "unit/support/memory_blobs.h"
 #include "unit/support/temporary_directory.h"
 
 namespace roundtrip {
 
 class PipelineRunner : private TaskRuntime, private BlobAccess {
  public:
-  PipelineRunner(std::span<const TaskProgram> programs, BlobAccess& blobs, const PipelineShape& shape)
+  PipelineRunner(std::span<const TaskProgram> programs, MemoryBlobs& blobs, const PipelineShape& shape)
       : programs_(programs), blobs_(blobs), shape_(shape) {}
 
   // Throws what the planner or a task throws.
@@ -111,14 +112,13 @@ class PipelineRunner : private TaskRuntime, private BlobAccess {
   void read_range(const BlobRef& blob, uint64_t offset, std::span<uint8_t> output) override {
     blobs_.read_range(blob, offset, output);
   }
-  std::unique_ptr<BlobWriter> create_blob(std::string_view name,
-                                          std::span<const std::string> nodes) override {
-    if (nodes.empty()) nodes = stage_.tasks[task_index_].preferred_nodes;
-    return blobs_.create_blob(fmt::format("{}-x{}", name, execution_count), nodes);
+  std::unique_ptr<BlobWriter> create_blob(std::string_view name, BlobLifetime) override {
+    return blobs_.create_placed_blob(fmt::format("{}-x{}", name, execution_count),
+                                     stage_.tasks[task_index_].preferred_nodes);
   }
 
   std::span<const TaskProgram> programs_;
-  BlobAccess& blobs_;
+  MemoryBlobs& blobs_;
   PipelineShape shape_;
   std::vector<std::vector<Output>> outputs_;  // by stage and task
   StagePlan stage_;

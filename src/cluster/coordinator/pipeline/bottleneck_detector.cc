@@ -40,7 +40,7 @@ void BottleneckDetector::charge_late_nodes(double seconds, double now) {
 }
 
 std::optional<NodeIndex> BottleneckDetector::find_bottleneck(std::span<const StragglerDetector::Wait> waits,
-                                                             double now) {
+                                                             double now, bool charges_late_tasks) {
   while (accounts_.size() < membership_.size())
     accounts_.push_back({membership_[accounts_.size()].load.sent_bytes()});
   const double seconds = std::min(now - std::exchange(check_time_, now), kIntervalSecondsMax);
@@ -50,7 +50,7 @@ std::optional<NodeIndex> BottleneckDetector::find_bottleneck(std::span<const Str
     if (wait.is_for_transfer() && wait.report->lag_seconds() > 0)
       accounts_[wait.source].wait_seconds += seconds / reader_count;
   }
-  charge_late_nodes(seconds, now);
+  if (charges_late_tasks) charge_late_nodes(seconds, now);
 
   std::vector<double> sent_bytes;
   for (NodeIndex node = 0; node < accounts_.size(); ++node) sent_bytes.push_back(get_sent_bytes(node));

@@ -16,7 +16,8 @@ class BottleneckDetector {
       : membership_(membership), executions_(executions), stragglers_(stragglers), start_time_(start_time) {}
 
   // Call it periodically. Reports each node at most once.
-  std::optional<NodeIndex> find_bottleneck(std::span<const StragglerDetector::Wait> waits, double now);
+  std::optional<NodeIndex> find_bottleneck(std::span<const StragglerDetector::Wait> waits, double now,
+                                           bool charges_late_tasks);
 
  private:
   struct Account {

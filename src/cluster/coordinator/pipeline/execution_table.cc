@@ -7,7 +7,8 @@ namespace roundtrip {
 void ExecutionTable::count_load(const Execution& execution, int sign) {
   if (execution.is_suspended) return;
   loads_[execution.node].execution_count += sign;
-  if (!execution.is_cancelled) loads_[execution.node].memory_bytes += sign * execution.memory_bytes;
+  if (!execution.is_cancelled && !execution.is_queued)
+    loads_[execution.node].memory_bytes += sign * execution.memory_bytes;
 }
 
 void ExecutionTable::add_execution(const Execution& execution) {
@@ -29,10 +30,14 @@ void ExecutionTable::mark_cancelled(uint64_t id) {
 }
 
 std::set<NodeIndex> ExecutionTable::update_suspensions(std::span<const TaskRef> runnable_tasks, double now) {
+  std::set<uint64_t> suspended_groups;
+  for (const auto& [id, execution] : executions_) {
+    if (!execution.is_cancelled && !std::ranges::binary_search(runnable_tasks, execution.task))
+      suspended_groups.insert(execution.group_id);
+  }
   std::set<NodeIndex> resumed_nodes;
   for (auto& [id, execution] : executions_) {
-    if (execution.is_cancelled ||
-        execution.is_suspended != std::ranges::binary_search(runnable_tasks, execution.task))
+    if (execution.is_cancelled || execution.is_suspended == suspended_groups.contains(execution.group_id))
       continue;
     count_load(execution, -1);
     execution.is_suspended = !execution.is_suspended;

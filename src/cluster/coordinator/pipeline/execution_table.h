@@ -15,6 +15,10 @@ struct Execution {
   uint64_t session;       // of the node
   uint64_t memory_bytes;  // with its buffers
   double start_time;
+  // The ID of the first execution of its command. The node answers only when all of those have ended.
+  uint64_t group_id;
+  // It waits on its node for the memory of an earlier execution of its group.
+  bool is_queued = false;
   // It occupies its node until it answers, so a node whose tasks hang gets no more.
   bool is_cancelled = false;
   // Some of its inputs are being computed again. It waits for them, and leaves its room to their tasks.
@@ -33,8 +37,8 @@ class ExecutionTable {
 
   void add_execution(const Execution& execution);
   void mark_cancelled(uint64_t id);
-  // Suspends the executions of all tasks but the sorted `runnable_tasks`, and resumes the others. Returns the
-  // nodes of those that it has resumed.
+  // Suspends the executions of all tasks but the sorted `runnable_tasks`, with their whole groups, and
+  // resumes the others. Returns the nodes of those that it has resumed.
   std::set<NodeIndex> update_suspensions(std::span<const TaskRef> runnable_tasks, double now);
   // Nothing if it was extracted before.
   std::optional<Execution> extract_execution(uint64_t id);

@@ -226,9 +226,7 @@ RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membershi
   if (std::exchange(common_inputs_hash_, common_part_hash) != common_part_hash) common_inputs_.clear();
   for (const StageInput& input : stage.plan.inputs) {
     const Stage& producers = stages_[input.stage_index];
-    const auto has_channel = [&](const Task& producer) {
-      return std::ranges::count(producer.outcome->channels(), input.channel) > 0;
-    };
+    const auto has_channel = [&](const Task& producer) { return producer.has_channel(input.channel); };
     TaskInput& located = *command.add_inputs();
     if (input.producers != StageInput::Producers::kAll) {
       located = locate_chunks(producers, task.task_index, task.task_index + 1, membership, has_channel);
@@ -238,10 +236,21 @@ RunTaskCommand TaskGraph::make_command(TaskRef task, const Membership& membershi
         entry->second = locate_chunks(producers, 0, producers.tasks.size(), membership, has_channel);
       located = entry->second;
       located.set_is_common(true);
+      located.set_is_broadcast(input.is_broadcast);
     }
     located.set_channel(input.channel);
   }
   return command;
+}
+
+TaskInput TaskGraph::locate_channel(uint32_t stage_index, uint32_t channel, const std::set<NodeIndex>& nodes,
+                                    const Membership& membership) const {
+  const Stage& stage = stages_[stage_index];
+  TaskInput located = locate_chunks(stage, 0, stage.tasks.size(), membership, [&](const Task& task) {
+    return task.chunk_node && nodes.contains(*task.chunk_node) && task.has_channel(channel);
+  });
+  located.set_channel(channel);
+  return located;
 }
 
 uint64_t TaskGraph::get_common_part_hash(uint32_t stage_index) const {

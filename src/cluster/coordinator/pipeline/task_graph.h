@@ -3,10 +3,12 @@
 // they read.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <map>
+#include <set>
 
-#include "cluster/coordinator/state/membership.h"
+#include "cluster/coordinator/membership/membership.h"
 #include "pipeline/pipeline.pb.h"
 #include "pipeline/stage.h"
 
@@ -37,6 +39,7 @@ class TaskGraph {
     // An earlier coordinator's execution runs there.
     std::optional<NodeIndex> inherited_node;
 
+    bool has_channel(uint32_t channel) const { return std::ranges::count(outcome->channels(), channel) > 0; }
     bool has_lost_chunks() const { return outcome && !outcome->channels().empty() && !chunk_node; }
   };
   struct Stage {
@@ -80,6 +83,9 @@ class TaskGraph {
   uint64_t get_runnable_version() const { return runnable_version_; }
   // For a runnable task: what it computes, and from what.
   RunTaskCommand make_command(TaskRef task, const Membership& membership, bool omits_common_part);
+  // The chunks of one channel that are on `nodes`.
+  TaskInput locate_channel(uint32_t stage_index, uint32_t channel, const std::set<NodeIndex>& nodes,
+                           const Membership& membership) const;
   // Changes whenever the common part of the stage's commands does.
   uint64_t get_common_part_hash(uint32_t stage_index) const;
   uint64_t get_move_version() const { return move_version_; }

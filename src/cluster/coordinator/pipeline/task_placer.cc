@@ -2,20 +2,40 @@
 
 #include <algorithm>
 
+#include "base/median.h"
+#include "cluster/coordinator/pipeline/home_balancer.h"
+#include "cluster/coordinator/pipeline/stage_meter.h"
+#include "cluster/coordinator/planning/contended_nodes.h"
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
+namespace {
+
+// The work that cannot move from a node, relative to the smallest node's even share of the tasks. Every node
+// exchanges a message with every peer. If the stage reads chunks, it also serves its own, and receives copies
+// of blobs.
+constexpr double kFixedWorkShare = 0.25;
+constexpr double kFixedWorkShareWithInputs = 0.85;
+// A node below this speed is busy with that work even while it runs no task.
+constexpr double kSpareSpeedMin = 0.75;
+
+}  // namespace
 
 TaskPlacer::TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph,
-                       const ExecutionTable& executions, std::span<const NodeIndex> unreliable_nodes)
+                       const ExecutionTable& executions, NodeRoles& roles)
     : context_(context),
       graph_(graph),
       executions_(executions),
-      placement_(context.membership, context.copy_count) {
+      default_homes_(roles.default_homes),
+      placement_(make_uncontended_placement(context, roles.contended_nodes)) {
+  const std::set<NodeIndex> known_nodes(roles.default_homes.begin(), roles.default_homes.end());
+  for (const NodeIndex node : work_nodes_) {
+    if (!known_nodes.contains(node)) roles.default_homes.push_back(node);
+  }
   const auto get_memory_bytes = [&](NodeIndex node) {
     return context.membership[node].get_info().memory_bytes();
   };
-  for (const NodeIndex node : unreliable_nodes) {
+  for (const NodeIndex node : roles.unreliable_nodes) {
     // An input file may fit only the largest node.
     const bool is_replaceable = std::ranges::any_of(work_nodes_, [&](NodeIndex other) {
       return other != node && get_memory_bytes(other) >= get_memory_bytes(node);
@@ -34,6 +54,38 @@ TaskPlacer::TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph
     work_memory_bytes_max_ = std::max(work_memory_bytes_max_, work_memory_bytes_[node]);
 }
 
+void TaskPlacer::balance_stage(uint32_t stage_index) {
+  const std::vector<TaskPlan>& plans = graph_.get_stages()[stage_index].plan.tasks;
+  std::vector<BalancedTask> tasks;
+  for (uint32_t index = 0; index < plans.size(); ++index) {
+    const Affinity& affinity = get_affinity({stage_index, index});
+    if (!affinity.home || affinity.required_nodes) return;
+    std::vector<NodeIndex> preferred = list_preferred_nodes({stage_index, index});
+    // The further nodes are only replacements for the holders of the task's blob.
+    preferred.resize(std::min<size_t>(preferred.size(), placement_.get_copy_count(BlobKind::kPiece)));
+    tasks.push_back({estimate_task_work(plans[index]), *affinity.home, std::move(preferred)});
+  }
+  std::vector<double> capacities(slot_counts_.size());
+  uint32_t slot_count = 0;
+  uint32_t slot_count_min = UINT32_MAX;
+  for (const NodeIndex node : work_nodes_) {
+    capacities[node] = slot_counts_[node] * context_.node_speeds.get_speed(node);
+    slot_count += slot_counts_[node];
+    slot_count_min = std::min(slot_count_min, slot_counts_[node]);
+  }
+  if (slot_count == 0) return;
+  // The median, because a hub's task adds no work to the other nodes.
+  std::vector<double> task_works;
+  for (const BalancedTask& task : tasks) task_works.push_back(task.work);
+  const double work = find_median(std::move(task_works)) * static_cast<double>(tasks.size());
+  const bool has_inputs = !graph_.get_stages()[stage_index].plan.inputs.empty();
+  balance_homes(
+      tasks, capacities,
+      (has_inputs ? kFixedWorkShareWithInputs : kFixedWorkShare) * work * slot_count_min / slot_count);
+  for (uint32_t index = 0; index < tasks.size(); ++index)
+    affinities_.at({stage_index, index}).home = tasks[index].home;
+}
+
 std::optional<NodeIndex> TaskPlacer::find_node(const Request& request, Slot slot) {
   // A task that reads input files keeps its slot while it does, so a second would only queue.
   const bool waits_for_peers = !graph_.get_stages()[request.task.stage_index].plan.inputs.empty();
@@ -50,16 +102,25 @@ std::optional<NodeIndex> TaskPlacer::find_node(const Request& request, Slot slot
     return home && has_room(*home) ? home : std::nullopt;
   }
   std::optional<NodeIndex> best;
-  const auto get_count = [this](NodeIndex node) { return executions_.get_load(node).execution_count; };
+  const auto get_cost = [&](NodeIndex node) {
+    return std::pair(executions_.get_load(node).execution_count, -context_.node_speeds.get_speed(node));
+  };
   for (const NodeIndex node : list_eligible_nodes(request.task)) {
-    if (has_room(node) && (!best || get_count(node) < get_count(*best))) best = node;
+    if (has_room(node) && !(request.avoids_slow_nodes && is_slow(node)) &&
+        (!best || get_cost(node) < get_cost(*best)))
+      best = node;
   }
   return best;
 }
 
-bool TaskPlacer::has_idle_slot() const {
-  return std::ranges::any_of(work_nodes_, [this](NodeIndex node) {
-    return executions_.get_load(node).execution_count < slot_counts_[node];
+bool TaskPlacer::is_slow(NodeIndex node) const {
+  return context_.node_speeds.get_speed(node) < kSpareSpeedMin;
+}
+
+bool TaskPlacer::has_idle_slot(bool avoids_slow_nodes) const {
+  return std::ranges::any_of(work_nodes_, [&](NodeIndex node) {
+    return executions_.get_load(node).execution_count < slot_counts_[node] &&
+           !(avoids_slow_nodes && is_slow(node));
   });
 }
 
@@ -99,7 +160,9 @@ const TaskPlacer::Affinity& TaskPlacer::get_affinity(TaskRef task) {
     if (std::ranges::any_of(nodes, is_usable)) std::erase_if(nodes, std::not_fn(is_usable));
   }
   const std::span<const NodeIndex> eligible = list_eligible_nodes(task);
-  const std::vector<NodeIndex> preferred = list_preferred_nodes(task);
+  std::vector<NodeIndex> preferred = list_preferred_nodes(task);
+  if (!affinity.required_nodes && !default_homes_.empty())
+    preferred.push_back(default_homes_[task.task_index % default_homes_.size()]);
   if (const auto home = std::ranges::find_first_of(preferred, eligible); home != preferred.end()) {
     affinity.home = *home;
   } else if (!eligible.empty()) {
@@ -142,14 +205,10 @@ std::vector<NodeIndex> TaskPlacer::resolve_addresses(std::span<const std::string
   return nodes;
 }
 
-std::vector<std::string> TaskPlacer::place_blobs(TaskRef task, NodeIndex node) const {
-  std::vector<std::string> addresses =
-      placement_.place_copies(node, {}, task.task_index / std::max<size_t>(work_nodes_.size(), 1));
-  std::vector<NodeIndex> preferred = resolve_addresses(graph_.get_plan(task).preferred_nodes);
-  std::erase_if(preferred, [this](NodeIndex holder) {
-    return !context_.membership[holder].is_usable() || !placement_.has_ample_space(holder);
-  });
-  return preferred.size() >= context_.copy_count ? context_.membership.list_addresses(preferred) : addresses;
+BlobPlacement TaskPlacer::place_blobs(TaskRef task, NodeIndex node) const {
+  std::vector<NodeIndex> first_choices = resolve_addresses(graph_.get_plan(task).preferred_nodes);
+  if (first_choices.empty()) first_choices.push_back(node);
+  return placement_.place_copies(first_choices, task.task_index / std::max<size_t>(work_nodes_.size(), 1));
 }
 
 }  // namespace roundtrip

@@ -21,15 +21,30 @@ class TaskPlacer {
     TaskRef task;
     uint64_t memory_bytes;  // with the buffers
     std::vector<NodeIndex> avoided_nodes;
+    bool avoids_slow_nodes = false;  // with Slot::kIdleAnywhere
   };
 
-  // `unreliable_nodes` get only the tasks that require them, as long as half of the nodes and
-  // one of the largest remain.
+  // What outlives a change of the membership.
+  struct NodeRoles {
+    // These get only the tasks that require them, as long as half of the nodes and one of the largest remain.
+    std::vector<NodeIndex> unreliable_nodes;
+    std::set<NodeIndex> contended_nodes;  // see planning/contended_nodes.h
+    // A task without preferences runs on the element at its index, modulo their number. A node that leaves
+    // keeps its position, so the other tasks stay where their inputs were prefetched.
+    std::vector<NodeIndex> default_homes;
+  };
+
+  // Extends `roles.default_homes` by the work nodes that it lacks.
   TaskPlacer(const CoordinatorContext& context, const TaskGraph& graph, const ExecutionTable& executions,
-             std::span<const NodeIndex> unreliable_nodes);
+             NodeRoles& roles);
+
+  // For TaskDispatch::kBalanced.
+  void balance_stage(uint32_t stage_index);
 
   std::optional<NodeIndex> find_node(const Request& request, Slot slot);
-  bool has_idle_slot() const;
+  bool is_slow(NodeIndex node) const;
+  bool has_idle_slot(bool avoids_slow_nodes) const;
+  std::span<const NodeIndex> get_work_nodes() const { return work_nodes_; }
   std::optional<NodeIndex> find_home(TaskRef task) { return get_affinity(task).home; }
   // The nodes that could run the task once they have room.
   std::span<const NodeIndex> list_eligible_nodes(TaskRef task);
@@ -39,7 +54,7 @@ class TaskPlacer {
   // See RunTaskCommand::colocated_tasks.
   std::vector<uint32_t> list_colocated_tasks(TaskRef task, NodeIndex node);
 
-  std::vector<std::string> place_blobs(TaskRef task, NodeIndex node) const;
+  BlobPlacement place_blobs(TaskRef task, NodeIndex node) const;
 
  private:
   struct Affinity {
@@ -54,6 +69,7 @@ class TaskPlacer {
   const CoordinatorContext& context_;
   const TaskGraph& graph_;
   const ExecutionTable& executions_;
+  const std::vector<NodeIndex>& default_homes_;
   const Placement placement_;
   std::vector<NodeIndex> work_nodes_ = placement_.get_nodes();
   std::vector<uint32_t> slot_counts_;        // by node; 0 if it is down

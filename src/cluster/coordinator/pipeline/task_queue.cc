@@ -21,12 +21,13 @@ void TaskQueue::start_at_homes(TaskPlacer::Slot slot, const TaskStarter& try_sta
   }
 }
 
-void TaskQueue::start_anywhere(const TaskPlacer& placer, const TaskStarter& try_start) {
-  bool has_idle_slot = placer.has_idle_slot();
+void TaskQueue::start_anywhere(const TaskPlacer& placer, bool avoids_slow_nodes,
+                               const TaskStarter& try_start) {
+  bool has_idle_slot = placer.has_idle_slot(avoids_slow_nodes);
   if (!has_idle_slot) return;
   const auto try_start_anywhere = [&](TaskRef task) {
     if (!has_idle_slot || !try_start(task, TaskPlacer::Slot::kIdleAnywhere)) return false;
-    has_idle_slot = placer.has_idle_slot();
+    has_idle_slot = placer.has_idle_slot(avoids_slow_nodes);
     return true;
   };
   std::erase_if(homeless_tasks_, try_start_anywhere);

@@ -19,7 +19,7 @@ class TaskQueue {
 
   void start_at_homes(TaskPlacer::Slot slot, const TaskStarter& try_start);
   // Takes the tasks without a home, and then those that would wait longest for theirs.
-  void start_anywhere(const TaskPlacer& placer, const TaskStarter& try_start);
+  void start_anywhere(const TaskPlacer& placer, bool avoids_slow_nodes, const TaskStarter& try_start);
 
  private:
   std::vector<std::deque<TaskRef>> tasks_by_home_;

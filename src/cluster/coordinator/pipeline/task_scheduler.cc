@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/coordinator/planning/contended_nodes.h"
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
@@ -25,6 +26,12 @@ constexpr double kSlowDurationRatio = 0.4;
 constexpr double kSlowSecondsMin = 3;
 // For this long after its stage begins, a task with preferred nodes waits for them.
 constexpr double kPreferenceSeconds = 1;
+// The commands of all groups are in memory at once, so tasks with long lists of files are sent one by one.
+constexpr size_t kGroupedArgumentBytesMax = 4 << 20;
+// In a smaller cluster the coordinator answers at once, and single commands report a bad file sooner.
+constexpr size_t kPinnedGroupNodeCountMin = 24;
+// A slow node takes the tasks of other homes only after the run has made no progress for this long.
+constexpr double kSlowNodeDelaySeconds = 1;
 // At most one node in this many is relieved as a bottleneck in a run.
 constexpr size_t kNodesPerBottleneck = 32;
 // The least memory that an input file needs is known only up to the allocation that was refused.
@@ -39,6 +46,17 @@ std::optional<Error> check_blobs(const TaskOutcome& outcome, unsigned copy_count
   return std::nullopt;
 }
 
+bool is_grouped(const StagePlan& plan) {
+  return plan.dispatch == TaskDispatch::kGrouped || plan.dispatch == TaskDispatch::kRelayed;
+}
+
+// A large task that started last would delay its stage.
+void sort_by_priority(const TaskGraph& graph, std::vector<TaskRef>& tasks) {
+  std::ranges::stable_sort(tasks, {}, [&](TaskRef task) {
+    return std::pair(task.stage_index, ~graph.get_plan(task).memory_bytes);
+  });
+}
+
 }  // namespace
 
 TaskScheduler::TaskScheduler(CoordinatorContext& context, Options options)
@@ -49,7 +67,10 @@ bool TaskScheduler::poll_completion() {
   for (const std::function<void()>& handle_reply : std::exchange(reply_handlers_, {})) handle_reply();
   const size_t stage_count = graph_.get_stages().size();
   const bool has_finished = graph_.advance_stages();
+  if (stage_count > 0 && (has_finished || graph_.get_stages().size() > stage_count))
+    finish_stage(graph_.get_stages()[stage_count - 1].plan);
   for (const TaskGraph::Stage& stage : graph_.get_stages() | std::views::drop(stage_count)) {
+    is_stage_undispatched_ = true;
     stage_start_time_ = context_.get_time_seconds();
     spdlog::info("stage_started run={} stage={} task_count={} adopted_count={}", options_.run_id,
                  stage.plan.program, stage.tasks.size(), stage.finished_count);
@@ -67,7 +88,7 @@ void TaskScheduler::synchronize_nodes() {
     if (state.session == session) continue;
     if (state.session != 0) {
       discard_chunks(node, "the node went down");
-      if (++state.outage_count == kUnreliableOutageCount) unreliable_nodes_.push_back(node);
+      if (++state.outage_count == kUnreliableOutageCount) roles_.unreliable_nodes.push_back(node);
     }
     state.session = session;
     state.up_time = context_.get_time_seconds();
@@ -75,7 +96,9 @@ void TaskScheduler::synchronize_nodes() {
     // The node still has its chunks if it was only silent, or has saved them.
     if (session != 0 && (options_.is_inherited || state.has_tasks)) request_listing(node);
   }
-  placer_.emplace(context_, graph_, executions_, unreliable_nodes_);
+  placer_.emplace(context_, graph_, executions_, roles_);
+  if (!graph_.get_stages().empty() && graph_.get_stages().back().plan.dispatch == TaskDispatch::kBalanced)
+    placer_->balance_stage(graph_.get_stages().size() - 1);
   queue_version_.reset();
   std::vector<uint64_t> lost_ids;
   for (const auto& [id, execution] : executions_.get_executions()) {
@@ -124,14 +147,81 @@ void TaskScheduler::start_tasks() {
   synchronize_nodes();
   const double now = context_.get_time_seconds();
   if (!retries_.can_retry() || (pending_listing_count_ > 0 && now < start_time_ + kListingSecondsMax)) return;
+  if (std::exchange(is_stage_undispatched_, false)) dispatch_new_stage();
   refill_queue();
   start_queued_tasks();
+  start_prefetches();
   if (now < straggler_check_time_ + kStragglerCheckSeconds) return;
   straggler_check_time_ = now;
   resolve_waits();
   treat_stragglers();
   if (const double progress = get_progress(); std::exchange(progress_, progress) != progress)
     progress_time_ = now;
+}
+
+void TaskScheduler::finish_stage(const StagePlan& plan) {
+  std::vector<std::pair<double, NodeIndex>> finish_seconds;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (const double time = std::exchange(nodes_[node].finish_time, 0); time > 0)
+      finish_seconds.emplace_back(time - stage_start_time_, node);
+  }
+  std::ranges::sort(finish_seconds);
+  if (const size_t count = finish_seconds.size(); count > 0) {
+    spdlog::info(
+        "stage_finished run={} stage={} node_count={} p10_seconds={:.2f} p50_seconds={:.2f} "
+        "p90_seconds={:.2f} seconds={:.2f} last_node={}",
+        options_.run_id, plan.program, count, finish_seconds[count / 10].first,
+        finish_seconds[count / 2].first, finish_seconds[count * 9 / 10].first, finish_seconds.back().first,
+        context_.membership[finish_seconds.back().second].get_address());
+  }
+  if (stage_meter_) context_.node_speeds.record_work(stage_meter_->list_samples());
+  stage_meter_.reset();
+  prefetch_planner_.reset();
+  has_stage_blobs_ = false;
+}
+
+// A stage that starts with lost inputs or with adopted tasks is left to the queue.
+void TaskScheduler::dispatch_new_stage() {
+  const uint32_t stage_index = graph_.get_stages().size() - 1;
+  const TaskGraph::Stage& stage = graph_.get_stages().back();
+  std::vector<TaskRef> tasks = graph_.list_runnable_tasks();
+  if (tasks.empty() || tasks.size() != stage.tasks.size() || tasks.front().stage_index != stage_index ||
+      std::ranges::any_of(stage.tasks, [](const auto& task) { return task.inherited_node.has_value(); }))
+    return;
+  prefetch_planner_.emplace(context_.membership, graph_, executions_, context_.get_time_seconds());
+  // The tasks of the other stages would have to move their state.
+  if (stage_index == 0 || stage.plan.dispatch == TaskDispatch::kBalanced) {
+    roles_.contended_nodes = select_contended_nodes(context_, stage.plan.program);
+    placer_.emplace(context_, graph_, executions_, roles_);
+    queue_version_.reset();
+  }
+  if (stage.plan.dispatch == TaskDispatch::kBalanced) placer_->balance_stage(stage_index);
+  if (!is_grouped(stage.plan)) stage_meter_.emplace(context_.membership);
+  // No node could take such tasks from another, and a slot would idle until each next command.
+  const bool are_tasks_pinned = placer_->get_work_nodes().size() >= kPinnedGroupNodeCountMin &&
+                                std::ranges::all_of(stage.plan.tasks, [](const TaskPlan& task) {
+                                  return task.required_nodes.size() == 1;
+                                });
+  if (are_tasks_pinned) pinned_stage_index_ = stage_index;
+  if (is_grouped(stage.plan) || are_tasks_pinned) start_groups(stage.plan, std::move(tasks));
+}
+
+void TaskScheduler::start_groups(const StagePlan& plan, std::vector<TaskRef> tasks) {
+  size_t argument_bytes = 0;
+  for (const TaskPlan& task : plan.tasks) argument_bytes += task.arguments.size();
+  if (argument_bytes > kGroupedArgumentBytesMax) return;
+  sort_by_priority(graph_, tasks);
+  std::map<NodeIndex, std::vector<TaskRef>> tasks_by_home;
+  for (const TaskRef task : tasks) {
+    if (const std::optional<NodeIndex> home = placer_->find_home(task)) tasks_by_home[*home].push_back(task);
+  }
+  std::erase_if(tasks_by_home, [this](const auto& entry) {
+    return !placer_->find_node(make_request(entry.second.front()), TaskPlacer::Slot::kIdleAtHome);
+  });
+  std::map<NodeIndex, RelayMembers> relay_groups;
+  if (plan.dispatch == TaskDispatch::kRelayed)
+    relay_groups = plan_relay_groups(tasks_by_home, context_.membership, *placer_);
+  for (const auto& [home, group] : tasks_by_home) start_group(group, home, std::move(relay_groups[home]));
 }
 
 void TaskScheduler::refill_queue() {
@@ -147,10 +237,7 @@ void TaskScheduler::refill_queue() {
       tasks.push_back(task);
     }
   }
-  // A large task that started last would delay its stage.
-  std::ranges::stable_sort(tasks, {}, [this](TaskRef task) {
-    return std::pair(task.stage_index, ~graph_.get_plan(task).memory_bytes);
-  });
+  sort_by_priority(graph_, tasks);
   queue_.clear();
   has_unplaceable_task_ = false;
   for (const TaskRef task : tasks) {
@@ -171,8 +258,21 @@ void TaskScheduler::start_queued_tasks() {
     return !awaits_home && try_start_execution(task, slot);
   };
   queue_.start_at_homes(TaskPlacer::Slot::kIdleAtHome, try_start);
-  queue_.start_anywhere(*placer_, try_start);
+  queue_.start_anywhere(*placer_, should_avoid_slow_nodes(), try_start);
   queue_.start_at_homes(TaskPlacer::Slot::kSharedAtHome, try_start);
+}
+
+void TaskScheduler::start_prefetches() {
+  if (!prefetch_planner_) return;
+  for (auto& [node, prefetch] : prefetch_planner_->plan_round(placer_->get_work_nodes(), roles_.default_homes,
+                                                              context_.get_time_seconds())) {
+    prefetch.set_scope(scheduler_id_);
+    prefetch.set_reply_bytes(options_.buffers.reply_bytes());
+    NodeCommand command;
+    *command.mutable_prefetch_chunks() = std::move(prefetch);
+    nodes_[node].has_tasks = true;
+    context_.send_command(node, std::move(command), kCommandTimeoutSeconds);
+  }
 }
 
 void TaskScheduler::send_moves(const std::set<NodeIndex>& nodes) {
@@ -217,7 +317,8 @@ void TaskScheduler::treat_stragglers() {
                                             "it sends much more slowly than the other nodes")) {
     discard_chunks(*source, "the node sends slowly", /*keeps_irreplaceable_chunks=*/true);
   }
-  if (const std::optional<NodeIndex> node = bottlenecks_.find_bottleneck(waits, now))
+  // A task that writes a blob is also late if another holder of the blob is slow.
+  if (const auto node = bottlenecks_.find_bottleneck(waits, now, /*charges_late_tasks=*/!has_stage_blobs_))
     relieve_bottleneck(*node);
   for (const TaskRef task : stragglers_.list_overdue_tasks(waits, now)) {
     if (std::ranges::binary_search(graph_.list_runnable_tasks(), task) &&
@@ -232,17 +333,17 @@ void TaskScheduler::treat_stragglers() {
 void TaskScheduler::relieve_bottleneck(NodeIndex node) {
   Membership& membership = context_.membership;
   if (membership[node].is_usable()) {
-    if (++bottleneck_count_ > membership.size() / kNodesPerBottleneck) return;
+    if (++bottleneck_count_ > membership.get_active_count() / kNodesPerBottleneck) return;
     const std::string cause = "the other nodes have waited for it; check its CPU and its link";
     spdlog::warn("bottleneck_relieved run={} node={}", options_.run_id, membership[node].get_address());
-    if (context_.running_job->record.phase() == PHASE_INGEST) {
+    if (context_.running_job != nullptr && context_.running_job->record.phase() == PHASE_INGEST) {
       if (!context_.optional_exclusions.try_exclude_node(node, OptionalExclusions::Duration::kWholeJob,
                                                          cause))
         return;
     } else {
       // The plan of the search counts on the node.
       membership.record_warning(node, cause);
-      unreliable_nodes_.push_back(node);
+      roles_.unreliable_nodes.push_back(node);
       membership_version_ = 0;
     }
   }
@@ -253,8 +354,12 @@ void TaskScheduler::relieve_bottleneck(NodeIndex node) {
   queue_version_.reset();
 }
 
+TaskPlacer::Request TaskScheduler::make_request(TaskRef task) const {
+  return {task, get_memory_bytes(task) + options_.buffers.total_bytes()};
+}
+
 bool TaskScheduler::try_start_execution(TaskRef task, TaskPlacer::Slot slot) {
-  TaskPlacer::Request request{task, get_memory_bytes(task) + options_.buffers.total_bytes()};
+  TaskPlacer::Request request = make_request(task);
   for (const Execution& execution : executions_.list_executions(task))
     request.avoided_nodes.push_back(execution.node);
   if (const auto state = task_states_.find(task);
@@ -262,23 +367,47 @@ bool TaskScheduler::try_start_execution(TaskRef task, TaskPlacer::Slot slot) {
     const NodeIndex failed_node = state->second.unconfirmed_failure->node;
     if (can_run_elsewhere(task, failed_node)) request.avoided_nodes.push_back(failed_node);
   }
+  request.avoids_slow_nodes = should_avoid_slow_nodes();
   const std::optional<NodeIndex> node = placer_->find_node(request, slot);
   if (node) start_execution(task, *node);
   return node.has_value();
 }
 
-void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
+// `tasks` are in descending order of their memory, so each fits where an earlier one has ended.
+void TaskScheduler::start_group(std::span<const TaskRef> tasks, NodeIndex node, RelayMembers relay_members) {
   NodeCommand command;
-  const uint64_t common_part_id = graph_.get_common_part_hash(task.stage_index) ^ common_part_salt_;
-  RunTaskCommand& run = *command.mutable_run_task() =
+  RunTaskCommand& first = *command.mutable_run_task();
+  first = create_execution(tasks.front(), node, std::nullopt, /*is_queued=*/false);
+  *first.mutable_relay_members() = std::move(relay_members);
+  std::vector<uint64_t> ids = {first.execution_id()};
+  uint32_t concurrency = 1;
+  for (const TaskRef task : tasks.subspan(1)) {
+    const bool is_queued =
+        concurrency < ids.size() || !placer_->find_node(make_request(task), TaskPlacer::Slot::kSharedAtHome);
+    concurrency += is_queued ? 0 : 1;
+    RunTaskCommand& grouped = *first.add_grouped_tasks() =
+        create_execution(task, node, ids.front(), is_queued);
+    ids.push_back(grouped.execution_id());
+    first.set_group_concurrency(concurrency);
+  }
+  send_command(node, std::move(command), kLongCommandTimeoutSeconds,
+               std::bind_front(&TaskScheduler::handle_group_reply, this, std::move(ids)));
+}
+
+RunTaskCommand TaskScheduler::create_execution(TaskRef task, NodeIndex node, std::optional<uint64_t> group_id,
+                                               bool is_queued) {
+  const uint64_t common_part_id = graph_.get_common_part_hash(task.stage_index) ^ scheduler_id_;
+  RunTaskCommand run =
       graph_.make_command(task, context_.membership,
                           std::exchange(nodes_[node].common_part_id, common_part_id) == common_part_id);
   run.set_common_part_id(common_part_id);
+  run.set_prefetch_scope(scheduler_id_);
   run.set_job_id(options_.job_id);
   run.set_run_id(options_.run_id);
   run.set_execution_id(context_.allocate_execution_id());
   for (BlobRef& blob : *run.mutable_input_blobs()) context_.catalog.refresh_replicas(blob);
-  for (std::string& address : placer_->place_blobs(task, node)) run.add_placement(std::move(address));
+  if (!is_grouped(graph_.get_stages()[task.stage_index].plan))
+    *run.mutable_placement() = placer_->place_blobs(task, node);
   for (const uint32_t index : placer_->list_colocated_tasks(task, node)) run.add_colocated_tasks(index);
   run.set_expects_restarts(expects_restarts());
   // The node is smaller than the run's plan assumes only if no larger one may run the task.
@@ -296,10 +425,34 @@ void TaskScheduler::start_execution(TaskRef task, NodeIndex node) {
   record_progress(task);
   nodes_[node].has_tasks = true;
   executions_.add_execution({id, task, node, nodes_[node].session,
-                             run.memory_bytes() + options_.buffers.total_bytes(),
-                             context_.get_time_seconds()});
-  send_command(node, std::move(command), kLongCommandTimeoutSeconds,
-               std::bind_front(&TaskScheduler::handle_reply, this, id));
+                             run.memory_bytes() + options_.buffers.total_bytes(), context_.get_time_seconds(),
+                             group_id.value_or(id), is_queued});
+  if (task.stage_index + 1 < graph_.get_stages().size()) {
+    stage_meter_.reset();
+    prefetch_planner_.reset();
+  }
+  return run;
+}
+
+void TaskScheduler::handle_group_reply(const std::vector<uint64_t>& execution_ids, std::optional<Error> error,
+                                       CommandReply reply) {
+  auto grouped_replies = std::move(*reply.mutable_grouped_replies());
+  bool was_unavailable = error && error->get_code() == ErrorCode::kUnavailable;
+  handle_reply(execution_ids.front(), std::move(error), std::move(reply));
+  for (int index = 0; index + size_t{1} < execution_ids.size(); ++index) {
+    const uint64_t id = execution_ids[index + 1];
+    CommandReply* const grouped = index < grouped_replies.size() ? &grouped_replies[index] : nullptr;
+    const auto code = grouped != nullptr ? static_cast<ErrorCode>(grouped->error_code()) : ErrorCode{};
+    // A failure of the whole command or of the node counts once. The other tasks return to the queue.
+    if (grouped == nullptr || (code == ErrorCode::kUnavailable && std::exchange(was_unavailable, true))) {
+      executions_.extract_execution(id);
+      queue_version_.reset();
+      continue;
+    }
+    std::optional<Error> grouped_error;
+    if (grouped->error_code() != 0) grouped_error = Error(code, "{}", grouped->error_message());
+    handle_reply(id, std::move(grouped_error), std::move(*grouped));
+  }
 }
 
 void TaskScheduler::handle_reply(uint64_t execution_id, std::optional<Error> error, CommandReply reply) {
@@ -352,8 +505,13 @@ void TaskScheduler::handle_success(const Execution& execution, TaskOutcome outco
   const double now = context_.get_time_seconds();
   const double seconds = now - execution.start_time;
   record_progress(execution.task);
+  nodes_[execution.node].finish_time = now;
+  has_stage_blobs_ |= !outcome.blobs().empty();
   graph_.record_outcome(execution.task, execution.node, std::move(outcome), execution.start_time);
-  if (!execution.was_suspended()) stragglers_.record_duration(execution.task.stage_index, seconds);
+  if (stage_meter_) stage_meter_->count_task(execution.node, graph_.get_plan(execution.task));
+  // A node with more files than the others is not late.
+  if (!execution.was_suspended() && execution.task.stage_index != pinned_stage_index_)
+    stragglers_.record_duration(execution.task.stage_index, seconds);
   retries_.record_success({execution.node});
   for (const Execution& other : executions_.list_executions(execution.task)) {
     cancel_execution(other);
@@ -431,6 +589,11 @@ void TaskScheduler::handle_invalid_input(TaskRef task, const AttemptFailure& fai
   const bool is_confirmed = std::exchange(task_states_[task].unconfirmed_failure, failure).has_value();
   if (!is_confirmed && can_run_elsewhere(task, failure.node)) return;
   if (!options_.try_check_input(failure)) throw Error(failure.error);
+}
+
+// The other nodes may hang, or be too small for a task.
+bool TaskScheduler::should_avoid_slow_nodes() const {
+  return context_.get_time_seconds() < progress_time_ + kSlowNodeDelaySeconds;
 }
 
 bool TaskScheduler::expects_restarts() const {

@@ -1,9 +1,12 @@
-// Drives the tasks of one run to completion. See docs/pipeline.md.
+// Drives the tasks of one run to completion. See docs/internals/pipeline.md.
 #pragma once
 
+#include "cluster/coordinator/phases/retry_policy.h"
 #include "cluster/coordinator/pipeline/bottleneck_detector.h"
+#include "cluster/coordinator/pipeline/prefetch_planner.h"
+#include "cluster/coordinator/pipeline/relay_groups.h"
+#include "cluster/coordinator/pipeline/stage_meter.h"
 #include "cluster/coordinator/pipeline/task_queue.h"
-#include "cluster/coordinator/steps/retry_policy.h"
 
 namespace roundtrip {
 
@@ -48,6 +51,7 @@ class TaskScheduler {
     bool has_tasks = false;
     uint64_t common_part_id = 0;  // of its last task
     uint32_t outage_count = 0;
+    double finish_time = 0;  // of its last task
   };
   struct TaskState {
     uint64_t memory_bytes = 0;  // after kOutOfMemory
@@ -62,24 +66,36 @@ class TaskScheduler {
   void send_command(NodeIndex node, NodeCommand command, double timeout_seconds, CommandCallback handle);
   bool is_blob_lost(const BlobRef& blob, double start_time) const;
 
+  void finish_stage(const StagePlan& plan);
+  void dispatch_new_stage();
+  void start_groups(const StagePlan& plan, std::vector<TaskRef> tasks);
+  void start_group(std::span<const TaskRef> tasks, NodeIndex node, RelayMembers relay_members = {});
   void refill_queue();
   void start_queued_tasks();
+  void start_prefetches();
   void send_moves(const std::set<NodeIndex>& nodes);
   void resolve_waits();
   void treat_stragglers();
   void relieve_bottleneck(NodeIndex node);
+  TaskPlacer::Request make_request(TaskRef task) const;
   bool try_start_execution(TaskRef task, TaskPlacer::Slot slot);
-  void start_execution(TaskRef task, NodeIndex node);
+  void start_execution(TaskRef task, NodeIndex node) { start_group({&task, 1}, node); }
+  // Adds the execution to the table. It starts a group unless it has a `group_id`.
+  RunTaskCommand create_execution(TaskRef task, NodeIndex node, std::optional<uint64_t> group_id,
+                                  bool is_queued);
   void record_progress(TaskRef task);
   uint64_t get_memory_bytes(TaskRef task) const;
   void cancel_execution(const Execution& execution);
   void discard_chunks(NodeIndex node, std::string_view cause, bool keeps_irreplaceable_chunks = false);
 
+  void handle_group_reply(const std::vector<uint64_t>& execution_ids, std::optional<Error> error,
+                          CommandReply reply);
   void handle_reply(uint64_t execution_id, std::optional<Error> error, CommandReply reply);
   void handle_success(const Execution& execution, TaskOutcome outcome);
   void handle_failure(const Execution& execution, const Error& error, const CommandReply& reply);
   void handle_input_memory_error(const Execution& execution, const Error& error, const CommandReply& reply);
   void handle_invalid_input(TaskRef task, const AttemptFailure& failure);
+  bool should_avoid_slow_nodes() const;
   bool expects_restarts() const;
   bool can_run_elsewhere(TaskRef task, NodeIndex node);
 
@@ -93,14 +109,23 @@ class TaskScheduler {
   TaskQueue queue_;
   // TaskGraph::get_runnable_version when the queue was filled; nothing if it must be filled again.
   std::optional<uint64_t> queue_version_;
-  const uint64_t common_part_salt_ = context_.environment.generate_random_id();
+  const uint64_t scheduler_id_ = context_.environment.generate_random_id();
   uint64_t membership_version_ = 0;
   std::vector<NodeState> nodes_;
-  std::vector<NodeIndex> unreliable_nodes_;
+  TaskPlacer::NodeRoles roles_;
   std::vector<double> restart_times_;
   std::map<TaskRef, TaskState> task_states_;  // only of tasks that have failed
   std::vector<std::function<void()>> reply_handlers_;
 
+  // Whether the last stage awaits dispatch_new_stage.
+  bool is_stage_undispatched_ = false;
+  // Whether a task of the last stage has written a blob.
+  bool has_stage_blobs_ = false;
+  // The last stage that was grouped because each of its tasks requires one node.
+  std::optional<uint32_t> pinned_stage_index_;
+  // Of the last stage, unless tasks of an earlier one have run meanwhile.
+  std::optional<StageMeter> stage_meter_;
+  std::optional<PrefetchPlanner> prefetch_planner_;
   size_t pending_listing_count_ = 0;
   const double start_time_ = context_.get_time_seconds();
   double stage_start_time_ = start_time_;

@@ -22,10 +22,15 @@ uint32_t count_workers(const CellHost& host, double load) {
                   host.worker_count + host.spare_worker_count);
 }
 
-// The workers of all whole cells.
+// The workers of the nearest number of whole cells that the spare workers allow.
 uint64_t count_cell_workers(uint32_t partition_count, std::span<const CellHost> hosts) {
   uint64_t count = 0;
-  for (const CellHost& host : hosts) count += host.worker_count;
+  uint64_t spare_count = 0;
+  for (const CellHost& host : hosts) {
+    count += host.worker_count;
+    spare_count += host.spare_worker_count;
+  }
+  count += std::min<uint64_t>(spare_count, partition_count) / 2;
   return count - count % partition_count;
 }
 

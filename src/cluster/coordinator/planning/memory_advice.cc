@@ -5,9 +5,11 @@
 
 #include "base/divider.h"
 #include "cluster/memory_plan.h"
+#include "graph/time_scale.h"
 #include "graph/vertex.h"
-#include "ingest/plan.h"
+#include "ingest/row_estimator.h"
 #include "partition/partition_stages.h"
+#include "partition/transfers/transfer_sizes.h"
 #include "scc/scc.h"
 
 namespace roundtrip {
@@ -29,7 +31,7 @@ GraphShard measure_graph(const JobCheckpoint& checkpoint) {
     graph.set_account_count(checkpoint.ingest().account_count());
     for (const GraphShard& shard : checkpoint.ingest().shards()) account_bytes += shard.accounts().size();
   } else {
-    graph.set_edge_count(estimate_row_count(checkpoint.input()));
+    graph.set_edge_count(RowEstimator(checkpoint.input()).estimate_row_count(checkpoint.input()));
     graph.set_account_count(2 * graph.edge_count());
     for (const FrozenFile& file : checkpoint.input().files()) account_bytes += file.size();
   }
@@ -70,13 +72,29 @@ uint64_t estimate_skew_bytes_max(const JobSpec& spec, const ComponentTotals& tot
          VertexCodec(totals.cyclic_vertex_count()).get_width();
 }
 
+// Before ingest, pruning may remove nothing, one account may have every transfer, and every byte of the input
+// may belong to the details.
+ShardTransfers measure_transfers(const JobCheckpoint& checkpoint) {
+  const auto& shards = checkpoint.ingest().shards();
+  if (checkpoint.has_ingest()) return sum_shard_transfers(std::vector(shards.begin(), shards.end()));
+  const GraphShard graph = measure_graph(checkpoint);
+  ShardTransfers transfers;
+  transfers.set_count(graph.edge_count());
+  transfers.set_hub_entry_count(graph.edge_count());
+  transfers.set_detail_bytes(graph.accounts().size());
+  transfers.mutable_time_scale()->set_tick_max(kTickMax);
+  transfers.mutable_rule()->set_min_ratio(1);
+  return transfers;
+}
+
 uint64_t find_search_memory_bytes(const JobCheckpoint& checkpoint, const MemoryFallbacks& fallbacks,
                                   const ClusterShape& cluster, bool assumes_hubs) {
   if (checkpoint.has_partition()) return find_partition_memory_bytes(checkpoint, cluster);
   const ComponentTotals totals = estimate_component_totals(checkpoint);
   const GraphSizes sizes = estimate_graph_sizes(checkpoint, fallbacks);
-  const uint64_t hub_bytes =
-      assumes_hubs ? estimate_skew_bytes_max(checkpoint.spec(), totals, cluster.node_count) : 0;
+  const uint64_t hub_bytes = assumes_hubs && !checkpoint.spec().input().has_time_order()
+                                 ? estimate_skew_bytes_max(checkpoint.spec(), totals, cluster.node_count)
+                                 : 0;
   return find_search_work_memory_bytes_min(checkpoint.spec(), sizes.graph_bytes, totals.cyclic_edge_count(),
                                            cluster, std::max(sizes.skew_bytes, hub_bytes));
 }
@@ -85,9 +103,14 @@ uint64_t find_search_memory_bytes(const JobCheckpoint& checkpoint, const MemoryF
 
 GraphSizes estimate_graph_sizes(const JobCheckpoint& checkpoint, const MemoryFallbacks& fallbacks) {
   const GraphShard graph = measure_graph(checkpoint);
-  return {std::max(estimate_ranked_graph_bytes({&graph, 1}, estimate_component_totals(checkpoint)),
-                   fallbacks.graph_bytes()),
-          fallbacks.skew_bytes()};
+  const ComponentTotals totals = estimate_component_totals(checkpoint);
+  const bool is_time_ordered = checkpoint.spec().input().has_time_order();
+  const uint64_t graph_bytes = estimate_ranked_graph_bytes({&graph, 1}, totals, is_time_ordered);
+  if (!is_time_ordered || fallbacks.graph_bytes() != 0)
+    return {std::max(graph_bytes, fallbacks.graph_bytes()), fallbacks.skew_bytes()};
+  const TransferMemory transfers =
+      estimate_transfer_memory(measure_transfers(checkpoint), totals.cyclic_vertex_count());
+  return {graph_bytes + transfers.total_bytes, transfers.hub_bytes};
 }
 
 GraphSizes measure_graph_sizes(const PartitionResult& partition, uint32_t node_count) {

@@ -13,7 +13,7 @@ struct GraphSizes {
   uint64_t skew_bytes = 0;
 };
 
-// From the totals of the SCC phase, and from earlier partitions that did not fit.
+// From the totals of ingest and of the SCC phase, and from earlier partitions that did not fit.
 GraphSizes estimate_graph_sizes(const JobCheckpoint& checkpoint, const MemoryFallbacks& fallbacks);
 GraphSizes measure_graph_sizes(const PartitionResult& partition, uint32_t node_count);
 // The work memory per node in which the partitions of `checkpoint` fit, however they are assigned.

@@ -1,40 +1,28 @@
 #include "cluster/coordinator/planning/placement.h"
 
 #include <algorithm>
-#include <map>
+#include <optional>
 #include <set>
 
+#include "base/median.h"
 #include "cluster/memory_plan.h"
 
 namespace roundtrip {
 namespace {
-
-// Candidates beyond the required copies, for nodes that are dead, slow or full.
-constexpr size_t kSpareCandidateCount = 2;
-constexpr size_t kRotatedNodeCount = 4;
-constexpr uint64_t kFreeDiskBytesMin = kMebibyte;
-// Small disks take their share of the copies until a write fails. After that, a blob is taken to be as large
-// as a node's memory, up to the second size.
-constexpr uint64_t kUsualBlobBytes = 16 * kMebibyte;
-constexpr uint64_t kLikelyBlobBytesMax = 4096 * kMebibyte;
 
 uint32_t get_slot_count(const Member& member) {
   const NodeInfo& info = member.get_info();
   return get_phase_slot_count(info.thread_count(), get_work_memory_bytes(info.memory_bytes()));
 }
 
-bool have_common_partition(std::span<const std::vector<uint32_t>> partitions_by_node, NodeIndex left,
-                           NodeIndex right) {
-  if (std::max(left, right) >= partitions_by_node.size()) return false;
-  return std::ranges::find_first_of(partitions_by_node[left], partitions_by_node[right]) !=
-         partitions_by_node[left].end();
+std::vector<NodeIndex> list_work_nodes(const Membership& membership,
+                                       const std::set<NodeIndex>& avoided_nodes) {
+  std::vector<NodeIndex> nodes = membership.list_work_nodes();
+  std::erase_if(nodes, [&](NodeIndex node) { return avoided_nodes.contains(node); });
+  return nodes;
 }
 
 }  // namespace
-
-bool has_disk_space(const Member& member, uint64_t bytes) {
-  return member.load.available_disk_bytes() >= bytes + kFreeDiskBytesMin;
-}
 
 std::pair<NodeIndex, NodeCommand> plan_blob_write(const Placement& placement, uint64_t random,
                                                   const std::string& prefix, const std::string& name,
@@ -45,21 +33,13 @@ std::pair<NodeIndex, NodeCommand> plan_blob_write(const Placement& placement, ui
   write.set_prefix(prefix);
   write.set_name(name);
   write.set_contents(std::move(contents));
-  for (std::string& address : placement.place_copies(node)) write.add_placement(std::move(address));
+  *write.mutable_placement() = placement.place_copies({&node, 1});
   return {node, std::move(command)};
 }
 
-Placement::Placement(const Membership& membership, unsigned copy_count,
+Placement::Placement(const Membership& membership, unsigned copy_count_min,
                      const std::set<NodeIndex>& avoided_nodes)
-    : membership_(membership),
-      copy_count_(copy_count),
-      has_several_machines_(membership.has_several_machines()),
-      nodes_(membership.list_work_nodes()),
-      position_by_node_(membership.size()) {
-  std::erase_if(nodes_, [&](NodeIndex node) { return avoided_nodes.contains(node); });
-  for (size_t position = 0; position < nodes_.size(); ++position)
-    position_by_node_[nodes_[position]] = position;
-}
+    : ReplicationPolicy(membership, copy_count_min, list_work_nodes(membership, avoided_nodes)) {}
 
 ClusterShape Placement::get_shape() const {
   ClusterShape shape{static_cast<uint32_t>(nodes_.size()), UINT32_MAX, UINT64_MAX};
@@ -79,10 +59,10 @@ bool Placement::has_one_host() const {
   return std::ranges::adjacent_find(nodes_, std::not_equal_to(), get_host) == nodes_.end();
 }
 
-std::string Placement::find_copy_shortage() const {
-  if (!nodes_.empty() && place_copies(nodes_.front()).size() >= copy_count_) return {};
-  return fmt::format("{} nodes are usable, but each blob needs {} copies on different {}", nodes_.size(),
-                     copy_count_, has_several_machines_ ? "machines" : "nodes");
+double Placement::find_median_peak_link_rate() const {
+  std::vector<double> rates;
+  for (const NodeIndex node : nodes_) rates.push_back(membership_[node].link_load.peak_receive_rate());
+  return find_median(std::move(rates));
 }
 
 std::vector<NodeIndex> Placement::place_workers(
@@ -127,106 +107,6 @@ std::vector<NodeIndex> Placement::place_workers(
     worker_nodes.push_back(*node);
   }
   return worker_nodes;
-}
-
-bool Placement::can_store_together(NodeIndex left, NodeIndex right) const {
-  return left != right && (!has_several_machines_ ||
-                           membership_[left].get_info().machine() != membership_[right].get_info().machine());
-}
-
-uint64_t Placement::compute_blob_bytes_max() const {
-  std::map<std::string_view, uint64_t> bytes_by_domain;
-  for (const NodeIndex node : nodes_) {
-    const Member& member = membership_[node];
-    uint64_t& bytes =
-        bytes_by_domain[has_several_machines_ ? member.get_info().machine() : member.get_address()];
-    bytes = std::max(bytes, member.load.available_disk_bytes());
-  }
-  if (bytes_by_domain.size() < copy_count_) return 0;
-  std::vector<uint64_t> sizes;
-  for (const auto& [domain, bytes] : bytes_by_domain) sizes.push_back(bytes);
-  std::ranges::sort(sizes, std::greater());
-  return sizes[copy_count_ - 1];
-}
-
-bool Placement::has_ample_space(NodeIndex node) const {
-  std::optional<uint64_t> blob_bytes_max;
-  return has_ample_space(node, blob_bytes_max);
-}
-
-bool Placement::has_ample_space(NodeIndex node, std::optional<uint64_t>& blob_bytes_max) const {
-  const Member& member = membership_[node];
-  const uint64_t blob_bytes = membership_.has_disk_shortage()
-                                  ? std::min(member.get_info().memory_bytes(), kLikelyBlobBytesMax)
-                                  : kUsualBlobBytes;
-  if (has_disk_space(member, blob_bytes)) return true;
-  if (!blob_bytes_max) blob_bytes_max = compute_blob_bytes_max();
-  return has_disk_space(member) && member.load.available_disk_bytes() >= *blob_bytes_max / 2;
-}
-
-std::vector<std::string> Placement::place_copies(NodeIndex writer,
-                                                 std::span<const std::vector<uint32_t>> partitions_by_node,
-                                                 uint64_t blob_index) const {
-  const size_t candidate_count = copy_count_ + kSpareCandidateCount;
-  std::vector<NodeIndex> chosen;
-  const auto add_candidates = [&](size_t count_max, const auto& is_acceptable) {
-    for (size_t offset = 0; offset < nodes_.size() && chosen.size() < count_max; ++offset) {
-      const size_t distance =
-          offset == 0 ? 0 : 1 + (offset - 1 + blob_index % kRotatedNodeCount) % (nodes_.size() - 1);
-      const NodeIndex node = nodes_[(position_by_node_[writer] + distance) % nodes_.size()];
-      const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
-      if (std::ranges::all_of(chosen, can_join) && is_acceptable(node)) chosen.push_back(node);
-    }
-  };
-  std::optional<uint64_t> blob_bytes_max;
-  const auto has_space = [&](NodeIndex node) { return has_ample_space(node, blob_bytes_max); };
-  const auto is_apart_from = [&](NodeIndex node) {
-    return [&, node](NodeIndex other) { return !have_common_partition(partitions_by_node, node, other); };
-  };
-  add_candidates(candidate_count, [&](NodeIndex node) {
-    return has_space(node) && std::ranges::all_of(chosen, is_apart_from(node));
-  });
-  // A spare usually replaces another node than the writer, so it should at least be apart from the writer.
-  add_candidates(candidate_count,
-                 [&](NodeIndex node) { return has_space(node) && is_apart_from(node)(writer); });
-  if (chosen.size() < copy_count_) add_candidates(candidate_count, has_space);
-  add_candidates(candidate_count,
-                 [&](NodeIndex node) { return has_disk_space(membership_[node]) && !has_space(node); });
-  add_candidates(copy_count_, [](NodeIndex) { return true; });
-
-  return membership_.list_addresses(chosen);
-}
-
-// The hosts of a partition are partition_count apart in the ring, whereas other blobs go to neighbors: the
-// loss of a partition then takes no other blob with it.
-std::vector<std::string> Placement::place_piece(uint32_t piece_index, uint32_t piece_count,
-                                                uint32_t partition_count, uint32_t host_count) const {
-  std::vector<NodeIndex> chosen;
-  const auto add_candidate = [&](size_t position) {
-    const NodeIndex node = nodes_[position % nodes_.size()];
-    const auto can_join = [&](NodeIndex other) { return can_store_together(node, other); };
-    if (std::ranges::all_of(chosen, can_join)) chosen.push_back(node);
-    return chosen.size() < copy_count_ + kSpareCandidateCount;
-  };
-  const size_t partition = piece_index % partition_count;
-  const size_t replica_count =
-      std::max<size_t>((host_count + partition_count - 1 - partition) / partition_count, 1);
-  // With more hosts than pieces, the second copies go to hosts that have no first one. Otherwise they
-  // rotate over the other hosts.
-  const size_t pieces_per_partition = piece_count / partition_count;
-  const size_t first_replica = piece_index / partition_count;
-  const size_t second_replica =
-      first_replica + (pieces_per_partition < replica_count
-                           ? pieces_per_partition
-                           : 1 + first_replica / replica_count % std::max<size_t>(replica_count - 1, 1));
-  bool needs_more = add_candidate(first_replica % replica_count * partition_count + partition);
-  for (size_t offset = 0; needs_more && offset < replica_count; ++offset) {
-    needs_more = add_candidate((second_replica + offset) % replica_count * partition_count + partition);
-  }
-  for (size_t offset = 0; needs_more && offset < nodes_.size(); ++offset) {
-    needs_more = add_candidate(partition + partition_count + offset);
-  }
-  return membership_.list_addresses(chosen);
 }
 
 }  // namespace roundtrip

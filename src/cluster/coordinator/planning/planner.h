@@ -1,4 +1,4 @@
-// The sizes of a job: workers, partitions, ranges and quanta. Pure functions; see docs/cluster.md.
+// The sizes of a job: workers, partitions, ranges and quanta. Pure functions; see docs/internals/cluster.md.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,11 @@
 
 namespace roundtrip {
 
+// A long search has about this many ranges or more, so that its progress is easy to follow.
+inline constexpr double kPreferredRangeCount = 1024;
+// Longer cycles add no ranges: on a sparse graph their estimate is too high by orders of magnitude.
+inline constexpr uint32_t kRangeEstimateLengthMax = 6;
+
 // The usable nodes, each taken to be as small as the smallest.
 struct ClusterShape {
   uint32_t node_count = 0;
@@ -17,7 +22,7 @@ struct ClusterShape {
   uint64_t work_memory_bytes = 0;
 };
 
-// The rate at which a node can send, if the phase's cores were idle only because of its bytes.
+// The rate at which a node can send, as far as a phase with this `cost` has shown it.
 double estimate_link_bytes_per_second(const PhaseCost& cost, const ClusterShape& cluster);
 
 // The workers that a node can host in the first three phases.
@@ -32,10 +37,12 @@ struct SearchSlots {
   uint64_t share_bytes = 0;
   // Of `worker_count`. The cells of the strategy dfs use them only to relieve slower nodes.
   uint32_t spare_worker_count = 0;
+  // In addition to `worker_count`, for the local phase while cells run.
+  uint32_t local_worker_count = 0;
 };
 // `group_size` is 1 for the strategy join, and the graph's partition count for dfs.
 SearchSlots plan_search_slots(uint32_t thread_count, uint64_t work_memory_bytes, uint64_t partition_bytes,
-                              uint32_t partition_count, uint32_t group_size);
+                              uint32_t partition_count, uint32_t group_size, bool has_local_phase = false);
 
 struct SearchShape {
   uint32_t partition_count = 1;
@@ -54,8 +61,24 @@ uint64_t find_search_work_memory_bytes_min(const JobSpec& spec, uint64_t graph_b
 SearchShape plan_search(const JobSpec& spec, uint64_t graph_bytes, uint64_t edge_count,
                         const ClusterShape& cluster, double link_bytes_per_second, uint64_t skew_bytes = 0);
 
-// Long slices bound the commit rate and the number of segments; short ones split the last tasks.
-double select_quantum_seconds(uint64_t worker_count, uint32_t partition_count, uint64_t pending_task_count,
-                              uint64_t busy_worker_count, double remaining_seconds);
+// The least CPU time of a task for which the messages that begin and end it are a small part of its cost.
+double get_task_cpu_seconds_min(uint32_t partition_count);
+
+// The state of a search when an attempt starts.
+struct QuantumInput {
+  uint64_t worker_count = 0;
+  uint64_t busy_worker_count = 0;
+  uint64_t queued_task_count = 0;  // a task for several workers counts once for each
+  uint32_t queried_partition_count = 0;
+  bool is_cell = false;
+  bool is_crossing_phase = false;
+  bool has_heavy_start = false;  // whose slices are planned by the quantum, and may take several
+  double remaining_seconds = 0;  // by the forecast
+  bool is_forecast_measured = false;
+};
+// The time after which the attempt returns the rest of its task. An attempt that does so discards the layers
+// of its unfinished start vertices, so the quantum is long while much work remains. It shrinks toward the
+// end, so that the last tasks are divided among all workers.
+double select_quantum_seconds(const QuantumInput& input);
 
 }  // namespace roundtrip

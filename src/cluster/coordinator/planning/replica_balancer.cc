@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace roundtrip {
@@ -13,9 +14,10 @@ constexpr uint32_t kReplicaCountMin = 2;
 class ReplicaBalancer {
  public:
   ReplicaBalancer(std::span<const PartitionDemand> partitions, const CapacityCheck& has_room,
-                  std::vector<std::vector<uint32_t>>& partitions_by_host)
+                  std::vector<std::vector<uint32_t>>& partitions_by_host, const DistanceCheck& are_far_apart)
       : partitions_(partitions),
         has_room_(has_room),
+        are_far_apart_(are_far_apart),
         hosts_(partitions_by_host),
         replica_counts_(partitions.size()),
         even_share_((partitions.size() * kReplicaCountMin + hosts_.size() - 1) / hosts_.size()) {
@@ -28,18 +30,26 @@ class ReplicaBalancer {
   }
 
   // The hosts that store the most pieces of a partition come first. Beyond kReplicaCountMin, only idle ones.
+  // A host may store a further copy for another partition than its own, so the replica counts rise together.
   void add_stored_replicas() {
-    using Replica = std::pair<uint32_t, size_t>;  // partition, host
-    std::map<Replica, size_t> piece_counts;
+    std::vector<std::vector<size_t>> hosts_by_partition(partitions_.size());
+    size_t round_count = 0;
     for (const uint32_t partition : loadable_) {
-      for (const size_t host : partitions_[partition].storing_hosts) ++piece_counts[{partition, host}];
+      std::vector<size_t>& hosts = hosts_by_partition[partition];
+      std::map<size_t, size_t> piece_counts;
+      for (const size_t host : partitions_[partition].storing_hosts) {
+        if (piece_counts[host]++ == 0) hosts.push_back(host);
+      }
+      std::ranges::stable_sort(hosts, std::greater(), [&](size_t host) { return piece_counts.at(host); });
+      round_count = std::max(round_count, hosts.size());
     }
-    std::vector<std::pair<Replica, size_t>> candidates(piece_counts.begin(), piece_counts.end());
-    std::ranges::stable_sort(candidates, std::greater(), &std::pair<Replica, size_t>::second);
-    for (const auto& [replica, piece_count] : candidates) {
-      const auto [partition, host] = replica;
-      const size_t held_count_max = replica_counts_[partition] < kReplicaCountMin ? even_share_ : 1;
-      if (hosts_[host].size() < held_count_max && can_add(host, partition)) add_replica(host, partition);
+    for (size_t round = 0; round < round_count; ++round) {
+      for (const uint32_t partition : loadable_) {
+        if (round >= hosts_by_partition[partition].size()) continue;
+        const size_t host = hosts_by_partition[partition][round];
+        const size_t held_count_max = replica_counts_[partition] < kReplicaCountMin ? even_share_ : 1;
+        if (hosts_[host].size() < held_count_max && can_add(host, partition)) add_replica(host, partition);
+      }
     }
   }
 
@@ -61,9 +71,11 @@ class ReplicaBalancer {
     size_t busy_count = std::ranges::count_if(hosts_, [](const auto& held) { return !held.empty(); });
     for (size_t host = 0; host < hosts_.size() && busy_count < host_count && !loadable_.empty(); ++host) {
       if (!hosts_[host].empty()) continue;
+      const std::vector<bool> has_near_replica = find_near_partitions(host);
       // Among equals, relieve a host that has taken over more than its share.
       const uint32_t partition = std::ranges::min(loadable_, {}, [&](uint32_t candidate) {
-        return std::pair(replica_counts_[candidate], !is_on_crowded_host_[candidate]);
+        return std::tuple(replica_counts_[candidate], !is_on_crowded_host_[candidate],
+                          has_near_replica[candidate]);
       });
       if (!can_add(host, partition)) continue;
       add_replica(host, partition);
@@ -120,21 +132,44 @@ class ReplicaBalancer {
     ++replica_counts_[partition];
   }
 
+  // By partition: whether it has a replica on a host that is not far from `host`.
+  std::vector<bool> find_near_partitions(size_t host) const {
+    std::vector<bool> is_near(partitions_.size());
+    for (size_t other = 0; other < hosts_.size(); ++other) {
+      if (hosts_[other].empty() || are_far_apart_(host, other)) continue;
+      for (const uint32_t partition : hosts_[other]) is_near[partition] = true;
+    }
+    return is_near;
+  }
+
   std::optional<size_t> find_emptiest_host(uint32_t partition) const {
+    std::vector<size_t> replica_hosts;
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      if (has_replica(host, partition)) replica_hosts.push_back(host);
+    }
+    const auto get_rank = [&](size_t host) {
+      return std::pair(hosts_[host].size(),
+                       !std::ranges::all_of(replica_hosts, std::bind_front(std::cref(are_far_apart_), host)));
+    };
     std::optional<size_t> best;
     for (size_t host = 0; host < hosts_.size(); ++host) {
-      if ((!best || hosts_[host].size() < hosts_[*best].size()) && can_add(host, partition)) best = host;
+      if ((!best || get_rank(host) < get_rank(*best)) && can_add(host, partition)) best = host;
     }
     return best;
   }
 
-  // Replaces a replica of the partition that has the most, if that is at least `donor_count_min`.
+  // Replaces a replica of the partition that has the most, if that is at least `donor_count_min`. Among
+  // equals, that is the one with the least work.
   bool try_move_replica(uint32_t partition, uint32_t donor_count_min) {
+    const auto get_rank = [this](uint32_t held) {
+      return std::pair(replica_counts_[held], -partitions_[held].work_share);
+    };
     uint32_t* donor = nullptr;
     for (size_t host = hosts_.size(); host-- > 0;) {
       if (has_replica(host, partition)) continue;
       for (uint32_t& held : hosts_[host]) {
-        if (replica_counts_[held] < (donor != nullptr ? replica_counts_[*donor] + 1 : donor_count_min))
+        if (replica_counts_[held] < donor_count_min ||
+            (donor != nullptr && get_rank(held) <= get_rank(*donor)))
           continue;
         const uint64_t bytes =
             get_held_bytes(host) - partitions_[held].memory_bytes + partitions_[partition].memory_bytes;
@@ -149,6 +184,7 @@ class ReplicaBalancer {
 
   std::span<const PartitionDemand> partitions_;
   const CapacityCheck& has_room_;
+  const DistanceCheck& are_far_apart_;
   std::vector<std::vector<uint32_t>>& hosts_;
   std::vector<uint32_t> replica_counts_;
   // The partitions per host if each has kReplicaCountMin replicas.
@@ -160,9 +196,10 @@ class ReplicaBalancer {
 }  // namespace
 
 void balance_replicas(std::span<const PartitionDemand> partitions, size_t host_count,
-                      const CapacityCheck& has_room, std::vector<std::vector<uint32_t>>& partitions_by_host) {
+                      const CapacityCheck& has_room, std::vector<std::vector<uint32_t>>& partitions_by_host,
+                      const DistanceCheck& are_far_apart) {
   if (partitions_by_host.empty()) return;
-  ReplicaBalancer balancer(partitions, has_room, partitions_by_host);
+  ReplicaBalancer balancer(partitions, has_room, partitions_by_host, are_far_apart);
   balancer.add_stored_replicas();
   for (uint32_t count = 1; count <= kReplicaCountMin; ++count) balancer.raise_replica_counts(count);
   balancer.find_crowded_partitions();

@@ -6,13 +6,9 @@
 
 namespace roundtrip {
 
-struct ClusterSpeed {
-  double core_speed = 1;             // relative to the cores on which the strategies' costs were measured
-  double link_bytes_per_second = 0;  // of one node
-};
-
+// `link_bytes_per_second` is that of one node, and infinite if all nodes have one host.
 StrategyChoice select_strategy(const JobSpec& spec, const PartitionResult& graph, const ClusterShape& cluster,
-                               const ClusterSpeed& speed);
+                               double link_bytes_per_second);
 
 // `has_one_host` means that no byte crosses a link.
 // Completes `part`, the uncommitted result of the job's partition phase: chooses the strategy unless the job

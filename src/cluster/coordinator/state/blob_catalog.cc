@@ -93,7 +93,7 @@ uint64_t BlobCatalog::compute_copy_digest(const std::string& job_id) const {
   uint64_t sum = 0;
   for (NodeIndex node = 0; entry != digests_by_job_.end() && node < entry->second.size(); ++node) {
     const Member& member = membership_[node];
-    if (entry->second[node] != 0 && member.is_up && !member.record.is_decommissioned())
+    if (entry->second[node] != 0 && member.is_up && !member.is_leaving())
       sum += mix_bits(entry->second[node] + machine_hashes_[node]);
   }
   return sum;
@@ -115,7 +115,7 @@ void BlobCatalog::commit_blob(const BlobRef& blob, BlobKind kind, uint32_t parti
   for (const std::string& address : blob.replicas())
     add_copy(blob.id(), membership_.find_or_add_node(address));
   shortage_version_ += std::ranges::any_of(entry.copies, [this](const CatalogEntry::Copy& copy) {
-    return !membership_[copy.node].is_up || membership_[copy.node].record.is_decommissioned();
+    return !membership_[copy.node].is_up || membership_[copy.node].is_leaving();
   });
 }
 
@@ -157,6 +157,19 @@ void BlobCatalog::add_copy(const std::string& id, NodeIndex node) {
   entry->second.copies.push_back({node, false});
   ids_by_node_[node].insert(entry->first);
   unconfirmed_by_node_[node].recent_ids.push_back(id);
+}
+
+void BlobCatalog::begin_deletion(const std::string& id, NodeIndex node) {
+  std::ranges::find(entries_.at(id).copies, node, &CatalogEntry::Copy::node)->is_being_deleted = true;
+  ++shortage_version_;
+}
+
+void BlobCatalog::end_deletion(const std::string& id, NodeIndex node, bool has_succeeded) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return;
+  const auto copy = std::ranges::find(entry->second.copies, node, &CatalogEntry::Copy::node);
+  if (copy != entry->second.copies.end() && std::exchange(copy->is_being_deleted, false) && has_succeeded)
+    remove_copy(id, node);
 }
 
 void BlobCatalog::remove_copy(const std::string& id, NodeIndex node) {
@@ -213,8 +226,10 @@ void BlobCatalog::apply_inventory(NodeIndex node, const InventoryUpdate& update)
     if (!is_in_scope(scope_, id)) continue;
     const auto [position, is_new] = entries_.try_emplace(id);
     auto& [key, entry] = *position;
-    std::erase_if(entry.copies, [node](const CatalogEntry::Copy& copy) { return copy.node == node; });
-    entry.copies.push_back({node, true});
+    const auto copy = std::ranges::find(entry.copies, node, &CatalogEntry::Copy::node);
+    const bool is_being_deleted = copy != entry.copies.end() && copy->is_being_deleted;
+    if (copy != entry.copies.end()) entry.copies.erase(copy);
+    entry.copies.push_back({node, true, is_being_deleted});
     ids_by_node_[node].insert(key);
     if (is_new) uncommitted_ids_.insert(id);
   }

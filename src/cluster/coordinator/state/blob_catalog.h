@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/state/membership.h"
+#include "cluster/coordinator/membership/membership.h"
 
 namespace roundtrip {
 
@@ -22,13 +22,15 @@ enum class BlobKind : uint8_t {
   kSegment,
   kManifest,
   kExclusions,
-  kArchive  // the manifest of a job that is archived, or is about to be
+  kSupersededSegment,  // of a range that was computed again; it is kept, but no reader needs it
+  kArchive             // the manifest of a job that is archived, or is about to be
 };
 
 struct CatalogEntry {
   struct Copy {
     NodeIndex node;
     bool is_in_inventory;
+    bool is_being_deleted = false;  // it no longer counts
   };
 
   BlobKind kind = BlobKind::kUncommitted;
@@ -84,6 +86,9 @@ class BlobCatalog {
   void release_job_blobs(const std::string& job_id);
   // Records a copy that `node` has just synced.
   void add_copy(const std::string& id, NodeIndex node);
+  // Around the deletion of a surplus copy, whose outcome the inventory may report much later.
+  void begin_deletion(const std::string& id, NodeIndex node);
+  void end_deletion(const std::string& id, NodeIndex node, bool has_succeeded);
   // Call it for every heartbeat, in order.
   void apply_inventory(NodeIndex node, const InventoryUpdate& update);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/state/segment_index.h"
+#include "graph/shard_blobs.h"
 #include "scc/scc.h"
 
 namespace roundtrip {
@@ -33,8 +35,7 @@ ComponentTotals get_component_totals(const JobCheckpoint& checkpoint) {
 
 void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit) {
   for (const GraphShard& shard : checkpoint.ingest().shards()) {
-    if (shard.has_accounts()) visit(shard.accounts(), BlobKind::kCheckpoint, 0);
-    if (shard.has_in_edges()) visit(shard.in_edges(), BlobKind::kCheckpoint, 0);
+    for (const BlobRef* blob : list_shard_blobs(shard)) visit(*blob, BlobKind::kCheckpoint, 0);
   }
   for (const SccResult& result : checkpoint.components()) {
     if (result.has_component_ids()) visit(result.component_ids(), BlobKind::kCheckpoint, 0);
@@ -49,9 +50,10 @@ void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit
 void visit_result_blobs(const Job& job, const BlobVisitor& visit) {
   check_invariant(job.is_loaded, "only a loaded job lists all of its blobs");
   visit_graph_blobs(job.checkpoint, visit);
-  for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
-    for (const TaskCommit& commit : range.commits) {
-      if (commit.result().has_segment()) visit(commit.result().segment(), BlobKind::kSegment, 0);
+  const SegmentIndex segments(job);
+  for (uint32_t range_index = 0; range_index < job.ledger.get_ranges().size(); ++range_index) {
+    for (const SearchResult* result : segments.list_current_results(range_index)) {
+      if (result->has_segment()) visit(result->segment(), BlobKind::kSegment, 0);
     }
   }
 }

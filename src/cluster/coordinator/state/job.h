@@ -46,6 +46,7 @@ struct Job {
   bool is_submit_pending = false;  // blobs of a job without a durable record could never be collected
   bool is_running = false;
   std::optional<Stall> stall;
+  std::optional<Stall> deferral_stall;  // why the job has let later jobs pass; see JobQueue
   std::optional<Stall> manifest_stall;  // why the manifest of a completing job is not stored yet
   double phase_progress = 0;
   SearchForecast forecast;
@@ -65,11 +66,21 @@ struct Job {
   bool has_only_record() const { return record.has_archive() && !is_loaded; }
   const std::string& get_id() const { return record.job_id(); }
   const JobSpec& get_spec() const { return checkpoint.spec(); }
+  const std::string& get_series() const {
+    return record.has_archive() ? record.archive().status().spec().series() : get_spec().series();
+  }
+  // Ascends in the order in which open jobs run.
+  std::pair<int64_t, uint64_t> get_queue_order() const {
+    return {-int64_t{get_spec().priority()}, record.state_sequence()};
+  }
   const GraphLayout& get_layout() const { return checkpoint.partition().layout(); }
   // STRATEGY_AUTO only before the search.
   SearchStrategy get_strategy() const {
     return checkpoint.has_strategy_choice() ? checkpoint.strategy_choice().strategy() : get_spec().strategy();
   }
+  // Whether attempts of the search run on one worker per partition.
+  bool uses_cells() const { return get_strategy() == STRATEGY_DFS && get_layout().partition_count() > 1; }
+  bool splits_phases() const { return uses_cells() && checkpoint.partition().plan().has_two_phases(); }
   PhaseCost& get_phase_cost();
   uint32_t get_partition_index(const PieceRecord& piece) const {
     return piece.index() % get_layout().partition_count();
@@ -85,7 +96,7 @@ using BlobVisitor = std::function<void(const BlobRef& blob, BlobKind kind, uint3
 void visit_checkpoint_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
 // The blobs of ingest, SCC and partition that `checkpoint` has not superseded.
 void visit_phase_blobs(const JobCheckpoint& checkpoint, const BlobVisitor& visit);
-// The component table, the pieces and the segments, as far as they are committed.
+// The component table, the pieces and the current segments, as far as they are committed.
 void visit_result_blobs(const Job& job, const BlobVisitor& visit);
 
 }  // namespace roundtrip

@@ -3,26 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/bytes.h"
 #include "base/catch_error.h"
 #include "base/hash.h"
 #include "cluster/coordinator/state/archived_paths.h"
 #include "cluster/coordinator/state/name_history.h"
+#include "cluster/coordinator/state/segment_index.h"
 #include "cluster/coordinator/state/stored_record.h"
-#include "cluster/job_spec.h"
 #include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {
 
-// Version 2 added replaced checkpoints, 3 the blob of excluded accounts, 4 joint commits, 5 strided
-// tasks, commit batches and archives, 6 the checksums and the commit count in the record, 7 the name's
-// history and the result sequence, and 8 an archive's separate paths. Each is a superset of the one before.
-constexpr uint32_t kFormatVersion = 8;
-constexpr uint32_t kFirstChecksumFormatVersion = 6;
-constexpr std::string_view kManifestMagic = "roundtrip manifest";
 constexpr size_t kChunkBytesMax = kTransactionBytesMax / 2;
 constexpr size_t kReasonBytesMax = 4096;
 
@@ -45,124 +38,13 @@ void clear_data_counts(JobRecord& record) {
   record.set_history_batch_count(0);
 }
 
-uint64_t compute_checkpoint_checksum(const Job& job) {
-  return std::accumulate(job.chunk_checksums.begin(), job.chunk_checksums.end(), uint64_t{0});
-}
-
-uint64_t compute_totals_checksum(const TaskLedger& ledger) {
-  const CycleTotals& totals = ledger.get_finished_totals();
-  uint64_t checksum = totals.digest();
-  for (const uint64_t value :
-       {uint64_t{ledger.get_finished_range_count()}, ledger.get_cycle_count(), ledger.get_segment_bytes()})
-    checksum = mix_bits(checksum + value);
-  return checksum;
-}
-
-// These rules also hold in the format versions without checksums, in which one flipped bit can set
-// is_deleted.
-void validate_record(const JobRecord& record, const std::string& job_id) {
-  const bool is_complete = record.state() == JOB_COMPLETE;
-  const bool is_valid =
-      record.is_deleted()
-          ? record.phase_costs().empty() && record.chunk_count() == 0 && !record.has_manifest()
-          : record.phase_costs_size() == PHASE_DONE && JobPhase_IsValid(record.phase()) &&
-                (record.state() == JOB_QUEUED || is_terminal_state(record.state())) &&
-                is_complete == (record.phase() == PHASE_DONE) &&
-                (!record.has_archive() || (is_complete && record.has_manifest()));
-  if (!is_valid || record.job_id() != job_id || record.format_version() == 0)
-    throw Error(ErrorCode::kCorrupt, "the fields of {} contradict each other", get_record_key(job_id));
-}
-
-bool has_known_format(const JobRecord& record) {
-  return record.format_version() >= 1 && record.format_version() <= kFormatVersion;
-}
-
-void check_format_version(const JobRecord& record) {
-  if (!has_known_format(record)) {
-    throw Error(ErrorCode::kCorrupt, "job {} has format version {}; this program reads versions 1 to {}",
-                record.job_id(), record.format_version(), kFormatVersion);
-  }
-}
-
-JobRecord make_tombstone(const std::string& job_id) {
-  JobRecord record;
-  record.set_format_version(kFormatVersion);
-  record.set_job_id(job_id);
-  record.set_is_deleted(true);
-  return record;
-}
-
 void set_complete_state(JobRecord& record) {
   record.set_state(JOB_COMPLETE);
   record.set_phase(PHASE_DONE);
   record.set_state_sequence(record.completion_sequence());
 }
 
-// Whether a later job has taken the name under which `job` was submitted.
-bool is_displaced(const Job& job) { return job.get_spec().name().ends_with(job.get_id()); }
-
-// Also sets Job::chunk_checksums.
-JobCheckpoint read_checkpoint(std::span<const KeyValue> entries, Job& job) {
-  const JobRecord& record = job.record;
-  std::string bytes;
-  for (uint32_t index = record.first_chunk_index(); index < record.chunk_count(); ++index) {
-    const std::string chunk = concatenate_values(entries, get_chunk_key(record.job_id(), index));
-    job.chunk_checksums.push_back(compute_checksum(as_bytes(chunk), index));
-    bytes += chunk;
-  }
-  auto checkpoint = parse_record<JobCheckpoint>(get_data_prefix(record.job_id()), bytes);
-  if (!checkpoint.has_spec() || (record.format_version() >= kFirstChecksumFormatVersion &&
-                                 record.checkpoint_checksum() != compute_checkpoint_checksum(job))) {
-    throw Error(ErrorCode::kCorrupt, "the checkpoint of job {} does not match its record", record.job_id());
-  }
-  return checkpoint;
-}
-
-// The specification, as far as damaged entries still have it.
-JobSpec find_spec(std::span<const KeyValue> entries, const std::string& job_id, const JobRecord& record) {
-  if (record.archive().path_bytes() > 0) {
-    JobSpec spec;
-    spec.set_name(record.archive().status().spec().name());
-    return spec;
-  }
-  if (record.has_archive()) return record.archive().status().spec();
-  std::string bytes;
-  JobCheckpoint checkpoint;
-  const std::string prefix = get_chunk_prefix(job_id);
-  for (const KeyValue& entry : select_entries(entries, prefix)) {
-    if (checkpoint.ParseFromString(bytes += entry.value)) return checkpoint.spec();
-  }
-  return {};
-}
-
-// Those after the job's snapshot, ordered by task ID, which puts a task before its children. Raises
-// `expected_count` to the highest commit count that one of them was stored with.
-std::vector<TaskCommit> read_recent_commits(std::span<const KeyValue> entries, const Job& job,
-                                            uint64_t& expected_count) {
-  std::vector<TaskCommit> commits;
-  const std::string prefix = get_task_prefix(job.get_id());
-  for (const KeyValue& entry : select_entries(entries, prefix)) {
-    auto batch = parse_record<CommitBatch>(entry.key, entry.value);
-    if (!batch.commit_counts().empty()) {
-      const uint64_t commit_count = std::ranges::max(batch.commit_counts());
-      // Damage to etcd's record of a deletion brings back a commit that the snapshot has.
-      if (commit_count <= job.ledger.get_commit_count()) continue;
-      expected_count = std::max(expected_count, commit_count);
-    }
-    // Before format version 5, the value was one TaskCommit.
-    if (batch.commits().empty()) batch.add_commits(entry.value);
-    for (const std::string& bytes : batch.commits())
-      commits.push_back(parse_record<TaskCommit>(entry.key, bytes));
-  }
-  std::ranges::sort(commits, {}, &TaskCommit::task_id);
-  return commits;
-}
-
 }  // namespace
-
-bool has_known_format(const JobManifest& manifest) {
-  return manifest.magic() == kManifestMagic && has_known_format(manifest.record());
-}
 
 void JobStore::load_jobs(std::span<const KeyValue> entries) {
   for (const KeyValue& entry : entries) {
@@ -176,7 +58,7 @@ void JobStore::load_record(std::span<const KeyValue> entries, const std::string&
                            const KeyValue& entry) {
   JobRecord record;
   std::optional<Error> error = catch_error([&] { record = parse_record<JobRecord>(entry.key, entry.value); });
-  if (record.format_version() > kFormatVersion) check_format_version(record);
+  if (record.format_version() > kJobFormatVersion) check_format_version(record);
   if (!error) {
     error = catch_error([&] {
       validate_record(record, job_id);
@@ -193,7 +75,7 @@ void JobStore::load_record(std::span<const KeyValue> entries, const std::string&
   if (!error) return;
   if (error->get_code() != ErrorCode::kCorrupt) throw Error(*error);
   environment_.request_metadata_repair();
-  Job& job = jobs_[job_id];
+  Job& job = find_or_add_job(job_id);
   if (!job.checkpoint.has_spec()) *job.checkpoint.mutable_spec() = find_spec(entries, job_id, record);
   job.record = record;
   job.record.set_job_id(job_id);
@@ -208,7 +90,7 @@ void JobStore::mark_damaged(Job& job, const Error& cause) {
   if (job.checkpoint.has_exclusions()) *part.mutable_exclusions() = job.checkpoint.exclusions();
   if (part.spec().name().empty()) part.mutable_spec()->set_name("damaged-" + job.get_id());
   JobRecord record;
-  record.set_format_version(kFormatVersion);
+  record.set_format_version(kJobFormatVersion);
   record.set_job_id(job.get_id());
   record.set_state(JOB_FAILED);
   record.set_error_code(static_cast<uint32_t>(ErrorCode::kCorrupt));
@@ -243,6 +125,7 @@ void JobStore::load_job(std::span<const KeyValue> entries, Job& job) {
   uint64_t expected_count = record.commit_count();
   for (const TaskCommit& commit : read_recent_commits(entries, job, expected_count))
     apply_task_commit(job, commit);
+  mark_superseded_segments(job);
   const uint64_t commit_count = job.ledger.get_commit_count();
   const bool has_checksums = record.format_version() >= kFirstChecksumFormatVersion;
   if (has_checksums && commit_count != expected_count) {
@@ -290,6 +173,7 @@ void JobStore::finish_load(Job& job, Job contents) {
   if (job.checkpoint.has_exclusions())
     catalog_.restore_blob(job.checkpoint.exclusions().blob(), BlobKind::kExclusions);
   visit_result_blobs(job, std::bind_front(&BlobCatalog::restore_blob, &catalog_));
+  mark_superseded_segments(job);
   spdlog::info("job_loaded job={} commit_count={}", job.get_spec().name(), expected_count);
 }
 
@@ -330,69 +214,13 @@ void JobStore::import_archived_job(JobRecord record, const BlobRef& manifest, co
   load_archived_job(job);
 }
 
-Job* JobStore::find_job_by_id(const std::string& job_id) {
-  const auto entry = jobs_.find(job_id);
-  return entry == jobs_.end() ? nullptr : &entry->second;
-}
-
-const Job* JobStore::find_name_owner(const std::string& name) const {
-  const auto entry = owner_by_name_.find(name);
-  return entry == owner_by_name_.end() ? nullptr : entry->second;
-}
-
-Job* JobStore::find_job_by_name(const std::string& name) {
-  if (name != kLatestJobName) {
-    const auto entry = job_by_name_.find(name);
-    return entry == job_by_name_.end() ? nullptr : entry->second;
-  }
-  Job* latest = nullptr;
-  for (const auto& [other_name, job] : job_by_name_) {
-    if (job->record.state() != JOB_COMPLETE || is_displaced(*job)) continue;
-    if (latest == nullptr || job->record.submit_sequence() > latest->record.submit_sequence()) latest = job;
-  }
-  return latest;
-}
-
-std::vector<Job*> JobStore::list_jobs() {
-  std::vector<Job*> jobs;
-  for (const auto& [name, job] : job_by_name_) jobs.push_back(job);
-  std::ranges::sort(jobs, {}, [](const Job* job) { return job->record.submit_sequence(); });
-  return jobs;
-}
-
-std::vector<const Job*> JobStore::list_deleted_jobs() const {
-  std::vector<const Job*> jobs;
-  for (const auto& [job_id, job] : jobs_) {
-    if (job.record.is_deleted()) jobs.push_back(&job);
-  }
-  std::ranges::sort(jobs, {}, [](const Job* job) { return job->record.state_sequence(); });
-  return jobs;
-}
-
-std::vector<Job*> JobStore::list_unarchived_complete_jobs() {
-  std::vector<Job*> jobs = list_jobs();
-  std::erase_if(
-      jobs, [](const Job* job) { return job->record.state() != JOB_COMPLETE || job->record.has_archive(); });
-  return jobs;
-}
-
-Job* JobStore::find_next_job() {
-  Job* next = nullptr;
-  for (const auto& [name, job] : job_by_name_) {
-    if (is_terminal_state(job->record.state())) continue;
-    if (next == nullptr || job->record.state_sequence() < next->record.state_sequence()) next = job;
-  }
-  return next != nullptr && next->is_submit_pending ? nullptr : next;
-}
-
 Job& JobStore::create_job(const JobSpec& spec) {
-  if (submission_error_) throw Error(*submission_error_);
   JobRecord record;
-  record.set_format_version(kFormatVersion);
+  record.set_format_version(kJobFormatVersion);
   record.set_job_id(fmt::format("{:016x}", environment_.generate_random_id()));
   record.set_submit_sequence(advance_sequence());
   record.set_state_sequence(sequence_);
-  *record.mutable_name_history() = make_name_history(jobs_, spec.name());
+  *record.mutable_name_history() = make_name_history(get_jobs_by_id(), spec.name());
   record.set_submitted_unix_ms(environment_.get_unix_time_ms());
   for (int phase = 0; phase < PHASE_DONE; ++phase) record.add_phase_costs();
   Job& job = reset_job(record);
@@ -439,7 +267,7 @@ void JobStore::resolve_name_conflict(JobManifest& manifest) {
 void JobStore::demote_later_submissions(const JobRecord& complete_record, const std::string& name) {
   const uint64_t submit_sequence = complete_record.submit_sequence();
   std::vector<Job*> later_jobs;
-  for (auto& [job_id, job] : jobs_) {
+  for (auto& [job_id, job] : get_jobs_by_id()) {
     if (job.record.submit_sequence() <= submit_sequence || job_id == complete_record.job_id() ||
         !was_submitted_as(job, name)) {
       continue;
@@ -449,7 +277,7 @@ void JobStore::demote_later_submissions(const JobRecord& complete_record, const 
   }
   for (Job* job : later_jobs) {
     job->record.set_submit_sequence(submit_sequence - 1);
-    // A new state sequence makes ManifestKeeper store the new order. An open job writes a manifest anyway.
+    // A new state sequence makes ManifestWriter store the new order. An open job writes a manifest anyway.
     if (is_terminal_state(job->record.state()) && !job->record.has_archive() && !job->record.is_unverified())
       job->record.set_state_sequence(advance_sequence());
     queue_record(*job, "import");
@@ -483,6 +311,7 @@ void JobStore::import_job(const JobManifest& manifest) {
   apply_checkpoint(job, manifest.checkpoint());
   queue_checkpoint(job);
   for (const TaskCommit& commit : manifest.commits()) apply_task_commit(job, commit);
+  mark_superseded_segments(job);
   compact_commits(job, "import");
   spdlog::warn("job_imported job={} job_id={}", job.get_spec().name(), job.get_id());
 }
@@ -499,6 +328,7 @@ void JobStore::commit_checkpoint(Job& job, const JobCheckpoint& part, JobPhase p
 }
 
 void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
+  if (job.record.state() == JOB_COMPLETE) start_replacement(job);
   std::set<std::string> old_ids;
   visit_phase_blobs(job.checkpoint,
                     [&](const BlobRef& blob, BlobKind, uint32_t) { old_ids.insert(blob.id()); });
@@ -522,6 +352,51 @@ void JobStore::replace_checkpoint(Job& job, JobCheckpoint checkpoint) {
   spdlog::info("job_checkpoint_replaced job={} blob_count={}", job.get_spec().name(), old_ids.size());
 }
 
+void JobStore::commit_range_replacements(Job& job, const JobCheckpoint& part) {
+  start_replacement(job);
+  queue_chunks(job, part);
+  apply_checkpoint(job, part);
+  mark_superseded_segments(job);
+  queue_record(job, "range_replacement");
+  spdlog::warn("ranges_replaced job={} range_count={}", job.get_spec().name(),
+               part.range_replacements_size());
+}
+
+// The new sequence number makes ManifestWriter store a manifest with the new blobs.
+void JobStore::start_replacement(Job& job) {
+  check_invariant(job.is_loaded, "only a loaded job replaces blobs of its result");
+  if (job.record.has_archive()) unarchive_job(job);
+  job.record.set_replacement_sequence(advance_sequence());
+}
+
+// The reverse of archive_job. Writing the record commits the other keys.
+void JobStore::unarchive_job(Job& job) {
+  job.record.clear_archive();
+  ++job.generation;
+  // An interrupted call may have left keys.
+  environment_.queue_transaction(make_archive_deletion(job.get_id()), "history_write");
+  queue_checkpoint(job);
+  for (const TaskLedger::Range& range : job.ledger.get_ranges()) {
+    for (const TaskCommit& commit : range.commits) job.recent_commits.add_commits(commit.SerializeAsString());
+  }
+  compact_commits(job, "unarchive");
+  environment_.queue_transaction(Transaction().delete_prefix(get_paths_prefix(job.get_id())),
+                                 "history_write");
+}
+
+void JobStore::mark_superseded_segments(const Job& job) {
+  SegmentIndex(job).visit_superseded_segments([this](const BlobRef& blob, BlobKind kind, uint32_t) {
+    catalog_.restore_blob(blob, kind);
+    catalog_.set_kind(blob.id(), kind);
+  });
+}
+
+void JobStore::commit_result_loss(Job& job, const std::optional<ResultLoss>& loss) {
+  job.record.clear_result_loss();
+  if (loss) *job.record.mutable_result_loss() = *loss;
+  queue_record(job, "loss_update");
+}
+
 TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results) {
   const TaskCommit commit = job.ledger.make_commit(std::move(task_ids), std::move(results));
   const std::string key = fmt::format("{}{:016x}", get_task_prefix(job.get_id()), commit.task_id());
@@ -537,7 +412,7 @@ TaskId JobStore::commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vecto
   Transaction transaction{.is_concatenable = true};
   transaction.require_absent(key).put_value(key, batch.SerializeAsString());
   validate_transaction(transaction);
-  if (job.record.format_version() < kFormatVersion) queue_record(job, "state_change");
+  if (job.record.format_version() < kJobFormatVersion) queue_record(job, "state_change");
   environment_.queue_transaction(std::move(transaction), "task_commit");
   apply_task_commit(job, commit);
   const size_t snapshot_size = job.ledger.get_ranges().size() + job.ledger.get_open_tasks().size();
@@ -650,9 +525,7 @@ void JobStore::delete_job(Job& job) {
   queue_record(job, "delete", make_data_deletion(job.get_id()));
 }
 
-void JobStore::add_tombstone(const std::string& job_id) {
-  queue_record(reset_job(make_tombstone(job_id)), "import");
-}
+void JobStore::add_tombstone(const std::string& job_id) { reset_job(make_tombstone(job_id)); }
 
 void JobStore::delete_missing_job(const std::string& job_id, const std::string& name) {
   JobRecord record = make_tombstone(job_id);
@@ -663,49 +536,28 @@ void JobStore::delete_missing_job(const std::string& job_id, const std::string& 
 }
 
 void JobStore::release_name(Job& deleted_job) {
-  std::erase_if(deleted_job_by_name_, [&](const auto& entry) { return entry.second == &deleted_job; });
+  remove_reservation(deleted_job);
   deleted_job.record.clear_reserved_name();
   queue_record(deleted_job, "name_release");
-}
-
-std::vector<Job*> JobStore::list_reserving_jobs() const {
-  std::vector<Job*> jobs;
-  for (const auto& [name, job] : deleted_job_by_name_) jobs.push_back(job);
-  return jobs;
 }
 
 // Creates the job of `record` in memory, or discards all other state of that job.
 Job& JobStore::reset_job(const JobRecord& record) {
   check_format_version(record);
-  Job& job = jobs_[record.job_id()];
-  job_by_name_.erase(job.get_spec().name());
+  Job& job = find_or_add_job(record.job_id());
+  remove_name(job);
   catalog_.release_job_blobs(record.job_id());
   clear_pipeline_run(job);
   job = {.record = record, .generation = job.generation + 1};
-  sequence_ =
-      std::max({sequence_, record.state_sequence(), record.command_sequence(), record.completion_sequence()});
-  if (!record.reserved_name().empty()) deleted_job_by_name_.emplace(record.reserved_name(), &job);
+  sequence_ = std::max({sequence_, record.state_sequence(), record.command_sequence(),
+                        record.completion_sequence(), record.replacement_sequence()});
+  if (!record.reserved_name().empty()) add_reservation(job);
   if (!record.deleted_name().empty()) claim_name(job, record.deleted_name());
   return job;
 }
 
 uint64_t JobStore::advance_sequence() {
   return sequence_ = std::max(sequence_ + 1, static_cast<uint64_t>(environment_.get_unix_time_ms()));
-}
-
-// The last submission owns a name, in whichever order the jobs are loaded or imported. An earlier job that is
-// not known to be deleted is renamed to NAME-JOB_ID.
-void JobStore::claim_name(Job& job, const std::string& name) {
-  Job*& owner = owner_by_name_[name];
-  Job* displaced = &job;
-  if (owner == nullptr || owner->record.submit_sequence() <= job.record.submit_sequence())
-    std::swap(owner, displaced);
-  job_by_name_.erase(name);
-  if (!owner->record.is_deleted()) job_by_name_[name] = owner;
-  if (displaced == nullptr || displaced == owner || displaced->record.is_deleted()) return;
-  const std::string new_name = name + "-" + displaced->get_id();
-  displaced->checkpoint.mutable_spec()->set_name(new_name);
-  job_by_name_[new_name] = owner_by_name_[new_name] = displaced;
 }
 
 void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
@@ -721,6 +573,11 @@ void JobStore::apply_checkpoint(Job& job, const JobCheckpoint& part) {
   visit_phase_blobs(part, [this](const BlobRef& blob, BlobKind kind, uint32_t partition_index) {
     catalog_.commit_blob(blob, kind, partition_index);
   });
+  for (const RangeReplacement& replacement : part.range_replacements()) {
+    for (const SearchResult& result : replacement.results()) {
+      if (result.has_segment()) catalog_.commit_blob(result.segment(), BlobKind::kSegment);
+    }
+  }
 }
 
 void JobStore::apply_task_commit(Job& job, const TaskCommit& commit) {
@@ -796,7 +653,7 @@ void JobStore::queue_record(Job& job, std::string_view step, Transaction transac
     environment_.queue_transaction(make_data_deletion(job.get_id()), "import");
     queue_checkpoint(job);
   }
-  job.record.set_format_version(kFormatVersion);
+  job.record.set_format_version(kJobFormatVersion);
   if (!job.record.has_archive() && !job.record.is_deleted()) {
     job.record.set_checkpoint_checksum(compute_checkpoint_checksum(job));
     job.record.set_commit_count(job.ledger.get_commit_count());

@@ -2,7 +2,6 @@
 // transaction (see CoordinatorEnvironment::queue_transaction). job_keys.h has the keys.
 #pragma once
 
-#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -11,6 +10,8 @@
 #include "cluster/coordinator/environment.h"
 #include "cluster/coordinator/state/job.h"
 #include "cluster/coordinator/state/job_keys.h"
+#include "cluster/coordinator/state/job_record.h"
+#include "cluster/coordinator/state/job_table.h"
 
 namespace roundtrip {
 
@@ -23,9 +24,7 @@ struct HistoryLimits {
   uint64_t unarchived_commit_count_max = 20'000;
 };
 
-bool has_known_format(const JobManifest& manifest);
-
-class JobStore {
+class JobStore : public JobTable {
  public:
   JobStore(CoordinatorEnvironment& environment, BlobCatalog& catalog, const HistoryLimits& limits)
       : environment_(environment), catalog_(catalog), limits_(limits) {}
@@ -38,22 +37,7 @@ class JobStore {
   // Replaces the job, which must not be running, in memory only. See JobDamage.
   void mark_damaged(Job& job, const Error& cause);
 
-  // Returns deleted jobs too. A pointer to a job stays valid.
-  Job* find_job_by_id(const std::string& job_id);
-  // The job that was submitted last under `name`, even if it is deleted.
-  const Job* find_name_owner(const std::string& name) const;
-  // These skip deleted jobs. `name` may be kLatestJobName. The list is ordered by submission.
-  Job* find_job_by_name(const std::string& name);
-  std::vector<Job*> list_jobs();
-  std::vector<Job*> list_unarchived_complete_jobs();
-  // In the order of their deletions.
-  std::vector<const Job*> list_deleted_jobs() const;
-  // The job that was queued first and has not ended, once its submission is durable.
-  Job* find_next_job();
-
-  // Throws the error that set_submission_error has set.
   Job& create_job(const JobSpec& spec);
-  void set_submission_error(std::optional<Error> error) { submission_error_ = std::move(error); }
   // Creates or replaces the records of the manifest's job, which must not be running.
   void import_job(const JobManifest& manifest);
   // Call it before importing `manifest`. A job that was submitted while the metadata lacked a complete job of
@@ -77,6 +61,10 @@ class JobStore {
   // `checkpoint` differs from the job's only in its blobs or its strategy_choice. Releases the blobs that it
   // no longer names.
   void replace_checkpoint(Job& job, JobCheckpoint checkpoint);
+  // `part` has only range_replacements, whose totals equal the committed ones. The job must be loaded.
+  void commit_range_replacements(Job& job, const JobCheckpoint& part);
+  // Stores or clears JobRecord::result_loss.
+  void commit_result_loss(Job& job, const std::optional<ResultLoss>& loss);
   // `task_id` is open. Returns the ID of the first child.
   TaskId commit_tasks(Job& job, std::vector<TaskId> task_ids, std::vector<SearchResult> results);
   void commit_manifest(Job& job, const BlobRef& manifest);
@@ -101,14 +89,11 @@ class JobStore {
   void commit_command(Job& job);
   // The name stays reserved until release_name.
   void delete_job(Job& job);
-  // Records the deletion of a job that the metadata does not have.
+  // For the deletion of a job that has no record. In memory only; WitnessQuorum stores such IDs in pages.
   void add_tombstone(const std::string& job_id);
   // As delete_job, for a job of which only the ID and the name are known.
   void delete_missing_job(const std::string& job_id, const std::string& name);
   void release_name(Job& deleted_job);
-  bool is_name_reserved(const std::string& name) const { return deleted_job_by_name_.contains(name); }
-  // The deleted jobs whose names are reserved.
-  std::vector<Job*> list_reserving_jobs() const;
 
  private:
   Job& reset_job(const JobRecord& record);
@@ -117,8 +102,10 @@ class JobStore {
   void load_archived_job(Job& job);
   uint64_t advance_sequence();
   void demote_later_submissions(const JobRecord& complete_record, const std::string& name);
-  void claim_name(Job& job, const std::string& name);
   void apply_checkpoint(Job& job, const JobCheckpoint& part);
+  void start_replacement(Job& job);
+  void unarchive_job(Job& job);
+  void mark_superseded_segments(const Job& job);
   void clear_pipeline_run(Job& job);
   void apply_task_commit(Job& job, const TaskCommit& commit);
   void queue_chunks(Job& job, const JobCheckpoint& part);
@@ -131,13 +118,8 @@ class JobStore {
   CoordinatorEnvironment& environment_;
   BlobCatalog& catalog_;
   const HistoryLimits limits_;
-  std::map<std::string, Job> jobs_;
-  std::map<std::string, Job*> job_by_name_;
-  std::map<std::string, Job*> owner_by_name_;
-  std::multimap<std::string, Job*> deleted_job_by_name_;
   std::set<std::string> run_ids_;
   uint64_t sequence_ = 0;
-  std::optional<Error> submission_error_;
 };
 
 }  // namespace roundtrip

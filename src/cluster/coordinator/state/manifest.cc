@@ -53,8 +53,11 @@ bool has_same_graph(const JobCheckpoint& left, const JobCheckpoint& right) {
 }  // namespace
 
 std::string get_manifest_name(const Job& job) {
-  return fmt::format("manifest-{:016x}-{:016x}", job.ledger.get_commit_count(),
-                     std::max(job.record.state_sequence(), job.record.completion_sequence()));
+  std::string name = fmt::format("manifest-{:016x}-{:016x}", job.ledger.get_commit_count(),
+                                 std::max(job.record.state_sequence(), job.record.completion_sequence()));
+  if (job.record.replacement_sequence() != 0)
+    name += fmt::format(".{:016x}", job.record.replacement_sequence());
+  return name;
 }
 
 bool has_current_manifest(const Job& job) {
@@ -86,6 +89,7 @@ ManifestOrder compare_manifest(const JobManifest& manifest, const Job& job) {
     const bool is_same_run = record.result_sequence() == job.record.result_sequence() && has_all_commits &&
                              job.checkpoint.has_partition() &&
                              has_same_graph(manifest.checkpoint(), job.checkpoint);
+    if (is_same_run && record.replacement_sequence() > job.record.replacement_sequence()) return kNewer;
     // If the metadata has the start of this completion, it also has its outcome, which may be a cancellation.
     if (is_same_run && (is_job_complete || record.state_sequence() <= job.record.completion_sequence()))
       return kContained;

@@ -1,0 +1,79 @@
+#include "cli/client/archive_reader.h"
+
+#include "api/questions/ordered_cycles.h"
+#include "results/block_stream.h"
+#include "results/verification.h"
+#include "results/witness/transfer_rows.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr size_t kSortBufferBytes = size_t{64} << 20;
+
+// Returns whether any transfer of `segment` has a currency.
+bool check_transfers(BlobSource& files, const BlobRef& segment) {
+  bool has_currency = false;
+  visit_blocks(files, segment, [&](ByteSpan block) {
+    if (is_witness_block(block)) {
+      visit_transfer_rows(decode_witness_block(block),
+                          [&](unsigned, std::span<const std::string_view> fields) {
+                            has_currency |= !fields.back().empty();
+                          });
+    } else if (read_block_accounts(block).size() > 0) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--transfers needs the archive of a time-ordered job, and {} is not one", segment.id());
+    }
+    return !has_currency;
+  });
+  return has_currency;
+}
+
+}  // namespace
+
+ArchiveReader::ArchiveReader(std::span<const std::string> paths, CycleQuery query)
+    : query_(std::move(query)) {
+  query_.set_max_length(1);
+  for (const std::string& path : paths) {
+    const CycleTotals totals = compute_segment_file_totals(path);
+    if (totals.count_by_length().empty()) continue;
+    const BlobRef& segment = segments_.emplace_back(files_.add_file(path));
+    query_.set_max_length(std::max<unsigned>(query_.max_length(), totals.count_by_length_size()));
+    if (query_.lists_transfers() && check_transfers(files_, segment)) query_.set_has_currency(true);
+  }
+}
+
+void ArchiveReader::write_cycles(uint64_t cycle_count_max, unsigned thread_count, const TextSink& sink) {
+  CycleTextOptions options = get_text_options(query_);
+  sink(format_cycle_header(options));
+  if (query_.accounts().empty()) {
+    options.cycle_count_max = cycle_count_max;
+    CycleFormatter formatter(options, sink, thread_count);
+    for (const BlobRef& segment : segments_)
+      visit_blocks(files_, segment, [&](ByteSpan block) { return formatter.add_block(block); });
+    formatter.finish();
+    return;
+  }
+  // The blocks are dealt to the threads, because one archive may be the whole result.
+  CyclePlan plan;
+  for (const BlobRef& segment : segments_) {
+    const size_t first_part_index = plan.parts.size();
+    uint64_t offset = 0;
+    size_t block_count = 0;
+    visit_blocks(files_, segment, [&](ByteSpan block) {
+      const size_t part_index = first_part_index + block_count++ % thread_count;
+      if (part_index == plan.parts.size())
+        *plan.parts.emplace_back().request.add_inputs()->mutable_blob() = segment;
+      BlockLocation& location = *plan.parts[part_index].request.add_blocks();
+      location.set_offset(std::exchange(offset, offset + block.size()));
+      location.set_size(block.size());
+      return true;
+    });
+  }
+  LocalPartExecutor executor(files_, thread_count);
+  OrderedCycles({executor, {{"", thread_count}}}, query_, std::move(plan), "", cycle_count_max)
+      .write_rows({.merge = {.buffer_bytes = kSortBufferBytes,
+                             .spill_directory = std::filesystem::temp_directory_path()}},
+                  sink);
+}
+
+}  // namespace roundtrip

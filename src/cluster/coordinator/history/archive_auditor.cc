@@ -1,0 +1,131 @@
+#include "cluster/coordinator/history/archive_auditor.h"
+
+#include <algorithm>
+
+#include "base/catch_error.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kScanSeconds = 0.25;
+// The units are those of estimate_load_cost. A running job needs the coordinator's thread, so it limits the
+// rate.
+constexpr uint64_t kRunningCostMax = 50'000;
+constexpr double kBusyCostPerSecond = 10'000;
+// An audit ends when the copies have not changed for this many heartbeat intervals, plus this many seconds if
+// some are missing.
+constexpr double kQuietIntervals = 3;
+constexpr double kShortageQuietSeconds = 4;
+// An audit keeps its job loaded while surplus copies are removed, unless none has been for this long.
+constexpr double kSurplusWaitSecondsMax = 20;
+// A job's digest does not show that a link has healed, or that a node with disk space has appeared.
+constexpr double kRetrySecondsMin = 30;
+constexpr double kRetrySecondsMax = 60;
+
+}  // namespace
+
+std::vector<std::pair<Job*, uint64_t>> ArchiveAuditor::list_changed_jobs() const {
+  std::vector<std::pair<Job*, uint64_t>> changed;
+  for (Job* job : context_.jobs.list_jobs()) {
+    if (!job->record.has_archive()) continue;
+    const JobArchive& archive = job->record.archive();
+    const uint64_t digest = context_.catalog.compute_copy_digest(job->get_id());
+    if (digest != archive.copy_digest() || archive.copy_count() < repairer_.get_full_copy_count())
+      changed.emplace_back(job, digest);
+  }
+  return changed;
+}
+
+CopyShortage ArchiveAuditor::compute_shortage() const {
+  CopyShortage shortage;
+  auto unknown_job_count = std::ranges::count_if(context_.jobs.list_jobs(), [](const Job* job) {
+    return !job->is_loaded && !job->record.has_archive();
+  });
+  for (const auto& [job, digest] : list_changed_jobs()) {
+    if (job->is_loaded) continue;
+    const auto audit = audit_by_job_.find(job->get_id());
+    if (audit != audit_by_job_.end() && audit->second.copy_digest == digest && audit->second.shortage) {
+      shortage.add_shortage(*audit->second.shortage);
+    } else {
+      ++unknown_job_count;
+    }
+  }
+  shortage.under_replicated_count += unknown_job_count;
+  if (unknown_job_count > 0) shortage.add_unknown_shortage(context_.membership.size());
+  return shortage;
+}
+
+void ArchiveAuditor::audit_jobs() {
+  const double now = context_.get_time_seconds();
+  if (now < scan_time_) return;
+  scan_time_ = now + kScanSeconds;
+  uint64_t running_cost = 0;
+  for (auto entry = audit_by_job_.begin(); entry != audit_by_job_.end();) {
+    auto& [job_id, audit] = *entry;
+    Job& job = *context_.jobs.find_job_by_id(job_id);
+    const bool has_ended = !job.record.has_archive() || (audit.is_running && advance_audit(job, audit));
+    if (!has_ended && audit.is_running) running_cost += estimate_load_cost(job);
+    entry = has_ended ? audit_by_job_.erase(entry) : std::next(entry);
+  }
+  start_audits(running_cost);
+}
+
+void ArchiveAuditor::start_audits(uint64_t running_cost) {
+  const double now = context_.get_time_seconds();
+  const bool is_idle = context_.running_job == nullptr;
+  std::vector<std::pair<Job*, uint64_t>> changed = list_changed_jobs();
+  std::ranges::stable_sort(changed, {}, [this](const auto& entry) {
+    return std::pair(!entry.first->is_loaded, audit_by_job_[entry.first->get_id()].change_time);
+  });
+  for (const auto& [job, digest] : changed) {
+    if (running_cost >= kRunningCostMax || (!is_idle && now < busy_start_time_)) return;
+    Audit& audit = audit_by_job_[job->get_id()];
+    const bool is_retry = audit.copy_digest == digest;
+    if (audit.is_running || (is_retry && now < audit.change_time + audit.retry_seconds)) continue;
+    if (!is_retry) audit = {.copy_digest = digest};
+    audit.is_running = true;
+    audit.change_time = now;
+    audit.change_scan_count = repairer_.get_scan_count();
+    running_cost += estimate_load_cost(*job);
+    busy_start_time_ = now + static_cast<double>(estimate_load_cost(*job)) / kBusyCostPerSecond;
+  }
+}
+
+bool ArchiveAuditor::advance_audit(Job& job, Audit& audit) {
+  if (catch_error([&] { loader_.request_job(job); })) {
+    postpone_audit(audit, std::nullopt);
+    return false;
+  }
+  const double now = context_.get_time_seconds();
+  const uint64_t digest = context_.catalog.compute_copy_digest(job.get_id());
+  // A scan counts only if it began after the job was loaded.
+  const bool was_loaded = std::exchange(audit.is_job_loaded, job.is_loaded);
+  if (std::exchange(audit.copy_digest, digest) != digest || !was_loaded || !job.is_loaded) {
+    audit.change_time = now;
+    audit.change_scan_count = repairer_.get_scan_count();
+  }
+  if (audit.change_scan_count == repairer_.get_scan_count() && repairer_.is_scan_outdated()) return false;
+  const CopyShortage shortage = repairer_.get_job_shortage(job.get_id());
+  if (shortage.pending_count > 0) return false;
+  const bool has_all_copies = shortage.under_replicated_count == 0;
+  if (now < audit.change_time + kQuietIntervals * context_.membership.get_heartbeat_interval_seconds() +
+                (has_all_copies ? 0 : kShortageQuietSeconds)) {
+    return false;
+  }
+  if (has_all_copies) {
+    if (now < audit.change_time + kSurplusWaitSecondsMax && surplus_.has_surplus_copies(job.get_id()))
+      return false;
+    context_.jobs.commit_audit(job, digest, repairer_.get_full_copy_count());
+  } else {
+    postpone_audit(audit, shortage);
+  }
+  return has_all_copies;
+}
+
+void ArchiveAuditor::postpone_audit(Audit& audit, std::optional<CopyShortage> shortage) const {
+  audit.is_running = audit.is_job_loaded = false;
+  audit.shortage = std::move(shortage);
+  audit.retry_seconds = std::clamp(2 * audit.retry_seconds, kRetrySecondsMin, kRetrySecondsMax);
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,105 @@
+#include "cluster/coordinator/input/input_freezer.h"
+
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "cluster/coordinator/pipeline/shuffle_connections.h"
+#include "input/checks/check_table.h"
+#include "input/checks/delivery/delivery_check.h"
+#include "input/listing/freeze.h"
+
+namespace roundtrip {
+namespace {
+
+constexpr double kRetrySeconds = 1;
+// Only its content hash identifies a node-local file that was restored or rewritten, so every file gets one.
+constexpr uint64_t kHashedBytesMax = UINT64_MAX;
+
+}  // namespace
+
+void commit_frozen_input(CoordinatorContext& context, Job& job, InputSnapshot input,
+                         const ListingRound& round) {
+  for (ListingDigest& digest : round.list_digests()) *input.add_listing_digests() = std::move(digest);
+  JobCheckpoint part;
+  *part.mutable_input() = std::move(input);
+  context.jobs.commit_checkpoint(job, part, PHASE_INGEST);
+}
+
+bool InputFreezer::advance_step() {
+  if (!round_) {
+    if (context_.get_time_seconds() < retry_time_) return false;
+    ListingOptions options{
+        .hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true, .checks_memory = true};
+    // A listing may take longer than a coordinator's term, so the next coordinator continues it. It began
+    // after the job was last queued.
+    if (retry_time_ == 0)
+      options.listing_id = compute_checksum(as_bytes(job_.get_id()), job_.record.state_sequence());
+    round_.emplace(context_, job_.get_spec().input(), options);
+    if (retry_time_ == 0 && job_.get_spec().input().node_local()) open_shuffle_connections(context_);
+  }
+  if (round_->poll_completion()) return finish_round(*round_);
+  if (const std::optional<Error> stall = round_->find_stall())
+    job_.stall = make_node_stall(context_.membership, stall->get_code(), stall->what());
+  return false;
+}
+
+bool InputFreezer::finish_round(ListingRound& round) {
+  if (const std::optional<Error> error = round.find_error()) {
+    if (error->get_code() != ErrorCode::kUnavailable)
+      throw Error(ErrorCode::kInvalidInput, "{}", error->what());
+    schedule_retry(error->what());
+    return false;
+  }
+  if (const InputSpec& spec = job_.get_spec().input();
+      spec.node_local() && spec.manifest().empty() && is_check_enabled(spec, InputCheck::kFileInTransit)) {
+    std::map<std::string, std::string> data_directories;
+    for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+      const Member& member = context_.membership[node];
+      data_directories[member.get_address()] = member.get_info().data_directory();
+    }
+    if (std::string reason = describe_unfinished_part(round.get_listings(), data_directories);
+        !reason.empty()) {
+      // Part 0 may be on the node whose listing is missing.
+      if (const std::string gap = describe_missing_listing(round); !gap.empty())
+        reason = "waiting for input: " + gap;
+      schedule_retry(std::move(reason));
+      return false;
+    }
+  }
+  FreezeOutcome outcome = freeze_input(job_.get_spec().input(), round.get_listings());
+  if (const std::string gap = describe_missing_listing(round); !gap.empty() && outcome.hash_paths.empty()) {
+    // Only a manifest tells a missing file from a surplus one, such as the outdated copy of another.
+    if (!outcome.input) {
+      outcome.wait_reason += "; " + gap;
+    } else if (job_.get_spec().input().manifest().empty()) {
+      outcome = {.wait_reason = fmt::format(
+                     "waiting for input: {}; --expect-files needs the listing of every node, so repair or "
+                     "decommission that node, or submit with --manifest",
+                     gap)};
+    }
+  }
+  if (outcome.input) {
+    commit_frozen_input(context_, job_, *std::move(outcome.input), round);
+    return true;
+  }
+  if (!round.request_hashes(outcome.hash_paths)) {
+    schedule_retry(outcome.wait_reason.empty() ? "the input files changed while they were listed"
+                                               : outcome.wait_reason);
+  }
+  return false;
+}
+
+std::string InputFreezer::describe_missing_listing(const ListingRound& round) const {
+  if (!job_.get_spec().input().node_local()) return "";
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    if (std::string cause = round.explain_missing_listing(node); !cause.empty()) return cause;
+  }
+  return "";
+}
+
+void InputFreezer::schedule_retry(std::string reason) {
+  job_.stall = make_node_stall(context_.membership, ErrorCode::kUnavailable, std::move(reason));
+  round_.reset();
+  retry_time_ = context_.get_time_seconds() + kRetrySeconds;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,36 @@
+// The first step of a job: lists its input and commits the list, so that every attempt reads the same files.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/input/listing_round.h"
+#include "cluster/coordinator/phases/job_step.h"
+
+namespace roundtrip {
+
+// `input` is from the listings of `round`.
+void commit_frozen_input(CoordinatorContext& context, Job& job, InputSnapshot input,
+                         const ListingRound& round);
+
+class InputFreezer : public JobStep {
+ public:
+  InputFreezer(CoordinatorContext& context, Job& job) : context_(context), job_(job) {}
+
+  bool advance_step() override;
+  double get_progress_time() const override { return round_ ? round_->get_progress_time() : 0; }
+  std::string describe_wait() const override { return "the listing of the input files"; }
+
+ private:
+  bool finish_round(ListingRound& round);
+  // Names a node that may have node-local files and has no listing, or is empty.
+  std::string describe_missing_listing(const ListingRound& round) const;
+  void schedule_retry(std::string reason);
+
+  CoordinatorContext& context_;
+  Job& job_;
+  std::optional<ListingRound> round_;
+  double retry_time_ = 0;
+};
+
+}  // namespace roundtrip

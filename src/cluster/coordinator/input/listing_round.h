@@ -1,0 +1,94 @@
+// Lists a job's input once. Node-local input is listed by every node. Shared input is listed by a few nodes,
+// and by all others if one fails or they disagree, because a node may lack a mount with some or all of the
+// files.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/context.h"
+#include "input/listing/input_limits.h"
+
+namespace roundtrip {
+
+struct ListingOptions {
+  // These addresses are asked first for shared input, in this order.
+  std::vector<std::string> preferred_nodes;
+  // As in ListInputRequest.
+  uint64_t hashed_bytes_max = 0;
+  bool requires_snapshot = false;
+  bool checks_memory = false;  // refuses a list that does not fit the coordinator
+  bool accepts_unfinished_delivery = false;
+  // Of each node's first listing; random if absent. A node continues a listing that it still has under this
+  // ID.
+  std::optional<uint64_t> listing_id = std::nullopt;
+};
+
+class ListingRound {
+ public:
+  // Sends the requests.
+  ListingRound(CoordinatorContext& context, const InputSpec& spec, const ListingOptions& options);
+
+  // Waits for every node whose listing makes progress.
+  bool poll_completion();
+  // Reopens the round for the nodes, by address, whose listings must have further content hashes. Returns
+  // false if all of these were requested before.
+  bool request_hashes(const std::map<std::string, std::vector<std::string>>& hash_paths);
+
+  // By peer address. Of the listings of shared input with equal paths, only the first few are kept, and only
+  // one if they are long.
+  const std::map<std::string, InputListing>& get_listings() const { return listings_; }
+  // Of every node that has listed the input.
+  std::vector<ListingDigest> list_digests() const;
+  // The nodes that lack files or refuse the input, as opposed to those with a transient fault.
+  const std::map<NodeIndex, Error>& get_refusals() const { return refusals_; }
+  // Why the node has no listing and no refusal; empty if it has one, or is decommissioned.
+  std::string explain_missing_listing(NodeIndex node) const;
+  // Names the access that the round waits for, once no listing has made progress for a long time.
+  std::optional<Error> find_stall() const;
+  // When a listing last reported progress.
+  double get_progress_time() const { return progress_time_; }
+  // kInvalidInput if the input is bad, kNotFound if shared input has no file, and kUnavailable if no node
+  // could list it.
+  std::optional<Error> find_error() const;
+
+ private:
+  struct PendingListing {
+    uint64_t id;
+    double progress_time;
+    std::string current_path;
+    InputListing listing;     // the pages so far
+    uint64_t file_count = 0;  // of those pages, also if they were not stored
+  };
+
+  void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);
+  void send_request(NodeIndex node, ListInputRequest request);
+  void accept_page(NodeIndex node, InputListing page);
+  void ask_next_node();
+  void refuse_partial_listings();
+
+  CoordinatorContext& context_;
+  ListInputRequest request_;
+  std::optional<uint64_t> first_listing_id_;
+  std::vector<NodeIndex> unasked_nodes_;  // the next one is last
+  std::map<NodeIndex, PendingListing> pending_listings_;
+  size_t listing_count_min_;
+  size_t reply_count_ = 0;
+  double start_time_;
+  double hedge_time_ = 0;
+  double reply_time_ = 0;
+  double progress_time_ = 0;
+  InputLimitCheck limit_check_;  // of the first listings of node-local input
+  std::map<std::string, InputListing> listings_;
+  std::map<NodeIndex, ListingDigest> digests_;
+  std::map<std::string, std::set<std::string>> hash_paths_;
+  std::map<NodeIndex, Error> refusals_;
+  std::map<NodeIndex, Error> faults_;
+  std::optional<Error> fatal_error_;
+  CallbackGuard guard_;
+};
+
+}  // namespace roundtrip

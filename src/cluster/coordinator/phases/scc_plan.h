@@ -1,0 +1,22 @@
+// Divides the shards among the workers of an attempt of the SCC phase.
+#pragma once
+
+#include <span>
+
+#include "cluster/coordinator/phases/attempt.h"
+#include "cluster/coordinator/planning/placement.h"
+
+namespace roundtrip {
+
+// `graph` lists the current replicas. `placement` must outlive the plan.
+AttemptPlan plan_scc_attempt(const CoordinatorContext& context, const Job& job, const IngestSummary& graph,
+                             const Placement& placement);
+
+// More shards only even out the nodes' shares. That cannot help if they are even, or if an even one is too
+// large.
+bool may_resharding_fit_scc(const IngestSummary& graph, const ClusterShape& shape);
+
+// What the results of a successful attempt add to the job's checkpoint.
+JobCheckpoint merge_scc_attempt(std::span<const WorkerResult> results);
+
+}  // namespace roundtrip

@@ -1,0 +1,103 @@
+#include "cluster/coordinator/replication/drain_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace roundtrip {
+namespace {
+
+constexpr double kScanSeconds = 0.05;
+constexpr size_t kStayingCopyCountMin = 2;
+
+bool is_staying(const Member& member) { return member.is_up && !member.is_leaving(); }
+
+}  // namespace
+
+void DrainTracker::record_heartbeat(NodeIndex node, bool is_draining) {
+  context_.membership.set_draining(node, is_draining);
+  if (!is_draining) {
+    start_time_by_node_.erase(node);
+  } else if (start_time_by_node_.try_emplace(node, context_.get_time_seconds()).second) {
+    drained_nodes_.clear();
+    context_.membership.record_warning(node, "it has received SIGTERM");
+    spdlog::info("node_draining node={}", context_.membership[node].get_address());
+  }
+}
+
+void DrainTracker::check_draining_nodes() {
+  std::erase_if(start_time_by_node_, [this](const auto& entry) {
+    return !context_.membership[entry.first].is_up && !context_.membership.has_recent_heartbeat(entry.first);
+  });
+  if (!start_time_by_node_.empty() && scan_limiter_.is_due(kScanSeconds))
+    scan_limiter_.run_scan([this] { find_drained_nodes(); });
+}
+
+size_t DrainTracker::count_failure_domains(const std::vector<NodeIndex>& nodes) const {
+  if (!has_several_machines_) return nodes.size();
+  std::set<std::string_view> machines;
+  for (const NodeIndex node : nodes) machines.insert(context_.membership[node].get_info().machine());
+  return machines.size();
+}
+
+void DrainTracker::find_drained_nodes() {
+  const Membership& membership = context_.membership;
+  has_several_machines_ = membership.has_several_machines();
+  scanned_shortage_version_ = context_.catalog.get_shortage_version();
+  drained_nodes_.clear();
+  for (const auto& [node, start_time] : start_time_by_node_) drained_nodes_.insert(node);
+  std::vector<NodeIndex> staying_nodes;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    if (is_staying(membership[node])) staying_nodes.push_back(node);
+  }
+  const size_t required_count = std::min(kStayingCopyCountMin, count_failure_domains(staying_nodes));
+  if (required_count == 0) return;
+
+  // The catalog lacks the blobs of the jobs that are not loaded.
+  for (const NodeIndex node : auditor_.compute_shortage().undrained_nodes) drained_nodes_.erase(node);
+  for (const auto& [id, entry] : context_.catalog.get_entries()) {
+    if (drained_nodes_.empty()) return;
+    if (entry.kind == BlobKind::kUncommitted) continue;
+    for (const CatalogEntry::Copy& draining_copy : entry.copies) {
+      if (!drained_nodes_.contains(draining_copy.node)) continue;
+      // A holder that has not reported since may have failed, or have received the same signal.
+      std::vector<NodeIndex> holders;
+      for (const CatalogEntry::Copy& copy : entry.copies) {
+        const Member& holder = membership[copy.node];
+        if (is_staying(holder) && !copy.is_being_deleted &&
+            holder.heartbeat_time > start_time_by_node_.at(draining_copy.node))
+          holders.push_back(copy.node);
+      }
+      if (count_failure_domains(holders) < required_count) drained_nodes_.erase(draining_copy.node);
+    }
+  }
+}
+
+// Every drain needs the coordinator, and the coordinator needs a majority of the seeds.
+bool DrainTracker::is_needed_by_other_drain(NodeIndex node) const {
+  const Membership& membership = context_.membership;
+  const bool is_coordinator = membership[node].get_address() == context_.term.node();
+  if (!is_coordinator && !membership.is_seed(membership[node])) return false;
+  for (NodeIndex other = 0; other < membership.size(); ++other) {
+    const Member& member = membership[other];
+    if (other == node || !member.is_up) continue;
+    // A node that has not reported since may have received the same signal.
+    if (member.is_draining ? is_coordinator || !membership.is_seed(member) || !drained_nodes_.contains(other)
+                           : member.heartbeat_time <= start_time_by_node_.at(node)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool DrainTracker::try_release_node(NodeIndex node) {
+  if (!start_time_by_node_.contains(node) || !drained_nodes_.contains(node) ||
+      scanned_shortage_version_ != context_.catalog.get_shortage_version() ||
+      is_needed_by_other_drain(node)) {
+    return false;
+  }
+  context_.membership.mark_down(node, "it is drained");
+  return true;
+}
+
+}  // namespace roundtrip

@@ -1,0 +1,35 @@
+// Selects the job to run: of those with the highest priority, the one that was queued first, unless it is
+// deferred. A job is deferred when it cannot continue for a cause that does not affect other jobs. It stays
+// stalled, and runs again after another has ended.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/coordinator/context.h"
+
+namespace roundtrip {
+
+class JobQueue {
+ public:
+  explicit JobQueue(CoordinatorContext& context) : context_(context) {}
+
+  // If every open job is deferred, returns the one that was deferred first.
+  Job* find_next_job() const;
+  bool is_deferred(const Job& job) const { return deferral_time_by_job_.contains(job.get_id()); }
+  // The job that would run if `job` were deferred.
+  Job* find_other_job(const Job* job) const;
+  // Whether a job that is not deferred has a higher priority than `job`.
+  bool has_higher_priority_job(const Job& job) const;
+
+  void defer_job(Job& job, Stall stall);
+  void remove_deferral(Job& job);
+  // The deferred jobs regain their positions, and show their stalls until they run.
+  void end_deferrals() { deferral_time_by_job_.clear(); }
+
+ private:
+  CoordinatorContext& context_;
+  std::map<std::string, double> deferral_time_by_job_;
+};
+
+}  // namespace roundtrip

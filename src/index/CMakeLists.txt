@@ -1,0 +1,1 @@
+add_module(index PUBLIC roundtrip::pipeline roundtrip::results)

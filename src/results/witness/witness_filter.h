@@ -1,0 +1,30 @@
+// Applies --closed-since. It turns each block into a smaller one, so that no reader needs to know of it.
+#pragma once
+
+#include <optional>
+
+#include "graph/time_scale.h"
+#include "results/block_stream.h"
+#include "results/cycle_totals.h"
+
+namespace roundtrip {
+
+class WitnessFilter {
+ public:
+  // Without `closed_since`, blocks of any kind pass unchanged, and none is counted.
+  explicit WitnessFilter(std::optional<ExactTime> closed_since = std::nullopt)
+      : closed_since_(closed_since) {}
+
+  // Calls `visit` with the cycles of `block` whose witness ends at `closed_since` or later, unless there is
+  // none. Returns false if `visit` did. Throws kCorrupt.
+  bool filter_block(ByteSpan block, const BlockVisitor& visit);
+
+  // Of the cycles that were left out.
+  const CycleTotals& get_skipped_totals() const { return skipped_totals_; }
+
+ private:
+  std::optional<ExactTime> closed_since_;
+  CycleTotals skipped_totals_;
+};
+
+}  // namespace roundtrip

@@ -1,0 +1,113 @@
+// The coordinator when nodes have received SIGTERM.
+#include <gmock/gmock.h>
+
+#include "unit/cluster/loss_fixture.h"
+
+namespace roundtrip {
+namespace {
+
+class DrainTest : public LossFixture {
+ protected:
+  // Returns the time until all of them have exited.
+  double drain_nodes(const std::set<std::string>& addresses) {
+    const double start_time = cluster.get_time_seconds();
+    for (const std::string& address : addresses) cluster.get_node(address).is_draining = true;
+    const auto has_exited = [this](const std::string& address) { return cluster.get_node(address).is_dead; };
+    EXPECT_TRUE(cluster.run_until([&] { return std::ranges::all_of(addresses, has_exited); },
+                                  kDefaultDrainTimeout.count()));
+    return cluster.get_time_seconds() - start_time;
+  }
+
+  std::set<std::string> list_addresses(size_t first_index, size_t count) {
+    auto addresses =
+        cluster.get_nodes() | std::views::keys | std::views::drop(first_index) | std::views::take(count);
+    std::set<std::string> selected;
+    for (const std::string& address : addresses) selected.insert(address);
+    return selected;
+  }
+
+  void expect_copies_after_drain(const std::set<std::string>& addresses, size_t copy_count) {
+    cluster.run_for(10);
+    const auto earlier_copies = list_copies(cluster);
+    drain_nodes(addresses);
+    auto copies = list_copies(cluster);
+    for (const auto& [id, holders] : earlier_copies) EXPECT_GE(copies[id].size(), copy_count) << id;
+  }
+};
+
+TEST_F(DrainTest, LeavesTwoCopiesOfEveryBlob) {
+  reach_phase(PHASE_DONE);
+  for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 0.1;
+  expect_copies_after_drain(list_addresses(0, 4), 2);
+}
+
+TEST_F(DrainTest, CoversArchivedJobsThatAreNotLoaded) {
+  reach_phase(PHASE_DONE);
+  JobClient later(cluster, "later");
+  later.call_action(ACTION_SUBMIT);
+  later.expect_exact_completion();
+  cluster.run_for(200);
+  ASSERT_THAT(job.fetch_status().partitions(), testing::IsEmpty());
+  later.call_action(ACTION_DELETE);
+  expect_copies_after_drain(list_addresses(0, 4), 2);
+}
+
+TEST_F(DrainTest, LeavesOneCopyIfOneNodeStays) {
+  job.spec.set_range_count(8);
+  reach_phase(PHASE_DONE);
+  expect_copies_after_drain(list_addresses(1, 7), 1);
+}
+
+TEST_F(DrainTest, EndsAtOnceIfNoNodeStays) {
+  reach_phase(PHASE_DONE);
+  EXPECT_LT(drain_nodes(list_addresses(0, 8)), 1);
+}
+
+TEST_F(DrainTest, DoesNotCountOnAHolderThatHasFailedUnnoticed) {
+  reach_phase(PHASE_DONE);
+  SimulatedNode& new_node = cluster.add_node("machine-0");
+  cluster.run_for(10);
+  // The new node has the third copy of one blob, and nothing else.
+  const auto [id, holders] = *list_copies(cluster).begin();
+  new_node.blobs[id];
+  // A fourth copy would be surplus, and might be removed before the drain.
+  cluster.get_node(*holders.begin()).blobs.erase(id);
+  cluster.run_for(1);
+  ASSERT_TRUE(new_node.blobs.contains(id));
+  for (const std::string& address : holders) cluster.get_node(address).is_silent = true;
+  drain_nodes({new_node.info.address()});
+  EXPECT_GE(list_copies(cluster)[id].size(), 2);
+}
+
+TEST_F(DrainTest, ContinuesUnderANewCoordinator) {
+  reach_phase(PHASE_DONE);
+  for (auto& [address, node] : cluster.get_nodes()) node.copy_delay_seconds = 0.1;
+  const std::set<std::string> addresses = list_addresses(0, 4);
+  for (const std::string& address : addresses) cluster.get_node(address).is_draining = true;
+  cluster.run_for(0.5);
+  cluster.replace_coordinator();
+  drain_nodes(addresses);
+  job.expect_exact_results();
+}
+
+TEST_F(DrainTest, AJobRecomputesNothingWhileEveryNodeIsReplaced) {
+  job.call_action(ACTION_SUBMIT);
+  for (size_t first_index = 0; first_index < 8; first_index += 2) {
+    cluster.run_for(3);
+    cluster.add_node("machine-0");
+    cluster.add_node("machine-0");
+    const std::set<std::string> addresses = list_addresses(first_index, 2);
+    for (const std::string& address : addresses) cluster.get_node(address).is_draining = true;
+    cluster.run_for(0.2);
+    cluster.sent_commands.clear();
+    drain_nodes(addresses);
+    for (const auto& [address, command] : cluster.sent_commands)
+      EXPECT_FALSE(addresses.contains(address) && (command.has_run_workers() || command.has_run_task()));
+  }
+  EXPECT_FALSE(job.wait_until(
+      [](const JobStatus& status) { return status.reason().find("again") != std::string::npos; }, 120));
+  job.expect_exact_completion();
+}
+
+}  // namespace
+}  // namespace roundtrip

@@ -1,0 +1,91 @@
+#include "cluster/node/partitions/partition_server.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "cluster/control_methods.h"
+#include "graph/graph_piece.h"
+#include "unit/support/memory_blobs.h"
+
+namespace roundtrip {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMemoryBytes = 1 << 20;
+constexpr const char* kGraphId = "job/run";
+
+// The graph has one vertex, with a self-loop.
+LoadPartitionsCommand create_load_command(MemoryBlobs& blobs, const std::string& blob_name) {
+  LoadPartitionsCommand command;
+  command.mutable_routes()->set_graph_id(kGraphId);
+  GraphLayout& layout = *command.mutable_layout();
+  layout.set_vertex_count(1);
+  layout.set_partition_count(1);
+  layout.set_piece_count(1);
+  AccountList accounts;
+  accounts.push_back(AccountView::from_integer(7));
+  const std::unique_ptr<BlobWriter> writer = blobs.create_blob(blob_name);
+  write_piece(
+      layout, 0, accounts, [](Direction, uint32_t, Array<Vertex>& neighbors) { neighbors.push_back(0); },
+      *writer);
+  *command.add_pieces()->mutable_blob() = writer->finish();
+  return command;
+}
+
+OutgoingMessage create_query(uint32_t partition_index, size_t body_bytes) {
+  PartitionQueryHeader header;
+  header.set_graph_id(kGraphId);
+  header.set_partition_index(partition_index);
+  return encode_message(header, Buffer(body_bytes, 0));
+}
+
+// A new coordinator may run a task of the same run again, after the nodes have loaded its uncommitted piece.
+TEST(PartitionServerTest, ReloadsAPartitionWhosePieceHasAnotherBlobId) {
+  Transport transport{TransportOptions()};
+  MemoryBlobs blobs;
+  ComputePool pool(1);
+  MemoryBudget memory(kMemoryBytes);
+  PartitionServer server(transport, blobs, pool, memory, /*thread_count=*/1);
+  for (uint64_t epoch = 1; epoch <= 2; ++epoch) {
+    const LoadPartitionsCommand command = create_load_command(blobs, std::to_string(epoch));
+    server.load_partitions(command, {epoch, 1});
+    EXPECT_TRUE(server.find_piece_writer(command.pieces(0).blob().id())) << epoch;
+  }
+  transport.stop();
+}
+
+// Known issue: handle_query limits the count of the queued queries, but not their bytes.
+TEST(PartitionServerTest, KnownIssueQueuedQueriesFitTheMemory) {
+  constexpr size_t kQueryBytes = kMemoryBytes / 4;
+  constexpr size_t kQueryCount = 8;
+  Transport transport({.silence_timeout = 1h});
+  MemoryBlobs blobs;
+  std::optional<ComputePool> pool(std::in_place, 1);
+  MemoryBudget memory(kMemoryBytes);
+  PartitionServer server(transport, blobs, *pool, memory, /*thread_count=*/1);
+  server.load_partitions(create_load_command(blobs, "piece"), {1, 1});
+  std::promise<void> unblock_pool;
+  pool->submit_job([unblocked = unblock_pool.get_future().share()] { unblocked.wait(); }, /*cost=*/0);
+
+  std::atomic<size_t> queued_bytes = kQueryCount * kQueryBytes;
+  for (size_t index = 0; index < kQueryCount; ++index) {
+    transport.start_call(transport.get_address(), kPartitionQueryMethod, create_query(0, kQueryBytes),
+                         {.timeout = 1h}, [&](const CallResult&) { queued_bytes -= kQueryBytes; });
+  }
+  // The server refuses a query for partition 1 after it has queued or refused the connection's earlier ones.
+  EXPECT_THROW(
+      transport.call(transport.get_address(), kPartitionQueryMethod, create_query(1, 0), {.timeout = 1min}),
+      Error);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_bytes.load(), kMemoryBytes), "queued_bytes");
+
+  transport.stop();
+  server.stop();
+  unblock_pool.set_value();
+  pool.reset();
+}
+
+}  // namespace
+}  // namespace roundtrip
