@@ -45,6 +45,8 @@ function(add_module name)
     add_executable(${name}_tests ${test_sources} ${PROJECT_SOURCE_DIR}/tests/unit/support/default_logger.cc)
     target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_tests PRIVATE ${target} ${module_TEST} GTest::gmock GTest::gtest_main)
+    # Linux divides CPU time among sessions. In one session, a shard with many threads would starve the others.
+    set_target_properties(${name}_tests PROPERTIES TEST_LAUNCHER "setpriv;--pdeathsig;KILL;setsid;--wait")
     if(NOT module_TEST_SHARD_COUNT)
       add_test(NAME ${name} COMMAND ${name}_tests)
       return()

@@ -36,7 +36,7 @@ class EtcdServer:
             command += [f"--cert-file={credentials}/node.pem", f"--key-file={credentials}/node-key.pem"]
         self._directory.mkdir(exist_ok=True)
         with (self._directory / "etcd.log").open("a") as log:
-            self._process = subprocess.Popen(command, stdout=log, stderr=log)
+            self._process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def kill(self) -> None:
         self._process.kill()

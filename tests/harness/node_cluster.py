@@ -118,8 +118,9 @@ class NodeCluster:
         self.get_data_directory(index).mkdir(exist_ok=True)
         with (self.get_data_directory(index) / "node.log").open("a") as log:
             command = self.program.get_command("node", *options)
+            # A session of its own gives the node the same share of CPU time as a node of a local cluster.
             self._processes[index] = subprocess.Popen(
-                command, stdout=log, stderr=log, env=self.program.get_environment()
+                command, stdout=log, stderr=log, env=self.program.get_environment(), start_new_session=True
             )
 
     def _wait_until_ready(self, index: int) -> None:

@@ -7,6 +7,7 @@ from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
 
 
+@pytest.mark.many_nodes
 @pytest.mark.parametrize("node_count", [200, pytest.param(1000, marks=pytest.mark.extended)])
 def test_exact_job_with_a_worker_on_every_node(program, tmp_path, node_count):
     edges = draw_sample_edges()
