@@ -43,11 +43,12 @@ bool ElectionTimeout::is_review_due(int64_t revision, bool has_leader, Clock::ti
           now - review_time_ > kReturnDelay + member_index_ * kReturnDelayPerMember);
 }
 
-bool ElectionTimeout::review_timeout(std::span<const int64_t> revisions, size_t member_count,
-                                     Clock::time_point now) {
+bool ElectionTimeout::review_timeout(std::span<const int64_t> revisions, size_t raised_count,
+                                     size_t member_count, Clock::time_point now) {
   const std::chrono::milliseconds previous = timeout_;
   const std::optional<int64_t> previous_revision = std::exchange(stalled_revision_, std::nullopt);
-  const bool has_quorum = revisions.size() >= get_quorum_size(member_count);
+  const bool has_quorum =
+      !revisions.empty() && revisions.size() + raised_count >= get_quorum_size(member_count);
   if (std::exchange(leader_loss_count_, 0) >= kLeaderLossLimit) {
     // If every member answers, the others elect a faster leader.
     if (has_quorum && revisions.size() < member_count)

@@ -26,8 +26,10 @@ class ElectionTimeout {
   // Returns whether the timeout may have to change.
   bool is_review_due(int64_t revision, bool has_leader, Clock::time_point now);
   // `revisions` are of those of the `member_count` etcd members that answer directly, this one included.
-  // Returns whether the timeout has changed.
-  bool review_timeout(std::span<const int64_t> revisions, size_t member_count, Clock::time_point now);
+  // `raised_count` further members run with a longer timeout than this one. They restarted to raise it, and
+  // etcd answers no client between its start and its first commit. Returns whether the timeout has changed.
+  bool review_timeout(std::span<const int64_t> revisions, size_t raised_count, size_t member_count,
+                      Clock::time_point now);
 
  private:
   bool is_stalled(Clock::time_point now) const;

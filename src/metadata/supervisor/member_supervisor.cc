@@ -503,6 +503,7 @@ void MemberSupervisor::watch_until_stopped() {
     }
     report_.set_lacks_leader(Clock::now() - leader_time_ >
                              (kLeaderTimeoutStep + 4 * election_timeout_.get_timeout()) * (1 + exit_count_));
+    report_.set_election_timeout_ms(election_timeout_.get_timeout().count());
     publish_report();
     if (report_.is_running() && member_.has_received_damaged_database()) restart_member();
     if (report_.is_running() && !check_health() && is_stop_needed()) return;
@@ -581,14 +582,29 @@ void MemberSupervisor::reclaim_space(EtcdClient& client, const EtcdStatus& statu
 void MemberSupervisor::adapt_election_timeout(const EtcdStatus& status) {
   if (!election_timeout_.is_review_due(status.revision, status.leader_id != 0, Clock::now())) return;
   std::vector<int64_t> revisions;
-  for (const auto& client : clients_) {
-    catch_error([&] {
-      client->ensure_connected(kStatusTimeout);
+  std::vector<size_t> silent_indexes;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    const auto error = catch_error([&] {
+      clients_[index]->ensure_connected(kStatusTimeout);
       // The status waits for a running fsync of the database.
-      revisions.push_back(client->fetch_status(2 * kRequestTimeoutMax).revision);
+      revisions.push_back(clients_[index]->fetch_status(2 * kRequestTimeoutMax).revision);
     });
+    if (error) silent_indexes.push_back(index);
   }
-  if (election_timeout_.review_timeout(revisions, clients_.size(), Clock::now())) restart_member();
+  // With a leader, a restarted member is about to answer.
+  const size_t raised_count = status.leader_id == 0 ? count_raised_members(silent_indexes) : 0;
+  if (election_timeout_.review_timeout(revisions, raised_count, clients_.size(), Clock::now()))
+    restart_member();
+}
+
+// Counts those of `member_indexes` that run with a longer election timeout than this member.
+size_t MemberSupervisor::count_raised_members(std::span<const size_t> member_indexes) {
+  if (member_indexes.empty()) return 0;
+  const MemberReports reports = report_registry_.collect_reports(stop_token_).reports;
+  return std::ranges::count_if(member_indexes, [&](size_t index) {
+    return reports[index] &&
+           milliseconds(reports[index]->election_timeout_ms()) > election_timeout_.get_timeout();
+  });
 }
 
 void MemberSupervisor::restart_member() {

@@ -65,6 +65,7 @@ class MemberSupervisor {
   void apply_override(EtcdClient& client);
   void reclaim_space(EtcdClient& client, const EtcdStatus& status);
   void adapt_election_timeout(const EtcdStatus& status);
+  size_t count_raised_members(std::span<const size_t> member_indexes);
   void restart_member();
   bool is_stop_needed();
 

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -16,6 +17,8 @@ from tests.faults.network import DROP, ROUTER_HOST, format_rule, get_host
 from tests.harness.waiting import wait_until
 
 SLOW_SYNC_MICROSECONDS = 2_500_000
+
+needs_strace = pytest.mark.skipif(not shutil.which("strace"), reason="strace delays the fsync of etcd")
 
 
 def find_coordinator(seeds):
@@ -36,6 +39,31 @@ def find_raft_leader(cluster, seeds):
         return None
 
     return wait_until(find_leader, "Raft's leader is on another node than the coordinator")
+
+
+def start_seeds_with_slow_disk(cluster):
+    """Run the job `job`, then delay one follower's fsync. Return Raft's leader, that seed and the third."""
+    seeds = cluster.start_seeds()
+    seeds[0].run_job("job")
+    leader, coordinator = find_raft_leader(cluster, seeds), find_coordinator(seeds)
+    slow_seed, fast_seed = sorted(
+        (seed for seed in seeds if seed is not leader), key=lambda seed: seed is coordinator
+    )
+    fault = f"inject=fsync,fdatasync:delay_enter={SLOW_SYNC_MICROSECONDS}"
+
+    def keep_disk_slow():
+        """The fault outlasts a restart of etcd."""
+        while True:
+            pid = str(slow_seed.get_etcd_pid())
+            subprocess.run(
+                ["strace", "-fqq", "-o", os.devnull, "-p", pid, "-e", "trace=fsync,fdatasync", "-e", fault],
+                check=False,
+            )
+
+    threading.Thread(target=keep_disk_slow, daemon=True).start()
+    status_path = Path(f"/proc/{slow_seed.get_etcd_pid()}/status")
+    wait_until(lambda: "TracerPid:\t0" not in status_path.read_text(), "strace has attached")
+    return leader, slow_seed, fast_seed
 
 
 @run_in_sandbox
@@ -100,33 +128,30 @@ def test_seed_restarts_beside_a_cut_link(cluster):
         seeds[2].run_job("after")
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="strace delays the fsync of etcd")
+@needs_strace
 @run_in_sandbox
 def test_slow_member_forms_a_quorum_after_a_crash(cluster):
-    seeds = cluster.start_seeds()
-    seeds[0].run_job("job")
-    leader, coordinator = find_raft_leader(cluster, seeds), find_coordinator(seeds)
-    slow_seed, fast_seed = sorted(
-        (seed for seed in seeds if seed is not leader), key=lambda seed: seed is coordinator
-    )
-    fault = f"inject=fsync,fdatasync:delay_enter={SLOW_SYNC_MICROSECONDS}"
-
-    def keep_disk_slow():
-        """The fault outlasts a restart of etcd."""
-        while True:
-            pid = str(slow_seed.get_etcd_pid())
-            subprocess.run(
-                ["strace", "-fqq", "-o", os.devnull, "-p", pid, "-e", "trace=fsync,fdatasync", "-e", fault],
-                check=False,
-            )
-
-    threading.Thread(target=keep_disk_slow, daemon=True).start()
-    status_path = Path(f"/proc/{slow_seed.get_etcd_pid()}/status")
-    wait_until(lambda: "TracerPid:\t0" not in status_path.read_text(), "strace has attached")
+    leader, _, fast_seed = start_seeds_with_slow_disk(cluster)
     leader.kill()
     # With the short timeout a request may succeed by chance, and then none for minutes.
     wait_until(lambda: "member_restarted" in fast_seed.read_log(), "the election timeout is raised")
     wait_until(lambda: fast_seed.try_get_json("/v1/jobs/job"), "a request is answered")
+
+
+@needs_strace
+@run_in_sandbox
+def test_quorum_forms_if_the_slow_member_raises_its_election_timeout_first(cluster):
+    leader, slow_seed, fast_seed = start_seeds_with_slow_disk(cluster)
+    with cluster.cut_links([leader.machine], [slow_seed.machine]):
+        # The slow member misses this entry, so only the fast one can win an election.
+        cluster.run_etcdctl(leader.machine, "del", "never-stored")
+        leader.kill()
+        # Only the supervisor pauses; its etcd continues.
+        fast_seed.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "member_restarted" in slow_seed.read_log(), "the slow seed raises its timeout")
+        fast_seed.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: "member_restarted" in fast_seed.read_log(), "the fast seed raises its timeout")
+        wait_until(fast_seed.is_in_quorum, "the restarted member has committed and has a leader")
 
 
 @run_in_sandbox

@@ -18,13 +18,14 @@ class ElectionTimeoutTest : public testing::Test {
       now += std::chrono::seconds(1);
       for (size_t index = 0; index < steps.size(); ++index) revisions[index] += steps[index];
       if (timeout.is_review_due(revisions.front(), has_leader, now))
-        timeout.review_timeout(revisions, 3, now);
+        timeout.review_timeout(revisions, raised_count, 3, now);
     }
   }
 
   ElectionTimeout::Clock::time_point now;
   ElectionTimeout timeout{0};
   bool has_leader = true;
+  size_t raised_count = 0;
   std::vector<int64_t> revisions;
 };
 
@@ -45,6 +46,15 @@ TEST_F(ElectionTimeoutTest, GrowsIfAnIrreplaceableLeaderIsLostRepeatedly) {
       run_seconds(2, std::vector<int64_t>(answering_count, 1));
     }
   }
+  EXPECT_GT(timeout.get_timeout(), kElectionTimeoutMin);
+}
+
+TEST_F(ElectionTimeoutTest, CountsASilentMemberWithALongerTimeoutTowardTheQuorum) {
+  raised_count = 1;
+  run_seconds(60, {1});
+  EXPECT_EQ(timeout.get_timeout(), kElectionTimeoutMin);
+  has_leader = false;
+  run_seconds(15, {0});
   EXPECT_GT(timeout.get_timeout(), kElectionTimeoutMin);
 }
 
