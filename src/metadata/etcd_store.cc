@@ -40,7 +40,7 @@ EtcdStore::EtcdStore(std::vector<std::shared_ptr<EtcdClient>> members, unsigned 
 TransactionResult EtcdStore::commit_transaction(const Transaction& transaction,
                                                 std::chrono::milliseconds timeout) {
   validate_transaction(transaction);
-  if (get_timeout_min_) timeout = std::max(timeout, get_timeout_min_());
+  timeout = std::max(timeout, get_timeout_min_());
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (const auto& member : get_members()) {
     bool may_be_sent = false;
@@ -102,7 +102,7 @@ TransactionResult EtcdStore::commit_and_confirm(const std::shared_ptr<EtcdClient
 }
 
 RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::milliseconds timeout) {
-  if (get_timeout_min_) timeout = std::max(timeout, get_timeout_min_());
+  timeout = std::max(timeout, get_timeout_min_());
   const unsigned required_count = request.revision == 0 ? 1 : agreeing_member_count_;
   std::vector<RangePage> pages;
   ErrorCode error_code = ErrorCode::kUnavailable;
@@ -136,7 +136,7 @@ RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::millis
 
 bool EtcdStore::confirm_position(const CommitPosition& position, bool needs_all_members,
                                  std::chrono::milliseconds timeout) {
-  if (get_timeout_min_) timeout = std::max(timeout, get_timeout_min_());
+  timeout = std::max(timeout, get_timeout_min_());
   const auto members = get_members();
   size_t confirming_count = 0;
   bool is_denied = false;
@@ -163,7 +163,7 @@ bool EtcdStore::has_damage(int64_t revision, std::span<const std::string_view> s
   unsigned intact_count = 0;
   for (const auto& member : get_members()) {
     try {
-      if (has_damaged_entry(*member, revision, skipped_prefixes)) return true;
+      if (has_damaged_entry(*member, revision, skipped_prefixes, get_timeout_min_())) return true;
       if (++intact_count == agreeing_member_count_) return false;
     } catch (const Error& error) {
       record_failure(member, error);
@@ -174,7 +174,7 @@ bool EtcdStore::has_damage(int64_t revision, std::span<const std::string_view> s
 }
 
 std::vector<Transaction::Operation> EtcdStore::plan_repair(int64_t revision) {
-  return plan_entry_repair(get_members(), revision);
+  return plan_entry_repair(get_members(), revision, get_timeout_min_());
 }
 
 std::vector<std::shared_ptr<EtcdClient>> EtcdStore::get_members() const {

@@ -15,10 +15,13 @@ class EtcdStore : public KeyValueStore {
  public:
   // A value's checksum cannot show that an entry is missing or outdated. So a read at a fixed revision counts
   // only when `agreeing_member_count` members return the same undamaged page, and a transaction's outcome is
-  // unknown unless that many members have the same result. `get_timeout_min` raises the timeouts that callers
-  // pass.
-  EtcdStore(std::vector<std::shared_ptr<EtcdClient>> members, unsigned agreeing_member_count,
-            std::function<std::chrono::milliseconds()> get_timeout_min = {});
+  // unknown unless that many members have the same result. `get_timeout_min` raises the timeout of every
+  // request.
+  EtcdStore(
+      std::vector<std::shared_ptr<EtcdClient>> members, unsigned agreeing_member_count,
+      std::function<std::chrono::milliseconds()> get_timeout_min = [] {
+        return std::chrono::milliseconds(0);
+      });
 
   TransactionResult commit_transaction(const Transaction& transaction,
                                        std::chrono::milliseconds timeout) override;

@@ -20,6 +20,8 @@ constexpr size_t kFirstPageEntryCount = 2;
 constexpr size_t kPageEntryCountMax = 8192;
 constexpr std::chrono::milliseconds kReadTimeoutMin{1000};
 constexpr size_t kLargeTransferBytesMin = kTransactionBytesMax / 4;
+// A slow commit delays the coordinator's replies as a large transfer does.
+constexpr std::chrono::seconds kSlowCommitDurationMin{3};
 
 // Under kWriterPrefix, so that the next election deletes it.
 constexpr const char* kElectionRequestKey = "election/writer/election-request";
@@ -125,7 +127,10 @@ TransactionResult FencedStore::submit_transaction(Transaction transaction,
   throw_if_deposed();
   transaction.require_value(std::string(kTermKey), term_value_);
   transaction.keys_to_read_on_failure.emplace_back(kTermKey);
+  const auto start_time = Clock::now();
   TransactionResult result = store_.commit_transaction(transaction, timeout);
+  if (result.outcome != TransactionOutcome::kUnknown && Clock::now() - start_time >= kSlowCommitDurationMin)
+    ++large_transfer_count_;
   if (result.outcome == TransactionOutcome::kConditionFailed &&
       find_entry(result.values, kTermKey).value != term_value_) {
     depose();
@@ -148,7 +153,9 @@ int64_t FencedStore::confirm_epoch(std::chrono::milliseconds timeout) {
   const uint64_t first_valid_confirmation = started_confirmation_count_ + 1;
   while (last_committed_confirmation_ < first_valid_confirmation) {
     throw_if_deposed();
-    if (Clock::now() >= deadline) {
+    // With a slow disk in the quorum, the confirmation in flight alone can outlast `timeout`.
+    const uint64_t finished_count = started_confirmation_count_ - (is_confirming_ ? 1 : 0);
+    if (finished_count >= first_valid_confirmation && Clock::now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "the metadata store did not confirm epoch {} within {} ms",
                   term_.epoch(), timeout.count());
     }

@@ -51,7 +51,7 @@ class FencedStore {
 
   // Returns after a write that began during this call has committed in this epoch, so no later coordinator
   // had been elected when the call began. Concurrent calls share one write. Returns the write's revision.
-  // Throws kUnavailable after about `timeout`.
+  // Throws kUnavailable once `timeout` has passed and such a write has failed.
   int64_t confirm_epoch(std::chrono::milliseconds timeout = std::chrono::seconds(3));
 
   // Every entry whose key starts with `prefix`, in key order and from one revision, which includes every
@@ -67,8 +67,8 @@ class FencedStore {
   // Commits `operations` in order, in as many transactions as their number and size need.
   void commit_operations(std::vector<Transaction::Operation> operations);
 
-  // The number of large transactions committed and large pages read. It grows while a long value is stored or
-  // read, and stays constant while the store is unreachable.
+  // The number of large or slow transactions committed and large pages read. It grows while the store is slow
+  // but works, and stays constant while the store is unreachable.
   uint64_t get_large_transfer_count() const { return large_transfer_count_; }
 
   // Call it before the epoch's first read or transaction. Restores damaged entries, and adds the checksums

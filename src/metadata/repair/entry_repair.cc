@@ -18,6 +18,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 using Operation = Transaction::Operation;
+using std::chrono::milliseconds;
 
 constexpr std::chrono::milliseconds kProbeTimeout{1000};
 constexpr std::chrono::milliseconds kApplyPollInterval{2};
@@ -37,10 +38,10 @@ struct MemberScan {
 };
 
 // Also waits until `member` has applied `revision`.
-bool requires_checksums(EtcdClient& member, int64_t revision) {
-  for (const auto deadline = Clock::now() + kProbeTimeout;; std::this_thread::sleep_for(kApplyPollInterval)) {
+bool requires_checksums(EtcdClient& member, int64_t revision, milliseconds timeout) {
+  for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kApplyPollInterval)) {
     try {
-      return member.read_key(kChecksumVersionKey, revision, kProbeTimeout).revision != 0;
+      return member.read_key(kChecksumVersionKey, revision, timeout).revision != 0;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kConflict || Clock::now() >= deadline) throw;
     }
@@ -48,11 +49,13 @@ bool requires_checksums(EtcdClient& member, int64_t revision) {
 }
 
 MemberScan scan_member(EtcdClient& member, int64_t revision,
-                       std::span<const std::string_view> skipped_prefixes) {
+                       std::span<const std::string_view> skipped_prefixes, milliseconds timeout_min) {
   MemberScan scan{&member};
-  const bool is_checksum_required = requires_checksums(member, revision);
+  const bool is_checksum_required =
+      requires_checksums(member, revision, std::max(kProbeTimeout, timeout_min));
   member.visit_stored_entries(
-      revision, skipped_prefixes, kRequestTimeoutMax, [&](const KeyValue& stored_entry) {
+      revision, skipped_prefixes, std::max(kRequestTimeoutMax, timeout_min),
+      [&](const KeyValue& stored_entry) {
         const KeyValue entry = decode_stored_entry(stored_entry);
         std::string key = member.remove_key_prefix(entry.key);
         const bool is_foreign = key.starts_with(kForeignKeyMarker);
@@ -95,12 +98,13 @@ std::set<std::string> list_affected_keys(std::span<const MemberScan> scans) {
 }
 
 // Has revision 0 if no source has an intact or corrected copy.
-KeyValue read_newest_copy(std::span<const MemberScan> sources, const std::string& key, int64_t revision) {
+KeyValue read_newest_copy(std::span<const MemberScan> sources, const std::string& key, int64_t revision,
+                          milliseconds timeout_min) {
   KeyValue newest;
   for (const MemberScan& scan : sources) {
     const auto summary = scan.intact_entries.find(key);
     if (summary != scan.intact_entries.end() && summary->second.revision > newest.revision) {
-      newest = scan.member->read_key(key, revision, kRequestTimeoutMax);
+      newest = scan.member->read_key(key, revision, std::max(kRequestTimeoutMax, timeout_min));
       if (newest.revision == 0 || newest.integrity == Integrity::kDamaged)
         throw Error(ErrorCode::kUnavailable, "the metadata at {:?} changed during its repair", key);
     }
@@ -114,16 +118,16 @@ KeyValue read_newest_copy(std::span<const MemberScan> sources, const std::string
 }  // namespace
 
 bool has_damaged_entry(EtcdClient& member, int64_t revision,
-                       std::span<const std::string_view> skipped_prefixes) {
-  return !scan_member(member, revision, skipped_prefixes).damaged_entries.empty();
+                       std::span<const std::string_view> skipped_prefixes, milliseconds timeout_min) {
+  return !scan_member(member, revision, skipped_prefixes, timeout_min).damaged_entries.empty();
 }
 
 std::vector<Operation> plan_entry_repair(std::span<const std::shared_ptr<EtcdClient>> members,
-                                         int64_t revision) {
+                                         int64_t revision, milliseconds timeout_min) {
   std::vector<MemberScan> scans;
   std::optional<Error> scan_error;
   for (const auto& member : members) {
-    if (auto error = catch_error([&] { scans.push_back(scan_member(*member, revision, {})); }))
+    if (auto error = catch_error([&] { scans.push_back(scan_member(*member, revision, {}, timeout_min)); }))
       scan_error = std::move(error);
   }
   if (scans.empty())
@@ -136,7 +140,7 @@ std::vector<Operation> plan_entry_repair(std::span<const std::shared_ptr<EtcdCli
 
   std::vector<Operation> operations;
   for (const std::string& key : list_affected_keys(scans)) {
-    KeyValue copy = read_newest_copy(sources, key, revision);
+    KeyValue copy = read_newest_copy(sources, key, revision, timeout_min);
     const bool is_lost = copy.revision == 0 && std::ranges::any_of(sources, [&](const MemberScan& scan) {
                            const auto entry = scan.damaged_entries.find(key);
                            return entry != scan.damaged_entries.end() && !entry->second;

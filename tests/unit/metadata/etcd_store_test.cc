@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "metadata/repair/etcd_log.h"
 #include "metadata/repair/member_audit.h"
@@ -79,6 +80,23 @@ TEST(EtcdStore, DoesNotReportAnOutcomeThatOnlyOneMemberHas) {
              TransactionOutcome::kUnknown;
     });
   }
+}
+
+TEST(EtcdStore, ScansASlowMemberWithTheRaisedTimeout) {
+  constexpr std::chrono::seconds kPauseDuration{2};
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  cluster.write_value("progress", "1");
+  const int64_t revision = cluster.wait_for_coordinator()->confirm_epoch(kTestRequestTimeout);
+  EtcdStore store({cluster.make_client(0), cluster.make_client(1)}, 2, [] { return kTestRequestTimeout; });
+  // A read waits like this while the member syncs its database.
+  const int process_id = cluster.get_status(0).process_id;
+  kill(process_id, SIGSTOP);
+  const std::jthread resume_thread([&] {
+    std::this_thread::sleep_for(kPauseDuration);
+    kill(process_id, SIGCONT);
+  });
+  EXPECT_FALSE(store.has_damage(revision, {}));
 }
 
 TEST(EtcdClient, BoundsAPageThatEtcdWouldSendWhole) {

@@ -150,6 +150,18 @@ TEST_F(FencedStoreTest, ConfirmationInFlightDoesNotCountForALaterCaller) {
   EXPECT_EQ(later_call.get(), ErrorCode::kAborted);
 }
 
+TEST_F(FencedStoreTest, SlowConfirmationInFlightDoesNotTimeOutALaterCaller) {
+  constexpr std::chrono::milliseconds kTimeout{20};
+  std::future<int64_t> later_call;
+  observed.after_request = [&, is_first = true]() mutable {
+    if (!std::exchange(is_first, false)) return;
+    later_call = std::async(std::launch::async, [&] { return handle.confirm_epoch(kTimeout); });
+    std::this_thread::sleep_for(5 * kTimeout);
+  };
+  const int64_t first_revision = handle.confirm_epoch();
+  EXPECT_GT(later_call.get(), first_revision);
+}
+
 TEST_F(FencedStoreTest, ReadsEveryPageAtOneRevision) {
   constexpr unsigned kKeyCount = 20000;
   for (unsigned index = 0; index < kKeyCount; ++index) {
@@ -177,6 +189,15 @@ TEST_F(FencedStoreTest, CountsOnlyLargeTransfers) {
   EXPECT_EQ(handle.get_large_transfer_count(), 1U);
   handle.read_prefix("long");
   EXPECT_EQ(handle.get_large_transfer_count(), 2U);
+}
+
+TEST_F(FencedStoreTest, CountsASlowCommitUnlessItsOutcomeIsUnknown) {
+  observed.after_request = [] { std::this_thread::sleep_for(std::chrono::seconds(3)); };
+  link.queue_fault(Fault::kLoseReply);
+  EXPECT_FALSE(handle.send_heartbeat());
+  EXPECT_EQ(handle.get_large_transfer_count(), 0U);
+  EXPECT_TRUE(handle.send_heartbeat());
+  EXPECT_EQ(handle.get_large_transfer_count(), 1U);
 }
 
 TEST(Transaction, RejectsWhatEtcdWouldReject) {
