@@ -11,7 +11,7 @@
 #include <bit>
 #include <ctime>
 #include <fstream>
-#include <span>
+#include <vector>
 
 #include "base/array.h"
 #include "base/cpu_clock.h"
@@ -48,7 +48,9 @@ void unmap_library_pages() {
     // The program itself has no name, and the kernel's object no path.
     const std::string_view name = object->dlpi_name;
     if (!name.empty() && !name.starts_with('/')) return 0;
-    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    // The headers are in the first segment. Reading them after its madvise would map up to 2 MiB of it again.
+    const std::vector segments(object->dlpi_phdr, object->dlpi_phdr + object->dlpi_phnum);
+    for (const ElfW(Phdr) & segment : segments) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
       const uintptr_t address = object->dlpi_addr + segment.p_vaddr;
       const uintptr_t begin = divide_rounding_up(address, page_bytes) * page_bytes;
