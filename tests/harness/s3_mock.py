@@ -39,6 +39,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         self.on_request: Callable[[str, str], int | None] = lambda operation, key: None
         # Gets the key and the first and last byte of a ranged read. It may return another version.
         self.replace_content: Callable[[str, int, int], bytes | None] = lambda key, first, last: None
+        # Gets each GET request. It may return the status and body of the response.
+        self.replace_response: Callable[[RequestHandler], tuple[int, bytes] | None] = lambda request: None
         self.error_code = "Injected"
         self.request_count = 0
         self.environment = {
@@ -138,6 +140,8 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
 
     def answer_request(self) -> None:
         self.server.request_count += 1
+        if self.command == "GET" and (response := self.server.replace_response(self)):
+            return self.send_reply(*response)
         path, _, query_string = self.path.partition("?")
         for subresource, _ in parse_qsl(query_string, keep_blank_values=True):
             if subresource in ("versioning", "versions"):

@@ -2,7 +2,9 @@
 
 #include <arrow/filesystem/s3fs.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/http/HttpResponse.h>
 #include <aws/core/http/URI.h>
+#include <aws/core/utils/xml/XmlSerializer.h>
 #include <aws/s3/S3Client.h>
 
 #include <algorithm>
@@ -26,6 +28,30 @@ class ServerErrorRetryStrategy : public Aws::Client::DefaultRetryStrategy {
                    long retry_count) const override {
     return retry_count < m_maxRetries &&
            (error.ShouldRetry() || Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode()));
+  }
+};
+
+// The SDK dereferences the root element of an error document without checking that there is one.
+class ErrorCheckingS3Client : public Aws::S3::S3Client {
+ public:
+  using S3Client::S3Client;
+
+ protected:
+  Aws::Client::AWSError<Aws::Client::CoreErrors> BuildAWSError(
+      const std::shared_ptr<Aws::Http::HttpResponse>& response) const override {
+    Aws::IOStream& body = response->GetResponseBody();
+    if (response->HasClientError() || body.tellp() < 1) return S3Client::BuildAWSError(response);
+    // The stream may be a read's whole output buffer. The parser stops at a NUL, before the stale bytes.
+    body.put('\0');
+    const auto document = Aws::Utils::Xml::XmlDocument::CreateFromXmlStream(body);
+    body.seekg(0);
+    if (!document.WasParseSuccessful() || !document.GetRootElement().IsNull())
+      return S3Client::BuildAWSError(response);
+    // The SDK does not parse a failed stream, and classifies the error by its HTTP status.
+    body.setstate(std::ios::failbit);
+    auto error = S3Client::BuildAWSError(response);
+    error.SetMessage("the body of the error response has no XML element");
+    return error;
   }
 };
 
@@ -66,7 +92,7 @@ arrow::Result<std::unique_ptr<Aws::S3::S3Client>> create_s3_client(std::string_v
       Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   configuration.checksumConfig.responseChecksumValidation =
       Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
-  return std::make_unique<Aws::S3::S3Client>(options.credentials_provider, nullptr, configuration);
+  return std::make_unique<ErrorCheckingS3Client>(options.credentials_provider, nullptr, configuration);
 }
 
 }  // namespace roundtrip

@@ -450,6 +450,24 @@ def test_s3_response_without_a_result_confirms_nothing(cluster, proxy, prefix, m
     assert dropped_paths and json.loads(files["manifest.json"]) == manifest
 
 
+def test_s3_error_without_an_xml_element_is_retried(cluster, proxy, prefix):
+    """The first request of each method and set of query parameters fails."""
+    failed_operations, nodes = set(), cluster.list_nodes()
+
+    def fail_first_request(handler, forward):
+        parameters = dict(parse_qsl(urlsplit(handler.path).query, keep_blank_values=True))
+        if (operation := (handler.command, *sorted(parameters))) in failed_operations:
+            return forward()
+        failed_operations.add(operation)
+        return 503, b'<?xml version="1.0"?>', {}
+
+    proxy.intercept_request = fail_first_request
+    cluster.client.run(*list_export_arguments("job", prefix))
+    check_whole_export(prefix.read_files(), ["job"])
+    assert {operation[0] for operation in failed_operations} >= {"GET", "PUT", "POST"}
+    assert all(node.is_running() for node in nodes)
+
+
 def test_s3_prefix_with_empty_or_relative_segments(cluster, prefix):
     cluster.client.run("export", "job", f"{prefix.location}/../other", expected_exit_code=2)
     cluster.client.run("export", "job", f"{prefix.location}//nightly", "--format", "csv")
