@@ -55,8 +55,6 @@ from tests.faults.scenario_steps import (
 )
 from tests.faults.schedule import DURATION_SECONDS, Fault, Step
 from tests.faults.testbed import SCRUB_PERIOD_SECONDS, SEED_COUNT, SMALL_SEARCH_MEMORY_BYTES, Setup, Testbed
-from tests.faults.workload import RETRY_INTERVAL_SECONDS
-from tests.harness.waiting import wait_until
 
 SEARCH = PHASES.index("search")
 # How long a condition is kept, so that the concurrent clients test it too.
@@ -367,9 +365,7 @@ def block_further_copies(testbed: Testbed, disk_count: int, block_seconds_max: f
         names = [{path.name for path in machine.disk.list_blob_files(pattern)} for machine in storing]
         return set.intersection(*names)
 
-    # Workload.wait_until may check the whole history, during which the blocked writes would time out.
-    description = f"{disk_count} machines store a segment of {job}"
-    wait_until(list_common_segments, description, testbed.workload.timeout_seconds, RETRY_INTERVAL_SECONDS)
+    testbed.workload.wait_until(list_common_segments, f"{disk_count} machines store a segment of {job}")
     # A status waits for the metadata store as a commit does, so this interval grows with the load.
     end_time = time.monotonic() + block_seconds_max
     for _ in range(OBSERVATION_COUNT):
