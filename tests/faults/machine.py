@@ -100,7 +100,11 @@ class Machine:
             variable = "ROUNDTRIP_PAUSE_POINT" if pause_seconds else "ROUNDTRIP_CRASH_POINT"
             environment = self._environment | {variable: crash_point}
             output = self.log_descriptor or log
-            self._process = subprocess.Popen(self._command, stdout=output, stderr=output, env=environment)
+            # Linux divides CPU time among sessions. In the harness's session, the threads of all nodes would
+            # leave it too little to remove a fault in time.
+            self._process = subprocess.Popen(
+                self._command, stdout=output, stderr=output, env=environment, start_new_session=True
+            )
             self._crash_point = "" if pause_seconds else crash_point
             if pause_seconds:
                 threading.Thread(

@@ -60,8 +60,9 @@ class NamedNode:
         command += cluster.program.get_command("node", *format_options(**options | self.options))
         with self.log_path.open("a") as log:
             self._log_offset = log.tell()
+            # The session gives the node a CPU share of its own; see Machine.start.
             self.process = subprocess.Popen(
-                command, stdout=log, stderr=log, env=cluster.program.get_environment()
+                command, stdout=log, stderr=log, env=cluster.program.get_environment(), start_new_session=True
             )
 
     def kill(self) -> None:

@@ -295,17 +295,10 @@ def depose_committing_coordinator(testbed: Testbed) -> None:
 def complete_jobs_during_faults(testbed: Testbed, target: str) -> None:
     """No fault of one machine holds a job up: each stays in force until a job is complete."""
     generator = random.Random(testbed.setup.seed)
-    steps = [
-        (
-            generator.choice((0, 1, 2, SEARCH, SEARCH + 0.3)),
-            Fault(kind, target, 0, 0, generator.randrange(1 << 32)),
-        )
-        for kind in LASTING_KINDS
-    ]
-    for progress, fault in testbed.setup.select_steps(steps):
+    for kind in LASTING_KINDS:
         job = testbed.submit_job()
-        testbed.workload.wait_for_progress(job, progress)
-        with Injection(testbed, fault).apply_fault(job):
+        testbed.workload.wait_for_progress(job, generator.choice((0, 1, 2, SEARCH, SEARCH + 0.3)))
+        with Injection(testbed, Fault(kind, target, 0, 0, generator.randrange(1 << 32))).apply_fault(job):
             testbed.workload.wait_for_progress(job)
         testbed.wait_until_healthy(job)
 
@@ -398,14 +391,11 @@ def count_copies_at_commit(testbed: Testbed) -> None:
 def interrupt_large_groups(testbed: Testbed) -> None:
     """In each phase, a node fails that relays packets between other workers."""
     generator = random.Random(testbed.setup.seed)
-    steps = [
-        Step(progress, (Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32)),))
-        for kind in RELAY_FAULT_KINDS
-        for progress in (0, 1, 2, SEARCH + 0.1)
-    ]
-    for step in testbed.setup.select_steps(steps):
-        run_step(testbed, step)
-        testbed.wait_until_all_up()
+    for kind in RELAY_FAULT_KINDS:
+        for progress in (0, 1, 2, SEARCH + 0.1):
+            fault = Fault(kind, "worker", generator.uniform(0, 0.1), 1, generator.randrange(1 << 32))
+            run_step(testbed, Step(progress, (fault,)))
+            testbed.wait_until_all_up()
     logs = read_logs(testbed)
     worker_counts = [int(count) for count in re.findall(r"attempt_started .* worker_count=(\d+)", logs)]
     assert max(worker_counts) > DIRECT_WORKER_COUNT_MAX, worker_counts
@@ -502,11 +492,9 @@ def interrupt_write_behind(testbed: Testbed) -> None:
         unsynced_count = sum(len(machine.disk.list_blob_files("*.tmp")) for machine in testbed.machines)
         return unsynced_count > FULL_COPY_COUNT * len(testbed.machines)
 
-    steps = [
-        (Fault(kind, target, 0, 0, generator.randrange(1 << 32)), generator.choice(DURATION_SECONDS))
-        for kind, target in WRITE_BEHIND_FAULTS
-    ]
-    for fault, duration_seconds in testbed.setup.select_steps(steps):
+    for kind, target in WRITE_BEHIND_FAULTS:
+        fault = Fault(kind, target, 0, 0, generator.randrange(1 << 32))
+        duration_seconds = generator.choice(DURATION_SECONDS)
         for machine in testbed.machines:
             machine.configure_shim(blocks_segments=True)
         job = testbed.submit_job()
@@ -655,21 +643,4 @@ SCENARIOS |= {
             (destroy_segments, 5, 0),
         ]
     )
-}
-
-# On a loaded machine these approach the timeout of a case, so `./dev test` runs each in parts. The campaign
-# runs them whole.
-LONG_RUNS = (
-    outlast_coordinator_faults,
-    outlast_worker_faults,
-    interrupt_large_groups,
-    interrupt_write_behind,
-)
-LONG_SCENARIO_NAMES = [name for name in SCENARIOS for run in LONG_RUNS if name.startswith(run.__name__)]
-PART_COUNT = 2
-SCENARIO_PARTS: dict[str, Scenario] = {
-    f"{name}-part-{index + 1}": (run, replace(setup, part_index=index, part_count=PART_COUNT))
-    for name, (run, setup) in SCENARIOS.items()
-    if name in LONG_SCENARIO_NAMES
-    for index in range(PART_COUNT)
 }

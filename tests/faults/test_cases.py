@@ -7,7 +7,7 @@ import pytest
 from tests.faults.planted_bugs import PLANTED_BUGS, build_planted_bug
 from tests.faults.rack_scenarios import RACK_SCENARIOS
 from tests.faults.sandbox import prepare_sandbox, run_case
-from tests.faults.scenarios import LONG_SCENARIO_NAMES, SCENARIO_PARTS, SCENARIOS
+from tests.faults.scenarios import SCENARIOS
 from tests.faults.schedule import (
     FAULT_KINDS,
     FIRST_TIME_ORDERED_SEED,
@@ -20,6 +20,19 @@ from tests.harness.program import get_default_program_path
 SEEDS = range(len(FAULT_KINDS))
 # Their first faults are in the four phases.
 TIME_ORDERED_SEEDS = range(FIRST_TIME_ORDERED_SEED, FIRST_TIME_ORDERED_SEED + 4)
+# By descending duration. They start first, so that none of them runs alone at the end.
+LONG_SCENARIO_NAMES = (
+    "interrupt_large_groups-dfs",
+    "interrupt_large_groups-join",
+    "outlast_coordinator_faults-two-phases",
+    "outlast_worker_faults-two-phases",
+    "outlast_coordinator_faults-dfs",
+    "outlast_coordinator_faults-join",
+    "outlast_worker_faults-dfs",
+    "outlast_worker_faults-join",
+    "interrupt_write_behind-dfs",
+    "interrupt_write_behind-join",
+)
 
 
 @pytest.fixture(scope="session")
@@ -44,11 +57,11 @@ def test_subset_covers_every_fault_kind_target_phase_and_strategy():
 @pytest.mark.parametrize(
     "case",
     [
-        *SCENARIO_PARTS,
+        *LONG_SCENARIO_NAMES,
         *(name for name in SCENARIOS if name not in LONG_SCENARIO_NAMES),
         *map(str, SEEDS),
         *map(str, TIME_ORDERED_SEEDS),
-        *(pytest.param(name, marks=pytest.mark.extended) for name in (*LONG_SCENARIO_NAMES, *RACK_SCENARIOS)),
+        *(pytest.param(name, marks=pytest.mark.extended) for name in RACK_SCENARIOS),
     ],
 )
 def test_case_has_no_violation(case, program_path, tmp_path):

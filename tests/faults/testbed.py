@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import math
 import random
 import re
 import shutil
@@ -73,13 +72,6 @@ class Setup:
     # Node i gets the label `--machine zone-(i % zone_count)`, so that each seed is in another zone.
     zone_count: int = 0
     has_communities: bool = False
-    # A scenario that calls select_steps runs only this part of its steps.
-    part_index: int = 0
-    part_count: int = 1
-
-    def select_steps[T](self, steps: Sequence[T]) -> Sequence[T]:
-        step_count = math.ceil(len(steps) / self.part_count)
-        return steps[self.part_index * step_count : (self.part_index + 1) * step_count]
 
 
 class Testbed:
