@@ -5,6 +5,7 @@ import hashlib
 import random
 import shutil
 import subprocess
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from tests.harness.waiting import wait_until
@@ -79,3 +80,14 @@ class Disk:
             self.set_free_bytes(None)
             subprocess.run(["cp", "--archive", f"{snapshot}/.", self.directory], check=True)
             shutil.rmtree(snapshot)
+
+
+@contextlib.contextmanager
+def keep_node_logs(disks: Sequence[Disk], directory: Path) -> Iterator[None]:
+    """At the end, copy each disk's node.log to `directory`, which outlasts the sandbox's mounts."""
+    try:
+        yield
+    finally:
+        for disk in disks:
+            for path in disk.directory.glob("node.log"):
+                shutil.copy(path, directory / f"{disk.directory.name}.log")

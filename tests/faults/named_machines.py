@@ -19,13 +19,13 @@ from pathlib import Path
 import pytest
 
 from tests.faults.network import Network, format_rule, get_host
-from tests.faults.sandbox import CASE_TIMEOUT_SECONDS, SEARCH_PATH, UNSHARE_COMMAND, prepare_sandbox
+from tests.faults.sandbox import prepare_sandbox, run_module
 from tests.harness import processes
 from tests.harness.api import REQUEST_ERRORS, ApiClient
 from tests.harness.client import Client
 from tests.harness.graphs import write_edges
-from tests.harness.logs import check_logs, print_log_tails
-from tests.harness.program import REPOSITORY_ROOT, JsonObject, Program, format_options
+from tests.harness.logs import check_logs
+from tests.harness.program import JsonObject, Program, format_options
 from tests.harness.waiting import wait_until
 
 MACHINE_COUNT = 6
@@ -193,17 +193,7 @@ def run_in_sandbox(test: Callable[[NamedCluster], None]) -> Callable[[Path], Non
     def run_test(tmp_path: Path) -> None:
         if reason := prepare_sandbox():
             pytest.skip(reason)
-        result = subprocess.run(
-            [*UNSHARE_COMMAND, sys.executable, "-m", __spec__.name, test.__module__, test.__name__, tmp_path],
-            cwd=REPOSITORY_ROOT,
-            env={**os.environ, "PATH": SEARCH_PATH},
-            timeout=CASE_TIMEOUT_SECONDS,
-            start_new_session=True,
-            check=False,
-        )
-        if result.returncode != 0:
-            print_log_tails(tmp_path)
-        assert result.returncode == 0
+        run_module(__spec__.name, tmp_path, test.__module__, test.__name__, tmp_path)
         check_logs(tmp_path)
 
     # Without `__wrapped__`, so that pytest supplies the fixtures of run_test.

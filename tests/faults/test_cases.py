@@ -66,7 +66,7 @@ def test_subset_covers_every_fault_kind_target_phase_and_strategy():
 )
 def test_case_has_no_violation(case, program_path, tmp_path):
     outcome = run_case(case, tmp_path / case, program_path)
-    assert not outcome.violated_promises, f"the history and logs are in {tmp_path / case}\n{outcome.report}"
+    assert not outcome.violated_promises, f"{outcome.report}\nthe history and logs are in {tmp_path / case}"
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
@@ -74,4 +74,6 @@ def test_planted_bug_is_detected(name, program_path, tmp_path):
     bug = PLANTED_BUGS[name]
     outcome = run_case(bug.case, tmp_path / name, build_planted_bug(bug, program_path.parents[1], tmp_path))
     print(outcome.report)
-    assert bug.violated_promise in outcome.violated_promises
+    assert bug.violated_promise in outcome.violated_promises, (
+        f"{bug.case} has no violation of {bug.violated_promise}\n{outcome.report}"
+    )

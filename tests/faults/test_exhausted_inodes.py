@@ -7,31 +7,29 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.disk import Disk
+from tests.faults.disk import Disk, keep_node_logs
 from tests.faults.oracle import generate_edges
-from tests.faults.sandbox import SEARCH_PATH, UNSHARE_COMMAND, prepare_sandbox
+from tests.faults.sandbox import prepare_sandbox, run_module
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.program import REPOSITORY_ROOT, Program
+from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 
 def test_jobs_avoid_a_disk_without_free_inodes(tmp_path):
     if reason := prepare_sandbox():
         pytest.skip(reason)
-    subprocess.run(
-        [*UNSHARE_COMMAND, sys.executable, "-m", "tests.faults.test_exhausted_inodes", tmp_path],
-        cwd=REPOSITORY_ROOT,
-        env={**os.environ, "PATH": SEARCH_PATH},
-        check=True,
-    )
+    run_module("tests.faults.test_exhausted_inodes", tmp_path, tmp_path)
 
 
 def run_in_sandbox(directory):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     input_path = write_edges(directory / "input.csv", generate_edges(0))
     disks = [Disk(directory / "cluster" / f"node-{index}") for index in range(4)]
-    with NodeCluster(Program(), directory / "cluster", len(disks)) as cluster:
+    with (
+        keep_node_logs(disks, directory),
+        NodeCluster(Program(), directory / "cluster", len(disks)) as cluster,
+    ):
         client = cluster.get_client(0)
         expected = client.submit_job("earlier", input_path, wait=True)
         usage = os.statvfs(disks[3].directory)

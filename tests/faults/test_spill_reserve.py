@@ -1,6 +1,5 @@
 """A job that is too large for the disks stalls and leaves the reserve free, and `cancel` frees its spill."""
 
-import os
 import shutil
 import subprocess
 import sys
@@ -8,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.disk import Disk
-from tests.faults.sandbox import SEARCH_PATH, UNSHARE_COMMAND, prepare_sandbox
+from tests.faults.disk import Disk, keep_node_logs
+from tests.faults.sandbox import prepare_sandbox, run_module
 from tests.harness.generated import generate_graph
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.program import REPOSITORY_ROOT, Program
+from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 RESERVE_BYTES = 256 << 20
@@ -26,12 +25,7 @@ INPUT_COPY_COUNT = 200
 def test_spill_leaves_the_reserve_free(tmp_path):
     if reason := prepare_sandbox():
         pytest.skip(reason)
-    subprocess.run(
-        [*UNSHARE_COMMAND, sys.executable, "-m", "tests.faults.test_spill_reserve", tmp_path],
-        cwd=REPOSITORY_ROOT,
-        env={**os.environ, "PATH": SEARCH_PATH},
-        check=True,
-    )
+    run_module("tests.faults.test_spill_reserve", tmp_path, tmp_path)
 
 
 def write_large_input(directory):
@@ -54,7 +48,10 @@ def run_in_sandbox(directory):
     def get_free_bytes_min():
         return min(shutil.disk_usage(disk.directory).free for disk in disks)
 
-    with NodeCluster(Program(), directory / "cluster", len(disks)) as cluster:
+    with (
+        keep_node_logs(disks, directory),
+        NodeCluster(Program(), directory / "cluster", len(disks)) as cluster,
+    ):
         client = cluster.get_client(0)
         client.submit_job("earlier", small_input, wait=True)
         earlier_answer = client.read_answer("earlier")

@@ -268,9 +268,18 @@ class Testbed:
             return copies
 
     def wait_for_cluster(self, description: str, is_reached: Callable[[Any], bool]) -> None:
-        self.workload.wait_until(
-            lambda: is_reached(self.workload.request_until_answered("cluster")), description
-        )
+        cluster: dict[str, Any] = {}
+
+        def probe_cluster() -> bool:
+            nonlocal cluster
+            cluster = self.workload.request_until_answered("cluster")
+            return is_reached(cluster)
+
+        def describe_cluster() -> object:
+            states = {node["id"]: node["state"] for node in cluster["nodes"]}
+            return {key: cluster[key] for key in ("coordinator", "under_replicated_blob_count")} | states
+
+        self.workload.wait_until(probe_cluster, description, describe_state=describe_cluster)
 
     def wait_until_all_up(self) -> None:
         expected_ids = {machine.id for machine in self.machines}
@@ -334,10 +343,7 @@ class Testbed:
             )
             return not defects
 
-        try:
-            self.workload.wait_until(find_no_defect, "the disks are repaired", 0.5)
-        except TimeoutError as error:
-            raise TimeoutError(f"{error}: {defects[:5]}") from error
+        self.workload.wait_until(find_no_defect, "the disks are repaired", 0.5, lambda: defects[:5])
 
     def demand_recovery(self) -> None:
         """Call it with no fault in force. All results must come, and survive a kill of the whole cluster."""

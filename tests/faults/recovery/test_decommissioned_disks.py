@@ -31,7 +31,6 @@ def cluster(tmp_path):
         # A reply follows the commit of the nodes' records.
         cluster.get_client(0).run("jobs")
         yield cluster
-    shutil.rmtree(tmp_path)
 
 
 def decommission_worker(cluster):

@@ -36,7 +36,6 @@ PATTERN_AND_BIT_BY_FIELD = {
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
         yield cluster
-    shutil.rmtree(tmp_path)
 
 
 def read_seed_logs(cluster):

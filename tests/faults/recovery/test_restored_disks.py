@@ -20,7 +20,6 @@ CYCLE_EDGES = [("a", "b"), ("b", "a")]
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
         yield cluster
-    shutil.rmtree(tmp_path)
 
 
 def take_seed_snapshots(cluster):

@@ -24,7 +24,6 @@ from tests.harness.waiting import wait_until
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
         yield cluster
-    shutil.rmtree(tmp_path)
 
 
 def back_up_seeds(cluster):
@@ -135,7 +134,6 @@ def test_open_job_waits_for_the_witnesses_that_joined_after_the_backup(tmp_path)
         wait_for_stall(client, cluster.get_address(new_workers[0]))
         cluster.start_nodes(*new_workers)
         assert client.wait_for_job("night")["cycle_count"] == 1
-    shutil.rmtree(tmp_path)
 
 
 @pytest.mark.parametrize("is_replacement_lost", [False, True])
@@ -181,7 +179,6 @@ def test_completion_waits_visibly_until_most_witnesses_return(tmp_path):
         cluster.start_nodes(2)
         assert client.wait_for_job("night")["cycle_count"] == 1
         client.run("delete", "earlier")
-    shutil.rmtree(tmp_path)
 
 
 def test_wiped_seeds_wait_for_the_worker_that_reported_the_loss(cluster, tmp_path):
