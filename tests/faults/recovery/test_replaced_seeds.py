@@ -1,12 +1,20 @@
 """A seed is replaced by machine 3 while its old machine 0 still runs."""
 
+import contextlib
+import fcntl
+import json
 import re
 import shutil
+import signal
+import time
 
 from tests.faults.metadata_faults import replace_directory
 from tests.faults.named_machines import run_in_sandbox
 from tests.faults.recovery.test_seed_backups import append_log_entries, submit_waiting_job, wait_for_job_ids
 from tests.harness.waiting import wait_until
+
+# A seed that has refused to start reviews its decision at least four times a second.
+OBSERVATION_SECONDS = 2
 
 
 def start_replacement(cluster, informed_machines=(1, 2, 3)):
@@ -152,6 +160,22 @@ def wait_for_decision(seed):
     return wait_until(lambda: re.search(pattern, seed.read_log()), "the seed decides")[0]
 
 
+def require_relay_to_name(seeds):
+    """The seeds resolve node0 to different machines, so only a relay lets them agree and permit a start."""
+    wait_until(
+        lambda: any("link_relayed peer=node0:" in seed.read_log() for seed in seeds),
+        "a seed logs the relay to node0 without which no member may have started",
+    )
+
+
+def check_later_starts(machines, seeds):
+    time.sleep(OBSERVATION_SECONDS)
+    started_count = sum("member_started" in machine.read_log() for machine in machines)
+    assert started_count <= 1, "the old machine and its copy have both started"
+    if started_count:
+        require_relay_to_name(seeds)
+
+
 @run_in_sandbox
 def test_old_machine_and_its_copy_do_not_both_end_an_outage(cluster):
     old_seed, seeds, job_id = stop_seeds_with_a_copy_of_the_most_advanced(cluster)
@@ -163,7 +187,8 @@ def test_old_machine_and_its_copy_do_not_both_end_an_outage(cluster):
     for seed in seeds:
         seed.start()
     for seed in (old_seed, replacement):
-        assert wait_for_decision(seed) != "member_started"
+        assert wait_for_decision(seed) != "member_started", f"machine {seed.machine} has started"
+    check_later_starts([old_seed, replacement], seeds)
     old_seed.kill()
     cluster.write_hosts([1], node0=3)
     assert wait_for_job_ids(seeds) == {"waiting": job_id}
@@ -177,7 +202,60 @@ def test_at_most_one_of_the_old_machine_and_its_copy_starts_if_all_seeds_start_a
     replacement = start_replacement(cluster, informed_machines=(2, 3))
     for seed in (old_seed, replacement):
         wait_for_decision(seed)
-    assert not all("member_started" in seed.read_log() for seed in (old_seed, replacement))
+    check_later_starts([old_seed, replacement], seeds)
     old_seed.kill()
     cluster.write_hosts([1], node0=3)
     assert wait_for_job_ids(seeds) == {"waiting": job_id}
+
+
+def stop_seeds_with_equal_logs(cluster, seeds):
+    """Only the nodes write to etcd, so its logs become equal while they are paused."""
+    positions = []
+
+    def have_logs_settled():
+        for seed in seeds:
+            [member] = json.loads(cluster.run_etcdctl(seed.machine, "endpoint", "status", "--write-out=json"))
+            positions.append((member["Status"]["raftTerm"], member["Status"]["raftIndex"]))
+        return positions[-2 * len(seeds) :].count(positions[-1]) == 2 * len(seeds)
+
+    for seed in seeds:
+        seed.process.send_signal(signal.SIGSTOP)
+    wait_until(have_logs_settled, "the members report one position twice")
+    for seed in seeds:
+        seed.kill()
+
+
+@contextlib.contextmanager
+def block_writers(path):
+    """Hold a read lease, which blocks each `open` for writing. Yield a probe for such a call."""
+    signal.signal(signal.SIGIO, lambda *_: None)
+    with path.open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_UNLCK
+
+
+@run_in_sandbox
+def test_copy_joins_no_second_plan_while_a_seed_may_follow_that_of_the_old_machine(cluster):
+    """Otherwise the copy forms one quorum with `seed`, and the old machine another with `lagging_seed`."""
+    old_seed, seed, lagging_seed = cluster.start_seeds()
+    lagging_seed.kill()
+    job_id = submit_waiting_job(old_seed, "waiting")
+    stop_seeds_with_equal_logs(cluster, [old_seed, seed])
+    copy_disk_to_replacement(old_seed)
+    # A planner writes its timeline after the seeds have confirmed its plan, and before it publishes the plan.
+    with contextlib.ExitStack() as lease:
+        path = old_seed.get_member_directory() / "data/timeline.copy"
+        has_planned = lease.enter_context(block_writers(path))
+        for node in (old_seed, seed, lagging_seed):
+            node.start()
+        wait_until(has_planned, "the old machine has a confirmed plan")
+        start_replacement(cluster, informed_machines=(seed.machine, 3))
+        with cluster.cut_links([old_seed.machine], [seed.machine]):
+            pattern = "member_started|the seeds reach two machines"
+            decision = wait_until(lambda: re.search(pattern, seed.read_log()), "the seed decides")[0]
+            if decision == "member_started":
+                lease.close()
+                require_relay_to_name([lagging_seed])
+            old_seed.kill()
+    cluster.write_hosts([lagging_seed.machine], node0=3)
+    assert wait_for_job_ids([seed, lagging_seed]) == {"waiting": job_id}
