@@ -60,9 +60,22 @@ TEST(BackupFile, NamesAnotherVersionAndAnotherFormat) {
   EXPECT_THAT(get_read_error(std::string(size_t{3} << 20, '\0')), HasSubstr("not written by"));
 }
 
-// Repeats `action` with the next coordinator if a slow machine has ended the epoch.
+// Repeats `action` if its epoch has ended, or if a slow machine has not confirmed the epoch in time. Any
+// other error fails the test.
 void run_as_coordinator(SeedCluster& cluster, const std::function<void(FencedStore&)>& action) {
-  const auto try_action = [&] { return !catch_error([&] { action(*cluster.wait_for_coordinator()); }); };
+  const auto try_action = [&] {
+    const std::shared_ptr<FencedStore> store = cluster.wait_for_coordinator();
+    try {
+      action(*store);
+      return true;
+    } catch (const Error& error) {
+      const bool has_epoch_ended = error.get_code() == ErrorCode::kAborted && store->is_deposed();
+      const bool is_epoch_unconfirmed = error.get_code() == ErrorCode::kUnavailable &&
+                                        testing::Value(error.what(), HasSubstr("did not confirm epoch"));
+      if (!has_epoch_ended && !is_epoch_unconfirmed) throw;
+      return false;
+    }
+  };
   // Under a sanitizer, one upload can take as long as the timeout of the repetitions.
   if (!try_action()) wait_until(try_action);
 }
