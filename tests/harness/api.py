@@ -8,7 +8,7 @@ from typing import Any, Self
 from urllib.parse import urlencode, urlsplit
 
 from tests.harness.program import JsonObject
-from tests.harness.waiting import TIMEOUT_SECONDS
+from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
 @dataclass(frozen=True)
@@ -69,6 +69,15 @@ class ApiClient:
         except BaseException:
             self._connection.close()
             raise
+
+    def send_until_available(self, method: str, path: str, body: object = None, **query: object) -> Response:
+        """Repeat the request while its status is 503, as during an election."""
+
+        def try_request() -> Response | None:
+            response = self.send_request(method, path, body, **query)
+            return None if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE else response
+
+        return wait_until(try_request, f"{method} {path} is available")
 
     def get_json(self, path: str, **query: object) -> Any:
         response = self.send_request("GET", path, None, **query)

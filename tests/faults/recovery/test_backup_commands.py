@@ -3,11 +3,13 @@
 import re
 import shutil
 import stat
+from functools import partial
 
 import pytest
 
 from tests.faults.metadata_faults import replace_directory
 from tests.faults.named_machines import run_in_sandbox
+from tests.faults.recovery.test_metadata_recovery import wait_for_witness
 from tests.faults.recovery.test_restore_procedure import (
     check_job_is_restored,
     get_backup_directory,
@@ -16,7 +18,7 @@ from tests.faults.recovery.test_restore_procedure import (
     restart_seeds,
     run_manual_commands,
 )
-from tests.faults.recovery.test_restored_seed_directories import move_blobs_to_worker, wait_for_witness
+from tests.faults.recovery.test_restored_seed_directories import move_blobs_to_worker
 from tests.faults.recovery.test_seed_backups import append_log_entries, submit_waiting_job, wait_for_job_ids
 from tests.harness.cluster import LocalCluster
 from tests.harness.etcd_server import EtcdServer
@@ -199,20 +201,11 @@ def test_refused_restore_changes_nothing(tmp_path):
                 in client.run("cluster", "restore", file, expected_exit_code=BAD_INPUT_EXIT_CODE).stderr
             )
         with cluster.connect_api(cluster.list_nodes()[0]) as api:
-            upload = api.send_request("POST", "/v1/cluster/uploads", cut_path.read_bytes()).parse_json()[
-                "upload"
-            ]
-            assert (
-                api.send_request("POST", "/v1/cluster/restore", upload=upload, overwrite="true").status == 400
-            )
-            assert (
-                api.send_request("POST", "/v1/cluster/uploads", b"x", upload=upload, offset=1 << 20).status
-                == 409
-            )
-            assert (
-                api.send_request("POST", "/v1/cluster/restore", upload="other", overwrite="true").status
-                == 409
-            )
+            post = partial(api.send_until_available, "POST")
+            upload = post("/v1/cluster/uploads", cut_path.read_bytes()).parse_json()["upload"]
+            assert post("/v1/cluster/restore", upload=upload, overwrite="true").status == 400
+            assert post("/v1/cluster/uploads", b"x", upload=upload, offset=1 << 20).status == 409
+            assert post("/v1/cluster/restore", upload="other", overwrite="true").status == 409
         assert get_job_ids(client) == {"waiting": job_id}
 
 

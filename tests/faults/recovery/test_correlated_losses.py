@@ -50,7 +50,7 @@ def submit_job(cluster, graph):
     """With so many ranges, every node writes segments."""
     specification = {"inputs": [str(graph)], "max_length": MAX_LENGTH, "ranges": 500, "partitions": 3}
     with cluster.connect_api(0, (cluster.credentials / "operator-token").read_text().strip()) as api:
-        assert api.send_request("PUT", "/v1/jobs/night", specification).status < 300
+        assert api.send_until_available("PUT", "/v1/jobs/night", specification).status < 300
 
 
 def check_result(cluster, reader):

@@ -8,12 +8,13 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from tests.faults.metadata_faults import replace_directory
-from tests.faults.recovery.test_metadata_recovery import apply_override
+from tests.faults.recovery.test_metadata_recovery import apply_override, wait_for_witness
 from tests.faults.recovery.test_replaced_nodes import (
+    back_up_seed_metadata,
     get_node_state,
     replace_and_restart_node,
     restart_node,
+    restore_seed_metadata,
     wait_for_saved_term,
 )
 from tests.faults.recovery.test_restored_seed_directories import start_seeds_in_epoch
@@ -46,7 +47,7 @@ def decommission_worker(cluster):
 
 def back_up_metadata(cluster):
     cluster.kill_nodes(0, 1)
-    replace_directory(cluster.get_data_directory(0) / "metadata", cluster.directory.parent / "backup")
+    back_up_seed_metadata(cluster)
     cluster.start_nodes(0, 1)
 
 
@@ -55,7 +56,7 @@ def restore_metadata(cluster):
         lambda: cluster.get_client(0).run_json("cluster", "status")["epoch"], "an epoch begins"
     )
     cluster.kill_nodes(0, 1)
-    replace_directory(cluster.directory.parent / "backup", cluster.get_data_directory(0) / "metadata")
+    restore_seed_metadata(cluster)
     start_seeds_in_epoch(cluster, epoch + 1)
     cluster.start_nodes(1)
 
@@ -127,6 +128,7 @@ def test_disk_that_could_not_save_its_term_stays_decommissioned(cluster):
 def test_restore_after_a_metadata_loss_does_not_decommission_a_replacement(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
         client, metadata_directory = cluster.get_client(0), cluster.get_data_directory(0) / "metadata"
+        wait_for_witness(cluster, 0, 2)
         cluster.kill_nodes(1)
         client.submit_job("night", write_edges(tmp_path / "input.csv", [("a", "a")]), wait=True)
         cluster.start_nodes(1)
@@ -141,12 +143,12 @@ def test_restore_after_a_metadata_loss_does_not_decommission_a_replacement(tmp_p
         decommission_worker(cluster)
         wait_until(lambda: "job_imported" in log_path.read_text(), "the job is imported")
         cluster.kill_nodes(0, 1)
-        replace_directory(metadata_directory, tmp_path / "backup")
+        back_up_seed_metadata(cluster)
         cluster.start_nodes(0, 1)
         replace_and_restart_node(cluster, 2)
         assert get_node_state(cluster, 2) == "up"
         cluster.kill_nodes(0, 1, 2)
-        replace_directory(tmp_path / "backup", metadata_directory)
+        restore_seed_metadata(cluster)
         cluster.start_nodes(0, 1, 2)
         assert get_node_state(cluster, 2) == "up", "after the restore"
 

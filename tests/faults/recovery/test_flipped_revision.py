@@ -85,7 +85,8 @@ def test_flipped_revision_on_two_members_loses_no_commit(cluster):
     wait_until(lambda: seeds[0].try_get_json("/v1/jobs"), "a coordinator answers")
     # This writes the record again.
     assert submit_waiting_job(seeds[0], "job") == job_id
-    assert seeds[2].try_get_json("/v1/jobs/job")["state"] in ("queued", "running", "stalled")
+    status = wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "the lagging seed answers")
+    assert status["state"] in ("queued", "running", "stalled")
 
 
 @run_in_sandbox
@@ -168,7 +169,7 @@ def test_lagging_member_copies_a_log_that_has_passed_a_snapshot(cluster):
     wait_until(
         lambda: all(seed.is_healthy() for seed in seeds), "all seeds are back", RECOVERY_TIMEOUT_SECONDS
     )
-    assert "metadata.log_copied" in seeds[2].read_log()
+    wait_until(lambda: "metadata.log_copied" in seeds[2].read_log(), "the lagging seed logs the copy")
     assert (
         wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "a coordinator answers")["job_id"] == job_id
     )

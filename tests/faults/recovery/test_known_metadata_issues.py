@@ -12,12 +12,11 @@ from tests.faults.recovery.test_flipped_revision import (
     commit_empty_entries,
     get_database_path,
 )
-from tests.faults.recovery.test_metadata_recovery import SEEDS, read_job_log
+from tests.faults.recovery.test_metadata_recovery import SEEDS, read_job_log, wait_for_witness
 from tests.faults.recovery.test_replaced_nodes import (
     get_node_state,
     restore_metadata_after_replacement_without_disk_id,
 )
-from tests.faults.recovery.test_restored_seed_directories import wait_for_witness
 from tests.harness.graphs import write_edges
 from tests.harness.known_issues import mark_known_issue
 from tests.harness.node_cluster import NodeCluster

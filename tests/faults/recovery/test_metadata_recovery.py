@@ -1,5 +1,6 @@
 """A complete job keeps its answer when most seeds have the same damage, and when the seeds are restored."""
 
+import itertools
 import re
 import shutil
 import time
@@ -35,6 +36,7 @@ PATTERN_AND_BIT_BY_FIELD = {
 @pytest.fixture
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
+        wait_for_witnesses(cluster, WORKERS)
         yield cluster
 
 
@@ -45,6 +47,19 @@ def read_seed_logs(cluster):
 def read_job_log(cluster, node):
     path = cluster.get_data_directory(node) / "job-log"
     return path.read_bytes() if path.exists() else b""
+
+
+def wait_for_witness(cluster, node, witness):
+    address = cluster.get_address(witness)
+    wait_until(
+        lambda: address.encode() in read_job_log(cluster, node), f"node {node} logs the witness {address}"
+    )
+
+
+def wait_for_witnesses(cluster, workers):
+    """A worker is ready before it is a witness, and a restored backup awaits only its own witnesses."""
+    for seed, worker in itertools.product(cluster.seed_indices, workers):
+        wait_for_witness(cluster, seed, worker)
 
 
 def write_deletions_of_an_earlier_release(cluster, node):

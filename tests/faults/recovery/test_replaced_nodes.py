@@ -4,10 +4,12 @@ import os
 import shutil
 
 from tests.faults.metadata_faults import replace_directory
+from tests.faults.recovery.test_metadata_recovery import wait_for_witness
 from tests.faults.recovery.test_restored_seed_directories import (
+    read_last_saved_epoch,
+    read_term_epoch,
     start_seeds_in_epoch,
     wait_for_stall,
-    wait_for_witness,
 )
 from tests.harness.etcd_server import EtcdServer
 from tests.harness.graphs import write_edges
@@ -16,18 +18,39 @@ from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 TERM_WITHOUT_DISK_ID_BYTES = 32
-TERM_EPOCH_SLICE = slice(16, 24)
 
 
 def get_node_state(cluster, index):
-    nodes = cluster.get_client(index).run_json("cluster", "status")["nodes"]
-    return next(node["state"] for node in nodes if node["id"] == cluster.get_address(index))
+    """The node runs, but a status omits it or has it as down while its heartbeat is late."""
+
+    def find_state():
+        nodes = cluster.get_client(index).run_json("cluster", "status")["nodes"]
+        states = (node["state"] for node in nodes if node["id"] == cluster.get_address(index))
+        return next((state for state in states if state != "down"), None)
+
+    return wait_until(find_state, f"node {index} has reported")
 
 
 def wait_for_saved_term(cluster, index):
-    """The first version of the file has only the disk ID."""
-    path = cluster.get_data_directory(index) / "term"
-    wait_until(lambda: path.exists() and any(path.read_bytes()[TERM_EPOCH_SLICE]), "the term is saved")
+    wait_until(lambda: read_term_epoch(cluster.get_data_directory(index) / "term"), "the term is saved")
+
+
+def back_up_seed_metadata(cluster):
+    """Node 0 is the only seed, and is stopped."""
+    directory = cluster.get_data_directory(0)
+    replace_directory(directory / "metadata", cluster.directory.parent / "backup")
+    shutil.copy(directory / "term", cluster.directory.parent / "backup-term")
+
+
+def restore_seed_metadata(cluster):
+    """Node 0 stays stopped. No node has saved a later epoch than that of its next election."""
+    directory, term_path = cluster.get_data_directory(0), cluster.directory.parent / "backup-term"
+    replace_directory(cluster.directory.parent / "backup", directory / "metadata")
+    # The tests plan one election after the backup. Another one would stop the cluster until the override.
+    if read_last_saved_epoch(cluster) > read_term_epoch(term_path) + 1:
+        shutil.copy(term_path, directory / "term")
+        start_seeds_in_epoch(cluster, 0)
+        cluster.kill_nodes(0)
 
 
 def restart_node(cluster, index):
@@ -45,16 +68,15 @@ def replace_and_restart_node(cluster, index):
 
 def test_restore_does_not_decommission_the_replacement_of_a_decommissioned_worker(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", 3, seed_count=1) as cluster:
-        metadata_directory = cluster.get_data_directory(0) / "metadata"
         cluster.get_client(0).run("cluster", "decommission", cluster.get_address(2), "--wait")
         restart_node(cluster, 2)
         assert get_node_state(cluster, 2) == "decommissioned"
         cluster.kill_nodes(0, 1, 2)
-        replace_directory(metadata_directory, tmp_path / "backup")
+        back_up_seed_metadata(cluster)
         cluster.start_nodes(0, 1)
         replace_and_restart_node(cluster, 2)
         cluster.kill_nodes(0, 1, 2)
-        replace_directory(tmp_path / "backup", metadata_directory)
+        restore_seed_metadata(cluster)
         cluster.start_nodes(0, 1, 2)
         assert get_node_state(cluster, 2) == "up"
 
@@ -69,19 +91,15 @@ def stop_node_and_remove_disk_id(cluster, index):
 
 def restore_metadata_after_replacement_without_disk_id(cluster):
     """Node 2 is decommissioned in the backup, and has been replaced since."""
-    metadata_directory, backup = (
-        cluster.get_data_directory(0) / "metadata",
-        cluster.directory.parent / "backup",
-    )
     cluster.get_client(0).run("cluster", "decommission", cluster.get_address(2), "--wait")
     cluster.kill_nodes(0, 1, 2)
-    replace_directory(metadata_directory, backup)
+    back_up_seed_metadata(cluster)
     shutil.rmtree(cluster.get_data_directory(2))
     cluster.start_nodes(0, 1, 2)
     epoch = cluster.get_client(2).run_json("cluster", "status")["epoch"]
     stop_node_and_remove_disk_id(cluster, 2)
     cluster.kill_nodes(0, 1)
-    replace_directory(backup, metadata_directory)
+    restore_seed_metadata(cluster)
     start_seeds_in_epoch(cluster, epoch)
     cluster.start_nodes(1, 2)
 

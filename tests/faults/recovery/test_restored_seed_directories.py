@@ -1,6 +1,5 @@
 """The seeds' whole data directories are restored while the nodes that know of a later completion are down."""
 
-import itertools
 import shutil
 
 import pytest
@@ -13,16 +12,21 @@ from tests.faults.recovery.test_metadata_recovery import (
     list_manifest_paths,
     read_job_log,
     read_seed_logs,
+    wait_for_witness,
+    wait_for_witnesses,
 )
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
+TERM_EPOCH_SLICE = slice(16, 24)
+
 
 @pytest.fixture
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
+        wait_for_witnesses(cluster, WORKERS)
         yield cluster
 
 
@@ -41,8 +45,19 @@ def restore_seeds(cluster, restore_directory, subdirectory="."):
         restore_directory(backup / subdirectory, cluster.get_data_directory(seed) / subdirectory)
 
 
+def read_term_epoch(path):
+    """0 if the file `term` is absent, or has only the disk ID."""
+    return int.from_bytes(path.read_bytes()[TERM_EPOCH_SLICE], "little") if path.exists() else 0
+
+
+def read_last_saved_epoch(cluster):
+    """After an unplanned election it exceeds the epoch of the last status."""
+    return max(map(read_term_epoch, cluster.directory.glob("node-*/term")), default=0)
+
+
 def start_seeds_in_epoch(cluster, epoch_min):
     """A returning worker that knows a later epoch would stop the cluster until the override."""
+    epoch_min = max(epoch_min, read_last_saved_epoch(cluster))
     cluster.start_nodes(*cluster.seed_indices)
     while (cluster.get_client(0).run_json("cluster", "status")["epoch"] or 0) < epoch_min:
         cluster.kill_nodes(*cluster.seed_indices)
@@ -65,13 +80,6 @@ def complete_job_after_backup(cluster, second_edge, after_backup=lambda: None):
 def move_blobs_to_worker(cluster, worker):
     for path in list(cluster.directory.glob("*/blobs/*.blob")):
         path.replace(cluster.get_data_directory(worker) / "blobs" / path.name)
-
-
-def wait_for_witness(cluster, node, witness):
-    address = cluster.get_address(witness)
-    wait_until(
-        lambda: address.encode() in read_job_log(cluster, node), f"node {node} logs the witness {address}"
-    )
 
 
 def wait_for_stall(client, expected_reason):
@@ -117,6 +125,7 @@ def test_name_of_a_job_that_a_backup_lacks_is_refused(cluster, tmp_path, restore
 
 def test_open_job_waits_for_the_witnesses_that_joined_after_the_backup(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS) + 1) as cluster:
+        wait_for_witnesses(cluster, WORKERS[:1])
         client, new_workers = cluster.get_client(0), []
 
         def add_workers_and_stop_the_first():
@@ -254,9 +263,6 @@ def test_second_restore_of_a_job_with_two_equal_runs_awaits_no_manifest(cluster)
 def test_decommission_wait_names_the_unreported_nodes_after_the_override(cluster):
     client = cluster.get_client(0)
     first_address, second_address = map(cluster.get_address, WORKERS)
-    # A worker is ready before it is a witness, and the coordinator awaits only the reports of witnesses.
-    for seed, worker in itertools.product(SEEDS, WORKERS):
-        wait_for_witness(cluster, seed, worker)
     client.run("jobs")
     cluster.kill_nodes(*SEEDS, *WORKERS)
     apply_override(cluster)
@@ -278,6 +284,7 @@ def test_decommission_wait_names_the_unreported_nodes_after_the_override(cluster
 def test_deleted_job_is_not_read_while_the_only_witness_is_down(tmp_path):
     worker = len(SEEDS)
     with NodeCluster(Program(), tmp_path / "cluster", worker + 1) as cluster:
+        wait_for_witnesses(cluster, [worker])
         client, path = cluster.get_client(0), write_edges(tmp_path / "input.csv", [("a", "a")])
         client.submit_job("night", path, wait=True)
         back_up_seeds(cluster)
