@@ -51,7 +51,7 @@ whole of `rejoin.pml` was not tried: it had 20 million states before. A second s
 The test of rule 6 failed once in a full run: the old machine started. The likely cause is that its replacement was not listening yet, so the seed
 with the new DNS record reached the old machine through a relay, and confirmed it. That alone is safe, but it showed that a confirmation
 holds only for a moment. If the replacement then comes up before the other seed has seen the plan, a second plan can start a second quorum.
-This was found by reading and by `split_name.pml`, and was not reproduced on processes.
+This was found by reading and by `split_name.pml`, and [later reproduced on processes](bugs/two-plans-under-one-name-had-no-process-test.md).
 
 | Option | Outcome |
 |---|---|

@@ -22,16 +22,16 @@ SEEDS = range(len(FAULT_KINDS))
 TIME_ORDERED_SEEDS = range(FIRST_TIME_ORDERED_SEED, FIRST_TIME_ORDERED_SEED + 4)
 # By descending duration. They start first, so that none of them runs alone at the end.
 LONG_SCENARIO_NAMES = (
-    "interrupt_large_groups-dfs",
-    "interrupt_large_groups-join",
     "outlast_coordinator_faults-two-phases",
-    "outlast_worker_faults-two-phases",
-    "outlast_coordinator_faults-dfs",
-    "outlast_coordinator_faults-join",
-    "outlast_worker_faults-dfs",
-    "outlast_worker_faults-join",
     "interrupt_write_behind-dfs",
+    "outlast_coordinator_faults-dfs",
+    "outlast_worker_faults-two-phases",
+    "interrupt_large_groups-dfs",
+    "outlast_worker_faults-dfs",
+    "outlast_coordinator_faults-join",
     "interrupt_write_behind-join",
+    "outlast_worker_faults-join",
+    "interrupt_large_groups-join",
 )
 
 
