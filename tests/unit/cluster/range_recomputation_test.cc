@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/catch_error.h"
+#include "cluster/inventory_group.h"
 #include "unit/cluster/loss_fixture.h"
 
 namespace roundtrip {
@@ -152,6 +153,30 @@ TEST_F(RangeRecomputationTest, AnArchivedJobIsRecoveredAndArchivedAgain) {
   cluster.restore_metadata(snapshot);
   cluster.run_for(60);
   EXPECT_EQ(fetch_range(0).revision(), revision);
+  expect_superseded(original);
+}
+
+TEST_F(RangeRecomputationTest, AnArchivedJobIsNotLoadedFromTheManifestBeforeItsRecomputation) {
+  reach_phase(PHASE_DONE);
+  archive_job();
+  const FinishedRange original = destroy_segment();
+  std::map<std::string, decltype(SimulatedNode::blobs)> earlier_blobs;
+  for (const auto& [address, node] : cluster.get_nodes()) earlier_blobs[address] = node.blobs;
+  cluster.replace_coordinator();
+  recover_result();
+  const uint64_t revision = fetch_range(0).revision();
+  ASSERT_TRUE(cluster.run_until([this] { return is_archived(); }));
+  cluster.run_for(200);
+  // A node that was down meanwhile still has the first manifest.
+  for (const auto& [address, blobs] : earlier_blobs) {
+    for (const auto& entry : blobs) {
+      if (is_manifest_id(entry.first)) cluster.get_node(address).blobs.insert(entry);
+    }
+    cluster.restart_node(address);
+  }
+  cluster.run_for(30);
+  EXPECT_EQ(fetch_range(0).revision(), revision);
+  cluster.run_for(30);
   expect_superseded(original);
 }
 
