@@ -38,7 +38,7 @@ class CycleSelection(TypedDict, total=False):
     accounts: Iterable[Account]
     match: Literal["any", "all"]
     limit: int
-    cursor: str
+    cursor: str | None
     transfers: bool
     closed_since: str | int
 
@@ -75,7 +75,7 @@ def make_cycle_request(job: str, selection: CycleSelection) -> Request:
     if "account" in selection:
         query["account"] = format_id(selection["account"])
         # With a cursor, the end of the stream has the total and the next cursor.
-        query.setdefault("cursor", "")
+        query["cursor"] = selection.get("cursor") or ""
     if "accounts" not in selection:
         return Request("GET", format_job_path(job, "cycles"), query)
     return Request(
