@@ -1,6 +1,10 @@
 #include "cli/client/archive_reader.h"
 
+#include <set>
+#include <unordered_map>
+
 #include "api/questions/ordered_cycles.h"
+#include "input/values/account_spelling.h"
 #include "results/block_stream.h"
 #include "results/verification.h"
 #include "results/witness/transfer_rows.h"
@@ -28,6 +32,54 @@ bool check_transfers(BlobSource& files, const BlobRef& segment) {
   return has_currency;
 }
 
+// The other spellings that `id` has in the results of a job with --ids normalized, whatever its options.
+std::set<std::string> list_normalized_forms(const std::string& id) {
+  std::set<std::string> forms;
+  InputSpec spec;
+  // With a second source column, the ID is composite.
+  for (int column_count = 1; column_count <= 2; ++column_count) {
+    spec.add_source_column("");
+    for (const char* separator : {".", ","}) {
+      spec.set_decimal_separator(separator);
+      forms.insert(normalize_id(id, spec));
+    }
+  }
+  forms.erase(id);
+  return forms;
+}
+
+// An archive does not record its job's --ids. If it lacks an account of `query` but has its normalized form,
+// then that may be the same account or another one.
+void check_account_spellings(BlobSource& files, std::span<const BlobRef> segments, const CycleQuery& query) {
+  std::vector<std::pair<std::string_view, std::string>> spellings;
+  for (const std::string& id : query.accounts()) {
+    for (const std::string& form : list_normalized_forms(id)) spellings.emplace_back(id, form);
+  }
+  if (spellings.empty()) return;
+  std::unordered_map<std::string_view, bool> is_present;
+  for (const auto& [id, form] : spellings) is_present[id] = is_present[form] = false;
+  for (const BlobRef& segment : segments) {
+    visit_blocks(files, segment, [&](ByteSpan block) {
+      const AccountList accounts = read_block_accounts(block);
+      AccountView::DigitBuffer digits;
+      for (size_t index = 0; index < accounts.size(); ++index) {
+        const auto entry = is_present.find(accounts[index].get_text(digits));
+        if (entry != is_present.end()) entry->second = true;
+      }
+      return true;
+    });
+  }
+  for (const auto& [id, form] : spellings) {
+    if (!is_present.at(id) && is_present.at(form)) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "no cycle of --files has the account {}, but one has its normalized form {}; pass that form "
+          "if the job had --ids normalized, or else omit the account",
+          quote_excerpt(id), quote_excerpt(form));
+    }
+  }
+}
+
 }  // namespace
 
 ArchiveReader::ArchiveReader(std::span<const std::string> paths, CycleQuery query)
@@ -40,6 +92,7 @@ ArchiveReader::ArchiveReader(std::span<const std::string> paths, CycleQuery quer
     query_.set_max_length(std::max<unsigned>(query_.max_length(), totals.count_by_length_size()));
     if (query_.lists_transfers() && check_transfers(files_, segment)) query_.set_has_currency(true);
   }
+  check_account_spellings(files_, segments_, query_);
 }
 
 void ArchiveReader::write_cycles(uint64_t cycle_count_max, unsigned thread_count, const TextSink& sink) {

@@ -14,7 +14,7 @@ class ArchiveReader {
  public:
   // Decodes the files once, so that a damaged one is found before any output. An archive does not record its
   // job's options, so this also sets `max_length` of `query` to that of the longest cycle, and
-  // `has_currency`.
+  // `has_currency`. Throws kInvalidInput for an account of which the files have only the normalized form.
   ArchiveReader(std::span<const std::string> paths, CycleQuery query);
 
   // Passes the header and the rows. The cycles of named accounts are sorted.

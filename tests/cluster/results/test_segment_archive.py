@@ -93,3 +93,21 @@ def test_pipe_is_refused(program, tmp_path):
     finally:
         os.close(descriptor)
     assert "not a regular file" in result.stderr
+
+
+def test_account_of_which_the_archive_has_only_the_normalized_form_is_refused(jobs, program, tmp_path):
+    archive, list_path = tmp_path / "night.segment", tmp_path / "list.txt"
+    path = write_edges(tmp_path / "edges.csv", [("DE01", "FR02"), ("FR02", "DE01"), ("GB03", "DE01")])
+    assert download_archive(jobs.client, jobs.run_job(path, ids="normalized")["job"], archive) == 0
+    list_path.write_text("fr02\nDE01\n")
+    for options in [("--account", "DE01"), ("--accounts-file", list_path)]:
+        result = program.run("cycles", "--files", archive, *options, expected_exit_code=2)
+        assert "de01" in result.stderr and not result.stdout
+    for account, cycle_count in [("de01", 1), ("GB03", 0)]:
+        result = program.run("cycles", "--files", archive, "--account", account, "--json")
+        assert len(result.parse_json()["cycles"]) == cycle_count
+
+    path = write_edges(tmp_path / "edges-2.csv", [("DE01", "de01"), ("de01", "DE01")])
+    assert download_archive(jobs.client, jobs.run_job(path, ids="exact")["job"], archive) == 0
+    result = program.run("cycles", "--files", archive, "--account", "DE01", "--json")
+    assert len(result.parse_json()["cycles"]) == 1
