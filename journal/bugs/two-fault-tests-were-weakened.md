@@ -9,7 +9,7 @@ Bug 80.
 The second part began on a new cluster. The split had treated the symptom of [a harness that stopped polling](fault-harness-stopped-polling.md).
 The scenarios run whole again, with the same limit of 900 s, and start first. Each node has its own session, so that the harness keeps a CPU share beside the nodes' threads.
 
-All 50 runs passed, six at once, at load averages of 110 to 370 on 32 cores:
+All 50 runs passed, six at once, at load averages of 110 to 1,030 on 32 cores:
 
 | Scenario | Seconds of five runs |
 |---|---|
