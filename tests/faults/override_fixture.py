@@ -17,7 +17,7 @@ from pathlib import Path
 from tests.faults.metadata_faults import find_member_directory
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.ports import PORTS_PER_BLOCK
+from tests.harness.ports import PORTS_PER_BLOCK, get_lock_path
 from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
@@ -29,7 +29,7 @@ SKIPPED_EPOCH_COUNT = 100_000
 
 @contextlib.contextmanager
 def open_stopped_cluster(program: Program, directory: Path) -> Iterator[NodeCluster]:
-    with Path(tempfile.gettempdir(), f"roundtrip-test-{PEER_PORTS[0]}.lock").open("w") as lock:
+    with get_lock_path(PEER_PORTS[0]).open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with NodeCluster(program, directory, 0, seed_count=1) as cluster:
             cluster.peer_ports = list(PEER_PORTS)

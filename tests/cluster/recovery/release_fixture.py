@@ -30,6 +30,7 @@ from tests.faults.sandbox import compile_shim
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import assign_ids, draw_graph, write_edges
 from tests.harness.oracle import check_answer, solve_with_networkx
+from tests.harness.ports import get_lock_path
 from tests.harness.program import REPOSITORY_ROOT, Program, format_options
 from tests.harness.waiting import wait_until
 
@@ -65,7 +66,7 @@ LIGHTLY_THROTTLED = ShimSettings(sync_delay_microseconds=10_000, send_delay_micr
 
 @contextlib.contextmanager
 def lock_ports():
-    with Path(tempfile.gettempdir(), f"roundtrip-test-{FIRST_PORT}.lock").open("w") as lock:
+    with get_lock_path(FIRST_PORT).open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
 
