@@ -10,6 +10,7 @@
 #include "cluster/control_methods.h"
 #include "cluster/job_spec.h"
 #include "cluster/node/coordinator_link.h"
+#include "cluster/snapshot_checks.h"
 #include "input/values/account_spelling.h"
 
 namespace roundtrip {
@@ -19,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kRetryDelay{25};
 constexpr int kJobListAttemptCountMax = 16;
+constexpr int kSnapshotAttemptCountMax = 3;
 // For a coordinator that is busy with long metadata values.
 constexpr std::chrono::seconds kExtendedCallTimeoutMax = 4 * kCoordinatorCallTimeout;
 // The coordinator ends a check whose listing makes no progress.
@@ -86,6 +88,39 @@ struct ClusterClient::State {
       visit(page);
       request.set_page_start(page.next_page_start());
     } while (request.page_start() != 0);
+  }
+
+  ResultSnapshot fetch_snapshot(const std::string& job) {
+    ResultSnapshot snapshot = call_coordinator(make_request(ACTION_GET_RESULTS, job)).results();
+    uint64_t page_start = 0;
+    for (int filled_count = 0; filled_count < snapshot.ranges_size();) {
+      ClientRequest request = make_request(ACTION_GET_RANGES, job);
+      request.set_job_id(snapshot.status().job_id());
+      request.set_page_start(page_start);
+      for (int index = filled_count; index < snapshot.ranges_size(); ++index) {
+        request.add_range_indexes(snapshot.ranges(index).index());
+      }
+      ClientReply reply = call_coordinator(std::move(request));
+      // The range was computed again between two of its pages, so it is read from its start.
+      if (page_start != 0 &&
+          reply.results().ranges(0).revision() != snapshot.ranges(filled_count).revision()) {
+        page_start = 0;
+        continue;
+      }
+      for (FinishedRange& range : *reply.mutable_results()->mutable_ranges()) {
+        FinishedRange& filled = *snapshot.mutable_ranges(filled_count++);
+        if (std::exchange(page_start, 0) == 0) {
+          filled = std::move(range);
+        } else {
+          filled.mutable_segments()->MergeFrom(range.segments());
+          filled.mutable_superseded_segments()->MergeFrom(range.superseded_segments());
+          filled.set_is_reachable(filled.is_reachable() && range.is_reachable());
+        }
+      }
+      page_start = reply.next_page_start();
+      if (page_start != 0) --filled_count;
+    }
+    return snapshot;
   }
 
   std::shared_ptr<const JobComponents> fetch_components(const std::string& job) {
@@ -186,14 +221,14 @@ JobStatus ClusterClient::get_job_status_by_id(const std::string& job_id) {
 JobList ClusterClient::list_jobs(bool omits_input_paths) {
   ClientRequest request = make_request(ACTION_LIST_JOBS);
   request.set_omits_input_paths(omits_input_paths);
-  // An import between two pages may move an unlisted job before `page_start`. The list is then read again.
+  // An import between two pages may move a job across `page_start`. The list is then read again.
   for (int attempt = 0; attempt < kJobListAttemptCountMax; ++attempt) {
     JobList list;
     std::set<std::string> listed_ids;
     bool is_complete = true;
     state_->visit_pages(request, [&](const ClientReply& page) {
       for (const std::string& job_id : page.skipped_job_ids()) is_complete &= listed_ids.contains(job_id);
-      for (const JobStatus& job : page.jobs().jobs()) listed_ids.insert(job.job_id());
+      for (const JobStatus& job : page.jobs().jobs()) is_complete &= listed_ids.insert(job.job_id()).second;
       list.MergeFrom(page.jobs());
     });
     if (is_complete) return list;
@@ -216,43 +251,32 @@ void ClusterClient::delete_job(const std::string& job, const std::string& versio
 }
 
 ResultSnapshot ClusterClient::get_results(const std::string& job) {
-  ResultSnapshot snapshot = state_->call_coordinator(make_request(ACTION_GET_RESULTS, job)).results();
-  uint64_t page_start = 0;
-  for (int filled_count = 0; filled_count < snapshot.ranges_size();) {
-    ClientRequest request = make_request(ACTION_GET_RANGES, job);
-    request.set_job_id(snapshot.status().job_id());
-    request.set_page_start(page_start);
-    for (int index = filled_count; index < snapshot.ranges_size(); ++index) {
-      request.add_range_indexes(snapshot.ranges(index).index());
-    }
-    ClientReply reply = state_->call_coordinator(std::move(request));
-    // The range was computed again between two of its pages, so it is read from its start.
-    if (page_start != 0 && reply.results().ranges(0).revision() != snapshot.ranges(filled_count).revision()) {
-      page_start = 0;
-      continue;
-    }
-    for (FinishedRange& range : *reply.mutable_results()->mutable_ranges()) {
-      FinishedRange& filled = *snapshot.mutable_ranges(filled_count++);
-      if (std::exchange(page_start, 0) == 0) {
-        filled = std::move(range);
-      } else {
-        filled.mutable_segments()->MergeFrom(range.segments());
-        filled.mutable_superseded_segments()->MergeFrom(range.superseded_segments());
-        filled.set_is_reachable(filled.is_reachable() && range.is_reachable());
-      }
-    }
-    page_start = reply.next_page_start();
-    if (page_start != 0) --filled_count;
+  // A restore or an import between two pages may replace the job's commits by those of another run.
+  for (int attempt_count = 1;; ++attempt_count) {
+    ResultSnapshot snapshot = state_->fetch_snapshot(job);
+    const std::optional<Error> mismatch = catch_error([&] { check_snapshot_totals(snapshot); });
+    if (!mismatch) return snapshot;
+    if (attempt_count == kSnapshotAttemptCountMax) throw Error(*mismatch);
   }
-  return snapshot;
 }
 
 void ClusterClient::load_input_files(ResultSnapshot& snapshot) {
   if (snapshot.status().input_file_count() == 0) return;
   ClientRequest request = make_request(ACTION_GET_INPUT_FILES, snapshot.status().spec().name());
   request.set_job_id(snapshot.status().job_id());
-  state_->visit_pages(
-      request, [&](const ClientReply& page) { snapshot.mutable_input()->MergeFrom(page.results().input()); });
+  std::string version;
+  uint64_t input_bytes = 0;
+  state_->visit_pages(request, [&](const ClientReply& page) {
+    for (const FrozenFile& file : page.results().input().files()) input_bytes += file.size();
+    snapshot.mutable_input()->MergeFrom(page.results().input());
+    version = page.version();
+  });
+  // Until ingest has committed, the job may discard its list and make another.
+  if (version != compute_input_version(snapshot.input()) || input_bytes != snapshot.status().input_bytes() ||
+      std::cmp_not_equal(snapshot.input().files_size(), snapshot.status().input_file_count())) {
+    throw Error(ErrorCode::kUnavailable, "the list of input files of job {} changed while it was read",
+                snapshot.status().spec().name());
+  }
 }
 
 std::shared_ptr<const JobComponents> ClusterClient::find_components(const std::string& job,

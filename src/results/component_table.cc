@@ -102,16 +102,19 @@ struct MemberCursor {
   std::string to_string() const { return fmt::format("{}_{}_{}_{}", shard, bucket, member, listed_count); }
 };
 
+[[noreturn]] void throw_foreign_cursor(std::string_view text) {
+  throw Error(ErrorCode::kInvalidInput, "cursor {:?} is not from a page of this component",
+              text.substr(0, 100));
+}
+
 MemberCursor parse_cursor(std::string_view text, size_t shard_count, uint64_t component_size) {
   MemberCursor cursor;
   if (text.empty()) return cursor;
   char separator = 0;
   std::istringstream(std::string(text)) >> cursor.shard >> separator >> cursor.bucket >> separator >>
       cursor.member >> separator >> cursor.listed_count;
-  if (cursor.to_string() != text || cursor.shard >= shard_count || cursor.listed_count >= component_size) {
-    throw Error(ErrorCode::kInvalidInput, "cursor {:?} is not from a page of this component",
-                text.substr(0, 100));
-  }
+  if (cursor.to_string() != text || cursor.shard >= shard_count || cursor.listed_count >= component_size)
+    throw_foreign_cursor(text);
   return cursor;
 }
 
@@ -352,6 +355,11 @@ MemberPage ComponentTable::list_members(const Component& component, std::string_
       break;
     }
     position = {.shard = position.shard + 1, .listed_count = position.listed_count};
+  }
+  if (page.accounts.size() < count) {
+    if (!cursor.empty()) throw_foreign_cursor(cursor);
+    throw Error(ErrorCode::kCorrupt, "the component table has {} of the {} members of component {:?}",
+                page.accounts.size(), component.size, component.label);
   }
   return page;
 }

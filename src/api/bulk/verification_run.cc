@@ -2,30 +2,13 @@
 
 #include "api/protocol/result_selection.h"
 #include "api/protocol/status_json.h"
-#include "results/segment_reader.h"
+#include "cluster/snapshot_checks.h"
 #include "results/verification.h"
 
 namespace roundtrip {
 namespace {
 
 constexpr PartWeightLimits kVerificationWeights = {.min = 1 << 20, .max = 256 << 20};
-
-void check_recorded_totals(const ResultSnapshot& snapshot) {
-  CycleTotals job_totals;
-  for (const FinishedRange& range : snapshot.ranges()) {
-    CycleTotals range_totals;
-    for (const RangeSegment& segment : range.segments()) {
-      if (!segment.has_blob() && !snapshot.status().spec().count_only()) {
-        check_totals(fmt::format("a task of range {} without a segment", range.index()), {},
-                     segment.totals());
-      }
-      add_totals(range_totals, segment.totals());
-    }
-    check_totals(fmt::format("range {}", range.index()), range_totals, range.totals());
-    add_totals(job_totals, range_totals);
-  }
-  check_totals("the job's status", job_totals, snapshot.status().totals());
-}
 
 void verify_component_table(const PartCluster& cluster, const ResultSnapshot& snapshot) {
   PartRequest prototype;
@@ -53,7 +36,7 @@ void verify_component_table(const PartCluster& cluster, const ResultSnapshot& sn
 
 Json verify_results(const PartCluster& cluster, const ResultSnapshot& snapshot, bool reachable_only) {
   ResultSelection selection = select_results(snapshot, reachable_only);
-  check_recorded_totals(snapshot);
+  check_snapshot_totals(snapshot);
   PartRequest prototype;
   prototype.set_kind(PART_VERIFY_SEGMENTS);
   run_parts(cluster, plan_parts(cluster, prototype, selection.segments, kVerificationWeights),

@@ -37,6 +37,13 @@ AccountListing::AccountListing(std::shared_ptr<const QueriedJob> job, CycleQuery
                                                               count_hops(job_->selection.totals))) /
                        kHashCount) {}
 
+void AccountListing::check_hop_count(uint64_t hop_count) const {
+  const uint64_t expected_count = count_hops(job_->selection.totals);
+  if (query_.has_closed_since_whole() || hop_count == expected_count) return;
+  throw Error(ErrorCode::kCorrupt, "the accounts' numbers of cycles add up to {}; {} were expected",
+              hop_count, expected_count);
+}
+
 void AccountListing::append_row(const CountRow& row, Text& text) const {
   const bool is_jsonl = query_.is_jsonl();
   if (is_jsonl) append_text(text, R"({"account":)");
@@ -106,16 +113,19 @@ uint64_t AccountListing::scan_step(uint64_t hash_first, const CountRowVisitor& v
 
 uint64_t AccountListing::write_all_accounts() {
   uint64_t written_count = 0;
+  uint64_t written_hop_count = 0;
   // Of the first row that is not written. A step that is repeated after a preemption may cover other hashes.
   std::optional<uint64_t> hash_first = 0;
   while (hash_first) {
     writer_.run_producer([&](const TextSink& sink) {
       Text text;
       uint64_t row_count = 0;
+      uint64_t hop_count = 0;
       const auto flush_rows = [&](std::optional<uint64_t> next_hash) {
         flush_text(text, sink);
         writer_.mark_checkpoint();
         written_count += std::exchange(row_count, 0);
+        written_hop_count += std::exchange(hop_count, 0);
         hash_first = next_hash;
       };
       uint64_t previous_hash = 0;
@@ -124,10 +134,12 @@ uint64_t AccountListing::write_all_accounts() {
         if (std::exchange(previous_hash, hash) != hash && text.size() >= kTextFlushBytes) flush_rows(hash);
         append_row(row, text);
         ++row_count;
+        hop_count += sum_counts(row.counts);
       });
       flush_rows(hash_last == UINT64_MAX ? std::nullopt : std::optional(hash_last + 1));
     });
   }
+  check_hop_count(written_hop_count);
   return written_count;
 }
 
@@ -136,7 +148,11 @@ uint64_t AccountListing::write_top_accounts(uint64_t count_max) {
   for (std::optional<TopAccounts::Entry> last_entry; written_count < count_max;) {
     const uint64_t pass_count = std::min(count_max - written_count, kTopCountPerPassMax);
     TopAccounts top_accounts(pass_count, last_entry);
-    const CountRowVisitor add_row = [&](const CountRow& row) { top_accounts.add_row(row); };
+    uint64_t hop_count = 0;
+    const CountRowVisitor add_row = [&](const CountRow& row) {
+      top_accounts.add_row(row);
+      hop_count += sum_counts(row.counts);
+    };
     if (count_max <= kIndexedTopCount && can_use_index()) {
       job_->index->visit_top_rows(add_row);
     } else {
@@ -145,6 +161,7 @@ uint64_t AccountListing::write_top_accounts(uint64_t count_max) {
         writer_.run_producer([&](const TextSink&) { hash_first = visit_step(hash_first, add_row) + 1; });
       } while (hash_first != 0 && !(count_max <= kIndexedTopCount && can_use_index()));
       if (hash_first != 0) continue;
+      check_hop_count(hop_count);
     }
     writer_.run_producer([&](const TextSink& sink) {
       Text text;

@@ -31,6 +31,8 @@ class AccountListing {
   uint64_t visit_step(uint64_t hash_first, const CountRowVisitor& visit);
   uint64_t scan_step(uint64_t hash_first, const CountRowVisitor& visit);
   bool can_use_index() const { return job_->index && !has_index_failed_ && !query_.has_closed_since_whole(); }
+  // Throws kCorrupt unless `hop_count`, the sum of the counts of all accounts, fits the committed cycles.
+  void check_hop_count(uint64_t hop_count) const;
   void append_row(const CountRow& row, Text& text) const;
 
   std::shared_ptr<const QueriedJob> job_;

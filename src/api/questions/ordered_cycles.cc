@@ -60,6 +60,22 @@ OrderedCycles::OrderedCycles(PartCluster cluster, CycleQuery query, CyclePlan pl
       remaining_count_(std::min(cycle_count_max, UINT64_MAX - 1)) {}
 
 void OrderedCycles::write_rows(const SortOptions& options, const TextSink& sink) {
+  const bool is_first_page = after_key_.empty();
+  const uint64_t cycle_count_max = remaining_count_;
+  write_passes(options, sink);
+  const uint64_t match_count = count_cycles(get_totals());
+  if (plan_.expected_cycle_count && match_count != *plan_.expected_cycle_count) {
+    throw Error(ErrorCode::kCorrupt, "the segments decoded to {} cycles; {} were expected", match_count,
+                *plan_.expected_cycle_count);
+  }
+  const uint64_t written_count = cycle_count_max - remaining_count_;
+  if (is_first_page && written_count != std::min(match_count, cycle_count_max)) {
+    throw Error(ErrorCode::kCorrupt, "the listing has {} cycles; {} were expected", written_count,
+                std::min(match_count, cycle_count_max));
+  }
+}
+
+void OrderedCycles::write_passes(const SortOptions& options, const TextSink& sink) {
   // A client may close its sending direction after the request, so a listing of one pass is never cancelled.
   SortOptions pass_options = options;
   pass_options.is_cancelled = nullptr;

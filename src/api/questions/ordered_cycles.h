@@ -17,6 +17,8 @@ struct CyclePlan {
   // Of all matching cycles, if the index has them. Otherwise `parts` have every matching cycle.
   std::optional<CycleTotals> totals;
   bool uses_index = false;
+  // The committed number of cycles, if all of them match.
+  std::optional<uint64_t> expected_cycle_count;
 };
 
 struct SortOptions {
@@ -33,7 +35,8 @@ class OrderedCycles {
   OrderedCycles(PartCluster cluster, CycleQuery query, CyclePlan plan, std::string after_key,
                 uint64_t cycle_count_max);
 
-  // Passes the rows to `sink`. Call it once.
+  // Passes the rows to `sink`. Call it once. Throws kCorrupt if the matches differ in number from
+  // `expected_cycle_count`, or if a first page has more or fewer cycles than the totals imply.
   void write_rows(const SortOptions& options, const TextSink& sink);
 
   // These are valid once write_rows has returned.
@@ -45,6 +48,7 @@ class OrderedCycles {
   }
 
  private:
+  void write_passes(const SortOptions& options, const TextSink& sink);
   void collect_runs(const SortOptions& options, RunMerger& merger);
   void write_records(RunMerger& merger, const TextSink& sink);
 

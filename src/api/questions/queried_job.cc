@@ -9,6 +9,7 @@
 #include "base/catch_error.h"
 #include "base/clock.h"
 #include "base/sort.h"
+#include "cluster/job_status.h"
 
 namespace roundtrip {
 namespace {
@@ -155,7 +156,10 @@ CyclePlan QueriedJob::plan_query(const CycleQuery& query, std::string_view after
     plan.uses_index = true;
     return plan;
   }
-  return {.parts = plan_scan()};
+  plan = {.parts = plan_scan()};
+  if (query.accounts().empty() && !query.has_closed_since_whole())
+    plan.expected_cycle_count = count_cycles(selection.totals);
+  return plan;
 }
 
 std::shared_ptr<const QueriedJob> QueriedJobCache::find_job(const std::string& job_id) {

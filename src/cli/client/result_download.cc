@@ -1,5 +1,8 @@
 #include "cli/client/result_download.h"
 
+#include "cluster/snapshot_checks.h"
+#include "storage/blob_file.h"
+
 namespace roundtrip {
 
 ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool reachable_only,
@@ -12,7 +15,21 @@ ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool re
           client.fetch_body({.target = make_job_target(job, "segments", parameters), .is_bulk = true}))) {
     throw Error(ErrorCode::kCorrupt, "the snapshot of job {} is malformed", job);
   }
+  check_snapshot_totals(snapshot);
   return snapshot;
+}
+
+void download_segment(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit) {
+  BlobChecksummer checksummer(segment.id());
+  const auto visit_block = [&](ByteSpan block) {
+    checksummer.append(block);
+    return visit(block);
+  };
+  if (!visit_blocks(blobs, segment, visit_block)) return;
+  if (const uint64_t checksum = checksummer.finish().checksum(); checksum != segment.checksum()) {
+    throw Error(ErrorCode::kCorrupt, "segment {} arrived with checksum {:016x}, but {:016x} is committed",
+                segment.id(), checksum, segment.checksum());
+  }
 }
 
 ApiClient ApiBlobSource::take_client() {

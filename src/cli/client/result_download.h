@@ -5,12 +5,17 @@
 
 #include "cli/client/api_client.h"
 #include "cluster/status.pb.h"
+#include "results/block_stream.h"
 #include "storage/blob_access.h"
 
 namespace roundtrip {
 
 ResultSnapshot fetch_snapshot(ApiClient& client, const std::string& job, bool reachable_only,
                               bool has_input_files = false);
+
+// Visits every block of `segment`, unless `visit` returns false. After the last one, throws kCorrupt unless
+// the bytes have the segment's committed checksum.
+void download_segment(BlobSource& blobs, const BlobRef& segment, const BlockVisitor& visit);
 
 // Reads a job's segments and component table through the API. Each read fails over by itself, so a long
 // download survives the node that it began with.

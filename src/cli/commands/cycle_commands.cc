@@ -167,8 +167,8 @@ struct CyclesCommand {
     ApiBlobSource blobs(client.get_access(), snapshot.status().spec().name());
     const auto visit_all_blocks = [&](const BlockVisitor& visit) {
       for (const RangeSegment& segment : selection.segments)
-        visit_blocks(blobs, segment.blob(),
-                     [&](ByteSpan block) { return filter.filter_block(block, visit); });
+        download_segment(blobs, segment.blob(),
+                         [&](ByteSpan block) { return filter.filter_block(block, visit); });
     };
     output.begin_output(describe_coverage(selection));
     if (format == "segment") {

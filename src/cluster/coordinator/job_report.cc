@@ -5,6 +5,7 @@
 #include "cluster/coordinator/state/archived_paths.h"
 #include "cluster/coordinator/state/segment_index.h"
 #include "cluster/job_status.h"
+#include "cluster/snapshot_checks.h"
 #include "input/checks/ids/input_warnings.h"
 #include "input/values/account_spelling.h"
 #include "input/values/field_text.h"
@@ -265,7 +266,7 @@ ClientReply make_input_page(const Job& job, const ClientRequest& request) {
   for (uint64_t index = request.page_start(); std::cmp_less(index, files.size()); ++index) {
     if (page_bytes > kPageBytes) {
       reply.set_next_page_start(index);
-      break;
+      return reply;
     }
     const FrozenFile& stored = files[static_cast<int>(index)];
     FrozenFile& file = *reply.mutable_results()->mutable_input()->add_files();
@@ -273,6 +274,7 @@ ClientReply make_input_page(const Job& job, const ClientRequest& request) {
     if (!stored.copies().empty()) *file.add_copies() = stored.copies(0);
     page_bytes += file.ByteSizeLong();
   }
+  reply.set_version(compute_input_version(job.checkpoint.input()));
   return reply;
 }
 

@@ -230,6 +230,26 @@ TEST_P(QuestionTest, ListsTheTopAccountsInOrder) {
     EXPECT_EQ(list_accounts(top_count), format_expected_accounts(top_count));
 }
 
+TEST_P(QuestionTest, ListingsThatLackCommittedCyclesFail) {
+  add_cycles(*snapshot.mutable_ranges(0)->mutable_totals(), 2, 1, 0);
+  job = std::make_shared<const QueriedJob>(results.blobs, cluster, snapshot, false);
+  EXPECT_THAT([&] { list_accounts(std::nullopt); }, throws_error(ErrorCode::kCorrupt, "add up to"));
+  EXPECT_THAT([&] { list_accounts(5000); }, throws_error(ErrorCode::kCorrupt, "add up to"));
+  const CycleQuery query = make_query({});
+  OrderedCycles cycles(cluster, query, job->plan_query(query, "", 11), "", 10);
+  EXPECT_THAT([&] { cycles.write_rows({}, [](std::string_view) {}); },
+              throws_error(ErrorCode::kCorrupt, "decoded to"));
+}
+
+TEST_P(QuestionTest, AListingWithFewerCyclesThanItsTotalFails) {
+  const CycleQuery query = make_query({results.accounts[7]});
+  CyclePlan plan = job->plan_query(query, "", UINT64_MAX);
+  add_cycles(plan.totals.emplace(), 2, results.list_cycles({results.accounts[7]}).size() + 1, 0);
+  OrderedCycles cycles(cluster, query, std::move(plan), "", UINT64_MAX);
+  EXPECT_THAT([&] { cycles.write_rows({}, [](std::string_view) {}); },
+              throws_error(ErrorCode::kCorrupt, "the listing has"));
+}
+
 TEST_P(QuestionTest, AScanOfTheAccountsContinuesOnANewIndex) {
   const std::string expected = list_accounts(std::nullopt);
   const std::shared_ptr<const QueriedJob> later_job = job;

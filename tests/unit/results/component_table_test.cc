@@ -108,6 +108,13 @@ TEST_P(ComponentTableTest, PagesCoverEachMemberOnce) {
   }
 }
 
+TEST_P(ComponentTableTest, PagesThatEndBeforeTheLastMemberAreAnError) {
+  const Component oversized{"0", 3001};
+  EXPECT_THAT([&] { table.list_members(oversized, "", 5000); }, throws_error(ErrorCode::kCorrupt, "3000 of"));
+  const std::string cursor = table.list_members(oversized, "", 10).next_cursor;
+  EXPECT_THAT([&] { table.list_members(oversized, cursor, 5000); }, throws_error(ErrorCode::kInvalidInput));
+}
+
 TEST_P(ComponentTableTest, UnreachableShardIsAnErrorNotAnUnknownAccount) {
   for (const BlobRef& shard : shards) blobs.delete_blob(shard);
   EXPECT_THAT([&] { table.find_component("7"); }, throws_error(ErrorCode::kUnavailable));

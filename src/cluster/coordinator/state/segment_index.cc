@@ -1,5 +1,6 @@
 #include "cluster/coordinator/state/segment_index.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "storage/blob_id.h"
@@ -7,8 +8,12 @@
 namespace roundtrip {
 namespace {
 
+// The ledger has the commits in the order of their arrival or replay, which differs among coordinators.
 void append_results(const TaskLedger::Range& range, std::vector<const SearchResult*>& results) {
-  for (const TaskCommit& commit : range.get_result_commits()) results.push_back(&commit.result());
+  std::vector<const TaskCommit*> commits;
+  for (const TaskCommit& commit : range.get_result_commits()) commits.push_back(&commit);
+  std::ranges::sort(commits, {}, &TaskCommit::task_id);
+  for (const TaskCommit* commit : commits) results.push_back(&commit->result());
 }
 
 void append_results(const RangeReplacement& replacement, std::vector<const SearchResult*>& results) {

@@ -13,7 +13,8 @@ class SegmentIndex {
  public:
   explicit SegmentIndex(const Job& job);
 
-  // A result without cycles has no segment. Both lists are whole only if the job is loaded.
+  // A result without cycles has no segment. Both lists are whole only if the job is loaded. Their order
+  // is the same on every coordinator: commits ascend by task ID, and a replacement keeps its stored order.
   std::vector<const SearchResult*> list_current_results(uint32_t range_index) const;
   // The results that were current before a replacement.
   std::vector<const SearchResult*> list_superseded_results(uint32_t range_index) const;

@@ -1,0 +1,36 @@
+#include "cli/client/result_download.h"
+
+#include <gmock/gmock.h>
+
+#include "storage/blob_file.h"
+#include "unit/results/result_fixtures.h"
+#include "unit/support/memory_blobs.h"
+#include "unit/support/throws_error.h"
+
+namespace roundtrip {
+namespace {
+
+TEST(ResultDownloadTest, ASegmentMustHaveItsCommittedChecksum) {
+  SegmentBuilder builder;
+  builder.add_block({{"1"}, {"2"}});
+  builder.add_block({{"3"}, {"4"}});
+  const Buffer committed_bytes(ByteSpan(builder.get_bytes()));
+  const auto download_bytes = [&](ByteSpan served_bytes) {
+    MemoryBlobs blobs;
+    BlobChecksummer checksummer(blobs.write_blob("segment", served_bytes).id());
+    checksummer.append(committed_bytes);
+    std::string bytes;
+    download_segment(blobs, checksummer.finish(), [&](ByteSpan block) {
+      bytes += as_text(block);
+      return true;
+    });
+    return bytes;
+  };
+  EXPECT_EQ(download_bytes(committed_bytes), as_text(committed_bytes));
+  Buffer altered_bytes{ByteSpan(committed_bytes)};
+  altered_bytes.back() ^= 1;
+  EXPECT_THAT([&] { download_bytes(altered_bytes); }, throws_error(ErrorCode::kCorrupt, "is committed"));
+}
+
+}  // namespace
+}  // namespace roundtrip
