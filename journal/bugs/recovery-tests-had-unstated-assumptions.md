@@ -1,6 +1,6 @@
 # The recovery tests had unstated assumptions, and lost their evidence
 
-**Found by** reading the fault tests for the kinds of race that had failed CI. None of these races was seen to fail in this review.
+**Found by** reading the fault tests for the kinds of race that had failed CI. None of these races failed by itself in this review.
 
 | Assumption | Change |
 |---|---|
@@ -13,3 +13,7 @@
 
 A test in a sandbox failed with only an exit code, and four files deleted the nodes' logs after a failure too. The message now has the last exception with its source
 line, the violated promise or the time limit. `test_sandbox.py` shows that.
+
+With one more election forced before the restore, two of the old tests timed out waiting for the seed, and the other two met the collision below. All four pass now.
+
+Runs with different values of `TMPDIR` had separate lock files for the same ports, so a node could not listen, or a test reached another run's server. The lock files are now always in `/tmp`.
