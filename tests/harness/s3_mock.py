@@ -3,15 +3,17 @@
 import contextlib
 import hashlib
 import http.server
+import re
 import threading
 from collections.abc import Callable, Iterator
 from typing import Literal
-from urllib.parse import parse_qsl, unquote
-from xml.sax.saxutils import escape
+from urllib.parse import parse_qsl, quote_plus, unquote
+from xml.sax.saxutils import escape, unescape
 
 LIST_OPERATION = "LIST"
 # In place of an HTTP status: the connection closes after the status line of a success.
 CUT_RESPONSE = -1
+NAME_PATTERN = re.compile("(<Key>|<Prefix>|<NextKeyMarker>)([^<]*)")
 
 
 class S3Mock(http.server.ThreadingHTTPServer):
@@ -32,6 +34,10 @@ class S3Mock(http.server.ThreadingHTTPServer):
         # Of "versioning" and "versions". The bucket is versioned if it has delete markers.
         self.denied_subresources: set[str] = set()
         self.start_after_support: Literal["honored", "ignored", "refused"] = "honored"
+        # Of `encoding-type=url`. "unconfirmed" encodes without saying so, and "claimed" does the reverse.
+        self.url_encoding_support: Literal["honored", "ignored", "refused", "unconfirmed", "claimed"] = (
+            "honored"
+        )
         # Appended to the ETags of listings.
         self.listed_etag_suffix = ""
         # Gets the operation (GET, HEAD or LIST_OPERATION) and the key or prefix before each request is
@@ -95,7 +101,17 @@ class S3Mock(http.server.ThreadingHTTPServer):
             elif key in self.objects:
                 fields = self.format_object(key, self.objects[key])
                 elements[key] = f"<Version>{fields}<IsLatest>true</IsLatest></Version>"
-        return f"<ListVersionsResult>{''.join(elements.values())}</ListVersionsResult>".encode()
+        header = "<IsTruncated>false</IsTruncated>"
+        return f"<ListVersionsResult>{header}{''.join(elements.values())}</ListVersionsResult>".encode()
+
+    def encode_names(self, listing: bytes, query: dict[str, str]) -> bytes:
+        """Without URL encoding, control characters become U+FFFD, as in SeaweedFS."""
+        text, support = listing.decode(), self.url_encoding_support if "encoding-type" in query else "ignored"
+        if support in ("honored", "unconfirmed"):
+            text = NAME_PATTERN.sub(lambda match: match[1] + quote_plus(unescape(match[2]), safe="/"), text)
+        if support in ("honored", "claimed"):
+            text = text.replace("<IsTruncated>", "<EncodingType>url</EncodingType><IsTruncated>")
+        return re.sub("[\x00-\x08\x0e-\x1f]", "\ufffd", text).encode()
 
     def format_object(self, key: str, content: bytes) -> str:
         return (
@@ -134,7 +150,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         if subresource in self.server.denied_subresources:
             return self.send_reply(403, b"<Error><Code>AccessDenied</Code></Error>")
         if subresource == "versions":
-            return self.send_reply(200, self.server.format_versions(query))
+            return self.send_reply(200, self.server.encode_names(self.server.format_versions(query), query))
         status = "<Status>Enabled</Status>" if self.server.delete_marker_counts else ""
         return self.send_reply(200, f"<VersioningConfiguration>{status}</VersioningConfiguration>".encode())
 
@@ -159,10 +175,12 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
             )
         if "start-after" in query and self.server.start_after_support == "refused":
             return self.send_reply(501, b"<Error><Code>NotImplemented</Code></Error>")
+        if "encoding-type" in query and self.server.url_encoding_support == "refused":
+            return self.send_reply(400, b"<Error><Code>InvalidArgument</Code></Error>")
         if f"{key}/" in self.server.delete_marker_counts:
             return self.send_reply(200, b"", {"Last-Modified": "Mon, 05 Jan 2026 10:00:00 GMT", "ETag": '""'})
         if not key:
-            return self.send_reply(200, self.server.format_listing(query))
+            return self.send_reply(200, self.server.encode_names(self.server.format_listing(query), query))
         content = self.server.objects.get(key)
         if content is None:
             return self.send_reply(404, b"<Error><Code>NoSuchKey</Code></Error>")

@@ -2,7 +2,6 @@
 
 #include <arrow/buffer.h>
 #include <aws/s3/S3Client.h>
-#include <aws/s3/model/GetBucketVersioningRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectVersionsRequest.h>
@@ -18,6 +17,7 @@
 #include "base/s3_uri.h"
 #include "results/export/s3_client_factory.h"
 #include "results/export/s3_listing_cursor.h"
+#include "results/export/s3_requests.h"
 
 namespace roundtrip {
 namespace {
@@ -28,7 +28,6 @@ using Aws::Http::HttpResponseCode;
 
 // About 3 s of backoff. The coordinator repeats the work after that, and shows the stall.
 constexpr int kRetryCountMax = 7;
-constexpr int kIncompleteResponseCountMax = 4;
 constexpr int kPageKeyCountMax = 1000;
 // The SDK writes an error document to the stream of the response too, so a smaller buffer may not hold it.
 constexpr int64_t kDirectReadBytesMin = 16 << 10;
@@ -56,15 +55,6 @@ bool has_failed_with(const auto& outcome, HttpResponseCode status) {
   return !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == status;
 }
 
-// Whether the server has answered that it does not permit or does not support the request.
-bool is_refused(const auto& outcome) {
-  return has_failed_with(outcome, HttpResponseCode::NOT_IMPLEMENTED) ||
-         (!outcome.IsSuccess() && !outcome.GetError().ShouldRetry() &&
-          static_cast<int>(outcome.GetError().GetResponseCode()) / 100 == 4);
-}
-
-constexpr auto kHasBody = [](const auto& /*result*/, int64_t body_bytes) { return body_bytes > 0; };
-
 // AWS continues a listing after any number of delete markers.
 bool is_aws_endpoint(Aws::S3::S3Client& client, const std::string& path) {
   const auto endpoint = client.accessEndpointProvider()->ResolveEndpoint(
@@ -74,21 +64,16 @@ bool is_aws_endpoint(Aws::S3::S3Client& client, const std::string& path) {
   return host.ends_with(".amazonaws.com") || host.ends_with(".amazonaws.com.cn");
 }
 
-// The SDK reports a response that ends inside its header as a success without a body. This repeats `request`
-// until it fails, or `is_whole` accepts the result and the size of the body.
-template <class Request>
-auto send_until_whole(Request& request, const auto& send_request, const auto& is_whole) {
-  int64_t body_bytes = 0;
-  request.SetRequestSignedHandler([&](const Aws::Http::HttpRequest&) { body_bytes = 0; });
-  request.SetDataReceivedEventHandler([&](const auto*, auto*, long long size) { body_bytes += size; });
-  for (int attempt = 1;; ++attempt) {
-    auto outcome = send_request(request);
-    if (!outcome.IsSuccess() || is_whole(outcome.GetResult(), body_bytes)) return outcome;
-    if (attempt == kIncompleteResponseCountMax) {
-      return decltype(outcome)(Aws::S3::S3Error(Aws::Client::AWSError(
-          Aws::S3::S3Errors::NETWORK_CONNECTION, "NETWORK_CONNECTION", "the response is incomplete", true)));
-    }
-  }
+// For a key, common prefix or marker of `page`.
+bool may_be_altered(const std::string& name, const auto& page) {
+  return page.GetEncodingType() != model::EncodingType::url && may_be_altered_by_xml(name);
+}
+
+[[noreturn]] void throw_altered_name(const std::string& path) {
+  throw Error(ErrorCode::kInvalidInput,
+              "{:?}: the S3 server lists this name without URL encoding, and XML may have altered a control "
+              "character in it; rename it",
+              path);
 }
 
 uint64_t hash_entity_tag(std::string entity_tag) {
@@ -281,6 +266,12 @@ std::vector<PathInfo> S3InputClient::list_directory(const std::string& directory
     }
     return true;
   });
+  for (const PathInfo& entry : all_entries) {
+    const std::string& path = entry.file.path();
+    if (entry.type == FileType::Directory && unverified_prefixes_.contains(path + '/') &&
+        !has_directory(path))
+      throw_altered_name(path);
+  }
   return all_entries;
 }
 
@@ -299,8 +290,7 @@ void S3InputClient::list_pages(const std::string& prefix,
   S3ListingCursor cursor(request);
   std::string last_key;
   while (true) {
-    const auto outcome = send_until_whole(
-        request, [this](const auto& sent) { return client_->ListObjectsV2(sent); }, kHasBody);
+    const auto outcome = fetch_listing_page(*client_, request);
     // After any page of the bucket, an empty result would omit a part of the input.
     if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET &&
         !has_listed_page_)
@@ -320,6 +310,7 @@ void S3InputClient::list_pages(const std::string& prefix,
       const std::string& key = common_prefix.GetPrefix();
       if (!cursor.is_new_key(key)) continue;
       last_key = std::max(last_key, key);
+      if (may_be_altered(key, page)) unverified_prefixes_.insert(root + key);
       entries.push_back(make_directory_info(root + key));
     }
     if (!visit_page(std::move(entries))) return;
@@ -331,10 +322,7 @@ void S3InputClient::list_pages(const std::string& prefix,
 S3InputClient::Versioning S3InputClient::get_versioning(const std::string& path) const {
   if (versioning_) return *versioning_;
   if (is_aws_endpoint(*client_, path)) return versioning_.emplace(Versioning::kIrrelevant);
-  model::GetBucketVersioningRequest request;
-  request.SetBucket(get_bucket_name(path));
-  const auto outcome = send_until_whole(
-      request, [this](const auto& sent) { return client_->GetBucketVersioning(sent); }, kHasBody);
+  const auto outcome = fetch_bucket_versioning(*client_, get_bucket_name(path));
   if (is_refused(outcome)) return versioning_.emplace(Versioning::kUnknown);
   check_read_status(convert_outcome(outcome, "GetBucketVersioning"), path);
   // A bucket whose versioning is suspended keeps its delete markers.
@@ -354,8 +342,7 @@ void S3InputClient::list_hidden_pages(const std::string& prefix, const std::stri
   if (!last_key.empty()) request.SetKeyMarker(last_key);
   std::string last_common_prefix = last_key;
   for (bool is_first_page = true;; is_first_page = false) {
-    const auto outcome = send_until_whole(
-        request, [this](const auto& sent) { return client_->ListObjectVersions(sent); }, kHasBody);
+    const auto outcome = fetch_listing_page(*client_, request);
     if (is_first_page && is_refused(outcome)) {
       are_versions_denied_ = true;
       return;
@@ -377,12 +364,14 @@ void S3InputClient::list_hidden_pages(const std::string& prefix, const std::stri
         has_object = !objects.empty();
         return !has_object;
       });
-      if (has_object) entries.push_back(make_directory_info(root + key));
+      if (may_be_altered(key, page)) unverified_prefixes_.insert(root + key);
+      if (has_object || may_be_altered(key, page)) entries.push_back(make_directory_info(root + key));
     }
     if (!visit_page(std::move(entries)) || !page.GetIsTruncated()) return;
     if (page.GetNextKeyMarker().empty() || (page.GetNextKeyMarker() == request.GetKeyMarker() &&
                                             page.GetNextVersionIdMarker() == request.GetVersionIdMarker()))
       throw Error(ErrorCode::kUnavailable, "{}: a truncated listing of versions has no new marker", prefix);
+    if (may_be_altered(page.GetNextKeyMarker(), page)) throw_altered_name(root + page.GetNextKeyMarker());
     request.SetKeyMarker(page.GetNextKeyMarker());
     if (request.VersionIdMarkerHasBeenSet() || !page.GetNextVersionIdMarker().empty())
       request.SetVersionIdMarker(page.GetNextVersionIdMarker());

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -61,6 +62,8 @@ class S3InputClient {
   mutable ListedFile last_found_object_;
   mutable std::optional<bool> is_listing_denied_;
   mutable bool has_listed_page_ = false;
+  // Listed common prefixes whose names XML may have altered. An altered one would list as empty.
+  mutable std::set<std::string> unverified_prefixes_;
 };
 
 }  // namespace roundtrip

@@ -20,6 +20,7 @@
 #include "base/s3_uri.h"
 #include "results/export/s3_client_factory.h"
 #include "results/export/s3_listing_cursor.h"
+#include "results/export/s3_requests.h"
 
 namespace roundtrip {
 namespace {
@@ -106,9 +107,7 @@ std::map<std::string, S3Object> ExportS3Client::list_objects(std::string_view na
   request.WithBucket(bucket_).WithPrefix(key_prefix_ + std::string(name_prefix));
   S3ListingCursor cursor(request);
   while (true) {
-    auto outcome =
-        send_until_confirmed([&] { return client_->ListObjectsV2(request); },
-                             [](const auto& result) { return !result.GetName().empty(); }, location_);
+    auto outcome = fetch_listing_page(*client_, request);
     if (cursor.is_end_check_refused(outcome)) return objects;
     const auto page = take_result(outcome, "ListObjectsV2", location_);
     for (const model::Object& object : page.GetContents()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "results/export/s3_requests.h"
 
 namespace roundtrip {
 
@@ -26,8 +27,11 @@ bool S3ListingCursor::advance_request(const model::ListObjectsV2Result& page) {
   for (const model::Object& object : page.GetContents()) last_key_ = std::max(last_key_, object.GetKey());
   for (const model::CommonPrefix& prefix : page.GetCommonPrefixes())
     last_key_ = std::max(last_key_, prefix.GetPrefix());
-  if (page.GetIsTruncated()) {
-    const std::string& token = page.GetNextContinuationToken();
+  const std::string& token = page.GetNextContinuationToken();
+  // SeaweedFS uses a key as the token, and does not encode it. The exact `last_key_` then replaces it.
+  const bool is_token_replaced = page.GetEncodingType() == model::EncodingType::url &&
+                                 may_be_altered_by_xml(token) && is_new_key(last_key_);
+  if (page.GetIsTruncated() && !is_token_replaced) {
     if (token.empty() || token == request_.GetContinuationToken()) {
       throw Error(ErrorCode::kUnavailable, "s3://{}/{}: a truncated listing has no new continuation token",
                   request_.GetBucket(), request_.GetPrefix());

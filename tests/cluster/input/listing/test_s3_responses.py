@@ -1,13 +1,16 @@
 """S3 input on a server whose responses are not the documents that the S3 API specifies."""
 
 import dataclasses
+import functools
+import re
 import threading
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
 from tests.cluster.jobs import JobRunner
 from tests.harness.cluster import LocalCluster
-from tests.harness.s3_mock import start_s3_mock
+from tests.harness.s3_mock import format_common_prefix, start_s3_mock
 
 PREFIX = "s3://transfers/in"
 EAST_ROWS, WEST_ROWS = b"source,target\n1,2\n", b"source,target\n2,1\n"
@@ -31,6 +34,10 @@ def cluster(program, server, tmp_path):
 @pytest.fixture
 def jobs(cluster, tmp_path):
     return JobRunner(cluster.client, tmp_path)
+
+
+def format_self_transfer(account):
+    return b"source,target\n%d,%d\n" % (account, account)
 
 
 def is_large_read(request):
@@ -78,3 +85,68 @@ def test_error_of_a_large_read_is_parsed_without_the_rest_of_the_buffer(jobs, se
 
     server.replace_response = fail_read
     assert "InvalidToken" in jobs.expect_rejection(PREFIX)
+
+
+@pytest.mark.parametrize("request_text", ["list-type=2", "versioning", "versions"])
+def test_success_without_a_listing_omits_no_directory(jobs, server, request_text):
+    """Delete markers hide the key of in/west/ from all but a listing of the versions."""
+    server.objects = {"in/east/a.csv": EAST_ROWS, "in/west/a.csv": WEST_ROWS}
+    if request_text != "list-type=2":
+        server.delete_marker_counts = {"in/west/": 1000}
+    connection, replaced_bodies = threading.local(), set()
+
+    def replace_unless_repeated(request, body):
+        """Only an immediate repetition succeeds, so all listings of the input get the same responses."""
+        previous_path, connection.path = getattr(connection, "path", None), request.path
+        is_affected = request_text in request.path and re.search("west|versioning", request.path)
+        if not is_affected or request.path == previous_path:
+            return None
+        replaced_bodies.add(body)
+        return 200, body
+
+    for body in (XML_DECLARATION, b"<html><body>Maintenance</body></html>", b"<ListBucketResult/>"):
+        server.replace_response = functools.partial(replace_unless_repeated, body=body)
+        assert jobs.run_job(PREFIX)["cycle_count"] == 1 and body in replaced_bodies, body
+
+
+def test_directory_whose_name_xml_cannot_carry_is_read(jobs, server):
+    names = ("a+b %41", "west\x01", "west&#xA;", "a+b %41\x1b", "west\ufffd", "west\n")
+    server.objects = {
+        f"in/{name}/{name}.csv": format_self_transfer(index) for index, name in enumerate(names)
+    }
+    for server.delete_marker_counts in ({}, {"in/": 1000}):
+        for pattern in ("", "/*/*.csv"):
+            assert jobs.run_job(PREFIX + pattern)["cycle_count"] == len(names), pattern
+
+
+def test_server_without_url_encoding_omits_no_directory(jobs, server):
+    """The glob matches a name that really has U+FFFD, but not the one that the server alters."""
+    server.objects = {
+        "in/a+b %41/a.csv": EAST_ROWS,
+        "in/a+b %41\ufffd/a.csv": WEST_ROWS,
+        "in/z\x01/a.csv": b"",
+    }
+    for server.url_encoding_support in ("ignored", "refused", "unconfirmed", "claimed"):
+        assert "without URL encoding" in jobs.expect_rejection(PREFIX), server.url_encoding_support
+        assert jobs.run_job(f"{PREFIX}/a*")["cycle_count"] == 1, server.url_encoding_support
+
+
+def test_altered_continuation_token_skips_no_directory(jobs, server):
+    """Each page has one entry. As in SeaweedFS, the token is that entry's name, and is never encoded."""
+    prefixes = ["in/a\x01/", "in/ab/", "in/b/"]
+    server.objects = {f"{prefix}a.csv": format_self_transfer(index) for index, prefix in enumerate(prefixes)}
+
+    def list_one_entry(request):
+        query = dict(parse_qsl(urlsplit(request.path).query))
+        if query.get("prefix") != "in/":
+            return None
+        marker = query.get("continuation-token", query.get("start-after", ""))
+        remaining = [prefix for prefix in prefixes if prefix > marker]
+        text = f"<IsTruncated>{str(len(remaining) > 1).lower()}</IsTruncated>"
+        for prefix in remaining[:1]:
+            text += f"<NextContinuationToken>{prefix}</NextContinuationToken>"
+            text += format_common_prefix(prefix.removesuffix("/"))
+        return 200, server.encode_names(f"<ListBucketResult>{text}</ListBucketResult>".encode(), query)
+
+    server.replace_response = list_one_entry
+    assert jobs.run_job(PREFIX)["cycle_count"] == 3
