@@ -628,7 +628,7 @@ paths:
                   description: An absolute path as the addressed node sees it, or `s3://BUCKET/PREFIX`. It must be empty or absent.
                 format: {type: string, enum: [parquet, csv], default: parquet}
                 reachable_only: {type: boolean, default: false}
-                overwrite: {type: boolean, default: false, description: Replaces an earlier export. Requires `claim`.}
+                overwrite: {type: boolean, default: false, description: Replaces an earlier export. A partial result over one with `_SUCCESS` is `conflict`. Requires `claim`.}
                 needs_confirmation:
                   type: boolean
                   default: false

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/crash_point.h"
 #include "base/error.h"
 #include "base/s3_uri.h"
@@ -13,6 +15,14 @@ namespace {
 [[noreturn]] void throw_not_empty(const ExportStore& store, std::string_view export_kind) {
   throw Error(ErrorCode::kConflict, "{} holds an {} export; --overwrite replaces it", store.get_location(),
               export_kind);
+}
+
+void check_no_complete_export(const ExportStore& store, std::span<const VisibleFile> files) {
+  if (std::ranges::count(files, kExportSuccessName, &VisibleFile::name) == 0) return;
+  throw Error(ErrorCode::kConflict,
+              "{} holds a complete export, which a partial result never replaces; export to another "
+              "directory, or remove its {} first",
+              store.get_location(), kExportSuccessName);
 }
 
 struct EarlierExports {
@@ -72,10 +82,11 @@ ExportDirectory ExportDirectory::adopt_claim(const std::string& location, const 
               claim, location);
 }
 
-void ExportDirectory::take_ownership(bool overwrite) const {
+void ExportDirectory::take_ownership(bool overwrite, bool is_complete) const {
   hit_crash_point("export.before_takeover");
   const EarlierExports earlier = check_replaceable(*store_, claim_, overwrite);
   store_->check_claim(claim_);
+  if (!is_complete) check_no_complete_export(*store_, earlier.files);
   store_->check_removable(claim_, earlier.files);
   hit_crash_point("export.before_revocation");
   for (const std::string& claim : earlier.claims) {
@@ -92,6 +103,7 @@ void ExportDirectory::commit_export(bool overwrite, std::span<const StagedFile> 
   store_->check_claim(claim_);
   const std::vector<VisibleFile> earlier_files = list_exported_files(*store_);
   if (!overwrite && !earlier_files.empty()) throw_not_empty(*store_, "earlier");
+  if (!is_complete) check_no_complete_export(*store_, earlier_files);
   store_->check_removable(claim_, earlier_files);
   store_->publish_files(claim_, earlier_files, parts, manifest, is_complete);
 }

@@ -34,9 +34,11 @@ class ExportDirectory {
   const std::string& get_location() const { return store_->get_location(); }
   const std::string& get_claim() const { return claim_; }
 
-  // Throws as check_claimable does. Afterwards no earlier export has a claim; its files are unchanged.
-  void take_ownership(bool overwrite) const;
-  // Replaces the earlier export. Throws as check_claimable does, because files may have been added meanwhile.
+  // Throws as check_claimable does, and kConflict if the earlier export has `_SUCCESS` and the new one is not
+  // complete. Afterwards no earlier export has a claim; its files are unchanged.
+  void take_ownership(bool overwrite, bool is_complete = true) const;
+  // Replaces the earlier export. Throws as take_ownership does, because files may have been added, or results
+  // have become unreachable, meanwhile.
   void commit_export(bool overwrite, std::span<const StagedFile> parts, std::string_view manifest,
                      bool is_complete) const;
   // Ends the export, whether or not it has been published, and discards the staged files. Only logs failures.

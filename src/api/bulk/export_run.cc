@@ -128,7 +128,7 @@ std::string write_export(const PartCluster& cluster, const ResultSnapshot& snaps
   std::vector<PartNode> nodes = probe_writers(cluster, directory.get_store(), directory.get_claim());
   if (nodes.empty())
     throw Error(ErrorCode::kUnavailable, "no node can write to {}", directory.get_location());
-  directory.take_ownership(settings.overwrite);
+  directory.take_ownership(settings.overwrite, !selection.is_partial);
 
   TableWriter writer({cluster.executor, std::move(nodes)}, status, directory, settings.format, closed_since);
   if (has_transfers) {

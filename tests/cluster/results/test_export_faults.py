@@ -123,6 +123,26 @@ def destination(store, s3_server, clusters, tmp_path):
     return destination
 
 
+@pytest.mark.parametrize(("store", "role"), [("s3", "operator"), ("path", "operator"), ("path", "read-only")])
+def test_partial_result_replaces_no_complete_export(clusters, destination, tmp_path, role):
+    """With the read-only token, the command writes the files."""
+    cluster, job = clusters["fresh"], f"failed-{uuid.uuid4().hex}"
+    cluster.client.run("submit", tmp_path / "absent", "--job", job, "--wait", expected_exit_code=2)
+    token_path = cluster.data_directory / "credentials" / f"{role}-token"
+    command = [*list_export_arguments(job, destination), "--token-file", token_path]
+    files = destination.read_files()
+    assert "holds a complete export" in cluster.client.run(*command, expected_exit_code=2).stderr
+    with cluster.connect_api(cluster.list_nodes()[0]) as api:
+        body = {"directory": destination.location, "overwrite": True}
+        body |= api.send_request("POST", "/v1/export-claims", body).parse_json()
+        assert api.send_request("POST", f"/v1/jobs/{job}/export", body).status == 409
+    assert destination.read_files() == files
+
+    destination.file_system.delete_file(f"{destination.location.removeprefix('s3://')}/_SUCCESS")
+    cluster.client.run(*command, expected_exit_code=3)
+    assert json.loads(destination.read_files()["manifest.json"])["job"] == job
+
+
 def check_supersession(command, process, fault, point, successor_client, destination):
     """`process` hits `point` in the export that `command` runs."""
     try:

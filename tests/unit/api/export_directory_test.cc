@@ -66,6 +66,16 @@ TEST_F(ExportDirectoryTest, PublishesOnlyTheAcceptedAttemptAtAPart) {
   EXPECT_EQ(file_size(location / "cycles/part-00000.csv"), 4);
 }
 
+TEST_F(ExportDirectoryTest, AnExportThatTurnsOutPartialKeepsACompleteOne) {
+  const ExportDirectory first = start_export(false);
+  publish_parts(first, {stage_part(first)});
+  const ExportDirectory second = start_export(true);
+  EXPECT_THAT([&] { publish_parts(second, {}, false); },
+              throws_error(ErrorCode::kConflict, "complete export"));
+  second.release_claim();
+  EXPECT_THAT(list_entries(), ElementsAre("_SUCCESS", "cycles", "cycles/part-00000.csv", "manifest.json"));
+}
+
 TEST_F(ExportDirectoryTest, APartialExportHasNoSuccessFile) {
   publish_parts(start_export(false), {}, false);
   EXPECT_THAT(list_entries(), ElementsAre("manifest.json"));
