@@ -23,6 +23,9 @@ struct InputView {
   std::optional<ErrorCode> check_error_code;
   bool has_file_in_transit = false;
   std::string error_message;
+  int mounted_file_count = 0;    // in a subdirectory
+  int64_t last_modified_ns = 0;  // of the last file
+  std::optional<ErrorCode> listing_error_code;
 };
 
 class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
@@ -57,6 +60,19 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     poll_until([&] { return freezer.advance_step(); });
   }
 
+  // Returns the reason with which the freezer stalls for longer than a conflict may last.
+  std::string wait_for_lasting_stall() {
+    InputFreezer freezer(context, *job);
+    const double end_time = now_ + 90;
+    poll_until([&] { return freezer.advance_step() || now_ > end_time; });
+    EXPECT_FALSE(job->checkpoint.has_input());
+    return job->stall ? job->stall->reason : "";
+  }
+
+  void expect_conflict(const std::string& text) {
+    EXPECT_THAT([&] { freeze_job_input(); }, throws_error(ErrorCode::kInvalidInput, text));
+  }
+
   // Returns the cause if the check is inconclusive, and otherwise nothing.
   std::string resubmit_job() {
     ResubmissionCheck check(context, *job);
@@ -75,12 +91,14 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     InputListing listing;
     listing.set_is_incomplete(now_ < view.ready_time);
     if (listing.is_incomplete()) return listing;
-    for (int index = 0; index < view.file_count; ++index) {
+    const int file_count = view.file_count + view.mounted_file_count;
+    for (int index = 0; index < file_count; ++index) {
       ListedFile& file = *listing.add_files();
-      file.set_path(fmt::format("/input/{}.csv", index));
+      file.set_path(fmt::format("/input/{}{}.csv", index < view.file_count ? "" : "mount/", index));
       file.set_change_token(view.change_token);
+      if (index + 1 == file_count) file.set_modified_ns(view.last_modified_ns);
     }
-    listing.mutable_digest()->set_path_hash(view.file_count);
+    listing.mutable_digest()->set_path_hash(view.file_count + 10 * view.mounted_file_count);
     listing.mutable_digest()->set_version_hash(view.change_token);
     return listing;
   }
@@ -89,6 +107,7 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
   CoordinatorContext context{*this, {}, 2};
   Job* job = nullptr;
   std::set<uint64_t> listing_ids;
+  int page_file_count = 100;
 
  private:
   double get_time_seconds() const override { return now_; }
@@ -100,12 +119,23 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
   void read_prefix(std::string, std::function<void(std::span<const KeyValue>)>) override {}
   size_t get_queued_transaction_count() const override { return 0; }
 
+  void select_page(const ListInputRequest& request, InputListing& listing) const {
+    auto& files = *listing.mutable_files();
+    files.DeleteSubrange(0, static_cast<int>(request.first_file_index()));
+    const int file_count = request.omits_files() ? 0 : page_file_count;
+    if (files.size() <= file_count) return;
+    files.DeleteSubrange(file_count, files.size() - file_count);
+    listing.set_is_incomplete(true);
+  }
+
   void send_command(const std::string& node, const NodeCommand& command, double,
                     CommandCallback on_reply) override {
     const InputView& view = views.at(std::stoi(node));
     CommandReply reply;
     *reply.mutable_listing() = make_listing(view);
+    select_page(command.list_input(), *reply.mutable_listing());
     reply.set_error_message(view.error_message);
+    if (view.listing_error_code) reply.set_error_code(static_cast<uint32_t>(*view.listing_error_code));
     if (view.file_count == 0) reply.set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
     if (command.has_list_input()) listing_ids.insert(command.list_input().listing_id());
     if (view.has_file_in_transit && !command.list_input().accepts_unfinished_delivery())
@@ -119,10 +149,93 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
 };
 
 TEST_F(InputChecksTest, SlowListingOfAllFilesPrevailsOverFastPartialOnes) {
-  for (InputView& view : views) view.file_count = 1;
-  views[3] = {.file_count = 2, .ready_time = context.get_time_seconds() + 20};
+  for (NodeIndex node = 0; node < kNodeCount / 2; ++node)
+    views[node] = {.ready_time = context.get_time_seconds() + 20, .mounted_file_count = 1};
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 3);
+}
+
+TEST_F(InputChecksTest, OneRefusalPrevailsOverAllListings) {
+  views[3] = {.has_file_in_transit = true, .error_message = "in transit"};
+  expect_conflict("but not on node 3:1; node 3:1 reports: in transit");
+}
+
+TEST_F(InputChecksTest, NodesThatDifferWithinADirectoryFailTheJob) {
+  views[3].file_count = 3;
+  expect_conflict("the first has /input/2.csv");
+  views.fill({.file_count = 3});
+  views[3].file_count = 2;
+  expect_conflict("and 3:1 list different input files");
+}
+
+TEST_F(InputChecksTest, NodesWithAnotherVersionOfAFileFailTheJob) {
+  views[3].last_modified_ns = 1;
+  expect_conflict("the first has /input/1.csv");
+  page_file_count = 1;
+  expect_conflict("the first has /input/1.csv");
+  views[3].last_modified_ns = 0;
   freeze_job_input();
   EXPECT_EQ(job->checkpoint.input().files_size(), 2);
+  EXPECT_EQ(job->checkpoint.input().listing_digests_size(), 8);
+}
+
+TEST_F(InputChecksTest, DirectoryOfAMinorityFailsTheJob) {
+  for (NodeIndex node = 0; node < 4; ++node) views[node].mounted_file_count = 1;
+  expect_conflict("listed on nodes 0:1, 1:1, 2:1, 3:1, but not on nodes 4:1, 5:1");
+  page_file_count = 1;
+  expect_conflict("only 2 of 3 input files exist, and not /input/mount/2.csv");
+  views[4].mounted_file_count = 1;
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 3);
+}
+
+TEST_F(InputChecksTest, InputOfASingleNodeNeedsASecondListing) {
+  for (NodeIndex node = 1; node < kNodeCount; ++node) views[node].file_count = 0;
+  expect_conflict("listed on node 0:1, but not on nodes 1:1");
+  context.membership.mark_down(9, "test");
+  EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("listed on node 0:1"));
+  views[8].file_count = 2;
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, FaultsOfAMajorityStallTheJob) {
+  for (NodeIndex node = 0; node < 6; ++node)
+    views[node] = {.error_message = "I/O error", .listing_error_code = ErrorCode::kUnavailable};
+  EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("node 0:1 reports: I/O error"));
+  views[0] = {};
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, TransientDisagreementOnlyDelaysTheJob) {
+  InputFreezer freezer(context, *job);
+  views[3].file_count = 3;
+  // The input changes between the periods, each of which is within the timeout.
+  for (int period = 0; period < 3; ++period) {
+    ++views[3].change_token;
+    const double end_time = context.get_time_seconds() + 55;
+    poll_until([&] { return freezer.advance_step() || context.get_time_seconds() > end_time; });
+    ASSERT_TRUE(job->stall);
+  }
+  views[3].file_count = 2;
+  poll_until([&] { return freezer.advance_step(); });
+  EXPECT_EQ(job->checkpoint.input().files_size(), 2);
+}
+
+TEST_F(InputChecksTest, StaleListingDoesNotConfirmAResubmission) {
+  freeze_job_input();
+  for (NodeIndex node = 1; node < kNodeCount; ++node) views[node].file_count = 1;
+  EXPECT_THAT(resubmit_job(), testing::HasSubstr("the first has /input/1.csv"));
+  for (NodeIndex node = 1; node < kNodeCount; ++node) views[node].file_count = 0;
+  EXPECT_THAT(resubmit_job(), testing::HasSubstr("listed on node 0:1, but not"));
+}
+
+TEST_F(InputChecksTest, DisagreementAboutLaterFilesDoesNotAffectTheFrozenOnes) {
+  freeze_job_input();
+  views[3].file_count = 3;
+  views[4].mounted_file_count = 1;
+  InputConfirmation confirmation(context, *job, {});
+  poll_until([&] { return confirmation.poll_completion(); });
+  EXPECT_FALSE(confirmation.find_rewrite());
 }
 
 TEST_F(InputChecksTest, LastCheckContinuesPastNodesWithoutTheMount) {

@@ -11,6 +11,8 @@ namespace roundtrip {
 namespace {
 
 constexpr double kRetrySeconds = 1;
+// An NFS client caches a directory's attributes for up to 60 s by default.
+constexpr double kConflictTimeoutSeconds = 60;
 // Only its content hash identifies a node-local file that was restored or rewritten, so every file gets one.
 constexpr uint64_t kHashedBytesMax = UINT64_MAX;
 
@@ -43,8 +45,11 @@ bool InputFreezer::advance_step() {
 }
 
 bool InputFreezer::finish_round(ListingRound& round) {
-  if (const std::optional<Error> error = round.find_error()) {
-    if (error->get_code() != ErrorCode::kUnavailable)
+  const std::optional<Error> error = round.find_error();
+  const bool is_conflict = error && error->get_code() == ErrorCode::kConflict;
+  if (!is_conflict) conflict_version_hashes_.clear();
+  if (error) {
+    if (is_conflict ? has_conflict_timed_out(round) : error->get_code() != ErrorCode::kUnavailable)
       throw Error(ErrorCode::kInvalidInput, "{}", error->what());
     schedule_retry(error->what());
     return false;
@@ -94,6 +99,15 @@ std::string InputFreezer::describe_missing_listing(const ListingRound& round) co
     if (std::string cause = round.explain_missing_listing(node); !cause.empty()) return cause;
   }
   return "";
+}
+
+bool InputFreezer::has_conflict_timed_out(const ListingRound& round) {
+  std::set<uint64_t> version_hashes;
+  for (const ListingDigest& digest : round.list_digests()) version_hashes.insert(digest.version_hash());
+  const double now = context_.get_time_seconds();
+  if (version_hashes != conflict_version_hashes_) conflict_start_time_ = now;
+  conflict_version_hashes_ = std::move(version_hashes);
+  return now > conflict_start_time_ + kConflictTimeoutSeconds;
 }
 
 void InputFreezer::schedule_retry(std::string reason) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/input/listing_round.h"
@@ -25,12 +26,16 @@ class InputFreezer : public JobStep {
   bool finish_round(ListingRound& round);
   // Names a node that may have node-local files and has no listing, or is empty.
   std::string describe_missing_listing(const ListingRound& round) const;
+  // Whether the nodes have disagreed, with the same listings as in `round`, for longer than a cache explains.
+  bool has_conflict_timed_out(const ListingRound& round);
   void schedule_retry(std::string reason);
 
   CoordinatorContext& context_;
   Job& job_;
   std::optional<ListingRound> round_;
   double retry_time_ = 0;
+  std::set<uint64_t> conflict_version_hashes_;  // of the last round, if it had a conflict
+  double conflict_start_time_ = 0;
 };
 
 }  // namespace roundtrip

@@ -82,9 +82,10 @@ void InputLocator::exclude_nodes_without_input(const ListingRound& round, const 
   if (error && error->get_code() == ErrorCode::kUnavailable) return;
   if (error && error->get_code() == ErrorCode::kInvalidInput) throw Error(*error);
   const auto& listings = round.get_listings();
-  const std::string missing_path =
-      find_missing_path(job_.checkpoint.input(),
-                        listings.empty() ? InputListing::default_instance() : listings.begin()->second);
+  std::string missing_path = listings.empty() ? find_missing_path(job_.checkpoint.input(), {}) : "";
+  for (const auto& [address, listing] : listings) {
+    if (missing_path.empty()) missing_path = find_missing_path(job_.checkpoint.input(), listing);
+  }
   if (!missing_path.empty()) {
     throw Error(ErrorCode::kInvalidInput,
                 "{}: the file was removed during the job (if each machine has its own files, submit with "

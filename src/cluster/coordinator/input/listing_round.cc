@@ -1,5 +1,7 @@
 #include "cluster/coordinator/input/listing_round.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -7,6 +9,7 @@
 #include "base/s3_uri.h"
 #include "cluster/memory_plan.h"
 #include "input/checks/delivery/empty_files.h"
+#include "input/listing/listing_agreement.h"
 #include "input/listing/listing_service.h"
 
 namespace roundtrip {
@@ -16,14 +19,32 @@ namespace {
 // at doubling intervals, and a minority without progress is awaited this long.
 constexpr double kHedgeSeconds = 2;
 constexpr size_t kSharedListingCount = 8;
+// Files that only one node finds may be left in its cache or its copy.
+constexpr size_t kAgreeingNodeCountMin = 2;
+constexpr size_t kNamedNodeCountMax = 8;
 
 // Both listings are in path order.
 bool has_all_paths(const InputListing& listing, const InputListing& other) {
   return std::ranges::includes(listing.files(), other.files(), {}, &ListedFile::path, &ListedFile::path);
 }
 
-bool have_same_paths(const InputListing& left, const InputListing& right) {
-  return left.files_size() == right.files_size() && has_all_paths(left, right);
+// Nothing if `path` is empty.
+std::optional<Error> make_conflict(const std::string& path, const std::string& address,
+                                   const std::string& other_address) {
+  if (path.empty()) return std::nullopt;
+  return Error(ErrorCode::kConflict,
+               "nodes {} and {} list different input files: the first has {}, which the second lacks or has "
+               "with another size or modification time (if each machine has its own files, submit with "
+               "--node-local)",
+               address, other_address, path);
+}
+
+std::string format_nodes(const Membership& membership, const std::ranges::sized_range auto& nodes) {
+  std::vector<std::string> addresses;
+  for (const NodeIndex node : nodes | std::views::take(kNamedNodeCountMax))
+    addresses.push_back(membership[node].get_address());
+  if (nodes.size() > addresses.size()) addresses.emplace_back("...");
+  return fmt::format("{} {}", nodes.size() == 1 ? "node" : "nodes", fmt::join(addresses, ", "));
 }
 
 size_t select_listing_count(const InputSpec& spec) {
@@ -130,8 +151,19 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
     return is_shared && page.has_digest() && other.has_digest() && &other != &pending.listing &&
            other.digest().path_hash() == page.digest().path_hash();
   };
-  const bool is_duplicate = (page.is_incomplete() || listings_.size() >= kSharedListingCount) &&
-                            std::ranges::any_of(std::views::values(listings_), has_same_paths);
+  const auto original =
+      std::ranges::find_if(listings_, [&](const auto& entry) { return has_same_paths(entry.second); });
+  // The stored listing has been refused as partial since the previous page.
+  if (pending.is_compared && original == listings_.end()) return request_listing(node, std::nullopt);
+  const bool is_duplicate = original != listings_.end() && (page.is_incomplete() || pending.is_compared ||
+                                                            listings_.size() >= kSharedListingCount);
+  // Synchronized copies have other version hashes, so only their pages show whether the files are equal.
+  pending.is_compared = is_duplicate && requires_agreement() && !conflict_ &&
+                        page.digest().version_hash() != original->second.digest().version_hash();
+  if (pending.is_compared) {
+    conflict_ = make_conflict(find_unmatched_path(request_.spec(), original->second, page),
+                              member.get_address(), original->first);
+  }
   if (page.is_incomplete() && !is_duplicate &&
       std::ranges::any_of(std::views::values(pending_listings_), has_same_paths, &PendingListing::listing)) {
     ListInputRequest request;
@@ -146,9 +178,9 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   for (ListedFile& file : *page.mutable_files()) {
     if (!is_shared && hash_paths_[member.get_address()].empty()) limit_check_.add_path(file.path());
     ++pending.file_count;
-    if (limit_check_.fits_memory()) *pending.listing.add_files() = std::move(file);
+    if (limit_check_.fits_memory() && !is_duplicate) *pending.listing.add_files() = std::move(file);
   }
-  if (page.is_incomplete() && !is_duplicate) {
+  if (page.is_incomplete() && (!is_duplicate || pending.is_compared)) {
     ListInputRequest request;
     request.set_first_file_index(pending.file_count);
     return send_request(node, std::move(request));
@@ -162,19 +194,32 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
 
 void ListingRound::refuse_partial_listings() {
   if (listings_.size() <= 1) return;
-  const InputListing& longest = std::ranges::max_element(listings_, {}, [](const auto& entry) {
-                                  return entry.second.files_size();
-                                })->second;
+  const auto& [longest_address, longest] =
+      *std::ranges::max_element(listings_, {}, [](const auto& entry) { return entry.second.files_size(); });
   std::erase_if(listings_, [&](const auto& entry) {
     const InputListing& listing = entry.second;
     if (listing.files_size() == longest.files_size() || !has_all_paths(longest, listing)) return false;
-    std::erase_if(digests_, [&](const auto& digest_entry) {
+    const MissingPath missing = find_missing_file(request_.spec(), longest, listing);
+    if (!conflict_) {
+      conflict_ = make_conflict(missing.path.empty() || missing.is_whole_directory
+                                    ? find_unmatched_path(request_.spec(), longest, listing)
+                                    : missing.path,
+                                longest_address, entry.first);
+    }
+    const size_t node_count = std::erase_if(digests_, [&](const auto& digest_entry) {
       const auto& [node, digest] = digest_entry;
       if (digest.path_hash() != listing.digest().path_hash()) return false;
-      refusals_.emplace(node, Error(ErrorCode::kNotFound, "only {} of {} input files exist",
-                                    listing.files_size(), longest.files_size()));
+      refusals_.emplace(node,
+                        Error(ErrorCode::kNotFound, "only {} of {} input files exist{}", listing.files_size(),
+                              longest.files_size(), missing.path.empty() ? "" : ", and not " + missing.path));
       return true;
     });
+    if (missing.path.empty()) {
+      equivalent_listing_count_ += node_count;
+    } else {
+      // Earlier listings may have been equivalent to this one.
+      incomplete_listing_count_ += node_count + std::exchange(equivalent_listing_count_, 0);
+    }
     return true;
   });
 }
@@ -257,18 +302,52 @@ std::optional<Error> ListingRound::find_error() const {
     return Error(ErrorCode::kUnavailable, "{}",
                  faults_.empty() ? "no node could list the input" : faults_.begin()->second.what());
   }
-  if (is_node_local) return std::nullopt;
+  return requires_agreement() ? find_disagreement() : std::nullopt;
+}
+
+bool ListingRound::requires_agreement() const {
+  return !request_.spec().node_local() && !request_.accepts_unfinished_delivery();
+}
+
+std::optional<Error> ListingRound::find_disagreement() const {
+  if (conflict_) return conflict_;
+  const InputSpec& spec = request_.spec();
   const auto& [first_address, first_listing] = *listings_.begin();
-  for (const auto& [address, listing] : listings_) {
-    if (!have_same_paths(first_listing, listing)) {
-      return Error(
-          ErrorCode::kInvalidInput,
-          "nodes {} and {} list different input files (if each machine has its own files, submit with "
-          "--node-local)",
-          first_address, address);
-    }
+  for (const auto& [address, listing] : listings_ | std::views::drop(1)) {
+    if (auto error = make_conflict(find_unmatched_path(spec, first_listing, listing), address, first_address))
+      return error;
+    if (auto error = make_conflict(find_unmatched_path(spec, listing, first_listing), first_address, address))
+      return error;
   }
+  std::map<NodeIndex, Error> objections = refusals_;
+  std::erase_if(objections, [&](const auto& entry) {
+    return is_covered_access_failure(spec, first_listing, entry.second);
+  });
+  if (!objections.empty()) return make_disagreement(ErrorCode::kConflict, objections);
+
+  const size_t agreeing_count = digests_.size() + equivalent_listing_count_;
+  if (refusals_.size() > equivalent_listing_count_ &&
+      agreeing_count < std::max(kAgreeingNodeCountMin, incomplete_listing_count_)) {
+    // A node that has not answered may yet confirm the listing.
+    const bool is_final =
+        faults_.empty() && pending_listings_.empty() && context_.membership.list_down_addresses().empty();
+    return make_disagreement(is_final ? ErrorCode::kConflict : ErrorCode::kUnavailable, refusals_);
+  }
+  // The listing may lack the very mount that fails on the others, or precede the delivery that they await.
+  if (agreeing_count < std::min(faults_.size(), listing_count_min_))
+    return make_disagreement(ErrorCode::kUnavailable, faults_);
   return std::nullopt;
+}
+
+Error ListingRound::make_disagreement(ErrorCode code, const std::map<NodeIndex, Error>& failures) const {
+  const Membership& membership = context_.membership;
+  const auto& [node, failure] = *failures.begin();
+  return Error(code,
+               "the input can be listed on {}, but not on {}; node {} reports: {} (every node must see the "
+               "same files, unless the job has --node-local)",
+               format_nodes(membership, std::views::keys(digests_)),
+               format_nodes(membership, std::views::keys(failures)), membership[node].get_address(),
+               failure.what());
 }
 
 }  // namespace roundtrip

@@ -1,6 +1,6 @@
 // Lists a job's input once. Node-local input is listed by every node. Shared input is listed by a few nodes,
 // and by all others if one fails or they disagree, because a node may lack a mount with some or all of the
-// files.
+// files. docs/input.md states which differences between the nodes are tolerated.
 #pragma once
 
 #include <map>
@@ -21,6 +21,7 @@ struct ListingOptions {
   uint64_t hashed_bytes_max = 0;
   bool requires_snapshot = false;
   bool checks_memory = false;  // refuses a list that does not fit the coordinator
+  // For a round that examines only frozen files, which therefore needs no agreement about the others either.
   bool accepts_unfinished_delivery = false;
   // Of each node's first listing; random if absent. A node continues a listing that it still has under this
   // ID.
@@ -51,8 +52,8 @@ class ListingRound {
   std::optional<Error> find_stall() const;
   // When a listing last reported progress.
   double get_progress_time() const { return progress_time_; }
-  // kInvalidInput if the input is bad, kNotFound if shared input has no file, and kUnavailable if no node
-  // could list it.
+  // kInvalidInput if the input is bad, kNotFound if shared input has no file, kUnavailable if too few nodes
+  // could list it, and kConflict if the nodes disagree about it.
   std::optional<Error> find_error() const;
 
  private:
@@ -62,6 +63,8 @@ class ListingRound {
     std::string current_path;
     InputListing listing;     // the pages so far
     uint64_t file_count = 0;  // of those pages, also if they were not stored
+    // Its pages are only compared with a stored listing of the same paths.
+    bool is_compared = false;
   };
 
   void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);
@@ -69,6 +72,9 @@ class ListingRound {
   void accept_page(NodeIndex node, InputListing page);
   void ask_next_node();
   void refuse_partial_listings();
+  bool requires_agreement() const;
+  std::optional<Error> find_disagreement() const;
+  Error make_disagreement(ErrorCode code, const std::map<NodeIndex, Error>& failures) const;
 
   CoordinatorContext& context_;
   ListInputRequest request_;
@@ -88,6 +94,11 @@ class ListingRound {
   std::map<NodeIndex, Error> refusals_;
   std::map<NodeIndex, Error> faults_;
   std::optional<Error> fatal_error_;
+  // Of the listings that are not stored.
+  std::optional<Error> conflict_;
+  // The refused partial listings: those without a directory, and those that lack only excluded files.
+  size_t incomplete_listing_count_ = 0;
+  size_t equivalent_listing_count_ = 0;
   CallbackGuard guard_;
 };
 

@@ -116,13 +116,29 @@ def test_descriptor_shortage_does_not_fail_the_job(private_cluster, tmp_path):
     jobs.check_result(client.wait_for_job("night"), edges)
 
 
+def wait_until_nodes_are_up(client, node_count):
+    def list_states():
+        return [node["state"] for node in client.run_json("cluster", "status")["nodes"]]
+
+    wait_until(lambda: list_states() == ["up"] * node_count, "all nodes are up")
+
+
+def wait_for_disagreement(client, *expected_texts):
+    def has_stalled():
+        status = client.get_status("night")
+        assert status["input_file_count"] in (0, None), status
+        return all(text in (status["reason"] or "") for text in expected_texts)
+
+    wait_until(has_stalled, f"the job's reason has {expected_texts}")
+
+
 @pytest.mark.parametrize("is_mount_nested", [False, True])
 def test_nodes_without_the_mount_do_not_affect_the_job(program, tmp_path, monkeypatch, is_mount_nested):
     """/proc/self/cwd is one path that each node resolves to another directory."""
     edges, path = draw_sample_edges(), "/proc/self/cwd/transfers"
     directory = tmp_path / "mounted" / "transfers"
-    directory.mkdir(parents=True)
-    write_edges(directory / "part.csv", edges * (300_000 // len(edges)))
+    (directory / "region").mkdir(parents=True)
+    write_edges(directory / "region" / "part.csv", edges * (300_000 // len(edges)))
     (tmp_path / "transfers").mkdir()
     if is_mount_nested:
         os.link(write_edges(directory / "common.csv", edges[:1]), tmp_path / "transfers" / "common.csv")
@@ -133,16 +149,43 @@ def test_nodes_without_the_mount_do_not_affect_the_job(program, tmp_path, monkey
         cluster.kill_nodes(0, 3)
         cluster.start_nodes(0, 3)
         jobs = JobRunner(cluster.get_client(0), tmp_path)
-        wait_until(
-            lambda: (
-                [node["state"] for node in jobs.client.run_json("cluster", "status")["nodes"]] == ["up"] * 4
-            ),
-            "all nodes are up",
-        )
+        wait_until_nodes_are_up(jobs.client, 4)
         jobs.check_result(jobs.run_job(path), edges)
 
         # With files of their own, the nodes have node-local input, of which no part may be left out.
-        shutil.copy(directory / "part.csv", tmp_path / "transfers" / "other.csv")
+        shutil.copy(directory / "region" / "part.csv", tmp_path / "transfers" / "other.csv")
         cluster.kill_nodes(0)  # ends the exclusions
         cluster.start_nodes(0)
-        assert "--node-local" in jobs.expect_rejection(path)
+        jobs.client.submit_job("night", path)
+        wait_for_disagreement(jobs.client, "list different input files", "--node-local")
+
+
+@pytest.mark.parametrize(
+    ("name", "has_stale_copy", "expected_text"),
+    [("region/_temporary/0/part.csv", False, "_temporary"), ("removed.csv", True, "removed.csv")],
+    ids=["refusal", "removed_file"],
+)
+def test_one_node_does_not_override_the_others(
+    program, tmp_path, monkeypatch, name, has_stale_copy, expected_text
+):
+    """Node 2 has a copy of the input. The file `name` is only in that copy, or only outside it."""
+    edges, directory, copy = draw_sample_edges(), tmp_path / "transfers", tmp_path / "machine" / "transfers"
+    directory.mkdir()
+    write_edges(directory / "part.csv", edges)
+    shutil.copytree(directory, copy)
+    differing_path = (copy if has_stale_copy else directory) / name
+    differing_path.parent.mkdir(parents=True, exist_ok=True)
+    write_edges(differing_path, [("old", "old")])
+    program = dataclasses.replace(program, path=program.path.resolve())
+    monkeypatch.chdir(tmp_path)
+    with NodeCluster(program, tmp_path / "cluster", node_count=3, seed_count=1) as cluster:
+        monkeypatch.chdir(copy.parent)
+        cluster.kill_nodes(2)
+        cluster.start_nodes(2)
+        client = cluster.get_client(0)
+        wait_until_nodes_are_up(client, 3)
+        client.submit_job("night", "/proc/self/cwd/transfers")
+        wait_for_disagreement(client, expected_text, cluster.get_address(2))
+        top_name = Path(name).parts[0]
+        ((copy if has_stale_copy else directory) / top_name).rename(tmp_path / top_name)
+        JobRunner(client, tmp_path).check_result(client.wait_for_job("night"), edges)

@@ -1,0 +1,31 @@
+// Compares what different nodes report about one shared input. Listings are in path order, and files in the
+// date directories that the filter of `spec` excludes may differ. Pure.
+#pragma once
+
+#include <string>
+
+#include "base/error.h"
+#include "ingest/ingest.pb.h"
+
+namespace roundtrip {
+
+// The path of a file of `other` that `listing` lacks, or has with another size or modification time, or
+// empty. `other` may be one page of a listing.
+std::string find_unmatched_path(const InputSpec& spec, const InputListing& listing,
+                                const InputListing& other);
+
+struct MissingPath {
+  std::string path;  // empty if no file is missing
+  // Whether only whole directories are missing, as without a mount. Otherwise `path` is in a directory that
+  // has other files.
+  bool is_whole_directory = false;
+};
+
+// A file of `listing` that `other` lacks.
+MissingPath find_missing_file(const InputSpec& spec, const InputListing& listing, const InputListing& other);
+
+// Whether `refusal` only says that its node could not reach a path which `listing` covers. Any other refusal
+// is evidence against `listing`, whose node may not have seen the cause.
+bool is_covered_access_failure(const InputSpec& spec, const InputListing& listing, const Error& refusal);
+
+}  // namespace roundtrip
