@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/random_id.h"
+#include "base/scope_exit.h"
 #include "metadata/repair/entry_repair.h"
 
 namespace roundtrip {
@@ -40,7 +41,20 @@ EtcdStore::EtcdStore(std::vector<std::shared_ptr<EtcdClient>> members, unsigned 
 TransactionResult EtcdStore::commit_transaction(const Transaction& transaction,
                                                 std::chrono::milliseconds timeout) {
   validate_transaction(transaction);
-  timeout = std::max(timeout, get_timeout_min_());
+  const auto start_time = std::chrono::steady_clock::now();
+  TransactionOutcome outcome = TransactionOutcome::kUnknown;
+  slow_quorum_detector_.start_commit(start_time);
+  const ScopeExit finish([&] {
+    slow_quorum_detector_.finish_commit(start_time, outcome != TransactionOutcome::kUnknown,
+                                        std::chrono::steady_clock::now());
+  });
+  TransactionResult result = commit_on_any_member(transaction, std::max(timeout, get_timeout_min()));
+  outcome = result.outcome;
+  return result;
+}
+
+TransactionResult EtcdStore::commit_on_any_member(const Transaction& transaction,
+                                                  std::chrono::milliseconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (const auto& member : get_members()) {
     bool may_be_sent = false;
@@ -102,7 +116,7 @@ TransactionResult EtcdStore::commit_and_confirm(const std::shared_ptr<EtcdClient
 }
 
 RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::milliseconds timeout) {
-  timeout = std::max(timeout, get_timeout_min_());
+  timeout = std::max(timeout, get_timeout_min());
   const unsigned required_count = request.revision == 0 ? 1 : agreeing_member_count_;
   std::vector<RangePage> pages;
   ErrorCode error_code = ErrorCode::kUnavailable;
@@ -136,7 +150,7 @@ RangePage EtcdStore::read_range(const RangeRequest& request, std::chrono::millis
 
 bool EtcdStore::confirm_position(const CommitPosition& position, bool needs_all_members,
                                  std::chrono::milliseconds timeout) {
-  timeout = std::max(timeout, get_timeout_min_());
+  timeout = std::max(timeout, get_timeout_min());
   const auto members = get_members();
   size_t confirming_count = 0;
   bool is_denied = false;
@@ -163,7 +177,7 @@ bool EtcdStore::has_damage(int64_t revision, std::span<const std::string_view> s
   unsigned intact_count = 0;
   for (const auto& member : get_members()) {
     try {
-      if (has_damaged_entry(*member, revision, skipped_prefixes, get_timeout_min_())) return true;
+      if (has_damaged_entry(*member, revision, skipped_prefixes, get_timeout_min())) return true;
       if (++intact_count == agreeing_member_count_) return false;
     } catch (const Error& error) {
       record_failure(member, error);
@@ -174,7 +188,12 @@ bool EtcdStore::has_damage(int64_t revision, std::span<const std::string_view> s
 }
 
 std::vector<Transaction::Operation> EtcdStore::plan_repair(int64_t revision) {
-  return plan_entry_repair(get_members(), revision, get_timeout_min_());
+  return plan_entry_repair(get_members(), revision, get_timeout_min());
+}
+
+std::chrono::milliseconds EtcdStore::get_timeout_min() const {
+  return std::max(get_timeout_min_(),
+                  slow_quorum_detector_.get_timeout_min(std::chrono::steady_clock::now()));
 }
 
 std::vector<std::shared_ptr<EtcdClient>> EtcdStore::get_members() const {

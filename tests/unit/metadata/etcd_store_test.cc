@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "metadata/adaptive_timeout.h"
 #include "metadata/repair/etcd_log.h"
 #include "metadata/repair/member_audit.h"
 #include "unit/metadata/seed_cluster.h"
@@ -82,21 +83,42 @@ TEST(EtcdStore, DoesNotReportAnOutcomeThatOnlyOneMemberHas) {
   }
 }
 
+// Delays a member's requests as a slow sync of its database does. Returns the thread that resumes it.
+std::jthread pause_member(const SeedCluster& cluster, unsigned member_index) {
+  static constexpr std::chrono::milliseconds kPauseDuration{2500};
+  const int process_id = cluster.get_status(member_index).process_id;
+  kill(process_id, SIGSTOP);
+  return std::jthread([process_id] {
+    std::this_thread::sleep_for(kPauseDuration);
+    kill(process_id, SIGCONT);
+  });
+}
+
 TEST(EtcdStore, ScansASlowMemberWithTheRaisedTimeout) {
-  constexpr std::chrono::seconds kPauseDuration{2};
   SeedCluster cluster;
   cluster.start_all_nodes();
   cluster.write_value("progress", "1");
   const int64_t revision = cluster.wait_for_coordinator()->confirm_epoch(kTestRequestTimeout);
   EtcdStore store({cluster.make_client(0), cluster.make_client(1)}, 2, [] { return kTestRequestTimeout; });
-  // A read waits like this while the member syncs its database.
-  const int process_id = cluster.get_status(0).process_id;
-  kill(process_id, SIGSTOP);
-  const std::jthread resume_thread([&] {
-    std::this_thread::sleep_for(kPauseDuration);
-    kill(process_id, SIGCONT);
-  });
+  const std::jthread resume_thread = pause_member(cluster, 0);
   EXPECT_FALSE(store.has_damage(revision, {}));
+}
+
+TEST(EtcdStore, RaisesItsTimeoutsAfterASlowCommit) {
+  SeedCluster cluster;
+  cluster.start_all_nodes();
+  // A change of Raft's leader may drop either transaction.
+  EXPECT_NO_THROW(wait_until([&] {
+    const unsigned leader_index = cluster.find_raft_leader();
+    const unsigned follower_index = (leader_index + 1) % 3;
+    EtcdStore store({cluster.make_client(leader_index), cluster.make_client(follower_index)}, 2);
+    const auto try_commit_slowly = [&](std::chrono::milliseconds timeout) {
+      const std::jthread resume_thread = pause_member(cluster, follower_index);
+      return store.commit_transaction(Transaction().put_value("test/progress", "1"), timeout).outcome ==
+             TransactionOutcome::kCommitted;
+    };
+    return try_commit_slowly(kTestRequestTimeout) && try_commit_slowly(kRequestTimeoutMin);
+  }));
 }
 
 TEST(EtcdClient, BoundsAPageThatEtcdWouldSendWhole) {
