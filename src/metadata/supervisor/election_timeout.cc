@@ -38,6 +38,7 @@ bool ElectionTimeout::is_review_due(int64_t revision, bool has_leader, Clock::ti
     leader_loss_count_ = is_repeated ? leader_loss_count_ + 1 : 1;
   }
   if (std::exchange(revision_, revision) != revision) progress_time_ = now;
+  if (std::exchange(is_restarting_, false)) progress_time_ = now;
   return is_stalled(now) || leader_loss_count_ >= kLeaderLossLimit ||
          (timeout_ > kElectionTimeoutMin &&
           now - review_time_ > kReturnDelay + member_index_ * kReturnDelayPerMember);
@@ -61,7 +62,8 @@ bool ElectionTimeout::review_timeout(std::span<const int64_t> revisions, size_t 
       timeout_ = timeout_ < kLongTimeout ? kLongTimeout : kTimeoutMax;
   }
   progress_time_ = review_time_ = now;
-  return timeout_ != previous;
+  is_restarting_ = timeout_ != previous;
+  return is_restarting_;
 }
 
 }  // namespace roundtrip

@@ -42,6 +42,9 @@ class ElectionTimeout {
   // A slow leader commits, but its followers keep missing its heartbeats.
   unsigned leader_loss_count_ = 0;
   bool had_leader_ = false;
+  // The member has not answered since the timeout changed. That time is no stall: its first answer shows a
+  // commit.
+  bool is_restarting_ = false;
   Clock::time_point leader_loss_time_;
   Clock::time_point progress_time_;
   Clock::time_point review_time_;

@@ -58,6 +58,17 @@ TEST_F(ElectionTimeoutTest, CountsASilentMemberWithALongerTimeoutTowardTheQuorum
   EXPECT_GT(timeout.get_timeout(), kElectionTimeoutMin);
 }
 
+TEST_F(ElectionTimeoutTest, DoesNotCountTheRestartOfItsMemberAsAStall) {
+  for (int second = 0; second < 20 && timeout.get_timeout() == kElectionTimeoutMin; ++second)
+    run_seconds(1, {0, 0});
+  ASSERT_EQ(timeout.get_timeout(), std::chrono::seconds(8));
+  now += std::chrono::seconds(50);
+  run_seconds(30, {0, 0});
+  EXPECT_EQ(timeout.get_timeout(), std::chrono::seconds(8));
+  run_seconds(60, {0, 0});
+  EXPECT_EQ(timeout.get_timeout(), std::chrono::seconds(32));
+}
+
 TEST_F(ElectionTimeoutTest, IgnoresAMissingQuorumACutOffMemberAndAPause) {
   run_seconds(60, {0});
   run_seconds(60, {0, 1, 1});
