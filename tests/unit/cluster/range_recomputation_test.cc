@@ -310,6 +310,23 @@ TEST_F(RangeRecomputationTest, AJobThatDoesNotFitLetsLaterJobsPassWhileANodeIsDo
   job.expect_exact_completion();
 }
 
+TEST_F(RangeRecomputationTest, AJobThatLetALowerPriorityPassResumesWhenItsNodeReturns) {
+  cluster.get_node("node-007:1").is_dead = true;
+  cluster.fits_memory = [](JobPhase phase, uint32_t) { return phase != PHASE_SCC; };
+  job.spec.set_priority(1);
+  job.call_action(ACTION_SUBMIT);
+  cluster.run_for(60);
+  ASSERT_EQ(job.fetch_status().error_code(), static_cast<uint32_t>(ErrorCode::kOutOfMemory));
+  cluster.fits_memory = nullptr;
+  JobClient later(cluster, "later");
+  later.call_action(ACTION_SUBMIT);
+  ASSERT_TRUE(later.wait_for_phase(PHASE_SCC));
+  cluster.restart_node("node-007:1");
+  job.expect_exact_completion();
+  EXPECT_NE(later.fetch_status().state(), JOB_COMPLETE);
+  later.expect_exact_completion();
+}
+
 TEST_F(RangeRecomputationTest, ACancelledJobReportsItsLossAndRecomputesWhenItIsResumed) {
   reach_phase(PHASE_SEARCH);
   job.call_action(ACTION_CANCEL);

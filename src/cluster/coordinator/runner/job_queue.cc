@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -20,7 +21,7 @@ Job* JobQueue::find_other_job(const Job* job) const {
   for (Job* other : context_.jobs.list_jobs()) {
     if (other == job || is_terminal_state(other->record.state()) || other->is_submit_pending) continue;
     const decltype(best_order) order(
-        is_deferred(*other) ? deferral_time_by_job_.at(other->get_id()) : -INFINITY,
+        is_deferred(*other) ? deferral_by_job_.at(other->get_id()).time : -INFINITY,
         other->get_queue_order());
     if (best == nullptr || order < best_order) std::tie(best, best_order) = std::pair(other, order);
   }
@@ -35,13 +36,28 @@ bool JobQueue::has_higher_priority_job(const Job& job) const {
 void JobQueue::defer_job(Job& job, Stall stall) {
   spdlog::warn("job_deferred job={} reason={:?}", job.get_spec().name(), stall.reason);
   stall.reason += "; other jobs run meanwhile";
+  Deferral deferral{.time = context_.get_time_seconds()};
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (!member.is_up && stall.missing_nodes.contains(member.get_address()))
+      deferral.down_nodes.push_back(node);
+  }
   job.deferral_stall = std::move(stall);
-  deferral_time_by_job_[job.get_id()] = context_.get_time_seconds();
+  deferral_by_job_[job.get_id()] = std::move(deferral);
+}
+
+void JobQueue::remove_outdated_deferrals() {
+  const auto is_up = [this](NodeIndex node) { return context_.membership[node].is_up; };
+  for (auto entry = deferral_by_job_.begin(); entry != deferral_by_job_.end();) {
+    const auto& [job_id, deferral] = *entry++;
+    Job* job = context_.jobs.find_job_by_id(job_id);
+    if (job != nullptr && std::ranges::any_of(deferral.down_nodes, is_up)) remove_deferral(*job);
+  }
 }
 
 void JobQueue::remove_deferral(Job& job) {
   job.deferral_stall.reset();
-  deferral_time_by_job_.erase(job.get_id());
+  deferral_by_job_.erase(job.get_id());
 }
 
 }  // namespace roundtrip

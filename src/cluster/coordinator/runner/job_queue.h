@@ -1,10 +1,11 @@
 // Selects the job to run: of those with the highest priority, the one that was queued first, unless it is
 // deferred. A job is deferred when it cannot continue for a cause that does not affect other jobs. It stays
-// stalled, and runs again after another has ended.
+// stalled, and runs again after another has ended, or after a node that it lacked has returned.
 #pragma once
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/coordinator/context.h"
 
@@ -16,7 +17,7 @@ class JobQueue {
 
   // If every open job is deferred, returns the one that was deferred first.
   Job* find_next_job() const;
-  bool is_deferred(const Job& job) const { return deferral_time_by_job_.contains(job.get_id()); }
+  bool is_deferred(const Job& job) const { return deferral_by_job_.contains(job.get_id()); }
   // The job that would run if `job` were deferred.
   Job* find_other_job(const Job* job) const;
   // Whether a job that is not deferred has a higher priority than `job`.
@@ -25,11 +26,18 @@ class JobQueue {
   void defer_job(Job& job, Stall stall);
   void remove_deferral(Job& job);
   // The deferred jobs regain their positions, and show their stalls until they run.
-  void end_deferrals() { deferral_time_by_job_.clear(); }
+  void end_deferrals() { deferral_by_job_.clear(); }
+  // A deferred job is queued again once a node that its stall names as missing has returned.
+  void remove_outdated_deferrals();
 
  private:
+  struct Deferral {
+    double time = 0;
+    std::vector<NodeIndex> down_nodes;
+  };
+
   CoordinatorContext& context_;
-  std::map<std::string, double> deferral_time_by_job_;
+  std::map<std::string, Deferral> deferral_by_job_;
 };
 
 }  // namespace roundtrip

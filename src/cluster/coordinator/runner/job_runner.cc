@@ -44,6 +44,7 @@ constexpr double kPriorityCheckSeconds = 0.1;
 
 void JobRunner::advance_jobs() {
   recovery_.record_losses();
+  queue_.remove_outdated_deferrals();
   while (true) {
     if (context_.running_job == nullptr) {
       Job* next_job = queue_.find_next_job();
