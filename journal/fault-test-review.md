@@ -21,7 +21,7 @@ change it asked what the old test would have caught, and whether some test still
 | P2 exempts segments that the test has destroyed | As strict. Four altered histories show that nothing else is exempt | Unchanged |
 | `wait_until_repaired` skips destroyed segments | Stricter otherwise: three copies, one of them off the seeds | Unchanged |
 | A replaced seed's status line no longer decides whether it has joined | As strict for safety, because the Raft terms and the starts of etcd decide | The last status line must also report the wait |
-| The test of a seed and its copy waits until both answer | Weaker: it no longer covered the race that had made it fail | A second test starts all at once, and allows at most one of the two to start |
+| The test of a seed and its copy waits until both answer | Weaker: it no longer covered the race that had made it fail | A second test starts all at once. It allows at most one of the two to start, and only through a relay. Both observe for another 2 s |
 | `LateManifestTest` no longer destroys the first run of an archived job | Weaker. The old expectation is wrong, because nothing proves that a blob is not on an unlisted node | A new test requires a readable second result, and a shortage that ends with `delete` |
 | `LateManifestTest` has its reporter down during the second completion, and a broken first run stalls the job | As strict: the second run's segments must still all stay | Unchanged |
 | `DrainTest` erases one holder's copy | As strict. The draining node has the third copy again, as the test's comment says, and all other holders are still silent | Unchanged |
@@ -66,15 +66,94 @@ A second model, which also wrote none of the code or the changes, compared these
 |---|---|---|
 | `test_readers_wait_while_a_restarted_node_reads_its_files_again` tries up to four jobs | As strict | It repeats only a job that completed without the crash. The first job with a crash decides, with the old assertions, and four jobs without one fail the test |
 | Two tests in `test_recovery.py` stop the nodes with SIGSTOP before they kill the cluster | As strict | The assertions are the same, and the search has less time to end before the kill. Neither version asserts that it had not ended |
-| `run_as_coordinator` in `backup_test.cc` starts its 60 s after the first try | As strict, but more tolerant than its comment | No expectation is repeated, and a lasting error still fails. It repeats after any `Error`, however, so one `corrupt` or `internal` would pass. The release had no such test |
+| `run_as_coordinator` in `backup_test.cc` starts its 60 s after the first try | As strict | No expectation is repeated. It first repeated after any `Error`, and now only after an ended or unconfirmed epoch. The release had no such test |
 | `planted_bugs.py` links with `--allow-multiple-definition` | As strict | If the original definition won, the bug would be absent and the test would fail. All eight programs also link without the option, so none has two definitions now |
 | `PoolWithoutAThreadIsNotCreated` no longer expects `BlockingPool` to throw | As strict for jobs; one error path is untested | A pool now starts its first thread with its first job. Two new tests require that this job runs once a thread can start, and that the pool can be destroyed before. No test fails the start of the process's one `ThreadStarter` |
 | `planner_test.cc` allows 200 partitions instead of 150 on 1,000 nodes | No promise | The test's subject, at least 200 MiB for each worker, is unchanged. 200 partitions still have five replicas, and new tests require three at the full size |
 | It expects 1,024 ranges instead of 512, and short quantums only in the last seconds | No promise | The count is still exact. Each old comparison has a successor for the new policy, and one was added |
 | `strategy_planner_test.cc` expects `dfs` at 20 and 15 MB/s instead of 40 and 25 | No promise, but weaker | The cost model was fitted again, and both strategies give the same cycles. No case fixes the choice at the old rates. The case of a slow core left with that input |
-| Ten long fault scenarios run in two parts each | The same faults and assertions, but weaker in `./dev test` | The generator draws in the old order, and the parts cover all steps. Each part has a new cluster and its own timeout, so the effect of the first half on the second is tested only by the campaign and by `-m extended` |
+| Ten long fault scenarios ran in two parts each | Weaker, and [undone](bugs/two-fault-tests-were-weakened.md) | Each part had a new cluster and its own timeout, so `./dev test` did not cover the effect of the first half on the second |
 | The upgrade tests start first, and cluster stages no longer run beside the compiler | As strict | No assertion or timeout has changed. The tests see less unplanned load |
 | A deterministic test of `ComputePool`'s lost wakeup | Stricter | It is an addition |
-| `test_decommission_wait_names_the_unreported_nodes_after_the_override` first waits until both workers are witnesses | As strict | That was its unstated precondition, and the assertions are the same |
+| `test_decommission_wait_names_the_unreported_nodes_after_the_override` first waits until both workers are witnesses | As strict | That was its unstated precondition, and the assertions are the same. The file's fixture now has the wait |
 | `test_progress_bar_only_on_a_terminal` reads until the bar appears, for up to 60 s instead of 1 s | As strict | It fails if the command exits without a bar. The time to the first bar is no promise |
-| `block_further_copies` waits without checking the history meanwhile | As strict | The timeout and the final check of the whole history are the same |
+| `block_further_copies` waited without checking the history meanwhile | As strict, and undone | The check now runs in a child process, and no longer delays the wait |
+
+## Review by file, at 32c0166e
+
+A third model, which wrote none of the changes, read them all. It built and ran nothing, so every verdict and race below is from reading.
+
+### Open findings
+
+| Where | Finding | Smallest remedy |
+|---|---|---|
+| `input_checks_test.cc`, `SlowListingOfAllFilesPrevailsOverFastPartialOnes` | **Weaker.** One slow node against nine showed that a minority is awaited while it makes progress. Five slow nodes are no minority, so no test would notice the loss of `!has_progress` in `is_minority_idle` | Add a case with one slow node that has a mounted file, and expect the conflict |
+| `test_flipped_revision.py`, `test_flipped_revision_on_two_members_loses_no_commit` | **Weaker than 7a19867.** `try_get_json` hides every failure, so the new wait also repeats after a 404 or 500 for the confirmed job | `send_until_available`, and require 200 |
+| `schedule.py`, `syncing_attempt_count=seed // 4 % 2` | **Other timing than 7a19867** for half of the old seeds: one task may run ahead, so the search is shorter. The faults are the same, but nothing asserts that they hit it | 0 below `FIRST_TIME_ORDERED_SEED`, or accept it as coverage of write-behind |
+| `test_restored_disks.py`, `test_open_job_waits_for_the_only_worker_after_all_seeds_restart` | **Race.** It kills the nodes without waiting until the worker is a witness. With an empty list the job completes, and the test fails. The file's fixture lacks that wait too | `wait_for_witnesses` in both |
+| `test_replaced_seeds.py`, `test_at_most_one_of_the_old_machine_and_its_copy_starts_if_all_seeds_start_at_once` | **Race.** Seed 2 starts before its hosts file names the copy. If it connects first, the old machine may rightly start without a relay, and `require_relay_to_name` times out | Write the hosts files before the seeds start |
+| `test_input_changes.py`, `wait_for_disagreement` | **Race, only under starvation.** A round ends without a node that is idle for 2 s. If that is the one that differs, the list is frozen or the job fails | None in the test; the stage has its own cores |
+| `etcd_store_test.cc`, `pause_member` | **Unlikely hang.** The process ID is 0 while a member is stopped, and `kill(0, SIGSTOP)` stops the shard until its timeout | Wait for an ID above 0 |
+
+The changes in `src/metadata` alter only timeouts and restarts, and their new state is under a mutex or on the supervisor's thread. No race was found in them.
+`test_slow_member_forms_a_quorum_after_a_crash` still depends on etcd's elections, and has taken [up to 242 s](bugs/restart-of-a-member-counted-as-a-stall.md) for waits of 300 s each, before the last fix.
+
+### Agreement about shared input (480fbbd5)
+
+No promise is weaker. The release's manual requires that every node sees the same files under the same paths, and I1, I3 and P8 are now enforced in more cases.
+Two behaviors outside the promises have changed. Nodes that lack a file beside others now fail the job, and were left out. Differing files fail it after 60 s, and did so at once.
+
+### Files changed since 089d525
+
+| File | What the old one caught, and the change | Verdict |
+|---|---|---|
+| `faults/workload.py`, `early_check.py` (patch 2) | A violation during a long wait. The same check and undecided promises run in a child; the final check is unchanged | As strict; a check no longer extends a timeout |
+| `faults/history.py` (patch 2b) | It stops at a half-written line, which can only be the last | As strict |
+| `faults/sandbox.py` | The same 900 s and final check. A nonzero exit now fails even with an outcome | Stricter |
+| `faults/scenarios.py`, `testbed.py`, `test_cases.py` | The ten scenarios run whole, with the release's order of draws, seeds and limit | Stricter |
+| `faults/machine.py`, `named_machines.py`, `harness/node_cluster.py`, `etcd_server.py` | Each node has its own session | As strict; less unplanned starvation |
+| `faults/disk.py`, `test_exhausted_inodes.py`, `test_spill_reserve.py` | Logs are kept, and the two tests get the limit of 900 s | Stricter |
+| `harness/ports.py`, `faults/override_fixture.py`, `cluster/recovery/release_fixture.py` | The lock files' directory | No assertion |
+| `harness/api.py`, `recovery/test_backup_commands.py`, `test_correlated_losses.py` | The same expected statuses. Only 503 is repeated | As strict |
+| `harness/waiting.py` | One more probe after the timeout, whose result cannot pass the wait | As strict |
+| `harness/s3_mock.py` | URL encoding and `IsTruncated` as in S3. New tests cover servers without the encoding | As strict |
+| `recovery/test_flipped_revision.py` | A lost commit, and a missing copy of the log. Both reads became waits | The first is weaker; see above |
+| `recovery/test_replaced_nodes.py`, `test_decommissioned_disks.py` | A wrongly decommissioned node. `get_node_state` waits only past `down` or an omission. `term` is restored only after an unplanned election | As strict for that; a brief `down` passes |
+| `recovery/test_metadata_recovery.py`, `test_restored_seed_directories.py` | They wait for the witnesses, and for the last saved epoch | As strict; a backup before all witnesses is a stated limit |
+| `recovery/test_replaced_seeds.py` | Two starts under one name. It now also sees a start after the first decision, and one without a relay | Stricter; one race |
+| `recovery/test_seed_availability.py` | The setup moved into a function, with the same delay and waits | As strict |
+| `recovery/test_known_metadata_issues.py`, `test_restored_disks.py` | An import, and kept logs | As strict |
+| `cluster/input/listing/test_input_changes.py` | A nested mount is now a subdirectory. Differing files must stall the job with the same advice; only `expect_conflict` in the unit tests still checks the failure | As strict for the promises; exit code 2 has no process test |
+| `unit/cluster/input_checks_test.cc` | One node's longer listing won, which was the bug | Weaker for a slow minority; see above |
+| `unit/metadata/backup_test.cc` | It repeats after two kinds of error instead of all | Stricter |
+| `unit/metadata/election_timeout_test.cc` | The old cases pass 0 for the new parameter | As strict |
+| `cluster/operations/test_many_nodes.py`, `pyproject.toml`, `scripts/run_checks.py`, `cmake/modules.cmake` | The same tests and timeouts, on separate cores and in separate sessions. `cluster-large` runs what `cluster-release` now omits | As strict |
+| `test_python_client.py`, `test_export_destinations.py`, `test_export_faults.py`, `test_segment_archive.py`, `export_directory_test.cc`, `questions_test.cc`, `range_recomputation_test.cc`, `etcd_store_test.cc`, `fenced_store_test.cc`, `component_table_test.cc` | Additions only | Stricter |
+
+### Files of `tests/faults` that 7a19867 had
+
+This table adds the changes up to 089d525 to the one above. No file or scenario was dropped, and every scenario keeps its seed.
+
+| File | Change | Verdict |
+|---|---|---|
+| `checker.py` | Destroyed segments are exempt from P2, and surplus copies from P9. A scan may require three copies | Needed for three copies; otherwise stricter |
+| `test_checker.py` | More altered histories | Stricter |
+| `testbed.py` | Repair must reach three copies, one of them off the seeds | Stricter |
+| `scenarios.py` | Those whose fault must hit the search of the small graph are paced as before. `block_second_copies` is a scenario of its own. `cut_off_partition` requires more | As strict |
+| `schedule.py` | The same draws. Half of the old seeds let one task run ahead | Other timing; see above |
+| `planted_bugs.py` | All seven remain, on moved code, and one is new | Stricter |
+| `disk_scenarios.py`, `injection.py`, `seed_restore.py`, `oracle.py`, `recorder.py` | Extracted functions and new parameters, whose defaults keep the old steps | As strict |
+| `metadata_faults.py` | A restored disk keeps its original files instead of the removed directory stamp | As strict |
+| `test_cases.py`, `campaign.py` | More cases. Only the new rack scenarios are `extended` | Stricter |
+| `__init__.py`, `disk_faults.py`, `summary.py`, `test_client_connections.py` | Comments, imports and counts | No assertion |
+| `test_metadata_faults.py`, `test_seed_backups.py`, `test_shared_credentials.py`, `test_network_not_ready.py`, `test_node_identity.py`, `test_stale_state.py` | Moved to `recovery/`, with at most a name, import or comment changed | As strict |
+| `test_decommissioned_disks.py` | The import follows the decommissioning | Needed for witnesses |
+| `test_flipped_revision.py` | See above | One read is weaker |
+| `test_known_metadata_issues.py` | Three expected failures became passing tests in other files, and one is new | Stricter |
+| `test_metadata_recovery.py` | Three waits are gone, and the many deletions are in the release's file | As strict |
+| `test_recovery_waits.py` | An upgrade waits for one of two workers | Needed for witnesses |
+| `test_replaced_nodes.py` | A wait without a limit replaces that of 30 s | Needed for witnesses; stricter |
+| `test_restore_procedure.py` | The release's scripts, and the case of one token | Stricter |
+| `test_restored_disks.py` | The log's name and the reason's text | As strict; one race |
+| `test_restored_seed_directories.py` | Both kinds of restore. A worker is killed after the backup, and a second run needs a decommissioning. The cases without directory IDs are in `test_recovery_waits.py` | Needed for witnesses; otherwise stricter |
+| `disk.py`, `history.py`, `machine.py`, `named_machines.py`, `override_fixture.py`, `sandbox.py`, `workload.py`, `test_exhausted_inodes.py`, `test_spill_reserve.py`, `test_seed_availability.py` | Only the changes of the table above, and the lookup of new scenarios | As there |
