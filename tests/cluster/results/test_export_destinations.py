@@ -30,6 +30,7 @@ from tests.cluster.results.test_export_faults import (
     wait_for_fault,
 )
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 from tests.harness.s3_proxy import start_s3_proxy
 from tests.harness.s3_server import BUCKET, start_s3_server
 from tests.harness.waiting import wait_until
@@ -246,6 +247,30 @@ def test_s3_prefix_that_is_not_utf8_is_refused(cluster, prefix):
     location = prefix.location + os.fsdecode(b"/m\xe4rz")
     result = cluster.client.run("export", "job", location, expected_exit_code=None)
     assert (result.exit_code, "not UTF-8" in result.stderr) == (2, True)
+
+
+@mark_known_symptom("the listing of uploads does not ask for URL encoding")
+def test_s3_prefix_with_a_control_character_is_accepted(cluster, prefix):
+    result = cluster.client.run("export", "job", f"{prefix.location}/a\x01b", expected_exit_code=None)
+    check_no_symptom(result.exit_code == 2 and "claimed by another export" in result.stderr, result)
+    assert result.exit_code == 0, result
+
+
+@mark_known_symptom("an upload has no checksum header")
+def test_export_to_a_bucket_with_a_retention_period(cluster, proxy, prefix):
+    checksum_headers = ("content-md5", "x-amz-checksum-", "x-amz-trailer")
+
+    def require_checksum(handler, forward):
+        if handler.command != "PUT" or any(
+            name.lower().startswith(checksum_headers) for name in handler.headers
+        ):
+            return forward()
+        return 400, b"<Error><Code>InvalidRequest</Code><Message>Object Lock</Message></Error>", {}
+
+    proxy.intercept_request = require_checksum
+    result = cluster.client.run(*list_export_arguments("job", prefix), expected_exit_code=None)
+    check_no_symptom(result.exit_code != 0 and "Object Lock" in result.stderr, result)
+    check_whole_export(prefix.read_files(), ["job"])
 
 
 def test_s3_server_that_ignores_if_match_gets_no_delete_of_success(cluster, proxy, prefix):

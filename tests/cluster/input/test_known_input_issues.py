@@ -1,0 +1,165 @@
+"""Known issues of the input. Each test is expected to fail with its symptom, and with nothing else."""
+
+import base64
+
+import duckdb
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from tests.cluster.jobs import create_job_name
+from tests.harness.client import parse_cycles
+from tests.harness.cluster import LocalCluster
+from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
+from tests.harness.waiting import wait_until
+
+EDGES = [("ann", "bob"), ("bob", "ann")]
+OTHER_EDGES = [("eve", "joe"), ("joe", "eve")]
+UUID = "019b8d2e-4c10-7a3f-9b6d-5e0c7f1a2b30"
+LATER_UUID = "019b8d2e-4c11-7a3f-9b6d-5e0c7f1a2b31"
+
+
+def write_parquet_edges(path, edges):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    sources, targets = zip(*edges, strict=True)
+    pyarrow.parquet.write_table(pyarrow.table({"source": sources, "target": targets}), path)
+
+
+def find_cycles(client, *arguments):
+    """Return the sorted cycles of a new job, or None if its input is refused."""
+    job = create_job_name()
+    result = client.run("submit", *arguments, "--job", job, "--wait", expected_exit_code=None)
+    if result.exit_code == 2:
+        return None
+    assert result.exit_code == 0, result
+    return sorted(parse_cycles(client.run("cycles", job).stdout))
+
+
+def check_submission_accepted(client, job, *arguments, known_error):
+    result = client.run("submit", *arguments, "--job", job, "--wait", expected_exit_code=None)
+    check_no_symptom(result.exit_code == 2 and known_error in result.stderr, result)
+    assert result.exit_code == 0, result
+    assert parse_cycles(client.run("cycles", job).stdout) == [("ann", "bob")]
+
+
+@mark_known_symptom("no check knows these names")
+@pytest.mark.parametrize(
+    ("current_name", "obsolete_name"),
+    [
+        pytest.param("base_0000002/000000_0", "base_0000001/000000_0", id="hive"),
+        pytest.param(f"ducklake-{LATER_UUID}.parquet", f"ducklake-{UUID}.parquet", id="ducklake"),
+        pytest.param(
+            "transfers-00000-of-00001.parquet",
+            f"beam-temp-transfers-{UUID.replace('-', '')}/{LATER_UUID}.transfers.parquet",
+            id="beam",
+        ),
+    ],
+)
+def test_superseded_or_uncommitted_file_is_not_read(cluster, tmp_path, current_name, obsolete_name):
+    write_parquet_edges(tmp_path / current_name, EDGES)
+    write_parquet_edges(tmp_path / obsolete_name, OTHER_EDGES)
+    cycles = find_cycles(cluster.client, tmp_path)
+    check_no_symptom(cycles == [("ann", "bob"), ("eve", "joe")], cycles)
+    assert cycles in (None, [("ann", "bob")])
+
+
+@mark_known_symptom("no check knows AzCopy's temporary names")
+def test_azcopy_download_in_transit_is_refused(cluster, tmp_path):
+    write_edges(tmp_path / "part-0.csv", EDGES)
+    write_edges(tmp_path / f".azDownload-{UUID}-part-1.csv", OTHER_EDGES)
+    cycles = find_cycles(cluster.client, tmp_path)
+    check_no_symptom(cycles == [("ann", "bob")], cycles)
+    assert cycles is None
+
+
+@mark_known_symptom("the marker of a missing value is known only with one backslash")
+def test_escaped_null_marker_is_no_account(cluster, tmp_path):
+    path = write_edges(tmp_path / "edges.csv", [*EDGES, (r"\\N", "eve"), ("eve", r"\\N")])
+    cycles = find_cycles(cluster.client, path, "--max-rejected-rows", 2)
+    check_no_symptom(cycles == [(r"\\N", "eve"), ("ann", "bob")], cycles)
+    assert cycles in (None, [("ann", "bob")])
+
+
+@mark_known_symptom("normalization removes the zero fraction of a double that was rounded")
+def test_normalized_ids_refuse_doubles_above_the_exact_range(cluster, tmp_path):
+    first_id, second_id = 9_100_000_000_000_001, 9_100_000_000_000_007
+    path = write_edges(tmp_path / "edges.csv", [(first_id, float(second_id)), (second_id, float(first_id))])
+    cycles = find_cycles(cluster.client, path, "--ids", "normalized")
+    check_no_symptom(cycles == [], cycles)
+    assert cycles is None
+
+
+@mark_known_symptom("no check compares binary IDs with their Base64 form")
+def test_binary_ids_beside_their_base64_form_are_not_two_accounts(cluster, tmp_path):
+    edges = [(bytes([200, index, 255, 0] * 4), bytes([201, index, 255, 0] * 4)) for index in range(20)]
+    write_parquet_edges(tmp_path / "forward.parquet", edges)
+    reverse_edges = [[base64.b64encode(account).decode() for account in reversed(edge)] for edge in edges]
+    write_edges(tmp_path / "reverse.csv", reverse_edges)
+    cycles = find_cycles(cluster.client, tmp_path)
+    check_no_symptom(cycles == [], cycles)
+    assert cycles is None or len(cycles) == len(edges)
+
+
+@mark_known_symptom("the whole Parquet schema is converted, including the columns that are not read")
+def test_unused_map_column_with_optional_keys_is_accepted(cluster, tmp_path):
+    path = tmp_path / "edges.parquet"
+    with duckdb.connect() as connection:
+        connection.execute("CREATE TABLE edges (source TEXT, target TEXT, attributes MAP(TEXT, TEXT))")
+        connection.executemany("INSERT INTO edges VALUES (?, ?, NULL)", EDGES)
+        connection.table("edges").write_parquet(str(path))
+    # The Thrift fields type, repetition_type and name of the key. Null maps have the same levels with both.
+    required_key, optional_key = b"\x15\x0c\x25\x00\x18\x03key", b"\x15\x0c\x25\x02\x18\x03key"
+    assert path.read_bytes().count(required_key) == 1
+    path.write_bytes(path.read_bytes().replace(required_key, optional_key))
+    check_submission_accepted(cluster.client, create_job_name(), path, known_error="Map keys")
+
+
+@mark_known_symptom("the parser of times knows offsets, but no names of time zones")
+def test_time_with_a_zone_name_is_accepted(cluster, tmp_path):
+    # In UTC, the transfers of OTHER_EDGES are on the previous day.
+    rows = [
+        f"{source},{target},2027-01-05 {time}.000 Europe/Berlin\n"
+        for edges, time in ((EDGES, "09:30:00"), (OTHER_EDGES, "00:30:00"))
+        for source, target in edges
+    ]
+    (tmp_path / "edges.csv").write_text("source,target,timestamp\n" + "".join(rows))
+    arguments = [tmp_path, "--since", "2027-01-05"]
+    check_submission_accepted(cluster.client, create_job_name(), *arguments, known_error="Europe/Berlin")
+
+
+@mark_known_symptom("Athena's metadata file is parsed as delimited text")
+def test_metadata_file_beside_a_query_result_is_skipped(cluster, tmp_path):
+    write_edges(tmp_path / f"{UUID}.csv", EDGES)
+    metadata_path = tmp_path / f"{UUID}.csv.metadata"
+    columns = b"".join(
+        b'"!\n\x04hive"\x06%b*\x06%b2\x07varchar@\x00' % (name, name) for name in (b"source", b"target")
+    )
+    metadata_path.write_bytes(b"\n\x1b20270105_010000_00001_abcde" + columns)
+    check_submission_accepted(cluster.client, create_job_name(), tmp_path, known_error=metadata_path.name)
+
+
+@mark_known_symptom("a repeated submission compares the excluded accounts in their order")
+def test_repeated_submission_accepts_a_reordered_exclusion_list(cluster, tmp_path):
+    job, list_path = create_job_name(), tmp_path / "excluded.txt"
+    arguments = [write_edges(tmp_path / "edges.csv", EDGES + OTHER_EDGES), "--exclude-accounts", list_path]
+    list_path.write_text("eve\njoe\n")
+    cluster.client.submit_job(job, *arguments, wait=True)
+    list_path.write_text("joe\neve\n")
+    check_submission_accepted(cluster.client, job, *arguments, known_error="exclude")
+
+
+@mark_known_symptom("identical files count as one, so the manifest's second line matches no file")
+def test_manifest_with_two_identical_files_does_not_stall_the_job(program, tmp_path):
+    paths = [write_edges(tmp_path / "input" / name, EDGES) for name in ("first.csv", "second.csv")]
+    (tmp_path / "manifest.txt").write_text("".join(f"{path.name}\n" for path in paths))
+    with LocalCluster(program, tmp_path / "cluster", nodes=1, threads=1) as cluster:
+        cluster.client.submit_job("job", tmp_path / "input", manifest=tmp_path / "manifest.txt")
+
+        def get_settled_status():
+            status = cluster.client.get_status("job")
+            is_file_missing = status["state"] == "stalled" and ".csv" in status["reason"]
+            return status if is_file_missing or status["state"] in ("complete", "failed") else None
+
+        status = wait_until(get_settled_status, "the job has ended, or misses a file")
+    check_no_symptom(status["state"] == "stalled", status)
