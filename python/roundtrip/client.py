@@ -100,9 +100,8 @@ class Client:
     ) -> None:
         if not data_directory:
             endpoints = endpoints or os.environ.get("ROUNDTRIP_ENDPOINT", "")
-            if not credentials_directory:
-                token = token or os.environ.get("ROUNDTRIP_TOKEN")
-                credentials_directory = os.environ.get("ROUNDTRIP_CREDENTIALS")
+            token = token or os.environ.get("ROUNDTRIP_TOKEN")
+            credentials_directory = credentials_directory or os.environ.get("ROUNDTRIP_CREDENTIALS")
             if not endpoints or not (token or credentials_directory):
                 data_directory = os.environ.get("ROUNDTRIP_DATA_DIR")
         if isinstance(endpoints, str):

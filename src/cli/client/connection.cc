@@ -62,10 +62,9 @@ ConnectionOptions apply_environment(ConnectionOptions options) {
     for (const auto url : std::views::split(urls, ','))
       options.endpoints.emplace_back(url.begin(), url.end());
   }
-  if (options.credentials_directory.empty()) {
-    if (options.token_path.empty()) options.token = get_variable("ROUNDTRIP_TOKEN");
+  if (options.token_path.empty()) options.token = get_variable("ROUNDTRIP_TOKEN");
+  if (options.credentials_directory.empty())
     options.credentials_directory = get_variable("ROUNDTRIP_CREDENTIALS");
-  }
   const bool has_token =
       !(options.token.empty() && options.token_path.empty() && options.credentials_directory.empty());
   if (options.endpoints.empty() || !has_token) options.data_directory = get_variable("ROUNDTRIP_DATA_DIR");

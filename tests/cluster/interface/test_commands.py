@@ -82,6 +82,19 @@ def test_connection_options(jobs, cluster, program, tmp_path, monkeypatch):
     assert error["code"] == "forbidden"
 
 
+def test_token_variable_replaces_the_token_of_the_credentials_option(cluster, program):
+    credentials = cluster.data_directory / "credentials"
+    configured = dataclasses.replace(
+        program, extra_environment={"ROUNDTRIP_TOKEN": cluster.read_token("read-only")}
+    )
+    client = Client(
+        configured, ["--endpoint", cluster.list_nodes()[-1].endpoint, "--credentials", credentials]
+    )
+    error = client.run("token", "list", "--json", expected_exit_code=1).parse_json()["error"]
+    assert error["code"] == "forbidden"
+    client.run("token", "list", "--token-file", credentials / "operator-token")
+
+
 def test_component_takes_any_account_as_an_argument(jobs, tmp_path):
     accounts = [*AMBIGUOUS_IDS, "[7]", "[a,b]", "{}", "%41+&#?", "status", "--json"]
     job = jobs.check_graph([(account, account) for account in accounts])["job"]

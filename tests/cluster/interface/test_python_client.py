@@ -220,6 +220,16 @@ def test_given_token_replaces_that_of_the_data_directory(cluster, monkeypatch, i
     assert failure.value.code == "forbidden"
 
 
+def test_token_variable_replaces_the_token_of_the_credentials_directory(cluster, monkeypatch):
+    monkeypatch.setenv("ROUNDTRIP_TOKEN", cluster.read_token("read-only"))
+    client = roundtrip.Client(
+        cluster.list_nodes()[-1].endpoint, credentials_directory=cluster.data_directory / "credentials"
+    )
+    with pytest.raises(roundtrip.ApiError) as failure:
+        client.submit_job(create_job_name(), "absent.csv")
+    assert failure.value.code == "forbidden"
+
+
 def test_given_endpoint_replaces_those_of_the_data_directory(cluster, monkeypatch):
     with serve_bodies(lambda: b'{"nodes": [], "jobs": [{"job": "served"}]}') as url:
         assert roundtrip.Client(url, data_directory=cluster.data_directory).list_jobs() == [{"job": "served"}]
