@@ -38,6 +38,13 @@ ClientRequest make_request(ClientAction action, const std::string& job_name = {}
   return request;
 }
 
+ClientRequest make_token_request(const TokenRequest& token_request, const std::string& expected_version) {
+  ClientRequest request;
+  *request.mutable_token_request() = token_request;
+  request.set_expected_version(expected_version);
+  return request;
+}
+
 }  // namespace
 
 struct ClusterClient::State {
@@ -185,6 +192,10 @@ std::string ClusterClient::get_node_version(const std::string& address) {
   return state_->call_coordinator(std::move(request)).version();
 }
 
+std::string ClusterClient::get_token_version(const std::string& /*name*/) {
+  return state_->call_coordinator(make_token_request({}, {})).version();
+}
+
 JobStatus ClusterClient::submit_job(const JobSpec& spec, const std::string& version) {
   validate_job_spec(spec);
   ClientRequest request = make_request(ACTION_SUBMIT, spec.name(), version);
@@ -289,10 +300,9 @@ std::shared_ptr<const JobComponents> ClusterClient::find_components(const std::s
   return components;
 }
 
-std::vector<NamedToken> ClusterClient::send_token_request(const TokenRequest& request) {
-  ClientRequest envelope;
-  *envelope.mutable_token_request() = request;
-  const ClientReply reply = state_->call_coordinator(std::move(envelope));
+std::vector<NamedToken> ClusterClient::send_token_request(const TokenRequest& request,
+                                                          const std::string& version) {
+  const ClientReply reply = state_->call_coordinator(make_token_request(request, version));
   return {reply.tokens().begin(), reply.tokens().end()};
 }
 

@@ -34,6 +34,8 @@ class ClusterClient {
   // or process, or after a later command. An unused name has a version too.
   std::string get_job_version(const std::string& job);
   std::string get_node_version(const std::string& address);
+  // All names share the version of the token list.
+  std::string get_token_version(const std::string& name);
 
   // Returns the existing job if it has the same name and specification. Throws kConflict if only the name is
   // the same, or kInvalidInput.
@@ -66,8 +68,8 @@ class ClusterClient {
   NodeStatus decommission_node(const std::string& address, const std::string& version);
 
   // Returns the named tokens after the change that `request` may have. Throws kConflict for a name that is
-  // taken.
-  std::vector<NamedToken> send_token_request(const TokenRequest& request);
+  // taken, or that has changed since `version`, which every change needs.
+  std::vector<NamedToken> send_token_request(const TokenRequest& request, const std::string& version = {});
 
  private:
   struct State;

@@ -4,6 +4,7 @@
 #include "api/protocol/status_json.h"
 #include "api/server/routes.h"
 #include "api/server/text_stream.h"
+#include "api/server/version_binding.h"
 #include "base/catch_error.h"
 #include "base/wall_clock.h"
 
@@ -55,7 +56,7 @@ ServerResponse add_token(const RouteCall& call) {
   token.set_is_operator(role == kOperatorRoleName);
   token.set_hash(hash_token(secret));
   token.set_created_unix_ms(read_unix_time_ms());
-  call.context.client.send_token_request(request);
+  call.context.client.send_token_request(request, bind_version(call, &ClusterClient::get_token_version));
   Json document = describe_token(token);
   document["token"] = secret;
   return make_json_response(document);
@@ -65,7 +66,9 @@ ServerResponse revoke_token(const RouteCall& call) {
   validate_token_name(call.subject);
   TokenRequest request;
   request.set_revoked_name(call.subject);
-  const std::optional<Error> error = catch_error([&] { call.context.client.send_token_request(request); });
+  const std::string version = bind_version(call, &ClusterClient::get_token_version);
+  const std::optional<Error> error =
+      catch_error([&] { call.context.client.send_token_request(request, version); });
   // Afterwards no node has a valid list with the token. kNotFound needs the wait too, because an earlier
   // request whose reply was lost may have just revoked it.
   if (!error || error->get_code() == ErrorCode::kNotFound) std::this_thread::sleep_for(kTokenLease);

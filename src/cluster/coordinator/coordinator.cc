@@ -167,7 +167,7 @@ void Coordinator::ping_down_nodes() {
 }
 
 void Coordinator::handle_request(ClientRequest request, ClientCallback on_reply) {
-  if (request.has_token_request()) return tokens_.queue_request(request.token_request(), std::move(on_reply));
+  if (request.has_token_request()) return tokens_.queue_request(std::move(request), std::move(on_reply));
   if (request.action() == ACTION_GET_RESULTS) {
     on_reply = [this, send_reply = std::move(on_reply)](std::optional<Error> error, ClientReply reply) {
       if (!error) indexes_.add_index_blobs(*reply.mutable_results());

@@ -1,16 +1,21 @@
 """Named tokens, and the log of who read or changed what."""
 
+import http.client
 import json
 import signal
+import socket
 import stat
+from contextlib import closing
+from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 from tests.cluster.jobs import create_job_name
 from tests.harness.api import ApiClient
 from tests.harness.client import Client
 from tests.harness.graphs import write_edges
-from tests.harness.waiting import wait_until
+from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def add_token(cluster, name, *options):
@@ -57,6 +62,31 @@ def test_no_node_accepts_a_token_after_a_repeated_revocation_has_not_found_it(cl
         wait_until(lambda: name not in cluster.client.run("token", "list").stdout, "the token is unlisted")
         cluster.client.run("token", "revoke", name, expected_exit_code=4)
         assert {get_status_code(node, token) for node in nodes} == {401}
+
+
+def send_abandoned_request(cluster, method, path):
+    """Return the response of a node that receives the request together with the end of its connection."""
+    worker, headers = cluster.list_workers()[0], {"Authorization": f"Bearer {cluster.read_token('operator')}"}
+    endpoint = urlsplit(worker.endpoint)
+    with closing(http.client.HTTPConnection(endpoint.netloc, timeout=TIMEOUT_SECONDS)) as connection:
+        worker.send_signal(signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(worker.pid).status() == psutil.STATUS_STOPPED, "the node is paused")
+        connection.request(method, path, headers=headers)
+        connection.sock.shutdown(socket.SHUT_WR)
+        worker.send_signal(signal.SIGCONT)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def test_token_change_whose_client_has_left_is_not_executed(private_cluster):
+    cluster = private_cluster
+    existing_name, new_name = "existing", "new"
+    add_token(cluster, existing_name)
+    for method, name in [("DELETE", existing_name), ("POST", new_name)]:
+        status, body = send_abandoned_request(cluster, method, f"/v1/tokens/{name}")
+        assert status == 503, body
+    names = cluster.client.run("token", "list").stdout.split()
+    assert existing_name in names and new_name not in names
 
 
 @pytest.mark.parametrize("name", ["operator", "read-only", "a b", "a/b", ".a", "я", "x" * 129])
