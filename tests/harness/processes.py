@@ -58,14 +58,16 @@ def kill_processes(processes: list[psutil.Process]) -> None:
 
 def find_cluster_processes(data_directory: Path) -> list[psutil.Process]:
     """The nodes and etcd members that were started on a directory below `data_directory`."""
-    # A cached entry of an earlier process with the same ID gets no signal, and the next listing omits it.
-    psutil.process_iter.cache_clear()
-    return [
-        process
-        for process in psutil.process_iter(["name", "cmdline"])
-        if process.info["name"] in ("roundtrip", "etcd")
-        and any(f"{data_directory}/" in argument for argument in process.info["cmdline"] or ())
-    ]
+    found = []
+    # Unlike this loop, psutil.process_iter fails if a process exits and its ID is reused while it is read.
+    for pid in psutil.pids():
+        with contextlib.suppress(psutil.Error, FileNotFoundError):
+            process = psutil.Process(pid)
+            if process.name() in ("roundtrip", "etcd") and any(
+                f"{data_directory}/" in argument for argument in process.cmdline()
+            ):
+                found.append(process)
+    return found
 
 
 def kill_cluster_processes(data_directory: Path) -> None:
