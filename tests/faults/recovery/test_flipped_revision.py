@@ -85,8 +85,10 @@ def test_flipped_revision_on_two_members_loses_no_commit(cluster):
     wait_until(lambda: seeds[0].try_get_json("/v1/jobs"), "a coordinator answers")
     # This writes the record again.
     assert submit_waiting_job(seeds[0], "job") == job_id
-    status = wait_until(lambda: seeds[2].try_get_json("/v1/jobs/job"), "the lagging seed answers")
-    assert status["state"] in ("queued", "running", "stalled")
+    with seeds[2].connect_api() as api:
+        response = api.send_until_available("GET", "/v1/jobs/job")
+    assert response.status == 200
+    assert response.parse_json()["state"] in ("queued", "running", "stalled")
 
 
 @run_in_sandbox

@@ -197,6 +197,7 @@ def test_old_machine_and_its_copy_do_not_both_end_an_outage(cluster):
 @run_in_sandbox
 def test_at_most_one_of_the_old_machine_and_its_copy_starts_if_all_seeds_start_at_once(cluster):
     old_seed, seeds, job_id = stop_seeds_with_a_copy_of_the_most_advanced(cluster)
+    cluster.write_hosts((2, 3), node0=3)
     for seed in (old_seed, *seeds):
         seed.start()
     replacement = start_replacement(cluster, informed_machines=(2, 3))

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from tests.faults.metadata_faults import find_member_directory, replace_directory
+from tests.faults.recovery.test_metadata_recovery import wait_for_witnesses
 from tests.harness.graphs import write_edges
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.program import Program
@@ -19,6 +20,7 @@ CYCLE_EDGES = [("a", "b"), ("b", "a")]
 @pytest.fixture
 def cluster(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS + WORKERS)) as cluster:
+        wait_for_witnesses(cluster, WORKERS)
         yield cluster
 
 
@@ -103,6 +105,7 @@ def test_no_lookup_is_answered_from_the_run_before_a_restore(cluster, tmp_path):
 
 def test_open_job_waits_for_the_only_worker_after_all_seeds_restart(tmp_path):
     with NodeCluster(Program(), tmp_path / "cluster", len(SEEDS) + 1) as cluster:
+        wait_for_witnesses(cluster, WORKERS[:1])
         client, directory = cluster.get_client(0), tmp_path / "input"
         write_edges(directory / "first.csv", CYCLE_EDGES[:1])
         client.submit_job("night", directory, expect_files=2)

@@ -155,6 +155,11 @@ TEST_F(InputChecksTest, SlowListingOfAllFilesPrevailsOverFastPartialOnes) {
   EXPECT_EQ(job->checkpoint.input().files_size(), 3);
 }
 
+TEST_F(InputChecksTest, SlowListingOfOneNodeIsAwaited) {
+  views[3] = {.ready_time = context.get_time_seconds() + 20, .mounted_file_count = 1};
+  expect_conflict("listed on node 3:1");
+}
+
 TEST_F(InputChecksTest, OneRefusalPrevailsOverAllListings) {
   views[3] = {.has_file_in_transit = true, .error_message = "in transit"};
   expect_conflict("but not on node 3:1; node 3:1 reports: in transit");

@@ -86,7 +86,9 @@ TEST(EtcdStore, DoesNotReportAnOutcomeThatOnlyOneMemberHas) {
 // Delays a member's requests as a slow sync of its database does. Returns the thread that resumes it.
 std::jthread pause_member(const SeedCluster& cluster, unsigned member_index) {
   static constexpr std::chrono::milliseconds kPauseDuration{2500};
-  const int process_id = cluster.get_status(member_index).process_id;
+  int process_id = 0;
+  // The ID is 0 while the member restarts, and would then select this process group.
+  wait_until([&] { return (process_id = cluster.get_status(member_index).process_id) > 0; });
   kill(process_id, SIGSTOP);
   return std::jthread([process_id] {
     std::this_thread::sleep_for(kPauseDuration);
