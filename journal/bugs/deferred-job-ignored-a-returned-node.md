@@ -7,8 +7,11 @@ nodes up again it stayed `stalled`, and named that worker as missing. If the oth
 
 **Cause.** Only the end of another job ended a deferral.
 
-**Fix.** A deferral records the missing nodes that were down. When one returns, the job is queued again, and its priority applies.
+**Fix.** A deferral records the nodes that are up. When another is up, the job is queued again, and its priority applies. A first
+version watched only the nodes that were down, and its tester replaced one by a machine with a new address.
+
+**Open.** With equal priorities the job waits for the one that passed it, also if that one waits for a file.
 
 **Cost.** If the job still does not fit, it suspends a job of a lower priority once for each return.
 
-**Test.** `RangeRecomputationTest.AJobThatLetALowerPriorityPassResumesWhenItsNodeReturns`.
+**Test.** `DeferredJobTest.SuspendsALowerPriorityWhenTheClusterGainsANode`.

@@ -310,7 +310,11 @@ TEST_F(RangeRecomputationTest, AJobThatDoesNotFitLetsLaterJobsPassWhileANodeIsDo
   job.expect_exact_completion();
 }
 
-TEST_F(RangeRecomputationTest, AJobThatLetALowerPriorityPassResumesWhenItsNodeReturns) {
+// The parameter is whether a machine with a new address replaces the node.
+class DeferredJobTest : public RangeRecomputationTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsReplaced, DeferredJobTest, testing::Bool());
+
+TEST_P(DeferredJobTest, SuspendsALowerPriorityWhenTheClusterGainsANode) {
   cluster.get_node("node-007:1").is_dead = true;
   cluster.fits_memory = [](JobPhase phase, uint32_t) { return phase != PHASE_SCC; };
   job.spec.set_priority(1);
@@ -321,7 +325,11 @@ TEST_F(RangeRecomputationTest, AJobThatLetALowerPriorityPassResumesWhenItsNodeRe
   JobClient later(cluster, "later");
   later.call_action(ACTION_SUBMIT);
   ASSERT_TRUE(later.wait_for_phase(PHASE_SCC));
-  cluster.restart_node("node-007:1");
+  if (GetParam()) {
+    cluster.add_node("replacement");
+  } else {
+    cluster.restart_node("node-007:1");
+  }
   job.expect_exact_completion();
   EXPECT_NE(later.fetch_status().state(), JOB_COMPLETE);
   later.expect_exact_completion();

@@ -9,6 +9,17 @@
 #include "cluster/job_status.h"
 
 namespace roundtrip {
+namespace {
+
+std::vector<NodeIndex> list_up_nodes(const Membership& membership) {
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < membership.size(); ++node) {
+    if (membership[node].is_up) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace
 
 Job* JobQueue::find_next_job() const {
   Job* job = context_.jobs.find_next_job();
@@ -37,21 +48,19 @@ void JobQueue::defer_job(Job& job, Stall stall) {
   spdlog::warn("job_deferred job={} reason={:?}", job.get_spec().name(), stall.reason);
   stall.reason += "; other jobs run meanwhile";
   Deferral deferral{.time = context_.get_time_seconds()};
-  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
-    const Member& member = context_.membership[node];
-    if (!member.is_up && stall.missing_nodes.contains(member.get_address()))
-      deferral.down_nodes.push_back(node);
-  }
+  if (!stall.missing_nodes.empty()) deferral.up_nodes = list_up_nodes(context_.membership);
   job.deferral_stall = std::move(stall);
   deferral_by_job_[job.get_id()] = std::move(deferral);
 }
 
 void JobQueue::remove_outdated_deferrals() {
-  const auto is_up = [this](NodeIndex node) { return context_.membership[node].is_up; };
+  if (deferral_by_job_.empty()) return;
+  const std::vector<NodeIndex> up_nodes = list_up_nodes(context_.membership);
   for (auto entry = deferral_by_job_.begin(); entry != deferral_by_job_.end();) {
     const auto& [job_id, deferral] = *entry++;
     Job* job = context_.jobs.find_job_by_id(job_id);
-    if (job != nullptr && std::ranges::any_of(deferral.down_nodes, is_up)) remove_deferral(*job);
+    if (job != nullptr && deferral.up_nodes && !std::ranges::includes(*deferral.up_nodes, up_nodes))
+      remove_deferral(*job);
   }
 }
 

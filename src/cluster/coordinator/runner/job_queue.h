@@ -1,9 +1,10 @@
 // Selects the job to run: of those with the highest priority, the one that was queued first, unless it is
 // deferred. A job is deferred when it cannot continue for a cause that does not affect other jobs. It stays
-// stalled, and runs again after another has ended, or after a node that it lacked has returned.
+// stalled, and runs again after another has ended, or after the cluster has gained a node.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,13 +28,13 @@ class JobQueue {
   void remove_deferral(Job& job);
   // The deferred jobs regain their positions, and show their stalls until they run.
   void end_deferrals() { deferral_by_job_.clear(); }
-  // A deferred job is queued again once a node that its stall names as missing has returned.
+  // A deferred job that lacks nodes is queued again once a node has returned or joined.
   void remove_outdated_deferrals();
 
  private:
   struct Deferral {
     double time = 0;
-    std::vector<NodeIndex> down_nodes;
+    std::optional<std::vector<NodeIndex>> up_nodes;  // ascending; only if the stall names missing nodes
   };
 
   CoordinatorContext& context_;
