@@ -6,6 +6,6 @@
 
 **Cause.** `setdefault` kept `None`, the request omitted the parameter, and without it the server sends no cursor.
 
-**Fix.** `None` stands for the first page.
+**Fix.** `None` stands for the first page. With a limit but no account, the server refuses it, as it does an empty cursor.
 
 **Test.** `test_tables_have_the_rows_of_the_commands`.

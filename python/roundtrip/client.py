@@ -74,6 +74,7 @@ def make_cycle_request(job: str, selection: CycleSelection) -> Request:
     query = {name: value for name, value in selection.items() if name != "accounts"} | {"format": "arrow"}
     if "account" in selection:
         query["account"] = format_id(selection["account"])
+    if "account" in selection or ("cursor" in selection and selection.get("limit") is not None):
         # With a cursor, the end of the stream has the total and the next cursor.
         query["cursor"] = selection.get("cursor") or ""
     if "accounts" not in selection:

@@ -51,6 +51,8 @@ def test_tables_have_the_rows_of_the_commands(cluster, client, tmp_path):
     )
     page = client.read_cycles(job, account=account, limit=1)
     assert client.read_cycles(job, account=account, limit=1, cursor=None).equals(page, check_metadata=True)
+    with pytest.raises(roundtrip.ApiError, match="cursor requires"):
+        client.read_cycles(job, limit=1, cursor=None)
     rest = client.read_cycles(job, account=account, cursor=page.schema.metadata[b"next_cursor"].decode())
     assert page.to_pylist() + rest.to_pylist() == client.read_cycles(job, account=account).to_pylist()
     assert client.find_components(job, [account, "absent"])["component"].is_null().to_pylist() == [
