@@ -81,3 +81,22 @@ which would be a delay in the product and not a fault of the test.
 With the new order, one full run passed in 1,443 s. The next failed `JoinCompletesTheOpenTasksOfDfs`, which had 23 open slices and requires 26. Elapsed time decides
 where an attempt stops, and twelve runs gave 26 to 46. The test now runs the same 28 seeds, and then further ones until it has that many, so it checks at least as much.
 The other counts of slices and open tasks in the search's tests are constant or far from their bounds.
+
+## Separate cores, and a summary
+
+Four CI runs in a row failed on different tests, and only the end of their output was kept. The schedule and the split scenarios above are replaced.
+
+| Change | Reason |
+|---|---|
+| Each stage, pytest worker, shard of the unit tests and node of `NodeCluster` has its own session | Linux divides CPU time among sessions. `nice` applies only within one, and is gone |
+| Two cluster stages run at once, each on its own half of the cores | A session's share still falls with the number of sessions, and one test starts 200 nodes. That test now has its own stage |
+| The fault tests are handed out one at a time, the whole scenarios first | Work stealing gave consecutive tests, and so all long ones, to one worker |
+| The output ends with each failure's command, assertion, last warnings and load | A refusal had to be diagnosed from a traceback without values |
+| After a timeout, `wait_until` calls its probe once more under `sys.setprofile` | A probe returns only `False`, but the functions that it calls return the status that explains it |
+
+The first run on 089d525 had the earlier schedule, a cold compiler cache and eight other users of the machine, at load averages of 100 to 1,000.
+It was interrupted after 73 minutes. By then 13 stages had passed, and three were unfinished without a failure.
+
+| Failure in that run | Cause | Change |
+|---|---|---|
+| `test_kill_in_mid_search[dfs-coordinator]` under ASan | The logs show that the kill came over 2 s after the first commit, when the search had ended. Inferred: `Node.kill` first lets psutil read all processes of the machine | The test finds the processes before it submits the job |

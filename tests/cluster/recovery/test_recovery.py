@@ -96,9 +96,11 @@ def test_kill_in_mid_search(private_cluster, long_search, strategy, role):
     directory, expected = long_search
     coordinator, workers = private_cluster.find_coordinator(), private_cluster.list_workers()
     observer = next(node for node in private_cluster.list_nodes() if node not in (coordinator, *workers))
+    # Finding a node's processes can outlast the search.
+    process_trees = {node: processes.get_process_tree(node.pid) for node in (coordinator, *workers)}
     with start_search(private_cluster, observer, directory, strategy=strategy) as recorder:
         busiest_worker = max(workers, key=lambda node: processes.read_cpu_seconds(node.pid))
-        (coordinator if role == "coordinator" else busiest_worker).kill()
+        processes.kill_processes(process_trees[coordinator if role == "coordinator" else busiest_worker])
         # Progress never goes backward, so an unfinished search now proves that the kill came before its end.
         check_in_search(recorder.wait_for_status(lambda _: True, "a coordinator answers"))
         check_recovered_job(private_cluster, recorder, expected)
