@@ -9,6 +9,7 @@
 **Fix.** If the archive lacks a listed ID but has one of its normalized forms, the command refuses and names that form. Matching it
 instead would be wrong for a job with `--ids exact`, whose archive can have the same bytes.
 
-**Cost.** One more pass over the blocks' accounts, unless every listed ID is in its normalized form. Not timed.
+**Cost.** For a job that keeps `ab` and `AB` apart, a list with `AB` is refused if only `ab` is on a cycle; the error says to omit it.
+One more pass over the blocks' accounts, unless every listed ID is in its normalized form. Not timed.
 
 **Test.** `test_account_of_which_the_archive_has_only_the_normalized_form_is_refused`.
