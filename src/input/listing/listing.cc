@@ -289,7 +289,7 @@ InputListing list_input(const ListInputRequest& request, const std::filesystem::
   if (!touched_paths.empty()) {
     throw Error(ErrorCode::kInvalidInput, "{}: {}", *touched_paths.begin(), kChangingAttributesCause);
   }
-  throw Error(ErrorCode::kUnavailable, "the input files keep changing while they are listed");
+  throw Error(ErrorCode::kUnavailable, "{}", kChangingFilesCause);
 }
 
 void check_listed_files(const CheckInputRequest& request) {

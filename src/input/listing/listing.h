@@ -12,6 +12,9 @@ namespace roundtrip {
 inline constexpr std::string_view kChangingAttributesCause =
     "the file or its attributes keep changing while it is listed, with the same size and modification time";
 
+// Ends the message of the fault of a listing whose two passes differed in each attempt.
+inline constexpr std::string_view kChangingFilesCause = "the input files keep changing while they are listed";
+
 // Lists the result of expand_input_paths in path order, each file once, and throws what that throws. Throws
 // kUnavailable if the input keeps changing. Blocks for as long as it takes to read the files to hash, so it
 // must not run on a network thread. `on_access` is that of InputFileSystem, and must be thread-safe.

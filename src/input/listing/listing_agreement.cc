@@ -19,6 +19,10 @@ const ListedFile* find_file(const InputListing& listing, const std::string& path
   return file != listing.files().end() && file->path() == path ? &*file : nullptr;
 }
 
+bool has_same_version(const ListedFile& file, const ListedFile& other) {
+  return file.size() == other.size() && file.modified_ns() == other.modified_ns();
+}
+
 bool has_path_with_prefix(const InputListing& listing, const std::string& prefix) {
   const auto file = std::ranges::lower_bound(listing.files(), prefix, {}, &ListedFile::path);
   return file != listing.files().end() && file->path().starts_with(prefix);
@@ -42,8 +46,7 @@ std::string find_unmatched_path(const InputSpec& spec, const InputListing& listi
   auto is_excluded = make_exclusion_predicate(spec, listing);
   for (const ListedFile& file : other.files()) {
     const ListedFile* match = find_file(listing, file.path());
-    const bool is_equal =
-        match != nullptr && match->size() == file.size() && match->modified_ns() == file.modified_ns();
+    const bool is_equal = match != nullptr && has_same_version(*match, file);
     if (!is_equal && !is_excluded(file.path())) return file.path();
   }
   return "";
@@ -59,6 +62,18 @@ MissingPath find_missing_file(const InputSpec& spec, const InputListing& listing
     if (missing.path.empty()) missing = {.path = path, .is_whole_directory = true};
   }
   return missing;
+}
+
+std::function<bool(ListedFile&)> make_later_file_selector(const InputSpec& spec,
+                                                          const InputListing& listing) {
+  return [&listing, is_excluded = make_exclusion_predicate(spec, listing)](ListedFile& file) mutable {
+    const ListedFile* match = find_file(listing, file.path());
+    if (match != nullptr && !has_same_version(*match, file) && is_excluded(file.path())) {
+      file.set_size(UINT64_MAX);
+      file.clear_modified_ns();
+    }
+    return match != nullptr;
+  };
 }
 
 bool is_covered_access_failure(const InputSpec& spec, const InputListing& listing, const Error& refusal) {

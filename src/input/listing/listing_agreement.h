@@ -2,6 +2,7 @@
 // date directories that the filter of `spec` excludes may differ. Pure.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/error.h"
@@ -23,6 +24,11 @@ struct MissingPath {
 
 // A file of `listing` that `other` lacks.
 MissingPath find_missing_file(const InputSpec& spec, const InputListing& listing, const InputListing& other);
+
+// Maps the files of a later listing to those of `listing`, which outlives the result, as does `spec`. The
+// result returns false for a file that was added. All other versions of a file in an excluded directory
+// become one, because a job that reads that file then fails on any of them.
+std::function<bool(ListedFile&)> make_later_file_selector(const InputSpec& spec, const InputListing& listing);
 
 // Whether `refusal` only says that its node could not reach a path which `listing` covers. Any other refusal
 // is evidence against `listing`, whose node may not have seen the cause.

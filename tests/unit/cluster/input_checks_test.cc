@@ -26,6 +26,8 @@ struct InputView {
   int mounted_file_count = 0;    // in a subdirectory
   int64_t last_modified_ns = 0;  // of the last file
   std::optional<ErrorCode> listing_error_code;
+  bool is_hung = false;
+  std::string subdirectory = "mount";
 };
 
 class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
@@ -52,6 +54,22 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     for (const double end_time = now_ + 100; !poll(); now_ += 0.25) {
       ASSERT_LT(now_, end_time);
       for (const std::function<void()>& deliver : std::exchange(deliveries_, {})) deliver();
+    }
+  }
+
+  void replace_job(const std::function<void(InputSpec&)>& modify_spec) {
+    JobSpec spec = job->get_spec();
+    spec.set_name(spec.name() + "2");
+    modify_spec(*spec.mutable_input());
+    job = &context.jobs.create_job(spec);
+  }
+
+  // Each node's last file is in a date directory after --until.
+  void add_excluded_directory() {
+    replace_job([](InputSpec& spec) { spec.set_until("2026-01-04"); });
+    for (InputView& view : views) {
+      view.mounted_file_count = 1;
+      view.subdirectory = "date=2026-01-04";
     }
   }
 
@@ -89,17 +107,22 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
 
   InputListing make_listing(const InputView& view) const {
     InputListing listing;
-    listing.set_is_incomplete(now_ < view.ready_time);
+    listing.set_is_incomplete(view.is_hung || now_ < view.ready_time);
+    if (view.is_hung) listing.set_idle_seconds(now_);
     if (listing.is_incomplete()) return listing;
     const int file_count = view.file_count + view.mounted_file_count;
     for (int index = 0; index < file_count; ++index) {
       ListedFile& file = *listing.add_files();
-      file.set_path(fmt::format("/input/{}{}.csv", index < view.file_count ? "" : "mount/", index));
+      file.set_path(
+          fmt::format("/input/{}{}.csv", index < view.file_count ? "" : view.subdirectory + '/', index));
       file.set_change_token(view.change_token);
       if (index + 1 == file_count) file.set_modified_ns(view.last_modified_ns);
     }
-    listing.mutable_digest()->set_path_hash(view.file_count + 10 * view.mounted_file_count);
-    listing.mutable_digest()->set_version_hash(view.change_token);
+    std::ranges::sort(*listing.mutable_files(), {}, &ListedFile::path);
+    const uint64_t path_hash = view.file_count + 10'000 * view.mounted_file_count;
+    listing.mutable_digest()->set_path_hash(path_hash);
+    listing.mutable_digest()->set_version_hash(std::hash<std::string>()(
+        fmt::format("{} {} {}", path_hash, view.change_token, view.last_modified_ns)));
     return listing;
   }
 
@@ -108,6 +131,8 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
   Job* job = nullptr;
   std::set<uint64_t> listing_ids;
   int page_file_count = 100;
+  // Runs before the node answers.
+  std::function<void(NodeIndex, const ListInputRequest&)> on_listing_request;
 
  private:
   double get_time_seconds() const override { return now_; }
@@ -130,6 +155,8 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
 
   void send_command(const std::string& node, const NodeCommand& command, double,
                     CommandCallback on_reply) override {
+    if (on_listing_request && command.list_input().has_spec())
+      on_listing_request(std::stoi(node), command.list_input());
     const InputView& view = views.at(std::stoi(node));
     CommandReply reply;
     *reply.mutable_listing() = make_listing(view);
@@ -224,6 +251,114 @@ TEST_F(InputChecksTest, TransientDisagreementOnlyDelaysTheJob) {
   views[3].file_count = 2;
   poll_until([&] { return freezer.advance_step(); });
   EXPECT_EQ(job->checkpoint.input().files_size(), 2);
+}
+
+TEST_F(InputChecksTest, HungListingsCountAsFaults) {
+  for (NodeIndex node = 0; node < 3; ++node)
+    views[node] = {.error_message = "I/O error", .listing_error_code = ErrorCode::kUnavailable};
+  for (NodeIndex node = 3; node < 6; ++node) views[node].is_hung = true;
+  EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("not on nodes 0:1, 1:1, 2:1, 3:1, 4:1, 5:1;"));
+  views[3].is_hung = false;
+  views[4].is_hung = false;
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, ExcludedDirectoryMayDifferOnlyIfItsKeyIsTheTimeColumn) {
+  add_excluded_directory();
+  for (const NodeIndex node : {0, 3}) {
+    views[node].last_modified_ns = 1;
+    expect_conflict("the first has /input/date=2026-01-04/2.csv");
+    views[node].last_modified_ns = 0;
+  }
+  views[0].mounted_file_count = 2;
+  expect_conflict("the first has /input/date=2026-01-04/3.csv");
+  replace_job([](InputSpec& spec) { spec.set_time_column("date"); });
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, FileThatKeepsChangingInAnExcludedDirectoryDoesNotStallTheJob) {
+  add_excluded_directory();
+  int64_t modified_ns = 0;
+  on_listing_request = [&](NodeIndex node, const auto&) { views[node].last_modified_ns = ++modified_ns; };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 3);
+}
+
+TEST_F(InputChecksTest, GrowingDirectoryIsFrozenWithAllFilesOfTheFirstListings) {
+  int file_count = 2;
+  page_file_count = 5;
+  on_listing_request = [&](NodeIndex node, const auto&) { views[node].file_count = ++file_count; };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 2 + kNodeCount);
+  EXPECT_THAT([&] { resubmit_job(); }, throws_error(ErrorCode::kInvalidInput, "was added"));
+}
+
+TEST_F(InputChecksTest, NodeThatLagsBehindAGrowingDirectoryOnlyDelaysTheJob) {
+  on_listing_request = [&](NodeIndex node, const auto&) {
+    views[node].file_count = static_cast<int>(context.get_time_seconds()) + (node == 3 ? 1 : 20);
+  };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 20);
+}
+
+TEST_F(InputChecksTest, NodesThatSawAChangeListTheInputAgain) {
+  std::array<int, kNodeCount> request_counts{};
+  on_listing_request = [&](NodeIndex node, const auto&) {
+    // In no round do more than two nodes succeed at once.
+    const bool has_change = (++request_counts[node] + node) % 5 != 0;
+    views[node].error_message = kChangingFilesCause;
+    views[node].listing_error_code = has_change ? std::optional(ErrorCode::kUnavailable) : std::nullopt;
+  };
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, ListingIsNotConfirmedIfOtherNodesMayHaveHadFurtherFiles) {
+  for (const ErrorCode code : {ErrorCode::kInvalidInput, ErrorCode::kUnavailable}) {
+    replace_job([](InputSpec&) {});
+    std::set<NodeIndex> asked_nodes;
+    on_listing_request = [&](NodeIndex node, const auto&) {
+      views[node] = {.file_count = 4};
+      if (!asked_nodes.insert(node).second) return;
+      views[node].file_count = node == 0 ? 2 : 3;
+      if (node >= 2) views[node].listing_error_code = code;
+    };
+    freeze_job_input();
+    EXPECT_EQ(job->checkpoint.input().files_size(), 4);
+  }
+}
+
+TEST_F(InputChecksTest, ListingIsNotConfirmedAfterOneOfItsFilesHasChanged) {
+  views[3].file_count = 3;
+  on_listing_request = [&](NodeIndex, const ListInputRequest& request) {
+    if (!request.requires_snapshot()) views.fill({.file_count = 2, .mounted_file_count = 2});
+  };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 4);
+}
+
+TEST_F(InputChecksTest, ProgressOfALaggingNodeRestartsTheTimeout) {
+  views.fill({.file_count = 5});
+  on_listing_request = [&](NodeIndex, const auto&) {
+    views[3].file_count = 1 + static_cast<int>(context.get_time_seconds()) / 20;
+  };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 5);
+}
+
+TEST_F(InputChecksTest, JobThatStatesItsFilesWaitsForALaggingNode) {
+  replace_job([](InputSpec& spec) { spec.set_expect_files(2); });
+  views[3].file_count = 1;
+  EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("the first has /input/1.csv"));
+  views[3].file_count = 2;
+  freeze_job_input();
+}
+
+TEST_F(InputChecksTest, FileThatTheListingNodeLacksDoesNotAffectTheFrozenOnes) {
+  freeze_job_input();
+  for (NodeIndex node = 1; node < kNodeCount; ++node) views[node].file_count = 3;
+  InputConfirmation confirmation(context, *job, {});
+  poll_until([&] { return confirmation.poll_completion(); });
+  EXPECT_FALSE(confirmation.find_rewrite());
 }
 
 TEST_F(InputChecksTest, StaleListingDoesNotConfirmAResubmission) {

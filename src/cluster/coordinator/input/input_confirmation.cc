@@ -25,7 +25,8 @@ bool InputConfirmation::poll_completion() {
     round_.emplace(context_, job_.get_spec().input(),
                    ListingOptions{.preferred_nodes = list_listing_nodes(job_.checkpoint.input()),
                                   .requires_snapshot = true,
-                                  .accepts_unfinished_delivery = !is_replacing_input_});
+                                  .accepts_unfinished_delivery = !is_replacing_input_,
+                                  .frozen_input = is_replacing_input_ ? nullptr : &job_.checkpoint.input()});
   }
   const bool has_ended = round_->poll_completion();
   if (const std::optional<Error> error = has_ended ? round_->find_error() : round_->find_stall()) {

@@ -27,8 +27,8 @@ void commit_frozen_input(CoordinatorContext& context, Job& job, InputSnapshot in
 }
 
 bool InputFreezer::advance_step() {
+  if (context_.get_time_seconds() < retry_time_) return false;
   if (!round_) {
-    if (context_.get_time_seconds() < retry_time_) return false;
     ListingOptions options{
         .hashed_bytes_max = kHashedBytesMax, .requires_snapshot = true, .checks_memory = true};
     // A listing may take longer than a coordinator's term, so the next coordinator continues it. It began
@@ -47,15 +47,19 @@ bool InputFreezer::advance_step() {
 bool InputFreezer::finish_round(ListingRound& round) {
   const std::optional<Error> error = round.find_error();
   const bool is_conflict = error && error->get_code() == ErrorCode::kConflict;
-  if (!is_conflict) conflict_version_hashes_.clear();
+  // A job that states its files waits for them without a timeout.
+  const InputSpec& spec = job_.get_spec().input();
+  const bool awaits_delivery =
+      (spec.expect_files() > 0 || !spec.manifest().empty()) && round.has_lagging_nodes();
+  if (!is_conflict || awaits_delivery) conflict_reply_hashes_.clear();
   if (error) {
-    if (is_conflict ? has_conflict_timed_out(round) : error->get_code() != ErrorCode::kUnavailable)
+    if (is_conflict ? !awaits_delivery && has_conflict_timed_out(round)
+                    : error->get_code() != ErrorCode::kUnavailable)
       throw Error(ErrorCode::kInvalidInput, "{}", error->what());
     schedule_retry(error->what());
     return false;
   }
-  if (const InputSpec& spec = job_.get_spec().input();
-      spec.node_local() && spec.manifest().empty() && is_check_enabled(spec, InputCheck::kFileInTransit)) {
+  if (spec.node_local() && spec.manifest().empty() && is_check_enabled(spec, InputCheck::kFileInTransit)) {
     std::map<std::string, std::string> data_directories;
     for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
       const Member& member = context_.membership[node];
@@ -102,17 +106,20 @@ std::string InputFreezer::describe_missing_listing(const ListingRound& round) co
 }
 
 bool InputFreezer::has_conflict_timed_out(const ListingRound& round) {
-  std::set<uint64_t> version_hashes;
-  for (const ListingDigest& digest : round.list_digests()) version_hashes.insert(digest.version_hash());
   const double now = context_.get_time_seconds();
-  if (version_hashes != conflict_version_hashes_) conflict_start_time_ = now;
-  conflict_version_hashes_ = std::move(version_hashes);
+  if (round.get_reply_hashes() != conflict_reply_hashes_) conflict_start_time_ = now;
+  conflict_reply_hashes_ = round.get_reply_hashes();
   return now > conflict_start_time_ + kConflictTimeoutSeconds;
 }
 
 void InputFreezer::schedule_retry(std::string reason) {
   job_.stall = make_node_stall(context_.membership, ErrorCode::kUnavailable, std::move(reason));
-  round_.reset();
+  // A node that always lags behind a growing input can only confirm an earlier listing.
+  if (round_ && round_->has_lagging_nodes()) {
+    round_->restart_confirmation();
+  } else {
+    round_.reset();
+  }
   retry_time_ = context_.get_time_seconds() + kRetrySeconds;
 }
 

@@ -34,7 +34,7 @@ class InputFreezer : public JobStep {
   Job& job_;
   std::optional<ListingRound> round_;
   double retry_time_ = 0;
-  std::set<uint64_t> conflict_version_hashes_;  // of the last round, if it had a conflict
+  std::set<uint64_t> conflict_reply_hashes_;  // of the last round, if it had a conflict
   double conflict_start_time_ = 0;
 };
 

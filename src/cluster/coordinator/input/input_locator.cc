@@ -30,7 +30,7 @@ bool InputLocator::try_start_check(const AttemptFailure& failure) {
 bool InputLocator::advance_check() {
   const InputSpec& spec = job_.get_spec().input();
   if (!round_ && is_listing_required_ && context_.get_time_seconds() >= listing_time_) {
-    ListingOptions options{.accepts_unfinished_delivery = true};
+    ListingOptions options{.accepts_unfinished_delivery = true, .frozen_input = &job_.checkpoint.input()};
     if (failure_) options.preferred_nodes = {context_.membership[failure_->node].get_address()};
     round_.emplace(context_, spec, options);
   }

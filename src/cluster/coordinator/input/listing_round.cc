@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <ranges>
+#include <unordered_set>
 
+#include "base/bytes.h"
 #include "base/catch_error.h"
+#include "base/hash.h"
 #include "base/s3_uri.h"
 #include "cluster/memory_plan.h"
 #include "input/checks/delivery/empty_files.h"
+#include "input/listing/listing.h"
 #include "input/listing/listing_agreement.h"
 #include "input/listing/listing_service.h"
 
@@ -22,6 +26,7 @@ constexpr size_t kSharedListingCount = 8;
 // Files that only one node finds may be left in its cache or its copy.
 constexpr size_t kAgreeingNodeCountMin = 2;
 constexpr size_t kNamedNodeCountMax = 8;
+constexpr size_t kRepetitionCountMax = 64;
 
 // Both listings are in path order.
 bool has_all_paths(const InputListing& listing, const InputListing& other) {
@@ -52,10 +57,35 @@ size_t select_listing_count(const InputSpec& spec) {
   return std::ranges::all_of(spec.paths(), is_s3_uri) ? 1 : kSharedListingCount;
 }
 
+// A collision of the hashes only keeps a further file.
+std::function<bool(ListedFile&)> make_frozen_file_selector(const InputSnapshot& input) {
+  std::unordered_set<uint64_t> hashes;
+  for (const FrozenFile& file : input.files()) {
+    for (const FileCopy& copy : file.copies()) hashes.insert(compute_checksum(as_bytes(copy.path())));
+  }
+  return [hashes = std::move(hashes)](const ListedFile& file) {
+    return hashes.contains(compute_checksum(as_bytes(file.path())));
+  };
+}
+
+void select_files(const std::function<bool(ListedFile&)>& select_file, InputListing& page) {
+  InputListing selection;
+  for (ListedFile& file : *page.mutable_files()) {
+    if (select_file(file)) *selection.add_files() = std::move(file);
+  }
+  page.mutable_files()->Swap(selection.mutable_files());
+}
+
+auto find_longest_listing(const std::map<std::string, InputListing>& listings) {
+  return std::ranges::max_element(listings, {}, [](const auto& entry) { return entry.second.files_size(); });
+}
+
 }  // namespace
 
 ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, const ListingOptions& options)
     : context_(context),
+      preferred_nodes_(options.preferred_nodes),
+      skips_excluded_directories_(options.has_only_directory_times || !spec.time_column().empty()),
       first_listing_id_(options.listing_id),
       listing_count_min_(select_listing_count(spec)),
       start_time_(context.get_time_seconds()) {
@@ -72,14 +102,33 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
     limit_check_ = InputLimitCheck(memory_bytes);
     request_.set_coordinator_memory_bytes(memory_bytes);
   }
+  if (options.frozen_input != nullptr && !spec.node_local())
+    select_file_ = make_frozen_file_selector(*options.frozen_input);
+  ask_first_nodes();
+}
+
+ListingRound::ListingRound(const ListingRound& first_round, const InputListing& candidate)
+    : context_(first_round.context_),
+      request_(first_round.request_),
+      preferred_nodes_(first_round.preferred_nodes_),
+      skips_excluded_directories_(first_round.skips_excluded_directories_),
+      select_file_(make_later_file_selector(request_.spec(), candidate)),
+      listing_count_min_(first_round.listing_count_min_),
+      start_time_(context_.get_time_seconds()) {
+  request_.set_requires_snapshot(false);
+  ask_first_nodes();
+}
+
+void ListingRound::ask_first_nodes() {
+  const Membership& membership = context_.membership;
   for (NodeIndex node = membership.size(); node-- > 0;) {
     if (membership[node].is_up && !membership[node].record.is_decommissioned())
       unasked_nodes_.push_back(node);
   }
   std::ranges::stable_sort(unasked_nodes_, {}, [&](NodeIndex node) {
-    const auto& preferred = options.preferred_nodes;
-    return std::pair(preferred.end() - std::ranges::find(preferred, membership[node].get_address()),
-                     membership[node].is_usable());
+    return std::pair(
+        preferred_nodes_.end() - std::ranges::find(preferred_nodes_, membership[node].get_address()),
+        membership[node].is_usable());
   });
   while (!unasked_nodes_.empty() && pending_listings_.size() < listing_count_min_) ask_next_node();
 }
@@ -124,6 +173,7 @@ void ListingRound::send_request(NodeIndex node, ListInputRequest request) {
           const ErrorCode code = error->get_code();
           const bool is_refusal = code == ErrorCode::kInvalidInput || code == ErrorCode::kNotFound;
           (is_refusal ? refusals_ : faults_).emplace(node, *error);
+          if (is_refusal) reply_hashes_.insert(compute_checksum(as_bytes(std::string_view(error->what()))));
           pending_listings_.erase(entry);
         }
         if (pending_listings_.contains(node)) return;
@@ -146,6 +196,8 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   pending.progress_time = context_.get_time_seconds() - page.idle_seconds();
   progress_time_ = std::max(progress_time_, pending.progress_time);
   pending.current_path = page.current_path();
+  const int page_file_count = page.files_size();
+  if (select_file_) select_files(select_file_, page);
   const bool is_shared = !request_.spec().node_local();
   const auto has_same_paths = [&](const InputListing& other) {
     return is_shared && page.has_digest() && other.has_digest() && &other != &pending.listing &&
@@ -161,7 +213,7 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   pending.is_compared = is_duplicate && requires_agreement() && !conflict_ &&
                         page.digest().version_hash() != original->second.digest().version_hash();
   if (pending.is_compared) {
-    conflict_ = make_conflict(find_unmatched_path(request_.spec(), original->second, page),
+    conflict_ = make_conflict(find_unmatched_path(get_comparison_spec(), original->second, page),
                               member.get_address(), original->first);
   }
   if (page.is_incomplete() && !is_duplicate &&
@@ -175,9 +227,9 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
   limit_check_.add_paths(page.omitted_file_count(), page.omitted_path_bytes());
   if (page.omitted_file_count() > 0 && limit_check_.fits_memory())
     throw Error(ErrorCode::kUnavailable, "the input was listed for a coordinator with less memory");
+  pending.file_count += page_file_count;
   for (ListedFile& file : *page.mutable_files()) {
     if (!is_shared && hash_paths_[member.get_address()].empty()) limit_check_.add_path(file.path());
-    ++pending.file_count;
     if (limit_check_.fits_memory() && !is_duplicate) *pending.listing.add_files() = std::move(file);
   }
   if (page.is_incomplete() && (!is_duplicate || pending.is_compared)) {
@@ -185,6 +237,7 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
     request.set_first_file_index(pending.file_count);
     return send_request(node, std::move(request));
   }
+  reply_hashes_.insert(page.digest().version_hash());
   ListingDigest& digest = digests_[node] = page.digest();
   digest.set_node(member.get_address());
   digest.set_incarnation(member.get_info().incarnation());
@@ -194,18 +247,16 @@ void ListingRound::accept_page(NodeIndex node, InputListing page) {
 
 void ListingRound::refuse_partial_listings() {
   if (listings_.size() <= 1) return;
-  const auto& [longest_address, longest] =
-      *std::ranges::max_element(listings_, {}, [](const auto& entry) { return entry.second.files_size(); });
+  const auto& [longest_address, longest] = *find_longest_listing(listings_);
   std::erase_if(listings_, [&](const auto& entry) {
     const InputListing& listing = entry.second;
     if (listing.files_size() == longest.files_size() || !has_all_paths(longest, listing)) return false;
-    const MissingPath missing = find_missing_file(request_.spec(), longest, listing);
-    if (!conflict_) {
-      conflict_ = make_conflict(missing.path.empty() || missing.is_whole_directory
-                                    ? find_unmatched_path(request_.spec(), longest, listing)
-                                    : missing.path,
-                                longest_address, entry.first);
-    }
+    const MissingPath missing = find_missing_file(get_comparison_spec(), longest, listing);
+    if (!conflict_)
+      conflict_ = make_conflict(find_unmatched_path(get_comparison_spec(), longest, listing), longest_address,
+                                entry.first);
+    if (!missing_file_conflict_ && !missing.is_whole_directory)
+      missing_file_conflict_ = make_conflict(missing.path, longest_address, entry.first);
     const size_t node_count = std::erase_if(digests_, [&](const auto& digest_entry) {
       const auto& [node, digest] = digest_entry;
       if (digest.path_hash() != listing.digest().path_hash()) return false;
@@ -225,6 +276,84 @@ void ListingRound::refuse_partial_listings() {
 }
 
 bool ListingRound::poll_completion() {
+  if (is_confirmed_) return true;
+  if (!candidate_error_) {
+    if (!poll_listings()) return false;
+    if (fatal_error_ || listings_.empty() || !requires_agreement()) return true;
+    if (repeat_changing_listings()) return false;
+    if (!select_candidate()) return true;
+  }
+  const auto& [address, candidate] = *listings_.begin();
+  if (!confirmation_) confirmation_.reset(new ListingRound(*this, candidate));
+  if (!confirmation_->poll_listings()) return false;
+  if (confirmation_->find_error()) return true;
+  const InputListing& later = find_longest_listing(confirmation_->listings_)->second;
+  // Only the candidate's node tells a file that has changed from one of which it has an outdated version.
+  const bool has_node_answered =
+      confirmation_->digests_.contains(context_.membership.find_or_add_node(address));
+  if (find_missing_file(get_comparison_spec(), candidate, later).path.empty() &&
+      find_unmatched_path(has_node_answered ? request_.spec() : get_comparison_spec(), candidate, later)
+          .empty())
+    accept_confirmation();
+  return true;
+}
+
+// One node has listed the input between two changes, so the others probably can too. They take turns, because
+// simultaneous listings of one file system are slower, and so see more changes.
+bool ListingRound::repeat_changing_listings() {
+  if (!is_outnumbered_by_faults(count_listing_nodes()) || repetition_count_ == kRepetitionCountMax)
+    return false;
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, fault] : faults_) {
+    if (std::string_view(fault.what()).ends_with(kChangingFilesCause)) nodes.push_back(node);
+  }
+  if (nodes.empty()) return false;
+  const NodeIndex node = nodes[repetition_count_++ % nodes.size()];
+  faults_.erase(node);
+  --reply_count_;
+  request_listing(node, std::nullopt);
+  return true;
+}
+
+// The confirmation ignores all further files, so no node may have had one in this round. A refusal or a fault
+// may hide such a file.
+bool ListingRound::select_candidate() {
+  std::optional<Error> error = find_error();
+  if (!error || !(incomplete_listing_count_ > 0 || find_listing_conflict()) || !list_objections().empty() ||
+      is_outnumbered_by_faults(count_listing_nodes()))
+    return false;
+  const auto longest = find_longest_listing(listings_);
+  for (const InputListing& listing : std::views::values(listings_)) {
+    if (!find_missing_file(get_comparison_spec(), listing, longest->second).path.empty()) return false;
+  }
+  std::erase_if(listings_, [&](const auto& entry) { return entry.first != longest->first; });
+  pending_listings_.clear();
+  candidate_error_ = std::move(error);
+  return true;
+}
+
+void ListingRound::accept_confirmation() {
+  is_confirmed_ = true;
+  // Any other digest may be of other versions than the candidate has.
+  std::erase_if(digests_, [this](const auto& entry) {
+    const uint64_t version_hash = entry.second.version_hash();
+    const auto later = confirmation_->digests_.find(entry.first);
+    return version_hash != listings_.begin()->second.digest().version_hash() &&
+           (later == confirmation_->digests_.end() || later->second.version_hash() != version_hash);
+  });
+  confirmation_.reset();
+}
+
+bool ListingRound::has_lagging_nodes() const {
+  return confirmation_ && confirmation_->incomplete_listing_count_ > 0 && !confirmation_->fatal_error_ &&
+         !confirmation_->listings_.empty() && confirmation_->find_error() &&
+         !confirmation_->find_listing_conflict() && confirmation_->list_objections().empty() &&
+         find_unmatched_path(get_comparison_spec(), find_longest_listing(confirmation_->listings_)->second,
+                             listings_.begin()->second)
+             .empty();
+}
+
+bool ListingRound::poll_listings() {
   if (fatal_error_) return true;
   std::erase_if(pending_listings_,
                 [this](const auto& entry) { return !context_.membership[entry.first].is_up; });
@@ -263,6 +392,7 @@ std::string ListingRound::explain_missing_listing(NodeIndex node) const {
 }
 
 std::optional<Error> ListingRound::find_stall() const {
+  if (confirmation_) return confirmation_->find_stall();
   const auto latest = std::ranges::max_element(pending_listings_, {},
                                                [](const auto& entry) { return entry.second.progress_time; });
   if (latest == pending_listings_.end() ||
@@ -288,6 +418,8 @@ bool ListingRound::request_hashes(const std::map<std::string, std::vector<std::s
 }
 
 std::optional<Error> ListingRound::find_error() const {
+  if (is_confirmed_) return std::nullopt;
+  if (candidate_error_) return has_lagging_nodes() ? confirmation_->find_error() : candidate_error_;
   if (fatal_error_) return fatal_error_;
   if (std::optional<Error> error = catch_error([this] { limit_check_.check_memory(); })) return error;
   const bool is_node_local = request_.spec().node_local();
@@ -309,9 +441,13 @@ bool ListingRound::requires_agreement() const {
   return !request_.spec().node_local() && !request_.accepts_unfinished_delivery();
 }
 
-std::optional<Error> ListingRound::find_disagreement() const {
+const InputSpec& ListingRound::get_comparison_spec() const {
+  return skips_excluded_directories_ ? request_.spec() : InputSpec::default_instance();
+}
+
+std::optional<Error> ListingRound::find_listing_conflict() const {
   if (conflict_) return conflict_;
-  const InputSpec& spec = request_.spec();
+  const InputSpec& spec = get_comparison_spec();
   const auto& [first_address, first_listing] = *listings_.begin();
   for (const auto& [address, listing] : listings_ | std::views::drop(1)) {
     if (auto error = make_conflict(find_unmatched_path(spec, first_listing, listing), address, first_address))
@@ -319,11 +455,31 @@ std::optional<Error> ListingRound::find_disagreement() const {
     if (auto error = make_conflict(find_unmatched_path(spec, listing, first_listing), first_address, address))
       return error;
   }
+  return std::nullopt;
+}
+
+std::map<NodeIndex, Error> ListingRound::list_objections() const {
   std::map<NodeIndex, Error> objections = refusals_;
   std::erase_if(objections, [&](const auto& entry) {
-    return is_covered_access_failure(spec, first_listing, entry.second);
+    return is_covered_access_failure(request_.spec(), listings_.begin()->second, entry.second);
   });
-  if (!objections.empty()) return make_disagreement(ErrorCode::kConflict, objections);
+  return objections;
+}
+
+size_t ListingRound::count_listing_nodes() const {
+  return digests_.size() + equivalent_listing_count_ + incomplete_listing_count_;
+}
+
+// A listing that is pending at the end of the round hangs.
+bool ListingRound::is_outnumbered_by_faults(size_t node_count) const {
+  return node_count < std::min(faults_.size() + pending_listings_.size(), listing_count_min_);
+}
+
+std::optional<Error> ListingRound::find_disagreement() const {
+  if (missing_file_conflict_) return missing_file_conflict_;
+  if (std::optional<Error> conflict = find_listing_conflict()) return conflict;
+  if (const auto objections = list_objections(); !objections.empty())
+    return make_disagreement(ErrorCode::kConflict, objections);
 
   const size_t agreeing_count = digests_.size() + equivalent_listing_count_;
   if (refusals_.size() > equivalent_listing_count_ &&
@@ -334,9 +490,12 @@ std::optional<Error> ListingRound::find_disagreement() const {
     return make_disagreement(is_final ? ErrorCode::kConflict : ErrorCode::kUnavailable, refusals_);
   }
   // The listing may lack the very mount that fails on the others, or precede the delivery that they await.
-  if (agreeing_count < std::min(faults_.size(), listing_count_min_))
-    return make_disagreement(ErrorCode::kUnavailable, faults_);
-  return std::nullopt;
+  if (!is_outnumbered_by_faults(agreeing_count)) return std::nullopt;
+  std::map<NodeIndex, Error> faults = faults_;
+  for (const auto& [node, pending] : pending_listings_)
+    faults.emplace(
+        node, Error(ErrorCode::kUnavailable, "the listing makes no progress at {:?}", pending.current_path));
+  return make_disagreement(ErrorCode::kUnavailable, faults);
 }
 
 Error ListingRound::make_disagreement(ErrorCode code, const std::map<NodeIndex, Error>& failures) const {

@@ -52,7 +52,8 @@ ResubmissionCheck::ResubmissionCheck(CoordinatorContext& context, const Job& job
     : context_(context),
       job_id_(job.get_id()),
       round_(context, job.get_spec().input(),
-             {.preferred_nodes = list_listing_nodes(job.checkpoint.input())}) {}
+             {.preferred_nodes = list_listing_nodes(job.checkpoint.input()),
+              .has_only_directory_times = job.checkpoint.ingest().has_only_directory_times()}) {}
 
 bool ResubmissionCheck::poll_completion() {
   const Job* job = context_.jobs.find_job_by_id(job_id_);

@@ -156,6 +156,7 @@ def test_nodes_without_the_mount_do_not_affect_the_job(program, tmp_path, monkey
         shutil.copy(directory / "region" / "part.csv", tmp_path / "transfers" / "other.csv")
         cluster.kill_nodes(0)  # ends the exclusions
         cluster.start_nodes(0)
+        wait_until_nodes_are_up(jobs.client, 4)
         jobs.client.submit_job("night", path)
         wait_for_disagreement(jobs.client, "list different input files", "--node-local")
 
@@ -168,7 +169,10 @@ def test_nodes_without_the_mount_do_not_affect_the_job(program, tmp_path, monkey
 def test_one_node_does_not_override_the_others(
     program, tmp_path, monkeypatch, name, has_stale_copy, expected_text
 ):
-    """Node 2 has a copy of the input. The file `name` is only in that copy, or only outside it."""
+    """Node 1 has a copy of the input. The file `name` is only in that copy, or only outside it.
+
+    Neither of two nodes is a minority, so the listing round waits for both, however slow one is.
+    """
     edges, directory, copy = draw_sample_edges(), tmp_path / "transfers", tmp_path / "machine" / "transfers"
     directory.mkdir()
     write_edges(directory / "part.csv", edges)
@@ -178,14 +182,14 @@ def test_one_node_does_not_override_the_others(
     write_edges(differing_path, [("old", "old")])
     program = dataclasses.replace(program, path=program.path.resolve())
     monkeypatch.chdir(tmp_path)
-    with NodeCluster(program, tmp_path / "cluster", node_count=3, seed_count=1) as cluster:
+    with NodeCluster(program, tmp_path / "cluster", node_count=2, seed_count=1) as cluster:
         monkeypatch.chdir(copy.parent)
-        cluster.kill_nodes(2)
-        cluster.start_nodes(2)
+        cluster.kill_nodes(1)
+        cluster.start_nodes(1)
         client = cluster.get_client(0)
-        wait_until_nodes_are_up(client, 3)
+        wait_until_nodes_are_up(client, 2)
         client.submit_job("night", "/proc/self/cwd/transfers")
-        wait_for_disagreement(client, expected_text, cluster.get_address(2))
+        wait_for_disagreement(client, expected_text, cluster.get_address(1))
         top_name = Path(name).parts[0]
         ((copy if has_stale_copy else directory) / top_name).rename(tmp_path / top_name)
         JobRunner(client, tmp_path).check_result(client.wait_for_job("night"), edges)
