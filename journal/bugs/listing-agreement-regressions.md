@@ -20,3 +20,10 @@
 **Cost.** Copies that differ for good in an excluded date directory now fail the job after 60 s even if the files have no time column; `--time-column` with the directory's key avoids that. A job that states its files stalls for as long as one node lacks some. A disagreement costs a further listing on each node. If the input never stops changing, a lasting disagreement stalls the job and never fails it.
 
 **Starvation.** A round still drops a minority that is idle for 2 s, because a starved node looks like a hung mount. `test_one_node_does_not_override_the_others` therefore has two nodes instead of three, and `test_nodes_without_the_mount_do_not_affect_the_job` waits for all four nodes before its second job, so that no droppable minority holds the only differing view.
+
+## A second tester's finds
+
+| How it showed | Cause | Outcome |
+|---|---|---|
+| Two outdated copies beside a current one that kept receiving files gave 10 cycles instead of 15 | A minority that saw changes was tolerated, and then confirmed the outdated listing, because its further files counted as later ones | Every such node lists again, and no candidate is selected while one still sees changes. `OutdatedCopiesDoNotOutvoteTheOneNodeThatSawAChange` and `NodeThatKeepsSeeingChangesDoesNotConfirmAnOutdatedListing` fail without that. After 64 repetitions, equal outdated copies still prevail |
+| Appends to 50 files of an excluded directory stalled a job for over 75 s, instead of 4 s | A file whose first change falls within the confirmation has the candidate's version on some nodes only | **Open.** The confirmation could ignore excluded files about which the first round agreed, but that round records only its first difference. The fix stays, because without it one outdated file gives a wrong answer |

@@ -76,6 +76,14 @@ void select_files(const std::function<bool(ListedFile&)>& select_file, InputList
   page.mutable_files()->Swap(selection.mutable_files());
 }
 
+std::vector<NodeIndex> list_changing_nodes(const std::map<NodeIndex, Error>& faults) {
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, fault] : faults) {
+    if (std::string_view(fault.what()).ends_with(kChangingFilesCause)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 auto find_longest_listing(const std::map<std::string, InputListing>& listings) {
   return std::ranges::max_element(listings, {}, [](const auto& entry) { return entry.second.files_size(); });
 }
@@ -299,14 +307,12 @@ bool ListingRound::poll_completion() {
 }
 
 // One node has listed the input between two changes, so the others probably can too. They take turns, because
-// simultaneous listings of one file system are slower, and so see more changes.
+// simultaneous listings of one file system are slower, and so see more changes. A minority repeats too,
+// because outdated copies do not change.
 bool ListingRound::repeat_changing_listings() {
-  if (!is_outnumbered_by_faults(count_listing_nodes()) || repetition_count_ == kRepetitionCountMax)
-    return false;
-  std::vector<NodeIndex> nodes;
-  for (const auto& [node, fault] : faults_) {
-    if (std::string_view(fault.what()).ends_with(kChangingFilesCause)) nodes.push_back(node);
-  }
+  const bool has_enough_listings = refusals_.empty() && digests_.size() >= listing_count_min_;
+  if (has_enough_listings || repetition_count_ == kRepetitionCountMax) return false;
+  const std::vector<NodeIndex> nodes = list_changing_nodes(faults_);
   if (nodes.empty()) return false;
   const NodeIndex node = nodes[repetition_count_++ % nodes.size()];
   faults_.erase(node);
@@ -320,7 +326,7 @@ bool ListingRound::repeat_changing_listings() {
 bool ListingRound::select_candidate() {
   std::optional<Error> error = find_error();
   if (!error || !(incomplete_listing_count_ > 0 || find_listing_conflict()) || !list_objections().empty() ||
-      is_outnumbered_by_faults(count_listing_nodes()))
+      is_outnumbered_by_faults(count_listing_nodes()) || !list_changing_nodes(faults_).empty())
     return false;
   const auto longest = find_longest_listing(listings_);
   for (const InputListing& listing : std::views::values(listings_)) {
