@@ -100,3 +100,6 @@ It was interrupted after 73 minutes. By then 13 stages had passed, and three wer
 | Failure in that run | Cause | Change |
 |---|---|---|
 | `test_kill_in_mid_search[dfs-coordinator]` under ASan | The logs show that the kill came over 2 s after the first commit, when the search had ended. Inferred: `Node.kill` first lets psutil read all processes of the machine | The test finds the processes before it submits the job |
+
+The second run, on 07347fb with the new schedule, passed all 18 stages in 1,813 s, with a partly warm cache and a load average of at most 190.
+No test used half of its timeout. The longest whole scenario took 256 s, and the fault stage kept its 16 cores busy.
