@@ -25,5 +25,8 @@
 
 | How it showed | Cause | Outcome |
 |---|---|---|
-| Two outdated copies beside a current one that kept receiving files gave 10 cycles instead of 15 | A minority that saw changes was tolerated, and then confirmed the outdated listing, because its further files counted as later ones | Every such node lists again, and no candidate is selected while one still sees changes. `OutdatedCopiesDoNotOutvoteTheOneNodeThatSawAChange` and `NodeThatKeepsSeeingChangesDoesNotConfirmAnOutdatedListing` fail without that. After 64 repetitions, equal outdated copies still prevail |
+| Two outdated copies beside a current one that kept receiving files gave 10 cycles instead of 15 | A minority that saw changes was tolerated, and then confirmed the outdated listing, because its further files counted as later ones | Only nodes that listed or refused the input in the first round confirm. `NodeWithoutAFirstListingDoesNotConfirmAnOutdatedOne` fails without that. **Open:** equal outdated copies still outvote a minority that gives no listing |
 | Appends to 50 files of an excluded directory stalled a job for over 75 s, instead of 4 s | A file whose first change falls within the confirmation has the candidate's version on some nodes only | **Open.** The confirmation could ignore excluded files about which the first round agreed, but that round records only its first difference. The fix stays, because without it one outdated file gives a wrong answer |
+
+The first attempt at the former let every node that saw a change list again. A third tester showed that it missed a node that was paused for 2.6 s,
+that one slow node delayed a job by 140 s instead of 2, and that equal outdated copies only prevailed later. It was replaced.

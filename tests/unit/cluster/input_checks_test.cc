@@ -327,28 +327,21 @@ TEST_F(InputChecksTest, ListingIsNotConfirmedIfOtherNodesMayHaveHadFurtherFiles)
   }
 }
 
-TEST_F(InputChecksTest, OutdatedCopiesDoNotOutvoteTheOneNodeThatSawAChange) {
-  int request_count = 0;
-  on_listing_request = [&](NodeIndex node, const auto&) {
-    if (node != 1) return;
-    views[node] = {.file_count = 3, .error_message = std::string(kChangingFilesCause)};
-    if (++request_count <= 2) views[node].listing_error_code = ErrorCode::kUnavailable;
-  };
-  // The refusal makes the round ask every node.
-  views[2].file_count = 0;
-  expect_conflict("the first has /input/2.csv");
-}
-
-TEST_F(InputChecksTest, NodeThatKeepsSeeingChangesDoesNotConfirmAnOutdatedListing) {
+TEST_F(InputChecksTest, NodeWithoutAFirstListingDoesNotConfirmAnOutdatedOne) {
   views.fill({.file_count = 0});
   views[0] = {};
   views[3] = {.mounted_file_count = 1};
-  on_listing_request = [&](NodeIndex node, const ListInputRequest& request) {
-    if (node != 1) return;
-    views[node] = {.error_message = std::string(kChangingFilesCause), .mounted_file_count = 2};
-    if (request.requires_snapshot()) views[node].listing_error_code = ErrorCode::kUnavailable;
-  };
-  EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("listed on node 3:1"));
+  for (const bool is_hung : {false, true}) {
+    replace_job([](InputSpec&) {});
+    on_listing_request = [&](NodeIndex node, const ListInputRequest& request) {
+      if (node != 1) return;
+      views[node] = {.error_message = std::string(kChangingFilesCause), .mounted_file_count = 2};
+      if (!request.requires_snapshot()) return;
+      views[node].is_hung = is_hung;
+      if (!is_hung) views[node].listing_error_code = ErrorCode::kUnavailable;
+    };
+    expect_conflict("listed on node 3:1");
+  }
 }
 
 TEST_F(InputChecksTest, ListingIsNotConfirmedAfterOneOfItsFilesHasChanged) {

@@ -76,14 +76,6 @@ void select_files(const std::function<bool(ListedFile&)>& select_file, InputList
   page.mutable_files()->Swap(selection.mutable_files());
 }
 
-std::vector<NodeIndex> list_changing_nodes(const std::map<NodeIndex, Error>& faults) {
-  std::vector<NodeIndex> nodes;
-  for (const auto& [node, fault] : faults) {
-    if (std::string_view(fault.what()).ends_with(kChangingFilesCause)) nodes.push_back(node);
-  }
-  return nodes;
-}
-
 auto find_longest_listing(const std::map<std::string, InputListing>& listings) {
   return std::ranges::max_element(listings, {}, [](const auto& entry) { return entry.second.files_size(); });
 }
@@ -112,7 +104,7 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
   }
   if (options.frozen_input != nullptr && !spec.node_local())
     select_file_ = make_frozen_file_selector(*options.frozen_input);
-  ask_first_nodes();
+  ask_first_nodes([](NodeIndex) { return true; });
 }
 
 ListingRound::ListingRound(const ListingRound& first_round, const InputListing& candidate)
@@ -124,13 +116,16 @@ ListingRound::ListingRound(const ListingRound& first_round, const InputListing& 
       listing_count_min_(first_round.listing_count_min_),
       start_time_(context_.get_time_seconds()) {
   request_.set_requires_snapshot(false);
-  ask_first_nodes();
+  // Another node may have had further files already, which this round would take for later ones.
+  ask_first_nodes([&](NodeIndex node) {
+    return first_round.digests_.contains(node) || first_round.refusals_.contains(node);
+  });
 }
 
-void ListingRound::ask_first_nodes() {
+void ListingRound::ask_first_nodes(const std::function<bool(NodeIndex)>& is_eligible) {
   const Membership& membership = context_.membership;
   for (NodeIndex node = membership.size(); node-- > 0;) {
-    if (membership[node].is_up && !membership[node].record.is_decommissioned())
+    if (membership[node].is_up && !membership[node].record.is_decommissioned() && is_eligible(node))
       unasked_nodes_.push_back(node);
   }
   std::ranges::stable_sort(unasked_nodes_, {}, [&](NodeIndex node) {
@@ -307,12 +302,14 @@ bool ListingRound::poll_completion() {
 }
 
 // One node has listed the input between two changes, so the others probably can too. They take turns, because
-// simultaneous listings of one file system are slower, and so see more changes. A minority repeats too,
-// because outdated copies do not change.
+// simultaneous listings of one file system are slower, and so see more changes.
 bool ListingRound::repeat_changing_listings() {
-  const bool has_enough_listings = refusals_.empty() && digests_.size() >= listing_count_min_;
-  if (has_enough_listings || repetition_count_ == kRepetitionCountMax) return false;
-  const std::vector<NodeIndex> nodes = list_changing_nodes(faults_);
+  if (!is_outnumbered_by_faults(count_listing_nodes()) || repetition_count_ == kRepetitionCountMax)
+    return false;
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, fault] : faults_) {
+    if (std::string_view(fault.what()).ends_with(kChangingFilesCause)) nodes.push_back(node);
+  }
   if (nodes.empty()) return false;
   const NodeIndex node = nodes[repetition_count_++ % nodes.size()];
   faults_.erase(node);
@@ -326,7 +323,7 @@ bool ListingRound::repeat_changing_listings() {
 bool ListingRound::select_candidate() {
   std::optional<Error> error = find_error();
   if (!error || !(incomplete_listing_count_ > 0 || find_listing_conflict()) || !list_objections().empty() ||
-      is_outnumbered_by_faults(count_listing_nodes()) || !list_changing_nodes(faults_).empty())
+      is_outnumbered_by_faults(count_listing_nodes()))
     return false;
   const auto longest = find_longest_listing(listings_);
   for (const InputListing& listing : std::views::values(listings_)) {

@@ -88,7 +88,7 @@ class ListingRound {
   // The confirmation of `candidate`, which is a listing of `first_round`.
   ListingRound(const ListingRound& first_round, const InputListing& candidate);
 
-  void ask_first_nodes();
+  void ask_first_nodes(const std::function<bool(NodeIndex)>& is_eligible);
   void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);
   void send_request(NodeIndex node, ListInputRequest request);
   void accept_page(NodeIndex node, InputListing page);
