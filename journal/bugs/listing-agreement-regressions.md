@@ -30,3 +30,8 @@
 
 The first attempt at the former let every node that saw a change list again. A third tester showed that it missed a node that was paused for 2.6 s,
 that one slow node delayed a job by 140 s instead of 2, and that equal outdated copies only prevailed later. It was replaced.
+
+A fourth tester showed that the wait for a lagging node then kept the outdated candidate, and never asked the resumed node. That wait now requires
+an answer of every node that is up, and otherwise a new round starts. A round with an unfinished listing has no candidate.
+`OutdatedListingIsNotKeptWhileANodeHasNoFirstListing` shows it. Only the
+testers' scripts have checked this last change.

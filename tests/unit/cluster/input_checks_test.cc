@@ -340,8 +340,26 @@ TEST_F(InputChecksTest, NodeWithoutAFirstListingDoesNotConfirmAnOutdatedOne) {
       views[node].is_hung = is_hung;
       if (!is_hung) views[node].listing_error_code = ErrorCode::kUnavailable;
     };
-    expect_conflict("listed on node 3:1");
+    if (is_hung) {
+      EXPECT_THAT(wait_for_lasting_stall(), testing::HasSubstr("listed on node 3:1"));
+    } else {
+      expect_conflict("listed on node 3:1");
+    }
   }
+}
+
+TEST_F(InputChecksTest, OutdatedListingIsNotKeptWhileANodeHasNoFirstListing) {
+  const double start_time = context.get_time_seconds();
+  on_listing_request = [&](NodeIndex node, const auto&) {
+    const double seconds = context.get_time_seconds() - start_time;
+    if (seconds >= 20) {
+      views[node] = {.file_count = 4};
+    } else {
+      views[node] = {.file_count = node == 0 ? 2 : 3, .is_hung = node == 1};
+    }
+  };
+  freeze_job_input();
+  EXPECT_EQ(job->checkpoint.input().files_size(), 4);
 }
 
 TEST_F(InputChecksTest, ListingIsNotConfirmedAfterOneOfItsFilesHasChanged) {

@@ -114,8 +114,9 @@ bool InputFreezer::has_conflict_timed_out(const ListingRound& round) {
 
 void InputFreezer::schedule_retry(std::string reason) {
   job_.stall = make_node_stall(context_.membership, ErrorCode::kUnavailable, std::move(reason));
-  // A node that always lags behind a growing input can only confirm an earlier listing.
-  if (round_ && round_->has_lagging_nodes()) {
+  // A node that always lags behind a growing input can only confirm an earlier listing. A node without an
+  // answer may have further files, which only a new round shows.
+  if (round_ && round_->has_lagging_nodes() && round_->has_answers_of_all_up_nodes()) {
     round_->restart_confirmation();
   } else {
     round_.reset();

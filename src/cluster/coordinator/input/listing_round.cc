@@ -117,9 +117,19 @@ ListingRound::ListingRound(const ListingRound& first_round, const InputListing& 
       start_time_(context_.get_time_seconds()) {
   request_.set_requires_snapshot(false);
   // Another node may have had further files already, which this round would take for later ones.
-  ask_first_nodes([&](NodeIndex node) {
-    return first_round.digests_.contains(node) || first_round.refusals_.contains(node);
-  });
+  ask_first_nodes([&](NodeIndex node) { return first_round.has_answer(node); });
+}
+
+bool ListingRound::has_answer(NodeIndex node) const {
+  return digests_.contains(node) || refusals_.contains(node);
+}
+
+bool ListingRound::has_answers_of_all_up_nodes() const {
+  for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
+    const Member& member = context_.membership[node];
+    if (member.is_up && !member.record.is_decommissioned() && !has_answer(node)) return false;
+  }
+  return true;
 }
 
 void ListingRound::ask_first_nodes(const std::function<bool(NodeIndex)>& is_eligible) {
@@ -318,19 +328,18 @@ bool ListingRound::repeat_changing_listings() {
   return true;
 }
 
-// The confirmation ignores all further files, so no node may have had one in this round. A refusal or a fault
-// may hide such a file.
+// The confirmation ignores all further files, so no node may have had one in this round. A refusal, a fault
+// or an unfinished listing may hide such a file.
 bool ListingRound::select_candidate() {
   std::optional<Error> error = find_error();
   if (!error || !(incomplete_listing_count_ > 0 || find_listing_conflict()) || !list_objections().empty() ||
-      is_outnumbered_by_faults(count_listing_nodes()))
+      is_outnumbered_by_faults(count_listing_nodes()) || !pending_listings_.empty())
     return false;
   const auto longest = find_longest_listing(listings_);
   for (const InputListing& listing : std::views::values(listings_)) {
     if (!find_missing_file(get_comparison_spec(), listing, longest->second).path.empty()) return false;
   }
   std::erase_if(listings_, [&](const auto& entry) { return entry.first != longest->first; });
-  pending_listings_.clear();
   candidate_error_ = std::move(error);
   return true;
 }
@@ -387,7 +396,7 @@ std::vector<ListingDigest> ListingRound::list_digests() const {
 
 std::string ListingRound::explain_missing_listing(NodeIndex node) const {
   const Member& member = context_.membership[node];
-  if (digests_.contains(node) || refusals_.contains(node) || member.record.is_decommissioned()) return "";
+  if (has_answer(node) || member.record.is_decommissioned()) return "";
   if (const auto fault = faults_.find(node); fault != faults_.end())
     return fmt::format("node {} cannot list its files: {}", member.get_address(), fault->second.what());
   return fmt::format("node {} {}", member.get_address(),

@@ -48,6 +48,8 @@ class ListingRound {
   bool request_hashes(const std::map<std::string, std::vector<std::string>>& hash_paths);
   // Whether the completed round has an error only because some nodes lack files of the longest listing.
   bool has_lagging_nodes() const;
+  // Whether every node that is up has listed or refused the input.
+  bool has_answers_of_all_up_nodes() const;
   // The next poll_completion asks the nodes again to confirm the longest listing. Requires has_lagging_nodes.
   void restart_confirmation() { confirmation_.reset(); }
 
@@ -88,6 +90,7 @@ class ListingRound {
   // The confirmation of `candidate`, which is a listing of `first_round`.
   ListingRound(const ListingRound& first_round, const InputListing& candidate);
 
+  bool has_answer(NodeIndex node) const;
   void ask_first_nodes(const std::function<bool(NodeIndex)>& is_eligible);
   void request_listing(NodeIndex node, std::optional<uint64_t> listing_id);
   void send_request(NodeIndex node, ListInputRequest request);
