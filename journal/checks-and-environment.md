@@ -103,3 +103,9 @@ It was interrupted after 73 minutes. By then 13 stages had passed, and three wer
 
 The second run, on 07347fb with the new schedule, passed all 18 stages in 1,813 s, with a partly warm cache and a load average of at most 190.
 No test used half of its timeout. The longest whole scenario took 256 s, and the fault stage kept its 16 cores busy.
+A third run was interrupted after two minutes, for a fix that it lacked.
+
+In 20 further runs of seven recovery files, ten at once, four failures came from relinking the program while they ran. The fifth was
+`test_result_survives_a_loss_just_after_its_end[consecutive_workers]`. Another test had released lower ports during the reservation, so the three
+seeds lay between the four destroyed workers in address order, and those were not consecutive. `NodeCluster` now sorts its ports, which is the order
+that it has on a quiet machine.

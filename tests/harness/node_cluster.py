@@ -39,7 +39,8 @@ class NodeCluster:
 
     def __enter__(self) -> Self:
         try:
-            self.peer_ports = [reserve_port_block(self._resources) for _ in range(self._node_count)]
+            # Another test may release lower ports meanwhile, and placement depends on the addresses' order.
+            self.peer_ports = sorted(reserve_port_block(self._resources) for _ in range(self._node_count))
             self.start_nodes(*range(self._node_count))
         except BaseException as error:
             self.__exit__(type(error))
