@@ -8,8 +8,6 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | `chmod` the input, and destroy two holders of a shard before the partition phase commits. The job stalls with a final `conflict` | `have_equal_blobs` in `pipeline_phase.cc` needs equal bytes, but accounts without an out-edge are numbered in order of arrival | A digest of the edges that does not depend on the numbering |
 | Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
-| With a node-local manifest without sizes, stop a node three times while an entry is missing, and kill it as it receives the current copy. The job reads the outdated one (3 of 3) | `failure_times_` in `input_freezer.cc` is not cleared while an entry is missing | Clear a node's time in every round in which it has a listing |
-| With such a manifest, repeat `submit` while a node with a newer copy is down. It exits with 0 (2 of 2) | `find_node_local_difference` skips the nodes that held no file | Await them as the first `submit` does |
 | With such a manifest, leave `.tomorrow.csv.Xk3b9Q` on a node. The job stalls, which it did not before files in transit were awaited (2 of 2) | `check_files_in_transit` ignores which names the manifest has | Await only those names |
 
 ## Leads

@@ -31,6 +31,7 @@ struct InputView {
   std::optional<ErrorCode> listing_error_code;
   bool is_hung = false;
   std::string subdirectory = "mount";
+  bool is_empty = false;  // a listing without files, as opposed to the refusal for a `file_count` of 0
 };
 
 class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
@@ -134,7 +135,7 @@ class InputChecksTest : public testing::Test, private CoordinatorEnvironment {
     listing.set_is_incomplete(view.is_hung || now_ < view.ready_time);
     if (view.is_hung) listing.set_idle_seconds(now_);
     if (listing.is_incomplete()) return listing;
-    const int file_count = view.file_count + view.mounted_file_count;
+    const int file_count = view.is_empty ? 0 : view.file_count + view.mounted_file_count;
     for (int index = 0; index < file_count; ++index) {
       ListedFile& file = *listing.add_files();
       file.set_path(
@@ -455,6 +456,68 @@ TEST_F(NodeLocalManifestTest, WaitForChangingFilesDoesNotCountTowardTheDeadTimeo
   context.membership.mark_down(1, "test");
   ASSERT_FALSE(run_freezer(freezer, 50));
   EXPECT_TRUE(run_freezer(freezer, 20));
+}
+
+TEST_F(NodeLocalManifestTest, ListingWhileAnEntryIsMissingRestartsTheDeadTimeout) {
+  submit_job(/*has_sizes=*/false);
+  context.membership.mark_down(1, "test");
+  InputFreezer freezer(context, *job);
+  ASSERT_FALSE(run_freezer(freezer, 5));
+  views[0].file_count = views[1].file_count = 1;
+  ASSERT_FALSE(run_freezer(freezer, 5));
+  start_node(1);
+  ASSERT_FALSE(run_freezer(freezer, 70));
+  start_node(1);
+  context.membership.mark_down(1, "test");
+  views[0].file_count = 2;
+  ASSERT_FALSE(run_freezer(freezer, 50));
+  EXPECT_TRUE(run_freezer(freezer, 20));
+}
+
+TEST_F(NodeLocalManifestTest, NodeThatReturnsDuringALongRoundIsAskedAfterTheDeadTimeout) {
+  submit_job(/*has_sizes=*/false);
+  context.membership.mark_down(1, "test");
+  InputFreezer freezer(context, *job);
+  ASSERT_FALSE(run_freezer(freezer, 5));
+  views[0].ready_time = 70;
+  ASSERT_FALSE(run_freezer(freezer, 10));
+  views[1] = {.error_message = std::string(kChangingFilesCause),
+              .listing_error_code = ErrorCode::kUnavailable};
+  start_node(1);
+  ASSERT_FALSE(run_freezer(freezer, 70));
+  EXPECT_THAT(job->stall->reason, testing::HasSubstr("node 1:1 cannot list its files"));
+}
+
+TEST_F(NodeLocalManifestTest, NodeThatCrashesInEachListingIsAwaitedUntilTheDeadTimeout) {
+  submit_job(/*has_sizes=*/false);
+  views[1].is_hung = true;
+  on_listing_request = [&](NodeIndex node, const auto&) {
+    if (node == 0) views[0].ready_time = context.get_time_seconds() + 5;
+  };
+  InputFreezer freezer(context, *job);
+  poll_until([&] {
+    context.membership.mark_down(1, "test");
+    if (std::fmod(context.get_time_seconds(), 4) != 2) start_node(1);
+    return freezer.advance_step();
+  });
+  EXPECT_GT(context.get_time_seconds(), 60);
+}
+
+TEST_F(NodeLocalManifestTest, ResubmissionWithoutSizesAwaitsANodeThatHeldNoFile) {
+  for (const bool has_sizes : {true, false}) {
+    start_node(1);
+    views[1] = {.is_empty = true};
+    submit_job(has_sizes);
+    freeze_job_input();
+    ASSERT_EQ(resubmit_job(), "");
+    views[1].listing_error_code = ErrorCode::kUnavailable;
+    EXPECT_EQ(resubmit_job().empty(), has_sizes);
+    context.membership.mark_down(1, "test");
+    EXPECT_EQ(resubmit_job().empty(), has_sizes);
+    const double end_time = context.get_time_seconds() + 60;
+    poll_until([&] { return context.get_time_seconds() > end_time; });
+    EXPECT_EQ(resubmit_job(), "");
+  }
 }
 
 // The next two are expected failures; see docs/known-issues.md.

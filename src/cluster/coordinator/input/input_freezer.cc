@@ -55,6 +55,9 @@ bool InputFreezer::advance_step() {
 bool InputFreezer::finish_round(ListingRound& round) {
   const std::optional<Error> error = round.find_error();
   store_required_nodes(round);
+  std::erase_if(failure_times_, [&](const auto& entry) {
+    return round.explain_missing_listing(entry.first).empty() || round.sees_changing_input(entry.first);
+  });
   const bool is_conflict = error && error->get_code() == ErrorCode::kConflict;
   // A job that states its files waits for them without a timeout.
   const InputSpec& spec = job_.get_spec().input();
@@ -151,13 +154,14 @@ std::string InputFreezer::describe_awaited_listing(const ListingRound& round) {
   std::string first_cause;
   for (NodeIndex node = 0; node < context_.membership.size(); ++node) {
     std::string cause = round.explain_missing_listing(node);
+    if (cause.empty()) continue;
     bool is_awaited = round.sees_changing_input(node);
-    if (cause.empty() || is_awaited) {
-      failure_times_.erase(node);
-    } else {
+    if (!is_awaited) {
       const double failure_time = failure_times_.try_emplace(node, now).first->second;
-      is_awaited = now < failure_time + context_.environment.get_dead_timeout_seconds() &&
-                   (context_.membership[node].is_up || round.is_recently_down(node));
+      const bool has_timed_out = now >= failure_time + context_.environment.get_dead_timeout_seconds();
+      // A node that has returned during the round may have been up for long, and only the next round asks it.
+      is_awaited = context_.membership[node].is_up ? !has_timed_out || !round.was_asked_first(node)
+                                                   : !has_timed_out && round.is_recently_down(node);
     }
     if (is_awaited && first_cause.empty()) first_cause = std::move(cause);
   }

@@ -78,6 +78,8 @@ class ListingRound {
   bool is_recently_down(NodeIndex node) const;
   // Whether the node has no answer because its files are changing or unfinished.
   bool sees_changing_input(NodeIndex node) const;
+  // For node-local input, true of every node that was up and not decommissioned when the round began.
+  bool was_asked_first(NodeIndex node) const { return sampled_nodes_.contains(node); }
   // The first explain_missing_listing for the nodes with these addresses, or empty text.
   std::string explain_missing_listings(std::span<const std::string> addresses) const;
   // A node without the mount also lacks the files of `input`. Empty if one of the nodes that have listed

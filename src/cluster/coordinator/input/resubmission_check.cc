@@ -134,9 +134,13 @@ std::optional<std::string> ResubmissionCheck::find_node_local_difference(
   for (const FrozenFile& file : input.files()) {
     for (const FileCopy& copy : file.copies()) holders.insert(copy.node());
   }
+  const bool has_all_sizes = std::ranges::all_of(spec.manifest(), &ManifestEntry::has_size);
   for (NodeIndex node = 0; node < membership.size(); ++node) {
-    // With a manifest, the job itself did not need the listings of the other nodes.
-    if (!spec.manifest().empty() && !holders.contains(membership[node].get_address())) continue;
+    // With a manifest, the job itself needs another node only if that may have a newer copy of an entry
+    // without a size, and has not been down for --dead-timeout.
+    const bool is_awaited = !has_all_sizes && (membership[node].is_up || round_.is_recently_down(node));
+    if (!spec.manifest().empty() && !is_awaited && !holders.contains(membership[node].get_address()))
+      continue;
     if (const std::string cause = round_.explain_missing_listing(node); !cause.empty())
       throw_inconclusive(job, cause);
   }
