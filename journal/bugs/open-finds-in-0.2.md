@@ -8,7 +8,6 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | `chmod` the input, and destroy two holders of a shard before the partition phase commits. The job stalls with a final `conflict` | `have_equal_blobs` in `pipeline_phase.cc` needs equal bytes, but accounts without an out-edge are numbered in order of arrival | A digest of the edges that does not depend on the numbering |
 | Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
-| With such a manifest, leave `.tomorrow.csv.Xk3b9Q` on a node. The job stalls, which it did not before files in transit were awaited (2 of 2) | `check_files_in_transit` ignores which names the manifest has | Await only those names |
 
 ## Leads
 
@@ -30,6 +29,5 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 - `wait --timeout 1` took 15 s when an outage preceded it.
 - Three overlapped exports exited with 5, where the manual says 2.
 - A restore while a completion waits for the witnesses stalls that job, with the advice to start all nodes.
-- `a.csv.metadata` is skipped beside `a.csv` even if a job names it.
 - An input that mixes S3 and local paths makes every node list S3.
 - With a umask of 077, a second user's overwrite of an export can exit with 2 and leave no `_SUCCESS`.

@@ -2,6 +2,9 @@
 
 #include <arrow/util/utf8.h>
 
+#include <algorithm>
+#include <set>
+#include <utility>
 #include <variant>
 
 #include "base/error.h"
@@ -45,11 +48,19 @@ void check_no_dangling_link(const std::string& missing_path) {
   }
 }
 
-// Athena describes the columns of its result NAME.csv in the binary file NAME.csv.metadata.
-void remove_query_metadata(std::map<std::string, ListedFile>& files) {
+std::string_view get_query_result_path(std::string_view metadata_path) {
+  return metadata_path.substr(0, metadata_path.rfind('.'));
+}
+
+// Keeps `named_paths`, and the files that the manifest names.
+void remove_query_metadata(const InputSpec& spec, const std::set<std::string>& named_paths,
+                           std::map<std::string, ListedFile>& files) {
+  std::set<std::string> stated_names;
+  for (const ManifestEntry& entry : spec.manifest()) stated_names.insert(entry.name());
   std::erase_if(files, [&](const auto& entry) {
     const std::string& path = entry.first;
-    return path.ends_with(".csv.metadata") && files.contains(path.substr(0, path.rfind('.')));
+    return path.ends_with(kQueryMetadataSuffix) && !named_paths.contains(path) &&
+           !stated_names.contains(get_file_name(path));
   });
 }
 
@@ -114,11 +125,18 @@ class PathExpander {
   // Returns the number of files that `pattern` denotes. All patterns must have been added, since they decide
   // which entries of a directory are markers.
   size_t expand_pattern(const ResolvedPattern& pattern) {
-    if (const auto* info = std::get_if<PathInfo>(&pattern))
-      return info->type == FileType::NotFound ? 0 : add_path(*info, 0);
-    const auto& glob = std::get<SplitPattern>(pattern);
-    return add_glob(remove_trailing_slashes(glob.pattern), glob.literal_size, 0);
+    size_t file_count = 0;
+    if (const auto* glob = std::get_if<SplitPattern>(&pattern)) {
+      file_count = add_glob(remove_trailing_slashes(glob->pattern), glob->literal_size, 0);
+    } else if (const auto& info = std::get<PathInfo>(pattern); info.type != FileType::NotFound) {
+      file_count = add_path(info, 0);
+    }
+    add_named_metadata_paths(std::exchange(pattern_paths_, {}));
+    return file_count;
   }
+
+  // Each NAME.csv.metadata that a pattern selects without NAME.csv.
+  const std::set<std::string>& get_named_metadata_paths() const { return named_metadata_paths_; }
 
   std::map<std::string, ListedFile> take_files() {
     limit_check_.check_memory();
@@ -126,6 +144,15 @@ class PathExpander {
   }
 
  private:
+  void add_named_metadata_paths(std::vector<std::string_view> paths) {
+    std::ranges::sort(paths);
+    for (const std::string_view path : paths) {
+      if (path.ends_with(kQueryMetadataSuffix) &&
+          !std::ranges::binary_search(paths, get_query_result_path(path)))
+        named_metadata_paths_.emplace(path);
+    }
+  }
+
   std::optional<PathInfo> try_add_literal_path(const std::string& pattern) {
     const std::string path = remove_trailing_slashes(pattern);
     PathInfo info = file_system_.get_info(is_s3_uri(path) && path != pattern ? path + "/" : path);
@@ -216,9 +243,14 @@ class PathExpander {
         throw Error(ErrorCode::kInvalidInput, "{:?}: the path is not valid UTF-8", path);
       }
       if (checks_directories_) directory_check_.check_ancestors(path);
-      if (files_.contains(path)) return 1;
-      limit_check_.add_path(path);
-      if (limit_check_.fits_memory()) files_.emplace(path, info.file);
+      auto entry = files_.find(path);
+      if (entry == files_.end()) {
+        limit_check_.add_path(path);
+        if (!limit_check_.fits_memory()) return 1;
+        entry = files_.emplace(path, info.file).first;
+      }
+      if (path.ends_with(".csv") || path.ends_with(kQueryMetadataSuffix))
+        pattern_paths_.push_back(entry->first);
       return 1;
     }
     if (info.type == FileType::NotFound) throw_dangling_link(path);
@@ -248,6 +280,9 @@ class PathExpander {
   InputLimitCheck limit_check_;
   ProtectedPathCheck protected_path_check_;
   std::map<std::string, ListedFile> files_;
+  // The keys of `files_` that the current pattern selects and that may be a query's result or metadata.
+  std::vector<std::string_view> pattern_paths_;
+  std::set<std::string> named_metadata_paths_;
 };
 
 }  // namespace
@@ -280,7 +315,7 @@ std::map<std::string, ListedFile> expand_input_paths(InputFileSystem& file_syste
     }
   }
   std::map<std::string, ListedFile> files = expander.take_files();
-  if (!spec.files_from()) remove_query_metadata(files);
+  remove_query_metadata(spec, expander.get_named_metadata_paths(), files);
   if (!problem.empty())
     throw Error(files.empty() ? ErrorCode::kNotFound : ErrorCode::kInvalidInput, "{}", problem);
   // It also removes the files in transit that the frozen input lacks.

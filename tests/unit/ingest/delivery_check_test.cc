@@ -1,5 +1,6 @@
 // Deliveries whose files show that they are unfinished, superseded or incomplete.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
 
@@ -9,6 +10,7 @@
 #include "input/checks/delivery/empty_files.h"
 #include "input/checks/delivery/marker_names.h"
 #include "input/input_spec.h"
+#include "input/listing/path_expansion.h"
 #include "unit/ingest/table_fixture.h"
 #include "unit/ingest/text_fixture.h"
 
@@ -886,6 +888,51 @@ TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsAFileInTransit) {
   EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "still being written"));
   spec.mutable_manifest(0)->set_size(1);
   EXPECT_EQ(list_path("in").files_size(), 0);
+}
+
+TEST_F(DeliveryCheckTest, NodeLocalManifestWithoutSizesAwaitsOnlyItsOwnNames) {
+  spec.set_node_local(true);
+  parse_manifest("12 sized.csv\nfirst.csv\na.csv\nlong-name.csv", spec);
+  reduce_manifest(spec);
+  for (const char* name : {".tomorrow.csv.Xk3b9Q", "tomorrow.csv.part", ".data.csv.Xk3b9Q", "sized.csv.part"})
+    write_file(std::string("in/") + name, kSecondPart);
+  EXPECT_EQ(list_path("in").files_size(), 0);
+  for (const std::string name : {".a.csv.Xk3b9Q", "a.csv.4711.tmp", "new_a.csv.part", ".long-na.Xk3b9Q"}) {
+    write_file("in/" + name, kSecondPart);
+    EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, name));
+    remove_path("in/" + name);
+  }
+}
+
+// The last statement is an expected failure; see docs/known-issues.md.
+TEST_F(DeliveryCheckTest, KnownIssueLongManifestWithoutSizesAwaitsAnyFileInTransit) {
+  spec.set_node_local(true);
+  for (int index = 0; index < 10'000; ++index) spec.add_manifest()->set_name(fmt::format("{}.csv", index));
+  reduce_manifest(spec);
+  EXPECT_EQ(spec.manifest_size(), 1);
+  write_file("in/.9999.csv.Xk3b9Q", kSecondPart);
+  EXPECT_THAT([&] { list_path("in"); }, throws_error(ErrorCode::kUnavailable, "still being written"));
+  write_file("other/.tomorrow.csv.Xk3b9Q", kSecondPart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(list_path("other")), "still being written");
+}
+
+TEST_F(DeliveryCheckTest, QueryMetadataIsSkippedOnlyIfTheJobDoesNotNameIt) {
+  write_file("in/a.csv", kFirstPart);
+  write_file("in/a.csv.metadata", kSecondPart);
+  const auto count_files = [&](const std::vector<std::string>& paths) {
+    spec.mutable_paths()->Assign(paths.begin(), paths.end());
+    InputFileSystem file_system;
+    return expand_input_paths(file_system, spec, directory.get_path(), false, 0).size();
+  };
+  EXPECT_EQ(count_files({"in"}), 1);
+  EXPECT_EQ(count_files({"in/a*"}), 1);
+  EXPECT_EQ(count_files({"in/a.csv", "in"}), 1);
+  EXPECT_EQ(count_files({"in/a.csv", "in/a.csv.metadata"}), 2);
+  EXPECT_EQ(count_files({"in/a.csv.metadata", "in"}), 2);
+  EXPECT_EQ(count_files({"in", "in/*.metadata"}), 2);
+  parse_manifest("a.csv\na.csv.metadata", spec);
+  reduce_manifest(spec);
+  EXPECT_EQ(count_files({"in"}), 2);
 }
 
 TEST_F(DeliveryCheckTest, NodeCannotRuleOutATimeColumnOnOtherNodes) {

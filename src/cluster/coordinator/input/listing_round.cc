@@ -96,7 +96,6 @@ ListingRound::ListingRound(CoordinatorContext& context, const InputSpec& spec, c
       start_time_(context.get_time_seconds()) {
   *request_.mutable_spec() = spec;
   request_.mutable_spec()->clear_excluded_accounts();
-  if (!spec.manifest().empty()) request_.mutable_spec()->set_expect_files(spec.manifest_size());
   reduce_manifest(*request_.mutable_spec());
   request_.set_hashed_bytes_max(options.hashed_bytes_max);
   request_.set_requires_snapshot(options.requires_snapshot);

@@ -13,7 +13,11 @@ namespace roundtrip {
 class DeliveryCheck;
 class InputFileSystem;
 
+// Athena describes the columns of its result NAME.csv in the binary file NAME.csv.metadata.
+inline constexpr std::string_view kQueryMetadataSuffix = ".csv.metadata";
+
 // Keeps only the entries of the manifest that a listing needs, and at least one, since every node gets it.
+// Sets InputSpec::expect_files to the number of all entries.
 void reduce_manifest(InputSpec& spec);
 
 // Sets ListedFile::is_unconfirmed_empty, whatever the manifest. Sets ListedFile::has_no_rows only if several
