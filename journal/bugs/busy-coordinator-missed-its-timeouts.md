@@ -13,4 +13,4 @@ repeated requests of its readers filled the queue of 10,000, after which even `c
 
 **Cost.** None measured.
 
-**Test.** `busy_coordinator_test.cc`.
+**Test.** `busy_coordinator_test.cc`, with the expected failure `KnownIssueAlwaysLateCoordinatorDetectsNoSilentNode`.

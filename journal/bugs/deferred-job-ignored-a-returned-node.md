@@ -16,4 +16,4 @@ deferral and restarts with more memory does not end it.
 **Cost.** If the job still does not fit, it suspends a job of a lower priority once for each return. Beside a node in a crash loop, a
 tester saw that job take 73 and 128 s instead of 21. The fix stays, because the urgent job could wait for ever. A backoff is untried.
 
-**Test.** `DeferredJobTest.SuspendsALowerPriorityWhenTheClusterGainsANode`.
+**Test.** `DeferredJobTest.SuspendsALowerPriorityWhenTheClusterGainsANode`. `MemoryDeferralTest` has expected failures for both open cases and for the cost.

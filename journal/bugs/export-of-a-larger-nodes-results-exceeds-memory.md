@@ -9,4 +9,5 @@
 
 **Not tried.** Reserving a reader's memory by the job's largest block, which the job's record would have to store.
 
-**Test.** `test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory` is expected to fail, but not strictly: similar cases peaked between 113 and 149 MiB.
+**Test.** `test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory` is a strict expected failure. A search that does not end holds
+the work memory during the export, and the node peaked at 149 to 154 MiB in six runs. Beside a short job, the peak varied between 113 and 149 MiB.

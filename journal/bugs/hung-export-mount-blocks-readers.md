@@ -21,7 +21,7 @@ The command waits silently for as long as the mount hangs: it was observed for 3
 lookups, `verify`, a job and an export to another directory. SIGTERM ended the command, and `--overwrite` through another node then succeeded. That wait is [an open bug](export-waits-on-a-hung-commit.md).
 
 If the command's own mount hangs too, it ends 20 s after SIGTERM without revoking its claim. The confirmed rename could then [follow its end](export-outlives-its-command.md). That was
-not shown, because this mount fails its calls and never completes them.
+not shown, because this mount fails its calls and never completes them. `test_export_ends_if_the_mount_of_the_command_hangs_too` shows the wait, as an expected failure.
 
 **Measured**, for all changes to the export together: `export --overwrite` of 9.4M cycles to a local directory, on three nodes of
 one thread, in alternating runs at a load average near 60 on 32 cores.

@@ -9,4 +9,5 @@ after 15 s. Nothing was lost, and repair did progress.
 
 **Not tried.** Moving a blob to the queue of retries if its only source has recently failed a read of the same job.
 
-**Test.** `test_hung_files_of_one_job_do_not_delay_the_repair_of_another`, which is expected to fail.
+**Test.** `HungSourceTest.KnownIssueHungFilesOfOneJobDelayTheRepairOfAnother` is a strict expected failure on the simulated cluster. With reads that fail at once,
+the other job is repaired in time. It replaced a test with processes, which was not strict.

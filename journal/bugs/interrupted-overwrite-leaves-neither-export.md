@@ -22,4 +22,5 @@ so an interruption there leaves all parts of one export, but no `_SUCCESS`, the 
 **Cost.** An overwrite syncs one more file and directory, or lists the S3 prefix once more.
 
 **Tests.** `InterruptedOverwriteTest`, `test_export_ends_with_its_command`, `test_node_cannot_commit_after_the_command_has_timed_out`,
-`test_s3_overwrite_that_cannot_publish_keeps_the_earlier_parts`.
+`test_s3_overwrite_that_cannot_publish_keeps_the_earlier_parts`. What remains has the expected failures `test_node_that_is_killed_in_an_overwrite_leaves_a_whole_export`
+and `test_command_that_is_killed_in_an_overwrite_leaves_a_whole_export`.

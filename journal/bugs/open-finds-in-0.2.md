@@ -6,7 +6,7 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | Steps | Cause | Likely fix |
 |---|---|---|
 | `chmod` the input, and destroy two holders of a shard before the partition phase commits. The job stalls with a final `conflict` | `have_equal_blobs` in `pipeline_phase.cc` needs equal bytes, but accounts without an out-edge are numbered in order of arrival | A digest of the edges that does not depend on the numbering |
-| Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered |
+| Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered. `EtcdStore.KnownIssueSingleFailuresOfLiveMembersRotateTheSilentOneForward` shows the rotation |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
 
 ## Leads

@@ -9,4 +9,5 @@ for 400,000 files on an overloaded machine, a third of it in `malloc` and `free`
 
 **Not tried.** Planning on another thread, which must keep the list alive while the job is cancelled or its input is relocated.
 
-**Test.** `FileFormatTest.IgnoresTheCaseOfAnExtensionWithoutTheLocale`.
+**Test.** `FileFormatTest.IgnoresTheCaseOfAnExtensionWithoutTheLocale`. The expected failure `InputPlanningTest.KnownIssueAllFilesArePlannedInOneTick`
+shows that 50,000 files take no more ticks of the event loop than two.

@@ -11,6 +11,7 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 - **Cause.** `register_node_state` protects a list of files, which [now includes](job-read-the-environment-file.md) the service's environment file. Errors quote 100 bytes of a row or a header, and the read-only token sees them, as it sees all results.
 - **Steps.** With an operator's token, submit another file with secrets that the node's user can read.
 - **Smallest fix.** A list of permitted input directories, which is a feature.
+- **Expected failure.** `test_read_only_token_sees_nothing_of_another_private_file`.
 
 ### An archived job depends on its manifest alone
 
@@ -28,6 +29,7 @@ The manual and the journal of 7a19867 admit the cases below. A model that wrote 
 
 - **Cause.** It is the complete job that was submitted last, and the cluster does not know which night a job covers.
 - **Smallest fix.** None keeps the release's definition, under which `submit --count-only --wait` and then `status latest` report that job. `--series` separates experiments, and every answer through `latest` names its job.
+- **Expected failure.** `test_latest_stays_the_current_night`.
 
 ## Fixed
 

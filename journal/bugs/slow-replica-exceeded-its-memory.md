@@ -17,4 +17,4 @@ connection of one that is silent for 5 s.
 **Cost.** A refused query is sent again.
 
 **Test.** `PartitionServerTest.QueuedQueriesFitTheMemory`, `AnswerBacklogTest.ForcesNoQueryWhileTheForcedAnswersAreUnsent` and
-`QueryFanOutTest.WaitsForReplicasWhoseQueuesAreFull`.
+`QueryFanOutTest.WaitsForReplicasWhoseQueuesAreFull`. `PartitionServerTest.KnownIssuePartlyReceivedQueriesExceedTheMemory` is an expected failure.

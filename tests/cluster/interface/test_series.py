@@ -7,6 +7,7 @@ import pytest
 from tests.cluster.jobs import create_job_name
 from tests.harness.client import parse_cycles
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 
 EDGES = [("a", "b"), ("b", "a"), ("b", "c"), ("c", "a")]
 
@@ -63,3 +64,17 @@ def test_bad_uses_of_a_series_are_refused(jobs, series, tmp_path):
         assert "series" in jobs.expect_rejection(tmp_path / "edges.csv", "--series", name)
     jobs.client.run("delete", status["job"])
     assert jobs.client.get_status(alias)["max_length"] == 2
+
+
+@mark_known_symptom("`latest` is the complete job that was submitted last, whatever it covers")
+@pytest.mark.parametrize(
+    "options", [{"count_only": True}, {"until": "2027-01-05"}], ids=["count", "old_night"]
+)
+def test_latest_stays_the_current_night(jobs, tmp_path, options):
+    path, name = tmp_path / "loops.csv", create_job_name()
+    path.write_text("source,target,timestamp\na,a,2027-01-04 12:00:00\nb,b,2027-01-05 12:00:00\n")
+    current_job = jobs.run_job(path, series=name, since="2027-01-05")["job"]
+    later_job = jobs.run_job(path, series=name, **options)["job"]
+    latest_job = jobs.client.get_status(f"latest:{name}")["job"]
+    check_no_symptom(latest_job == later_job, latest_job)
+    assert latest_job == current_job

@@ -3,20 +3,23 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 from tests.harness.processes import read_peak_rss_bytes
+from tests.harness.waiting import wait_until
 
 NODE_MEMORY_MIB = 128
 
 
-def store_results(program, directory, account_count, node_memory_mib):
-    """Complete the job `stored`, whose cycles are pairs of accounts with IDs of 1,000 bytes."""
+def store_results(program, directory, account_count, node_memory_mib, has_self_loops=False):
+    """Complete the job `stored`, whose cycles are pairs or self-loops of accounts with IDs of 1,000 bytes."""
     generator = random.Random(1)
     accounts = [generator.randbytes(500).hex() for _ in range(account_count)]
-    edges = [(account, accounts[index ^ 1]) for index, account in enumerate(accounts)]
+    edges = [
+        (account, account if has_self_loops else accounts[index ^ 1])
+        for index, account in enumerate(accounts)
+    ]
     path = write_edges(directory / "pairs.csv", edges)
     options = {"nodes": 1, "threads": 1, "node_memory": f"{node_memory_mib}MiB"}
     with LocalCluster(program, directory / "cluster", **options) as cluster:
@@ -63,7 +66,22 @@ def test_streams_verification_and_export_beside_a_job_fit_the_node_memory(progra
     check_readers_beside_job(program, tmp_path, [*streams, *streams, "verify", "export"])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the peak varies around the node's memory")
+@mark_known_symptom("a reader's share of the memory does not depend on the size of the stored blocks")
 def test_export_of_a_larger_nodes_results_beside_a_job_fits_the_node_memory(program, tmp_path):
-    store_results(program, tmp_path, 100_000, 2048)
-    check_readers_beside_job(program, tmp_path, ["export", "verify"])
+    store_results(program, tmp_path, account_count=96_000, node_memory_mib=2048, has_self_loops=True)
+    program.run("generate", tmp_path / "graph", "--vertices", 400_000, "--edges", 6_000_000, "--threads", 1)
+    options = {"nodes": 1, "threads": 1, "node_memory": f"{NODE_MEMORY_MIB}MiB"}
+    with LocalCluster(program, tmp_path / "cluster", **options) as cluster:
+        [node] = cluster.list_nodes()
+        # This search practically never ends, so its graph fills the work memory throughout the export.
+        cluster.client.submit_job("second", tmp_path / "graph", max_length=16, count_only=True)
+        wait_until(
+            lambda: any(
+                entry["serving_nodes"] for entry in cluster.client.get_status("second")["partitions"]
+            ),
+            "the node has loaded the graph",
+        )
+        cluster.client.run("export", "stored", tmp_path / "export")
+        peak_bytes = read_peak_rss_bytes(node.pid)
+        cluster.client.run("cancel", "second")
+    check_no_symptom(peak_bytes > NODE_MEMORY_MIB << 20, peak_bytes)

@@ -1,6 +1,5 @@
 """Jobs complete and results stay readable while reads of some copies hang."""
 
-import collections
 import contextlib
 import dataclasses
 import os
@@ -218,29 +217,3 @@ def test_many_reads_of_a_hung_copy_leave_the_last_copies_of_other_blobs_readable
         wait_for_event(cluster, 1, "blob_read_hangs", count=SHARED_READ_THREAD_COUNT)
         readers.close()
         assert client.read_answer("intact") == expected
-
-
-@pytest.mark.xfail(strict=False, reason="each copy from a hung file holds a repair slot until its read fails")
-def test_hung_files_of_one_job_do_not_delay_the_repair_of_another(tmp_path):
-    pairs = [(f"a{index}", f"b{index}") for index in range(1000)]
-    path = write_edges(tmp_path / "input.csv", pairs + [(target, source) for source, target in pairs])
-    with NodeCluster(Program(), tmp_path / "cluster", 4, seed_count=1) as cluster:
-        client = cluster.get_client(0)
-        token = (cluster.directory / "credentials/operator-token").read_text().strip()
-        with cluster.connect_api(0, token) as api:
-            for job in "ab":
-                api.send_request("PUT", f"/v1/jobs/{job}", {"inputs": [str(path)], "ranges": 400})
-        # Repair proceeds in the order of the IDs.
-        hung_id, healthy_id = sorted(client.wait_for_job(job)["job_id"] for job in "ab")
-        wait_until(
-            lambda: client.run_json("cluster", "status")["under_replicated_blob_count"] == 0,
-            "all copies exist",
-        )
-        hang_files(cluster.get_data_directory(1), f"blobs/{hung_id}+*segment*.blob")
-        cluster.kill_nodes(2, 3)
-
-        def is_repaired():
-            copies = (tmp_path / "cluster").glob(f"node-[01]/blobs/{healthy_id}+*segment*.blob")
-            return set(collections.Counter(copy.name for copy in copies).values()) == {2}
-
-        wait_until(is_repaired, "the healthy job has two copies", timeout_seconds=60)

@@ -39,6 +39,7 @@ OVERLAY_MOUNT = (
     "mount -t tmpfs none {1} && mkdir {1}/upper {1}/work && "
     "mount -t overlay -o lowerdir={0},upperdir={1}/upper,workdir={1}/work overlay {0}"
 )
+MOUNT_TIMEOUT_SECONDS = 20  # kMountTimeout
 
 
 @pytest.fixture(scope="module")
@@ -673,3 +674,30 @@ def test_export_ends_if_the_mount_hangs_in_its_commit(program, tmp_path):
                 _, stderr = command.communicate(timeout=program.timeout_seconds)
         assert command.returncode == 5 and "hangs on the node" in stderr, stderr
         assert not (result_directory / "out/_SUCCESS").exists()
+
+
+@mark_known_symptom("the command's revocation of the claim hangs too")
+def test_export_ends_if_the_mount_of_the_command_hangs_too(program, tmp_path):
+    require_mount("true")
+    (result_directory := tmp_path / "results").mkdir()
+    with start_cluster_with_job(program, tmp_path, "job") as cluster:
+        armed_cluster = copy.copy(cluster)
+        armed_cluster.program = arm_client(cluster.client, "pause", "before_manifest").program
+        remount_for_node(armed_cluster, cluster.list_nodes()[0], "true")
+        [node] = cluster.list_nodes()
+        arguments = cluster.client.get_command("export", "job", result_directory / "out")
+        with subprocess.Popen(
+            ["nsenter", "--mount", f"--target={node.pid}", *arguments], env=program.get_environment()
+        ) as command:
+            try:
+                wait_for_fault(psutil.Process(node.pid), "pause")
+                with hang_mount(node.pid, result_directory):
+                    psutil.Process(node.pid).resume()
+                    # One timeout for the node, and one for the command.
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        command.wait(timeout=2 * MOUNT_TIMEOUT_SECONDS + 5)
+                    exit_code = command.poll()
+            finally:
+                command.kill()
+    check_no_symptom(exit_code is None, "the command still runs")
+    assert exit_code == 5

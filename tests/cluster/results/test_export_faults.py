@@ -22,6 +22,7 @@ from tests.harness.api import Response
 from tests.harness.client import parse_csv
 from tests.harness.cluster import LocalCluster
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 from tests.harness.processes import is_running
 from tests.harness.program import REPOSITORY_ROOT
 from tests.harness.recording_proxy import forward_request, run_recording_proxy, start_request
@@ -366,6 +367,32 @@ def test_failed_overwrite_leaves_the_earlier_export(clusters, destination):
     restart_node(clusters["stale"], "kill", "after_parts")
     clusters["stale"].client.run(*list_export_arguments("stale", destination), expected_exit_code=5)
     assert destination.read_files() == files
+
+
+def check_export_is_visible(destination):
+    files = destination.read_files(is_visible_only=True)
+    check_no_symptom("_SUCCESS" not in files, sorted(files))
+    check_whole_export(files, ["stale", "fresh"])
+
+
+@mark_known_symptom("S3 changes one key at a time, and the earlier `_SUCCESS` is deleted first")
+@pytest.mark.parametrize("store", ["s3"])
+def test_node_that_is_killed_in_an_overwrite_leaves_a_whole_export(clusters, destination):
+    restart_node(clusters["stale"], "kill", "before_manifest")
+    clusters["stale"].client.run(*list_export_arguments("stale", destination), expected_exit_code=5)
+    check_export_is_visible(destination)
+
+
+@mark_known_symptom("only the next export undoes the commit of a killed command")
+@pytest.mark.parametrize("store", ["path"])
+def test_command_that_is_killed_in_an_overwrite_leaves_a_whole_export(clusters, destination):
+    clusters["stale"].start()
+    # With the read-only token, the command writes the files itself.
+    token_path = clusters["stale"].data_directory / "credentials/read-only-token"
+    arguments = (*list_export_arguments("stale", destination), "--token-file", token_path)
+    client = arm_client(clusters["stale"].client, "kill", "before_manifest")
+    client.run(*arguments, expected_exit_code=-signal.SIGKILL)
+    check_export_is_visible(destination)
 
 
 def test_terminated_command_revokes_its_s3_claim_through_another_node(program, s3_server, tmp_path):

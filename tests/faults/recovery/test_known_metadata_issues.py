@@ -1,9 +1,5 @@
 """Open bugs of the metadata. journal/bugs has a file for each."""
 
-import contextlib
-import re
-import subprocess
-
 import pytest
 
 from tests.faults.named_machines import run_in_sandbox
@@ -12,7 +8,7 @@ from tests.faults.recovery.test_flipped_revision import (
     commit_empty_entries,
     get_database_path,
 )
-from tests.faults.recovery.test_metadata_recovery import SEEDS, read_job_log, wait_for_witness
+from tests.faults.recovery.test_metadata_recovery import read_job_log, wait_for_witness
 from tests.faults.recovery.test_replaced_nodes import (
     get_node_state,
     restore_metadata_after_replacement_without_disk_id,
@@ -20,8 +16,7 @@ from tests.faults.recovery.test_replaced_nodes import (
 from tests.harness.graphs import write_edges
 from tests.harness.known_issues import mark_known_issue
 from tests.harness.node_cluster import NodeCluster
-from tests.harness.ports import reserve_port_block
-from tests.harness.program import Program, format_options
+from tests.harness.program import Program
 from tests.harness.waiting import wait_until
 
 
@@ -66,36 +61,3 @@ def test_two_uncorrectable_databases_need_no_operator_after_their_logs_were_purg
         lambda: seeds[2].is_in_quorum() or "an operator must decide" in seeds[2].read_log(), "the start ends"
     )
     assert "an operator must decide" not in seeds[2].read_log()
-
-
-@pytest.mark.xfail(strict=False, reason="a seed accepts the first heartbeat of an address without a probe")
-def test_new_coordinator_refuses_a_second_process_with_the_address_of_a_worker(tmp_path):
-    with (
-        NodeCluster(Program(), tmp_path / "cluster", 4) as cluster,
-        contextlib.ExitStack() as resources,
-    ):
-        options = format_options(
-            data_dir=tmp_path / "duplicate",
-            seeds=",".join(map(cluster.get_address, SEEDS)),
-            listen=f"0.0.0.0:{reserve_port_block(resources)}",
-            advertise=cluster.get_address(3),
-            credentials=cluster.credentials,
-            threads=1,
-            node_memory="512MiB",
-        )
-        command = cluster.program.get_command("node", *options)
-        process = resources.enter_context(subprocess.Popen(command, env=cluster.program.get_environment()))
-        resources.callback(process.kill)
-
-        def read_log(seed):
-            return (cluster.get_data_directory(seed) / "node.log").read_text()
-
-        def get_last_epoch(seed):
-            return max(map(int, re.findall(r"coordinator_started epoch=(\d+)", read_log(seed))), default=0)
-
-        for _ in range(8):
-            coordinator = max(SEEDS, key=get_last_epoch)
-            cluster.kill_nodes(coordinator)
-            cluster.get_client(3).run("jobs")
-            cluster.start_nodes(coordinator)
-            assert not re.findall(f"{cluster.get_address(3)}.*it restarted", "".join(map(read_log, SEEDS)))

@@ -1,4 +1,5 @@
 // The timeouts of a coordinator that pauses repeatedly, or that cannot execute requests for a long time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/cluster/job_client.h"
@@ -38,6 +39,37 @@ TEST_F(PausingCoordinatorTest, TheSilenceBetweenPausesAddsUp) {
     check_timeouts_after(1.5);
   }
   EXPECT_FALSE(membership[node].is_up);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(PausingCoordinatorTest, KnownIssueAlwaysLateCoordinatorDetectsNoSilentNode) {
+  const NodeIndex node = add_member(membership, "a", "a");
+  for (int round = 0; round < 1000; ++round) check_timeouts_after(1.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(membership[node].is_up), "is_up");
+}
+
+// The ticks of the event loop from the last command that precedes ingest to the first task.
+int count_planning_ticks(uint32_t small_input_file_count) {
+  SimulatedCluster cluster(2);
+  cluster.small_input_file_count = small_input_file_count;
+  JobClient(cluster).call_action(ACTION_SUBMIT);
+  int tick_count = 0;
+  const auto is_task = [](const auto& sent) { return sent.second.has_run_task(); };
+  EXPECT_TRUE(cluster.run_until([&] {
+    if (std::ranges::any_of(cluster.sent_commands, is_task)) return true;
+    tick_count = cluster.sent_commands.empty() ? tick_count + 1 : 0;
+    cluster.sent_commands.clear();
+    return false;
+  }));
+  return tick_count;
+}
+
+// An expected failure; see docs/known-issues.md. The coordinator handles no event inside a tick, so the work
+// of one must not grow with the number of files.
+TEST(InputPlanningTest, KnownIssueAllFilesArePlannedInOneTick) {
+  const int short_list_tick_count = count_planning_ticks(1);
+  const int long_list_tick_count = count_planning_ticks(50'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(long_list_tick_count, short_list_tick_count), "long_list_tick_count");
 }
 
 TEST(DeferredRequestTest, AbandonedRequestsDoNotFillTheQueue) {

@@ -1,5 +1,6 @@
 // Repair with copy commands that hang or are slow, on nodes that stay up.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/cluster/job_client.h"
 
@@ -66,6 +67,39 @@ TEST_F(OverdueRepairTest, SlowCopiesFinishAndNoTargetGetsOneTwice) {
     const std::multiset<std::string> ids = list_requested_ids(address);
     EXPECT_EQ(std::ranges::adjacent_find(ids), ids.end()) << address;
   }
+}
+
+// Two jobs lose all copies but those on one node, where the files of the first job are unreadable. Returns
+// whether the second job has two copies again after 60 s.
+bool is_intact_job_repaired(double damaged_read_seconds) {
+  SimulatedCluster cluster(3);
+  std::set<std::string> job_ids;  // repair proceeds in their order
+  for (const char* name : {"a", "b"}) {
+    JobClient job(cluster, name);
+    job.spec.set_range_count(60);
+    job.call_action(ACTION_SUBMIT);
+    job.expect_exact_completion();
+    job_ids.insert(job.fetch_status().job_id());
+  }
+  cluster.run_for(5);
+  SimulatedNode& holder = cluster.get_node("node-000:1");
+  holder.damaged_read_seconds = damaged_read_seconds;
+  for (const auto& [id, starts] : holder.blobs) {
+    if (id.starts_with(*job_ids.begin() + "/")) holder.damaged_ids.insert(id);
+  }
+  cluster.restart_node("node-001:1", /*is_wiped=*/true);
+  cluster.get_node("node-002:1").is_dead = true;
+  cluster.run_for(60);
+  return std::ranges::all_of(list_copies(cluster), [&](const auto& entry) {
+    return holder.damaged_ids.contains(entry.first) || entry.second.size() == 2;
+  });
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(HungSourceTest, KnownIssueHungFilesOfOneJobDelayTheRepairOfAnother) {
+  ASSERT_TRUE(is_intact_job_repaired(/*damaged_read_seconds=*/0));
+  const bool is_repaired = is_intact_job_repaired(/*damaged_read_seconds=*/30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
 }
 
 }  // namespace

@@ -134,7 +134,14 @@ double SimulatedNodes::get_command_seconds(const SimulatedNode& node, const Node
   if (is_command_hung && is_command_hung(command)) return INFINITY;
   if (command.has_run_task())
     return get_task_seconds(command.run_task()) * node.slowdown + node.task_delay_seconds;
-  if (command.has_copy_blob()) return kShortCommandSeconds + node.copy_delay_seconds;
+  if (command.has_copy_blob()) {
+    double seconds = kShortCommandSeconds + node.copy_delay_seconds;
+    for (const std::string& address : command.copy_blob().replicas()) {
+      const SimulatedNode& holder = get_node(address);
+      if (holder.damaged_ids.contains(command.copy_blob().id())) seconds += holder.damaged_read_seconds;
+    }
+    return seconds;
+  }
   if (command.has_await_segments()) return segment_sync_seconds;
   if (command.has_ping()) return kShortCommandSeconds + ping_delay_seconds;
   if (command.has_load_partitions()) return kShortCommandSeconds + load_delay_seconds;
@@ -160,6 +167,11 @@ CommandReply SimulatedNodes::execute_command(SimulatedNode& node, const NodeComm
     file.set_path("/input.csv");
     file.set_size(input_bytes);
     if (command.list_input().spec().node_local()) file.set_content_hash(node.info.address());
+    for (uint32_t index = 0; index < small_input_file_count; ++index) {
+      ListedFile& small_file = *reply.mutable_listing()->add_files();
+      small_file.set_path(fmt::format("/small-{:07}.csv", index));
+      small_file.set_size(100);
+    }
   }
   if (segment_sync_seconds > 0 && !command.run_workers().graph_id().empty()) {
     node.syncing_attempts[command.run_workers().attempt_id()] = command.run_workers();

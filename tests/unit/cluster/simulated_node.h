@@ -63,6 +63,7 @@ struct SimulatedNode {
   std::map<std::string, std::vector<uint32_t>> dropped_blobs;
   // Copies that the inventory lists, but that fail when they are read.
   std::set<std::string> damaged_ids;
+  double damaged_read_seconds = 0;  // until a repair from one of them fails, as for a hung file
   std::map<std::string, std::string> upload_by_prefix;
   // By run ID, and then by stage ID and task index.
   std::map<std::string, std::map<std::pair<uint64_t, uint32_t>, TaskOutcome>> outcomes_by_run;
@@ -111,6 +112,7 @@ class SimulatedNodes {
   uint64_t edge_digest = 1;
   uint64_t cycle_digest_offset = 0;  // added to the digest of each cycle that a search finds
   uint64_t input_bytes = 500'000'000;
+  uint32_t small_input_file_count = 0;  // further files, of 100 bytes each
   size_t synced_copy_count_max = SIZE_MAX;
   bool follows_communities = false;
   std::optional<double> cut_edge_share;

@@ -6,6 +6,7 @@ import pytest
 
 from tests.cluster.jobs import create_job_name, draw_sample_edges
 from tests.harness.graphs import write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 
 REFUSAL = "a node's credentials or stored state"
 
@@ -72,3 +73,26 @@ def test_environment_file_beside_the_credentials_is_refused(jobs, cluster):
     finally:
         path.unlink()
     assert REFUSAL in message and "dummy-secret" not in message
+
+
+@mark_known_symptom("the node protects a list of files, and has no list of permitted input directories")
+def test_read_only_token_sees_nothing_of_another_private_file(cluster, tmp_path):
+    path, job = tmp_path / "service.conf", create_job_name()
+    path.write_text("PASSWORD=dummy-secret\n")
+    path.chmod(0o600)
+    options = [
+        "--no-header",
+        "--delimiter",
+        "=",
+        "--source-column",
+        1,
+        "--target-column",
+        2,
+        "--ids",
+        "exact",
+    ]
+    submission = cluster.client.run("submit", path, "--job", job, "--wait", *options, expected_exit_code=None)
+    token_path = cluster.data_directory / "credentials/read-only-token"
+    result = cluster.client.run("components", job, "--token-file", token_path, expected_exit_code=None)
+    check_no_symptom("dummy-secret" in result.stdout, result)
+    assert submission.exit_code == 2, submission

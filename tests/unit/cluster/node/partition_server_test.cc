@@ -1,12 +1,18 @@
 #include "cluster/node/partitions/partition_server.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
 
+#include "base/bytes.h"
+#include "base/scope_exit.h"
 #include "cluster/control_methods.h"
 #include "graph/graph_piece.h"
+#include "net/frame.h"
+#include "net/handshake.h"
 #include "unit/support/memory_blobs.h"
+#include "unit/support/tcp_proxy.h"
 
 namespace roundtrip {
 namespace {
@@ -83,6 +89,67 @@ TEST(PartitionServerTest, QueuedQueriesFitTheMemory) {
   server.stop();
   unblock_pool.set_value();
   pool.reset();
+}
+
+// Returns false if the peer has not taken all `bytes` within the socket's timeout.
+bool try_send_bytes(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size <= 0) return false;
+    bytes.remove_prefix(size);
+  }
+  return true;
+}
+
+// Returns a socket with a small send buffer that has completed the handshake with `server`.
+int connect_worker(const Transport& server) {
+  const int descriptor = connect_to_loopback(server.get_listen_port());
+  const int buffer_bytes = 64 << 10;
+  setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof(buffer_bytes));
+  const timeval timeout{.tv_sec = 60};
+  setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+  const HandshakeIdentity identity{.own_address = "127.0.0.1:1"};
+  Handshake handshake(identity, server.get_address());
+  const auto send_message = [&](std::string message) {
+    EXPECT_TRUE(
+        try_send_bytes(descriptor, OutgoingFrame({FrameKind::kHandshake}, {std::move(message)}).prefix));
+  };
+  FrameDecoder decoder([&](const FrameHeader&, const Message& message) {
+    send_message(handshake.accept_message(message.header).value_or(""));
+  });
+  send_message(handshake.start());
+  while (!handshake.is_complete()) {
+    const ssize_t size = recv(descriptor, decoder.get_target().data(), decoder.get_target().size(), 0);
+    check_invariant(size > 0, "the server answers the greeting");
+    decoder.commit_bytes(size);
+  }
+  return descriptor;
+}
+
+// An expected failure; see docs/known-issues.md. The sockets' buffers take less than half of a query.
+TEST(PartitionServerTest, KnownIssuePartlyReceivedQueriesExceedTheMemory) {
+  constexpr size_t kWorkerCount = 100;
+  Transport transport({.silence_timeout = 1h});
+  MemoryBlobs blobs;
+  ComputePool pool(1);
+  MemoryBudget memory(kMemoryBytes);
+  PartitionServer server(transport, blobs, pool, memory, /*thread_count=*/1);
+  server.load_partitions(create_load_command(blobs, "piece"), {1, 1});
+  std::vector<int> descriptors;
+  const ScopeExit close_sockets([&] {
+    transport.stop();
+    std::ranges::for_each(descriptors, close);
+  });
+
+  const OutgoingFrame frame({.kind = FrameKind::kRequest, .method_id = kPartitionQueryMethod.id},
+                            create_query(0, kMemoryBytes));
+  // The last byte of each query is still in transit.
+  const std::string bytes = frame.prefix + std::string(kMemoryBytes - 1, '\0');
+  size_t accepted_query_count = 0;
+  while (accepted_query_count < kWorkerCount &&
+         try_send_bytes(descriptors.emplace_back(connect_worker(transport)), bytes))
+    ++accepted_query_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(accepted_query_count, kWorkerCount), "accepted_query_count");
 }
 
 }  // namespace
