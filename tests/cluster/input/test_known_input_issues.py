@@ -67,6 +67,14 @@ def test_short_codes_beside_binary_text_are_accepted(cluster, tmp_path):
     check_submission_accepted(cluster.client, create_job_name(), tmp_path, known_error="id-form")
 
 
+@mark_known_symptom("the check for uncommitted output ignores the filter")
+def test_staging_directory_in_an_excluded_date_directory_is_accepted(cluster, tmp_path):
+    write_edges(tmp_path / "dt=2026-01-06" / "part.csv", EDGES)
+    write_edges(tmp_path / "dt=2026-01-07" / "_temporary" / "0" / "part.csv", OTHER_EDGES)
+    arguments = [tmp_path, "--time-column", "dt", "--since", "2026-01-06", "--until", "2026-01-07"]
+    check_submission_accepted(cluster.client, create_job_name(), *arguments, known_error="_temporary")
+
+
 @pytest.mark.parametrize("further_count", [0, 500], ids=["inline", "blob"])
 def test_repeated_submission_accepts_a_reordered_exclusion_list(cluster, tmp_path, further_count):
     job, list_path = create_job_name(), tmp_path / "excluded.txt"

@@ -13,6 +13,7 @@ from tests.cluster.jobs import STRATEGIES, UNARCHIVED_JOB_COUNT, JobRunner, chec
 from tests.harness.cluster import LocalCluster
 from tests.harness.generated import find_recorded_answer, generate_graph
 from tests.harness.graphs import read_edges, write_edges
+from tests.harness.known_issues import check_no_symptom, mark_known_symptom
 from tests.harness.node_cluster import NodeCluster
 from tests.harness.oracle import check_fields
 from tests.harness.waiting import wait_until
@@ -317,11 +318,12 @@ def start_cluster_that_pauses_after_ingest(program, tmp_path):
         yield cluster
 
 
-def destroy_shard_after_ingest(cluster, *arguments):
+def destroy_shard_after_ingest(cluster, *arguments, after_ingest=lambda: None):
     """Submit JOB. After ingest, destroy the workers that hold one of its shards, and return them."""
     coordinator = psutil.Process(cluster.get_pid(0))
     with cluster.get_client(0).start("submit", *arguments, "--job", JOB):
         wait_until(lambda: coordinator.status() == psutil.STATUS_STOPPED, "ingest has committed")
+    after_ingest()
     paths = sorted(cluster.directory.glob("node-*/blobs/*in-edges-*.blob"))
     holders = next(holders for path in paths if 0 not in (holders := list_holders(cluster, path.stem)))
     destroy_nodes(cluster, holders)
@@ -337,6 +339,30 @@ def test_job_recomputes_its_shards_after_the_dead_timeout(program, tmp_path, gen
         check_complete(client.wait_for_job(JOB))
         check_verified(client, expected)
         assert "recomputation_started" in (cluster.get_data_directory(0) / "node.log").read_text()
+
+
+@mark_known_symptom("ingest numbers the accounts without an out-edge in their order of arrival")
+def test_job_recomputes_its_shards_from_input_with_new_attributes(program, tmp_path, generated_graph):
+    directory = shutil.copytree(generated_graph[0], tmp_path / "input")
+
+    def change_attributes():
+        for path in directory.glob("*.csv"):
+            path.chmod(0o400)
+
+    def find_settled_status():
+        result = client.run("status", JOB, "--json", expected_exit_code=None)
+        status = result.exit_code != 5 and result.parse_json()
+        is_settled = status and (
+            status["state"] in ("complete", "failed") or "has changed" in status["reason"]
+        )
+        return is_settled and status
+
+    with start_cluster_that_pauses_after_ingest(program, tmp_path) as cluster:
+        destroy_shard_after_ingest(cluster, directory, after_ingest=change_attributes)
+        client = cluster.get_client(0)
+        status = wait_until(find_settled_status, "the job has ended, or has refused its input")
+        check_no_symptom(status["state"] == "stalled", status)
+        check_verified(client, generated_graph[1])
 
 
 def test_job_names_the_node_local_files_that_it_cannot_read_again(program, tmp_path, generated_graph):
