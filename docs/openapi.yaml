@@ -76,6 +76,7 @@ paths:
       parameters:
         - {name: upload, in: query, schema: {type: string}, description: "From the first part's response; absent or empty for that part."}
         - {name: offset, in: query, schema: {type: integer, format: int64, default: 0}, description: "Of this part in the file."}
+        - {name: file_bytes, in: query, schema: {type: integer, format: int64}, description: "The size of the whole file; by default that of this part. The first part fails with `disk_full` if the seeds lack the space to restore such a file."}
       requestBody:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:

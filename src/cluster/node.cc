@@ -13,6 +13,7 @@
 #include "cluster/node/process.h"
 #include "cluster/node/seed/coordinator_host.h"
 #include "cluster/node/seed/metadata_disk_monitor.h"
+#include "cluster/node/seed/restore_space.h"
 #include "metadata/position/position_witness.h"
 #include "storage/disk_reserve.h"
 
@@ -85,6 +86,7 @@ struct Node::State {
   PositionWitness position_witness;
   std::optional<CoordinatorHost> coordinator_host;
   std::optional<MetadataDiskMonitor> metadata_disk;
+  std::optional<FreeSpaceService> free_space;
   std::optional<HeartbeatSender> heartbeats;
   std::once_flag stop_flag;
 };
@@ -107,6 +109,7 @@ Node::Node(NodeOptions options) {
       return store.get_status().stored_bytes;
     });
     services.get_metadata_spare_bytes = [&disk = *state_->metadata_disk] { return disk.get_spare_bytes(); };
+    state_->free_space.emplace(services.transport, get_metadata_directory(options));
   }
   state_->heartbeats.emplace(services, state_->commands, options.seeds, options.is_start_complete);
   unmap_library_pages();

@@ -7,6 +7,7 @@
 #include "api/server/routes.h"
 #include "base/wall_clock.h"
 #include "cluster/node/seed/backup_service.h"
+#include "cluster/node/seed/restore_space.h"
 #include "metadata/backup/backup_file.h"
 
 namespace roundtrip::routes {
@@ -18,6 +19,7 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::seconds kPageTimeout{60};
 // The seed reads and verifies the whole upload.
 constexpr std::chrono::hours kRestoreTimeout{1};
+constexpr uint64_t kFileBytesMax = uint64_t{1} << 50;
 
 // `seeds` is rotated so that the seed that has answered comes first.
 template <class Request, class Reply>
@@ -70,6 +72,8 @@ ServerResponse upload_backup(const RouteCall& call) {
   part.mutable_upload()->set_size_bytes(call.target.get_integer("offset", 0));
   part.set_contents(call.request.body);
   std::vector<std::string> seeds = call.context.node.get_seeds();
+  const uint64_t file_bytes = call.target.get_integer("file_bytes", part.contents().size(), 0, kFileBytesMax);
+  if (part.upload().id().empty()) check_restore_space(call.context.node.get_transport(), seeds, file_bytes);
   const RestoreUpload upload =
       call_elected_seed(call.context.node, seeds, kStoreRestorePartMethod, part, kPageTimeout);
   return make_json_response({{"upload", upload.id()}, {"size_bytes", upload.size_bytes()}});

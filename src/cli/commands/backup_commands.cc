@@ -117,9 +117,11 @@ struct RestoreCommand {
   std::string upload_file(ApiClient& client) const {
     std::string id;
     uint64_t offset = 0;
+    const std::string file_bytes = std::to_string(fs::file_size(path));
     visit_file_parts(path, [&](std::string_view part) {
-      const RequestTarget target{{"v1", "cluster", "uploads"},
-                                 {{"upload", id}, {"offset", std::to_string(offset)}}};
+      const RequestTarget target{
+          {"v1", "cluster", "uploads"},
+          {{"upload", id}, {"offset", std::to_string(offset)}, {"file_bytes", file_bytes}}};
       id = client.fetch_json({.method = "POST", .target = target, .body = std::string(part), .is_bulk = true})
                .at("upload");
       offset += part.size();
