@@ -9,13 +9,15 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 | Delay every seed's fsync by 0.25 s, and pause the coordinator | Commits take under 2 s, so the timeouts stay short, and each one rotates the silent member forward again | Prefer the members that have answered. `EtcdStore.KnownIssueSingleFailuresOfLiveMembersRotateTheSilentOneForward` shows the rotation |
 | Pause one of six nodes of 128 MiB for 4 s as the SCC phase of 22 million edges starts, so that the job is resharded. A seed reaches up to 134 MiB in the partition phase (5 of 40 runs) | Not established | Check the plan for the finer shards, and heap pages outside arrays |
 
+One lead was no bug: that with a umask of 077, a second user's overwrite of an export exits with 2 and leaves no `_SUCCESS`. That user cannot read the earlier export, so it is refused.
+After a complete export, and after an overwrite killed at each of nine points, the refusal never removed `_SUCCESS`. It was missing only where SIGKILL had hidden it, which is a known issue.
+
 ## Leads
 
 - `repair.cc` does not put blobs without a staying copy first. At a load average near 1,000 one drain timed out with about 30 ranges uncopied.
 - `term` has no election ID, so a restored snapshot could reuse an epoch and an inherited run's blob IDs.
 - A token request that is delayed across a restore meets a version that has gone backward.
 - The SDK's credential providers have their own HTTP clients, which were not tested with an error that has no XML element.
-- `set -e` does not stop a script at a failed `submit && export`.
 - `resume` during a stall for the metadata's disk space also turns off the disk projection.
 - Imports after a metadata loss, and exports that the client writes, ignore the seeds' disk reserve.
 - A repeated `submit` of a job of an earlier version exits with 2 if its directory has a stray hidden file.
@@ -30,4 +32,3 @@ of time. [The known issues](../../docs/known-issues.md) have their effects. The 
 - Three overlapped exports exited with 5, where the manual says 2.
 - A restore while a completion waits for the witnesses stalls that job, with the advice to start all nodes.
 - An input that mixes S3 and local paths makes every node list S3.
-- With a umask of 077, a second user's overwrite of an export can exit with 2 and leave no `_SUCCESS`.

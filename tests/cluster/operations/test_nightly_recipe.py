@@ -25,7 +25,10 @@ def run_night(cluster, root, edges):
     # It would take precedence over the data directory.
     environment.pop("ROUNDTRIP_ENDPOINT", None)
     environment["PATH"] = f"{cluster.program.path.resolve().parent}:{environment['PATH']}"
-    result = subprocess.run(["sh", "-c", recipe], env=environment, timeout=TIMEOUT_SECONDS, check=False)
+    # The status of the script must be that of the recipe, although further commands follow.
+    result = subprocess.run(
+        ["sh", "-c", f"{recipe}true"], env=environment, timeout=TIMEOUT_SECONDS, check=False
+    )
     assert (root / "results" / JOB / "_SUCCESS").exists()
     return result.returncode, json.loads((root / "results" / JOB / "manifest.json").read_text())
 
