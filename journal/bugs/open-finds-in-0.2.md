@@ -23,7 +23,6 @@ After a complete export, and after an overwrite killed at each of nine points, t
 - A repeated `submit` of a job of an earlier version exits with 2 if its directory has a stray hidden file.
 - `membership.pml` does not model the record of a seed's ID change.
 - Once, a cluster of six nodes did not serve for two minutes after a full restart with one wiped worker. Twenty repetitions passed.
-- `RetryPolicy` counts concurrent `kNotFound` and `kCorrupt` failures toward its limit of eight, so one node with many threads might fail a job.
 - A repair upload that is idle for 10 s is discarded, so a very slow link might never finish a repair.
 - A drain after SIGTERM does not wait for the verification of the other copies, and counts the containers of one host as machines.
 - S3's `ExpiredToken` counts as bad input, and so does a 403 if the instance metadata service has never answered.

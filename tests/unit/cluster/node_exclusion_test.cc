@@ -74,6 +74,36 @@ TEST(NodeExclusionTest, ThrottledNodeWithTheOnlyReplicaKeepsItsCells) {
             1.2 * kThrottledSlowdown * kSimulatedVertexCount * kSimulatedSecondsPerStart);
 }
 
+class FailingNodeTest : public testing::TestWithParam<JobPhase> {
+ protected:
+  void start_phase() {
+    set_node_resources(cluster, {16'384}, /*thread_count=*/32);
+    cluster.input_bytes = uint64_t{20} << 30;
+    job.call_action(ACTION_SUBMIT);
+    ASSERT_TRUE(job.wait_until([](const JobStatus& status) { return status.phase() == GetParam(); }));
+  }
+
+  SimulatedCluster cluster{4};
+  JobClient job{cluster};
+};
+
+TEST_P(FailingNodeTest, ConcurrentFailuresOfOneNodeDoNotFailTheJob) {
+  start_phase();
+  SimulatedNode& failing_node = get_node_at(cluster, 0);
+  failing_node.worker_error_code = ErrorCode::kCorrupt;
+  // Its failures arrive before the results of the other nodes.
+  failing_node.slowdown = 0.1;
+  job.expect_exact_completion();
+}
+
+TEST_P(FailingNodeTest, RepeatedFailuresOfEveryNodeFailTheJob) {
+  start_phase();
+  for (auto& [address, node] : cluster.get_nodes()) node.worker_error_code = ErrorCode::kCorrupt;
+  EXPECT_TRUE(job.wait_for_state(JOB_FAILED, 200));
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, FailingNodeTest, testing::Values(PHASE_INGEST, PHASE_SEARCH));
+
 // Its attempts take longer than the time between two restarts.
 class RestartingWorkerTest : public testing::Test {
  protected:

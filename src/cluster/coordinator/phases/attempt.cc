@@ -170,6 +170,7 @@ void Attempt::handle_reply(NodeIndex node, std::optional<Error> error, CommandRe
 
 void Attempt::record_failure(AttemptFailure failure) {
   failure.has_same_nodes = context_.membership.get_version() == start_membership_version_;
+  failure.start_time = start_time_;
   if (!failure_) {
     failure_time_ = context_.get_time_seconds();
     cancel_workers(/*only_interrupts=*/keeps_partial_results_);

@@ -33,6 +33,7 @@ struct AttemptFailure {
   // Whether the membership is the same as at the attempt's start, so that a retry would get the same plan.
   bool has_same_nodes = false;
   bool is_interruption = false;  // by Attempt::interrupt_workers
+  double start_time = 0;         // of the attempt
 };
 
 // The attempt is open for as long as the object exists; destroying it cancels the workers that still run.

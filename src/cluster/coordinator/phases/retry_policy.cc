@@ -56,6 +56,9 @@ void RetryPolicy::record_failure(const AttemptFailure& failure, const std::vecto
       }
       break;
     default:
+      // One fault of a node fails all attempts that are running on it, so they count once.
+      if (failure.start_time < defect_time_by_node_[failure.node]) break;
+      defect_time_by_node_[failure.node] = context_.get_time_seconds();
       if (++defect_count_ >= kDefectCountMax) throw error;
   }
   // The network does not explain a failure that one node keeps causing; its disk may be broken.

@@ -32,6 +32,7 @@ class RetryPolicy {
   std::optional<Error> last_error_;
   unsigned failure_count_ = 0;
   unsigned defect_count_ = 0;
+  std::map<NodeIndex, double> defect_time_by_node_;  // of the last one that was counted
   std::map<NodeIndex, unsigned> failure_count_by_node_;
   double retry_time_ = 0;
   size_t pending_probe_count_ = 0;

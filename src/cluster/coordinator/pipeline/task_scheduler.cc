@@ -544,7 +544,7 @@ void TaskScheduler::handle_failure(const Execution& execution, const Error& erro
   spdlog::warn("task_failed run={} task={:?} node={} error={:?}", options_.run_id,
                graph_.describe_task(execution.task), context_.membership[execution.node].get_address(),
                error.what());
-  AttemptFailure failure{error, execution.node};
+  AttemptFailure failure{.error = error, .node = execution.node, .start_time = execution.start_time};
   if (!reply.unreachable_peers().empty()) {
     failure.node = context_.membership.find_node(reply.unreachable_peers(0)).value_or(execution.node);
     if (execution.start_time <= nodes_[failure.node].discard_time) return;
