@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
 #include <deque>
+#include <functional>
 
 namespace roundtrip {
 
@@ -13,8 +14,10 @@ class HandlerQueue {
  public:
   explicit HandlerQueue(unsigned slot_count) : free_slot_count_(slot_count) {}
 
-  // Returns false at `deadline`.
-  boost::asio::awaitable<bool> acquire_slot(std::chrono::steady_clock::time_point deadline);
+  // Returns false at `deadline`. If set, `reclaim_slot` is called periodically while this is the oldest
+  // waiter. It must not release a slot before it returns.
+  boost::asio::awaitable<bool> acquire_slot(std::chrono::steady_clock::time_point deadline,
+                                            std::function<void()> reclaim_slot);
   void release_slot();
 
  private:

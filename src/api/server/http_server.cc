@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
@@ -125,8 +126,11 @@ class Connection {
     for (const QueuePolicy* policy = &*first_policy; policy != nullptr; policy = policy->fallback.get()) {
       HandlerQueue& queue = server_.queues.try_emplace(policy->name, policy->slot_count).first->second;
       const Clock::time_point deadline = Clock::now() + policy->timeout;
-      if (co_await queue.acquire_slot(deadline)) {
-        const ScopeExit release_slot([&queue] { queue.release_slot(); });
+      std::function<void()> reclaim_slot;
+      if (policy->has_large_response) reclaim_slot = [this, &queue] { disconnect_stalled_stream(queue); };
+      if (co_await queue.acquire_slot(deadline, reclaim_slot)) {
+        slot_queue_ = &queue;
+        const ScopeExit release_slot([this] { std::exchange(slot_queue_, nullptr)->release_slot(); });
         bool has_capacity = true;
         if (policy->has_large_response) has_capacity = co_await response_lease.wait_for_capacity(deadline);
         // The server closes the sockets when it stops.
@@ -136,6 +140,24 @@ class Connection {
     co_return format_response(make_error_response(
         ApiError(ApiErrorKind::kUnavailable,
                  "this node has too many concurrent {}; retry, or ask another node", first_policy->name)));
+  }
+
+  void disconnect_stalled_stream(const HandlerQueue& queue) const {
+    for (Connection* connection : server_.connections) {
+      if (connection->slot_queue_ == &queue && connection->detect_stalled_write())
+        return connection->close_socket();
+    }
+  }
+
+  // A write continues only after a third of the send buffer has drained, which can take a slow client
+  // minutes. So the length of the send queue counts as progress too.
+  bool detect_stalled_write() {
+    int queued_bytes = 0;
+    if (!is_writing_ || ioctl(tcp_.socket().native_handle(), TIOCOUTQ, &queued_bytes) != 0) return false;
+    const Clock::time_point now = Clock::now();
+    if (!send_queue_sample_ || send_queue_sample_->queued_bytes != queued_bytes)
+      send_queue_sample_ = {queued_bytes, now};
+    return now > send_queue_sample_->time + server_.options.response_stall_timeout;
   }
 
   std::optional<QueuePolicy> select_queue(const RequestParser::value_type& message) const {
@@ -193,10 +215,13 @@ class Connection {
   awaitable<void> write_bytes(std::string_view first, std::string_view second = {},
                               BufferBudget::Lease* lease = nullptr) {
     const std::array buffers = {asio::buffer(first), asio::buffer(second)};
-    const auto record_transfer = [lease](const beast::error_code& error, size_t transferred_bytes) {
+    const auto record_transfer = [this, lease](const beast::error_code& error, size_t transferred_bytes) {
+      send_queue_sample_.reset();
       if (lease != nullptr) lease->record_transfer(transferred_bytes);
       return asio::transfer_all()(error, transferred_bytes);
     };
+    is_writing_ = true;
+    const ScopeExit end_write([this] { is_writing_ = false; });
     tcp_.expires_after(server_.options.write_timeout);
     if (tls_) {
       co_await asio::async_write(*tls_, buffers, record_transfer, asio::deferred);
@@ -322,12 +347,20 @@ class Connection {
     if (error) throw Error(ErrorCode::kAborted, "the client stopped reading: {}", error.message());
   }
 
+  struct SendQueueSample {
+    int queued_bytes;
+    Clock::time_point time;  // when that length was first seen
+  };
+
   ServerContext& server_;
   beast::tcp_stream tcp_;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   std::string client_address_;
   Clock::time_point arrival_time_;
+  HandlerQueue* slot_queue_ = nullptr;                // the queue of which the current request has a slot
+  std::optional<SendQueueSample> send_queue_sample_;  // reset whenever the socket accepts bytes
+  bool is_writing_ = false;
   bool is_head_request_ = false;
   bool has_unread_input_ = false;
   bool keep_alive_ = true;

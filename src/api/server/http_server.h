@@ -65,7 +65,9 @@ using HttpHandler = std::function<ServerResponse(const ServerRequest& request)>;
 struct QueuePolicy {
   std::string name;
   unsigned slot_count = 1;
-  bool has_large_response = false;  // if so, the handler starts only below `buffered_bytes_max`
+  // If so, the handler starts only below `buffered_bytes_max`. And while a request waits, a client that has
+  // accepted nothing of its `stream_body` for `response_stall_timeout` is disconnected.
+  bool has_large_response = false;
   std::chrono::milliseconds timeout = kQueueTimeout;
   std::shared_ptr<const QueuePolicy> fallback;  // if set, the queue that a request moves to after `timeout`
 };

@@ -163,6 +163,56 @@ TEST(HttpServerTest, UnreadResponseIsDiscardedBeforeTheNextLargeOneIsBuilt) {
   EXPECT_LT(stalled_client.read_until_closed().size(), kResponseBytes);
 }
 
+// The stream of "/stream" ends only with its connection.
+HttpHandler make_endless_stream_handler() {
+  return [](const ServerRequest& request) {
+    if (request.target.path_segments.at(0) != "stream") return ServerResponse();
+    return ServerResponse{.stream_body = [](const BodySink& sink) {
+      for (const std::string chunk(size_t{1} << 20, 'a');;) sink(chunk);
+    }};
+  };
+}
+
+TEST(HttpServerTest, UnreadStreamLosesTheSlotOfALargeResponse) {
+  const HttpServer server({.select_queue = make_selector({.name = "pages", .has_large_response = true}),
+                           .response_stall_timeout = std::chrono::milliseconds(100)},
+                          make_endless_stream_handler());
+  RawClient stalled_client(server, "GET /stream HTTP/1.1\r\n\r\n");
+  stalled_client.read_until("200 OK");
+  EXPECT_EQ(connect_to(server).send_request({.target = "/queued", .timeout = 2 * kQueueTimeout}).status, 200);
+}
+
+TEST(HttpServerTest, UnreadStreamKeepsTheSlotOfAStream) {
+  const HttpServer server(
+      {.select_queue = make_selector({.name = "streams", .timeout = std::chrono::seconds(1)}),
+       .response_stall_timeout = std::chrono::milliseconds(100)},
+      make_endless_stream_handler());
+  RawClient stalled_client(server, "GET /stream HTTP/1.1\r\n\r\n");
+  stalled_client.read_until("200 OK");
+  EXPECT_EQ(connect_to(server).send_request({.target = "/queued"}).status, 503);
+}
+
+// At this rate, the socket does not become writable within `response_stall_timeout`.
+TEST(HttpServerTest, SlowlyReadStreamKeepsTheSlotOfALargeResponse) {
+  const HttpServer server(
+      {.select_queue =
+           make_selector({.name = "pages", .has_large_response = true, .timeout = std::chrono::seconds(7)})},
+      make_endless_stream_handler());
+  HttpClient slow_client = connect_to(server);
+  slow_client.send_request({.target = "/stream"});
+  std::future<unsigned> queued_status = std::async(
+      std::launch::async, [&] { return connect_to(server).send_request({.target = "/queued"}).status; });
+  std::vector<char> buffer(size_t{16} << 10);
+  const auto start_time = std::chrono::steady_clock::now();
+  constexpr size_t kBytesPerMillisecond = 128;
+  for (size_t byte_count = 0;
+       queued_status.wait_until(start_time + std::chrono::milliseconds(byte_count / kBytesPerMillisecond)) !=
+       std::future_status::ready;) {
+    byte_count += slow_client.read_body_part(buffer);
+  }
+  EXPECT_EQ(queued_status.get(), 503);
+}
+
 TEST(HttpServerTest, HeadResponseHasNoBody) {
   const HttpServer server({}, make_streaming_handler([](const BodySink&) { ADD_FAILURE(); }));
   RawClient client(server, "HEAD / HTTP/1.1\r\n\r\nHEAD /stream HTTP/1.1\r\nConnection: close\r\n\r\n");
