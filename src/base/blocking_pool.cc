@@ -9,6 +9,7 @@ namespace roundtrip {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{10};
+constexpr std::chrono::seconds kFirstThreadTimeout{2};
 
 // Starts the first threads of each pool, which therefore do not inherit the core or the scheduling class of a
 // submitter, and retries if the operating system refuses. This one thread replaces an idle one in each of a
@@ -69,21 +70,35 @@ BlockingPool::~BlockingPool() {
   job_queued_.notify_all();
 }
 
-void BlockingPool::submit_job(std::function<void()> job) {
+void BlockingPool::submit_job(std::function<void()> job, std::function<void()> on_refusal) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
-  jobs_.push_back(std::move(job));
+  jobs_.push_back(
+      {std::move(job), std::move(on_refusal), std::chrono::steady_clock::now() + kFirstThreadTimeout});
   const bool has_thread = !threads_.empty();
   if (has_thread && jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_)
     try_start_thread();
   lock.unlock();
   if (has_thread) return job_queued_.notify_one();
-  ThreadStarter::get_instance().add_pool(this, [this] {
-    const std::lock_guard start_lock(mutex_);
-    while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_) && !try_start_thread()) {
-    }
-    return !threads_.empty();
-  });
+  ThreadStarter::get_instance().add_pool(this, [this] { return try_start_first_threads(); });
+}
+
+bool BlockingPool::try_start_first_threads() {
+  std::unique_lock lock(mutex_);
+  while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_) && !try_start_thread()) {
+  }
+  while (threads_.empty()) {
+    const auto job =
+        std::ranges::find_if(jobs_, [](const Job& queued) { return queued.on_refusal != nullptr; });
+    if (job == jobs_.end() || std::chrono::steady_clock::now() < job->refusal_time) return jobs_.empty();
+    Job refused_job = std::move(*job);
+    jobs_.erase(job);
+    lock.unlock();
+    refused_job.on_refusal();
+    refused_job = {};
+    lock.lock();
+  }
+  return true;
 }
 
 bool BlockingPool::is_blocked(std::chrono::milliseconds timeout) const {
@@ -99,7 +114,7 @@ void BlockingPool::serve_jobs() {
     job_queued_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     --idle_thread_count_;
     if (is_stopping_) return;
-    std::function<void()> job = std::move(jobs_.front());
+    std::function<void()> job = std::move(jobs_.front().run);
     jobs_.pop_front();
     ++running_job_count_;
     last_start_time_ = std::chrono::steady_clock::now();

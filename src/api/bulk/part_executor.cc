@@ -140,6 +140,14 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
   const bool is_query = request.has_query() || request.kind() == PART_PROBE;
   BlockingPool& query_pool = request.claim().empty() ? query_threads_ : probe_threads_;
   BlockingPool& threads = is_query ? query_pool : bulk_threads_;
+  // The error is built here, because a node without threads may be short of memory too.
+  auto refuse_part = [this, on_result,
+                      error = Error(ErrorCode::kUnavailable,
+                                    "the operating system refused to start a thread; raise the hard limits "
+                                    "on memory and processes")] {
+    --pending_part_count_;
+    catch_error([&] { on_result(error, {}); });
+  };
   threads.submit_job(
       [this, request, is_query, stop_token = std::move(stop_token), on_result = std::move(on_result)] {
         std::optional<Error> error;
@@ -155,7 +163,8 @@ void LocalPartExecutor::start_part(const std::string& /*node*/, const PartReques
         }
         --pending_part_count_;
         on_result(std::move(error), std::move(result));
-      });
+      },
+      std::move(refuse_part));
 }
 
 ClusterPartExecutor::ClusterPartExecutor(Transport& transport, BlobSource& blobs, unsigned thread_count,

@@ -58,6 +58,19 @@ TEST(BlockingPoolTest, RunsAJobOnceItsFirstThreadCanStart) {
   result.wait();
 }
 
+TEST(BlockingPoolTest, RefusesOnlyTheJobsThatHaveARefusalCallback) {
+  std::promise<void> refused;
+  std::promise<void> finished;
+  BlockingPool pool(1);
+  {
+    const ThreadStartFailure failure;
+    pool.submit_job([&] { finished.set_value(); });
+    pool.submit_job([] { ADD_FAILURE() << "the refused job has run"; }, [&] { refused.set_value(); });
+    refused.get_future().wait();
+  }
+  finished.get_future().wait();
+}
+
 TEST(BlockingPoolTest, DiscardsAJobWhoseThreadNeverStarts) {
   const BlockingPool earlier_pool(1);
   const ThreadStartFailure failure;
